@@ -1,0 +1,72 @@
+//! What a driver decides about a node before it starts.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::fleet::{Fleet, NodeId};
+use crate::plan::ContactPlan;
+use crate::record::Signer;
+
+#[derive(Clone)]
+pub struct NodeConfig {
+    pub id: NodeId,
+    pub fleet: Arc<Fleet>,
+    pub plan: Arc<ContactPlan>,
+    pub signer: Arc<dyn Signer>,
+    pub policy: Policy,
+    pub tuning: Tuning,
+    /// Bounds payloads, partial transfers and the index together.
+    pub storage_bytes: u64,
+    /// Fresh at every start. Stream ids and incarnations derive from it.
+    pub seed: [u8; 32],
+    /// Node milliseconds per real millisecond: above 1 only on an accelerated cluster, where it widens the offer window.
+    pub speed: f64,
+    /// The factor by which an emulated cluster has multiplied payload sizes, rates and quotas; otherwise 1.
+    pub payload_scale: f64,
+    /// Always `None` in the daemon.
+    pub defect: Option<Defect>,
+}
+
+/// What a node keeps and sends. Custody and transport are the same under all policies.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Policy {
+    #[default]
+    Utility,
+    ArchiveOnly,
+    Epidemic,
+    Cgr,
+    Rapid,
+}
+
+impl Policy {
+    pub const ALL: [Self; 5] = [Self::Utility, Self::ArchiveOnly, Self::Epidemic, Self::Cgr, Self::Rapid];
+}
+
+impl std::fmt::Display for Policy {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+impl std::str::FromStr for Policy {
+    type Err = serde::de::value::Error;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        Self::deserialize(serde::de::value::StrDeserializer::new(name))
+    }
+}
+
+/// A deliberate bug, with which the simulator's tests show that the promise validators can fail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Defect {
+    ReleaseAfterOneReceipt,
+    EvictCustody,
+    ReverseSendOrder,
+}
+
+/// Planner parameters and switches.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tuning {}

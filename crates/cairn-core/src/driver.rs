@@ -1,0 +1,214 @@
+//! The contract between [`crate::Node`] and its driver.
+//!
+//! A driver passes any number of [`Event`]s to `handle_event`, then calls `poll_actions` and performs the [`Action`]s
+//! in order. It also calls `poll_actions` after `poll_transfers`. Larger batches give fewer control messages.
+//!
+//! A link has two reliable, ordered channels in each direction: control messages, which have priority, and payloads.
+//! There is at most one link to a peer at a time.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::Timestamp;
+use crate::alias::{Alias, AliasSet};
+use crate::fleet::{Fleet, NodeId, Role};
+use crate::grid::{Position, Region};
+use crate::item::{ByteRange, Item};
+use crate::plan::ContactPlan;
+use crate::record::Record;
+use crate::storage::{StorageClass, Transaction};
+
+pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
+pub const MAX_INTENT_COUNT: usize = 256;
+
+/// Chosen by the driver, to match a client's request with its result.
+pub type RequestId = u64;
+
+/// A robot's plan to enter a region.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Intent {
+    pub name: String,
+    pub region: Arc<Region>,
+    pub expected_at: Timestamp,
+    pub expires_at: Option<Timestamp>,
+    /// The client's own description of the intent, stored and returned unread.
+    pub document: Bytes,
+}
+
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// Due about once a second of node time while a link is open, and at least once a minute otherwise.
+    Tick,
+    /// The handshake with an authenticated peer has completed.
+    LinkOpened {
+        peer: NodeId,
+    },
+    /// No `Message` of that link follows. `Stored` and `StoreFailed` may.
+    LinkClosed {
+        peer: NodeId,
+    },
+    Message {
+        peer: NodeId,
+        bytes: Bytes,
+    },
+    /// A client puts an observation whose id the store lacks. The result is `PutAdmitted`, or `Completed` with an error.
+    PutRequested {
+        request: RequestId,
+        size_bytes: u32,
+    },
+    /// `range` of the payload is verified and synced. `sender` is `None` for a put. `is_complete`: the whole payload
+    /// now is. A put is stored in custody, a transfer in [`TransferClass::get_storage_class`], and the verified prefix
+    /// of an interrupted transfer as cache.
+    Stored {
+        item: Arc<Item>,
+        range: ByteRange,
+        is_complete: bool,
+        class: StorageClass,
+        sender: Option<NodeId>,
+    },
+    /// An admitted put or an incoming transfer was not stored: verification, a write or a sync failed, or the put
+    /// turned out to be a repeat.
+    StoreFailed {
+        alias: Alias,
+        sender: Option<NodeId>,
+    },
+    /// A stored payload, whole or partial, failed verification and was quarantined. The store no longer holds it.
+    /// The driver skips any transfer that it cannot read, and continues with the next.
+    Corrupted {
+        alias: Alias,
+        size_bytes: u32,
+    },
+    /// The result of the one outstanding `Commit`. If `is_durable` is false, the node issues its changes again later.
+    Committed {
+        is_durable: bool,
+    },
+    /// The result of the one outstanding `Load`, without the aliases that the store lacks or could not read.
+    Loaded {
+        items: Vec<Arc<Item>>,
+    },
+    /// This and the next three are answered by `Completed` once durable.
+    IntentDeclared {
+        request: RequestId,
+        intent: Intent,
+    },
+    IntentWithdrawn {
+        request: RequestId,
+        name: String,
+    },
+    PositionReported {
+        request: RequestId,
+        position: Position,
+    },
+    /// The operator hands signed records to this node, to spread over the links.
+    OperatorRecordsPublished {
+        request: RequestId,
+        records: Vec<Record>,
+    },
+    /// A query listed these items; eviction spares them briefly.
+    Pinned {
+        aliases: AliasSet,
+    },
+    FleetChanged {
+        fleet: Arc<Fleet>,
+    },
+    PlanChanged {
+        plan: Arc<ContactPlan>,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub enum Action {
+    /// Send one control message.
+    Send {
+        peer: NodeId,
+        bytes: Bytes,
+    },
+    /// `poll_transfers` has something for `peer`. Issued at first, and again after each call that returned nothing.
+    TransfersReady {
+        peer: NodeId,
+    },
+    /// Pace this direction of a half-duplex link at `share` of its published rate. The initial share is 0.5.
+    SetAirTimeShare {
+        peer: NodeId,
+        share: f64,
+    },
+    /// The peer broke the protocol. Close the link and report `LinkClosed`.
+    CloseLink {
+        peer: NodeId,
+        reason: String,
+    },
+    /// Space is reserved. Sign and store the observation under `alias`, then report `Stored` or `StoreFailed`.
+    PutAdmitted {
+        request: RequestId,
+        alias: Alias,
+    },
+    Completed {
+        request: RequestId,
+        result: Result<(), RequestError>,
+    },
+    /// Apply and sync the transaction, then report `Committed`.
+    Commit(Transaction),
+    /// Read these items from the index, then report `Loaded`.
+    Load {
+        aliases: AliasSet,
+    },
+    /// A verified operator record for this node is new, or was restored at the start. The driver decodes it, and
+    /// reports `FleetChanged` or `PlanChanged`.
+    ApplyOperatorRecord(Record),
+}
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum RequestError {
+    #[error("size_bytes {size_bytes} does not fit: custody holds {custody_bytes} of capacity_bytes {capacity_bytes}")]
+    StorageFull { size_bytes: u32, custody_bytes: u64, capacity_bytes: u64 },
+    #[error("the change could not be synced to disk")]
+    SyncFailed,
+    #[error("intent {0:?} does not exist")]
+    UnknownIntent(String),
+    #[error("the node already holds the limit of {MAX_INTENT_COUNT} intents")]
+    TooManyIntents,
+    #[error("record {0} is not signed by this fleet's operator")]
+    InvalidOperatorRecord(usize),
+    #[error("only a robot takes this request, and this node is not one")]
+    NotRobot,
+}
+
+/// Why a payload is sent. Lower classes leave first; within a class, higher scores do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TransferClass {
+    /// Towards the first two stations.
+    Archive,
+    /// Towards the other stations.
+    Replication,
+    /// Towards a robot that may need it.
+    Delivery,
+    /// A further copy, in air time that nothing else needs.
+    Spare,
+}
+
+impl TransferClass {
+    pub fn get_storage_class(self, receiver: Role) -> StorageClass {
+        match (receiver, self) {
+            (Role::Station, _) | (Role::Satellite, Self::Archive) => StorageClass::Custody,
+            _ => StorageClass::Cache,
+        }
+    }
+}
+
+/// A payload, or a range of one, that the receiver has granted. The driver sends transfers in the order polled.
+#[derive(Clone, Debug)]
+pub struct Transfer {
+    pub item: Arc<Item>,
+    pub range: ByteRange,
+    pub class: TransferClass,
+    /// Per byte.
+    pub score: f32,
+    /// When the item entered the link's queue with this class and score.
+    pub ranked_at: Timestamp,
+    /// When the input arrived that made the item worth sending here: the item itself, a changed demand, free space at
+    /// the receiver. `None` if it already was when the link opened.
+    pub eligible_at: Option<Timestamp>,
+}

@@ -1,0 +1,110 @@
+//! The fleet as the state machine sees it: the decoded content of the operator's manifest.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use geo::{BoundingRect, MultiPolygon, Rect};
+use serde::{Deserialize, Serialize};
+
+use crate::Timestamp;
+use crate::grid::{Region, Resolution};
+use crate::item::Item;
+use crate::value::ValueModel;
+
+pub const MAX_NODE_COUNT: usize = 65_000;
+
+/// An index into [`Fleet::nodes`]. Later manifests only append, so it is as stable as the node's name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub u16);
+
+impl NodeId {
+    /// The author of manifests and plans.
+    pub const OPERATOR: Self = Self(u16::MAX);
+
+    pub fn index(self) -> usize {
+        usize::from(self.0)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Robot,
+    Satellite,
+    Station,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Member {
+    pub name: String,
+    pub role: Role,
+    /// A revoked node gets no links, and a revoked station's receipts do not count.
+    pub is_revoked: bool,
+}
+
+/// A named polygon. Its cells are computed on first use, because a node needs few of a fleet's areas.
+#[derive(Clone, Debug)]
+pub struct Area {
+    pub name: String,
+    /// Longitude and latitude in degrees.
+    pub geometry: MultiPolygon,
+    pub bounds: Rect,
+    resolution: Resolution,
+    region: OnceLock<Arc<Region>>,
+}
+
+impl Area {
+    /// The caller has validated `geometry`; an invalid one has no cells.
+    pub fn new(name: String, geometry: MultiPolygon, resolution: Resolution) -> Self {
+        let bounds = geometry.bounding_rect().unwrap_or(Rect::new((0.0, 0.0), (0.0, 0.0)));
+        Self { name, geometry, bounds, resolution, region: OnceLock::new() }
+    }
+
+    pub fn get_region(&self) -> &Arc<Region> {
+        self.region.get_or_init(|| Arc::new(Region::from_geometry(&self.geometry, self.resolution).unwrap_or_default()))
+    }
+}
+
+/// Observations that the operator has removed from rankings. They are still archived.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Retractions {
+    pub id_prefixes: BTreeSet<u64>,
+    pub periods: Vec<(NodeId, Range<Timestamp>)>,
+}
+
+impl Retractions {
+    pub fn contains(&self, item: &Item) -> bool {
+        let source = item.alias.stream.source();
+        self.id_prefixes.contains(&item.id_prefix)
+            || self.periods.iter().any(|(node, period)| *node == source && period.contains(&item.effective_at))
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Fleet {
+    /// A clock that reads earlier than this is wrong.
+    pub created_at: Timestamp,
+    /// One contact cycle: an orbital period.
+    pub cycle_ms: i64,
+    pub nodes: Vec<Member>,
+    pub model: ValueModel,
+    pub areas: Vec<Area>,
+    pub retractions: Retractions,
+}
+
+impl Fleet {
+    /// Returns `None` for an unknown or revoked node.
+    pub fn get_role(&self, node: NodeId) -> Option<Role> {
+        self.nodes.get(node.index()).filter(|member| !member.is_revoked).map(|member| member.role)
+    }
+
+    pub fn iter_role(&self, role: Role) -> impl Iterator<Item = NodeId> + '_ {
+        (0..self.nodes.len() as u16).map(NodeId).filter(move |node| self.get_role(*node) == Some(role))
+    }
+
+    /// Returns the earlier of the capture time and the first custodian's stamp, ignoring a stamp before `created_at`.
+    pub fn get_effective_time(&self, captured_at: Timestamp, stamped_at: Option<Timestamp>) -> Timestamp {
+        stamped_at.filter(|stamp| *stamp >= self.created_at).map_or(captured_at, |stamp| stamp.min(captured_at))
+    }
+}

@@ -1,0 +1,170 @@
+//! The ground as H3 cells, grouped into tiles so that sets of cells are bit masks.
+
+use std::collections::BTreeMap;
+
+use geo::MultiPolygon;
+use h3o::geom::{ContainmentMode, TilerBuilder};
+use h3o::{CellIndex, LatLng};
+use smallvec::SmallVec;
+
+pub use h3o::Resolution;
+
+pub const EARTH_RADIUS_M: f64 = 6_371_007.180_918_475;
+/// A tile is the set of cells that share an ancestor three resolutions up.
+pub const TILE_CELL_COUNT: usize = 343;
+
+/// A point in units of 1e-7 degrees.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub struct Position {
+    #[prost(sfixed32, tag = "1")]
+    pub lat_e7: i32,
+    #[prost(sfixed32, tag = "2")]
+    pub lon_e7: i32,
+}
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+#[error("{field} {value} is not a finite number from -{limit} to {limit}")]
+pub struct CoordinateError {
+    pub field: &'static str,
+    pub value: f64,
+    pub limit: f64,
+}
+
+impl Position {
+    pub fn from_degrees(lat: f64, lon: f64) -> Result<Self, CoordinateError> {
+        let convert = |field, value: f64, limit| {
+            if value.abs() <= limit {
+                Ok((value * 1e7).round() as i32)
+            } else {
+                Err(CoordinateError { field, value, limit })
+            }
+        };
+        Ok(Self { lat_e7: convert("lat", lat, 90.0)?, lon_e7: convert("lon", lon, 180.0)? })
+    }
+
+    pub fn lat(self) -> f64 {
+        f64::from(self.lat_e7) / 1e7
+    }
+
+    pub fn lon(self) -> f64 {
+        f64::from(self.lon_e7) / 1e7
+    }
+
+    fn to_lat_lng(self) -> LatLng {
+        LatLng::new(self.lat(), self.lon()).expect("integer coordinates are finite")
+    }
+}
+
+/// An H3 cell index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Cell(pub u64);
+
+/// A cell index with its last three digits set to 7. Sorting cells also sorts their tiles.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Tile(pub u64);
+
+impl Cell {
+    /// Returns the cell's tile, and its offset there, which is below [`TILE_CELL_COUNT`].
+    pub fn split(self) -> (Tile, u16) {
+        let resolution = (self.0 >> 52) & 15;
+        let shift = (15 - resolution) * 3;
+        let mask = (1 << (3 * resolution.min(3))) - 1;
+        let digits = (self.0 >> shift) & mask;
+        (Tile(self.0 | mask << shift), ((digits >> 6) * 49 + (digits >> 3 & 7) * 7 + (digits & 7)) as u16)
+    }
+
+    pub fn from_position(position: Position, resolution: Resolution) -> Self {
+        Self(position.to_lat_lng().to_cell(resolution).into())
+    }
+}
+
+/// The cells that an observation covers, sorted.
+pub type Coverage = SmallVec<[Cell; 3]>;
+
+/// Returns the cell that contains `position` and every cell whose centre is within `radius_m` of it.
+///
+/// Time and memory grow with the result, so callers bound `radius_m` by [`get_max_radius_m`].
+pub fn compute_coverage(position: Position, radius_m: f64, resolution: Resolution) -> Coverage {
+    let centre = position.to_lat_lng();
+    let origin = centre.to_cell(resolution);
+    let mut cells = Coverage::from_slice(&[Cell(origin.into())]);
+    for ring_index in 1.. {
+        let previous_count = cells.len();
+        let ring: SmallVec<[CellIndex; 24]> = origin.grid_ring(ring_index);
+        let covered = ring.into_iter().filter(|cell| LatLng::from(*cell).distance_m(centre) <= radius_m);
+        cells.extend(covered.map(|cell| Cell(cell.into())));
+        if cells.len() == previous_count {
+            break;
+        }
+    }
+    cells.sort_unstable();
+    cells.shrink_to_fit();
+    cells
+}
+
+/// Returns the largest radius of an observation: that of a disc of 20,000 average cells (9.8 km at resolution 10).
+pub fn get_max_radius_m(resolution: Resolution) -> f64 {
+    (20_000.0 * resolution.area_m2() / std::f64::consts::PI).sqrt().floor()
+}
+
+/// A set of cell offsets within one tile.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CellMask(pub [u64; 6]);
+
+impl CellMask {
+    pub const FULL: Self = Self([!0, !0, !0, !0, !0, (1 << (TILE_CELL_COUNT - 320)) - 1]);
+
+    pub fn insert(&mut self, offset: u16) {
+        self.0[usize::from(offset / 64)] |= 1 << (offset % 64);
+    }
+
+    pub fn contains(&self, offset: u16) -> bool {
+        self.0[usize::from(offset / 64)] >> (offset % 64) & 1 == 1
+    }
+
+    pub fn count_cells(&self) -> usize {
+        self.0.iter().map(|word| word.count_ones() as usize).sum()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = u16> + use<> {
+        self.0.into_iter().zip((0..).step_by(64)).flat_map(|(word, base): (u64, u16)| {
+            std::iter::successors(Some(word), |rest| Some(rest & rest.wrapping_sub(1)))
+                .take_while(|rest| *rest != 0)
+                .map(move |rest| base + rest.trailing_zeros() as u16)
+        })
+    }
+}
+
+/// A set of cells.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Region {
+    pub tiles: BTreeMap<Tile, CellMask>,
+}
+
+impl Region {
+    /// Returns the cells whose centres lie inside `geometry` (longitude and latitude in degrees). Callers bound its size.
+    pub fn from_geometry(geometry: &MultiPolygon, resolution: Resolution) -> Result<Self, h3o::error::InvalidGeometry> {
+        let mut tiler = TilerBuilder::new(resolution).containment_mode(ContainmentMode::ContainsCentroid).build();
+        tiler.add_batch(geometry.iter().cloned())?;
+        Ok(tiler.into_coverage().map(|cell| Cell(cell.into())).collect())
+    }
+
+    pub fn contains(&self, cell: Cell) -> bool {
+        let (tile, offset) = cell.split();
+        self.tiles.get(&tile).is_some_and(|mask| mask.contains(offset))
+    }
+
+    pub fn count_cells(&self) -> usize {
+        self.tiles.values().map(CellMask::count_cells).sum()
+    }
+}
+
+impl FromIterator<Cell> for Region {
+    fn from_iter<I: IntoIterator<Item = Cell>>(cells: I) -> Self {
+        let mut region = Self::default();
+        for (tile, offset) in cells.into_iter().map(Cell::split) {
+            region.tiles.entry(tile).or_default().insert(offset);
+        }
+        region
+    }
+}

@@ -1,0 +1,32 @@
+//! What the state machine knows of one observation.
+
+use std::ops::Range;
+
+use crate::Timestamp;
+use crate::alias::Alias;
+use crate::grid::{Coverage, Position};
+use crate::value::KindId;
+
+/// Payloads are verified, resumed and split in chunks of this size.
+pub const CHUNK_BYTES: u32 = 64 * 1024;
+
+/// The part of an observation's header that decisions need. Drivers keep the signed header and the payload.
+///
+/// Two aliases of one id are two items.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Item {
+    pub alias: Alias,
+    /// The first eight bytes of the id, big-endian. Retractions match on it.
+    pub id_prefix: u64,
+    /// The time from which age counts: see [`crate::fleet::Fleet::get_effective_time`].
+    pub effective_at: Timestamp,
+    /// `None` for a kind that the manifest lacks. Such an item is archived and has no value.
+    pub kind: Option<KindId>,
+    pub importance: f32,
+    pub size_bytes: u32,
+    pub position: Position,
+    pub cells: Coverage,
+}
+
+/// A range of payload bytes. It starts on a chunk boundary, and ends on one or at the end of the payload.
+pub type ByteRange = Range<u32>;

@@ -1,0 +1,23 @@
+//! The Cairn node as a synchronous state machine: events and time in, actions out.
+//!
+//! The daemon and the simulator both drive [`Node`]; [`driver`] states their contract. This crate uses no sockets,
+//! files, clocks, threads or unseeded randomness, and payload bytes never enter it.
+
+pub mod alias;
+pub mod config;
+pub mod driver;
+pub mod fleet;
+pub mod grid;
+pub mod item;
+pub mod plan;
+pub mod record;
+pub mod status;
+pub mod storage;
+pub mod value;
+
+mod node;
+
+pub use node::Node;
+
+/// Milliseconds since the Unix epoch, on a wall clock that may be wrong and may step in either direction.
+pub type Timestamp = i64;

@@ -1,0 +1,110 @@
+//! The published contact schedule, and earliest-arrival routing over it.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use crate::Timestamp;
+use crate::fleet::NodeId;
+
+/// A link that is open in `[start_at, end_at)`. Rates are wire bits per second, IP and UDP headers included.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Contact {
+    pub start_at: Timestamp,
+    pub end_at: Timestamp,
+    pub node_a: NodeId,
+    pub node_b: NodeId,
+    pub rate_ab_bps: u64,
+    pub rate_ba_bps: u64,
+    pub is_half_duplex: bool,
+    pub delay_ms: f32,
+    pub loss: f32,
+}
+
+impl Contact {
+    pub fn get_peer(&self, node: NodeId) -> NodeId {
+        if node == self.node_a { self.node_b } else { self.node_a }
+    }
+
+    pub fn get_rate_bps(&self, sender: NodeId) -> u64 {
+        if sender == self.node_a { self.rate_ab_bps } else { self.rate_ba_bps }
+    }
+}
+
+/// A schedule, or the slice of one that a node needs: stations use all of it, other nodes their own contacts.
+#[derive(Clone, Debug, Default)]
+pub struct ContactPlan {
+    contacts: Vec<Contact>,
+    /// Per node, by start time: the contact's index, and the latest end among this and the earlier contacts.
+    by_node: Vec<Vec<(u32, Timestamp)>>,
+}
+
+impl ContactPlan {
+    /// Sorts `contacts` by start time, keeping the order of ties.
+    pub fn new(mut contacts: Vec<Contact>) -> Self {
+        contacts.sort_by_key(|contact| contact.start_at);
+        let node_count = contacts.iter().map(|contact| contact.node_a.max(contact.node_b).index() + 1).max();
+        let mut by_node: Vec<Vec<(u32, Timestamp)>> = vec![Vec::new(); node_count.unwrap_or(0)];
+        for (index, contact) in contacts.iter().enumerate() {
+            for node in [contact.node_a, contact.node_b] {
+                let entries = &mut by_node[node.index()];
+                let latest_end = entries.last().map_or(contact.end_at, |(_, end)| contact.end_at.max(*end));
+                entries.push((index as u32, latest_end));
+            }
+        }
+        Self { contacts, by_node }
+    }
+
+    pub fn contacts(&self) -> &[Contact] {
+        &self.contacts
+    }
+
+    /// Returns the contacts of `node` that end after `from` and start at or before `until`, by start time.
+    pub fn iter_contacts(&self, node: NodeId, from: Timestamp, until: Timestamp) -> impl Iterator<Item = &Contact> {
+        let entries = self.by_node.get(node.index()).map_or(&[][..], Vec::as_slice);
+        entries[entries.partition_point(|(_, latest_end)| *latest_end <= from)..]
+            .iter()
+            .map(|(index, _)| &self.contacts[*index as usize])
+            .take_while(move |contact| contact.start_at <= until)
+            .filter(move |contact| contact.end_at > from)
+    }
+
+    /// Returns the end of the last contact of `node`.
+    pub fn get_expiry(&self, node: NodeId) -> Option<Timestamp> {
+        Some(self.by_node.get(node.index())?.last()?.1)
+    }
+
+    /// Returns the contact of the pair that is open at `now`, or else the nearest in time.
+    pub fn find_nearest_contact(&self, node: NodeId, peer: NodeId, now: Timestamp) -> Option<&Contact> {
+        let find_between = |from, until| {
+            self.iter_contacts(node, from, until)
+                .filter(|contact| contact.get_peer(node) == peer)
+                .min_by_key(|contact| (contact.start_at - now).max(now - contact.end_at))
+        };
+        find_between(now, now).or_else(|| find_between(Timestamp::MIN, Timestamp::MAX))
+    }
+
+    /// Returns, by node index, the earliest time up to `until` at which data can arrive from any of `sources`, each a
+    /// node and the time from which it holds the data. Volumes and delays are ignored.
+    pub fn compute_earliest_arrivals(
+        &self,
+        sources: &[(NodeId, Timestamp)],
+        until: Timestamp,
+    ) -> Vec<Option<Timestamp>> {
+        let node_count = sources.iter().map(|(node, _)| node.index() + 1).fold(self.by_node.len(), usize::max);
+        let mut arrivals = vec![None; node_count];
+        let mut frontier: BinaryHeap<_> = sources.iter().map(|(node, time)| Reverse((*time, *node))).collect();
+        while let Some(Reverse((time, node))) = frontier.pop() {
+            if arrivals[node.index()].is_some() {
+                continue;
+            }
+            arrivals[node.index()] = Some(time);
+            for contact in self.iter_contacts(node, time, until) {
+                let peer = contact.get_peer(node);
+                if arrivals[peer.index()].is_none() && contact.get_rate_bps(node) > 0 {
+                    frontier.push(Reverse((time.max(contact.start_at), peer)));
+                }
+            }
+        }
+        arrivals
+    }
+}

@@ -1,0 +1,134 @@
+//! Signed, versioned control records. Nodes relay them as their original bytes, so releases can mix.
+
+use bytes::{Buf, BufMut, Bytes};
+
+use crate::fleet::NodeId;
+
+pub const SIGNATURE_BYTES: usize = 64;
+pub const MAX_RECORD_BYTES: usize = 1 << 20;
+/// Distinguishes the signed bytes of a record from anything else that a node's key signs, and versions the layout.
+const RECORD_FORMAT: u8 = 0xC1;
+const PREFIX_BYTES: usize = 20;
+
+/// Signs as this node, and verifies the signatures of the fleet. The simulator substitutes same-length tags.
+pub trait Signer: Send + Sync {
+    fn sign(&self, message: &[u8]) -> [u8; SIGNATURE_BYTES];
+    /// `author` may be [`NodeId::OPERATOR`]. Returns false for an unknown author.
+    fn verify(&self, author: NodeId, message: &[u8], signature: &[u8; SIGNATURE_BYTES]) -> bool;
+}
+
+/// The type of a record's body. Lower numbers travel first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RecordKind(pub u8);
+
+impl RecordKind {
+    pub const INCARNATIONS: Self = Self(10);
+    pub const DEMAND: Self = Self(20);
+    pub const RECEIPT: Self = Self(30);
+    pub const LEASE: Self = Self(40);
+    pub const BOOKING: Self = Self(50);
+    pub const OPERATOR: Self = Self(60);
+    pub const ACTIVITY: Self = Self(70);
+    pub const HEALTH: Self = Self(80);
+}
+
+/// The nodes that apply an operator record. Stations and satellites relay all of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Audience {
+    All,
+    Stations,
+    Node(NodeId),
+}
+
+/// Names a record. A higher version of a key replaces a lower one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RecordKey {
+    pub kind: RecordKind,
+    /// Depends on `kind`; the stream of a receipt, for example.
+    pub subject: u64,
+    pub author: NodeId,
+}
+
+impl RecordKey {
+    /// Returns the key of an operator record. The driver defines `part` and the body; lower parts travel first.
+    pub fn for_operator(audience: Audience, part: u32) -> Self {
+        let audience_code = match audience {
+            Audience::All => u16::MAX,
+            Audience::Stations => u16::MAX - 1,
+            Audience::Node(node) => node.0,
+        };
+        Self {
+            kind: RecordKind::OPERATOR,
+            subject: u64::from(part) << 16 | u64::from(audience_code),
+            author: NodeId::OPERATOR,
+        }
+    }
+
+    /// The inverse of [`Self::for_operator`].
+    pub fn split_operator_subject(self) -> (Audience, u32) {
+        let audience = match self.subject as u16 {
+            u16::MAX => Audience::All,
+            0xFFFE => Audience::Stations,
+            node => Audience::Node(NodeId(node)),
+        };
+        (audience, (self.subject >> 16) as u32)
+    }
+}
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum RecordError {
+    #[error("record length {0} is outside {min} to {MAX_RECORD_BYTES} bytes", min = PREFIX_BYTES + SIGNATURE_BYTES)]
+    InvalidLength(usize),
+    #[error("record format {0:#04x} is not the supported {RECORD_FORMAT:#04x}")]
+    UnknownFormat(u8),
+}
+
+/// Layout, big-endian: format (1), kind (1), author (2), subject (8), version (8), body, signature of all that (64).
+#[derive(Clone, Debug, PartialEq)]
+pub struct Record {
+    pub key: RecordKey,
+    pub version: u64,
+    bytes: Bytes,
+}
+
+impl Record {
+    pub fn sign(key: RecordKey, version: u64, body: &[u8], signer: &dyn Signer) -> Self {
+        let mut bytes = Vec::with_capacity(PREFIX_BYTES + body.len() + SIGNATURE_BYTES);
+        bytes.put_slice(&[RECORD_FORMAT, key.kind.0]);
+        bytes.put_u16(key.author.0);
+        bytes.put_u64(key.subject);
+        bytes.put_u64(version);
+        bytes.put_slice(body);
+        bytes.extend(signer.sign(&bytes));
+        Self { key, version, bytes: bytes.into() }
+    }
+
+    /// Parses `bytes` without checking the signature.
+    pub fn parse(bytes: Bytes) -> Result<Self, RecordError> {
+        if !(PREFIX_BYTES + SIGNATURE_BYTES..=MAX_RECORD_BYTES).contains(&bytes.len()) {
+            return Err(RecordError::InvalidLength(bytes.len()));
+        }
+        let mut prefix = &bytes[..PREFIX_BYTES];
+        let format = prefix.get_u8();
+        if format != RECORD_FORMAT {
+            return Err(RecordError::UnknownFormat(format));
+        }
+        let (kind, author) = (RecordKind(prefix.get_u8()), NodeId(prefix.get_u16()));
+        let key = RecordKey { kind, author, subject: prefix.get_u64() };
+        Ok(Self { key, version: prefix.get_u64(), bytes })
+    }
+
+    pub fn verify(&self, signer: &dyn Signer) -> bool {
+        self.bytes
+            .split_last_chunk()
+            .is_some_and(|(message, signature)| signer.verify(self.key.author, message, signature))
+    }
+
+    pub fn body(&self) -> Bytes {
+        self.bytes.slice(PREFIX_BYTES..self.bytes.len() - SIGNATURE_BYTES)
+    }
+
+    pub fn as_bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+}

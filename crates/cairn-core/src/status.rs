@@ -1,0 +1,103 @@
+//! Read-only views of a node, for the API and for checks.
+
+use crate::Timestamp;
+use crate::alias::Alias;
+use crate::fleet::NodeId;
+use crate::grid::Position;
+use crate::storage::StorageClass;
+
+/// How far an observation has come, as far as one node knows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CustodyState {
+    /// Only its origin is known to hold it.
+    Local,
+    InTransit,
+    /// Two distinct stations have unrevoked receipts for it.
+    Saved,
+}
+
+/// Totals since the start.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Counters {
+    pub evicted_count: u64,
+    pub evicted_partial_count: u64,
+    pub quarantined_count: u64,
+    pub refused_put_count: u64,
+    /// Offers declined for lack of space.
+    pub refused_offer_count: u64,
+    pub released_count: u64,
+    pub lapsed_lease_count: u64,
+    /// Records with a bad signature, or from an author who may not write them.
+    pub rejected_record_count: u64,
+    pub control_bytes_sent: u64,
+    pub payload_bytes_sent: u64,
+    pub payload_bytes_received: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Status {
+    /// A station that has not yet compared state with a peer, or is still recovering what it lost.
+    pub is_catching_up: bool,
+    /// The latest put or custody offer was refused for lack of space.
+    pub is_full: bool,
+    pub item_count: u64,
+    /// Unsaved observations in custody.
+    pub backlog_count: u64,
+    pub backlog_bytes: u64,
+    pub oldest_unsaved_at: Option<Timestamp>,
+    pub capacity_bytes: u64,
+    pub custody_bytes: u64,
+    pub cache_bytes: u64,
+    /// Partial payloads, and space granted to puts and transfers in progress.
+    pub partial_bytes: u64,
+    pub position: Option<Position>,
+    pub open_links: Vec<NodeId>,
+    pub last_contact_at: Option<Timestamp>,
+    /// This node's own unsaved observations whose copy here was corrupt, and of which no other copy is known.
+    pub lost: Vec<Alias>,
+    pub counters: Counters,
+}
+
+/// The small record that every node publishes about itself.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Health {
+    #[prost(int64, tag = "1")]
+    pub reported_at: Timestamp,
+    #[prost(uint64, tag = "2")]
+    pub item_count: u64,
+    #[prost(uint64, tag = "3")]
+    pub backlog_count: u64,
+    #[prost(uint64, tag = "4")]
+    pub backlog_bytes: u64,
+    #[prost(uint64, tag = "5")]
+    pub used_bytes: u64,
+    #[prost(uint64, tag = "6")]
+    pub capacity_bytes: u64,
+    #[prost(message, optional, tag = "7")]
+    pub position: Option<Position>,
+    #[prost(uint64, tag = "8")]
+    pub lost_count: u64,
+    #[prost(int64, optional, tag = "9")]
+    pub plan_expires_at: Option<Timestamp>,
+}
+
+/// What one node knows about one observation, and how it ranks it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Explanation {
+    pub state: CustodyState,
+    /// `None` if this node does not hold it.
+    pub storage_class: Option<StorageClass>,
+    /// Stations with an unrevoked receipt.
+    pub receipted_by: Vec<NodeId>,
+    /// Nodes that acknowledged it, or on which it is booked.
+    pub carried_by: Vec<NodeId>,
+    /// Its value summed over its cells, whatever else exists.
+    pub own_value: f64,
+    /// The value that it adds, weighted by the demand that this node knows of.
+    pub expected_gain: f64,
+    pub archive_term: f64,
+    /// `(expected_gain + archive_term) / size_bytes`.
+    pub score: f64,
+    /// Why it is or is not being sent.
+    pub reason: String,
+}

@@ -1,0 +1,62 @@
+//! The contract between the state machine and a store, real or simulated.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use roaring::RoaringBitmap;
+
+use crate::alias::AliasSet;
+use crate::item::Item;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum StorageClass {
+    Cache,
+    /// Never deleted. When several writes make up one payload, it is in custody if any of them was.
+    Custody,
+}
+
+/// Returns what one payload, whole or partial, counts against [`get_capacity_bytes`], its index entry included.
+pub fn get_footprint_bytes(size_bytes: u32) -> u64 {
+    (u64::from(size_bytes) + u64::from(size_bytes) / 1024).next_multiple_of(4096) + 2048
+}
+
+/// Returns the part of a node's `storage_bytes` that payloads may use. The rest is reserved for control records and
+/// the index's log, so that a full node still takes receipts.
+pub fn get_capacity_bytes(storage_bytes: u64) -> u64 {
+    storage_bytes - (storage_bytes / 100).clamp(2 << 20, 1 << 30).min(storage_bytes / 4)
+}
+
+/// Changes that a store applies atomically, in field order. Transactions become durable in the order of issue.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Transaction {
+    /// Opaque keys and values; `None` deletes the key.
+    pub entries: Vec<(Bytes, Option<Bytes>)>,
+    /// Payloads that move to the cache class. At their origin, this is the moment of release.
+    pub to_cache: AliasSet,
+    pub to_custody: AliasSet,
+    /// Whole or partial payloads to delete. A store fails the transaction rather than delete one in custody.
+    /// In all three sets, aliases that the store lacks are ignored.
+    pub deletions: AliasSet,
+}
+
+/// The verified, durable chunks of an incomplete payload.
+#[derive(Clone, Debug, PartialEq)]
+pub struct PartialPayload {
+    pub item: Arc<Item>,
+    pub chunks: RoaringBitmap,
+}
+
+/// What a store holds durably at a start.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct RestoredState {
+    /// Whole payloads.
+    pub held: AliasSet,
+    /// The whole and partial payloads in the custody class.
+    pub custody: AliasSet,
+    /// The sum of [`get_footprint_bytes`] over `held`.
+    pub held_footprint_bytes: u64,
+    /// The items of `held` on a robot or satellite. Empty on a station, which loads what it needs after the start.
+    pub items: Vec<Arc<Item>>,
+    pub partials: Vec<PartialPayload>,
+    pub entries: Vec<(Bytes, Bytes)>,
+}

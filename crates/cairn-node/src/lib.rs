@@ -1,0 +1,1 @@
+//! The Cairn daemon: QUIC links, store and HTTP API around the core.

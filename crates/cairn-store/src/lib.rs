@@ -1,0 +1,1 @@
+//! Durable payloads and index of a Cairn node.

@@ -1,0 +1,1 @@
+//! Scenarios, simulator, link emulator, cluster launcher and promise checker for Cairn.
