@@ -1,1 +1,4 @@
 //! The Cairn daemon: QUIC links, store and HTTP API around the core.
+
+pub mod emulation;
+pub mod event_log;

@@ -1,0 +1,169 @@
+//! The optional log of what a node sent, stored and removed: one JSON object per line, appended across restarts.
+//!
+//! Each event reaches the kernel in one `write` call, so it survives `kill -9`. The file is not synced.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Write};
+use std::path::Path;
+
+use cairn_core::Timestamp;
+use cairn_core::alias::{Alias, StreamId};
+use cairn_core::driver::TransferClass;
+use cairn_core::fleet::NodeId;
+use cairn_core::item::ByteRange;
+use serde::{Deserialize, Serialize};
+
+use crate::emulation::get_real_time_us;
+
+/// One line of the log.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LoggedEvent {
+    /// The machine's clock, which no emulated skew affects: see [`crate::emulation::ClockSetting::get_elapsed_s`].
+    pub real_us: i64,
+    /// The node's clock at the same moment. The timestamps inside `event` are on this clock.
+    pub node_time: Timestamp,
+    #[serde(flatten)]
+    pub event: NodeEvent,
+}
+
+/// `id_prefix` is [`cairn_core::item::Item::id_prefix`]: the first eight bytes of the id, big-endian.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum NodeEvent {
+    /// The process started. Links that earlier lines left open are closed.
+    Started,
+    LinkOpened {
+        peer: NodeId,
+    },
+    LinkClosed {
+        peer: NodeId,
+    },
+    /// The transfer entered the link's send queue. Transfers leave in the order of these events.
+    TransferPolled {
+        peer: NodeId,
+        id_prefix: u64,
+        #[serde(with = "AliasFields")]
+        alias: Alias,
+        range: ByteRange,
+        class: TransferClass,
+        score: f32,
+        ranked_at: Timestamp,
+        eligible_at: Option<Timestamp>,
+    },
+    /// The first payload byte of this link arrived from `peer`.
+    FirstPayloadReceived {
+        peer: NodeId,
+    },
+    /// `range` from `peer` is verified and synced. `is_duplicate`: the node already held those bytes.
+    RangeStored {
+        peer: NodeId,
+        id_prefix: u64,
+        #[serde(with = "AliasFields")]
+        alias: Alias,
+        range: ByteRange,
+        is_complete: bool,
+        is_duplicate: bool,
+        /// When the first and the last byte of `range` arrived, on the clock of `real_us`.
+        first_byte_real_us: i64,
+        last_byte_real_us: i64,
+    },
+    PutStored {
+        id_prefix: u64,
+        #[serde(with = "AliasFields")]
+        alias: Alias,
+    },
+    /// The move to the cache class is durable.
+    Released {
+        #[serde(with = "AliasFields")]
+        alias: Alias,
+    },
+    ReturnedToCustody {
+        #[serde(with = "AliasFields")]
+        alias: Alias,
+    },
+    Deleted {
+        #[serde(with = "AliasFields")]
+        alias: Alias,
+    },
+    Quarantined {
+        #[serde(with = "AliasFields")]
+        alias: Alias,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Alias")]
+struct AliasFields {
+    #[serde(with = "StreamIdField")]
+    stream: StreamId,
+    sequence: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "StreamId")]
+struct StreamIdField(u64);
+
+/// Returns the events of the log at `path`, without any line that a crash or a full disk truncated.
+pub fn read_events(path: &Path) -> io::Result<Vec<LoggedEvent>> {
+    let mut events = Vec::new();
+    for line in BufReader::new(File::open(path)?).lines() {
+        match serde_json::from_str(&line?) {
+            Ok(event) => events.push(event),
+            Err(error) if error.is_eof() => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(events)
+}
+
+/// The writer of the log. The default one discards events.
+#[derive(Default)]
+pub struct EventLog {
+    file: Option<File>,
+}
+
+impl EventLog {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let mut file = File::options().create(true).append(true).open(path)?;
+        if file.metadata()?.len() > 0 {
+            // Terminates a truncated last line.
+            file.write_all(b"\n")?;
+        }
+        Ok(Self { file: Some(file) })
+    }
+
+    /// Appends `events`. A failure is logged and does not stop the node.
+    pub fn append(&self, node_time: Timestamp, events: impl IntoIterator<Item = NodeEvent>) {
+        let Some(mut file) = self.file.as_ref() else { return };
+        let real_us = get_real_time_us();
+        let mut lines = Vec::new();
+        for event in events {
+            serde_json::to_writer(&mut lines, &LoggedEvent { real_us, node_time, event })
+                .expect("events have only string keys");
+            lines.push(b'\n');
+        }
+        if let Err(error) = file.write_all(&lines) {
+            tracing::warn!(%error, "cannot append to the event log");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn restart_after_a_truncated_line_keeps_all_complete_events() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("events.jsonl");
+        let put =
+            NodeEvent::PutStored { id_prefix: u64::MAX, alias: Alias { stream: StreamId(u64::MAX), sequence: 7 } };
+        EventLog::open(&path).unwrap().append(1, [put.clone(), NodeEvent::LinkOpened { peer: NodeId(3) }]);
+        let file = File::options().write(true).open(&path).unwrap();
+        file.set_len(file.metadata().unwrap().len() - 5).unwrap();
+        EventLog::open(&path).unwrap().append(2, [NodeEvent::Started]);
+
+        let events: Vec<_> = read_events(&path).unwrap().into_iter().map(|line| (line.node_time, line.event)).collect();
+        assert_eq!(events, [(1, put), (2, NodeEvent::Started)]);
+    }
+}
