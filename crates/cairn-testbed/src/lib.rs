@@ -1,1 +1,2 @@
 //! Scenarios, simulator, link emulator, cluster launcher and promise checker for Cairn.
+pub mod emulator;

@@ -1,0 +1,243 @@
+//! The model of one pair's link: which packets pass, and when they arrive. It does no I/O.
+//!
+//! Times are real seconds from the clock's anchor.
+
+use std::collections::VecDeque;
+
+use cairn_core::fleet::NodeId;
+use cairn_core::plan::Contact;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::ScenarioClock;
+
+/// The IPv4 and UDP headers, which count against a link's rate and MTU.
+pub const HEADER_BYTES: usize = 28;
+pub const MTU_BYTES: usize = 1500;
+
+/// The queue holds this much scenario time at the published rate. `payload_scale` does not shrink it, because it
+/// does not shrink packets.
+const QUEUE_S: f64 = 0.1;
+/// The floor of the queue in real time: a sender cannot pace more finely than its scheduler allows.
+const MIN_QUEUE_REAL_S: f64 = 0.05;
+const MIN_QUEUE_BYTES: f64 = 8.0 * MTU_BYTES as f64;
+
+/// How one direction of a link departs from its published contacts.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct LinkOverride {
+    /// Multiplies the published rate. At 0, the direction silently carries nothing.
+    pub rate_factor: f64,
+    /// Replaces the published loss probability.
+    pub loss: Option<f64>,
+}
+
+impl Default for LinkOverride {
+    fn default() -> Self {
+        Self { rate_factor: 1.0, loss: None }
+    }
+}
+
+/// What one direction of one contact carried.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Traffic {
+    /// Bytes that took air time, headers and lost packets included. Not divided by `payload_scale`.
+    pub wire_bytes: u64,
+    pub lost_packet_count: u64,
+    /// Packets that found the queue full.
+    pub overflow_packet_count: u64,
+}
+
+struct Direction {
+    link_override: LinkOverride,
+    loss_generator: ChaCha8Rng,
+    /// The time at which each queued packet has left, and its wire bytes.
+    queue: VecDeque<(f64, usize)>,
+    queued_bytes: usize,
+    /// The end of the last queued packet's air time.
+    busy_until_s: f64,
+}
+
+struct ScheduledContact {
+    index: usize,
+    contact: Contact,
+    traffic: [Traffic; 2],
+}
+
+pub(super) struct Link {
+    /// By start time; they do not overlap.
+    contacts: Vec<ScheduledContact>,
+    directions: [Direction; 2],
+    payload_scale: f64,
+}
+
+fn get_direction_index(sender: NodeId, receiver: NodeId) -> usize {
+    usize::from(sender > receiver)
+}
+
+impl Link {
+    /// `contacts` are those of one pair, each with its index in the whole schedule.
+    pub fn new(mut contacts: Vec<(usize, Contact)>, payload_scale: f64, seed: u64) -> Self {
+        contacts.sort_by_key(|(_, contact)| contact.start_at);
+        let directions = [0, 1].map(|direction_index| {
+            let mut loss_generator = ChaCha8Rng::seed_from_u64(seed);
+            loss_generator.set_stream(2 * contacts[0].0 as u64 + direction_index);
+            let (link_override, queue) = Default::default();
+            Direction { link_override, loss_generator, queue, queued_bytes: 0, busy_until_s: f64::MIN }
+        });
+        let schedule = |(index, contact)| ScheduledContact { index, contact, traffic: Default::default() };
+        Self { contacts: contacts.into_iter().map(schedule).collect(), directions, payload_scale }
+    }
+
+    pub fn get_override_mut(&mut self, sender: NodeId, receiver: NodeId) -> &mut LinkOverride {
+        &mut self.directions[get_direction_index(sender, receiver)].link_override
+    }
+
+    /// Returns each contact's index with a sender and its traffic.
+    pub fn iter_traffic(&self) -> impl Iterator<Item = (usize, NodeId, Traffic)> {
+        self.contacts.iter().flat_map(|ScheduledContact { index, contact, traffic }| {
+            [contact.node_a, contact.node_b]
+                .map(|sender| (*index, sender, traffic[get_direction_index(sender, contact.get_peer(sender))]))
+        })
+    }
+
+    /// Offers a datagram to the link at `now_s`. Returns the time at which it arrives, or `None` if it never does.
+    pub fn transmit_packet(
+        &mut self,
+        clock: &ScenarioClock,
+        now_s: f64,
+        sender: NodeId,
+        datagram_bytes: usize,
+    ) -> Option<f64> {
+        let started_count = self.contacts.partition_point(|entry| clock.to_offset_s(entry.contact.start_at) <= now_s);
+        let ScheduledContact { contact, traffic, .. } = &mut self.contacts[started_count.checked_sub(1)?];
+        let direction_index = get_direction_index(sender, contact.get_peer(sender));
+        let reverse_busy_until_s = self.directions[1 - direction_index].busy_until_s;
+        let (direction, traffic) = (&mut self.directions[direction_index], &mut traffic[direction_index]);
+        let wire_bytes = datagram_bytes + HEADER_BYTES;
+        let close_s = clock.to_offset_s(contact.end_at);
+        let bytes_per_s = contact.get_rate_bps(sender) as f64 / 8.0 * direction.link_override.rate_factor;
+        if now_s >= close_s || bytes_per_s <= 0.0 || wire_bytes > MTU_BYTES {
+            return None;
+        }
+
+        while let Some((_, sent_bytes)) = direction.queue.pop_front_if(|(sent_s, _)| *sent_s <= now_s) {
+            direction.queued_bytes -= sent_bytes;
+        }
+        let real_bytes_per_s = bytes_per_s * clock.speed * self.payload_scale;
+        let queue_limit_bytes = (bytes_per_s * QUEUE_S).max(real_bytes_per_s * MIN_QUEUE_REAL_S).max(MIN_QUEUE_BYTES);
+        if (direction.queued_bytes + wire_bytes) as f64 > queue_limit_bytes {
+            traffic.overflow_packet_count += 1;
+            return None;
+        }
+
+        let idle_s = direction.busy_until_s.max(if contact.is_half_duplex { reverse_busy_until_s } else { now_s });
+        let sent_s = now_s.max(idle_s) + wire_bytes as f64 / real_bytes_per_s;
+        if sent_s >= close_s {
+            return None;
+        }
+        direction.busy_until_s = sent_s;
+        direction.queue.push_back((sent_s, wire_bytes));
+        direction.queued_bytes += wire_bytes;
+        traffic.wire_bytes += wire_bytes as u64;
+
+        let loss = direction.link_override.loss.unwrap_or(f64::from(contact.loss));
+        if loss > 0.0 && direction.loss_generator.random::<f64>() < loss {
+            traffic.lost_packet_count += 1;
+            return None;
+        }
+        Some(sent_s + f64::from(contact.delay_ms) / 1e3 / clock.speed).filter(|arrival_s| *arrival_s < close_s)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::tests::{A, B, CONTACT};
+    use super::*;
+
+    /// 1,000 bytes on the wire: 1 ms from `A` to `B`, and 2 ms back.
+    const DATAGRAM_BYTES: usize = 1000 - HEADER_BYTES;
+
+    struct Fixture(Link, ScenarioClock);
+
+    impl Fixture {
+        fn new(contacts: &[Contact], speed: f64, payload_scale: f64, seed: u64) -> Self {
+            let link = Link::new(contacts.iter().copied().enumerate().collect(), payload_scale, seed);
+            Self(link, ScenarioClock::start_now(0, speed))
+        }
+
+        /// Returns the arrival time in microseconds.
+        fn send_packet(&mut self, now_s: f64, sender: NodeId) -> Option<i64> {
+            self.0.transmit_packet(&self.1, now_s, sender, DATAGRAM_BYTES).map(|time_s| (time_s * 1e6).round() as i64)
+        }
+
+        fn count_burst_arrivals(&mut self, now_s: f64) -> usize {
+            (0..10_000).filter_map(|_| self.send_packet(now_s, A)).count()
+        }
+
+        fn list_wire_bytes(&self) -> Vec<(usize, NodeId, u64)> {
+            self.0.iter_traffic().map(|(index, sender, traffic)| (index, sender, traffic.wire_bytes)).collect()
+        }
+    }
+
+    #[test]
+    fn packets_pass_only_within_contacts_and_count_towards_them() {
+        let first = Contact { start_at: 1000, end_at: 2000, ..CONTACT };
+        let reversed = Contact { start_at: 5000, end_at: 6000, node_a: B, node_b: A, ..CONTACT };
+        let mut fixture = Fixture::new(&[first, reversed], 1.0, 1.0, 0);
+        let arrivals = [0.999, 1.0, 1.995, 2.0, 4.0, 5.0, 6.0].map(|now_s| fixture.send_packet(now_s, A));
+        // The packet sent at 1.995 s takes air time, and is still in flight at the close.
+        assert_eq!(arrivals, [None, Some(1_011_000), None, None, None, Some(5_012_000), None]);
+        assert_eq!(fixture.list_wire_bytes(), [(0, A, 2000), (0, B, 0), (1, B, 0), (1, A, 1000)]);
+    }
+
+    #[test]
+    fn directions_share_air_time_only_in_half_duplex() {
+        for (is_half_duplex, expected) in [(false, [11_000, 12_000, 12_000]), (true, [11_000, 13_000, 14_000])] {
+            let mut fixture = Fixture::new(&[Contact { is_half_duplex, ..CONTACT }], 1.0, 1.0, 0);
+            assert_eq!([A, B, A].map(|sender| fixture.send_packet(0.0, sender).unwrap()), expected);
+        }
+    }
+
+    #[test]
+    fn speed_scales_rate_and_delay_and_payload_scale_only_rate() {
+        assert_eq!(Fixture::new(&[CONTACT], 10.0, 1.0, 0).send_packet(0.0, A), Some(1100));
+        assert_eq!(Fixture::new(&[CONTACT], 10.0, 0.01, 0).send_packet(0.0, A), Some(11_000));
+    }
+
+    #[test]
+    fn queue_holds_100_ms_with_a_real_time_floor() {
+        let mut fixture = Fixture::new(&[CONTACT], 1.0, 1.0, 0);
+        assert_eq!((fixture.count_burst_arrivals(0.0), fixture.count_burst_arrivals(0.0305)), (100, 30));
+        assert_eq!(Fixture::new(&[CONTACT], 1.0, 0.1, 0).count_burst_arrivals(0.0), 100);
+        assert_eq!(Fixture::new(&[CONTACT], 100.0, 1.0, 0).count_burst_arrivals(0.0), 5000);
+    }
+
+    #[test]
+    fn packets_above_the_mtu_are_dropped() {
+        let Fixture(mut link, clock) = Fixture::new(&[CONTACT], 1.0, 1.0, 0);
+        assert_eq!([1472, 1473].map(|bytes| link.transmit_packet(&clock, 0.0, A, bytes).is_some()), [true, false]);
+    }
+
+    #[test]
+    fn loss_is_seeded_and_takes_air_time() {
+        let list_lost_packets = |seed| {
+            let mut fixture = Fixture::new(&[Contact { loss: 0.2, ..CONTACT }], 1.0, 1.0, seed);
+            let lost: Vec<_> =
+                (0..5000).filter(|index| fixture.send_packet(f64::from(*index) * 0.002, A).is_none()).collect();
+            assert_eq!(fixture.list_wire_bytes()[0], (0, A, 5_000_000));
+            lost
+        };
+        assert!((900..1100).contains(&list_lost_packets(1).len()));
+        assert_eq!(list_lost_packets(1), list_lost_packets(1));
+        assert_ne!(list_lost_packets(1), list_lost_packets(2));
+    }
+
+    #[test]
+    fn overrides_affect_one_direction() {
+        for (rate_factor, loss, expected) in [(0.1, None, Some(20_000)), (0.0, None, None), (1.0, Some(1.0), None)] {
+            let mut fixture = Fixture::new(&[CONTACT], 1.0, 1.0, 0);
+            *fixture.0.get_override_mut(A, B) = LinkOverride { rate_factor, loss };
+            assert_eq!([A, B].map(|sender| fixture.send_packet(0.0, sender)), [expected, Some(12_000)]);
+        }
+    }
+}

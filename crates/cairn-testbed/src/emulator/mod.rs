@@ -1,0 +1,149 @@
+//! An unprivileged UDP link emulator.
+//!
+//! Each node listens on a private loopback address, and its peers know it only by a public one, which the emulator
+//! owns. A datagram from A's private address to B's public address crosses the model of their link, and reaches B's
+//! private address from A's public one. Nodes see an ordinary network that is silent outside contacts.
+
+mod clock;
+mod fidelity;
+mod link;
+mod port;
+mod relay;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock, mpsc};
+use std::thread::{self, JoinHandle};
+
+use cairn_core::fleet::NodeId;
+use cairn_core::plan::Contact;
+use mio::unix::SourceFd;
+use parking_lot::{Mutex, MutexGuard};
+use rustc_hash::FxHashMap;
+
+pub use clock::ScenarioClock;
+pub use fidelity::{Fidelity, MAX_LAG_MS, MAX_LATE_SHARE, MAX_UNPLANNED_DROP_SHARE};
+use link::Link;
+pub use link::{HEADER_BYTES, LinkOverride, MTU_BYTES, Traffic};
+use port::Port;
+
+const MAX_SHARD_COUNT: usize = 8;
+
+struct Shared {
+    /// By node index.
+    ports: Vec<Port>,
+    senders: FxHashMap<SocketAddr, NodeId>,
+    links: FxHashMap<(NodeId, NodeId), Mutex<Link>>,
+    clock: OnceLock<ScenarioClock>,
+    fidelity: Mutex<Fidelity>,
+    is_stopping: AtomicBool,
+}
+
+fn get_pair_key(node: NodeId, peer: NodeId) -> (NodeId, NodeId) {
+    (node.min(peer), node.max(peer))
+}
+
+impl Shared {
+    fn lock_link(&self, node: NodeId, peer: NodeId) -> Option<MutexGuard<'_, Link>> {
+        self.links.get(&get_pair_key(node, peer)).map(Mutex::lock)
+    }
+}
+
+/// Forwards datagrams on its own threads until it is dropped.
+pub struct Emulator {
+    shared: Arc<Shared>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl Emulator {
+    /// Binds one socket per node. Every link is closed until [`Self::start_clock`]. `contacts` have their published
+    /// rates, which the emulator multiplies by `payload_scale` and the clock's speed; `seed` decides random loss.
+    pub fn bind(node_count: usize, contacts: &[Contact], payload_scale: f64, seed: u64) -> io::Result<Self> {
+        let ports = (0..node_count).map(|_| Port::bind()).collect::<io::Result<Vec<_>>>()?;
+        let mut schedules = FxHashMap::<_, Vec<_>>::default();
+        for (index, contact) in contacts.iter().enumerate() {
+            schedules.entry(get_pair_key(contact.node_a, contact.node_b)).or_default().push((index, *contact));
+        }
+        let create_link = |(pair, schedule)| (pair, Mutex::new(Link::new(schedule, payload_scale, seed)));
+        let shared = Arc::new(Shared {
+            senders: ports.iter().zip(0..).map(|(port, index)| (port.private_address, NodeId(index))).collect(),
+            ports,
+            links: schedules.into_iter().map(create_link).collect(),
+            clock: OnceLock::new(),
+            fidelity: Mutex::default(),
+            is_stopping: AtomicBool::new(false),
+        });
+        let mut emulator = Self { shared, threads: Vec::new() };
+
+        let shard_count = (thread::available_parallelism()?.get() / 4).min(node_count).clamp(1, MAX_SHARD_COUNT);
+        let (egress_queues, receivers): (Vec<_>, Vec<_>) = (0..shard_count).map(|_| mpsc::channel()).unzip();
+        for (shard_index, receiver) in receivers.into_iter().enumerate() {
+            let poll = mio::Poll::new()?;
+            for (index, port) in emulator.shared.ports.iter().enumerate().skip(shard_index).step_by(shard_count) {
+                let descriptor = port.socket.as_raw_fd();
+                poll.registry().register(&mut SourceFd(&descriptor), mio::Token(index), mio::Interest::READABLE)?;
+            }
+            let queues = egress_queues.clone();
+            emulator.spawn_thread("link-ingress", move |shared| relay::run_ingress(shared, poll, &queues))?;
+            emulator.spawn_thread("link-egress", move |shared| relay::run_egress(shared, &receiver))?;
+        }
+        Ok(emulator)
+    }
+
+    fn spawn_thread(&mut self, name: &str, run: impl FnOnce(&Shared) + Send + 'static) -> io::Result<()> {
+        let shared = self.shared.clone();
+        self.threads.push(thread::Builder::new().name(name.into()).spawn(move || run(&shared))?);
+        Ok(())
+    }
+
+    /// Starts opening and closing links by `clock`. Only the first call has an effect.
+    pub fn start_clock(&self, clock: ScenarioClock) {
+        self.shared.clock.get_or_init(|| clock);
+    }
+
+    /// Returns the address by which the peers of `node` know it.
+    pub fn get_public_address(&self, node: NodeId) -> SocketAddr {
+        self.shared.ports[node.index()].public_address
+    }
+
+    /// Returns the address that `node` must bind, and send everything from.
+    pub fn get_private_address(&self, node: NodeId) -> SocketAddr {
+        self.shared.ports[node.index()].private_address
+    }
+
+    /// Changes the direction from `sender` to `receiver` for later packets. A pair without contacts is ignored.
+    pub fn override_link(&self, sender: NodeId, receiver: NodeId, update: impl FnOnce(&mut LinkOverride)) {
+        if let Some(mut link) = self.shared.lock_link(sender, receiver) {
+            update(link.get_override_mut(sender, receiver));
+        }
+    }
+
+    /// Returns the contact index, sender and traffic so far of every direction, by contact index, `node_a` first.
+    pub fn list_traffic(&self) -> Vec<(usize, NodeId, Traffic)> {
+        let mut rows = Vec::new();
+        self.shared.links.values().for_each(|link| rows.extend(link.lock().iter_traffic()));
+        rows.sort_by_key(|(contact_index, ..)| *contact_index);
+        rows
+    }
+
+    pub fn measure_fidelity(&self) -> io::Result<Fidelity> {
+        let mut fidelity = *self.shared.fidelity.lock();
+        fidelity.unplanned_drop_count +=
+            self.shared.ports.iter().map(Port::read_drop_count).sum::<io::Result<u64>>()?;
+        Ok(fidelity)
+    }
+}
+
+impl Drop for Emulator {
+    fn drop(&mut self) {
+        self.shared.is_stopping.store(true, Ordering::Relaxed);
+        for thread in self.threads.drain(..) {
+            // The panic hook has already reported a thread's panic.
+            let _ = thread.join();
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! The emulator's threads.
+//!
+//! Ingress threads each own some nodes' sockets, and ask the link model when each packet arrives. Egress threads each
+//! own some directions, and send packets when they are due. Sending costs the most, and this split spreads it over
+//! all egress threads even when every link ends at one satellite.
+
+use std::collections::BTreeMap;
+use std::io::IoSliceMut;
+use std::sync::atomic::Ordering;
+use std::sync::mpsc::{Receiver, Sender};
+use std::time::Duration;
+
+use bytes::Bytes;
+use cairn_core::fleet::NodeId;
+use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit};
+
+use super::{Fidelity, ScenarioClock, Shared};
+
+/// The egress threads' period while packets are in flight, which bounds the lag on an idle machine.
+const EGRESS_PERIOD: Duration = Duration::from_micros(500);
+const STOP_POLL_PERIOD: Duration = Duration::from_millis(50);
+const MAX_DATAGRAM_BYTES: usize = 65_507;
+
+pub(super) struct Packet {
+    arrival_s: f64,
+    sender: NodeId,
+    receiver: NodeId,
+    bytes: Bytes,
+}
+
+pub(super) fn run_ingress(shared: &Shared, mut poll: mio::Poll, egress_queues: &[Sender<Vec<Packet>>]) {
+    let mut events = mio::Events::with_capacity(1024);
+    let mut storage = vec![0; BATCH_SIZE * MAX_DATAGRAM_BYTES];
+    let mut buffers: Vec<_> = storage.chunks_mut(MAX_DATAGRAM_BYTES).map(IoSliceMut::new).collect();
+    let mut metadata = [RecvMeta::default(); BATCH_SIZE];
+    let mut batches: Vec<Vec<Packet>> = egress_queues.iter().map(|_| Vec::new()).collect();
+    // Events are edge-triggered, so a socket stays here until it is drained. One read each per round is fair.
+    let mut readable: Vec<NodeId> = Vec::new();
+    while !shared.is_stopping.load(Ordering::Relaxed) {
+        let timeout = if readable.is_empty() { STOP_POLL_PERIOD } else { Duration::ZERO };
+        if poll.poll(&mut events, Some(timeout)).is_ok() {
+            readable.extend(events.iter().map(|event| NodeId(event.token().0 as u16)));
+            readable.sort_unstable();
+            readable.dedup();
+        }
+        readable.retain(|&receiver| {
+            let port = &shared.ports[receiver.index()];
+            let message_count = port.state.recv((&port.socket).into(), &mut buffers, &mut metadata).unwrap_or(0);
+            for (buffer, message) in buffers.iter().zip(&metadata).take(message_count) {
+                shape_message(shared, receiver, message, &buffer[..message.len], &mut batches);
+            }
+            message_count == BATCH_SIZE
+        });
+        for (queue, batch) in egress_queues.iter().zip(&mut batches).filter(|(_, batch)| !batch.is_empty()) {
+            // This fails only while the emulator stops.
+            let _ = queue.send(std::mem::take(batch));
+        }
+    }
+}
+
+/// Passes the datagrams of one coalesced message through the link model, and adds those that arrive to `batches`.
+fn shape_message(shared: &Shared, receiver: NodeId, message: &RecvMeta, bytes: &[u8], batches: &mut [Vec<Packet>]) {
+    let (Some(clock), Some(&sender)) = (shared.clock.get(), shared.senders.get(&message.addr)) else { return };
+    let Some(mut link) = shared.lock_link(sender, receiver) else { return };
+    // With the kernel's timestamp, a delay of this thread shows as lag and not as a burst that overflows the queue.
+    let now_s = message.timestamp.map_or_else(|| clock.get_elapsed_s(), |timestamp| clock.get_arrival_s(timestamp));
+    let bytes = Bytes::copy_from_slice(bytes);
+    let batch = &mut batches[(sender.index() + receiver.index() + usize::from(sender > receiver)) % batches.len()];
+    for datagram in bytes.chunks(message.stride.max(1)) {
+        if let Some(arrival_s) = link.transmit_packet(clock, now_s, sender, datagram.len()) {
+            batch.push(Packet { arrival_s, sender, receiver, bytes: bytes.slice_ref(datagram) });
+        }
+    }
+}
+
+pub(super) fn run_egress(shared: &Shared, queue: &Receiver<Vec<Packet>>) {
+    // Keyed by arrival time in nanoseconds and then by order of receipt, so that no direction is reordered.
+    let mut in_flight = BTreeMap::new();
+    let mut sequence = 0u64;
+    let (mut due, mut contents) = (Vec::<Packet>::new(), Vec::new());
+    while !shared.is_stopping.load(Ordering::Relaxed) {
+        let first_batch = if in_flight.is_empty() {
+            queue.recv().ok()
+        } else {
+            std::thread::sleep(EGRESS_PERIOD);
+            None
+        };
+        for packet in first_batch.into_iter().chain(queue.try_iter()).flatten() {
+            sequence += 1;
+            in_flight.insert(((packet.arrival_s * 1e9) as i64, sequence), packet);
+        }
+        let Some(clock) = shared.clock.get() else { continue };
+        let now_s = clock.get_elapsed_s();
+        while let Some(entry) = in_flight.first_entry().filter(|entry| entry.get().arrival_s <= now_s) {
+            due.push(entry.remove());
+        }
+        if !due.is_empty() {
+            let fidelity = send_packets(shared, clock, &mut due, &mut contents);
+            *shared.fidelity.lock() += fidelity;
+            due.clear();
+        }
+    }
+}
+
+/// Sends each run of equally long packets of one direction with one system call.
+fn send_packets(shared: &Shared, clock: &ScenarioClock, packets: &mut [Packet], contents: &mut Vec<u8>) -> Fidelity {
+    let mut fidelity = Fidelity::default();
+    packets.sort_by_key(|packet| (packet.sender, packet.receiver));
+    let get_run_key = |packet: &Packet| (packet.sender, packet.receiver, packet.bytes.len());
+    for run in packets.chunk_by(|left, right| get_run_key(left) == get_run_key(right)) {
+        let (sender, receiver, segment_bytes) = get_run_key(&run[0]);
+        let (port, destination) = (&shared.ports[sender.index()], shared.ports[receiver.index()].private_address);
+        for segments in run.chunks(port.state.max_gso_segments().min(MAX_DATAGRAM_BYTES / segment_bytes)) {
+            contents.clear();
+            segments.iter().for_each(|packet| contents.extend_from_slice(&packet.bytes));
+            let transmit =
+                Transmit { destination, ecn: None, contents, segment_size: Some(segment_bytes), src_ip: None };
+            if port.state.try_send((&port.socket).into(), &transmit).is_err() {
+                fidelity.unplanned_drop_count += segments.len() as u64;
+            }
+            let now_s = clock.get_elapsed_s();
+            segments.iter().for_each(|packet| fidelity.record_packet((now_s - packet.arrival_s) * 1e3));
+        }
+    }
+    fidelity
+}
