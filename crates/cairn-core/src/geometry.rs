@@ -1,0 +1,231 @@
+//! GeoJSON polygons, validated and bounded before they are divided into cells.
+
+use std::collections::BTreeMap;
+
+use geo::{
+    Area as _, BooleanOps, Coord, Haversine, Length, LineString, MapCoords, MultiPolygon, Polygon, Rect, Translate,
+    Validation,
+};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::grid::{EARTH_RADIUS_M, Position, Region, Resolution};
+
+pub const MAX_VERTEX_COUNT: usize = 20_000;
+/// Estimated from the surface area: 15,000 km² at resolution 10.
+pub const MAX_CELL_COUNT: u64 = 1_000_000;
+/// The total length of the rings in cell widths: 2,600 km at resolution 10.
+pub const MAX_BOUNDARY_CELL_COUNT: u64 = 20_000;
+pub const MAX_AREA_NAME_BYTES: usize = 200;
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum GeometryError {
+    #[error("not valid GeoJSON: {0}")]
+    Malformed(String),
+    #[error("type is {actual:.60}, expected {expected}")]
+    WrongType { actual: String, expected: &'static str },
+    #[error("crs {0:.100} is not WGS 84 longitude and latitude; reproject to EPSG:4326")]
+    UnsupportedCrs(String),
+    #[error("polygon {polygon_index}, ring {ring_index}: {cause}")]
+    InvalidRing { polygon_index: usize, ring_index: usize, cause: String },
+    #[error("polygon {polygon_index}: {cause}")]
+    InvalidPolygon { polygon_index: usize, cause: String },
+    #[error("vertex count {0} exceeds the limit {MAX_VERTEX_COUNT}; simplify the polygon")]
+    TooManyVertices(usize),
+    #[error("the polygon covers about {0} cells, above the limit {MAX_CELL_COUNT}")]
+    TooManyCells(u64),
+    #[error("the boundary crosses about {0} cells, above the limit {MAX_BOUNDARY_CELL_COUNT}")]
+    BoundaryTooLong(u64),
+    #[error("property \"name\" is {0:.60}, expected 1 to {MAX_AREA_NAME_BYTES} bytes without control characters")]
+    InvalidName(String),
+    #[error("feature {0} has the same name; names must be unique")]
+    DuplicateName(usize),
+    #[error("feature {index}{}: {cause}", name.as_ref().map_or_else(String::new, |name| format!(" ({name:?})")))]
+    InFeature { index: usize, name: Option<String>, cause: Box<GeometryError> },
+}
+
+/// What [`parse_areas`] does when features share a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DuplicateNames {
+    Refuse,
+    /// Each of them becomes `name (id)`, with the feature's `id` property or member, or else its index.
+    AppendId,
+}
+
+/// Parses a Polygon, a MultiPolygon, or a Feature that holds one. Rings may run in either direction.
+///
+/// An edge that spans more than 180 degrees of longitude crosses the antimeridian, and the result is cut there.
+pub fn parse_geometry(object: &Value, resolution: Resolution) -> Result<MultiPolygon, GeometryError> {
+    check_crs(object)?;
+    let coordinates: Vec<Vec<Vec<Vec<f64>>>> = match object["type"].as_str() {
+        Some("Feature") => return parse_geometry(&object["geometry"], resolution),
+        Some("Polygon") => Deserialize::deserialize(&object["coordinates"]).map(|rings| vec![rings]),
+        Some("MultiPolygon") => Deserialize::deserialize(&object["coordinates"]),
+        _ => {
+            let actual = object["type"].to_string();
+            return Err(GeometryError::WrongType { actual, expected: "Polygon or MultiPolygon" });
+        }
+    }
+    .map_err(|error| GeometryError::Malformed(format!("coordinates: {error}")))?;
+
+    let vertex_count = coordinates.iter().flatten().map(Vec::len).sum();
+    if vertex_count > MAX_VERTEX_COUNT {
+        return Err(GeometryError::TooManyVertices(vertex_count));
+    }
+    if coordinates.is_empty() || coordinates.iter().any(Vec::is_empty) {
+        return Err(GeometryError::Malformed("coordinates: a polygon needs at least one ring".into()));
+    }
+    let polygons = coordinates.iter().enumerate().map(|(index, rings)| build_polygon(index, rings));
+    let polygons = polygons.collect::<Result<MultiPolygon, _>>()?;
+    check_size(&polygons, resolution)?;
+    for (polygon_index, polygon) in polygons.iter().enumerate() {
+        let result = if iter_longitude_spans(polygon).any(|span| span > 180.0) {
+            Err("it encircles a pole, which is not supported".to_owned())
+        } else {
+            polygon.check_validation().map_err(|error| error.to_string())
+        };
+        result.map_err(|cause| GeometryError::InvalidPolygon { polygon_index, cause })?;
+    }
+    Ok(polygons.into_iter().flat_map(cut_at_antimeridian).collect())
+}
+
+/// Returns the cells of the geometry that [`parse_geometry`] reads from `object`.
+pub fn parse_region(object: &Value, resolution: Resolution) -> Result<Region, GeometryError> {
+    Region::from_geometry(&parse_geometry(object, resolution)?, resolution)
+        .map_err(|error| GeometryError::Malformed(error.to_string()))
+}
+
+/// Parses a FeatureCollection of named polygons, in file order. Errors count features from zero.
+pub fn parse_areas(
+    text: &str,
+    resolution: Resolution,
+    duplicate_names: DuplicateNames,
+) -> Result<Vec<(String, MultiPolygon)>, GeometryError> {
+    let collection: Value = serde_json::from_str(text.trim_start_matches('\u{feff}'))
+        .map_err(|error| GeometryError::Malformed(error.to_string()))?;
+    if collection["type"] != "FeatureCollection" {
+        return Err(GeometryError::WrongType { actual: collection["type"].to_string(), expected: "FeatureCollection" });
+    }
+    check_crs(&collection)?;
+    let features = collection["features"].as_array();
+    let features = features.ok_or_else(|| GeometryError::Malformed("features is not an array".into()))?;
+    let mut name_counts = BTreeMap::<String, usize>::new();
+    for name in features.iter().flat_map(read_name) {
+        *name_counts.entry(name).or_default() += 1;
+    }
+
+    let (mut areas, mut indexes_by_name) = (Vec::new(), BTreeMap::new());
+    for (index, feature) in features.iter().enumerate() {
+        let locate_error = |name, cause| GeometryError::InFeature { index, name, cause: Box::new(cause) };
+        let mut name = read_name(feature).map_err(|cause| locate_error(None, cause))?;
+        if duplicate_names == DuplicateNames::AppendId && name_counts[&name] > 1 {
+            let id = format_label(find_property(feature, "id")).or_else(|| format_label(&feature["id"]));
+            name = format!("{name} ({})", id.unwrap_or_else(|| index.to_string()));
+        }
+        let geometry = match indexes_by_name.insert(name.clone(), index) {
+            Some(first_index) => Err(GeometryError::DuplicateName(first_index)),
+            None => parse_geometry(feature, resolution),
+        };
+        areas.push((name.clone(), geometry.map_err(|cause| locate_error(Some(name), cause))?));
+    }
+    Ok(areas)
+}
+
+/// Returns `geometry` as a GeoJSON MultiPolygon.
+pub fn format_geometry(geometry: &MultiPolygon) -> Value {
+    let format_ring = |ring: &LineString| ring.coords().map(|vertex| json!([vertex.x, vertex.y])).collect::<Value>();
+    let polygons = geometry.iter().map(|polygon| iter_rings(polygon).map(format_ring).collect::<Value>());
+    json!({"type": "MultiPolygon", "coordinates": polygons.collect::<Value>()})
+}
+
+/// RFC 7946 dropped `crs`, but GIS programs still write it, and a projected file must not be read as degrees.
+fn check_crs(object: &Value) -> Result<(), GeometryError> {
+    let crs = &object["crs"];
+    let name = [&crs["properties"]["name"], &crs["properties"]["code"], crs].into_iter().find_map(format_label);
+    let code = name.as_deref().and_then(|name| name.rsplit([':', '/']).next()).map(str::to_uppercase);
+    if crs.is_null() || matches!(code.as_deref(), Some("CRS84" | "CRS84H" | "4326" | "4979")) {
+        return Ok(());
+    }
+    Err(GeometryError::UnsupportedCrs(name.map_or_else(|| crs.to_string(), |name| format!("{name:?}"))))
+}
+
+/// Ignores letter case, because conversions from shapefiles write `NAME`.
+fn find_property<'a>(feature: &'a Value, key: &str) -> &'a Value {
+    let properties = &feature["properties"];
+    let find_other_case = || Some(properties.as_object()?.iter().find(|(name, _)| name.eq_ignore_ascii_case(key))?.1);
+    properties.get(key).or_else(find_other_case).unwrap_or(&Value::Null)
+}
+
+fn format_label(value: &Value) -> Option<String> {
+    value.as_str().map(|text| text.trim().to_owned()).or_else(|| value.as_number().map(ToString::to_string))
+}
+
+fn read_name(feature: &Value) -> Result<String, GeometryError> {
+    let property = find_property(feature, "name");
+    format_label(property)
+        .filter(|name| (1..=MAX_AREA_NAME_BYTES).contains(&name.len()) && !name.contains(char::is_control))
+        .ok_or_else(|| GeometryError::InvalidName(property.to_string()))
+}
+
+fn build_ring(positions: &[Vec<f64>]) -> Result<LineString, String> {
+    let vertices = positions.iter().enumerate().map(|(index, position)| match position[..] {
+        [x, y, ..] => Position::from_degrees(y, x).map(|_| Coord { x, y }).map_err(|error| {
+            format!("position {index}: {error}; positions are [longitude, latitude] in degrees, never projected")
+        }),
+        _ => Err(format!("position {index} is {position:?}, expected [longitude, latitude]")),
+    });
+    let ring: LineString = vertices.collect::<Result<_, _>>()?;
+    match positions {
+        [_, _, _, _, ..] if ring.is_closed() => Ok(ring),
+        [first, _, .., last] if !ring.is_closed() => {
+            Err(format!("it is not closed: the first position is {first:?} and the last is {last:?}"))
+        }
+        _ => Err(format!("it has {} positions, expected at least 4", positions.len())),
+    }
+}
+
+/// A polygon that crosses the antimeridian is returned with longitudes from 0 to 360.
+fn build_polygon(polygon_index: usize, rings: &[Vec<Vec<f64>>]) -> Result<Polygon, GeometryError> {
+    let rings = rings.iter().enumerate().map(|(ring_index, positions)| {
+        build_ring(positions).map_err(|cause| GeometryError::InvalidRing { polygon_index, ring_index, cause })
+    });
+    let mut rings = rings.collect::<Result<Vec<_>, _>>()?;
+    let polygon = Polygon::new(rings.remove(0), rings);
+    // An edge from -180 to 180 is the side of a box around the world, not a crossing.
+    if iter_longitude_spans(&polygon).any(|span| span > 180.0 && span < 360.0) {
+        return Ok(polygon.map_coords(|Coord { x, y }| Coord { x: x.rem_euclid(360.0), y }));
+    }
+    Ok(polygon)
+}
+
+fn check_size(polygons: &MultiPolygon, resolution: Resolution) -> Result<(), GeometryError> {
+    let equal_area = polygons.map_coords(|Coord { x, y }| Coord { x: x.to_radians(), y: y.to_radians().sin() });
+    let cell_count = (equal_area.unsigned_area() * EARTH_RADIUS_M.powi(2) / resolution.area_m2()) as u64;
+    if cell_count > MAX_CELL_COUNT {
+        return Err(GeometryError::TooManyCells(cell_count));
+    }
+    let boundary_m: f64 = polygons.iter().flat_map(iter_rings).map(|ring| Haversine.length(ring)).sum();
+    let boundary_cell_count = (boundary_m / (resolution.edge_length_m() * 3f64.sqrt())) as u64;
+    if boundary_cell_count > MAX_BOUNDARY_CELL_COUNT {
+        return Err(GeometryError::BoundaryTooLong(boundary_cell_count));
+    }
+    Ok(())
+}
+
+fn cut_at_antimeridian(polygon: Polygon) -> Vec<Polygon> {
+    if polygon.exterior().coords().all(|vertex| vertex.x <= 180.0) {
+        return vec![polygon];
+    }
+    let clip_hemisphere = |west| polygon.intersection(&Rect::new((west, -90.0), (west + 180.0, 90.0)).to_polygon());
+    let parts = clip_hemisphere(0.0).into_iter().chain(clip_hemisphere(180.0).translate(-360.0, 0.0));
+    // Clipping rounds coordinates, which can leave the cut just out of range.
+    parts.map(|part| part.map_coords(|Coord { x, y }| Coord { x: x.clamp(-180.0, 180.0), y })).collect()
+}
+
+fn iter_rings(polygon: &Polygon) -> impl Iterator<Item = &LineString> {
+    std::iter::once(polygon.exterior()).chain(polygon.interiors())
+}
+
+fn iter_longitude_spans(polygon: &Polygon) -> impl Iterator<Item = f64> {
+    polygon.exterior().lines().map(|edge| edge.dx().abs())
+}

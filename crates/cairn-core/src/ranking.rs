@@ -1,0 +1,243 @@
+//! The answer to a query: the items of a region, most useful first.
+//!
+//! The value of a set is the sum, over each kind and cell (a *slot*), of the largest value among the items that cover
+//! the slot. That function is submodular, so lazy greedy selection gives the exact greedy order.
+
+use std::borrow::Borrow;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::ops::Range;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::Timestamp;
+use crate::fleet::Fleet;
+use crate::grid::Region;
+use crate::item::Item;
+use crate::value::KindId;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Selection {
+    /// The items that are the most valuable of their kind in at least one cell.
+    #[default]
+    Best,
+    /// Those, followed by the items that add no value.
+    All,
+}
+
+/// The default lists everything that adds value, without limits.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Query {
+    pub kinds: Option<Vec<KindId>>,
+    /// The earliest `effective_at` to consider.
+    pub since: Option<Timestamp>,
+    pub limit: Option<usize>,
+    /// Bounds the sum of the listed payload sizes. An item that does not fit is skipped.
+    pub max_bytes: Option<u64>,
+    pub selection: Selection,
+}
+
+impl Query {
+    fn includes_kind(&self, kind: Option<KindId>) -> bool {
+        self.kinds.as_ref().is_none_or(|kinds| kind.is_some_and(|kind| kinds.contains(&kind)))
+    }
+
+    fn is_within_limits(&self, item_count: usize, size_bytes: u64) -> bool {
+        self.limit.is_none_or(|limit| item_count <= limit) && self.max_bytes.is_none_or(|limit| size_bytes <= limit)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct RankedItem {
+    /// The index into the `items` of [`rank_items`].
+    pub index: usize,
+    /// What the item adds to those listed before it.
+    pub value: f64,
+}
+
+/// What the listed items of one kind cover.
+#[derive(Clone, Debug, PartialEq)]
+pub struct KindCoverage {
+    pub kind: KindId,
+    pub item_count: usize,
+    pub covered_cell_count: usize,
+    pub newest_at: Option<Timestamp>,
+    pub oldest_at: Option<Timestamp>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Ranking {
+    /// By descending `value`, with one entry per id.
+    pub items: Vec<RankedItem>,
+    /// `limit` or `max_bytes` excluded something.
+    pub is_truncated: bool,
+    /// One entry per queried kind of the fleet, including those without items.
+    pub coverage: Vec<KindCoverage>,
+}
+
+struct Candidate<'a> {
+    index: usize,
+    item: &'a Item,
+    cell_value: f64,
+    /// Its part of [`Candidates::slots`].
+    slot_range: Range<usize>,
+}
+
+impl Candidate<'_> {
+    /// Orders by `value`, with ties decided independently of the input order. Non-negative floats order as their bits.
+    fn get_sort_key(&self, value: f64) -> (u64, Timestamp, u64) {
+        (value.to_bits(), self.item.effective_at, self.item.id_prefix)
+    }
+}
+
+/// The items that pass a query's filters, with the slots that they cover numbered densely.
+struct Candidates<'a> {
+    entries: Vec<Candidate<'a>>,
+    slots: Vec<u32>,
+    slot_count: usize,
+}
+
+impl<'a> Candidates<'a> {
+    fn new(items: &'a [impl Borrow<Item>], region: &Region, fleet: &Fleet, query: &Query, now: Timestamp) -> Self {
+        let (mut entries, mut slots) = (Vec::with_capacity(items.len()), Vec::new());
+        let mut slots_by_key = FxHashMap::with_capacity_and_hasher(items.len(), Default::default());
+        for (index, item) in items.iter().map(Borrow::borrow).enumerate() {
+            let is_recent = query.since.is_none_or(|since| item.effective_at >= since);
+            if !is_recent || !query.includes_kind(item.kind) || fleet.retractions.contains(item) {
+                continue;
+            }
+            let start = slots.len();
+            for cell in item.cells.iter().filter(|cell| region.contains(**cell)) {
+                let next_slot = slots_by_key.len() as u32;
+                slots.push(*slots_by_key.entry((*cell, item.kind)).or_insert(next_slot));
+            }
+            if slots.len() > start {
+                // The only observation of a cell adds value however old it is, so decay must not underflow to zero.
+                let has_weight = fleet.model.get_kind(item.kind).is_some_and(|kind| kind.weight > 0.0);
+                let cell_value =
+                    if has_weight { fleet.model.compute_value(item, now).max(f64::MIN_POSITIVE) } else { 0.0 };
+                entries.push(Candidate { index, item, cell_value, slot_range: start..slots.len() });
+            }
+        }
+        Self { entries, slots, slot_count: slots_by_key.len() }
+    }
+
+    fn iter_slots(&self, candidate: &Candidate) -> impl Iterator<Item = usize> {
+        self.slots[candidate.slot_range.clone()].iter().map(|slot| *slot as usize)
+    }
+
+    /// Returns, per entry, whether it is the most valuable in at least one slot.
+    fn find_slot_maxima(&self) -> Vec<bool> {
+        let get_key = |index: usize| self.entries[index].get_sort_key(self.entries[index].cell_value);
+        let mut maxima = vec![None; self.slot_count];
+        for (index, candidate) in self.entries.iter().enumerate().filter(|(_, entry)| entry.cell_value > 0.0) {
+            for slot in self.iter_slots(candidate) {
+                if maxima[slot].is_none_or(|other| get_key(index) > get_key(other)) {
+                    maxima[slot] = Some(index);
+                }
+            }
+        }
+        let mut is_maximum = vec![false; self.entries.len()];
+        maxima.into_iter().flatten().for_each(|index| is_maximum[index] = true);
+        is_maximum
+    }
+}
+
+/// Ranks those of `items` that cover a cell of `region` by marginal value at `now`. Retracted items are left out.
+pub fn rank_items(
+    items: &[impl Borrow<Item>],
+    region: &Region,
+    fleet: &Fleet,
+    query: &Query,
+    now: Timestamp,
+) -> Ranking {
+    let candidates = Candidates::new(items, region, fleet, query, now);
+    let mut builder = RankingBuilder::new(fleet, query);
+
+    // Plain greedy would list a wide item first even if narrower ones then supersede it in every cell. Such an item
+    // competes only when the limits leave no room for all of those.
+    let is_maximum = candidates.find_slot_maxima();
+    let maxima = candidates.entries.iter().zip(&is_maximum).filter(|(_, is_maximum)| **is_maximum);
+    let maxima_bytes = maxima.clone().map(|(candidate, _)| u64::from(candidate.item.size_bytes)).sum();
+    let do_maxima_fit = query.is_within_limits(maxima.count(), maxima_bytes);
+
+    let mut slot_values = vec![0.0; candidates.slot_count];
+    let compute_gain = |candidate: &Candidate, slot_values: &[f64]| {
+        let gains = candidates.iter_slots(candidate).map(|slot| (candidate.cell_value - slot_values[slot]).max(0.0));
+        gains.sum::<f64>()
+    };
+    let mut upper_bounds: BinaryHeap<_> = (candidates.entries.iter().enumerate())
+        .filter(|(index, _)| is_maximum[*index] || !do_maxima_fit)
+        .map(|(index, candidate)| (candidate.get_sort_key(compute_gain(candidate, &slot_values)), index))
+        .collect();
+    while let Some((_, index)) = upper_bounds.pop().filter(|_| !builder.is_finished()) {
+        let candidate = &candidates.entries[index];
+        let gain = compute_gain(candidate, &slot_values);
+        if gain == 0.0 {
+            continue;
+        }
+        let entry = (candidate.get_sort_key(gain), index);
+        if upper_bounds.peek().is_some_and(|next| *next > entry) {
+            upper_bounds.push(entry);
+            continue;
+        }
+        let new_cell_count = candidates.iter_slots(candidate).filter(|slot| slot_values[*slot] == 0.0).count();
+        if builder.try_append(candidate, gain, new_cell_count) {
+            for slot in candidates.iter_slots(candidate) {
+                slot_values[slot] = candidate.cell_value.max(slot_values[slot]);
+            }
+        }
+    }
+
+    if query.selection == Selection::All {
+        let mut seen_ids: FxHashSet<u64> =
+            builder.ranking.items.iter().map(|listed| items[listed.index].borrow().id_prefix).collect();
+        let mut by_own_value: Vec<_> = candidates.entries.iter().collect();
+        by_own_value
+            .sort_by_cached_key(|entry| Reverse(entry.get_sort_key(entry.cell_value * entry.slot_range.len() as f64)));
+        for candidate in by_own_value.into_iter().filter(|candidate| seen_ids.insert(candidate.item.id_prefix)) {
+            builder.try_append(candidate, 0.0, 0);
+        }
+    }
+    builder.ranking
+}
+
+struct RankingBuilder<'a> {
+    query: &'a Query,
+    ranking: Ranking,
+    size_bytes: u64,
+}
+
+impl<'a> RankingBuilder<'a> {
+    fn new(fleet: &Fleet, query: &'a Query) -> Self {
+        let coverage = (0..fleet.model.kinds.len() as u8)
+            .map(KindId)
+            .filter(|kind| query.includes_kind(Some(*kind)))
+            .map(|kind| KindCoverage { kind, item_count: 0, covered_cell_count: 0, newest_at: None, oldest_at: None })
+            .collect();
+        Self { query, ranking: Ranking { items: Vec::new(), is_truncated: false, coverage }, size_bytes: 0 }
+    }
+
+    fn is_finished(&self) -> bool {
+        self.ranking.is_truncated && self.query.limit == Some(self.ranking.items.len())
+    }
+
+    /// Returns false, and marks the ranking as truncated, if `candidate` exceeds the limits.
+    fn try_append(&mut self, candidate: &Candidate, value: f64, new_cell_count: usize) -> bool {
+        let item = candidate.item;
+        let size_bytes = self.size_bytes + u64::from(item.size_bytes);
+        if !self.query.is_within_limits(self.ranking.items.len() + 1, size_bytes) {
+            self.ranking.is_truncated = true;
+            return false;
+        }
+        self.size_bytes = size_bytes;
+        self.ranking.items.push(RankedItem { index: candidate.index, value });
+        if let Some(coverage) = self.ranking.coverage.iter_mut().find(|coverage| Some(coverage.kind) == item.kind) {
+            coverage.item_count += 1;
+            coverage.covered_cell_count += new_cell_count;
+            coverage.newest_at = coverage.newest_at.max(Some(item.effective_at));
+            coverage.oldest_at = Some(coverage.oldest_at.unwrap_or(Timestamp::MAX).min(item.effective_at));
+        }
+        true
+    }
+}
