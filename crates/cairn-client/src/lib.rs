@@ -1,1 +1,20 @@
-//! Typed client of the Cairn HTTP API.
+//! Typed client of the Cairn HTTP API. The server uses the same request and response types.
+//!
+//! `examples/robot.rs` shows a capture loop and the check before entering an area.
+
+mod client;
+mod error;
+mod types {
+    pub mod intent;
+    pub mod observation;
+    pub mod query;
+    pub mod status;
+}
+
+pub use client::{Client, ClientOptions};
+pub use error::{Error, Problem};
+pub use jiff::Timestamp;
+pub use types::intent::*;
+pub use types::observation::*;
+pub use types::query::*;
+pub use types::status::*;

@@ -1,0 +1,194 @@
+//! One method per endpoint.
+
+use std::net::IpAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use reqwest::header::CONTENT_TYPE;
+use reqwest::{Certificate, Method, RequestBuilder, StatusCode, Url};
+use serde::de::DeserializeOwned;
+
+use crate::*;
+
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug)]
+pub struct ClientOptions {
+    /// How often to repeat a request after a transport error or status 502 to 504; 0 turns retries off.
+    /// Every request of the API is idempotent.
+    pub retry_count: u32,
+    /// The longest wait for a connection, for a response, and between two reads of its body.
+    pub timeout: Duration,
+    /// PEM certificates to trust for an `https` URL, in place of the system's.
+    pub root_certificates_pem: Option<Vec<u8>>,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        Self { retry_count: 4, timeout: Duration::from_secs(60), root_certificates_pem: None }
+    }
+}
+
+/// A client of one node. Clones share a connection pool.
+#[derive(Clone)]
+pub struct Client {
+    http: reqwest::Client,
+    base_url: Url,
+    token: String,
+    retry_count: u32,
+}
+
+impl Client {
+    pub fn new(url: &str, token: &str) -> Result<Self, Error> {
+        Self::with_options(url, token, ClientOptions::default())
+    }
+
+    pub fn with_options(url: &str, token: &str, options: ClientOptions) -> Result<Self, Error> {
+        let base_url = Url::parse(url).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+        let base_url = base_url.ok_or_else(|| Error::InvalidUrl(url.to_owned()))?;
+        // This fails only if the program has already chosen a provider, which is then used.
+        #[allow(deprecated, reason = "the project uses ring, which lacks post-quantum key exchange")]
+        rustls::crypto::ring::default_provider().install_default().ok();
+        let mut builder = reqwest::Client::builder()
+            .connect_timeout(options.timeout)
+            .read_timeout(options.timeout)
+            .redirect(reqwest::redirect::Policy::none());
+        // Plain HTTP must not depend on, or spend time loading, the system's certificate store.
+        if base_url.scheme() == "http" || options.root_certificates_pem.is_some() {
+            let pem = options.root_certificates_pem.unwrap_or_default();
+            builder = builder.tls_certs_only(Certificate::from_pem_bundle(&pem)?);
+        }
+        let host = base_url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+        if host == "localhost" || host.parse().is_ok_and(|address: IpAddr| address.is_loopback()) {
+            builder = builder.no_proxy();
+        }
+        Ok(Self { http: builder.build()?, base_url, token: token.to_owned(), retry_count: options.retry_count })
+    }
+
+    /// Returns once the observation is durable on the node. A full node answers with status 507.
+    pub async fn put_observation(
+        &self,
+        parameters: &PutParameters,
+        media_type: &str,
+        payload: impl Into<Bytes>,
+    ) -> Result<PutResponse, Error> {
+        let request = self.build_request(Method::POST, &["observations"]).query(parameters);
+        let (status, body) = self.send_request(request.header(CONTENT_TYPE, media_type).body(payload.into())).await?;
+        Ok(PutResponse { is_new: status == StatusCode::CREATED, ..serde_json::from_slice(&body)? })
+    }
+
+    /// Status 404 means that this node does not hold the observation, not that it does not exist.
+    pub async fn get_observation(&self, id: &str) -> Result<Observation, Error> {
+        self.get_json(&["observations", id]).await
+    }
+
+    /// Returns the payload after verifying it against `header.payload_hash`.
+    pub async fn get_payload(&self, header: &Header) -> Result<Bytes, Error> {
+        let request = self.build_request(Method::GET, &["observations", &header.id, "payload"]);
+        let (_, payload) = self.send_request(request).await?;
+        let actual = blake3::hash(&payload).to_string();
+        if actual != header.payload_hash {
+            return Err(Error::PayloadMismatch {
+                id: header.id.clone(),
+                expected: header.payload_hash.clone(),
+                actual,
+            });
+        }
+        Ok(payload)
+    }
+
+    pub async fn get_explanation(&self, id: &str) -> Result<Explanation, Error> {
+        self.get_json(&["observations", id, "explanation"]).await
+    }
+
+    pub async fn list_observations(&self, parameters: &ListParameters) -> Result<Page, Error> {
+        self.fetch_json(self.build_request(Method::GET, &["observations"]).query(parameters)).await
+    }
+
+    pub async fn query_area(&self, query: &QueryRequest) -> Result<Answer, Error> {
+        self.fetch_json(self.build_request(Method::POST, &["query"]).json(query)).await
+    }
+
+    pub async fn list_areas(&self) -> Result<AreaCollection, Error> {
+        self.get_json(&["areas"]).await
+    }
+
+    /// Creates or replaces the intent `name`, and returns it once it is durable.
+    pub async fn put_intent(&self, name: &str, intent: &Intent) -> Result<Intent, Error> {
+        self.fetch_json(self.build_request(Method::PUT, &["intents", name]).json(intent)).await
+    }
+
+    pub async fn get_intent(&self, name: &str) -> Result<Intent, Error> {
+        self.get_json(&["intents", name]).await
+    }
+
+    pub async fn list_intents(&self) -> Result<IntentList, Error> {
+        self.get_json(&["intents"]).await
+    }
+
+    /// Returns false if the intent did not exist, which includes a retry after a lost response.
+    pub async fn delete_intent(&self, name: &str) -> Result<bool, Error> {
+        match self.send_request(self.build_request(Method::DELETE, &["intents", name])).await {
+            Err(error) if error.get_status() == Some(404) => Ok(false),
+            result => result.map(|_| true),
+        }
+    }
+
+    pub async fn put_position(&self, position: Position) -> Result<(), Error> {
+        self.send_request(self.build_request(Method::PUT, &["position"]).json(&position)).await.map(drop)
+    }
+
+    pub async fn get_status(&self) -> Result<Status, Error> {
+        self.get_json(&["status"]).await
+    }
+
+    pub async fn get_fleet(&self) -> Result<Fleet, Error> {
+        self.get_json(&["fleet"]).await
+    }
+
+    /// Hands signed operator records to the node, which spreads them over its links. Needs the `admin` scope.
+    pub async fn publish_records(&self, records: impl IntoIterator<Item: AsRef<[u8]>>) -> Result<(), Error> {
+        let body = OperatorRecords { records: records.into_iter().map(hex::encode).collect() };
+        self.send_request(self.build_request(Method::POST, &["admin", "records"]).json(&body)).await.map(drop)
+    }
+
+    fn build_request(&self, method: Method, path_segments: &[&str]) -> RequestBuilder {
+        let mut url = self.base_url.clone();
+        url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().push("v1").extend(path_segments);
+        self.http.request(method, url).bearer_auth(&self.token)
+    }
+
+    async fn get_json<T: DeserializeOwned>(&self, path_segments: &[&str]) -> Result<T, Error> {
+        self.fetch_json(self.build_request(Method::GET, path_segments)).await
+    }
+
+    async fn fetch_json<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {
+        Ok(serde_json::from_slice(&self.send_request(request).await?.1)?)
+    }
+
+    async fn send_request(&self, request: RequestBuilder) -> Result<(StatusCode, Bytes), Error> {
+        let request = request.build()?;
+        let mut delay = FIRST_RETRY_DELAY;
+        for _ in 0..self.retry_count {
+            match self.send_once(request.try_clone().expect("request bodies are in memory")).await {
+                Err(error) if error.is_transient() => tokio::time::sleep(delay).await,
+                result => return result,
+            }
+            delay = MAX_RETRY_DELAY.min(delay * 2);
+        }
+        self.send_once(request).await
+    }
+
+    async fn send_once(&self, request: reqwest::Request) -> Result<(StatusCode, Bytes), Error> {
+        let response = self.http.execute(request).await?;
+        let (status, body) = (response.status(), response.bytes().await?);
+        if status.is_success() {
+            return Ok((status, body));
+        }
+        // A reverse proxy answers with a body of its own.
+        let problem = serde_json::from_slice(&body)
+            .unwrap_or_else(|_| Problem::new(status, format!("{:.200}", String::from_utf8_lossy(&body))));
+        Err(Error::Api(Box::new(problem)))
+    }
+}

@@ -1,0 +1,159 @@
+//! Observations: putting, reading, listing and explaining them.
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+use utoipa::{IntoParams, ToSchema};
+
+/// Describes the payload of a put. The same parameters, media type and payload on the same node give the same id.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct PutParameters {
+    pub kind: String,
+    /// Degrees north, WGS 84.
+    pub lat: f64,
+    /// Degrees east, WGS 84.
+    pub lon: f64,
+    /// RFC 3339, with an offset. Stored in milliseconds.
+    pub captured_at: Timestamp,
+    /// The radius of the observed ground. Default 0: only the cell that contains the position.
+    pub radius_m: Option<f64>,
+    /// In (0, 1]. Default 1.
+    pub importance: Option<f64>,
+    /// A JSON object of at most 1,024 bytes.
+    pub properties: Option<String>,
+}
+
+impl PutParameters {
+    pub fn new(kind: impl Into<String>, lat: f64, lon: f64, captured_at: Timestamp) -> Self {
+        Self { kind: kind.into(), lat, lon, captured_at, radius_m: None, importance: None, properties: None }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct PutResponse {
+    pub id: String,
+    /// False if the node already held the observation. HTTP carries it as status 201 or 200.
+    #[serde(skip)]
+    pub is_new: bool,
+}
+
+/// The immutable description of an observation.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Header {
+    /// The BLAKE3 hash of the encoded header, in hexadecimal.
+    pub id: String,
+    /// The name of the node that captured it.
+    pub source: String,
+    pub captured_at: Timestamp,
+    pub kind: String,
+    pub lat: f64,
+    pub lon: f64,
+    pub radius_m: f64,
+    pub importance: f64,
+    pub media_type: String,
+    #[schema(value_type = Object)]
+    pub properties: Map<String, Value>,
+    pub size_bytes: u64,
+    /// The BLAKE3 hash of the payload, in hexadecimal.
+    pub payload_hash: String,
+}
+
+/// How far an observation has come, as far as the answering node knows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    /// Only its origin is known to hold it.
+    Local,
+    InTransit,
+    /// Two stations have synced it.
+    Saved,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Observation {
+    #[serde(flatten)]
+    pub header: Header,
+    pub state: State,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", content = "coordinates")]
+pub enum PointGeometry {
+    /// Longitude, then latitude.
+    Point([f64; 2]),
+}
+
+/// The `type` member of a GeoJSON object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub enum GeoJsonType {
+    Feature,
+    FeatureCollection,
+}
+
+/// An observation as a GeoJSON Feature.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Feature<P> {
+    pub r#type: GeoJsonType,
+    pub id: String,
+    pub geometry: PointGeometry,
+    pub properties: P,
+}
+
+/// Filters of the archive listing.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ListParameters {
+    /// `west,south,east,north` in degrees. A west above east crosses the antimeridian.
+    pub bbox: Option<String>,
+    /// A capture time, or an inclusive interval `start/end` with `..` for an open end, in RFC 3339.
+    pub datetime: Option<String>,
+    pub kind: Option<String>,
+    pub source: Option<String>,
+    /// The `next_cursor` or `resume_cursor` of an earlier page from the same node.
+    pub cursor: Option<String>,
+    /// The page size, from 1 to 10,000. Default 1,000.
+    pub limit: Option<usize>,
+}
+
+/// One page of the archive listing: a GeoJSON FeatureCollection in order of arrival at the node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Page {
+    pub r#type: GeoJsonType,
+    pub features: Vec<Feature<Header>>,
+    /// Null on the last page. A page that is not the last may be short or empty.
+    pub next_cursor: Option<String>,
+    /// Lists what arrives after this page, also when it is the last.
+    pub resume_cursor: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum StorageClass {
+    Cache,
+    /// Eviction cannot delete it.
+    Custody,
+}
+
+/// Where an observation is known to be, and how the answering node scores it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Explanation {
+    pub id: String,
+    pub state: State,
+    pub storage_class: Option<StorageClass>,
+    /// Stations with an unrevoked receipt.
+    pub receipted_by: Vec<String>,
+    /// Nodes that acknowledged it, or on which it is booked.
+    pub carried_by: Vec<String>,
+    /// Its value summed over its cells, whatever else exists.
+    pub own_value: f64,
+    /// The value that it adds, weighted by known demand.
+    pub expected_gain: f64,
+    pub archive_term: f64,
+    /// `(expected_gain + archive_term) / size_bytes`.
+    pub score: f64,
+    /// Why it is or is not being sent.
+    pub reason: String,
+}

@@ -1,0 +1,140 @@
+//! The state of one node, and of the fleet as that node has heard it.
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::Position;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Robot,
+    Satellite,
+    Station,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    pub node: String,
+    pub role: Role,
+    pub version: String,
+    /// The node's clock.
+    pub time: Timestamp,
+    /// A station that has not yet compared state with a peer, or is still recovering what it lost.
+    pub catching_up: bool,
+    /// The latest put or custody offer was refused for lack of space.
+    pub full: bool,
+    pub observation_count: u64,
+    pub position: Option<Position>,
+    pub backlog: Backlog,
+    pub storage: Storage,
+    pub removals: Removals,
+    pub counters: Counters,
+    /// Aliases of this node's unsaved observations whose only known copy was corrupt.
+    pub lost: Vec<String>,
+    /// The peers that are connected now.
+    pub open_links: Vec<String>,
+    pub last_contact_at: Option<Timestamp>,
+    pub manifest_number: u64,
+    pub plan_number: u64,
+    /// The end of this node's last scheduled contact.
+    pub plan_expires_at: Option<Timestamp>,
+    /// Passes that took place, latest first.
+    pub recent_passes: Vec<Pass>,
+    /// Scheduled passes that have not ended, earliest first.
+    pub coming_passes: Vec<Pass>,
+    /// Conditions that need an operator's attention.
+    pub warnings: Vec<String>,
+}
+
+/// The unsaved observations in this node's custody.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Backlog {
+    pub count: u64,
+    pub bytes: u64,
+    pub oldest_unsaved_age_s: Option<f64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Storage {
+    pub capacity_bytes: u64,
+    pub custody_bytes: u64,
+    pub cache_bytes: u64,
+    /// Partial payloads, and space granted to puts and transfers in progress.
+    pub partial_bytes: u64,
+}
+
+/// Payloads removed since the start, by reason.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Removals {
+    pub evicted: u64,
+    pub evicted_partial: u64,
+    pub quarantined: u64,
+}
+
+/// Totals since the start.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Counters {
+    pub refused_put_count: u64,
+    pub refused_offer_count: u64,
+    pub released_count: u64,
+    pub lapsed_lease_count: u64,
+    pub rejected_record_count: u64,
+    pub control_bytes_sent: u64,
+    pub payload_bytes_sent: u64,
+    pub payload_bytes_received: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Pass {
+    pub peer: String,
+    pub start_at: Timestamp,
+    pub end_at: Timestamp,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Fleet {
+    /// The H3 resolution of the cells.
+    pub cell_resolution: u8,
+    pub kinds: Vec<Kind>,
+    pub nodes: Vec<FleetNode>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Kind {
+    pub name: String,
+    pub weight: f64,
+    pub half_life_s: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct FleetNode {
+    pub name: String,
+    pub role: Role,
+    pub revoked: bool,
+    /// Null if no health record of that node has reached the answering node.
+    pub health: Option<Health>,
+}
+
+/// What a node last reported about itself.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Health {
+    pub reported_at: Timestamp,
+    pub observation_count: u64,
+    pub backlog_count: u64,
+    pub backlog_bytes: u64,
+    pub used_bytes: u64,
+    pub capacity_bytes: u64,
+    pub position: Option<Position>,
+    pub lost_count: u64,
+    pub plan_expires_at: Option<Timestamp>,
+}
+
+/// Manifests, plans and retractions that the operator has signed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct OperatorRecords {
+    /// The signed bytes of each record, in hexadecimal.
+    pub records: Vec<String>,
+}
