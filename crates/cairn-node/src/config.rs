@@ -1,0 +1,253 @@
+//! A node's own settings: the `node.toml` of its bundle. Fleet-wide settings are in the manifest.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use cairn_core::config::{Policy, Tuning};
+use serde::{Deserialize, Serialize};
+use toml::de::{DeTable, DeValue};
+
+use crate::emulation::EmulationConfig;
+use crate::fleet::files::replace_file;
+
+pub const DEFAULT_API_ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 7700);
+pub const DEFAULT_MAX_PAYLOAD_BYTES: u32 = 64 << 20;
+const PAYLOAD_LIMIT_BYTES: u32 = 1 << 30;
+const MIN_STORAGE_BYTES: u64 = 1 << 16;
+const MIN_TOKEN_LENGTH: usize = 16;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The name under which the bundle's certificate is enrolled.
+    pub name: String,
+    /// [`Config::load`] resolves this and the other paths against the file's directory.
+    pub data_directory: PathBuf,
+    /// Bounds payloads, partial transfers and the index together.
+    pub storage_bytes: u64,
+    #[serde(default = "get_default_max_payload_bytes")]
+    pub max_payload_bytes: u32,
+    #[serde(default)]
+    pub policy: Policy,
+    #[serde(default)]
+    pub log_format: LogFormat,
+    /// Where to append the node's [`crate::event_log`].
+    pub event_log: Option<PathBuf>,
+    pub link: LinkConfig,
+    pub api: ApiConfig,
+    /// Omitted when default, so that an upgrade brings its own defaults.
+    #[serde(default, skip_serializing_if = "is_default_tuning")]
+    pub tuning: Tuning,
+    /// Set only by a test cluster.
+    pub emulation: Option<EmulationConfig>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogFormat {
+    #[default]
+    Text,
+    Json,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LinkConfig {
+    /// The UDP address of the QUIC endpoint.
+    pub listen: SocketAddr,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ApiConfig {
+    #[serde(default = "get_default_api_address")]
+    pub listen: SocketAddr,
+    pub tokens: Vec<Token>,
+    /// Required unless `listen` is a loopback address.
+    pub tls: Option<TlsFiles>,
+}
+
+/// PEM files.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsFiles {
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Token {
+    pub secret: String,
+    pub scope: Scope,
+}
+
+impl std::fmt::Debug for Token {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Token").field("scope", &self.scope).finish_non_exhaustive()
+    }
+}
+
+/// Each scope includes the lower ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Scope {
+    Read,
+    Write,
+    Admin,
+}
+
+impl ApiConfig {
+    /// Returns the least privileged token that grants `scope`.
+    pub fn find_token(&self, scope: Scope) -> Option<&str> {
+        let token = self.tokens.iter().filter(|token| token.scope >= scope).min_by_key(|token| token.scope)?;
+        Some(&token.secret)
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{field} {problem}")]
+pub struct InvalidField {
+    /// A dotted TOML key.
+    field: &'static str,
+    problem: String,
+}
+
+impl Config {
+    /// Returns the defaults, with a random token for each scope and an ephemeral link port.
+    pub fn new(name: impl Into<String>, storage_bytes: u64) -> Self {
+        let tokens = [Scope::Read, Scope::Write, Scope::Admin]
+            .map(|scope| Token { secret: hex::encode(rand::random::<[u8; 20]>()), scope });
+        Self {
+            name: name.into(),
+            data_directory: "data".into(),
+            storage_bytes,
+            max_payload_bytes: DEFAULT_MAX_PAYLOAD_BYTES,
+            policy: Policy::default(),
+            log_format: LogFormat::default(),
+            event_log: None,
+            link: LinkConfig { listen: (Ipv4Addr::UNSPECIFIED, 0).into() },
+            api: ApiConfig { listen: DEFAULT_API_ADDRESS, tokens: tokens.into(), tls: None },
+            tuning: Tuning::default(),
+            emulation: None,
+        }
+    }
+
+    pub fn load(path: &Path) -> Result<Self> {
+        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let mut config = Self::parse(&text).with_context(|| path.display().to_string())?;
+        let directory = path.parent().unwrap_or(Path::new(""));
+        let tls_paths = config.api.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
+        for path in tls_paths.chain(&mut config.event_log).chain([&mut config.data_directory]) {
+            *path = directory.join(&*path);
+        }
+        Ok(config)
+    }
+
+    /// Replaces `path` atomically. The file holds tokens, so its mode is 0600.
+    pub fn save(&self, path: &Path) -> Result<()> {
+        replace_file(path, self.to_toml()?.as_bytes())
+    }
+
+    pub(crate) fn to_toml(&self) -> Result<String> {
+        self.validate().with_context(|| format!("node {:?}", self.name))?;
+        Ok(toml::to_string(self)?)
+    }
+
+    fn parse(text: &str) -> Result<Self> {
+        let config: Self = toml::from_str(text)?;
+        if let Err(error) = config.validate() {
+            let document = DeValue::Table(DeTable::parse(text)?.into_inner());
+            let span = error.field.split('.').try_fold((&document, 0), |(table, _), key| {
+                table.get(key).map(|value| (value.get_ref(), value.span().start))
+            });
+            let line_number = text[..span.map_or(0, |(_, offset)| offset)].matches('\n').count() + 1;
+            bail!("line {line_number}: {error}");
+        }
+        Ok(config)
+    }
+
+    fn validate(&self) -> Result<(), InvalidField> {
+        let reject = |field, problem| Err(InvalidField { field, problem });
+        let Self { storage_bytes, max_payload_bytes, api: ApiConfig { listen, tokens, tls }, .. } = self;
+        if *storage_bytes < MIN_STORAGE_BYTES {
+            return reject("storage_bytes", format!("{storage_bytes} is below the minimum of {MIN_STORAGE_BYTES}"));
+        }
+        if !(1..=PAYLOAD_LIMIT_BYTES).contains(max_payload_bytes) {
+            return reject("max_payload_bytes", format!("{max_payload_bytes} is outside 1 to {PAYLOAD_LIMIT_BYTES}"));
+        }
+        if !listen.ip().is_loopback() && tls.is_none() {
+            return reject("api.listen", format!("{listen} is not a loopback address, so [api.tls] is required"));
+        }
+        if tokens.is_empty() {
+            return reject("api.tokens", "is empty, so no client could connect".into());
+        }
+        for (index, Token { secret, .. }) in tokens.iter().enumerate() {
+            if secret.len() < MIN_TOKEN_LENGTH || !secret.bytes().all(|byte| byte.is_ascii_graphic()) {
+                let problem = format!("needs a secret of at least {MIN_TOKEN_LENGTH} visible ASCII characters");
+                return reject("api.tokens", format!("entry {} {problem}", index + 1));
+            }
+            if tokens[..index].iter().any(|earlier| earlier.secret == *secret) {
+                return reject("api.tokens", format!("entry {} repeats the secret of an earlier entry", index + 1));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn get_default_max_payload_bytes() -> u32 {
+    DEFAULT_MAX_PAYLOAD_BYTES
+}
+
+fn get_default_api_address() -> SocketAddr {
+    DEFAULT_API_ADDRESS
+}
+
+fn is_default_tuning(tuning: &Tuning) -> bool {
+    *tuning == Tuning::default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MINIMAL: &str = r#"name = "robot-1"
+data_directory = "data"
+storage_bytes = 1_000_000
+[link]
+listen = "0.0.0.0:7701"
+[api]
+tokens = [{ secret = "0123456789abcdef", scope = "write" }]
+"#;
+
+    #[test]
+    fn defaults_are_safe_and_windows_text_is_accepted() {
+        let config = Config::parse(MINIMAL).unwrap();
+        assert!(config.api.listen.ip().is_loopback());
+        assert_eq!(config.max_payload_bytes, 64 << 20);
+        assert_eq!(config.api.find_token(Scope::Read), Some("0123456789abcdef"));
+        assert_eq!(config.api.find_token(Scope::Admin), None);
+        assert!(!format!("{config:?}").contains("0123456789abcdef"));
+        assert_eq!(Config::parse(&format!("\u{feff}{}", MINIMAL.replace('\n', "\r\n"))).unwrap(), config);
+    }
+
+    #[test]
+    fn errors_name_the_file_line_and_field() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("node.toml");
+        for (original, replacement, expected) in [
+            ("1_000_000", "12", ["line 3", "storage_bytes 12"]),
+            ("1_000_000", "\"big\"", ["line 3", "storage_bytes"]),
+            ("[link]", "polcy = 1\n[link]", ["line 4", "polcy"]),
+            ("[link]", "max_payload_bytes = 0\n[link]", ["line 4", "max_payload_bytes 0"]),
+            ("[api]", "[api]\nlisten = \"0.0.0.0:80\"", ["line 7", "api.listen 0.0.0.0:80"]),
+            ("0123456789abcdef", "short", ["line 7", "api.tokens entry 1"]),
+            ("write", "root", ["line 7", "root"]),
+        ] {
+            std::fs::write(&path, MINIMAL.replace(original, replacement)).unwrap();
+            let message = format!("{:#}", Config::load(&path).unwrap_err());
+            assert!(message.contains("node.toml") && expected.iter().all(|part| message.contains(part)), "{message}");
+        }
+    }
+}

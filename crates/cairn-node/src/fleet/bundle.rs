@@ -1,0 +1,75 @@
+//! A bundle: the directory that holds everything one node needs to start.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use cairn_core::fleet::NodeId;
+use cairn_core::record::Record;
+use rustls_pki_types::pem::PemObject;
+use rustls_pki_types::{CertificateDer, PrivateKeyDer};
+
+use super::certificates::{extract_node, extract_public_key, read_key};
+use super::pages::PageSet;
+use super::{Assembler, Keyring};
+use crate::config::Config;
+
+pub const CONFIG_FILE: &str = "node.toml";
+pub const KEY_FILE: &str = "node.key";
+pub const CERTIFICATE_FILE: &str = "node.crt";
+pub const CA_FILE: &str = "ca.crt";
+pub const MANIFEST_FILE: &str = "manifest.records";
+pub const PLAN_FILE: &str = "plan.records";
+
+/// What mutual TLS needs.
+pub struct Credentials {
+    pub certificate: CertificateDer<'static>,
+    pub ca_certificate: CertificateDer<'static>,
+    pub private_key: PrivateKeyDer<'static>,
+}
+
+pub struct Bundle {
+    pub config: Config,
+    pub id: NodeId,
+    pub credentials: Credentials,
+    pub keyring: Arc<Keyring>,
+    /// Holds the bundle's manifest and plan slice. Newer pages are in the data directory, and the core restores them.
+    pub assembler: Assembler,
+    /// The driver publishes these to the core at the start, so that peers do not resend them.
+    pub manifest_records: Vec<Record>,
+}
+
+impl Bundle {
+    pub fn load(directory: &Path) -> Result<Self> {
+        let config = Config::load(&directory.join(CONFIG_FILE))?;
+        let (certificate_path, key_path) = (directory.join(CERTIFICATE_FILE), directory.join(KEY_FILE));
+        let credentials = Credentials {
+            certificate: read_pem(&certificate_path)?,
+            ca_certificate: read_pem(&directory.join(CA_FILE))?,
+            private_key: read_pem(&key_path)?,
+        };
+        let (key, certificate_path) = (read_key(&key_path)?, certificate_path.display());
+        let id = extract_node(&credentials.certificate).with_context(|| certificate_path.to_string())?;
+        let is_certified = extract_public_key(&credentials.certificate)? == key.verifying_key();
+        ensure!(is_certified, "{} is not the key of {certificate_path}", key_path.display());
+
+        let keyring = Arc::new(Keyring::new(key, extract_public_key(&credentials.ca_certificate).context(CA_FILE)?));
+        let manifest = PageSet::read(&directory.join(MANIFEST_FILE), &*keyring)?;
+        let slice = PageSet::read(&directory.join(PLAN_FILE), &*keyring)?;
+        let manifest_records = manifest.iter().cloned().collect();
+        let assembler = Assembler::new(id, keyring.clone(), manifest, slice)?;
+        let (name, owner) = (&config.name, &assembler.get_fleet().nodes[id.index()].name);
+        ensure!(name == owner, "{CONFIG_FILE} has name {name:?}, but {certificate_path} belongs to {owner:?}");
+        Ok(Self { config, id, credentials, keyring, assembler, manifest_records })
+    }
+}
+
+/// Prepares the data directory of the bundle in `bundle_directory`, for a new or replaced disk. It erases nothing.
+pub fn initialize_data_directory(bundle_directory: &Path) -> Result<()> {
+    let config = Config::load(&bundle_directory.join(CONFIG_FILE))?;
+    Ok(std::fs::create_dir_all(&config.data_directory)?)
+}
+
+fn read_pem<T: PemObject>(path: &Path) -> Result<T> {
+    T::from_pem_file(path).with_context(|| format!("cannot read {}", path.display()))
+}

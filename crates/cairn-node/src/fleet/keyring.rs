@@ -1,0 +1,77 @@
+//! A node's own key, and the keys and addresses of its peers.
+
+use std::net::SocketAddr;
+use std::sync::OnceLock;
+
+use anyhow::{Context, Result, ensure};
+use cairn_core::fleet::NodeId;
+use cairn_core::record::{SIGNATURE_BYTES, Signer};
+use ed25519_dalek::{Signature, SigningKey, VerifyingKey};
+use parking_lot::RwLock;
+use rustls_pki_types::CertificateDer;
+
+use super::certificates::{extract_node, extract_public_key};
+use super::manifest::MemberEntry;
+
+/// The real [`Signer`]. Its [`super::Assembler`] updates it when the manifest changes.
+pub struct Keyring {
+    own_key: SigningKey,
+    operator_key: VerifyingKey,
+    peers: RwLock<Vec<Peer>>,
+}
+
+struct Peer {
+    entry: MemberEntry,
+    /// Newest first. Decompressed on first use, because a robot hears from few of the fleet's nodes.
+    keys: OnceLock<Box<[VerifyingKey]>>,
+}
+
+impl Peer {
+    fn get_keys(&self) -> &[VerifyingKey] {
+        self.keys.get_or_init(|| self.entry.keys.iter().rev().filter_map(|key| key[..].try_into().ok()).collect())
+    }
+}
+
+impl Keyring {
+    pub(super) fn new(own_key: SigningKey, operator_key: VerifyingKey) -> Self {
+        Self { own_key, operator_key, peers: RwLock::default() }
+    }
+
+    pub(super) fn set_members(&self, members: Vec<MemberEntry>) {
+        *self.peers.write() = members.into_iter().map(|entry| Peer { entry, keys: OnceLock::new() }).collect();
+    }
+
+    /// Returns the link address of `node`. A node without one dials, and is never dialed.
+    pub fn get_address(&self, node: NodeId) -> Option<SocketAddr> {
+        self.peers.read().get(node.index())?.entry.address.parse().ok()
+    }
+
+    /// Returns the node that `certificate` names, if it may have a link. The caller has verified the chain to the CA.
+    ///
+    /// A key that the manifest lacks is accepted: the CA certified it, so it is from a manifest that is still to arrive.
+    pub fn authenticate_peer(&self, certificate: &CertificateDer<'_>) -> Result<NodeId> {
+        let (node, key) = (extract_node(certificate)?, extract_public_key(certificate)?);
+        let peers = self.peers.read();
+        let peer = peers.get(node.index()).with_context(|| format!("node index {} is not in the manifest", node.0))?;
+        let MemberEntry { name, keys, revoked_from, .. } = &peer.entry;
+        ensure!(revoked_from.is_none(), "node {name:?} is revoked");
+        let is_replaced = keys.iter().rev().skip(1).any(|replaced| replaced[..] == key.as_bytes()[..]);
+        ensure!(!is_replaced, "node {name:?} presented a replaced key");
+        Ok(node)
+    }
+}
+
+impl Signer for Keyring {
+    fn sign(&self, message: &[u8]) -> [u8; SIGNATURE_BYTES] {
+        ed25519_dalek::Signer::sign(&self.own_key, message).to_bytes()
+    }
+
+    /// Replaced keys and the keys of revoked nodes still verify, so that their history stays replicable.
+    fn verify(&self, author: NodeId, message: &[u8], signature: &[u8; SIGNATURE_BYTES]) -> bool {
+        let is_valid = |key: &VerifyingKey| key.verify_strict(message, &Signature::from_bytes(signature)).is_ok();
+        if author == NodeId::OPERATOR {
+            return is_valid(&self.operator_key);
+        }
+        self.peers.read().get(author.index()).is_some_and(|peer| peer.get_keys().iter().any(is_valid))
+    }
+}

@@ -1,0 +1,288 @@
+//! The manifest and its pages. Tags and role codes are frozen; a later release may only add to them.
+
+use std::cmp::Reverse;
+use std::collections::HashSet;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use cairn_core::Timestamp;
+use cairn_core::fleet::{Area, Fleet, Member, NodeId, Retractions, Role};
+use cairn_core::grid::{Position, Resolution};
+use cairn_core::record::{Audience, MAX_RECORD_BYTES};
+use cairn_core::value::{Kind, MAX_KIND_COUNT, ValueModel};
+use geo::{LineString, Polygon};
+use prost::Message;
+
+use super::pages::{PageSet, Section};
+
+/// Frozen: page `n` starts at node index `n * MEMBERS_PER_PAGE`. A revocation resends one page, of about 9 KB.
+const MEMBERS_PER_PAGE: usize = 128;
+const RETRACTIONS_PER_PAGE: usize = 1024;
+/// A page of areas is closed at this size: a quarter of a second on a robot's link.
+const AREA_PAGE_BYTES: usize = 64 << 10;
+const MAX_AREA_BYTES: usize = MAX_RECORD_BYTES - 2 * AREA_PAGE_BYTES;
+/// A role's code is its index here.
+const ROLES: [Role; 3] = [Role::Robot, Role::Satellite, Role::Station];
+
+/// What the operator decides for the whole fleet.
+#[derive(Clone, Debug)]
+pub struct FleetSettings {
+    /// A clock that reads earlier than this is wrong.
+    pub created_at: Timestamp,
+    pub cycle_ms: i64,
+    pub model: ValueModel,
+    pub areas: Vec<Area>,
+}
+
+#[derive(Clone, Default)]
+pub struct Manifest {
+    settings: SettingsPage,
+    pub members: Vec<MemberEntry>,
+    pub retractions: Vec<RetractionEntry>,
+    areas: Vec<AreaEntry>,
+}
+
+#[derive(Clone, Message)]
+struct SettingsPage {
+    #[prost(int64, tag = "1")]
+    created_at: Timestamp,
+    #[prost(int64, tag = "2")]
+    cycle_ms: i64,
+    #[prost(uint32, tag = "3")]
+    cell_resolution: u32,
+    #[prost(message, repeated, tag = "4")]
+    kinds: Vec<KindEntry>,
+}
+
+#[derive(Clone, Message)]
+struct KindEntry {
+    #[prost(string, tag = "1")]
+    name: String,
+    #[prost(double, tag = "2")]
+    weight: f64,
+    #[prost(double, tag = "3")]
+    half_life_s: f64,
+}
+
+/// A page of members, retractions or areas.
+#[derive(Message)]
+struct ListPage<T: Message + Default + std::fmt::Debug> {
+    #[prost(message, repeated, tag = "1")]
+    entries: Vec<T>,
+}
+
+#[derive(Clone, Message)]
+pub struct MemberEntry {
+    #[prost(string, tag = "1")]
+    pub name: String,
+    #[prost(uint32, tag = "2")]
+    role_code: u32,
+    /// `IP:port`, or empty.
+    #[prost(string, tag = "3")]
+    pub address: String,
+    /// Ed25519 public keys, oldest first. Only the last opens links.
+    #[prost(bytes = "bytes", repeated, tag = "4")]
+    pub keys: Vec<Bytes>,
+    /// Present if the node is revoked: its observations from this time on are retracted.
+    #[prost(int64, optional, tag = "5")]
+    pub revoked_from: Option<Timestamp>,
+}
+
+impl MemberEntry {
+    pub fn new(name: String, role: Role, address: String) -> Self {
+        let role_code = ROLES.iter().take_while(|other| **other != role).count() as u32;
+        Self { name, role_code, address, keys: Vec::new(), revoked_from: None }
+    }
+
+    /// A role of a later release reads as a revoked robot: it keeps its index and gets no links.
+    pub fn to_member(&self) -> Member {
+        let role = ROLES.get(self.role_code as usize).copied();
+        let is_revoked = self.revoked_from.is_some() || role.is_none();
+        Member { name: self.name.clone(), role: role.unwrap_or(Role::Robot), is_revoked }
+    }
+}
+
+/// Retracts the observation `id` or, if that is empty, those of `source` in `[start_at, end_at)`.
+#[derive(Clone, PartialEq, Eq, Hash, Message)]
+pub struct RetractionEntry {
+    #[prost(bytes = "bytes", tag = "1")]
+    pub id: Bytes,
+    #[prost(uint32, tag = "2")]
+    pub source: u32,
+    #[prost(int64, tag = "3")]
+    pub start_at: Timestamp,
+    #[prost(int64, tag = "4")]
+    pub end_at: Timestamp,
+}
+
+#[derive(Clone, Message)]
+struct AreaEntry {
+    #[prost(string, tag = "1")]
+    name: String,
+    #[prost(message, repeated, tag = "2")]
+    rings: Vec<RingEntry>,
+}
+
+#[derive(Clone, Message)]
+struct RingEntry {
+    /// Longitude and latitude pairs in 1e-7 degrees, each the wrapping difference from the previous vertex.
+    #[prost(sint32, repeated, tag = "1")]
+    deltas: Vec<i32>,
+    /// A hole belongs to the latest ring that is not one.
+    #[prost(bool, tag = "2")]
+    is_hole: bool,
+}
+
+impl RingEntry {
+    fn from_ring(ring: &LineString, is_hole: bool) -> Result<Self> {
+        let (mut previous, mut deltas) = (Position::default(), Vec::new());
+        for vertex in ring {
+            let position = Position::from_degrees(vertex.y, vertex.x)?;
+            deltas
+                .extend([position.lon_e7.wrapping_sub(previous.lon_e7), position.lat_e7.wrapping_sub(previous.lat_e7)]);
+            previous = position;
+        }
+        Ok(Self { deltas, is_hole })
+    }
+
+    fn to_ring(&self) -> LineString {
+        let mut position = Position::default();
+        let vertices = self.deltas.as_chunks().0.iter().map(|[lon_delta, lat_delta]| {
+            position.lon_e7 = position.lon_e7.wrapping_add(*lon_delta);
+            position.lat_e7 = position.lat_e7.wrapping_add(*lat_delta);
+            (position.lon(), position.lat())
+        });
+        vertices.collect()
+    }
+}
+
+impl AreaEntry {
+    fn from_area(area: &Area) -> Result<Self> {
+        let rings = area.geometry.iter().flat_map(|polygon| {
+            let holes = polygon.interiors().iter().map(|hole| RingEntry::from_ring(hole, true));
+            std::iter::once(RingEntry::from_ring(polygon.exterior(), false)).chain(holes)
+        });
+        let entry = Self { name: area.name.clone(), rings: rings.collect::<Result<_>>()? };
+        let size_bytes = entry.encoded_len();
+        ensure!(size_bytes <= MAX_AREA_BYTES, "its {size_bytes} encoded bytes exceed {MAX_AREA_BYTES}; simplify it");
+        Ok(entry)
+    }
+
+    fn to_area(&self, resolution: Resolution) -> Area {
+        let mut polygons: Vec<Polygon> = Vec::with_capacity(1);
+        for ring in &self.rings {
+            match polygons.last_mut() {
+                Some(polygon) if ring.is_hole => polygon.interiors_push(ring.to_ring()),
+                _ => polygons.push(Polygon::new(ring.to_ring(), Vec::new())),
+            }
+        }
+        Area::new(self.name.clone(), geo::MultiPolygon(polygons), resolution)
+    }
+}
+
+impl Manifest {
+    pub fn new(FleetSettings { created_at, cycle_ms, model, areas }: FleetSettings) -> Result<Self> {
+        ensure!(cycle_ms > 0, "cycle_ms {cycle_ms} is not positive");
+        let cell_resolution = u8::from(model.resolution).into();
+        let settings = SettingsPage { created_at, cycle_ms, cell_resolution, kinds: Vec::new() };
+        let mut manifest = Self { settings, ..Self::default() };
+        manifest.merge_kinds(&model.kinds)?;
+        manifest.set_areas(&areas)?;
+        Ok(manifest)
+    }
+
+    /// Updates the kinds with the same names and appends the others. None is removed, so a `KindId` is stable.
+    pub fn merge_kinds(&mut self, kinds: &[Kind]) -> Result<()> {
+        let entries = &mut self.settings.kinds;
+        for Kind { name, weight, half_life_s } in kinds.iter().cloned() {
+            let entry = KindEntry { name, weight, half_life_s };
+            match entries.iter_mut().find(|existing| existing.name == entry.name) {
+                Some(existing) => *existing = entry,
+                None => entries.push(entry),
+            }
+        }
+        ensure!(entries.len() <= MAX_KIND_COUNT, "{} kinds exceed the limit of {MAX_KIND_COUNT}", entries.len());
+        Ok(())
+    }
+
+    pub fn set_areas(&mut self, areas: &[Area]) -> Result<()> {
+        let encode_area = |area| AreaEntry::from_area(area).with_context(|| format!("area {:?}", area.name));
+        self.areas = areas.iter().map(encode_area).collect::<Result<_>>()?;
+        Ok(())
+    }
+
+    pub fn find_node(&self, name: &str) -> Result<NodeId> {
+        let index = self.members.iter().position(|member| member.name == name);
+        Ok(NodeId(index.with_context(|| format!("node {name:?} is not in the manifest"))? as u16))
+    }
+
+    /// Returns the page bodies of each section.
+    pub fn encode_sections(&self) -> [(Section, Vec<Vec<u8>>); 4] {
+        let mut page_bytes = 0;
+        let area_pages = self.areas.split_inclusive(|area| {
+            page_bytes += area.encoded_len();
+            let is_full = page_bytes >= AREA_PAGE_BYTES;
+            page_bytes = if is_full { 0 } else { page_bytes };
+            is_full
+        });
+        [
+            (Section::Members, self.members.chunks(MEMBERS_PER_PAGE).map(encode_list).collect()),
+            (Section::Settings, vec![self.settings.encode_to_vec()]),
+            (Section::Retractions, self.retractions.chunks(RETRACTIONS_PER_PAGE).map(encode_list).collect()),
+            (Section::Areas, area_pages.map(encode_list).collect()),
+        ]
+    }
+
+    pub fn decode(pages: &PageSet) -> Result<Self> {
+        let settings = pages.decode_section(Section::Settings, Audience::All)?.into_iter().next();
+        let mut manifest =
+            Self { settings: settings.context("the manifest has no settings page")?.1, ..Self::default() };
+        for (_, ListPage { entries }) in pages.decode_section(Section::Members, Audience::All)? {
+            let is_full = entries.len() == MEMBERS_PER_PAGE;
+            manifest.members.extend(entries);
+            // Later pages wait for the full version of this one; otherwise their node indexes would shift.
+            if !is_full {
+                break;
+            }
+        }
+        for (_, ListPage { entries }) in pages.decode_section(Section::Retractions, Audience::All)? {
+            manifest.retractions.extend::<Vec<RetractionEntry>>(entries);
+        }
+        // An area that moved between pages appears twice until both have arrived. The newer page wins.
+        let mut area_pages = pages.decode_section::<ListPage<AreaEntry>>(Section::Areas, Audience::All)?;
+        area_pages.sort_by_key(|(version, _)| Reverse(*version));
+        let mut names = HashSet::new();
+        let areas = area_pages.into_iter().flat_map(|(_, page)| page.entries);
+        manifest.areas = areas.filter(|area| names.insert(area.name.clone())).collect();
+        Ok(manifest)
+    }
+
+    pub fn to_fleet(&self) -> Result<Fleet> {
+        let SettingsPage { created_at, cycle_ms, cell_resolution, kinds } = self.settings.clone();
+        let resolution = Resolution::try_from(u8::try_from(cell_resolution)?)?;
+        let kinds = kinds.into_iter().map(|KindEntry { name, weight, half_life_s }| Kind { name, weight, half_life_s });
+        let mut retractions = Retractions::default();
+        for entry in &self.retractions {
+            if let Some(prefix) = entry.id.first_chunk() {
+                retractions.id_prefixes.insert(u64::from_be_bytes(*prefix));
+            } else {
+                retractions.periods.push((NodeId(entry.source.try_into()?), entry.start_at..entry.end_at));
+            }
+        }
+        for (member, index) in self.members.iter().zip(0..) {
+            retractions.periods.extend(member.revoked_from.map(|cutoff| (NodeId(index), cutoff..Timestamp::MAX)));
+        }
+        Ok(Fleet {
+            created_at,
+            cycle_ms,
+            nodes: self.members.iter().map(MemberEntry::to_member).collect(),
+            model: ValueModel { resolution, kinds: kinds.collect() },
+            areas: self.areas.iter().map(|area| area.to_area(resolution)).collect(),
+            retractions,
+        })
+    }
+}
+
+fn encode_list<T: Message + Default + Clone + std::fmt::Debug>(entries: &[T]) -> Vec<u8> {
+    ListPage { entries: entries.to_vec() }.encode_to_vec()
+}

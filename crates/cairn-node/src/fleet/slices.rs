@@ -1,0 +1,104 @@
+//! Slices of the contact plan, and their pages. Tags are frozen; a later release may only add to them.
+
+use std::collections::HashMap;
+
+use anyhow::{Context, Result, ensure};
+use cairn_core::Timestamp;
+use cairn_core::fleet::{NodeId, Role};
+use cairn_core::plan::Contact;
+use cairn_core::record::Audience;
+use prost::Message;
+
+use super::pages::{PageSet, Section};
+
+/// About 80 KB. The worst case, a distinct link and the longest varints in every contact, is 550 KB.
+const CONTACTS_PER_PAGE: usize = 8192;
+
+/// Consecutive contacts of a slice, by start time.
+#[derive(Message)]
+struct PlanPage {
+    /// The number of pages in this version of the slice. Pages beyond it are left over from a longer plan.
+    #[prost(uint32, tag = "1")]
+    page_count: u32,
+    #[prost(message, repeated, tag = "2")]
+    links: Vec<LinkEntry>,
+    /// Per contact: milliseconds since the previous start (the epoch for the first), duration in milliseconds,
+    /// `node_a`, `node_b`, and an index into `links`.
+    #[prost(int64, repeated, tag = "3")]
+    rows: Vec<i64>,
+}
+
+#[derive(Clone, Copy, Message)]
+struct LinkEntry {
+    #[prost(uint64, tag = "1")]
+    rate_ab_bps: u64,
+    #[prost(uint64, tag = "2")]
+    rate_ba_bps: u64,
+    #[prost(bool, tag = "3")]
+    is_half_duplex: bool,
+    #[prost(float, tag = "4")]
+    delay_ms: f32,
+    #[prost(float, tag = "5")]
+    loss: f32,
+}
+
+/// Returns the audience of the slice that `node` applies.
+pub fn get_plan_audience(node: NodeId, role: Role) -> Audience {
+    if role == Role::Station { Audience::Stations } else { Audience::Node(node) }
+}
+
+/// Returns at least one page body, so that an empty slice also replaces its predecessor.
+pub fn encode_slice<'a>(contacts_by_start: impl Iterator<Item = &'a Contact>) -> Vec<Vec<u8>> {
+    let contacts: Vec<_> = contacts_by_start.collect();
+    let page_count = contacts.len().div_ceil(CONTACTS_PER_PAGE).max(1) as u32;
+    let mut chunks = contacts.chunks(CONTACTS_PER_PAGE);
+    (0..page_count).map(|_| encode_page(chunks.next().unwrap_or_default(), page_count)).collect()
+}
+
+fn encode_page(contacts: &[&Contact], page_count: u32) -> Vec<u8> {
+    let mut page = PlanPage { page_count, ..PlanPage::default() };
+    let (mut link_indexes, mut previous_start_at) = (HashMap::new(), 0);
+    for contact in contacts {
+        let Contact { start_at, end_at, rate_ab_bps, rate_ba_bps, is_half_duplex, delay_ms, loss, .. } = **contact;
+        let link = LinkEntry { rate_ab_bps, rate_ba_bps, is_half_duplex, delay_ms, loss };
+        let link_index = *link_indexes.entry(link.encode_to_vec()).or_insert_with(|| {
+            page.links.push(link);
+            page.links.len() as i64 - 1
+        });
+        let (node_a, node_b) = (contact.node_a.0.into(), contact.node_b.0.into());
+        page.rows.extend([start_at - previous_start_at, end_at - start_at, node_a, node_b, link_index]);
+        previous_start_at = start_at;
+    }
+    page.encode_to_vec()
+}
+
+/// Returns the contacts of a slice by start time. Where the version changes from one page to the next, the later page
+/// contributes only the contacts that start after those before it, so a partial update never lists a pass twice.
+pub fn decode_slice(pages: &PageSet, audience: Audience) -> Result<Vec<Contact>> {
+    let pages = pages.decode_section::<PlanPage>(Section::Plan, audience)?;
+    let page_count = pages.first().map_or(0, |(_, page)| page.page_count as usize);
+    let mut contacts: Vec<Contact> = Vec::new();
+    for same_version in pages[..page_count.min(pages.len())].chunk_by(|left, right| left.0 == right.0) {
+        let covered_until = contacts.last().map(|contact| contact.start_at);
+        for (_, page) in same_version {
+            contacts.extend(decode_page(page)?.into_iter().filter(|contact| Some(contact.start_at) > covered_until));
+        }
+    }
+    contacts.shrink_to_fit();
+    Ok(contacts)
+}
+
+fn decode_page(page: &PlanPage) -> Result<Vec<Contact>> {
+    let (rows, remainder) = page.rows.as_chunks();
+    ensure!(remainder.is_empty(), "a plan page ends with an incomplete contact");
+    let mut start_at: Timestamp = 0;
+    let decode_row = |&[start_delta_ms, duration_ms, node_a, node_b, link_index]: &[i64; 5]| {
+        let link = page.links.get(link_index as usize).with_context(|| format!("link index {link_index} is undefined"));
+        let LinkEntry { rate_ab_bps, rate_ba_bps, is_half_duplex, delay_ms, loss } = *link?;
+        let (node_a, node_b) = (NodeId(node_a.try_into()?), NodeId(node_b.try_into()?));
+        start_at = start_at.saturating_add(start_delta_ms);
+        let end_at = start_at.saturating_add(duration_ms);
+        Ok(Contact { start_at, end_at, node_a, node_b, rate_ab_bps, rate_ba_bps, is_half_duplex, delay_ms, loss })
+    };
+    rows.iter().map(decode_row).collect()
+}

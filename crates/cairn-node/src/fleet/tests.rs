@@ -1,0 +1,188 @@
+use std::os::unix::fs::PermissionsExt;
+
+use cairn_core::fleet::{Area, NodeId, Role};
+use cairn_core::grid::Resolution;
+use cairn_core::plan::Contact;
+use cairn_core::record::{Record, Signer};
+use cairn_core::value::{Kind, ValueModel};
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
+use tempfile::TempDir;
+
+use super::*;
+use crate::config::Config;
+
+const STATION: NodeId = NodeId(0);
+const SATELLITE: NodeId = NodeId(1);
+const ROBOT: NodeId = NodeId(2);
+
+fn build_kind(name: &str, weight: f64) -> Kind {
+    Kind { name: name.into(), weight, half_life_s: 3600.0 }
+}
+
+fn build_areas(indexes: std::ops::Range<u32>) -> Vec<Area> {
+    let geometry = geo::wkt!(MULTIPOLYGON(
+        ((-150.123456 68.0, -150.0 68.0, -150.0 68.1, -150.123456 68.0), (-150.02 68.01, -150.01 68.01, -150.01 68.02, -150.02 68.01)),
+        ((179.9 -70.0, -179.9 -70.0, -179.9 -70.1, 179.9 -70.0))
+    ));
+    indexes.map(|index| Area::new(format!("area-{index}"), geometry.clone(), Resolution::Ten)).collect()
+}
+
+fn build_enrolment(name: &str, role: Role) -> Enrolment {
+    Enrolment { role, address: Some(([127, 0, 0, 1], 9).into()), config: Config::new(name, 1 << 30) }
+}
+
+/// Contacts alternate between the robot and the station, one a minute.
+fn build_contacts(minutes: std::ops::Range<i64>) -> Vec<Contact> {
+    let build_contact = |minute| Contact {
+        start_at: minute * 60_000,
+        end_at: minute * 60_000 + 30_001,
+        node_a: if minute % 2 == 0 { ROBOT } else { STATION },
+        node_b: SATELLITE,
+        rate_ab_bps: 2_000_000 + minute as u64 % 3,
+        rate_ba_bps: 0,
+        is_half_duplex: minute % 5 == 0,
+        delay_ms: 8.5,
+        loss: 0.005,
+    };
+    minutes.map(build_contact).collect()
+}
+
+fn create_fleet() -> (TempDir, Operator) {
+    let directory = tempfile::tempdir().unwrap();
+    let model = ValueModel { resolution: Resolution::Ten, kinds: vec![build_kind("scan", 1.0)] };
+    let settings = FleetSettings { created_at: 1000, cycle_ms: 6_000_000, model, areas: build_areas(0..2000) };
+    let mut operator = Operator::create(directory.path(), settings).unwrap();
+    let nodes = [("station", Role::Station), ("satellite", Role::Satellite), ("robot", Role::Robot)];
+    for (name, role) in nodes {
+        operator.add_nodes(vec![build_enrolment(name, role)]).unwrap();
+    }
+    (directory, operator)
+}
+
+fn load_bundle(operator: &Operator, name: &str) -> Bundle {
+    Bundle::load(&operator.get_bundle_directory(name)).unwrap()
+}
+
+fn apply_records(bundle: &mut Bundle, records: &[Record]) -> Changes {
+    records.iter().for_each(|record| bundle.assembler.apply_record(record).unwrap());
+    bundle.assembler.take_changes()
+}
+
+#[test]
+fn bundles_hold_the_manifest_and_only_their_slice() {
+    let (directory, mut operator) = create_fleet();
+    let contacts = build_contacts(0..20_000);
+    operator.set_plan(&contacts).unwrap();
+    drop(operator);
+    let operator = Operator::open(directory.path()).unwrap();
+    assert_eq!(operator.list_contacts().unwrap(), contacts);
+
+    let (station, mut robot) = (load_bundle(&operator, "station"), load_bundle(&operator, "robot"));
+    assert_eq!(station.assembler.get_plan().contacts(), contacts);
+    assert!(robot.assembler.get_plan().contacts().iter().eq(contacts.iter().step_by(2)));
+    let fleet = station.assembler.get_fleet();
+    assert_eq!((fleet.get_role(robot.id), fleet.areas.len()), (Some(Role::Robot), 2000));
+    assert_eq!(fleet.areas[1999].geometry, build_areas(0..1)[0].geometry);
+    assert_eq!(robot.keyring.get_address(STATION), Some(([127, 0, 0, 1], 9).into()));
+
+    let changes = apply_records(&mut robot, &operator.list_records());
+    assert!(changes.fleet.is_none() && changes.plan.is_none());
+    for file_name in ["node.key", "node.toml"] {
+        let metadata = operator.get_bundle_directory("robot").join(file_name).metadata().unwrap();
+        assert_eq!(metadata.permissions().mode() & 0o777, 0o600);
+    }
+}
+
+#[test]
+fn revocation_is_one_small_record_and_keeps_history() {
+    let (_directory, mut operator) = create_fleet();
+    let (mut station, robot) = (load_bundle(&operator, "station"), load_bundle(&operator, "robot"));
+    assert_eq!(station.keyring.authenticate_peer(&robot.credentials.certificate).unwrap(), ROBOT);
+    operator.revoke_node("robot", 5000).unwrap();
+    let mut records = operator.list_records();
+    records.retain(|record| !station.manifest_records.contains(record));
+    assert!(records.len() == 1 && records[0].as_bytes().len() < 400);
+
+    let fleet = apply_records(&mut station, &records).fleet.unwrap();
+    assert_eq!((fleet.get_role(ROBOT), &fleet.retractions.periods[..]), (None, &[(ROBOT, 5000..i64::MAX)][..]));
+    assert!(station.keyring.authenticate_peer(&robot.credentials.certificate).is_err());
+    assert!(station.keyring.verify(ROBOT, b"history", &robot.keyring.sign(b"history")));
+    assert!(!station.keyring.verify(SATELLITE, b"history", &robot.keyring.sign(b"history")));
+    assert!(!station.keyring.verify(NodeId::OPERATOR, b"history", &robot.keyring.sign(b"history")));
+}
+
+#[test]
+fn replaced_key_verifies_signatures_but_opens_no_link() {
+    let (_directory, mut operator) = create_fleet();
+    let (mut station, old) = (load_bundle(&operator, "station"), load_bundle(&operator, "robot"));
+    operator.replace_key("robot").unwrap();
+    let new = load_bundle(&operator, "robot");
+    assert!(station.keyring.authenticate_peer(&new.credentials.certificate).is_ok());
+    apply_records(&mut station, &operator.list_records());
+    assert!(station.keyring.authenticate_peer(&old.credentials.certificate).is_err());
+    assert_eq!(station.keyring.authenticate_peer(&new.credentials.certificate).unwrap(), ROBOT);
+    assert!([old, new].iter().all(|robot| station.keyring.verify(ROBOT, b"id", &robot.keyring.sign(b"id"))));
+}
+
+#[test]
+fn records_converge_in_any_order_through_consistent_states() {
+    let (_directory, mut operator) = create_fleet();
+    operator.set_plan(&build_contacts(0..30_000)).unwrap();
+    let stations: Vec<_> = (0..5).map(|_| load_bundle(&operator, "station")).collect();
+    let mut records = Vec::new();
+    for round in 1..3 {
+        let names = (0..130).map(|index| format!("robot-{round}-{index}"));
+        operator.add_nodes(names.map(|name| build_enrolment(&name, Role::Robot)).collect()).unwrap();
+        let kinds = [build_kind("note", 3.0), build_kind("scan", round.into())];
+        operator.update_settings(&kinds, Some(&build_areas(round * 500..2000))).unwrap();
+        operator.retract_ids(&[[round as u8; 32]]).unwrap();
+        operator.set_plan(&build_contacts(i64::from(round) * 6000..30_000)).unwrap();
+        records.extend(operator.list_records());
+    }
+    let expected = operator.get_fleet().unwrap();
+    assert_eq!(expected.model.kinds, [build_kind("scan", 2.0), build_kind("note", 3.0)]);
+    for (mut station, seed) in stations.into_iter().zip(0..) {
+        records.shuffle(&mut rand::rngs::StdRng::seed_from_u64(seed));
+        for record in records.chunks(1) {
+            let changes = apply_records(&mut station, record);
+            assert!(changes.fleet.is_none_or(|fleet| expected.nodes.starts_with(&fleet.nodes)));
+            assert!(changes.plan.is_none_or(|plan| plan.contacts().is_sorted_by(|a, b| a.start_at < b.start_at)));
+        }
+        let fleet = station.assembler.get_fleet();
+        assert_eq!((&fleet.nodes, &fleet.model), (&expected.nodes, &expected.model));
+        assert_eq!((fleet.areas.len(), fleet.retractions.id_prefixes.len()), (1000, 2));
+        assert_eq!(station.assembler.get_plan().contacts(), build_contacts(12_000..30_000));
+    }
+}
+
+#[test]
+fn invalid_enrolment_changes_nothing() {
+    let (directory, mut operator) = create_fleet();
+    let records = operator.list_records();
+    let undersized = Enrolment { config: Config::new("tiny", 1), ..build_enrolment("tiny", Role::Robot) };
+    let misnamed = ["Robot", "../escape", "", "..", "valid"].map(|name| build_enrolment(name, Role::Robot));
+    for invalid in misnamed.into_iter().chain([undersized]) {
+        assert!(operator.add_nodes(vec![build_enrolment("valid", Role::Robot), invalid]).is_err());
+        assert!(operator.list_records() == records && !operator.get_bundle_directory("valid").exists());
+    }
+    assert_eq!(directory.path().read_dir().unwrap().count(), 5);
+}
+
+#[test]
+fn mismatched_or_truncated_bundle_is_refused() {
+    let ((_directory, operator), (_other_directory, other)) = (create_fleet(), create_fleet());
+    let read_file = |owner: &Operator, name, file| std::fs::read(owner.get_bundle_directory(name).join(file)).unwrap();
+    for (file_name, content, expected) in [
+        ("manifest.records", read_file(&other, "robot", "manifest.records"), "not signed by this fleet's operator"),
+        ("manifest.records", read_file(&operator, "robot", "manifest.records")[..999].to_vec(), "truncated"),
+        ("node.key", read_file(&operator, "station", "node.key"), "is not the key of"),
+        ("node.toml", read_file(&operator, "station", "node.toml"), "belongs to \"robot\""),
+    ] {
+        let (directory, original) = (operator.get_bundle_directory("robot"), read_file(&operator, "robot", file_name));
+        std::fs::write(directory.join(file_name), content).unwrap();
+        let message = format!("{:#}", Bundle::load(&directory).err().unwrap());
+        assert!(message.contains(expected), "{message}");
+        std::fs::write(directory.join(file_name), original).unwrap();
+    }
+}
