@@ -1,0 +1,300 @@
+//! The facts that the simulator and the cluster record during a run.
+//!
+//! Times are true scenario seconds, not a node's clock. Byte counts are as on the wire, so scaled on a cluster with a
+//! payload scale. `observation`, `contact` and `visit` are row indexes of the scenario. Facts may be recorded in any
+//! order, except where a method says otherwise. The scenario's faults need no recording.
+
+use std::ops::Range;
+
+use cairn_core::Timestamp;
+use cairn_core::driver::{Transfer, TransferClass};
+use cairn_core::fleet::{NodeId, Role};
+use cairn_core::item::ByteRange;
+use cairn_core::storage::StorageClass;
+use roaring::RoaringBitmap;
+use rustc_hash::FxHashMap;
+
+use super::{Answer, Mismatch, Overtaking, PutStatus, RunSettings};
+use crate::scenario::Scenario;
+
+/// One recorder per node. [`History::finish`] turns it into a [`super::Run`].
+pub struct History {
+    pub settings: RunSettings,
+    /// By node index. Each is `Send` and shares nothing, so a driver may move them out and put them back.
+    pub nodes: Vec<NodeRecorder>,
+}
+
+impl History {
+    pub fn new(scenario: &Scenario, settings: RunSettings) -> Self {
+        Self {
+            nodes: scenario.iter_nodes().map(|node| NodeRecorder::new(scenario, &settings, node)).collect(),
+            settings,
+        }
+    }
+
+    pub fn get_recorder(&mut self, node: NodeId) -> &mut NodeRecorder {
+        &mut self.nodes[node.index()]
+    }
+}
+
+/// A transfer as its sender's driver polled it, whether or not it arrived.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Departure {
+    pub contact: u32,
+    pub observation: u32,
+    pub time_s: f64,
+    pub class: TransferClass,
+    pub score: f32,
+    /// See [`Transfer::ranked_at`].
+    pub ranked_s: f64,
+    /// See [`Transfer::eligible_at`].
+    pub eligible_s: Option<f64>,
+}
+
+impl Departure {
+    /// `node_time` is the reading of the sender's clock at `time_s`.
+    pub fn new(contact: u32, observation: u32, time_s: f64, node_time: Timestamp, transfer: &Transfer) -> Self {
+        let to_seconds = |time: Timestamp| time_s - node_time.saturating_sub(time).max(0) as f64 / 1000.0;
+        let (ranked_s, eligible_s) = (to_seconds(transfer.ranked_at), transfer.eligible_at.map(to_seconds));
+        Self { contact, observation, time_s, class: transfer.class, score: transfer.score, ranked_s, eligible_s }
+    }
+}
+
+/// A payload, or a range of one, that arrived.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Arrival {
+    pub contact: u32,
+    pub sender: NodeId,
+    pub observation: u32,
+    /// When the first byte left.
+    pub start_s: f64,
+    /// When the last byte arrived.
+    pub end_s: f64,
+    pub range: ByteRange,
+    /// The bytes of `range` that the receiver already held.
+    pub duplicate_bytes: u32,
+    pub class: TransferClass,
+    pub score: f32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum EventKind {
+    StoredInCustody,
+    StoredInCache,
+    MovedToCustody,
+    MovedToCache,
+    Deleted,
+    Lost,
+    /// A robot sent it to any node, or a satellite sent it to a station.
+    Forwarded,
+}
+
+/// A change to one observation at one node, in 8 bytes.
+#[derive(Clone, Copy)]
+pub(super) struct StoreEvent {
+    observation_and_kind: u32,
+    pub time_ms: u32,
+}
+
+impl StoreEvent {
+    pub fn observation(self) -> u32 {
+        self.observation_and_kind >> 4
+    }
+
+    pub fn kind(self) -> EventKind {
+        use EventKind::*;
+        [StoredInCustody, StoredInCache, MovedToCustody, MovedToCache, Deleted, Lost, Forwarded]
+            [self.observation_and_kind as usize & 15]
+    }
+}
+
+pub(super) fn to_milliseconds(time_s: f64) -> u32 {
+    (time_s * 1000.0 + 0.5) as u32
+}
+
+/// Totals for one direction of one contact. The recorders of both ends may hold a part.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Traffic {
+    pub wire_bytes: u64,
+    pub new_payload_bytes: u64,
+    pub duplicate_payload_bytes: u64,
+    pub first_payload_s: Option<f64>,
+}
+
+/// What the departures on one contact show.
+#[derive(Default)]
+pub(super) struct SendOrder {
+    is_forwarding: bool,
+    /// The departures that rank below every later one, oldest first.
+    lowest: Vec<Departure>,
+    pub worst_overtaking: Option<Overtaking>,
+    /// The departure with the earliest `eligible_s` on the first connection that had any.
+    pub first_eligible: Option<Departure>,
+    has_reconnected: bool,
+}
+
+/// Collects the facts about one node, in 8 bytes per change to its store.
+pub struct NodeRecorder {
+    pub(super) node: NodeId,
+    pub(super) events: Vec<StoreEvent>,
+    pub(super) puts: Vec<(u32, PutStatus)>,
+    pub(super) traffic: FxHashMap<(u32, NodeId), Traffic>,
+    pub(super) send_orders: FxHashMap<u32, SendOrder>,
+    pub(super) arrivals: Option<Vec<Arrival>>,
+    pub(super) answers: Vec<Answer>,
+    pub(super) mismatches: Vec<Mismatch>,
+    pub(super) downtime: Vec<Range<f64>>,
+    pub(super) final_contents: Option<RoaringBitmap>,
+    /// When a `clock_skew` fault steps this node's clock.
+    clock_steps_s: Vec<f64>,
+}
+
+impl NodeRecorder {
+    pub fn new(scenario: &Scenario, settings: &RunSettings, node: NodeId) -> Self {
+        let role = scenario.get_role(node);
+        let own_contacts = (0..).zip(&scenario.contacts).filter(|(_, contact)| contact.has_node(node));
+        let send_orders = own_contacts.map(|(index, contact)| {
+            let roles = (role, scenario.get_role(contact.get_peer(node)));
+            let is_forwarding = matches!(roles, (Role::Robot, _) | (Role::Satellite, Role::Station));
+            (index, SendOrder { is_forwarding, ..SendOrder::default() })
+        });
+        let skews = scenario.faults.iter().filter(|fault| fault.node == node && fault.is_clock_skew());
+        Self {
+            node,
+            events: Vec::new(),
+            puts: Vec::new(),
+            traffic: FxHashMap::default(),
+            send_orders: send_orders.collect(),
+            arrivals: settings.is_traced.then(Vec::new),
+            answers: Vec::new(),
+            mismatches: Vec::new(),
+            downtime: Vec::new(),
+            final_contents: None,
+            clock_steps_s: skews.flat_map(|fault| [fault.start_s, fault.get_period().end]).collect(),
+        }
+    }
+
+    /// Records the reply that the client got for a put.
+    pub fn record_put(&mut self, observation: u32, status: PutStatus) {
+        self.puts.push((observation, status));
+    }
+
+    /// Records that a put or a received range is verified and synced here. The arguments are those of `Event::Stored`.
+    pub fn record_stored(&mut self, time_s: f64, observation: u32, is_complete: bool, class: StorageClass) {
+        match (is_complete, class) {
+            (true, StorageClass::Custody) => self.push_event(time_s, observation, EventKind::StoredInCustody),
+            (true, StorageClass::Cache) => self.push_event(time_s, observation, EventKind::StoredInCache),
+            (false, StorageClass::Custody) => self.push_event(time_s, observation, EventKind::MovedToCustody),
+            (false, StorageClass::Cache) => {}
+        }
+    }
+
+    /// Records a durable `to_cache` or `to_custody`, on any node. At the origin, the first move to cache is the release.
+    pub fn record_class_change(&mut self, time_s: f64, observation: u32, class: StorageClass) {
+        let kind = if class == StorageClass::Custody { EventKind::MovedToCustody } else { EventKind::MovedToCache };
+        self.push_event(time_s, observation, kind);
+    }
+
+    /// Records that the node deleted a whole or partial payload.
+    pub fn record_deleted(&mut self, time_s: f64, observation: u32) {
+        self.push_event(time_s, observation, EventKind::Deleted);
+    }
+
+    /// Records that a payload was quarantined or found missing. Optional for losses to a `wipe` or `rollback` fault.
+    pub fn record_lost(&mut self, time_s: f64, observation: u32) {
+        self.push_event(time_s, observation, EventKind::Lost);
+    }
+
+    /// Records each `Event::LinkOpened`, in order with the contact's departures.
+    pub fn record_link_opened(&mut self, contact: u32) {
+        let order = self.send_orders.entry(contact).or_default();
+        order.lowest.clear();
+        order.has_reconnected = order.first_eligible.is_some();
+    }
+
+    /// Records a transfer that this node sends. Those of one contact must be recorded in the order polled.
+    pub fn record_departure(&mut self, mut departure: Departure) {
+        // An interval on the node's clock says nothing about true time before the clock's latest step.
+        for step_s in self.clock_steps_s.iter().filter(|step_s| **step_s <= departure.time_s) {
+            departure.ranked_s = departure.ranked_s.max(*step_s);
+            departure.eligible_s = departure.eligible_s.map(|eligible_s| eligible_s.max(*step_s));
+        }
+        let order = self.send_orders.entry(departure.contact).or_default();
+        if !order.has_reconnected && order.first_eligible.is_none_or(|first| departure.eligible_s < first.eligible_s) {
+            order.first_eligible = Some(departure);
+        }
+        let outranks = |other: &Departure| (departure.class, -departure.score) < (other.class, -other.score);
+        while order.lowest.pop_if(|earlier| !outranks(earlier)).is_some() {}
+        if let Some(lower) = order.lowest.last() {
+            let duration_s = lower.time_s - departure.ranked_s;
+            if duration_s > order.worst_overtaking.map_or(0.0, |worst| worst.duration_s) {
+                order.worst_overtaking = Some(Overtaking { observation: departure.observation, duration_s });
+            }
+        }
+        order.lowest.push(departure);
+        if order.is_forwarding {
+            self.push_event(departure.time_s, departure.observation, EventKind::Forwarded);
+        }
+    }
+
+    /// Records an arrival once, at either end of the contact. It implies [`Self::record_first_payload`] at `start_s`.
+    pub fn record_arrival(&mut self, arrival: Arrival) {
+        let traffic = self.traffic.entry((arrival.contact, arrival.sender)).or_default();
+        traffic.add(Traffic {
+            wire_bytes: 0,
+            new_payload_bytes: (arrival.range.len() as u64).saturating_sub(arrival.duplicate_bytes.into()),
+            duplicate_payload_bytes: arrival.duplicate_bytes.into(),
+            first_payload_s: Some(arrival.start_s),
+        });
+        if let Some(arrivals) = &mut self.arrivals {
+            arrivals.push(arrival);
+        }
+    }
+
+    /// Records that payload bytes of `sender` were on the link at `time_s`, at either end. The earliest time counts.
+    pub fn record_first_payload(&mut self, contact: u32, sender: NodeId, time_s: f64) {
+        let traffic = Traffic { first_payload_s: Some(time_s), ..Traffic::default() };
+        self.traffic.entry((contact, sender)).or_default().add(traffic);
+    }
+
+    /// Adds to the bytes that `sender` put on the link, packet headers included, at either end.
+    pub fn record_wire_bytes(&mut self, contact: u32, sender: NodeId, wire_bytes: u64) {
+        self.traffic.entry((contact, sender)).or_default().wire_bytes += wire_bytes;
+    }
+
+    /// Records the answer to an entry's query. A query that failed has none.
+    pub fn record_answer(&mut self, answer: Answer) {
+        self.answers.push(answer);
+    }
+
+    /// Records that the client got something other than what was put. Leave the observation out of the answer.
+    pub fn record_mismatch(&mut self, mismatch: Mismatch) {
+        self.mismatches.push(mismatch);
+    }
+
+    /// Records a period in which the process did not run, beyond its faults' own: the time that a restart took.
+    pub fn record_downtime(&mut self, period_s: Range<f64>) {
+        self.downtime.push(period_s);
+    }
+
+    /// Records the observations that are whole and intact in the store after the run, also if the node is down.
+    pub fn record_final_contents(&mut self, observations: impl IntoIterator<Item = u32>) {
+        let mut observations: Vec<u32> = observations.into_iter().collect();
+        observations.sort_unstable();
+        self.final_contents = Some(observations.into_iter().collect());
+    }
+
+    fn push_event(&mut self, time_s: f64, observation: u32, kind: EventKind) {
+        let observation_and_kind = observation << 4 | kind as u32;
+        self.events.push(StoreEvent { observation_and_kind, time_ms: to_milliseconds(time_s) });
+    }
+}
+
+impl Traffic {
+    pub fn add(&mut self, other: Self) {
+        self.wire_bytes += other.wire_bytes;
+        self.new_payload_bytes += other.new_payload_bytes;
+        self.duplicate_payload_bytes += other.duplicate_payload_bytes;
+        self.first_payload_s = self.first_payload_s.into_iter().chain(other.first_payload_s).reduce(f64::min);
+    }
+}

@@ -1,0 +1,78 @@
+//! When nodes ran and links worked.
+
+use std::ops::Range;
+
+use cairn_core::fleet::NodeId;
+use cairn_core::plan::ContactPlan;
+
+use super::{ContactRow, Fault, Scenario};
+
+/// The scenario's schedule less its faults.
+pub struct Availability<'a> {
+    scenario: &'a Scenario,
+    /// By node index.
+    downtime: Vec<Vec<Range<f64>>>,
+    faults: Vec<Vec<&'a Fault>>,
+}
+
+impl<'a> Availability<'a> {
+    /// `measured_downtime` adds to the periods of the faults that stop a node.
+    pub fn new(scenario: &'a Scenario, measured_downtime: &[(NodeId, Range<f64>)]) -> Self {
+        let (mut downtime, mut faults) = (vec![vec![]; scenario.nodes.len()], vec![vec![]; scenario.nodes.len()]);
+        for fault in &scenario.faults {
+            faults[fault.node.index()].push(fault);
+            downtime[fault.node.index()].extend(fault.stops_node().then(|| fault.get_period()));
+        }
+        for (node, period) in measured_downtime {
+            downtime[node.index()].push(period.clone());
+        }
+        Self { scenario, downtime, faults }
+    }
+
+    pub fn get_faults(&self, node: NodeId) -> &[&'a Fault] {
+        &self.faults[node.index()]
+    }
+
+    /// Returns whether `node` ran from `tolerance_s` before `time_s` until `tolerance_s` after it.
+    pub fn is_running(&self, node: NodeId, time_s: f64, tolerance_s: f64) -> bool {
+        let mut periods = self.downtime[node.index()].iter();
+        periods.all(|period| time_s + tolerance_s < period.start || period.end <= time_s - tolerance_s)
+    }
+
+    /// Returns the period and rate factor of each link fault that applies to `contact`.
+    pub fn iter_link_faults(&self, contact: &ContactRow) -> impl Iterator<Item = (Range<f64>, f64)> {
+        let faults = self.get_faults(contact.node_a).iter().chain(self.get_faults(contact.node_b));
+        faults.filter_map(|fault| Some((fault.get_period(), fault.get_rate_factor(contact)?)))
+    }
+
+    /// Returns the product of the factors of the link faults that apply to `contact` at any time in `period`.
+    pub fn get_rate_factor(&self, contact: &ContactRow, period: Range<f64>) -> f64 {
+        let faults = self.iter_link_faults(contact);
+        faults.filter(|(other, _)| other.start < period.end && period.start < other.end).map(|fault| fault.1).product()
+    }
+
+    /// Returns the periods of the run, in order, in which `contact` was open, carried packets, and both nodes ran.
+    pub fn list_working_periods(&self, contact: &ContactRow) -> Vec<Range<f64>> {
+        let link_outages = self.iter_link_faults(contact).filter(|(_, factor)| *factor == 0.0).map(|fault| fault.0);
+        let node_outages = self.downtime[contact.node_a.index()].iter().chain(&self.downtime[contact.node_b.index()]);
+        let mut outages: Vec<_> = link_outages.chain(node_outages.cloned()).collect();
+        let end_s = if contact.loss < 1.0 { contact.end_s.min(self.scenario.settings.duration_s) } else { 0.0 };
+        outages.push(end_s..f64::INFINITY);
+        outages.sort_by(|left, right| left.start.total_cmp(&right.start));
+        let (mut periods, mut start_s) = (Vec::new(), contact.start_s.max(0.0));
+        for outage in outages {
+            periods.extend((start_s < outage.start).then_some(start_s..outage.start));
+            start_s = start_s.max(outage.end);
+        }
+        periods
+    }
+
+    /// Returns the working periods as a plan whose times are milliseconds from the scenario's start.
+    pub fn to_working_plan(&self) -> ContactPlan {
+        let contacts = self.scenario.contacts.iter().flat_map(|contact| {
+            let periods = self.list_working_periods(contact).into_iter();
+            periods.map(|period| ContactRow { start_s: period.start, end_s: period.end, ..*contact }.to_contact(0))
+        });
+        ContactPlan::new(contacts.collect())
+    }
+}

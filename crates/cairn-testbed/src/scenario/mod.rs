@@ -1,0 +1,221 @@
+//! A scenario: a fleet, its contact schedule, its workload and its faults. `docs/scenarios.md` defines the files.
+//!
+//! Fields that end in `_s` are seconds from [`Settings::start_at`]. Contacts, observations and visits are identified by
+//! their index, and a [`NodeId`] is an index into [`Scenario::nodes`].
+
+mod availability;
+mod read;
+mod settings;
+mod write;
+
+use std::ops::Range;
+
+use cairn_core::Timestamp;
+use cairn_core::fleet::{Area, Fleet, Member, NodeId, Retractions, Role};
+use cairn_core::grid::Position;
+use cairn_core::plan::{Contact, ContactPlan};
+use cairn_core::value::KindId;
+
+pub use availability::Availability;
+pub use read::{NameIndex, read_areas, read_contacts, read_nodes};
+pub use settings::Settings;
+pub use write::{write_contacts, write_nodes};
+
+/// About 46 days. Histories store times as 32-bit milliseconds.
+pub const MAX_DURATION_S: f64 = 4_000_000.0;
+/// Histories store an observation's index in 28 bits.
+pub const MAX_OBSERVATION_COUNT: usize = 1 << 28;
+
+pub const ROLES: [(&str, Role); 3] =
+    [("robot", Role::Robot), ("satellite", Role::Satellite), ("station", Role::Station)];
+const DUPLEX_MODES: [(&str, bool); 2] = [("full", false), ("half", true)];
+
+const NODE_COLUMNS: [&str; 3] = ["node", "role", "storage_bytes"];
+const CONTACT_COLUMNS: [&str; 9] =
+    ["start_s", "end_s", "node_a", "node_b", "rate_ab_bps", "rate_ba_bps", "duplex", "delay_ms", "loss"];
+const OBSERVATION_COLUMNS: [&str; 8] =
+    ["time_s", "robot", "kind", "lat", "lon", "radius_m", "importance", "size_bytes"];
+const VISIT_COLUMNS: [&str; 5] = ["robot", "area", "declared_s", "expected_s", "entry_s"];
+const FAULT_COLUMNS: [&str; 6] = ["start_s", "end_s", "fault", "node", "peer", "value"];
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub settings: Settings,
+    pub nodes: Vec<NodeRow>,
+    /// Sorted by `start_s`.
+    pub contacts: Vec<ContactRow>,
+    /// Sorted by `time_s`.
+    pub observations: Vec<Observation>,
+    pub areas: Vec<Area>,
+    pub visits: Vec<Visit>,
+    pub faults: Vec<Fault>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct NodeRow {
+    pub name: String,
+    pub role: Role,
+    pub storage_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct ContactRow {
+    pub start_s: f64,
+    pub end_s: f64,
+    pub node_a: NodeId,
+    pub node_b: NodeId,
+    pub rate_ab_bps: u64,
+    pub rate_ba_bps: u64,
+    pub is_half_duplex: bool,
+    pub delay_ms: f32,
+    pub loss: f32,
+}
+
+impl ContactRow {
+    pub fn get_peer(&self, node: NodeId) -> NodeId {
+        self.to_contact(0).get_peer(node)
+    }
+
+    pub fn get_rate_bps(&self, sender: NodeId) -> u64 {
+        self.to_contact(0).get_rate_bps(sender)
+    }
+
+    pub fn has_node(&self, node: NodeId) -> bool {
+        self.node_a == node || self.node_b == node
+    }
+
+    /// `origin` is the time at which `start_s` would be zero.
+    pub fn to_contact(&self, origin: Timestamp) -> Contact {
+        let Self { node_a, node_b, rate_ab_bps, rate_ba_bps, is_half_duplex, delay_ms, loss, .. } = *self;
+        let [start_at, end_at] = [self.start_s, self.end_s].map(|time_s| add_seconds(origin, time_s));
+        Contact { start_at, end_at, node_a, node_b, rate_ab_bps, rate_ba_bps, is_half_duplex, delay_ms, loss }
+    }
+}
+
+fn add_seconds(origin: Timestamp, time_s: f64) -> Timestamp {
+    origin.saturating_add((time_s * 1000.0).round() as i64)
+}
+
+/// One capture, in 32 bytes.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Observation {
+    pub time_s: f64,
+    pub robot: NodeId,
+    pub kind: KindId,
+    pub position: Position,
+    pub radius_m: f32,
+    pub importance: f32,
+    pub size_bytes: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Visit {
+    pub robot: NodeId,
+    /// An index into [`Scenario::areas`].
+    pub area: usize,
+    /// `None` for an entry without notice.
+    pub notice: Option<Notice>,
+    /// `None` for an abandoned plan, whose intent is withdrawn at `expected_s`.
+    pub entry_s: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Notice {
+    pub declared_s: f64,
+    pub expected_s: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Fault {
+    pub start_s: f64,
+    /// `None` if the fault is permanent.
+    pub end_s: Option<f64>,
+    pub node: NodeId,
+    pub kind: FaultKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum FaultKind {
+    Kill,
+    Pause,
+    Wipe,
+    /// The node restarts with its data as it was `age_s` before the fault's start.
+    Rollback {
+        age_s: f64,
+    },
+    LinkDown {
+        peer: Option<NodeId>,
+    },
+    LinkSlow {
+        peer: Option<NodeId>,
+        rate_factor: f64,
+    },
+    ClockSkew {
+        offset_s: f64,
+    },
+    Corrupt {
+        payload_count: u32,
+    },
+}
+
+impl Fault {
+    /// The end is infinite for a permanent fault.
+    pub fn get_period(&self) -> Range<f64> {
+        self.start_s..self.end_s.unwrap_or(f64::INFINITY)
+    }
+
+    /// Returns whether the node's process does not run during the fault.
+    pub fn stops_node(&self) -> bool {
+        matches!(self.kind, FaultKind::Kill | FaultKind::Pause | FaultKind::Wipe | FaultKind::Rollback { .. })
+    }
+
+    pub fn is_clock_skew(&self) -> bool {
+        matches!(self.kind, FaultKind::ClockSkew { .. })
+    }
+
+    /// Returns the factor that a link fault applies to the rates of `contact` during its period: 0 for `link_down`.
+    pub fn get_rate_factor(&self, contact: &ContactRow) -> Option<f64> {
+        let (peer, rate_factor) = match self.kind {
+            FaultKind::LinkDown { peer } => (peer, 0.0),
+            FaultKind::LinkSlow { peer, rate_factor } => (peer, rate_factor),
+            _ => return None,
+        };
+        (contact.has_node(self.node) && peer.is_none_or(|peer| contact.has_node(peer))).then_some(rate_factor)
+    }
+}
+
+impl Scenario {
+    pub fn get_name(&self, node: NodeId) -> &str {
+        &self.nodes[node.index()].name
+    }
+
+    pub fn get_role(&self, node: NodeId) -> Role {
+        self.nodes[node.index()].role
+    }
+
+    pub fn iter_nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.nodes.len() as u16).map(NodeId)
+    }
+
+    pub fn iter_role(&self, role: Role) -> impl Iterator<Item = NodeId> + '_ {
+        self.iter_nodes().filter(move |node| self.get_role(*node) == role)
+    }
+
+    /// Returns what nodes are told in advance. The fleet counts as created at the scenario's start.
+    pub fn to_fleet(&self) -> Fleet {
+        let to_member = |node: &NodeRow| Member { name: node.name.clone(), role: node.role, is_revoked: false };
+        Fleet {
+            created_at: self.settings.start_at,
+            cycle_ms: add_seconds(0, self.settings.cycle_s),
+            nodes: self.nodes.iter().map(to_member).collect(),
+            model: self.settings.model.clone(),
+            areas: self.areas.clone(),
+            retractions: Retractions::default(),
+        }
+    }
+
+    /// Returns the published schedule. Its contacts have the same indexes as [`Self::contacts`].
+    pub fn to_contact_plan(&self) -> ContactPlan {
+        ContactPlan::new(self.contacts.iter().map(|contact| contact.to_contact(self.settings.start_at)).collect())
+    }
+}

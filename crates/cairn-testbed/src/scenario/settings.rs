@@ -1,0 +1,99 @@
+//! `scenario.toml`.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use cairn_core::Timestamp;
+use cairn_core::grid::Resolution;
+use cairn_core::value::{Kind, MAX_KIND_COUNT, ValueModel};
+use indexmap::IndexMap;
+use serde::{Deserialize, Serialize};
+
+use super::{MAX_DURATION_S, add_seconds};
+use crate::table::read_text;
+
+const DEFAULT_CYCLE_S: f64 = 6000.0;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Settings {
+    pub name: String,
+    pub start_at: Timestamp,
+    pub duration_s: f64,
+    /// Entries before this time do not count towards recall.
+    pub warmup_s: f64,
+    pub cycle_s: f64,
+    /// Its kinds are in file order.
+    pub model: ValueModel,
+}
+
+/// Unknown keys are ignored, because the format allows additions.
+#[derive(Serialize, Deserialize)]
+struct SettingsFile {
+    name: String,
+    /// A string or a TOML date-time.
+    start: toml::Value,
+    duration_s: f64,
+    warmup_s: f64,
+    cell_resolution: u8,
+    cycle_s: Option<f64>,
+    kinds: IndexMap<String, KindTable>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct KindTable {
+    weight: f64,
+    half_life_s: f64,
+}
+
+impl Settings {
+    pub fn read(path: &Path) -> Result<Self> {
+        Self::parse(&read_text(path)?).with_context(|| path.display().to_string())
+    }
+
+    fn parse(text: &str) -> Result<Self> {
+        let SettingsFile { name, start, duration_s, warmup_s, cell_resolution, cycle_s, kinds } = toml::from_str(text)?;
+        let start = start.as_str().map_or_else(|| start.to_string(), str::to_owned);
+        let Ok(start_time) = start.trim().parse::<jiff::Timestamp>() else {
+            bail!("start {start:?} is not a time with a UTC offset, such as \"2027-07-01T00:00:00Z\"");
+        };
+        let cycle_s = cycle_s.unwrap_or(DEFAULT_CYCLE_S);
+        for (key, value) in [("duration_s", duration_s), ("cycle_s", cycle_s)] {
+            ensure!((0.001..=MAX_DURATION_S).contains(&value), "{key} {value} is outside 0.001 to {MAX_DURATION_S}");
+        }
+        ensure!(warmup_s >= 0.0, "warmup_s {warmup_s} is not a non-negative number");
+        let Ok(resolution) = Resolution::try_from(cell_resolution) else {
+            bail!("cell_resolution {cell_resolution} is outside 0 to 15");
+        };
+        let kind_count = kinds.len();
+        ensure!((1..=MAX_KIND_COUNT).contains(&kind_count), "kinds has {kind_count} tables, not 1 to {MAX_KIND_COUNT}");
+        let parse_kind = |(name, KindTable { weight, half_life_s })| {
+            ensure!(weight.is_finite() && weight >= 0.0, "weight {weight} of kind {name:?} is negative or not finite");
+            ensure!(half_life_s > 0.0, "half_life_s {half_life_s} of kind {name:?} is not a positive number");
+            Ok(Kind { name, weight, half_life_s })
+        };
+        let model = ValueModel { resolution, kinds: kinds.into_iter().map(parse_kind).collect::<Result<_>>()? };
+        Ok(Self { name, start_at: start_time.as_millisecond(), duration_s, warmup_s, cycle_s, model })
+    }
+
+    pub fn to_toml(&self) -> Result<String> {
+        let to_table =
+            |kind: &Kind| (kind.name.clone(), KindTable { weight: kind.weight, half_life_s: kind.half_life_s });
+        Ok(toml::to_string(&SettingsFile {
+            name: self.name.clone(),
+            start: jiff::Timestamp::from_millisecond(self.start_at)?.to_string().into(),
+            duration_s: self.duration_s,
+            warmup_s: self.warmup_s,
+            cell_resolution: self.model.resolution.into(),
+            cycle_s: Some(self.cycle_s),
+            kinds: self.model.kinds.iter().map(to_table).collect(),
+        })?)
+    }
+
+    pub fn to_timestamp(&self, time_s: f64) -> Timestamp {
+        add_seconds(self.start_at, time_s)
+    }
+
+    pub fn to_seconds(&self, time: Timestamp) -> f64 {
+        time.saturating_sub(self.start_at) as f64 / 1000.0
+    }
+}

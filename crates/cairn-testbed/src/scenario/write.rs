@@ -1,0 +1,93 @@
+//! Writing of a scenario directory.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde_json::json;
+
+use super::*;
+use crate::table::{self, write_table};
+
+impl Scenario {
+    /// Writes the scenario's files into `directory`, replacing those of any scenario that is there.
+    pub fn write(&self, directory: &Path) -> Result<()> {
+        self.write_files(directory).with_context(|| format!("cannot write scenario {}", directory.display()))
+    }
+
+    fn write_files(&self, directory: &Path) -> Result<()> {
+        fs::create_dir_all(directory)?;
+        for name in ["nodes", "contacts", "observations", "visits", "faults"] {
+            table::remove_table(directory, name)?;
+        }
+        fs::write(directory.join("scenario.toml"), self.settings.to_toml()?)?;
+        let to_feature = |area: &Area| {
+            let geometry = cairn_core::geometry::format_geometry(&area.geometry);
+            json!({"type": "Feature", "properties": {"name": area.name}, "geometry": geometry})
+        };
+        let features: Vec<_> = self.areas.iter().map(to_feature).collect();
+        let collection = json!({"type": "FeatureCollection", "features": features});
+        fs::write(directory.join("areas.geojson"), collection.to_string())?;
+        write_nodes(&directory.join("nodes.csv"), &self.nodes)?;
+        write_contacts(&directory.join("contacts.csv"), &self.contacts, |node| self.get_name(node))?;
+        self.write_observations(&directory.join("observations.csv"))?;
+        self.write_visits(&directory.join("visits.csv"))?;
+        if !self.faults.is_empty() {
+            self.write_faults(&directory.join("faults.csv"))?;
+        }
+        Ok(())
+    }
+
+    fn write_observations(&self, path: &Path) -> table::Result<()> {
+        write_table(path, &OBSERVATION_COLUMNS, &self.observations, |row, _, observation| {
+            row.add_number(observation.time_s).add_text(self.get_name(observation.robot));
+            row.add_text(&self.settings.model.kinds[usize::from(observation.kind.0)].name);
+            row.add_number(observation.position.lat()).add_number(observation.position.lon());
+            row.add_number(observation.radius_m).add_number(observation.importance).add_number(observation.size_bytes);
+        })
+    }
+
+    fn write_visits(&self, path: &Path) -> table::Result<()> {
+        write_table(path, &VISIT_COLUMNS, &self.visits, |row, _, visit| {
+            row.add_text(self.get_name(visit.robot)).add_text(&self.areas[visit.area].name);
+            row.add_optional(visit.notice.map(|notice| notice.declared_s));
+            row.add_optional(visit.notice.map(|notice| notice.expected_s)).add_optional(visit.entry_s);
+        })
+    }
+
+    fn write_faults(&self, path: &Path) -> table::Result<()> {
+        write_table(path, &FAULT_COLUMNS, &self.faults, |row, _, fault| {
+            let (name, peer, value) = match fault.kind {
+                FaultKind::Kill => ("kill", None, None),
+                FaultKind::Pause => ("pause", None, None),
+                FaultKind::Wipe => ("wipe", None, None),
+                FaultKind::Rollback { age_s } => ("rollback", None, Some(age_s)),
+                FaultKind::LinkDown { peer } => ("link_down", peer, None),
+                FaultKind::LinkSlow { peer, rate_factor } => ("link_slow", peer, Some(rate_factor)),
+                FaultKind::ClockSkew { offset_s } => ("clock_skew", None, Some(offset_s)),
+                FaultKind::Corrupt { payload_count } => ("corrupt", None, Some(f64::from(payload_count))),
+            };
+            row.add_number(fault.start_s).add_optional(fault.end_s).add_text(name).add_text(self.get_name(fault.node));
+            row.add_text(peer.map_or("", |peer| self.get_name(peer))).add_optional(value);
+        })
+    }
+}
+
+pub fn write_nodes(path: &Path, nodes: &[NodeRow]) -> table::Result<()> {
+    write_table(path, &NODE_COLUMNS, nodes, |row, _, node| {
+        row.add_text(&node.name).add_keyword(&ROLES, node.role).add_number(node.storage_bytes);
+    })
+}
+
+pub fn write_contacts<'a>(
+    path: &Path,
+    contacts: &[ContactRow],
+    get_name: impl Fn(NodeId) -> &'a str + Sync,
+) -> table::Result<()> {
+    write_table(path, &CONTACT_COLUMNS, contacts, |row, _, contact| {
+        row.add_number(contact.start_s).add_number(contact.end_s);
+        row.add_text(get_name(contact.node_a)).add_text(get_name(contact.node_b));
+        row.add_number(contact.rate_ab_bps).add_number(contact.rate_ba_bps);
+        row.add_keyword(&DUPLEX_MODES, contact.is_half_duplex).add_number(contact.delay_ms).add_number(contact.loss);
+    })
+}

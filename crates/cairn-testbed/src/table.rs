@@ -1,0 +1,278 @@
+//! The one CSV reader and writer.
+//!
+//! The reader takes files as spreadsheets and editors save them: gzip, a byte order mark, any of four separators, title
+//! rows above the header, columns in any order and letter case, extra columns, and empty rows.
+
+mod field;
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::path::{Path, PathBuf};
+
+use encoding_rs_io::DecodeReaderBytesBuilder;
+use flate2::Compression;
+use flate2::read::MultiGzDecoder;
+use flate2::write::GzEncoder;
+use rayon::prelude::*;
+
+pub use field::{Field, RowWriter};
+
+const SEPARATORS: [u8; 4] = *b",;\t|";
+const MAX_TITLE_LINE_COUNT: u64 = 50;
+const MAX_ROW_BYTES: u64 = 1 << 20;
+const BLOCK_BYTES: u64 = 1 << 20;
+const BLOCK_ROW_COUNT: usize = 1 << 14;
+/// The number of blocks that are parsed or formatted in parallel.
+const BATCH_BLOCK_COUNT: usize = 32;
+
+#[derive(Debug, thiserror::Error)]
+pub enum TableError {
+    #[error("{path}: {error}")]
+    Io { path: PathBuf, error: io::Error },
+    #[error("{path}, line {line}: {message}")]
+    Content { path: PathBuf, line: u64, message: String },
+}
+
+pub type Result<T> = std::result::Result<T, TableError>;
+
+fn wrap_io_error(path: &Path) -> impl Fn(io::Error) -> TableError {
+    |error| TableError::Io { path: path.to_owned(), error }
+}
+
+fn is_compressed(path: &Path) -> bool {
+    path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("gz"))
+}
+
+/// Returns the path of `name.csv` in `directory`, or of `name.csv.gz` if only that exists.
+pub fn find_table(directory: &Path, name: &str) -> PathBuf {
+    let [plain, compressed] = ["csv", "csv.gz"].map(|extension| directory.join(format!("{name}.{extension}")));
+    if !plain.exists() && compressed.exists() { compressed } else { plain }
+}
+
+/// Deletes `name.csv` and `name.csv.gz` from `directory`, where they exist.
+pub fn remove_table(directory: &Path, name: &str) -> Result<()> {
+    while let Some(path) = Some(find_table(directory, name)).filter(|path| path.exists()) {
+        std::fs::remove_file(&path).map_err(wrap_io_error(&path))?;
+    }
+    Ok(())
+}
+
+fn open_text(path: &Path) -> Result<Box<dyn Read + Send>> {
+    let file = File::open(path).map_err(wrap_io_error(path))?;
+    let bytes: Box<dyn Read + Send> =
+        if is_compressed(path) { Box::new(MultiGzDecoder::new(file)) } else { Box::new(file) };
+    Ok(Box::new(DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(bytes)))
+}
+
+/// Returns the content of a text file of any format: UTF-8, or UTF-16 with a byte order mark.
+pub fn read_text(path: &Path) -> Result<String> {
+    io::read_to_string(open_text(path)?).map_err(wrap_io_error(path))
+}
+
+/// Returns `parse_row` of each data row, in file order. Its fields are in the order of `columns`. A column whose name
+/// ends in `?` may be absent from the file, and its fields are then empty.
+pub fn read_table<T, const N: usize>(
+    path: &Path,
+    columns: [&str; N],
+    mut parse_row: impl FnMut([Field<'_>; N]) -> Result<T>,
+) -> Result<Vec<T>> {
+    let (layout, mut blocks) = open_table(path, columns)?;
+    let mut rows = Vec::new();
+    while let Some(block) = blocks.read_block()? {
+        rows.extend(layout.parse_block(&block, &mut parse_row)?);
+    }
+    Ok(rows)
+}
+
+/// The parallel form of [`read_table`], for files of millions of rows.
+pub fn read_large_table<T: Send, const N: usize>(
+    path: &Path,
+    columns: [&str; N],
+    parse_row: impl Fn([Field<'_>; N]) -> Result<T> + Sync,
+) -> Result<Vec<T>> {
+    let (layout, mut blocks) = open_table(path, columns)?;
+    let mut read_batch =
+        || std::iter::from_fn(|| blocks.read_block().transpose()).take(BATCH_BLOCK_COUNT).collect::<Result<Vec<_>>>();
+    let (mut rows, mut batch) = (Vec::new(), read_batch()?);
+    while !batch.is_empty() {
+        let (next_batch, result) = rayon::join(&mut read_batch, || {
+            let parsed: Vec<_> = batch.par_iter().map(|block| layout.parse_block(block, &parse_row)).collect();
+            parsed.into_iter().try_for_each(|block_rows| block_rows.map(|block_rows| rows.extend(block_rows)))
+        });
+        result?;
+        batch = next_batch?;
+    }
+    Ok(rows)
+}
+
+/// Writes the header `columns` (without any `?`) and one line per row. A path that ends in `.gz` is compressed.
+pub fn write_table<T: Sync>(
+    path: &Path,
+    columns: &[&str],
+    rows: &[T],
+    format_row: impl Fn(&mut RowWriter, usize, &T) + Sync,
+) -> Result<()> {
+    let encode_block = |writer: RowWriter| -> io::Result<Vec<u8>> {
+        if !is_compressed(path) {
+            return Ok(writer.into_bytes());
+        }
+        let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
+        encoder.write_all(&writer.into_bytes())?;
+        encoder.finish()
+    };
+    let format_block = |first_index: usize| {
+        let mut writer = RowWriter::default();
+        for (index, row) in rows.iter().enumerate().skip(first_index).take(BLOCK_ROW_COUNT) {
+            format_row(&mut writer, index, row);
+            writer.end_row();
+        }
+        encode_block(writer)
+    };
+    let write_file = || -> io::Result<()> {
+        let (mut file, mut header) = (File::create(path)?, RowWriter::default());
+        for column in columns {
+            header.add_text(column.trim_end_matches('?'));
+        }
+        header.end_row();
+        file.write_all(&encode_block(header)?)?;
+        let first_indexes: Vec<usize> = (0..rows.len()).step_by(BLOCK_ROW_COUNT).collect();
+        for batch in first_indexes.chunks(BATCH_BLOCK_COUNT) {
+            let blocks: io::Result<Vec<_>> = batch.par_iter().copied().map(format_block).collect();
+            blocks?.iter().try_for_each(|block| file.write_all(block))?;
+        }
+        Ok(())
+    };
+    write_file().map_err(wrap_io_error(path))
+}
+
+/// Whole rows, and the number of the first one's line.
+struct Block {
+    bytes: Vec<u8>,
+    first_line: u64,
+}
+
+struct BlockReader<'a> {
+    path: &'a Path,
+    input: BufReader<Box<dyn Read + Send>>,
+    /// Data rows that were read together with the header.
+    buffered: Vec<u8>,
+    next_line: u64,
+}
+
+impl BlockReader<'_> {
+    fn read_block(&mut self) -> Result<Option<Block>> {
+        let (mut bytes, first_line) = (std::mem::take(&mut self.buffered), self.next_line);
+        bytes.reserve(BLOCK_BYTES as usize + 4096);
+        self.input.by_ref().take(BLOCK_BYTES).read_to_end(&mut bytes).map_err(wrap_io_error(self.path))?;
+        let mut rest = self.input.by_ref().take(MAX_ROW_BYTES);
+        let (mut quote_count, mut counted_bytes) = (0, 0);
+        while rest.read_until(b'\n', &mut bytes).map_err(wrap_io_error(self.path))? > 0 {
+            quote_count += memchr::memchr_iter(b'"', &bytes[counted_bytes..]).count();
+            counted_bytes = bytes.len();
+            if quote_count % 2 == 0 {
+                break;
+            }
+        }
+        if rest.limit() == 0 {
+            let message =
+                format!("a row at or after this line has an unclosed quote, or exceeds {MAX_ROW_BYTES} bytes");
+            return Err(TableError::Content { path: self.path.to_owned(), line: first_line, message });
+        }
+        self.next_line += count_lines(&bytes);
+        Ok((!bytes.is_empty()).then_some(Block { bytes, first_line }))
+    }
+}
+
+fn count_lines(bytes: &[u8]) -> u64 {
+    memchr::memchr_iter(b'\n', bytes).count() as u64
+}
+
+fn create_csv_reader(bytes: &[u8], separator: u8) -> csv::Reader<&[u8]> {
+    csv::ReaderBuilder::new().has_headers(false).flexible(true).delimiter(separator).from_reader(bytes)
+}
+
+/// What the header row says about the data rows.
+struct Layout<'a, const N: usize> {
+    path: &'a Path,
+    columns: [&'a str; N],
+    indexes: [Option<usize>; N],
+    separator: u8,
+    field_count: usize,
+}
+
+impl<const N: usize> Layout<'_, N> {
+    fn parse_block<T>(&self, block: &Block, mut parse_row: impl FnMut([Field<'_>; N]) -> Result<T>) -> Result<Vec<T>> {
+        let (mut reader, mut record) = (create_csv_reader(&block.bytes, self.separator), csv::StringRecord::new());
+        let mut rows = Vec::new();
+        loop {
+            let result = reader.read_record(&mut record);
+            // The position at the start of a record would precede any empty lines that the parser skipped.
+            let is_past_newline = block.bytes[..reader.position().byte() as usize].ends_with(b"\n");
+            let line = block.first_line + reader.position().line() - 1 - u64::from(is_past_newline);
+            let reject = |message| Err(TableError::Content { path: self.path.to_owned(), line, message });
+            match result {
+                Ok(true) => {}
+                Ok(false) => return Ok(rows),
+                Err(_) => return reject("the text is not UTF-8; save the file as CSV UTF-8".to_owned()),
+            }
+            if record.iter().all(|text| text.trim().is_empty()) {
+                continue;
+            }
+            if let Some(extra) = (self.field_count..record.len()).find(|index| !record[*index].trim().is_empty()) {
+                let (text, count) = (&record[extra], self.field_count);
+                return reject(format!("field {text:?} is beyond the header's {count} columns"));
+            }
+            rows.push(parse_row(std::array::from_fn(|column| Field {
+                text: self.indexes[column].and_then(|index| record.get(index)).unwrap_or_default().trim(),
+                column: self.columns[column],
+                path: self.path,
+                line,
+                separator: self.separator,
+            }))?);
+        }
+    }
+}
+
+/// Reduces `Start S`, `start-s` and `startS` to the same text as `start_s`.
+fn normalize_name(name: &[u8]) -> Vec<u8> {
+    name.iter().filter(|byte| byte.is_ascii_alphanumeric()).map(u8::to_ascii_lowercase).collect()
+}
+
+/// Finds the header: the first row, under any separator, that has the most of the required columns.
+fn open_table<'a, const N: usize>(path: &'a Path, columns: [&'a str; N]) -> Result<(Layout<'a, N>, BlockReader<'a>)> {
+    let mut blocks = BlockReader { path, input: BufReader::new(open_text(path)?), buffered: Vec::new(), next_line: 1 };
+    let head = blocks.read_block()?.map(|block| block.bytes).unwrap_or_default();
+
+    let expected_names = columns.map(|column| normalize_name(column.as_bytes()));
+    let list_missing = |names: &[Vec<u8>]| -> Vec<&str> {
+        let absent = columns.iter().zip(&expected_names).filter(|(_, name)| !names.contains(name));
+        absent.map(|(column, _)| *column).filter(|column| !column.ends_with('?')).collect()
+    };
+    let (mut names, mut separator, mut header_end) = (Vec::new(), b',', 0);
+    for candidate_separator in SEPARATORS {
+        let (mut reader, mut record) = (create_csv_reader(&head, candidate_separator), csv::ByteRecord::new());
+        while reader.position().line() <= MAX_TITLE_LINE_COUNT && reader.read_byte_record(&mut record).unwrap_or(false)
+        {
+            let candidate_names: Vec<_> = record.iter().map(normalize_name).collect();
+            if list_missing(&candidate_names).len() < list_missing(&names).len() {
+                (names, separator) = (candidate_names, candidate_separator);
+                header_end = reader.position().byte() as usize;
+            }
+        }
+    }
+    let line = 1 + count_lines(head[..header_end].trim_ascii_end());
+    let reject = |message| Err(TableError::Content { path: path.to_owned(), line, message });
+    let (missing, required) = (list_missing(&names).join(", "), list_missing(&[]).join(","));
+    if !missing.is_empty() {
+        return reject(format!("the header row lacks {missing}; expected the columns {required}"));
+    }
+    let columns = columns.map(|column| column.trim_end_matches('?'));
+    if let Some(index) = expected_names.iter().position(|name| names.iter().filter(|other| *other == name).count() > 1)
+    {
+        return reject(format!("the header row has column {} more than once", columns[index]));
+    }
+    blocks.next_line = 1 + count_lines(&head[..header_end]);
+    blocks.buffered = head[header_end..].to_vec();
+    let indexes = expected_names.each_ref().map(|expected| names.iter().position(|name| name == expected));
+    Ok((Layout { path, columns, indexes, separator, field_count: names.len() }, blocks))
+}
