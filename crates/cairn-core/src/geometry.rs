@@ -229,3 +229,118 @@ fn iter_rings(polygon: &Polygon) -> impl Iterator<Item = &LineString> {
 fn iter_longitude_spans(polygon: &Polygon) -> impl Iterator<Item = f64> {
     polygon.exterior().lines().map(|edge| edge.dx().abs())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RESOLUTION: Resolution = Resolution::Ten;
+
+    fn make_ring(west: f64, south: f64, east: f64, north: f64) -> Value {
+        json!([[west, south], [east, south], [east, north], [west, north], [west, south]])
+    }
+
+    fn make_polygon(ring: Value) -> Value {
+        json!({"type": "Polygon", "coordinates": [ring]})
+    }
+
+    fn count_cells(object: &Value) -> usize {
+        parse_region(object, RESOLUTION).unwrap().count_cells()
+    }
+
+    fn make_collection(properties: &[Value]) -> Value {
+        let geometry = make_polygon(make_ring(-150.0, 68.0, -149.9, 68.05));
+        let features =
+            properties.iter().map(|entry| json!({"type": "Feature", "properties": entry, "geometry": geometry}));
+        json!({"type": "FeatureCollection", "features": features.collect::<Value>()})
+    }
+
+    fn parse_names(text: &str, duplicate_names: DuplicateNames) -> Result<Vec<String>, String> {
+        let areas = parse_areas(text, RESOLUTION, duplicate_names).map_err(|error| error.to_string())?;
+        Ok(areas.into_iter().map(|(name, _)| name).collect())
+    }
+
+    #[test]
+    fn orientation_altitude_and_repeated_vertices_do_not_change_the_cells() {
+        let expected = parse_region(&make_polygon(make_ring(10.0, 68.0, 10.1, 68.05)), RESOLUTION).unwrap();
+        assert!(expected.count_cells() > 1000);
+        let clockwise =
+            json!([[10, 68, 5], [10, 68.05, 5], [10, 68.05, 5], [10.1, 68.05, 5], [10.1, 68, 5], [10, 68, 5]]);
+        assert_eq!(parse_region(&make_polygon(clockwise), RESOLUTION).unwrap(), expected);
+    }
+
+    #[test]
+    fn holes_are_subtracted_and_overlapping_parts_count_once() {
+        let (outer, inner) = (make_ring(10.0, 68.0, 10.1, 68.05), make_ring(10.02, 68.01, 10.06, 68.03));
+        let [outer_count, inner_count] = [&outer, &inner].map(|ring| count_cells(&make_polygon(ring.clone())));
+        assert_eq!(count_cells(&json!({"type": "Polygon", "coordinates": [outer, inner]})), outer_count - inner_count);
+        assert_eq!(count_cells(&json!({"type": "MultiPolygon", "coordinates": [[outer], [inner]]})), outer_count);
+    }
+
+    #[test]
+    fn polygon_across_the_antimeridian_equals_its_two_halves() {
+        let halves = [[make_ring(179.9, 71.0, 180.0, 71.05)], [make_ring(-180.0, 71.0, -179.9, 71.05)]];
+        let expected = parse_region(&json!({"type": "MultiPolygon", "coordinates": halves}), RESOLUTION).unwrap();
+        assert!((2000..3500).contains(&expected.count_cells()), "40 km² are about 2,700 cells");
+        let crossing = parse_geometry(&make_polygon(make_ring(179.9, 71.0, -179.9, 71.05)), RESOLUTION).unwrap();
+        assert_eq!(parse_region(&format_geometry(&crossing), RESOLUTION).unwrap(), expected);
+    }
+
+    #[test]
+    fn invalid_geometry_is_refused_with_its_cause() {
+        let cases = [
+            (json!({"type": "Point", "coordinates": [1, 2]}), "type is \"Point\""),
+            (json!(null), "type is null"),
+            (json!({"type": "Polygon", "coordinates": []}), "at least one ring"),
+            (make_polygon(json!([[0, 0], [null, 0]])), "coordinates: invalid type: null"),
+            (make_polygon(json!([[0, 0], [1]])), "position 1 is [1.0]"),
+            (make_polygon(json!([[0, 0], [0.1, 0], [0, 0]])), "3 positions"),
+            (make_polygon(json!([[0, 0], [0.1, 0], [0.1, 0.1], [0, 0.1]])), "not closed"),
+            (make_polygon(json!([[0, 0], [0.1, 0.1], [0.1, 0], [0, 0.1], [0, 0]])), "self-intersection"),
+            (make_polygon(json!([[0, 0], [0.1, 0], [0.2, 0], [0, 0]])), "self-intersection"),
+            (make_polygon(json!([[0, 0], [0, 0], [0, 0], [0, 0]])), "distinct points"),
+            (make_polygon(make_ring(68.0, -150.0, 68.1, -149.0)), "lat -150"),
+            (make_polygon(make_ring(431_000.0, 7.6e6, 432_000.0, 7.7e6)), "never projected"),
+            (make_polygon(make_ring(-180.0, -90.0, 180.0, 90.0)), "cells, above the limit 1000000"),
+            (make_polygon(make_ring(-179.0, -89.0, 179.0, 89.0)), "cells, above the limit 1000000"),
+            (make_polygon(make_ring(0.0, 0.0, 90.0, 1e-6)), "boundary"),
+            (make_polygon(make_ring(-180.0, 89.99, 180.0, 90.0)), "pole"),
+            (make_polygon(json!([[-120, 89.9], [0, 89.9], [120, 89.9], [-120, 89.9]])), "pole"),
+            (make_polygon(json!(vec![[0, 0]; MAX_VERTEX_COUNT + 1])), "vertex count 20001"),
+        ];
+        for (object, expected) in cases {
+            let message = parse_geometry(&object, RESOLUTION).unwrap_err().to_string();
+            assert!(message.contains(expected), "{message:?} lacks {expected:?}");
+        }
+    }
+
+    #[test]
+    fn repeated_names_are_refused_or_get_their_id() {
+        let properties = [
+            json!({"name": "Creek", "id": "07"}),
+            json!({"NAME": " Lake "}),
+            json!({"name": "Creek"}),
+            json!({"name": 5}),
+        ];
+        let text = format!("\u{feff}{:#}\r\n", make_collection(&properties));
+        assert_eq!(parse_names(&text, DuplicateNames::AppendId).unwrap(), ["Creek (07)", "Lake", "Creek (2)", "5"]);
+        assert_eq!(
+            parse_names(&text, DuplicateNames::Refuse).unwrap_err(),
+            "feature 2 (\"Creek\"): feature 0 has the same name; names must be unique"
+        );
+        let unnamed = make_collection(&[json!(null)]).to_string();
+        assert!(parse_names(&unnamed, DuplicateNames::Refuse).unwrap_err().starts_with("feature 0: property \"name\""));
+    }
+
+    #[test]
+    fn only_a_wgs84_crs_is_accepted() {
+        let cases =
+            [("urn:ogc:def:crs:OGC:1.3:CRS84", true), ("EPSG:4326", true), ("urn:ogc:def:crs:EPSG::3338", false)];
+        for (name, is_accepted) in cases {
+            let mut collection = make_collection(&[json!({"name": "a"})]);
+            collection["crs"] = json!({"type": "name", "properties": {"name": name}});
+            let error = parse_names(&collection.to_string(), DuplicateNames::Refuse).err();
+            assert_eq!(error.map(|message| message.contains(name)), (!is_accepted).then_some(true));
+        }
+    }
+}
