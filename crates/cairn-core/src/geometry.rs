@@ -52,13 +52,16 @@ pub enum DuplicateNames {
     AppendId,
 }
 
-/// Parses a Polygon, a MultiPolygon, or a Feature that holds one. Rings may run in either direction.
+/// Parses a Polygon or MultiPolygon, bare or as the only feature of a document. Rings may run in either direction.
 ///
 /// An edge that spans more than 180 degrees of longitude crosses the antimeridian, and the result is cut there.
 pub fn parse_geometry(object: &Value, resolution: Resolution) -> Result<MultiPolygon, GeometryError> {
     check_crs(object)?;
     let coordinates: Vec<Vec<Vec<Vec<f64>>>> = match object["type"].as_str() {
         Some("Feature") => return parse_geometry(&object["geometry"], resolution),
+        Some("FeatureCollection") if object["features"].as_array().is_some_and(|features| features.len() == 1) => {
+            return parse_geometry(&object["features"][0], resolution);
+        }
         Some("Polygon") => Deserialize::deserialize(&object["coordinates"]).map(|rings| vec![rings]),
         Some("MultiPolygon") => Deserialize::deserialize(&object["coordinates"]),
         _ => {

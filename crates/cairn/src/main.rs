@@ -1,12 +1,43 @@
 //! The `cairn` command line. Each subcommand lives in its own module.
 
+mod connection;
+mod output;
+mod requests;
+
+use std::process::ExitCode;
+
 use clap::Parser;
 
 /// Shared memory of field observations for robots on scheduled satellite passes.
 #[derive(Parser)]
 #[command(name = "cairn", version)]
-struct Arguments {}
+enum Command {
+    /// Store an observation on a node and print its id
+    Put(requests::put::Arguments),
+    /// Show an observation, and optionally write its payload
+    Get(requests::get::Arguments),
+    /// List a node's observations of an area, most useful first
+    Query(requests::query::Arguments),
+    /// Tell the fleet which areas a robot plans to enter
+    Intent(requests::intent::Arguments),
+    /// Show a node's backlog, storage and passes
+    Status(requests::status::Arguments),
+    /// Show where an observation is known to be, and how a node scores it
+    Explain(requests::explain::Arguments),
+}
 
-fn main() {
-    Arguments::parse();
+fn main() -> ExitCode {
+    let result = match Command::parse() {
+        Command::Put(arguments) => requests::put::run_command(arguments),
+        Command::Get(arguments) => requests::get::run_command(arguments),
+        Command::Query(arguments) => requests::query::run_command(arguments),
+        Command::Intent(arguments) => requests::intent::run_command(arguments),
+        Command::Status(arguments) => requests::status::run_command(arguments),
+        Command::Explain(arguments) => requests::explain::run_command(arguments),
+    };
+    if let Err(error) = result {
+        eprintln!("error: {error:#}");
+        return ExitCode::FAILURE;
+    }
+    ExitCode::SUCCESS
 }

@@ -37,6 +37,9 @@ pub struct PutResponse {
     /// False if the node already held the observation. HTTP carries it as status 201 or 200.
     #[serde(skip)]
     pub is_new: bool,
+    /// Likely mistakes that did not prevent the put, such as a kind that the manifest lacks.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<String>,
 }
 
 /// The immutable description of an observation.

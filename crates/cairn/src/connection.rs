@@ -1,0 +1,61 @@
+//! How a subcommand reaches a running node.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use cairn_client::{Client, ClientOptions};
+use cairn_node::config::{ApiConfig, Config, DEFAULT_API_ADDRESS, Scope};
+use cairn_node::fleet::CONFIG_FILE;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Connection")]
+pub struct Connection {
+    /// The node's API address
+    #[arg(long, global = true, env = "CAIRN_URL", default_value_t = format!("http://{DEFAULT_API_ADDRESS}"))]
+    url: String,
+    /// A bearer token from the node's node.toml
+    #[arg(long, global = true, env = "CAIRN_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    /// Take the address and token from this node.toml or bundle directory, in place of --url and --token
+    #[arg(long, global = true, value_name = "PATH")]
+    config: Option<PathBuf>,
+    /// PEM certificates to trust for an https address, in place of the system's
+    #[arg(long, global = true, env = "CAIRN_CA_CERTIFICATE", value_name = "FILE")]
+    ca_certificate: Option<PathBuf>,
+}
+
+impl Connection {
+    /// Runs `send_requests` to completion on a new runtime. With --config, the client gets a token that grants `scope`.
+    pub fn run_requests<T>(&self, scope: Scope, send_requests: impl AsyncFnOnce(&Client) -> Result<T>) -> Result<T> {
+        let client = self.build_client(scope)?;
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(send_requests(&client))
+    }
+
+    fn build_client(&self, scope: Scope) -> Result<Client> {
+        let root_certificates_pem = self.ca_certificate.as_deref().map(read_file).transpose()?;
+        let options = ClientOptions { root_certificates_pem, ..ClientOptions::default() };
+        let Some(path) = &self.config else {
+            let token = self.token.as_deref().context("no token: pass --token or --config, or set CAIRN_TOKEN")?;
+            return Ok(Client::with_options(&self.url, token.trim(), options)?);
+        };
+        let path = if path.is_dir() { path.join(CONFIG_FILE) } else { path.clone() };
+        let api = Config::load(&path)?.api;
+        let token = api.find_token(scope).with_context(|| format!("{} has no {scope:?} token", path.display()))?;
+        Ok(Client::with_options(&format_local_url(&api), token, options)?)
+    }
+}
+
+fn format_local_url(api: &ApiConfig) -> String {
+    let mut address = api.listen;
+    match address.ip() {
+        IpAddr::V4(Ipv4Addr::UNSPECIFIED) => address.set_ip(Ipv4Addr::LOCALHOST.into()),
+        IpAddr::V6(Ipv6Addr::UNSPECIFIED) => address.set_ip(Ipv6Addr::LOCALHOST.into()),
+        _ => {}
+    }
+    format!("{}://{address}", if api.tls.is_some() { "https" } else { "http" })
+}
+
+pub fn read_file(path: &Path) -> Result<Vec<u8>> {
+    std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+}

@@ -1,0 +1,79 @@
+//! Results on standard output: tables for people, JSON for scripts.
+
+use std::io::{ErrorKind, Write};
+
+use anyhow::Result;
+use comfy_table::{Table, presets};
+use jiff::Timestamp;
+use serde::Serialize;
+
+#[derive(clap::Args)]
+pub struct Output {
+    /// Print the node's JSON response in place of text
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+impl Output {
+    pub fn print_result<T: Serialize>(&self, result: &T, format_text: impl FnOnce(&T) -> String) -> Result<()> {
+        let text = if self.json { serde_json::to_string(result)? } else { format_text(result) };
+        write_stdout((text + "\n").as_bytes())
+    }
+}
+
+/// A reader that stops early, such as `head`, is not an error.
+pub fn write_stdout(bytes: &[u8]) -> Result<()> {
+    let mut stdout = std::io::stdout();
+    match stdout.write_all(bytes).and_then(|()| stdout.flush()) {
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
+        result => Ok(result?),
+    }
+}
+
+/// Aligns `rows` in columns. Control characters are escaped, so that no cell can send commands to the terminal.
+pub fn format_rows<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> String {
+    let escape_character =
+        |character: char| if character.is_control() { character.escape_debug().to_string() } else { character.into() };
+    let mut table = Table::new();
+    table.load_style(presets::NOTHING);
+    table.add_rows(rows.into_iter().map(|row| row.map(|cell| cell.chars().map(escape_character).collect::<String>())));
+    for column in table.column_iter_mut() {
+        column.set_padding((0, 2));
+    }
+    table.trim_fmt()
+}
+
+pub fn format_table<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
+    format_rows([header.map(str::to_owned)].into_iter().chain(rows))
+}
+
+pub fn format_fields<'a>(fields: impl IntoIterator<Item = (&'a str, String)>) -> String {
+    format_rows(fields.into_iter().map(|(name, value)| [name.to_owned(), value]))
+}
+
+/// Returns the name that a unit variant has in JSON.
+pub fn format_variant(variant: impl Serialize) -> String {
+    std::fmt::from_fn(|formatter| variant.serialize(formatter)).to_string()
+}
+
+pub fn format_list(names: &[String]) -> String {
+    if names.is_empty() { "none".into() } else { names.join(", ") }
+}
+
+pub fn format_bytes(size_bytes: u64) -> String {
+    indicatif::DecimalBytes(size_bytes).to_string()
+}
+
+pub fn format_time(time: impl Into<Option<Timestamp>>) -> String {
+    time.into().map_or("none".into(), |time| format!("{time:.0}"))
+}
+
+pub fn format_age(age_s: Option<f64>) -> String {
+    match age_s {
+        None => "-".into(),
+        Some(age_s @ ..120.0) => format!("{age_s:.0} s"),
+        Some(age_s @ ..7200.0) => format!("{:.0} min", age_s / 60.0),
+        Some(age_s @ ..172_800.0) => format!("{:.1} h", age_s / 3600.0),
+        Some(age_s) => format!("{:.1} d", age_s / 86_400.0),
+    }
+}

@@ -1,0 +1,59 @@
+//! `cairn get`.
+
+use std::fs::File;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use cairn_client::Observation;
+use cairn_node::config::Scope;
+
+use crate::connection::Connection;
+use crate::output::{Output, format_bytes, format_fields, format_variant, write_stdout};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The observation's id: 64 hexadecimal digits
+    id: String,
+    /// Also write the verified payload to this new file; with -, write only the payload to standard output
+    #[arg(short = 'o', long = "output", value_name = "FILE")]
+    payload_path: Option<PathBuf>,
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub fn run_command(arguments: Arguments) -> Result<()> {
+    arguments.connection.run_requests(Scope::Read, async |client| {
+        let observation = client.get_observation(&arguments.id).await?;
+        if let Some(path) = &arguments.payload_path {
+            let payload = client.get_payload(&observation.header).await?;
+            if path.as_os_str() == "-" {
+                return write_stdout(&payload);
+            }
+            write_new_file(path, &payload).with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        arguments.output.print_result(&observation, format_observation)
+    })
+}
+
+/// Leaves either the whole payload or no file.
+fn write_new_file(path: &Path, payload: &[u8]) -> std::io::Result<()> {
+    File::create_new(path)?.write_all(payload).inspect_err(|_| drop(std::fs::remove_file(path)))
+}
+
+fn format_observation(Observation { header, state }: &Observation) -> String {
+    format_fields([
+        ("id", header.id.clone()),
+        ("state", format_variant(state)),
+        ("source", header.source.clone()),
+        ("captured at", header.captured_at.to_string()),
+        ("kind", header.kind.clone()),
+        ("position", format!("lat {}, lon {}, radius {} m", header.lat, header.lon, header.radius_m)),
+        ("importance", header.importance.to_string()),
+        ("properties", serde_json::Value::from(header.properties.clone()).to_string()),
+        ("payload", format!("{}, {}", format_bytes(header.size_bytes), header.media_type)),
+        ("payload hash", header.payload_hash.clone()),
+    ])
+}

@@ -1,0 +1,9 @@
+//! The subcommands that send requests to a running node.
+
+mod arguments;
+pub mod explain;
+pub mod get;
+pub mod intent;
+pub mod put;
+pub mod query;
+pub mod status;

@@ -1,0 +1,65 @@
+//! `cairn put`.
+
+use std::io::Read;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use cairn_client::PutParameters;
+use cairn_node::config::Scope;
+use jiff::Timestamp;
+
+use crate::connection::{Connection, read_file};
+use crate::output::Output;
+
+#[derive(clap::Args)]
+#[command(allow_negative_numbers = true)]
+pub struct Arguments {
+    /// The payload, or - for standard input
+    file: PathBuf,
+    /// The kind of observation, such as thaw_hole
+    #[arg(long)]
+    kind: String,
+    /// Degrees north
+    #[arg(long)]
+    lat: f64,
+    /// Degrees east
+    #[arg(long)]
+    lon: f64,
+    /// RFC 3339 [default: the file's modification time, so that a repeated put gives the same id; for -, now]
+    #[arg(long, value_name = "TIME")]
+    captured_at: Option<Timestamp>,
+    /// The radius of the observed ground in metres [default: 0]
+    #[arg(long)]
+    radius_m: Option<f64>,
+    /// Above 0 and at most 1 [default: 1]
+    #[arg(long)]
+    importance: Option<f64>,
+    /// A JSON object of at most 1,024 bytes
+    #[arg(long, value_name = "JSON")]
+    properties: Option<String>,
+    /// The media type of the payload
+    #[arg(long, default_value = "application/octet-stream")]
+    media_type: String,
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub fn run_command(arguments: Arguments) -> Result<()> {
+    let Arguments { file, kind, lat, lon, radius_m, importance, properties, media_type, .. } = arguments;
+    let (payload, default_time) = if file.as_os_str() == "-" {
+        let mut payload = Vec::new();
+        std::io::stdin().read_to_end(&mut payload).context("cannot read standard input")?;
+        (payload, Timestamp::now())
+    } else {
+        (read_file(&file)?, file.metadata()?.modified()?.try_into()?)
+    };
+    let captured_at = arguments.captured_at.unwrap_or(default_time);
+    let parameters = PutParameters { kind, lat, lon, captured_at, radius_m, importance, properties };
+    arguments.connection.run_requests(Scope::Write, async |client| {
+        let response = client.put_observation(&parameters, &media_type, payload).await?;
+        response.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+        arguments.output.print_result(&response, |response| response.id.clone())
+    })
+}
