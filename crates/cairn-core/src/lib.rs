@@ -4,12 +4,16 @@
 //! files, clocks, threads or unseeded randomness, and payload bytes never enter it.
 
 pub mod alias;
+pub mod chunk;
 pub mod config;
 pub mod driver;
+pub mod envelope;
 pub mod fleet;
+pub mod frame;
 pub mod geometry;
 pub mod grid;
 pub mod item;
+pub mod observation;
 pub mod plan;
 pub mod ranking;
 pub mod record;

@@ -1,0 +1,130 @@
+//! A header as nodes store and relay it: with its alias, its origin's signature and its first custodian's stamp.
+
+use bytes::{Buf, BufMut, Bytes};
+
+use crate::Timestamp;
+use crate::alias::{Alias, SEQUENCE_LIMIT, StreamId};
+use crate::fleet::Fleet;
+use crate::grid::compute_coverage;
+use crate::item::Item;
+use crate::observation::{FieldError, Header, MAX_HEADER_BYTES, ObservationId, check_format, convert_radius};
+use crate::record::{SIGNATURE_BYTES, Signer};
+
+pub const MAX_ENVELOPE_BYTES: usize = get_envelope_bytes(MAX_HEADER_BYTES, true);
+/// Also the first signed byte, which differs from that of a [`crate::record::Record`].
+const ENVELOPE_FORMAT: u8 = 0xE1;
+/// The format and the alias.
+const SIGNED_PREFIX_BYTES: usize = 13;
+const STAMP_OFFSET: usize = SIGNED_PREFIX_BYTES + SIGNATURE_BYTES;
+
+/// Returns the encoded length of an envelope.
+pub const fn get_envelope_bytes(header_bytes: usize, is_stamped: bool) -> usize {
+    STAMP_OFFSET + 1 + if is_stamped { 8 } else { 0 } + header_bytes
+}
+
+/// A well-formed envelope. One from a peer is trusted only after [`Self::verify`].
+#[derive(Clone, Debug, PartialEq)]
+pub struct Envelope {
+    id: ObservationId,
+    alias: Alias,
+    signature: [u8; SIGNATURE_BYTES],
+    stamped_at: Option<Timestamp>,
+    header: Header,
+    bytes: Bytes,
+}
+
+impl Envelope {
+    pub fn sign(header: &Header, alias: Alias, signer: &dyn Signer) -> Result<Self, FieldError> {
+        let header_bytes = header.encode()?;
+        let mut bytes = Vec::with_capacity(get_envelope_bytes(header_bytes.len(), false));
+        bytes.put_u8(ENVELOPE_FORMAT);
+        bytes.put_u64(alias.stream.0);
+        bytes.put_u32(alias.sequence);
+        bytes.extend(signer.sign(&[&bytes[..], blake3::hash(&header_bytes).as_bytes()].concat()));
+        bytes.put_u8(0);
+        bytes.extend(header_bytes);
+        Self::parse(bytes.into())
+    }
+
+    /// Parses `bytes` without checking the signature.
+    pub fn parse(bytes: Bytes) -> Result<Self, FieldError> {
+        let mut rest = &bytes[..];
+        check_format("envelope_format", rest.try_get_u8()?, ENVELOPE_FORMAT)?;
+        let alias = Alias { stream: StreamId(rest.try_get_u64()?), sequence: rest.try_get_u32()? };
+        if alias.sequence >= SEQUENCE_LIMIT {
+            return Err(FieldError::new("sequence", alias.sequence, format!("is not below {SEQUENCE_LIMIT}")));
+        }
+        let mut signature = [0; SIGNATURE_BYTES];
+        rest.try_copy_to_slice(&mut signature)?;
+        let stamped_at = match rest.try_get_u8()? {
+            0 => None,
+            1 => Some(rest.try_get_i64()?),
+            count => return Err(FieldError::new("stamp_count", count, "is not 0 or 1")),
+        };
+        let (header, id) = (Header::decode(rest)?, ObservationId(blake3::hash(rest).into()));
+        Ok(Self { id, alias, signature, stamped_at, header, bytes })
+    }
+
+    /// Checks that the header's source owns the alias and signed it, and that the radius suits the fleet's cells.
+    /// A revoked source passes, because its history is kept.
+    pub fn verify(&self, fleet: &Fleet, signer: &dyn Signer) -> Result<(), FieldError> {
+        let (origin, metadata) = (self.alias.stream.source(), &self.header.metadata);
+        if fleet.nodes.get(origin.index()).is_none_or(|member| member.name != metadata.source) {
+            return Err(FieldError::new(
+                "alias",
+                self.alias,
+                format!("does not belong to source {:?}", metadata.source),
+            ));
+        }
+        convert_radius(metadata.radius_m(), fleet.model.resolution)?;
+        if !signer.verify(origin, &[&self.bytes[..SIGNED_PREFIX_BYTES], &self.id.0].concat(), &self.signature) {
+            return Err(FieldError::new("id", self.id, format!("is not signed by source {:?}", metadata.source)));
+        }
+        Ok(())
+    }
+
+    /// Returns the envelope with the stamp `now`, unless it has one. Every receiver calls this; the origin does not.
+    #[must_use]
+    pub fn with_stamp(self, now: Timestamp) -> Self {
+        if self.stamped_at.is_some() {
+            return self;
+        }
+        let bytes = [&self.bytes[..STAMP_OFFSET], &[1], &now.to_be_bytes(), &self.bytes[STAMP_OFFSET + 1..]].concat();
+        Self { stamped_at: Some(now), bytes: bytes.into(), ..self }
+    }
+
+    /// The envelope must be verified or this node's own, because the cost of the coverage grows with the radius.
+    pub fn to_item(&self, fleet: &Fleet) -> Item {
+        let metadata = &self.header.metadata;
+        Item {
+            alias: self.alias,
+            id_prefix: self.id.to_prefix(),
+            effective_at: fleet.get_effective_time(metadata.captured_at, self.stamped_at),
+            kind: fleet.model.find_kind(&metadata.kind),
+            importance: metadata.importance() as f32,
+            size_bytes: self.header.size_bytes,
+            position: metadata.position,
+            cells: compute_coverage(metadata.position, metadata.radius_m(), fleet.model.resolution),
+        }
+    }
+
+    pub fn id(&self) -> ObservationId {
+        self.id
+    }
+
+    pub fn alias(&self) -> Alias {
+        self.alias
+    }
+
+    pub fn stamped_at(&self) -> Option<Timestamp> {
+        self.stamped_at
+    }
+
+    pub fn header(&self) -> &Header {
+        &self.header
+    }
+
+    pub fn as_bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+}

@@ -1,0 +1,281 @@
+//! The header that defines an observation, and its id. docs/formats.md gives the layout.
+
+use std::fmt;
+use std::ops::RangeInclusive;
+use std::str::FromStr;
+
+use bytes::{Buf, BufMut, TryGetError};
+
+use crate::Timestamp;
+use crate::grid::{CoordinateError, Position, Resolution, get_max_radius_m};
+
+pub const MAX_SOURCE_BYTES: usize = 128;
+pub const MAX_KIND_BYTES: usize = 64;
+pub const MAX_MEDIA_TYPE_BYTES: usize = 128;
+pub const MAX_PROPERTIES_BYTES: usize = 1024;
+/// The limit of the format. A node's configured limit for puts is usually lower.
+pub const MAX_PAYLOAD_BYTES: u32 = 1 << 30;
+pub const MAX_HEADER_BYTES: usize =
+    FIXED_HEADER_BYTES + MAX_SOURCE_BYTES + MAX_KIND_BYTES + MAX_MEDIA_TYPE_BYTES + MAX_PROPERTIES_BYTES;
+/// Encoded as the empty string.
+pub const DEFAULT_MEDIA_TYPE: &str = "application/octet-stream";
+
+const HEADER_FORMAT: u8 = 1;
+const FIXED_HEADER_BYTES: usize = 66;
+const IMPORTANCE_SCALE: f64 = 1e9;
+/// The years 1 to 9998, which RFC 3339 can express in every time zone.
+const CAPTURE_TIMES: RangeInclusive<Timestamp> = -62_135_596_800_000..=253_370_764_799_999;
+
+/// A field of a header, envelope or frame that is outside its limits.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[error("{field} {value} {reason}")]
+pub struct FieldError {
+    pub field: &'static str,
+    pub value: String,
+    pub reason: String,
+}
+
+impl FieldError {
+    pub fn new(field: &'static str, value: impl fmt::Display, reason: impl Into<String>) -> Self {
+        Self { field, value: value.to_string(), reason: reason.into() }
+    }
+
+    /// Quotes and escapes `text`, and truncates it to 80 characters.
+    fn for_text(field: &'static str, text: &str, reason: impl Into<String>) -> Self {
+        let excerpt: String = text.chars().take(80).collect();
+        Self::new(field, format_args!("{excerpt:?}{}", if excerpt.len() < text.len() { "..." } else { "" }), reason)
+    }
+}
+
+impl From<CoordinateError> for FieldError {
+    fn from(CoordinateError { field, value, limit }: CoordinateError) -> Self {
+        Self::new(field, value, format!("is not a finite number from -{limit} to {limit}"))
+    }
+}
+
+impl From<TryGetError> for FieldError {
+    fn from(error: TryGetError) -> Self {
+        Self::new("remaining_bytes", error.available, format!("is below the next field's {}", error.requested))
+    }
+}
+
+pub(crate) fn check_format(field: &'static str, format: u8, supported: u8) -> Result<(), FieldError> {
+    if format != supported {
+        return Err(FieldError::new(field, format, format!("is not the supported {supported}")));
+    }
+    Ok(())
+}
+
+/// The BLAKE3 hash of an encoded [`Header`]. Its text form is 64 hexadecimal digits.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ObservationId(pub [u8; 32]);
+
+impl ObservationId {
+    /// Returns the value of [`crate::item::Item::id_prefix`].
+    pub fn to_prefix(self) -> u64 {
+        self.0.as_slice().get_u64()
+    }
+}
+
+impl fmt::Display for ObservationId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&blake3::Hash::from(self.0).to_hex())
+    }
+}
+
+impl fmt::Debug for ObservationId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+impl FromStr for ObservationId {
+    type Err = FieldError;
+
+    fn from_str(text: &str) -> Result<Self, FieldError> {
+        let hash = blake3::Hash::from_hex(text);
+        hash.map(|hash| Self(hash.into())).map_err(|_| FieldError::for_text("id", text, "is not 64 hexadecimal digits"))
+    }
+}
+
+/// The fields of a header that are known before its payload is.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Metadata {
+    /// The name of the origin.
+    pub source: String,
+    pub captured_at: Timestamp,
+    pub kind: String,
+    pub position: Position,
+    /// See [`convert_radius`].
+    pub radius_mm: u32,
+    /// See [`convert_importance`].
+    pub importance_e9: u32,
+    pub media_type: String,
+    /// The text of a JSON object, or empty.
+    pub properties: String,
+}
+
+/// Validates `radius_m` and returns [`Metadata::radius_mm`].
+pub fn convert_radius(radius_m: f64, resolution: Resolution) -> Result<u32, FieldError> {
+    let limit = get_max_radius_m(resolution).min(f64::from(u32::MAX / 1000));
+    if !(0.0..=limit).contains(&radius_m) {
+        return Err(FieldError::new("radius_m", radius_m, format!("is not a number from 0 to {limit}")));
+    }
+    Ok((radius_m * 1000.0).round() as u32)
+}
+
+/// Validates `importance` and returns [`Metadata::importance_e9`].
+pub fn convert_importance(importance: f64) -> Result<u32, FieldError> {
+    if !(importance > 0.0 && importance <= 1.0) {
+        return Err(FieldError::new("importance", importance, "is not a number above 0 and at most 1"));
+    }
+    Ok(((importance * IMPORTANCE_SCALE).round() as u32).max(1))
+}
+
+/// Checks a payload's length against the limits of the format.
+pub fn validate_size(size_bytes: u32) -> Result<(), FieldError> {
+    if !(1..=MAX_PAYLOAD_BYTES).contains(&size_bytes) {
+        return Err(FieldError::new("size_bytes", size_bytes, format!("is not from 1 to {MAX_PAYLOAD_BYTES}")));
+    }
+    Ok(())
+}
+
+fn validate_name(field: &'static str, text: &str, max_bytes: usize) -> Result<(), FieldError> {
+    if !(1..=max_bytes).contains(&text.len()) || text.contains(char::is_control) {
+        let reason = format!("is not 1 to {max_bytes} bytes without control characters");
+        return Err(FieldError::for_text(field, text, reason));
+    }
+    Ok(())
+}
+
+fn validate_properties(text: &str) -> Result<(), FieldError> {
+    let refuse = |reason| Err(FieldError::for_text("properties", text, reason));
+    match text.len() {
+        0 => Ok(()),
+        1..=MAX_PROPERTIES_BYTES => serde_json::from_str::<serde_json::Map<_, _>>(text)
+            .map_or_else(|error| refuse(format!("is not a JSON object: {error}")), |_| Ok(())),
+        length => refuse(format!("has {length} bytes, above the limit of {MAX_PROPERTIES_BYTES}")),
+    }
+}
+
+impl Metadata {
+    pub fn radius_m(&self) -> f64 {
+        f64::from(self.radius_mm) / 1000.0
+    }
+
+    pub fn importance(&self) -> f64 {
+        f64::from(self.importance_e9) / IMPORTANCE_SCALE
+    }
+
+    /// Checks every field, for a fleet whose cells have `resolution`.
+    pub fn validate(&self, resolution: Resolution) -> Result<(), FieldError> {
+        convert_radius(self.radius_m(), resolution)?;
+        self.validate_format()
+    }
+
+    fn validate_format(&self) -> Result<(), FieldError> {
+        validate_name("source", &self.source, MAX_SOURCE_BYTES)?;
+        validate_name("kind", &self.kind, MAX_KIND_BYTES)?;
+        validate_name("media_type", &self.media_type, MAX_MEDIA_TYPE_BYTES)?;
+        if !self.media_type.is_ascii() {
+            return Err(FieldError::for_text("media_type", &self.media_type, "is not ASCII"));
+        }
+        if !CAPTURE_TIMES.contains(&self.captured_at) {
+            return Err(FieldError::new("captured_at", self.captured_at, "ms is outside the years 1 to 9998"));
+        }
+        Position::from_degrees(self.position.lat(), self.position.lon())?;
+        convert_importance(self.importance())?;
+        validate_properties(&self.properties)
+    }
+
+    pub fn get_header_bytes(&self) -> usize {
+        get_header_bytes(&self.source, &self.kind, &self.media_type, &self.properties)
+    }
+}
+
+/// Returns the encoded length of a header with these fields.
+pub fn get_header_bytes(source: &str, kind: &str, media_type: &str, properties: &str) -> usize {
+    FIXED_HEADER_BYTES + source.len() + kind.len() + encode_media_type(media_type).len() + properties.len()
+}
+
+fn encode_media_type(media_type: &str) -> &str {
+    if media_type == DEFAULT_MEDIA_TYPE { "" } else { media_type }
+}
+
+/// Everything that an id covers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Header {
+    pub metadata: Metadata,
+    pub size_bytes: u32,
+    /// The BLAKE3 hash of the payload.
+    pub payload_hash: [u8; 32],
+}
+
+impl Header {
+    pub fn for_payload(metadata: Metadata, payload: &[u8]) -> Self {
+        let size_bytes = u32::try_from(payload.len()).unwrap_or(u32::MAX);
+        Self { metadata, size_bytes, payload_hash: blake3::hash(payload).into() }
+    }
+
+    pub fn compute_id(&self) -> Result<ObservationId, FieldError> {
+        Ok(ObservationId(blake3::hash(&self.encode()?).into()))
+    }
+
+    fn validate_format(&self) -> Result<(), FieldError> {
+        self.metadata.validate_format()?;
+        validate_size(self.size_bytes)
+    }
+
+    pub fn encode(&self) -> Result<Vec<u8>, FieldError> {
+        self.validate_format()?;
+        let metadata = &self.metadata;
+        let mut bytes = Vec::with_capacity(metadata.get_header_bytes());
+        bytes.put_u8(HEADER_FORMAT);
+        bytes.put_i64(metadata.captured_at);
+        bytes.put_i32(metadata.position.lat_e7);
+        bytes.put_i32(metadata.position.lon_e7);
+        bytes.put_u32(metadata.radius_mm);
+        bytes.put_u32(metadata.importance_e9);
+        bytes.put_u32(self.size_bytes);
+        bytes.put_slice(&self.payload_hash);
+        for name in [&metadata.source, &metadata.kind, encode_media_type(&metadata.media_type)] {
+            bytes.put_u8(name.len() as u8);
+            bytes.put_slice(name.as_bytes());
+        }
+        bytes.put_u16(metadata.properties.len() as u16);
+        bytes.put_slice(metadata.properties.as_bytes());
+        Ok(bytes)
+    }
+
+    /// Accepts exactly the results of [`Self::encode`], so that one header has one id.
+    pub fn decode(mut bytes: &[u8]) -> Result<Self, FieldError> {
+        check_format("header_format", bytes.try_get_u8()?, HEADER_FORMAT)?;
+        let captured_at = bytes.try_get_i64()?;
+        let position = Position { lat_e7: bytes.try_get_i32()?, lon_e7: bytes.try_get_i32()? };
+        let (radius_mm, importance_e9, size_bytes) = (bytes.try_get_u32()?, bytes.try_get_u32()?, bytes.try_get_u32()?);
+        let mut payload_hash = [0; 32];
+        bytes.try_copy_to_slice(&mut payload_hash)?;
+        let (source, kind) = (decode_text("source", 1, &mut bytes)?, decode_text("kind", 1, &mut bytes)?);
+        let mut media_type = decode_text("media_type", 1, &mut bytes)?;
+        if media_type == DEFAULT_MEDIA_TYPE {
+            return Err(FieldError::for_text("media_type", &media_type, "is not encoded as the empty string"));
+        } else if media_type.is_empty() {
+            media_type.push_str(DEFAULT_MEDIA_TYPE);
+        }
+        let properties = decode_text("properties", 2, &mut bytes)?;
+        if !bytes.is_empty() {
+            return Err(FieldError::new("remaining_bytes", bytes.len(), "is not 0 at the end of the header"));
+        }
+        let metadata =
+            Metadata { source, captured_at, kind, position, radius_mm, importance_e9, media_type, properties };
+        let header = Self { metadata, size_bytes, payload_hash };
+        header.validate_format()?;
+        Ok(header)
+    }
+}
+
+fn decode_text(field: &'static str, length_bytes: usize, bytes: &mut &[u8]) -> Result<String, FieldError> {
+    let requested = bytes.try_get_uint(length_bytes)? as usize;
+    let text = bytes.split_off(..requested).ok_or(TryGetError { requested, available: bytes.len() })?;
+    String::from_utf8(text.to_vec()).map_err(|_| FieldError::new(field, text.escape_ascii(), "is not UTF-8"))
+}
