@@ -94,6 +94,10 @@ impl AliasSet {
         }
     }
 
+    pub fn remove_stream(&mut self, stream: StreamId) -> RoaringBitmap {
+        self.0.remove(&stream).unwrap_or_default()
+    }
+
     pub fn insert_all(&mut self, other: &Self) {
         for (stream, sequences) in other.iter_streams() {
             *self.0.entry(stream).or_default() |= sequences;

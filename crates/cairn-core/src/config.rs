@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::fleet::{Fleet, NodeId};
 use crate::plan::ContactPlan;
 use crate::record::Signer;
+pub use crate::tuning::Tuning;
 
 #[derive(Clone)]
 pub struct NodeConfig {
@@ -65,8 +66,3 @@ pub enum Defect {
     EvictCustody,
     ReverseSendOrder,
 }
-
-/// Planner parameters and switches.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Tuning {}

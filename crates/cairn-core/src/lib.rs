@@ -13,6 +13,7 @@ pub mod frame;
 pub mod geometry;
 pub mod grid;
 pub mod item;
+pub mod message;
 pub mod observation;
 pub mod plan;
 pub mod ranking;
@@ -21,7 +22,16 @@ pub mod status;
 pub mod storage;
 pub mod value;
 
+mod holdings;
+mod link_budget;
 mod node;
+mod planner;
+mod record_body;
+mod record_table;
+mod send_queue;
+mod session;
+mod timer;
+mod tuning;
 
 pub use node::Node;
 

@@ -1,0 +1,189 @@
+//! What a node holds, in which storage class, and how much space that leaves.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use roaring::RoaringBitmap;
+use rustc_hash::FxHashMap;
+
+use crate::Timestamp;
+use crate::alias::{Alias, AliasSet};
+use crate::fleet::NodeId;
+use crate::item::{ByteRange, CHUNK_BYTES, Item};
+use crate::storage::{StorageClass, get_footprint_bytes};
+
+pub fn to_chunk_range(range: &ByteRange) -> Range<u32> {
+    range.start / CHUNK_BYTES..range.end.div_ceil(CHUNK_BYTES)
+}
+
+/// Returns the maximal byte ranges that `chunks` cover in a payload of `size_bytes`.
+pub fn list_byte_ranges(chunks: &RoaringBitmap, size_bytes: u32) -> Vec<ByteRange> {
+    let mut iterator = chunks.iter();
+    std::iter::from_fn(|| iterator.next_range())
+        .map(|run| run.start() * CHUNK_BYTES..(run.end() + 1).saturating_mul(CHUNK_BYTES).min(size_bytes))
+        .collect()
+}
+
+/// Returns the parts of `range` outside `chunks`.
+pub fn list_missing_ranges(range: &ByteRange, chunks: &RoaringBitmap) -> Vec<ByteRange> {
+    list_byte_ranges(&(to_chunk_range(range).collect::<RoaringBitmap>() - chunks), range.end)
+}
+
+pub struct Partial {
+    pub item: Arc<Item>,
+    pub chunks: RoaringBitmap,
+    pub written_at: Timestamp,
+}
+
+/// Space granted to a put or to a peer's transfers of one item.
+pub struct Reservation {
+    /// `None` for a put.
+    pub sender: Option<NodeId>,
+    pub granted_at: Timestamp,
+    transfer_count: u32,
+    footprint_bytes: u64,
+}
+
+#[derive(Default)]
+pub struct Holdings {
+    pub capacity_bytes: u64,
+    pub held: AliasSet,
+    /// Whole and partial payloads that eviction cannot touch. A station, which evicts no whole payload, lists only
+    /// partial ones.
+    pub custody: AliasSet,
+    /// The items of `held`; empty on a station.
+    pub items: FxHashMap<Alias, Arc<Item>>,
+    pub partials: BTreeMap<Alias, Partial>,
+    /// Evicted payloads whose deletion is not yet durable, with their footprints.
+    pub deleting: BTreeMap<Alias, u64>,
+    pub held_bytes: u64,
+    partial_bytes: u64,
+    deleting_bytes: u64,
+    reserved_bytes: u64,
+    reservations: FxHashMap<Alias, Reservation>,
+}
+
+impl Holdings {
+    pub fn get_used_bytes(&self) -> u64 {
+        self.held_bytes + self.deleting_bytes + self.get_incomplete_bytes()
+    }
+
+    pub fn get_incomplete_bytes(&self) -> u64 {
+        self.partial_bytes + self.reserved_bytes
+    }
+
+    pub fn get_free_bytes(&self) -> u64 {
+        self.capacity_bytes.saturating_sub(self.get_used_bytes())
+    }
+
+    /// Returns how much must be evicted, beyond the pending deletions, to free `needed_bytes`.
+    pub fn get_shortfall_bytes(&self, needed_bytes: u64) -> u64 {
+        (self.get_used_bytes() - self.deleting_bytes + needed_bytes).saturating_sub(self.capacity_bytes)
+    }
+
+    pub fn contains(&self, alias: Alias) -> bool {
+        self.held.contains(alias) || self.partials.contains_key(&alias)
+    }
+
+    pub fn iter_items<'a>(&'a self, aliases: &'a AliasSet) -> impl Iterator<Item = &'a Arc<Item>> {
+        aliases.iter().filter_map(|alias| self.items.get(&alias))
+    }
+
+    pub fn compute_custody_bytes(&self) -> u64 {
+        self.iter_items(&self.custody).map(|item| get_footprint_bytes(item.size_bytes)).sum()
+    }
+
+    pub fn get_class(&self, alias: Alias) -> StorageClass {
+        if self.custody.contains(alias) { StorageClass::Custody } else { StorageClass::Cache }
+    }
+
+    pub fn get_reservation(&self, alias: Alias) -> Option<&Reservation> {
+        self.reservations.get(&alias)
+    }
+
+    /// Returns the further space that receiving any range of an item that is not held whole would take.
+    pub fn get_needed_bytes(&self, alias: Alias, size_bytes: u32) -> u64 {
+        let is_counted = self.partials.contains_key(&alias) || self.reservations.contains_key(&alias);
+        if is_counted { 0 } else { get_footprint_bytes(size_bytes) }
+    }
+
+    pub fn reserve(&mut self, alias: Alias, size_bytes: u32, sender: Option<NodeId>, now: Timestamp) {
+        let footprint_bytes = self.get_needed_bytes(alias, size_bytes);
+        self.reserved_bytes += footprint_bytes;
+        let reservation = self.reservations.entry(alias).or_insert(Reservation {
+            sender,
+            granted_at: now,
+            transfer_count: 0,
+            footprint_bytes,
+        });
+        reservation.transfer_count = if reservation.sender == sender { reservation.transfer_count + 1 } else { 1 };
+        (reservation.sender, reservation.granted_at) = (sender, now);
+    }
+
+    pub fn cancel_reservation(&mut self, alias: Alias) {
+        if let Some(reservation) = self.reservations.remove(&alias) {
+            self.reserved_bytes -= reservation.footprint_bytes;
+        }
+    }
+
+    pub fn cancel_reservations(&mut self, is_cancelled: impl Fn(Alias, &Reservation) -> bool) {
+        let cancelled = self.reservations.extract_if(|alias, reservation| is_cancelled(*alias, reservation));
+        self.reserved_bytes -= cancelled.map(|(_, reservation)| reservation.footprint_bytes).sum::<u64>();
+    }
+
+    pub fn insert_chunks(&mut self, item: &Arc<Item>, chunks: RoaringBitmap, now: Timestamp) {
+        if let Some(reservation) = self.reservations.get_mut(&item.alias) {
+            self.reserved_bytes -= std::mem::take(&mut reservation.footprint_bytes);
+            reservation.transfer_count -= 1;
+            if reservation.transfer_count == 0 {
+                self.reservations.remove(&item.alias);
+            }
+        }
+        let partial = self.partials.entry(item.alias).or_insert_with(|| {
+            self.partial_bytes += get_footprint_bytes(item.size_bytes);
+            Partial { item: item.clone(), chunks: RoaringBitmap::new(), written_at: now }
+        });
+        partial.chunks |= chunks;
+        partial.written_at = now;
+    }
+
+    /// Counts a whole payload, and returns whether it is new.
+    pub fn insert_whole(&mut self, item: &Item) -> bool {
+        self.cancel_reservation(item.alias);
+        self.remove_partial(item.alias);
+        let is_new = self.held.insert(item.alias);
+        if is_new {
+            self.held_bytes += get_footprint_bytes(item.size_bytes);
+        }
+        is_new
+    }
+
+    fn remove_partial(&mut self, alias: Alias) {
+        if let Some(partial) = self.partials.remove(&alias) {
+            self.partial_bytes -= get_footprint_bytes(partial.item.size_bytes);
+        }
+    }
+
+    /// Forgets a whole or partial payload.
+    pub fn remove(&mut self, alias: Alias, size_bytes: u32) {
+        self.remove_partial(alias);
+        if self.held.remove(alias) {
+            self.held_bytes = self.held_bytes.saturating_sub(get_footprint_bytes(size_bytes));
+        }
+        self.custody.remove(alias);
+        self.items.remove(&alias);
+    }
+
+    /// Forgets a payload, but counts its space until [`Self::finish_deletion`].
+    pub fn begin_deletion(&mut self, item: &Item) {
+        self.remove(item.alias, item.size_bytes);
+        let footprint_bytes = get_footprint_bytes(item.size_bytes);
+        self.deleting_bytes += footprint_bytes;
+        self.deleting_bytes -= self.deleting.insert(item.alias, footprint_bytes).unwrap_or(0);
+    }
+
+    pub fn finish_deletion(&mut self, alias: Alias) {
+        self.deleting_bytes -= self.deleting.remove(&alias).unwrap_or(0);
+    }
+}

@@ -1,0 +1,103 @@
+//! How much one direction of an open link can still carry.
+
+use crate::Timestamp;
+use crate::config::NodeConfig;
+use crate::fleet::NodeId;
+use crate::plan::Contact;
+use crate::send_queue::LinkLimits;
+
+/// The share of the wire rate that is left after packet headers and acknowledgements.
+const PAYLOAD_EFFICIENCY: f64 = 0.94;
+/// Assumed for a pair that the plan never joins.
+const UNPLANNED_RATE_BPS: f64 = 2e6;
+/// Time kept free at the end of a contact for the last acknowledgement.
+const END_MARGIN_MS: i64 = 300;
+/// A link that is still open this long after its planned end shows that the clock or the plan is wrong.
+const OVERRUN_MS: i64 = 5000;
+const MEASUREMENT_MS: i64 = 20_000;
+
+/// Returns the payload bytes per millisecond that `sender` can send with all the air time of `contact`.
+pub fn get_payload_rate(contact: &Contact, sender: NodeId) -> f64 {
+    contact.get_rate_bps(sender) as f64 / 8000.0 * PAYLOAD_EFFICIENCY * f64::from(1.0 - contact.loss)
+}
+
+pub struct LinkBudget {
+    /// `None` when the link is open outside the plan.
+    pub end_at: Option<Timestamp>,
+    pub is_half_duplex: bool,
+    pub air_time_share: f64,
+    /// In payload bytes per millisecond.
+    published_rate: f64,
+    /// Set while the link is clearly slower than published.
+    measured_rate: Option<f64>,
+    duration_ms: i64,
+    window_ms: f64,
+    /// The start of the current period without an empty queue, and the bytes that the driver has had to send in it.
+    busy_period: Option<(Timestamp, u64)>,
+}
+
+impl LinkBudget {
+    pub fn new(config: &NodeConfig, peer: NodeId, now: Timestamp) -> Self {
+        let contact = config.plan.find_nearest_contact(config.id, peer, now);
+        let is_half_duplex = contact.is_some_and(|contact| contact.is_half_duplex);
+        let unplanned_rate = UNPLANNED_RATE_BPS / 8000.0 * config.payload_scale;
+        Self {
+            end_at: contact.map(|contact| contact.end_at).filter(|end_at| *end_at > now),
+            is_half_duplex,
+            air_time_share: if is_half_duplex { 0.5 } else { 1.0 },
+            published_rate: contact.map_or(unplanned_rate, |contact| get_payload_rate(contact, config.id)),
+            measured_rate: None,
+            duration_ms: contact.map_or(300_000, |contact| contact.end_at - contact.start_at),
+            window_ms: (300.0 * config.speed).max(3000.0)
+                + contact.map_or(0.0, |contact| 4.0 * f64::from(contact.delay_ms)),
+            busy_period: None,
+        }
+    }
+
+    /// Returns whether the contact is over, and the link has either outlived it or entered the next one.
+    pub fn is_outdated(&self, config: &NodeConfig, peer: NodeId, now: Timestamp) -> bool {
+        let is_planned =
+            || config.plan.iter_contacts(config.id, now, now).any(|contact| contact.get_peer(config.id) == peer);
+        self.end_at.is_some_and(|end_at| now >= end_at && (now - end_at > OVERRUN_MS || is_planned()))
+    }
+
+    /// Returns the expected payload bytes per millisecond.
+    pub fn get_rate(&self) -> f64 {
+        self.measured_rate.unwrap_or(self.published_rate * self.air_time_share)
+    }
+
+    pub fn set_air_time_share(&mut self, share: f64) {
+        (self.air_time_share, self.measured_rate, self.busy_period) = (share, None, None);
+    }
+
+    pub fn get_remaining_bytes(&self, now: Timestamp) -> u64 {
+        self.end_at.map_or(u64::MAX, |end_at| ((end_at - now - END_MARGIN_MS) as f64 * self.get_rate()) as u64)
+    }
+
+    /// Returns the volume worth planning for: what all the air time carries until the contact ends, or for 15 minutes.
+    pub fn get_planning_bytes(&self, now: Timestamp) -> u64 {
+        let remaining_ms = self.end_at.map_or(self.duration_ms, |end_at| end_at - now).min(900_000);
+        (remaining_ms as f64 * self.published_rate) as u64
+    }
+
+    pub fn get_limits(&self, now: Timestamp) -> LinkLimits {
+        LinkLimits {
+            window_bytes: (self.window_ms * self.get_rate()).max(3.0) as u64,
+            remaining_bytes: self.get_remaining_bytes(now),
+            max_transfer_bytes: (self.duration_ms as f64 * self.measured_rate.unwrap_or(self.published_rate) / 8.0)
+                as u64,
+        }
+    }
+
+    /// Measures the link's rate from the pace at which the driver takes transfers.
+    pub fn record_poll(&mut self, now: Timestamp, unsent_bytes: u64, polled_bytes: u64, is_backlogged: bool) {
+        let (mut started_at, mut total_bytes) = self.busy_period.unwrap_or((now, unsent_bytes));
+        if now - started_at >= MEASUREMENT_MS {
+            let rate = total_bytes.saturating_sub(unsent_bytes) as f64 / (now - started_at) as f64;
+            let expected_rate = self.published_rate * self.air_time_share;
+            self.measured_rate = (rate < 0.75 * expected_rate).then_some(rate.max(expected_rate / 100.0));
+            (started_at, total_bytes) = (now, unsent_bytes);
+        }
+        self.busy_period = is_backlogged.then_some((started_at, total_bytes + polled_bytes));
+    }
+}

@@ -1,0 +1,267 @@
+//! Control messages, in Protocol Buffers encoding. A receiver ignores fields and message types that it does not know.
+
+use bytes::Bytes;
+use prost::Message as _;
+
+use crate::alias::{Alias, AliasSetError, EncodedAliasSet, SEQUENCE_LIMIT, StreamId};
+use crate::driver::{MAX_MESSAGE_BYTES, TransferClass};
+use crate::fleet::NodeId;
+use crate::item::{ByteRange, CHUNK_BYTES};
+use crate::record::{RecordError, RecordKey, RecordKind};
+
+#[derive(Debug, thiserror::Error)]
+pub enum ProtocolError {
+    #[error("message length {0} exceeds the limit of {MAX_MESSAGE_BYTES} bytes")]
+    TooLarge(usize),
+    #[error(transparent)]
+    Decode(#[from] prost::DecodeError),
+    #[error(transparent)]
+    AliasSet(#[from] AliasSetError),
+    #[error(transparent)]
+    Record(#[from] RecordError),
+    #[error("range {range:?} is not chunk-aligned within size_bytes {size_bytes}")]
+    InvalidRange { range: ByteRange, size_bytes: u32 },
+    #[error("a reply with {0} verdicts matches no outstanding offer")]
+    UnexpectedReply(usize),
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+struct Container {
+    #[prost(oneof = "Message", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13")]
+    message: Option<Message>,
+}
+
+#[derive(Clone, PartialEq, prost::Oneof)]
+pub enum Message {
+    #[prost(message, tag = "1")]
+    Hello(Hello),
+    #[prost(message, tag = "2")]
+    Offer(Offer),
+    #[prost(message, tag = "3")]
+    Reply(Reply),
+    /// The listed ranges of a robot's uploads are durable.
+    #[prost(message, tag = "4")]
+    Acknowledge(Offer),
+    /// The sender will not use its grants for these aliases.
+    #[prost(message, tag = "5")]
+    Cancel(EncodedAliasSet),
+    #[prost(message, tag = "6")]
+    Inventory(Inventory),
+    /// The part of a satellite's inventory that a station lacks.
+    #[prost(message, tag = "7")]
+    Missing(EncodedAliasSet),
+    #[prost(message, tag = "8")]
+    Digest(Digest),
+    #[prost(message, tag = "9")]
+    Neighbors(Neighbors),
+    /// Records that the sender holds and the receiver may need.
+    #[prost(message, tag = "10")]
+    Announce(RecordList),
+    #[prost(message, tag = "11")]
+    Request(RecordList),
+    #[prost(bytes = "bytes", tag = "12")]
+    Record(Bytes),
+    /// The share of a half-duplex link's air time that a robot leaves to its peer.
+    #[prost(float, tag = "13")]
+    AirTime(f32),
+}
+
+impl Message {
+    pub fn into_bytes(self) -> Bytes {
+        Container { message: Some(self) }.encode_to_vec().into()
+    }
+
+    /// Returns `None` for a message type of a later release.
+    pub fn parse(bytes: Bytes) -> Result<Option<Self>, ProtocolError> {
+        if bytes.len() > MAX_MESSAGE_BYTES {
+            return Err(ProtocolError::TooLarge(bytes.len()));
+        }
+        Ok(Container::decode(bytes)?.message)
+    }
+}
+
+/// A satellite's onward contacts. Times are relative, so that they hold whatever the two clocks say.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct Hello {
+    /// Time until its next contact with a station.
+    #[prost(uint32, optional, tag = "1")]
+    pub station_delay_s: Option<u32>,
+    /// Time within which it will deliver what it acknowledges, or else renew the lease.
+    #[prost(uint32, tag = "2")]
+    pub lease_s: u32,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Offer {
+    #[prost(message, repeated, tag = "1")]
+    pub entries: Vec<OfferEntry>,
+}
+
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct OfferEntry {
+    #[prost(fixed64, tag = "1")]
+    stream: u64,
+    #[prost(uint32, tag = "2")]
+    sequence: u32,
+    #[prost(uint32, tag = "3")]
+    pub size_bytes: u32,
+    #[prost(uint32, tag = "4")]
+    class: u32,
+    #[prost(uint32, tag = "5")]
+    start: u32,
+    /// Bytes of the payload after the range.
+    #[prost(uint32, tag = "6")]
+    suffix_bytes: u32,
+}
+
+impl OfferEntry {
+    pub fn new(alias: Alias, size_bytes: u32, range: &ByteRange, class: TransferClass) -> Self {
+        let (stream, sequence) = (alias.stream.0, alias.sequence);
+        Self {
+            stream,
+            sequence,
+            size_bytes,
+            class: class as u32,
+            start: range.start,
+            suffix_bytes: size_bytes - range.end,
+        }
+    }
+
+    pub fn alias(&self) -> Alias {
+        Alias { stream: StreamId(self.stream), sequence: self.sequence }
+    }
+
+    pub fn range(&self) -> ByteRange {
+        self.start..self.size_bytes.saturating_sub(self.suffix_bytes)
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.start == 0 && self.suffix_bytes == 0
+    }
+
+    pub fn get_class(&self) -> TransferClass {
+        match self.class {
+            0 => TransferClass::Archive,
+            1 => TransferClass::Replication,
+            2 => TransferClass::Delivery,
+            _ => TransferClass::Spare,
+        }
+    }
+
+    pub fn validate(&self) -> Result<(), ProtocolError> {
+        if self.sequence >= SEQUENCE_LIMIT {
+            return Err(AliasSetError::SequenceTooLarge(self.sequence.into()).into());
+        }
+        validate_range(&self.range(), self.size_bytes)
+    }
+}
+
+pub fn validate_range(range: &ByteRange, size_bytes: u32) -> Result<(), ProtocolError> {
+    let is_aligned =
+        range.start.is_multiple_of(CHUNK_BYTES) && (range.end.is_multiple_of(CHUNK_BYTES) || range.end == size_bytes);
+    if is_aligned && range.end <= size_bytes && (range.start < range.end || *range == (0..size_bytes)) {
+        return Ok(());
+    }
+    Err(ProtocolError::InvalidRange { range: range.clone(), size_bytes })
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
+#[repr(i32)]
+pub enum Verdict {
+    /// Another transfer of the item is in progress. Offer it again later.
+    Busy = 0,
+    Granted = 1,
+    /// Only the entry's ranges in [`Reply::ranges`] are needed.
+    GrantedInPart = 2,
+    Held = 3,
+    NoSpace = 4,
+}
+
+/// Answers the oldest unanswered offer, with one verdict per entry.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Reply {
+    #[prost(enumeration = "Verdict", repeated, tag = "1")]
+    pub verdicts: Vec<i32>,
+    /// Sorted by `index`.
+    #[prost(message, repeated, tag = "2")]
+    pub ranges: Vec<GrantedRange>,
+    /// With `NoSpace`: the largest payload that would have been granted.
+    #[prost(uint64, tag = "3")]
+    pub free_bytes: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct GrantedRange {
+    #[prost(uint32, tag = "1")]
+    pub index: u32,
+    #[prost(uint32, tag = "2")]
+    pub start: u32,
+    #[prost(uint32, tag = "3")]
+    pub end: u32,
+}
+
+/// A part of what the sender holds.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Inventory {
+    #[prost(message, required, tag = "1")]
+    pub aliases: EncodedAliasSet,
+    /// Between stations: the digest bucket that `aliases` describes completely.
+    #[prost(uint32, tag = "2")]
+    pub bucket: u32,
+    /// From a satellite: no more parts follow.
+    #[prost(bool, tag = "3")]
+    pub is_last: bool,
+    /// From a satellite: streams whose receipts it needs.
+    #[prost(fixed64, repeated, tag = "4")]
+    pub custody_streams: Vec<u64>,
+}
+
+/// Hashes of a station's aliases and record versions, by bucket.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Digest {
+    #[prost(fixed64, repeated, tag = "1")]
+    pub item_hashes: Vec<u64>,
+    #[prost(fixed64, repeated, tag = "2")]
+    pub record_hashes: Vec<u64>,
+    /// Asks the receiver to send its own digest too.
+    #[prost(bool, tag = "3")]
+    pub needs_digest: bool,
+}
+
+/// The stations to which the sending station has open links.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Neighbors {
+    #[prost(uint32, repeated, tag = "1")]
+    pub stations: Vec<u32>,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct RecordList {
+    #[prost(message, repeated, tag = "1")]
+    pub entries: Vec<RecordVersion>,
+    /// The last part of a complete announcement.
+    #[prost(bool, tag = "2")]
+    pub is_last: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct RecordVersion {
+    /// `author << 8 | kind`.
+    #[prost(uint32, tag = "1")]
+    author_and_kind: u32,
+    #[prost(uint64, tag = "2")]
+    subject: u64,
+    #[prost(uint64, tag = "3")]
+    pub version: u64,
+}
+
+impl RecordVersion {
+    pub fn new(key: RecordKey, version: u64) -> Self {
+        Self { author_and_kind: u32::from(key.author.0) << 8 | u32::from(key.kind.0), subject: key.subject, version }
+    }
+
+    pub fn key(&self) -> RecordKey {
+        let (kind, author) = (RecordKind(self.author_and_kind as u8), NodeId((self.author_and_kind >> 8) as u16));
+        RecordKey { kind, subject: self.subject, author }
+    }
+}

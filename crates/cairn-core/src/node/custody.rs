@@ -1,0 +1,124 @@
+//! Moving payloads between custody and cache as receipts arrive and are revoked (invariants I3, I4, I6 and I8).
+
+use std::collections::BTreeSet;
+
+use super::Node;
+use super::persistence::EntryKey;
+use crate::alias::{Alias, AliasSet, StreamId};
+use crate::config::Defect;
+use crate::fleet::Role;
+use crate::storage::StorageClass;
+
+#[derive(Default)]
+pub struct CustodyTracker {
+    /// Streams whose receipts or holdings have changed.
+    outdated_streams: BTreeSet<StreamId>,
+    /// On a satellite: what was saved at the last review.
+    saved: AliasSet,
+    /// On a robot: own observations whose copy here was corrupt before any station had receipted them.
+    pub lost: AliasSet,
+}
+
+impl Node {
+    /// Schedules a comparison of the storage classes of `stream` with its receipts.
+    pub(super) fn review_custody(&mut self, stream: StreamId) {
+        if self.role == Role::Satellite || (self.role == Role::Robot && stream.source() == self.config.id) {
+            self.custody.outdated_streams.insert(stream);
+        }
+    }
+
+    pub(super) fn review_all_custody(&mut self) {
+        let streams = self.holdings.held.iter_streams().chain(self.holdings.custody.iter_streams());
+        for stream in streams.map(|(stream, _)| stream).collect::<Vec<_>>() {
+            self.review_custody(stream);
+        }
+    }
+
+    /// Performs the scheduled reviews. The receipts that justify a release are in the same transaction as the release.
+    pub(super) fn update_custody(&mut self) {
+        if self.custody.outdated_streams.is_empty() {
+            return;
+        }
+        let (mut released, mut returned, mut found) = (AliasSet::new(), AliasSet::new(), AliasSet::new());
+        for stream in std::mem::take(&mut self.custody.outdated_streams) {
+            let get_sequences = |set: &AliasSet| set.get_stream(stream).cloned().unwrap_or_default();
+            let (held, custody) = (get_sequences(&self.holdings.held), get_sequences(&self.holdings.custody));
+            let evidence = self.records.get_evidence(stream, &self.config.fleet);
+            let saved = if self.config.defect == Some(Defect::ReleaseAfterOneReceipt) {
+                &evidence.receipted
+            } else {
+                &evidence.saved
+            };
+            released.insert_stream(stream, &custody & saved);
+            found.insert_stream(stream, get_sequences(&self.custody.lost) & &evidence.receipted);
+            let mut unsaved_cache = &held - saved - custody;
+            if self.role == Role::Satellite {
+                // A satellite hears no receipts for most of its cache, so it takes back only what it knew to be saved.
+                unsaved_cache &= self.custody.saved.remove_stream(stream);
+                self.custody.saved.insert_stream(stream, held & saved);
+            }
+            returned.insert_stream(stream, unsaved_cache);
+        }
+        if !found.is_empty() {
+            self.custody.lost.remove_all(&found);
+            self.persistence.write_entry(EntryKey::Lost);
+        }
+        self.counters.released_count += released.len();
+        self.release_custody(&released);
+        self.holdings.custody.insert_all(&returned);
+        self.persistence.write_classes(&returned);
+        if self.role == Role::Robot {
+            self.update_leases(&returned);
+        } else if !returned.is_empty() {
+            self.sessions.values_mut().for_each(|session| session.needs_reconciliation = true);
+        }
+    }
+
+    pub(super) fn release_custody(&mut self, aliases: &AliasSet) {
+        if !aliases.is_empty() {
+            self.holdings.custody.remove_all(aliases);
+            self.carrier.undelivered.remove_all(aliases);
+            self.persistence.write_classes(aliases);
+            self.eviction.invalidate_exhaustion(StorageClass::Cache);
+        }
+    }
+
+    /// Takes custody of a payload that is already here, because a peer offers it for custody.
+    pub(super) fn take_custody(&mut self, alias: Alias) {
+        let is_archived = self.role == Role::Station && self.holdings.held.contains(alias);
+        if !is_archived && self.holdings.custody.insert(alias) {
+            self.persistence.write_classes(&AliasSet::from_iter([alias]));
+            self.review_custody(alias.stream);
+            if let Some(item) = self.holdings.items.get(&alias).cloned() {
+                self.forward_to_ground(&item);
+            }
+        }
+    }
+
+    pub(super) fn handle_corruption(&mut self, alias: Alias, size_bytes: u32) {
+        if !self.holdings.contains(alias) {
+            return;
+        }
+        self.counters.quarantined_count += 1;
+        let (was_whole, was_custody) = (self.holdings.held.contains(alias), self.holdings.custody.contains(alias));
+        match self.holdings.items.get(&alias) {
+            Some(item) => self.index.remove(std::slice::from_ref(item)),
+            None => self.index.retain(|candidate| candidate.alias() != alias),
+        }
+        self.holdings.remove(alias, size_bytes);
+        self.carrier.undelivered.remove(alias);
+        for session in self.sessions.values_mut() {
+            session.queue.cancelled.insert(alias);
+            (session.needs_flush, session.needs_reconciliation) = (true, true);
+        }
+        match self.role {
+            Role::Robot if was_custody => {
+                self.custody.lost.insert(alias);
+                self.persistence.write_entry(EntryKey::Lost);
+                self.review_custody(alias.stream);
+            }
+            Role::Station if was_whole => self.revoke_incarnations(),
+            _ => {}
+        }
+    }
+}

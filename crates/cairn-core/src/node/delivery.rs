@@ -1,0 +1,60 @@
+//! Sending a robot what its demand asks for.
+
+use prost::Message as _;
+
+use super::Node;
+use crate::Timestamp;
+use crate::config::Policy;
+use crate::driver::TransferClass;
+use crate::planner::bookings::encode_delivery;
+use crate::planner::demand::add_robot_demand;
+use crate::planner::selection::Selection;
+use crate::record::RecordKind;
+use crate::record_body::Booking;
+use crate::session::Session;
+
+impl Node {
+    pub(super) fn plan_delivery(&self, session: &mut Session, eligible_at: Option<Timestamp>) {
+        let Some((demand, received_at)) = session.demand.as_ref().filter(|_| self.config.policy != Policy::ArchiveOnly)
+        else {
+            return;
+        };
+        let mut selection = Selection::new(&self.config, self.now);
+        let receiver = selection.add_receiver(u64::MAX);
+        add_robot_demand(&mut selection, receiver, demand, (self.now - received_at).max(0) as f32 / 1000.0, |_, _| {
+            true
+        });
+        session.demanded_tiles = selection.iter_tiles().collect();
+        let expected = session.collect_expected_holdings();
+        if !expected.is_empty() {
+            selection.add_held_items(&self.index, |_, alias| expected.contains(alias));
+        }
+        selection.add_indexed_candidates(&self.index, |_| false);
+        // The surplus lets the pass end with items that fit. An item larger than the pass goes in ranges.
+        let mut remaining_bytes = session.budget.get_planning_bytes(self.now) * 9 / 8;
+        for selected in selection {
+            session.queue.push(self.create_transfer(
+                selected.item,
+                TransferClass::Delivery,
+                selected.score,
+                eligible_at,
+            ));
+            let Some(rest) = remaining_bytes.checked_sub(selected.item.size_bytes.into()) else { break };
+            remaining_bytes = rest;
+        }
+    }
+
+    /// Tells the stations what a pass brought the robot, since its demand describes its holdings before the pass.
+    pub(super) fn publish_delivery(&mut self, session: &Session) {
+        if matches!(self.config.policy, Policy::Utility | Policy::Cgr) {
+            let contact = self.config.plan.find_nearest_contact(self.config.id, session.peer, session.opened_at);
+            let delivery = encode_delivery(
+                session.peer,
+                contact.map_or(self.now, |contact| contact.end_at),
+                &session.peer_holdings,
+            );
+            let booking = Booking { carrier: self.config.id.0.into(), deliveries: vec![delivery] };
+            self.publish_record(RecordKind::BOOKING, session.peer.0.into(), &booking.encode_to_vec());
+        }
+    }
+}

@@ -1,0 +1,271 @@
+//! Making space by deleting the cache with the lowest score. Custody is never a candidate (invariant I4).
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use prost::Message as _;
+use rustc_hash::FxHashMap;
+
+use super::Node;
+use crate::Timestamp;
+use crate::alias::{Alias, AliasSet};
+use crate::config::{Defect, Policy};
+use crate::driver::TransferClass;
+use crate::fleet::Role;
+use crate::grid::{CellMask, Tile};
+use crate::item::Item;
+use crate::planner::demand::iter_weights;
+use crate::planner::score::{compute_archive_term, compute_baseline_score, to_score};
+use crate::planner::selection::Selection;
+use crate::record::RecordKind;
+use crate::record_body::{Demand, Forecast};
+use crate::storage::{StorageClass, get_footprint_bytes};
+use crate::timer::{Timer, has_elapsed};
+
+const PIN_MS: i64 = 120_000;
+/// A partial payload written this recently may have further writes in progress.
+const PARTIAL_IDLE_MS: i64 = 60_000;
+/// Each eviction ranks the whole cache, so it frees this fraction of the capacity beyond what is needed.
+const BATCH_DIVISOR: u64 = 32;
+/// The weight of ground that no forecast names.
+const UNFORECAST_WEIGHT: f32 = 0.002;
+
+/// Eviction takes lower tiers first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Tier {
+    Unreserved,
+    /// A station loaded it for a coming pass.
+    Staged,
+    /// It is on its way to a station.
+    Relayed,
+    /// A query has just listed it.
+    Pinned,
+}
+
+#[derive(Default)]
+pub struct EvictionState {
+    pins: VecDeque<(Timestamp, AliasSet)>,
+    /// What arrived on a satellite for others, in this cycle and in the previous one.
+    staged: [AliasSet; 2],
+    relayed: [AliasSet; 2],
+    rotation_timer: Timer,
+    /// Set while nothing has become evictable since a ranking: when it was, for which class, and what it could free.
+    exhaustion: Option<(Timestamp, StorageClass, u64)>,
+}
+
+impl EvictionState {
+    pub fn pin(&mut self, aliases: AliasSet, now: Timestamp) {
+        self.pins.retain(|(pinned_at, _)| !has_elapsed(now, *pinned_at, PIN_MS));
+        match self.pins.back_mut().filter(|(pinned_at, _)| !has_elapsed(now, *pinned_at, PIN_MS / 8)) {
+            Some((_, pinned)) => pinned.insert_all(&aliases),
+            None => self.pins.push_back((now, aliases)),
+        }
+    }
+
+    pub fn protect(&mut self, alias: Alias, class: TransferClass, now: Timestamp, cycle_ms: i64) {
+        self.rotate_protection(now, cycle_ms);
+        if class == TransferClass::Delivery { &mut self.staged[0] } else { &mut self.relayed[0] }.insert(alias);
+    }
+
+    fn rotate_protection(&mut self, now: Timestamp, cycle_ms: i64) {
+        if self.rotation_timer.poll(now, cycle_ms) {
+            for sets in [&mut self.staged, &mut self.relayed] {
+                sets[1] = std::mem::take(&mut sets[0]);
+            }
+        }
+    }
+
+    /// Returns whether a station waits for this cached payload.
+    pub fn is_awaited(&self, alias: Alias) -> bool {
+        self.relayed.iter().any(|set| set.contains(alias))
+    }
+
+    /// Notes that a payload has entered `class`.
+    pub fn invalidate_exhaustion(&mut self, class: StorageClass) {
+        if class == StorageClass::Cache {
+            self.exhaustion = None;
+        }
+    }
+
+    fn get_tier(&self, alias: Alias, now: Timestamp) -> Tier {
+        if self.pins.iter().any(|(pinned_at, pinned)| !has_elapsed(now, *pinned_at, PIN_MS) && pinned.contains(alias)) {
+            Tier::Pinned
+        } else if self.is_awaited(alias) {
+            Tier::Relayed
+        } else if self.staged.iter().any(|set| set.contains(alias)) {
+            Tier::Staged
+        } else {
+            Tier::Unreserved
+        }
+    }
+}
+
+impl Node {
+    /// Evicts towards `needed_bytes` of free space for payloads of `class`, unless not even `min_bytes` can be had.
+    /// Returns whether the caller should wait for the deletions to become durable.
+    pub(super) fn make_space(&mut self, needed_bytes: u64, min_bytes: u64, class: StorageClass) -> bool {
+        if needed_bytes <= self.holdings.get_free_bytes() {
+            return false;
+        }
+        let (shortfall_bytes, min_shortfall_bytes) =
+            (self.holdings.get_shortfall_bytes(needed_bytes), self.holdings.get_shortfall_bytes(min_bytes).max(1));
+        // A revocation that has just arrived must take effect before anything is chosen.
+        self.update_custody();
+        let is_exhausted = self.eviction.exhaustion.is_some_and(|(ranked_at, ranked_class, evictable_bytes)| {
+            class <= ranked_class && evictable_bytes < min_shortfall_bytes && !has_elapsed(self.now, ranked_at, 10_000)
+        });
+        if shortfall_bytes > 0 && !is_exhausted {
+            let sum_footprints =
+                |items: &[Arc<Item>]| items.iter().map(|item| get_footprint_bytes(item.size_bytes)).sum::<u64>();
+            let mut victims = self.rank_victims(class);
+            if class == StorageClass::Custody
+                && sum_footprints(&victims) < shortfall_bytes
+                && self.release_expendable_custody()
+            {
+                victims = self.rank_victims(class);
+            }
+            if sum_footprints(&victims) < min_shortfall_bytes {
+                self.eviction.exhaustion = Some((self.now, class, sum_footprints(&victims)));
+            } else {
+                self.evict_victims(victims, shortfall_bytes);
+            }
+        }
+        !self.holdings.deleting.is_empty() && !self.persistence.is_failing()
+    }
+
+    fn evict_victims(&mut self, mut victims: Vec<Arc<Item>>, shortfall_bytes: u64) {
+        let (batch_bytes, mut freed_bytes) = (self.holdings.capacity_bytes / BATCH_DIVISOR, 0);
+        let is_needed = |item: &&Arc<Item>| {
+            let surplus_bytes =
+                if self.eviction.get_tier(item.alias, self.now) == Tier::Pinned { 0 } else { batch_bytes };
+            let is_needed = freed_bytes < shortfall_bytes + surplus_bytes;
+            freed_bytes += get_footprint_bytes(item.size_bytes);
+            is_needed
+        };
+        victims.truncate(victims.iter().take_while(is_needed).count());
+        for item in &victims {
+            assert!(
+                !self.holdings.custody.contains(item.alias),
+                "eviction selected {}, which is in custody",
+                item.alias
+            );
+            let is_whole = self.holdings.held.contains(item.alias);
+            *if is_whole { &mut self.counters.evicted_count } else { &mut self.counters.evicted_partial_count } += 1;
+            self.holdings.begin_deletion(item);
+            self.carrier.undelivered.remove(item.alias);
+            self.persistence.delete_payload(item.alias);
+        }
+        self.index.remove(&victims);
+    }
+
+    /// On a full satellite, releases what one station has receipted; its origin still holds it. Returns whether there was any.
+    fn release_expendable_custody(&mut self) -> bool {
+        let mut expendable = AliasSet::new();
+        if self.config.defect == Some(Defect::EvictCustody) {
+            expendable = self.holdings.custody.clone();
+        } else if self.role == Role::Satellite {
+            for (stream, sequences) in self.holdings.custody.iter_streams() {
+                expendable.insert_stream(
+                    stream,
+                    sequences & &self.records.get_evidence(stream, &self.config.fleet).receipted,
+                );
+            }
+        }
+        self.release_custody(&expendable);
+        !expendable.is_empty()
+    }
+
+    /// Returns the payloads that may make way for `class`, first to go first.
+    fn rank_victims(&mut self, class: StorageClass) -> Vec<Arc<Item>> {
+        let cache = if self.role == Role::Station {
+            AliasSet::new()
+        } else {
+            self.holdings.held.difference(&self.holdings.custody)
+        };
+        let is_utility = self.config.policy == Policy::Utility;
+        let gains = if is_utility && !cache.is_empty() {
+            self.compute_retention_gains(self.index.list_tiles())
+        } else {
+            FxHashMap::default()
+        };
+        let mut victims = Vec::new();
+        for item in self.holdings.iter_items(&cache) {
+            let alias = item.alias;
+            let mut gain = gains.get(&alias).copied().unwrap_or(0.0);
+            if alias.stream.source() == self.config.id
+                && !self.records.get_evidence(alias.stream, &self.config.fleet).redundant.contains(alias.sequence)
+            {
+                // Of released observations that add equally little, those with the fewest receipts go last.
+                gain += 1e-4 * compute_archive_term(&self.config, item, item.effective_at);
+            }
+            victims.push((
+                if is_utility {
+                    to_score(gain, item.size_bytes)
+                } else {
+                    compute_baseline_score(&self.config, item, self.now)
+                },
+                item,
+            ));
+        }
+        for (alias, partial) in &self.holdings.partials {
+            let is_idle = self.holdings.get_reservation(*alias).is_none()
+                && has_elapsed(self.now, partial.written_at, PARTIAL_IDLE_MS);
+            if is_idle && !self.holdings.custody.contains(*alias) {
+                victims.push((0.0, &partial.item));
+            }
+        }
+        let mut ranked: Vec<_> = victims
+            .into_iter()
+            .map(|(score, item)| {
+                ((self.eviction.get_tier(item.alias, self.now), score.to_bits(), item.effective_at), item)
+            })
+            .collect();
+        ranked.retain(|((tier, ..), _)| class == StorageClass::Custody || *tier < Tier::Pinned);
+        ranked.sort_by_key(|(rank, _)| *rank);
+        ranked.into_iter().map(|(_, item)| item.clone()).collect()
+    }
+
+    /// Returns the demand that this node knows of: a robot's own, or that of the robots which it has heard from.
+    fn collect_known_demand(&self) -> BTreeMap<Tile, Vec<(CellMask, f32)>> {
+        let mut weights: BTreeMap<Tile, Vec<(CellMask, f32)>> = BTreeMap::new();
+        if self.role == Role::Robot {
+            for target in self.list_targets() {
+                target
+                    .region
+                    .tiles
+                    .iter()
+                    .for_each(|(tile, mask)| weights.entry(*tile).or_default().push((*mask, target.probability)));
+            }
+            return weights;
+        }
+        for record in self.records.iter_kind(RecordKind::DEMAND) {
+            let forecast =
+                Demand::decode(record.body()).and_then(|demand| Forecast::decode(demand.forecast)).unwrap_or_default();
+            iter_weights(&forecast, &self.config.tuning, 0.0)
+                .for_each(|(tile, mask, weight)| weights.entry(tile).or_default().push((mask, weight)));
+        }
+        weights
+    }
+
+    /// Returns what each item in `tiles` adds, for the known demand, to the items that are better per byte.
+    pub(super) fn compute_retention_gains(&self, tiles: impl IntoIterator<Item = Tile>) -> FxHashMap<Alias, f32> {
+        let (demand, mut gains) = (self.collect_known_demand(), FxHashMap::default());
+        for tile in tiles {
+            let Some(first) = self.index.get_candidates(tile).first() else { continue };
+            let mut selection = Selection::new(&self.config, self.now);
+            let receiver = selection.add_receiver(u64::MAX);
+            match self.role {
+                Role::Robot => {
+                    self.add_prior_demand(&mut selection, receiver, tile, first.item.position, UNFORECAST_WEIGHT)
+                }
+                _ => selection.add_demand(receiver, tile, &CellMask::FULL, UNFORECAST_WEIGHT),
+            }
+            for (mask, weight) in demand.get(&tile).into_iter().flatten() {
+                selection.add_demand(receiver, tile, mask, *weight);
+            }
+            selection.add_indexed_candidates(&self.index, |_| false);
+            selection.for_each(|selected| *gains.entry(selected.item.alias).or_default() += selected.gain);
+        }
+        gains
+    }
+}

@@ -1,0 +1,132 @@
+//! A robot's intents and position, and the demand that it publishes from them.
+
+use std::collections::BTreeMap;
+
+use prost::Message as _;
+
+use super::Node;
+use super::persistence::EntryKey;
+use crate::Timestamp;
+use crate::config::Policy;
+use crate::driver::{Action, Intent, MAX_INTENT_COUNT, RequestError, RequestId};
+use crate::fleet::Role;
+use crate::grid::Position;
+use crate::message::Message;
+use crate::planner::demand::{Target, build_forecast, compute_weight};
+use crate::planner::prediction::predict_targets;
+use crate::record::RecordKind;
+use crate::record_body::Demand;
+use crate::session::Session;
+
+/// A forecast delays the first download, so it is limited to this much link time and this size.
+const FORECAST_BUDGET_MS: f64 = 4000.0;
+const FORECAST_BUDGET_BYTES: f64 = 32_768.0;
+
+#[derive(Default)]
+pub struct Intents {
+    pub by_name: BTreeMap<String, Intent>,
+    pub position: Option<(Timestamp, Position)>,
+}
+
+impl Intents {
+    pub fn record_position(&mut self, time: Timestamp, position: Position) {
+        self.position = Some((time, position));
+    }
+}
+
+impl Node {
+    pub(super) fn fail_request(&mut self, request: RequestId, error: RequestError) {
+        self.counters.refused_put_count += u64::from(matches!(error, RequestError::StorageFull { .. }));
+        self.actions.push(Action::Completed { request, result: Err(error) });
+    }
+
+    /// Returns whether this node is a robot, and fails the request if not.
+    pub(super) fn require_robot(&mut self, request: RequestId) -> bool {
+        if self.role != Role::Robot {
+            self.fail_request(request, RequestError::NotRobot);
+        }
+        self.role == Role::Robot
+    }
+
+    pub(super) fn declare_intent(&mut self, request: RequestId, intent: Intent) {
+        if self.intents.by_name.len() >= MAX_INTENT_COUNT && !self.intents.by_name.contains_key(&intent.name) {
+            self.fail_request(request, RequestError::TooManyIntents);
+        } else if self.require_robot(request) {
+            let key = EntryKey::Intent(intent.name.clone());
+            self.intents.by_name.insert(intent.name.clone(), intent);
+            self.persistence.write_for_request(request, [key]);
+            self.for_each_session(Self::send_demand);
+        }
+    }
+
+    pub(super) fn withdraw_intent(&mut self, request: RequestId, name: String) {
+        if self.intents.by_name.remove(&name).is_none() {
+            return self.fail_request(request, RequestError::UnknownIntent(name));
+        }
+        self.persistence.write_for_request(request, [EntryKey::Intent(name)]);
+        self.for_each_session(Self::send_demand);
+    }
+
+    pub(super) fn report_position(&mut self, request: RequestId, position: Position) {
+        self.intents.record_position(self.now, position);
+        self.persistence.write_for_request(request, [EntryKey::Position]);
+    }
+
+    /// Deletes expired intents only when their slots are needed, so that a wrong clock loses none.
+    pub(super) fn remove_expired_intents(&mut self) {
+        if self.intents.by_name.len() >= MAX_INTENT_COUNT / 2 {
+            for (name, _) in self.intents.by_name.extract_if(.., |_, intent| has_expired(intent, self.now)) {
+                self.persistence.write_entry(EntryKey::Intent(name));
+            }
+        }
+    }
+
+    pub fn list_intents(&self) -> Vec<Intent> {
+        self.intents.by_name.values().filter(|intent| !has_expired(intent, self.now)).cloned().collect()
+    }
+
+    /// Returns the regions that this robot may enter, weightiest first.
+    pub(super) fn list_targets(&self) -> Vec<Target> {
+        let tuning = &self.config.tuning;
+        let to_target = |intent: Intent| Target {
+            region: intent.region,
+            probability: tuning.intent_probability,
+            delay_s: intent.expected_at.saturating_sub(self.now).clamp(0, 86_400_000) as f32 / 1000.0,
+        };
+        let mut targets: Vec<_> = self.list_intents().into_iter().map(to_target).collect();
+        if let (Policy::Utility, Some((_, position))) = (self.config.policy, self.intents.position) {
+            let share = if targets.is_empty() { 1.0 } else { 0.3 };
+            let predicted = predict_targets(&self.config, position).into_iter();
+            targets.extend(predicted.map(|target| Target { probability: target.probability * share, ..target }));
+        }
+        let get_weight = |target: &Target| compute_weight(tuning, target.probability, target.delay_s, 0.0);
+        targets.sort_by(|left, right| get_weight(right).total_cmp(&get_weight(left)));
+        targets
+    }
+
+    pub(super) fn send_demand(&mut self, session: &mut Session) {
+        let targets = if self.config.policy == Policy::ArchiveOnly { Vec::new() } else { self.list_targets() };
+        let budget_bytes = (session.budget.get_rate() * FORECAST_BUDGET_MS).min(FORECAST_BUDGET_BYTES) as usize;
+        let demand = Demand {
+            issued_at: self.now,
+            open_streams: self
+                .holdings
+                .custody
+                .iter_streams()
+                .chain(self.custody.lost.iter_streams())
+                .map(|(stream, _)| stream.0)
+                .collect(),
+            forecast: build_forecast(&targets, &self.index, &self.config.fleet, budget_bytes, self.now)
+                .encode_to_vec()
+                .into(),
+        };
+        if let Some(record) = self.publish_record(RecordKind::DEMAND, 0, &demand.encode_to_vec()) {
+            session.known_versions.insert(record.key, record.version);
+            session.send_urgent(Message::Record(record.as_bytes().clone()));
+        }
+    }
+}
+
+fn has_expired(intent: &Intent, now: Timestamp) -> bool {
+    intent.expires_at.is_some_and(|expires_at| expires_at <= now)
+}

@@ -1,0 +1,173 @@
+//! A station's receipts and incarnations (invariants I2 and I7).
+
+use std::collections::BTreeSet;
+
+use prost::Message as _;
+
+use super::Node;
+use crate::Timestamp;
+use crate::alias::{Alias, AliasSet, EncodedStream, StreamId};
+use crate::fleet::{NodeId, Role};
+use crate::record::{Record, RecordKind};
+use crate::record_body::{Incarnations, Receipt};
+use crate::timer::{Timer, has_elapsed};
+
+/// After a start, a station with a planned terrestrial link waits this long for it before it compares with other peers.
+const STATION_PEER_TIMEOUT_MS: i64 = 120_000;
+const MAX_SIGNING_PERIOD_MS: i64 = 120_000;
+
+#[derive(Default)]
+pub struct ReceiptIssuer {
+    incarnations: Incarnations,
+    has_compared: bool,
+    /// Streams whose receipt differs from what is held.
+    outdated_streams: BTreeSet<StreamId>,
+    signing_timer: Timer,
+    signing_period_ms: i64,
+    /// What other stations had receipted at the comparison, and this one still lacks.
+    unrecovered: AliasSet,
+    last_recovery_at: Timestamp,
+}
+
+impl ReceiptIssuer {
+    pub fn add_item(&mut self, alias: Alias, now: Timestamp) {
+        self.outdated_streams.insert(alias.stream);
+        if self.unrecovered.remove(alias) {
+            self.last_recovery_at = now;
+        }
+    }
+}
+
+impl Node {
+    /// The constant-time form of [`crate::status::Status::is_catching_up`].
+    pub fn is_catching_up(&self) -> bool {
+        self.role == Role::Station && !(self.receipts.has_compared && self.receipts.unrecovered.is_empty())
+    }
+
+    /// Returns whether this station still fetches superseded receipts in its own name, to check that it can back them.
+    pub(super) fn is_auditing_claims(&self) -> bool {
+        !self.receipts.has_compared || !has_elapsed(self.now, self.started_at, 2 * self.get_cycle_ms())
+    }
+
+    /// Starts a new incarnation, and checks the restored receipts against the restored payloads.
+    pub(super) fn start_incarnation(&mut self) {
+        self.receipts.incarnations =
+            self.records.decode_singleton(RecordKind::INCARNATIONS, self.config.id).unwrap_or_default();
+        let receipted = self.records.collect_receipted(|author| author == self.config.id);
+        if !receipted.difference(&self.holdings.held).is_empty() {
+            return self.revoke_incarnations();
+        }
+        self.receipts
+            .outdated_streams
+            .extend(self.holdings.held.difference(&receipted).iter_streams().map(|(stream, _)| stream));
+        self.add_incarnation();
+    }
+
+    fn add_incarnation(&mut self) {
+        let incarnation = self.generate_nonce();
+        self.receipts.incarnations.valid.push(incarnation);
+        self.publish_incarnations();
+    }
+
+    fn publish_incarnations(&mut self) {
+        self.publish_record(RecordKind::INCARNATIONS, 0, &self.receipts.incarnations.encode_to_vec());
+    }
+
+    /// Revokes every incarnation so far. Receipts are cumulative, so any of them may list what was lost.
+    pub(super) fn revoke_incarnations(&mut self) {
+        let Incarnations { valid, revoked } = &mut self.receipts.incarnations;
+        revoked.append(valid);
+        revoked.sort_unstable();
+        revoked.dedup();
+        self.receipts.outdated_streams.extend(self.holdings.held.iter_streams().map(|(stream, _)| stream));
+        self.receipts.signing_period_ms = 0;
+        self.add_incarnation();
+    }
+
+    /// Compares a receipt or incarnations record in this station's name with its present disk.
+    pub(super) fn check_own_claim(&mut self, record: &Record, is_newer: bool) {
+        let own = &mut self.receipts.incarnations;
+        let unbacked: Vec<u64> = if record.key.kind == RecordKind::INCARNATIONS {
+            // An incarnation that this disk does not remember signed for another disk.
+            let claimed = Incarnations::decode(record.body()).unwrap_or_default();
+            claimed
+                .valid
+                .into_iter()
+                .filter(|incarnation| !own.valid.contains(incarnation))
+                .chain(claimed.revoked)
+                .collect()
+        } else {
+            let (stream, Ok(receipt)) = (StreamId(record.key.subject), Receipt::decode(record.body())) else { return };
+            let sequences = receipt.sequences.to_bitmap().unwrap_or_default();
+            let is_held =
+                self.holdings.held.get_stream(stream).map_or(sequences.is_empty(), |held| sequences.is_subset(held));
+            if is_newer {
+                self.receipts.outdated_streams.insert(stream);
+            }
+            if is_held && own.valid.contains(&receipt.incarnation) { Vec::new() } else { vec![receipt.incarnation] }
+        };
+        if unbacked.iter().any(|incarnation| !own.revoked.contains(incarnation)) {
+            own.revoked.extend(unbacked);
+            self.revoke_incarnations();
+        } else if is_newer && record.key.kind == RecordKind::INCARNATIONS {
+            self.publish_incarnations();
+        }
+    }
+
+    /// Ends the comparison of state once `peer` has announced its records and sent this station's own.
+    pub(super) fn check_comparison(&mut self, peer: NodeId) {
+        if self.role != Role::Station || self.receipts.has_compared {
+            return;
+        }
+        let Some(session) =
+            self.sessions.get(&peer).filter(|session| session.has_announcement && session.awaited_records.is_empty())
+        else {
+            return;
+        };
+        let expects_station = self.iter_coming_contacts(self.config.id, Role::Station, 0).next().is_some()
+            && !has_elapsed(self.now, self.started_at, STATION_PEER_TIMEOUT_MS);
+        if session.peer_role == Role::Station || !expects_station {
+            self.receipts.has_compared = true;
+            let is_other_station = |author| author != self.config.id && self.config.fleet.get_role(author).is_some();
+            self.receipts.unrecovered =
+                self.records.collect_receipted(is_other_station).difference(&self.holdings.held);
+            self.receipts.last_recovery_at = self.now;
+        }
+    }
+
+    /// Signs what is held of each changed stream. Holdings grow only on `Stored`, so all of it is verified and synced.
+    pub(super) fn issue_receipts(&mut self) {
+        if !self.receipts.has_compared {
+            return self
+                .sessions
+                .keys()
+                .copied()
+                .collect::<Vec<_>>()
+                .into_iter()
+                .for_each(|peer| self.check_comparison(peer));
+        }
+        if !self.receipts.unrecovered.is_empty()
+            && has_elapsed(self.now, self.receipts.last_recovery_at, 2 * self.get_cycle_ms())
+        {
+            // The holders of the rest are gone or out of reach, and a miss only ever means "not held here".
+            self.receipts.unrecovered = AliasSet::new();
+        }
+        if self.receipts.outdated_streams.is_empty()
+            || !self.receipts.signing_timer.poll(self.now, self.receipts.signing_period_ms)
+        {
+            return;
+        }
+        let streams = std::mem::take(&mut self.receipts.outdated_streams);
+        // Every station sends every receipt to every other, so the period grows with that traffic.
+        let station_count = self.config.fleet.iter_role(Role::Station).count();
+        self.receipts.signing_period_ms =
+            ((streams.len() * station_count.pow(2)) as i64 * 40).min(MAX_SIGNING_PERIOD_MS);
+        let incarnation = *self.receipts.incarnations.valid.last().expect("a station starts with an incarnation");
+        for stream in streams {
+            if let Some(sequences) = self.holdings.held.get_stream(stream) {
+                let receipt = Receipt { incarnation, sequences: EncodedStream::new(stream, sequences) };
+                self.publish_record(RecordKind::RECEIPT, stream.0, &receipt.encode_to_vec());
+            }
+        }
+    }
+}

@@ -1,0 +1,244 @@
+//! Granting space to puts and offers, and taking in what the store has made durable.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use super::Node;
+use crate::alias::{Alias, SEQUENCE_LIMIT, StreamId};
+use crate::driver::{Action, RequestError, RequestId, TransferClass};
+use crate::fleet::{NodeId, Role};
+use crate::holdings::{list_missing_ranges, to_chunk_range};
+use crate::item::{ByteRange, Item};
+use crate::message::{GrantedRange, Message, OfferEntry, Reply, Verdict};
+use crate::planner::index::iter_tiles;
+use crate::session::Session;
+use crate::storage::{StorageClass, get_footprint_bytes};
+use crate::timer::has_elapsed;
+
+/// A grant keeps other transfers of its item away for this long, so a stalled sender cannot block the item.
+const GRANT_EXCLUSION_MS: i64 = 180_000;
+const GRANT_TIMEOUT_MS: i64 = 3_600_000;
+
+#[derive(Default)]
+pub struct Reception {
+    /// Puts that wait for an eviction to become durable.
+    pending_puts: VecDeque<(RequestId, u32)>,
+    next_alias: Option<Alias>,
+    pub is_full: bool,
+}
+
+impl Node {
+    pub(super) fn request_put(&mut self, request: RequestId, size_bytes: u32) {
+        if self.require_robot(request) {
+            self.reception.pending_puts.push_back((request, size_bytes));
+            self.answer_puts();
+        }
+    }
+
+    /// Answers what waited for space.
+    pub(super) fn resume_admissions(&mut self) {
+        self.answer_puts();
+        let waiting = self.sessions.values().filter(|session| !session.pending_offers.is_empty());
+        for peer in waiting.map(|session| session.peer).collect::<Vec<_>>() {
+            self.with_session(peer, Self::answer_offers);
+        }
+    }
+
+    fn answer_puts(&mut self) {
+        while let Some(&(request, size_bytes)) = self.reception.pending_puts.front() {
+            let needed_bytes = get_footprint_bytes(size_bytes);
+            if self.make_space(needed_bytes, needed_bytes, StorageClass::Custody) {
+                return;
+            }
+            self.reception.pending_puts.pop_front();
+            self.reception.is_full = needed_bytes > self.holdings.get_free_bytes();
+            if self.reception.is_full {
+                let (custody_bytes, capacity_bytes) =
+                    (self.holdings.compute_custody_bytes(), self.holdings.capacity_bytes);
+                self.fail_request(request, RequestError::StorageFull { size_bytes, custody_bytes, capacity_bytes });
+                continue;
+            }
+            let alias = match self.reception.next_alias.filter(|alias| alias.sequence < SEQUENCE_LIMIT) {
+                Some(alias) => alias,
+                None => Alias { stream: StreamId::new(self.config.id, self.generate_nonce()), sequence: 0 },
+            };
+            self.reception.next_alias = Some(Alias { sequence: alias.sequence + 1, ..alias });
+            self.holdings.reserve(alias, size_bytes, None, self.now);
+            self.actions.push(Action::PutAdmitted { request, alias });
+        }
+    }
+
+    pub(super) fn answer_offers(&mut self, session: &mut Session) {
+        while let Some(offer) = session.pending_offers.pop_front() {
+            if self.make_space_for_offer(&offer.entries) {
+                return session.pending_offers.push_front(offer);
+            }
+            let is_throttled =
+                self.role == Role::Station && session.peer_role != Role::Station && self.is_backbone_congested();
+            let mut reply = Reply::default();
+            for (index, entry) in (0..).zip(&offer.entries) {
+                let verdict = self.judge_offer(session.peer, index, entry, is_throttled, &mut reply.ranges);
+                if verdict == Verdict::NoSpace {
+                    self.counters.refused_offer_count += 1;
+                    reply.free_bytes =
+                        if is_throttled { 0 } else { self.holdings.get_free_bytes().min(entry.size_bytes.into()) };
+                }
+                reply.verdicts.push(verdict.into());
+            }
+            session.send_urgent(Message::Reply(reply));
+        }
+    }
+
+    /// Returns whether the offer must wait for deletions.
+    fn make_space_for_offer(&mut self, entries: &[OfferEntry]) -> bool {
+        if entries.iter().map(|entry| get_footprint_bytes(entry.size_bytes)).sum::<u64>()
+            <= self.holdings.get_free_bytes()
+        {
+            return false;
+        }
+        let mut new_entries: Vec<_> =
+            entries.iter().filter(|entry| !self.holdings.held.contains(entry.alias())).collect();
+        new_entries.dedup_by_key(|entry| entry.alias());
+        let Some(class) = new_entries.iter().map(|entry| entry.get_class().get_storage_class(self.role)).max() else {
+            return false;
+        };
+        let sizes = new_entries.iter().map(|entry| self.holdings.get_needed_bytes(entry.alias(), entry.size_bytes));
+        self.make_space(sizes.clone().sum(), sizes.min().unwrap_or(0), class)
+    }
+
+    fn judge_offer(
+        &mut self,
+        peer: NodeId,
+        index: u32,
+        entry: &OfferEntry,
+        is_throttled: bool,
+        ranges: &mut Vec<GrantedRange>,
+    ) -> Verdict {
+        let alias = entry.alias();
+        let is_custody = entry.get_class().get_storage_class(self.role) == StorageClass::Custody;
+        let missing =
+            self.holdings.partials.get(&alias).map(|partial| list_missing_ranges(&entry.range(), &partial.chunks));
+        if self.holdings.held.contains(alias) || missing.as_ref().is_some_and(Vec::is_empty) {
+            if is_custody {
+                self.take_custody(alias);
+            }
+            return Verdict::Held;
+        }
+        let is_in_progress = self.holdings.get_reservation(alias).is_some_and(|reservation| {
+            (reservation.sender != Some(peer) || entry.is_whole())
+                && !has_elapsed(self.now, reservation.granted_at, GRANT_EXCLUSION_MS)
+        });
+        if is_in_progress || self.holdings.deleting.contains_key(&alias) {
+            return Verdict::Busy;
+        }
+        let is_full = self.holdings.get_needed_bytes(alias, entry.size_bytes) > self.holdings.get_free_bytes();
+        if is_custody {
+            self.reception.is_full = is_full;
+        }
+        if is_full || is_throttled {
+            return Verdict::NoSpace;
+        }
+        if self.role == Role::Satellite && !is_custody {
+            self.eviction.protect(alias, entry.get_class(), self.now, self.config.fleet.cycle_ms);
+        }
+        let Some(missing) = missing else {
+            self.holdings.reserve(alias, entry.size_bytes, Some(peer), self.now);
+            return Verdict::Granted;
+        };
+        for range in missing {
+            self.holdings.reserve(alias, entry.size_bytes, Some(peer), self.now);
+            ranges.push(GrantedRange { index, start: range.start, end: range.end });
+        }
+        Verdict::GrantedInPart
+    }
+
+    pub(super) fn handle_stored(
+        &mut self,
+        item: &Arc<Item>,
+        range: &ByteRange,
+        is_complete: bool,
+        class: StorageClass,
+        sender: Option<NodeId>,
+    ) {
+        let alias = item.alias;
+        if self.holdings.deleting.contains_key(&alias) {
+            // The write raced with an eviction. It goes unacknowledged, and a second deletion settles the outcome.
+            return self.persistence.delete_again(alias);
+        }
+        if sender.is_some() {
+            self.counters.payload_bytes_received += range.len() as u64;
+        }
+        if let Some(session) = sender.and_then(|sender| self.sessions.get_mut(&sender)) {
+            if session.peer_role == Role::Robot && self.role != Role::Robot {
+                let range = if is_complete { &(0..item.size_bytes) } else { range };
+                session.pending_acknowledgements.push(OfferEntry::new(
+                    alias,
+                    item.size_bytes,
+                    range,
+                    TransferClass::Archive,
+                ));
+                session.needs_flush = true;
+            }
+            if is_complete && (self.role != Role::Station || session.peer_role != Role::Station) {
+                session.peer_holdings.insert(alias);
+            }
+        }
+        let is_new = is_complete && self.holdings.insert_whole(item);
+        let is_whole = is_complete || self.holdings.held.contains(alias);
+        if !is_whole {
+            self.holdings.insert_chunks(item, to_chunk_range(range).collect(), self.now);
+        }
+        if self.role == Role::Station && is_whole {
+            self.holdings.custody.remove(alias);
+        } else if class == StorageClass::Custody {
+            self.holdings.custody.insert(alias);
+        }
+        self.eviction.invalidate_exhaustion(class);
+        if is_new {
+            self.add_item(item, sender);
+        }
+    }
+
+    fn add_item(&mut self, item: &Arc<Item>, sender: Option<NodeId>) {
+        if self.role != Role::Station {
+            self.holdings.items.insert(item.alias, item.clone());
+        }
+        self.index.insert(item, &self.config.fleet);
+        match self.role {
+            Role::Robot if sender.is_none() => self.add_capture(item),
+            Role::Robot => self.review_custody(item.alias.stream),
+            Role::Satellite => self.add_carried_item(item, sender),
+            Role::Station => {
+                self.flood_order.insert(&self.config, item);
+                self.receipts.add_item(item.alias, self.now);
+                self.forward_to_stations(item, sender);
+            }
+        }
+        for session in self
+            .sessions
+            .values_mut()
+            .filter(|session| session.plan_outdated_at.is_none() && Some(session.peer) != sender)
+        {
+            if iter_tiles(item)
+                .any(|tile| session.peer_role == Role::Satellite || session.demanded_tiles.contains(&tile))
+            {
+                session.invalidate_plan(self.now);
+            }
+        }
+    }
+
+    pub(super) fn handle_store_failure(&mut self, alias: Alias, sender: Option<NodeId>) {
+        if self.holdings.get_reservation(alias).is_some_and(|reservation| reservation.sender == sender) {
+            self.holdings.cancel_reservation(alias);
+        }
+        if let Some(session) = sender.and_then(|sender| self.sessions.get_mut(&sender)) {
+            session.needs_reconciliation = true;
+        }
+    }
+
+    pub(super) fn cancel_stale_reservations(&mut self) {
+        self.holdings.cancel_reservations(|_, reservation| {
+            reservation.sender.is_some() && has_elapsed(self.now, reservation.granted_at, GRANT_TIMEOUT_MS)
+        });
+    }
+}

@@ -1,0 +1,103 @@
+//! Replication through satellites, to stations that no terrestrial link reaches.
+
+use std::collections::BTreeMap;
+
+use super::Node;
+use crate::Timestamp;
+use crate::alias::AliasSet;
+use crate::driver::TransferClass;
+use crate::fleet::{NodeId, Role};
+use crate::planner::bookings::encode_delivery;
+use crate::record::{RecordKey, RecordKind};
+use crate::record_body::BookedDelivery;
+use crate::session::Session;
+use crate::timer::has_elapsed;
+
+const RELAY_HORIZON_CYCLES: i64 = 16;
+/// A station is presumed alive for this long after news of it.
+const LIVENESS_CYCLES: i64 = 4;
+
+impl Node {
+    /// Returns whether the latest health record of `station` came from a peer of `sender_role` within `period_ms`.
+    fn has_heard_through(&self, station: NodeId, sender_role: Role, period_ms: i64) -> bool {
+        self.records.get(RecordKey { kind: RecordKind::HEALTH, subject: 0, author: station }).is_some_and(|heard| {
+            heard.sender_role == Some(sender_role) && !has_elapsed(self.now, heard.heard_at, period_ms)
+        })
+    }
+
+    /// Returns the stations that are more than two open terrestrial links away.
+    pub(super) fn list_remote_stations(&self) -> Vec<NodeId> {
+        let is_near = |station: &NodeId| {
+            self.sessions.values().any(|session| session.peer == *station || session.peer_neighbors.contains(station))
+        };
+        self.config
+            .fleet
+            .iter_role(Role::Station)
+            .filter(|station| *station != self.config.id && !is_near(station))
+            .collect()
+    }
+
+    /// A station whose planned terrestrial links are silent is probably down, unless a satellite has brought news of it.
+    fn is_presumed_alive(&self, station: NodeId) -> bool {
+        let period_ms = LIVENESS_CYCLES * self.get_cycle_ms();
+        let has_planned_link = self
+            .iter_coming_contacts(station, Role::Station, 0)
+            .any(|contact| contact.get_peer(station) == self.config.id);
+        self.has_heard_through(station, Role::Satellite, period_ms)
+            || (!has_planned_link
+                && (!has_elapsed(self.now, self.started_at, period_ms)
+                    || self.has_heard_through(station, Role::Station, period_ms)))
+    }
+
+    /// Returns whether `satellite` should carry all records: for remote stations, or for other satellites.
+    pub(super) fn has_relay_audience(&self, satellite: NodeId) -> bool {
+        self.list_remote_stations().into_iter().any(|station| self.is_presumed_alive(station))
+            || self.iter_coming_contacts(satellite, Role::Satellite, self.get_cycle_ms()).next().is_some()
+    }
+
+    /// Returns when `satellite`, loaded at `from`, has next met `station`.
+    fn find_delivery_time(&self, satellite: NodeId, station: NodeId, from: Timestamp) -> Option<Timestamp> {
+        let mut contacts =
+            self.config.plan.iter_contacts(satellite, from, from + RELAY_HORIZON_CYCLES * self.get_cycle_ms());
+        let contact = contacts.find(|contact| contact.get_peer(satellite) == station)?;
+        Some(contact.end_at.min(contact.start_at.max(from) + self.get_cycle_ms() / 4))
+    }
+
+    /// Loads the satellite with what the remote stations on its way lack and no earlier satellite brings them.
+    /// Returns what it already carries for them.
+    pub(super) fn plan_relay(&self, session: &mut Session, eligible_at: Option<Timestamp>) -> Vec<BookedDelivery> {
+        let (now, cycle_ms, satellite) = (self.now, self.get_cycle_ms(), session.peer);
+        let stations = self.list_remote_stations().into_iter();
+        let arrivals: BTreeMap<_, _> =
+            stations.filter_map(|station| Some((station, self.find_delivery_time(satellite, station, now)?))).collect();
+        let (mut required, mut spare, mut deliveries) = (AliasSet::new(), AliasSet::new(), Vec::new());
+        for (&station, &delivered_at) in &arrivals {
+            let mut missing =
+                self.holdings.held.difference(&self.records.collect_receipted(|author| author == station));
+            missing.remove_all(&self.bookings.collect_booked(
+                station,
+                now - cycle_ms..=delivered_at + cycle_ms / 2,
+                satellite,
+                now,
+            ));
+            deliveries.push(encode_delivery(station, delivered_at, &missing.intersection(&session.peer_holdings)));
+            let has_faster_carrier =
+                self.iter_coming_contacts(self.config.id, Role::Satellite, delivered_at - now).any(|contact| {
+                    let time =
+                        self.find_delivery_time(contact.get_peer(self.config.id), station, contact.start_at.max(now));
+                    time.is_some_and(|time| time + cycle_ms / 2 < delivered_at)
+                });
+            if self.is_presumed_alive(station) && !has_faster_carrier { &mut required } else { &mut spare }
+                .insert_all(&missing);
+        }
+        session.unloaded_spare = spare.difference(&required);
+        required.insert_all(&spare);
+        required.remove_all(&session.peer_holdings);
+        session.queue.remove_unoffered(|transfer| !required.contains(transfer.item.alias));
+        session.unloaded = required;
+        if !arrivals.is_empty() {
+            self.enqueue_partials(session, TransferClass::Replication, eligible_at);
+        }
+        deliveries
+    }
+}

@@ -1,0 +1,151 @@
+//! Replication over links between stations. The station at which an item enters pushes it to its neighbours, and a
+//! comparison of digests repairs whatever that misses.
+
+use std::sync::Arc;
+
+use prost::Message as _;
+
+use super::Node;
+use crate::Timestamp;
+use crate::alias::{AliasSet, EncodedAliasSet, StreamId};
+use crate::config::NodeConfig;
+use crate::driver::TransferClass;
+use crate::fleet::{NodeId, Role};
+use crate::item::Item;
+use crate::message::{Digest, Inventory, Message, Neighbors, ProtocolError, RecordVersion};
+use crate::planner::score::compute_archive_score;
+use crate::record::{Record, SIGNATURE_BYTES};
+use crate::session::Session;
+
+const BUCKET_COUNT: usize = 64;
+const REPAIR_DELAY_MS: i64 = 10_000;
+
+fn get_stream_bucket(stream: StreamId) -> usize {
+    stream.0 as usize % BUCKET_COUNT
+}
+
+fn get_record_bucket(record: &Record) -> usize {
+    (record.key.subject as usize ^ record.key.author.index()) % BUCKET_COUNT
+}
+
+fn read_hash_prefix(bytes: &[u8]) -> u64 {
+    u64::from_le_bytes(*bytes.first_chunk().expect("hashes and signatures are longer than 8 bytes"))
+}
+
+/// Returns whether the two ends of a link should compare their holdings now.
+pub fn poll_reconciliation(session: &mut Session, config: &NodeConfig, now: Timestamp) -> bool {
+    let period_ms = if session.needs_reconciliation { REPAIR_DELAY_MS } else { config.fleet.cycle_ms / 2 };
+    let is_due = session.reconciliation_timer.poll(now, period_ms);
+    session.needs_reconciliation &= !is_due;
+    is_due
+}
+
+impl Node {
+    /// Queues a new item for the linked stations that `sender` does not reach itself.
+    pub(super) fn forward_to_stations(&mut self, item: &Arc<Item>, sender: Option<NodeId>) {
+        let served =
+            sender.and_then(|sender| self.sessions.get(&sender)).map_or(&[][..], |session| &session.peer_neighbors);
+        let is_unserved = |peer: &NodeId| {
+            Some(*peer) != sender && !served.contains(peer) && self.config.fleet.get_role(*peer) == Some(Role::Station)
+        };
+        let peers: smallvec::SmallVec<[NodeId; 16]> = self.sessions.keys().copied().filter(is_unserved).collect();
+        if peers.is_empty() {
+            return;
+        }
+        let score = compute_archive_score(&self.config, item, None, self.now);
+        let transfer = self.create_transfer(item, TransferClass::Archive, score, Some(self.now));
+        for session in self.sessions.values_mut().filter(|session| peers.contains(&session.peer)) {
+            session.queue.push(transfer.clone());
+            session.needs_flush = true;
+        }
+    }
+
+    /// Returns whether even the least loaded link to a station has over a quarter of a cycle of data waiting.
+    pub(super) fn is_backbone_congested(&self) -> bool {
+        let links = self.sessions.values().filter(|session| session.peer_role == Role::Station);
+        let backlog_ms =
+            links.map(|session| (session.queue.get_waiting_bytes() as f64 / session.budget.get_rate()) as i64).min();
+        backlog_ms.is_some_and(|backlog_ms| backlog_ms > self.get_cycle_ms() / 4)
+    }
+
+    pub(super) fn broadcast_neighbors(&mut self) {
+        let (stations, others): (Vec<_>, Vec<_>) =
+            self.sessions.values_mut().partition(|session| session.peer_role == Role::Station);
+        let neighbors = Neighbors { stations: stations.iter().map(|session| session.peer.0.into()).collect() };
+        stations.into_iter().for_each(|session| session.send_urgent(Message::Neighbors(neighbors.clone())));
+        others.into_iter().for_each(|session| session.invalidate_plan(self.now));
+    }
+
+    pub(super) fn receive_neighbors(&mut self, session: &mut Session, neighbors: &Neighbors) {
+        let stations =
+            self.config.fleet.iter_role(Role::Station).filter(|station| neighbors.stations.contains(&station.0.into()));
+        let previous = std::mem::replace(&mut session.peer_neighbors, stations.collect());
+        // What the peer had not yet pushed to a neighbour that it lost must now go there from here.
+        for lost in previous.into_iter().filter(|station| !session.peer_neighbors.contains(station)) {
+            if let Some(other) = self.sessions.get_mut(&lost) {
+                other.needs_reconciliation = true;
+            }
+        }
+    }
+
+    fn compute_digest(&self, needs_digest: bool) -> (Digest, Vec<EncodedAliasSet>) {
+        let mut buckets = vec![EncodedAliasSet::default(); BUCKET_COUNT];
+        for stream in self.holdings.held.to_encoded().streams {
+            buckets[get_stream_bucket(StreamId(stream.stream))].streams.push(stream);
+        }
+        let item_hashes =
+            buckets.iter().map(|bucket| read_hash_prefix(blake3::hash(&bucket.encode_to_vec()).as_bytes())).collect();
+        // A signature is already a hash of its record.
+        let mut record_hashes = vec![0; BUCKET_COUNT];
+        for heard in self.records.iter() {
+            let bytes = heard.record.as_bytes();
+            record_hashes[get_record_bucket(&heard.record)] ^=
+                read_hash_prefix(&bytes[bytes.len() - SIGNATURE_BYTES..]);
+        }
+        (Digest { item_hashes, record_hashes, needs_digest }, buckets)
+    }
+
+    pub(super) fn send_digest(&self, session: &mut Session, needs_digest: bool) {
+        session.send_urgent(Message::Digest(self.compute_digest(needs_digest).0));
+    }
+
+    /// States what this station holds in each bucket that differs, so that the peer can push the rest.
+    pub(super) fn receive_digest(&mut self, session: &mut Session, digest: &Digest) {
+        let (own, buckets) = self.compute_digest(false);
+        for (bucket, aliases) in buckets.into_iter().enumerate() {
+            if digest.item_hashes.get(bucket) != Some(&own.item_hashes[bucket]) {
+                session.send_bulk(
+                    Message::Inventory(Inventory { aliases, bucket: bucket as u32, ..Default::default() }).into_bytes(),
+                );
+            }
+        }
+        let differs = |bucket: usize| digest.record_hashes.get(bucket) != Some(&own.record_hashes[bucket]);
+        let records =
+            self.records.iter().map(|heard| &heard.record).filter(|record| differs(get_record_bucket(record)));
+        super::gossip::send_announcement(
+            session,
+            &records.map(|record| RecordVersion::new(record.key, record.version)).collect::<Vec<_>>(),
+        );
+        self.enqueue_partials(session, TransferClass::Archive, Some(self.now));
+        if digest.needs_digest {
+            session.reconciliation_timer = crate::timer::Timer::started_at(self.now);
+            session.send_urgent(Message::Digest(own));
+        }
+    }
+
+    pub(super) fn receive_station_inventory(
+        &mut self,
+        session: &mut Session,
+        inventory: &Inventory,
+    ) -> Result<(), ProtocolError> {
+        let mut missing = AliasSet::new();
+        for (stream, sequences) in self.holdings.held.iter_streams() {
+            if get_stream_bucket(stream) == inventory.bucket as usize {
+                missing.insert_stream(stream, sequences.clone());
+            }
+        }
+        missing.remove_all(&inventory.aliases.to_set()?);
+        session.unloaded.insert_all(&missing);
+        Ok(())
+    }
+}

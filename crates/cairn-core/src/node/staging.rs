@@ -1,0 +1,145 @@
+//! Loading a satellite with what the robots on its coming passes will lack.
+
+use prost::Message as _;
+use rustc_hash::FxHashSet;
+
+use super::Node;
+use crate::Timestamp;
+use crate::alias::{Alias, AliasSet, StreamId};
+use crate::config::Policy;
+use crate::driver::TransferClass;
+use crate::fleet::{NodeId, Role};
+use crate::link_budget::get_payload_rate;
+use crate::message::{Inventory, Message, ProtocolError};
+use crate::planner::bookings::encode_delivery;
+use crate::planner::demand::add_robot_demand;
+use crate::planner::score::compute_baseline_score;
+use crate::planner::selection::Selection;
+use crate::record::RecordKind;
+use crate::record_body::{BookedDelivery, Booking, Demand};
+use crate::session::Session;
+
+/// One coming pass of the satellite over a robot.
+struct Pass {
+    robot: NodeId,
+    end_at: Timestamp,
+    /// What other passes bring the robot after its demand.
+    booked: FxHashSet<Alias>,
+    selected: AliasSet,
+}
+
+impl Node {
+    pub(super) fn receive_satellite_inventory(
+        &mut self,
+        session: &mut Session,
+        inventory: &Inventory,
+    ) -> Result<(), ProtocolError> {
+        let aliases = inventory.aliases.to_set()?;
+        if self.role == Role::Station {
+            let missing = aliases.difference(&self.holdings.held);
+            if !missing.is_empty() {
+                session.send_urgent(Message::Missing(missing.to_encoded()));
+            }
+        }
+        session.peer_holdings.insert_all(&aliases);
+        session.peer_custody_streams.extend(inventory.custody_streams.iter().copied().map(StreamId));
+        if inventory.is_last && self.role != Role::Robot {
+            self.plan_link(session);
+            session.request_announcement();
+        }
+        Ok(())
+    }
+
+    pub(super) fn plan_staging(&mut self, session: &mut Session, eligible_at: Option<Timestamp>) {
+        let mut deliveries =
+            if self.role == Role::Station { self.plan_relay(session, eligible_at) } else { Vec::new() };
+        let budget_bytes = session
+            .budget
+            .get_planning_bytes(self.now)
+            .saturating_sub(session.queue.compute_bytes_ahead(TransferClass::Delivery));
+        let carried = session.collect_expected_holdings();
+        match self.config.policy {
+            Policy::Utility | Policy::Cgr => {
+                deliveries.extend(self.stage_for_passes(session, &carried, budget_bytes, eligible_at))
+            }
+            Policy::Epidemic | Policy::Rapid => {
+                for item in self.flood_order.iter_best(&carried, budget_bytes) {
+                    let score = compute_baseline_score(&self.config, item, self.now);
+                    session.queue.push(self.create_transfer(item, TransferClass::Delivery, score, eligible_at));
+                }
+            }
+            Policy::ArchiveOnly => {}
+        }
+        if self.role == Role::Station && !deliveries.is_empty() {
+            let subject = u64::from(session.peer.0) << 32 | u64::from((session.opened_at / 1000) as u32);
+            self.publish_record(
+                RecordKind::BOOKING,
+                subject,
+                &Booking { carrier: session.peer.0.into(), deliveries }.encode_to_vec(),
+            );
+        }
+    }
+
+    fn stage_for_passes(
+        &self,
+        session: &mut Session,
+        carried: &AliasSet,
+        budget_bytes: u64,
+        eligible_at: Option<Timestamp>,
+    ) -> Vec<BookedDelivery> {
+        let (tuning, satellite) = (&self.config.tuning, session.peer);
+        let mut selection = Selection::new(&self.config, self.now);
+        (selection.shared_budget_bytes, selection.carried_cost) = (budget_bytes, tuning.carried_cost);
+        let mut passes: Vec<Pass> = Vec::new();
+        for contact in self.iter_coming_contacts(satellite, Role::Robot, self.compute_staging_horizon_ms(satellite)) {
+            let robot = contact.get_peer(satellite);
+            let Some(demand) = self.records.decode_singleton::<Demand>(RecordKind::DEMAND, robot) else { continue };
+            if passes.iter().any(|pass| pass.robot == robot) {
+                continue;
+            }
+            let start_at = contact.start_at.max(self.now);
+            let share = if contact.is_half_duplex { 1.0 - tuning.max_upload_share } else { 1.0 };
+            let receiver = selection.add_receiver(
+                ((contact.end_at - start_at) as f64 * get_payload_rate(contact, satellite) * share) as u64,
+            );
+            let elapsed_s = start_at.saturating_sub(demand.issued_at).clamp(0, 4 * self.get_cycle_ms()) as f32 / 1000.0;
+            add_robot_demand(&mut selection, receiver, &demand, elapsed_s, |tile, weight| {
+                weight >= tuning.min_staging_weight && !self.index.get_candidates(tile).is_empty()
+            });
+            let mut booked = FxHashSet::default();
+            if tuning.use_bookings {
+                let period = demand.issued_at.saturating_add(1)..=contact.end_at;
+                booked.extend(self.bookings.collect_booked(robot, period, satellite, self.now).iter());
+            }
+            passes.push(Pass { robot, end_at: contact.end_at, booked, selected: AliasSet::new() });
+        }
+        selection.add_held_items(&self.index, |receiver, alias| {
+            passes[receiver as usize].booked.contains(&alias)
+                || passes[receiver as usize].robot == alias.stream.source()
+        });
+        selection.add_indexed_candidates(&self.index, |alias| carried.contains(alias));
+        for selected in selection {
+            for receiver in selected.receivers {
+                passes[receiver as usize].selected.insert(selected.item.alias);
+            }
+            if selected.needs_transfer {
+                session.queue.push(self.create_transfer(
+                    selected.item,
+                    TransferClass::Delivery,
+                    selected.score,
+                    eligible_at,
+                ));
+            }
+        }
+        passes.iter().map(|pass| encode_delivery(pass.robot, pass.end_at, &pass.selected)).collect()
+    }
+
+    /// Returns how far ahead to provide for the passes of `satellite`: at least until its next contact with a station.
+    pub(super) fn compute_staging_horizon_ms(&self, satellite: NodeId) -> i64 {
+        let (cycle_ms, now) = (self.get_cycle_ms(), self.now);
+        let next_contact =
+            self.iter_coming_contacts(satellite, Role::Station, 16 * cycle_ms).find(|contact| contact.start_at > now);
+        let horizon_ms = (self.config.tuning.staging_horizon_cycles * cycle_ms as f32) as i64;
+        next_contact.map_or(16 * cycle_ms, |contact| contact.start_at - now).max(horizon_ms)
+    }
+}

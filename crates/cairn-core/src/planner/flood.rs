@@ -1,0 +1,53 @@
+//! The order in which the `epidemic` and `rapid` baselines fill satellites, regardless of demand and schedule.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::score::compute_baseline_score;
+use crate::Timestamp;
+use crate::alias::{Alias, AliasSet};
+use crate::config::{NodeConfig, Policy};
+use crate::item::Item;
+use crate::send_queue::get_link_bytes;
+use crate::value::KindId;
+
+const MAX_ITEM_COUNT_PER_KIND: usize = 200_000;
+
+type RankedItems = BTreeMap<(Timestamp, Alias), Arc<Item>>;
+
+/// Per kind, the best items in a time-invariant order.
+#[derive(Default)]
+pub struct FloodOrder(BTreeMap<Option<KindId>, RankedItems>);
+
+impl FloodOrder {
+    pub fn insert(&mut self, config: &NodeConfig, item: &Arc<Item>) {
+        let key = match (config.policy, config.fleet.model.get_kind(item.kind)) {
+            (Policy::Epidemic, _) => item.effective_at,
+            // The time at which the item's value per byte would be 1.
+            (Policy::Rapid, Some(kind)) => {
+                let half_lives = f64::from(compute_baseline_score(config, item, item.effective_at).log2());
+                item.effective_at.saturating_add((half_lives * kind.half_life_s * 1000.0) as i64)
+            }
+            _ => return,
+        };
+        let items = self.0.entry(item.kind).or_default();
+        items.insert((key, item.alias), item.clone());
+        if items.len() > MAX_ITEM_COUNT_PER_KIND {
+            items.pop_first();
+        }
+    }
+
+    /// Returns, of each kind, the best items outside `excluded` that fill `budget_bytes`.
+    pub fn iter_best(&self, excluded: &AliasSet, budget_bytes: u64) -> impl Iterator<Item = &Arc<Item>> {
+        self.0.values().flat_map(move |items| {
+            items.iter().rev().filter(|((_, alias), _)| !excluded.contains(*alias)).scan(
+                0,
+                move |total_bytes, (_, item)| {
+                    let has_space = *total_bytes < budget_bytes;
+                    *total_bytes += get_link_bytes(item.size_bytes);
+                    has_space.then_some(item)
+                },
+            )
+        })
+    }
+}

@@ -1,0 +1,10 @@
+//! Pure functions that decide what is worth keeping and sending.
+
+pub mod bookings;
+pub mod demand;
+pub mod flood;
+pub mod index;
+pub mod level;
+pub mod prediction;
+pub mod score;
+pub mod selection;

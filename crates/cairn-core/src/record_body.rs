@@ -1,0 +1,164 @@
+//! The bodies of the records that nodes write, and of the entries that they persist.
+
+use bytes::Bytes;
+
+use crate::Timestamp;
+use crate::alias::{EncodedAliasSet, EncodedStream};
+use crate::grid::{CellMask, Position, Region, Tile};
+
+/// A station's incarnations. A revocation is permanent.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Incarnations {
+    /// The last is the current one.
+    #[prost(fixed64, repeated, tag = "1")]
+    pub valid: Vec<u64>,
+    #[prost(fixed64, repeated, tag = "2")]
+    pub revoked: Vec<u64>,
+}
+
+/// Everything of one stream that a station has verified and synced. The subject is the stream.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Receipt {
+    #[prost(fixed64, tag = "1")]
+    pub incarnation: u64,
+    #[prost(message, required, tag = "2")]
+    pub sequences: EncodedStream,
+}
+
+/// A satellite's renewal of its lease on one robot's undelivered uploads. The subject is the robot's lowest stream id.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct LeaseRenewal {
+    #[prost(message, required, tag = "1")]
+    pub aliases: EncodedAliasSet,
+    #[prost(uint32, tag = "2")]
+    pub lease_s: u32,
+}
+
+/// What a satellite is expected to deliver, or has delivered.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Booking {
+    #[prost(uint32, tag = "1")]
+    pub carrier: u32,
+    #[prost(message, repeated, tag = "2")]
+    pub deliveries: Vec<BookedDelivery>,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct BookedDelivery {
+    #[prost(uint32, tag = "1")]
+    pub receiver: u32,
+    /// The end of the contact between carrier and receiver.
+    #[prost(int64, tag = "2")]
+    pub delivered_at: Timestamp,
+    /// An [`EncodedAliasSet`], decoded only when a plan needs it.
+    #[prost(bytes = "bytes", tag = "3")]
+    pub aliases: Bytes,
+}
+
+/// What a robot needs.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Demand {
+    #[prost(int64, tag = "1")]
+    pub issued_at: Timestamp,
+    /// Streams with unsaved observations, whose receipts the robot needs.
+    #[prost(fixed64, repeated, tag = "2")]
+    pub open_streams: Vec<u64>,
+    /// A [`Forecast`], decoded only when a plan needs it.
+    #[prost(bytes = "bytes", tag = "3")]
+    pub forecast: Bytes,
+}
+
+/// The regions that a robot may enter, and what it holds of them.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Forecast {
+    #[prost(message, repeated, tag = "1")]
+    pub targets: Vec<EncodedTarget>,
+    #[prost(message, repeated, tag = "2")]
+    pub holdings: Vec<HeldLevels>,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct EncodedTarget {
+    #[prost(float, tag = "1")]
+    pub probability: f32,
+    /// Expected time from [`Demand::issued_at`] to the entry.
+    #[prost(uint32, tag = "2")]
+    pub delay_s: u32,
+    #[prost(message, repeated, tag = "3")]
+    pub tiles: Vec<EncodedTile>,
+}
+
+/// The best level held of one kind in each cell of `cells`, in order of offset.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct HeldLevels {
+    #[prost(message, required, tag = "1")]
+    pub cells: EncodedTile,
+    #[prost(uint32, tag = "2")]
+    pub kind: u32,
+    #[prost(bytes = "bytes", tag = "3")]
+    pub levels: Bytes,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct EncodedTile {
+    #[prost(fixed64, tag = "1")]
+    tile: u64,
+    /// Little-endian bits without trailing zero bytes. Empty means every cell.
+    #[prost(bytes = "vec", tag = "2")]
+    mask: Vec<u8>,
+}
+
+impl EncodedTile {
+    /// `mask` is not empty.
+    pub fn new(tile: Tile, mask: &CellMask) -> Self {
+        let mut bytes = if *mask == CellMask::FULL { Vec::new() } else { mask.0.map(u64::to_le_bytes).concat() };
+        bytes.truncate(bytes.iter().rposition(|byte| *byte != 0).map_or(0, |index| index + 1));
+        Self { tile: tile.0, mask: bytes }
+    }
+
+    pub fn to_mask(&self) -> (Tile, CellMask) {
+        let mut mask = CellMask::FULL;
+        if !self.mask.is_empty() {
+            let mut words = [[0; 8]; 6];
+            words.as_flattened_mut().iter_mut().zip(&self.mask).for_each(|(target, byte)| *target = *byte);
+            mask.0.iter_mut().zip(words).for_each(|(word, bytes)| *word &= u64::from_le_bytes(bytes));
+        }
+        (Tile(self.tile), mask)
+    }
+}
+
+pub fn encode_region(region: &Region) -> Vec<EncodedTile> {
+    region.tiles.iter().map(|(tile, mask)| EncodedTile::new(*tile, mask)).collect()
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct StoredIntent {
+    #[prost(message, repeated, tag = "1")]
+    pub tiles: Vec<EncodedTile>,
+    #[prost(int64, tag = "2")]
+    pub expected_at: Timestamp,
+    #[prost(int64, optional, tag = "3")]
+    pub expires_at: Option<Timestamp>,
+    #[prost(bytes = "bytes", tag = "4")]
+    pub document: Bytes,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct StoredLease {
+    #[prost(uint32, tag = "1")]
+    pub holder: u32,
+    #[prost(int64, tag = "2")]
+    pub granted_at: Timestamp,
+    #[prost(int64, tag = "3")]
+    pub expires_at: Timestamp,
+    #[prost(message, required, tag = "4")]
+    pub aliases: EncodedAliasSet,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct StoredPosition {
+    #[prost(int64, tag = "1")]
+    pub reported_at: Timestamp,
+    #[prost(message, required, tag = "2")]
+    pub position: Position,
+}

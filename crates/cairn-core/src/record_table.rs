@@ -1,0 +1,158 @@
+//! The newest version of each record that a node has heard, and what its receipts prove.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use prost::Message;
+use roaring::RoaringBitmap;
+
+use crate::Timestamp;
+use crate::alias::{AliasSet, StreamId};
+use crate::fleet::{Fleet, NodeId, Role};
+use crate::record::{Record, RecordKey, RecordKind};
+use crate::record_body::{Incarnations, Receipt};
+
+pub struct HeardRecord {
+    pub record: Record,
+    pub heard_at: Timestamp,
+    /// `None` for a record written here or restored from disk.
+    pub sender_role: Option<Role>,
+}
+
+/// What the unrevoked receipts of one stream prove.
+#[derive(Default)]
+pub struct Evidence {
+    /// Sequences with at least one receipt.
+    pub receipted: RoaringBitmap,
+    /// Sequences with receipts from at least two stations.
+    pub saved: RoaringBitmap,
+    /// Sequences with receipts from at least three stations.
+    pub redundant: RoaringBitmap,
+    /// A few stations whose receipts together prove `receipted` and `saved`.
+    pub witnesses: Vec<NodeId>,
+}
+
+#[derive(Default)]
+pub struct RecordTable {
+    records: BTreeMap<RecordKey, HeardRecord>,
+    revoked: BTreeSet<(NodeId, u64)>,
+    /// Computed on demand: a station hears far more receipts than it reads.
+    evidence: BTreeMap<StreamId, Evidence>,
+}
+
+/// Returns the subjects of the receipts and leases that concern `robot`.
+pub fn get_robot_subjects(robot: NodeId) -> RangeInclusive<u64> {
+    StreamId::new(robot, 0).0..=StreamId::new(robot, u64::MAX).0
+}
+
+impl RecordTable {
+    pub fn get(&self, key: RecordKey) -> Option<&HeardRecord> {
+        self.records.get(&key)
+    }
+
+    pub fn get_version(&self, key: RecordKey) -> Option<u64> {
+        self.get(key).map(|heard| heard.record.version)
+    }
+
+    /// Decodes the record of a kind that each author has one of.
+    pub fn decode_singleton<Body: Message + Default>(&self, kind: RecordKind, author: NodeId) -> Option<Body> {
+        Body::decode(self.get(RecordKey { kind, subject: 0, author })?.record.body()).ok()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &HeardRecord> {
+        self.records.values()
+    }
+
+    pub fn iter_subjects(&self, kind: RecordKind, subjects: RangeInclusive<u64>) -> impl Iterator<Item = &Record> {
+        let first = RecordKey { kind, subject: *subjects.start(), author: NodeId(0) };
+        let last = RecordKey { kind, subject: *subjects.end(), author: NodeId::OPERATOR };
+        self.records.range(first..=last).map(|(_, heard)| &heard.record)
+    }
+
+    pub fn iter_kind(&self, kind: RecordKind) -> impl Iterator<Item = &Record> {
+        self.iter_subjects(kind, 0..=u64::MAX)
+    }
+
+    pub fn insert(&mut self, heard: HeardRecord) {
+        let key = heard.record.key;
+        if key.kind == RecordKind::RECEIPT {
+            self.evidence.remove(&StreamId(key.subject));
+        }
+        self.records.insert(key, heard);
+    }
+
+    pub fn remove(&mut self, key: RecordKey) {
+        self.records.remove(&key);
+        self.evidence.remove(&StreamId(key.subject));
+    }
+
+    /// Notes the revocations in an incarnations record of any version, and returns whether one was new.
+    pub fn add_revocations(&mut self, record: &Record) -> bool {
+        let previous_count = self.revoked.len();
+        let revoked = Incarnations::decode(record.body()).unwrap_or_default().revoked;
+        self.revoked.extend(revoked.into_iter().map(|incarnation| (record.key.author, incarnation)));
+        let has_changed = self.revoked.len() > previous_count;
+        if has_changed {
+            self.invalidate_evidence();
+        }
+        has_changed
+    }
+
+    pub fn invalidate_evidence(&mut self) {
+        self.evidence.clear();
+    }
+
+    /// Returns the sequences of a receipt, unless it is revoked or malformed.
+    pub fn decode_receipt(&self, record: &Record) -> Option<RoaringBitmap> {
+        let receipt = Receipt::decode(record.body()).ok()?;
+        if self.revoked.contains(&(record.key.author, receipt.incarnation)) {
+            return None;
+        }
+        receipt.sequences.to_bitmap().ok()
+    }
+
+    /// Returns the valid receipts of `stream`, at most one per station.
+    pub fn list_receipts(&self, stream: StreamId, fleet: &Fleet) -> Vec<(NodeId, RoaringBitmap)> {
+        self.iter_subjects(RecordKind::RECEIPT, stream.0..=stream.0)
+            .filter(|record| fleet.get_role(record.key.author) == Some(Role::Station))
+            .filter_map(|record| Some((record.key.author, self.decode_receipt(record)?)))
+            .collect()
+    }
+
+    /// Returns everything that the stations selected by `is_selected` have valid receipts for.
+    pub fn collect_receipted(&self, is_selected: impl Fn(NodeId) -> bool) -> AliasSet {
+        let mut aliases = AliasSet::new();
+        for record in self.iter_kind(RecordKind::RECEIPT).filter(|record| is_selected(record.key.author)) {
+            aliases.insert_stream(StreamId(record.key.subject), self.decode_receipt(record).unwrap_or_default());
+        }
+        aliases
+    }
+
+    pub fn get_evidence(&mut self, stream: StreamId, fleet: &Fleet) -> &Evidence {
+        if !self.evidence.contains_key(&stream) {
+            let mut receipts = self.list_receipts(stream, fleet);
+            receipts.sort_by_cached_key(|(_, sequences)| std::cmp::Reverse(sequences.len()));
+            let mut evidence = Evidence::default();
+            for (station, sequences) in receipts {
+                let previous_count = evidence.receipted.len() + evidence.saved.len();
+                evidence.redundant |= &evidence.saved & &sequences;
+                evidence.saved |= &evidence.receipted & &sequences;
+                evidence.receipted |= sequences;
+                if evidence.receipted.len() + evidence.saved.len() > previous_count {
+                    evidence.witnesses.push(station);
+                }
+            }
+            self.evidence.insert(stream, evidence);
+        }
+        &self.evidence[&stream]
+    }
+
+    /// Returns the members of `aliases` that lack receipts from two stations.
+    pub fn filter_unsaved(&mut self, aliases: &AliasSet, fleet: &Fleet) -> AliasSet {
+        let mut unsaved = AliasSet::new();
+        for (stream, sequences) in aliases.iter_streams() {
+            unsaved.insert_stream(stream, sequences - &self.get_evidence(stream, fleet).saved);
+        }
+        unsaved
+    }
+}

@@ -1,0 +1,251 @@
+//! The payloads that wait for one link, from ranked through offered and granted to sent.
+
+use std::cmp::Ordering;
+use std::collections::{BinaryHeap, VecDeque};
+
+use crate::Timestamp;
+use crate::alias::AliasSet;
+use crate::driver::{Transfer, TransferClass};
+use crate::item::CHUNK_BYTES;
+use crate::message::{Offer, OfferEntry, ProtocolError, Reply, Verdict, validate_range};
+
+/// An upper estimate of the envelope and framing that accompany each transfer.
+const FRAME_BYTES: u64 = 300;
+const MAX_OFFER_ENTRY_COUNT: usize = 2048;
+/// The first offer of a link is this short, so that its reply returns quickly. Each next one may be twice as long.
+const FIRST_OFFER_ENTRY_COUNT: usize = 32;
+
+pub fn get_link_bytes(payload_bytes: u32) -> u64 {
+    u64::from(payload_bytes) + FRAME_BYTES
+}
+
+/// Orders transfers so that the greatest leaves first.
+struct Ranked {
+    priority: u64,
+    transfer: Transfer,
+}
+
+impl Ranked {
+    fn get_link_bytes(&self) -> u64 {
+        get_link_bytes(self.transfer.range.end - self.transfer.range.start)
+    }
+
+    fn with_range(&self, range: std::ops::Range<u32>) -> Self {
+        Self { priority: self.priority, transfer: Transfer { range, ..self.transfer.clone() } }
+    }
+}
+
+impl Ord for Ranked {
+    fn cmp(&self, other: &Self) -> Ordering {
+        let get_tie_key = |ranked: &Self| (ranked.transfer.item.alias, ranked.transfer.range.start);
+        self.priority.cmp(&other.priority).then_with(|| get_tie_key(other).cmp(&get_tie_key(self)))
+    }
+}
+
+impl PartialOrd for Ranked {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Ranked {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Ranked {}
+
+/// What the link can take now.
+#[derive(Clone, Copy)]
+pub struct LinkLimits {
+    /// How far offers run ahead of sending.
+    pub window_bytes: u64,
+    /// What the rest of the contact can carry.
+    pub remaining_bytes: u64,
+    /// Longer transfers are split into ranges.
+    pub max_transfer_bytes: u64,
+}
+
+#[derive(Default)]
+pub struct SendQueue {
+    /// Set by [`crate::config::Defect::ReverseSendOrder`].
+    pub is_reversed: bool,
+    waiting: BinaryHeap<Ranked>,
+    waiting_bytes: u64,
+    offered: VecDeque<Vec<Ranked>>,
+    granted: BinaryHeap<Ranked>,
+    /// Declined for now by the receiver.
+    deferred: Vec<Ranked>,
+    /// Too long for the rest of the contact.
+    overflow: Vec<Ranked>,
+    /// After `NoSpace`: from this class down, only payloads up to this size are offered.
+    space_limit: Option<(TransferClass, u64)>,
+    offer_entry_limit: usize,
+    /// Grants that will not be used, of which the receiver has not been told.
+    pub cancelled: AliasSet,
+}
+
+impl SendQueue {
+    pub fn push(&mut self, transfer: Transfer) {
+        // The bits of a non-negative float sort like its value.
+        let priority = u64::from(!(transfer.class as u8)) << 32 | u64::from(transfer.score.max(0.0).to_bits());
+        self.push_ranked(Ranked { priority: if self.is_reversed { !priority } else { priority }, transfer });
+    }
+
+    /// Pushes `transfer` as ranges of about `range_bytes`.
+    pub fn push_split(&mut self, transfer: &Transfer, range_bytes: u64) {
+        let step = (range_bytes / u64::from(CHUNK_BYTES)).clamp(1, 1024) as u32 * CHUNK_BYTES;
+        for start in (transfer.range.start..transfer.range.end.max(1)).step_by(step as usize) {
+            self.push(Transfer {
+                range: start..start.saturating_add(step).min(transfer.range.end),
+                ..transfer.clone()
+            });
+        }
+    }
+
+    fn push_ranked(&mut self, ranked: Ranked) {
+        self.waiting_bytes += ranked.get_link_bytes();
+        self.waiting.push(ranked);
+    }
+
+    pub fn count_waiting(&self) -> usize {
+        self.waiting.len() + self.deferred.len() + self.overflow.len()
+    }
+
+    pub fn get_waiting_bytes(&self) -> u64 {
+        self.waiting_bytes
+    }
+
+    pub fn has_grants(&self) -> bool {
+        !self.granted.is_empty()
+    }
+
+    fn iter_outstanding(&self) -> impl Iterator<Item = &Ranked> {
+        self.offered.iter().flatten().chain(&self.granted)
+    }
+
+    /// Returns the aliases of every transfer that has not left yet.
+    pub fn collect_aliases(&self) -> AliasSet {
+        let unoffered = self.waiting.iter().chain(&self.deferred).chain(&self.overflow);
+        unoffered.chain(self.iter_outstanding()).map(|ranked| ranked.transfer.item.alias).collect()
+    }
+
+    /// Returns the transfers that are outstanding, or that wait in a class ahead of `class`.
+    pub fn iter_ahead(&self, class: TransferClass) -> impl Iterator<Item = &Transfer> {
+        let waiting = self.waiting.iter().filter(move |ranked| ranked.transfer.class < class);
+        waiting.chain(self.iter_outstanding()).map(|ranked| &ranked.transfer)
+    }
+
+    pub fn compute_bytes_ahead(&self, class: TransferClass) -> u64 {
+        self.iter_ahead(class).map(|transfer| get_link_bytes(transfer.range.end - transfer.range.start)).sum()
+    }
+
+    /// Drops the selected transfers that have not been offered.
+    pub fn remove_unoffered(&mut self, is_selected: impl Fn(&Transfer) -> bool) {
+        self.waiting.retain(|ranked| !is_selected(&ranked.transfer));
+        self.deferred.retain(|ranked| !is_selected(&ranked.transfer));
+        self.overflow.retain(|ranked| !is_selected(&ranked.transfer));
+        self.waiting_bytes = self.waiting.iter().map(Ranked::get_link_bytes).sum();
+    }
+
+    pub fn retry_deferred(&mut self, now: Timestamp) {
+        self.space_limit = None;
+        for mut ranked in std::mem::take(&mut self.deferred) {
+            (ranked.transfer.ranked_at, ranked.transfer.eligible_at) = (now, Some(now));
+            self.push_ranked(ranked);
+        }
+    }
+
+    /// Reconsiders what did not fit, because the link has outlived its contact.
+    pub fn retry_overflow(&mut self, now: Timestamp) {
+        self.deferred.append(&mut self.overflow);
+        self.retry_deferred(now);
+    }
+
+    /// Returns the next offer. Outstanding transfers of lower rank do not count against the window, so a new item of
+    /// high rank waits for one round trip at most.
+    pub fn build_offer(&mut self, limits: LinkLimits) -> Option<Offer> {
+        let top_priority = self.waiting.peek()?.priority;
+        let ahead = self.iter_outstanding().filter(|ranked| ranked.priority >= top_priority);
+        let mut ahead_bytes: u64 = ahead.map(|ranked| ranked.get_link_bytes().min(limits.window_bytes / 3)).sum();
+        if ahead_bytes > limits.window_bytes * 3 / 4 || self.offered.len() >= 16 {
+            return None;
+        }
+        self.offer_entry_limit = (self.offer_entry_limit * 2).clamp(FIRST_OFFER_ENTRY_COUNT, MAX_OFFER_ENTRY_COUNT);
+        let mut batch = Vec::new();
+        while ahead_bytes <= limits.window_bytes && batch.len() < self.offer_entry_limit {
+            let Some(ranked) = self.waiting.pop() else { break };
+            let (link_bytes, transfer) = (ranked.get_link_bytes(), &ranked.transfer);
+            self.waiting_bytes -= link_bytes;
+            if self
+                .space_limit
+                .is_some_and(|(class, limit)| transfer.class >= class && u64::from(transfer.item.size_bytes) >= limit)
+            {
+                self.deferred.push(ranked);
+            } else if link_bytes > limits.max_transfer_bytes.max(get_link_bytes(CHUNK_BYTES)) {
+                self.push_split(transfer, limits.max_transfer_bytes / 4);
+            } else if link_bytes > limits.remaining_bytes {
+                self.overflow.push(ranked);
+            } else {
+                ahead_bytes += link_bytes.min(limits.window_bytes / 3);
+                batch.push(ranked);
+            }
+        }
+        if batch.is_empty() {
+            return None;
+        }
+        let entries = batch
+            .iter()
+            .map(|Ranked { transfer, .. }| {
+                OfferEntry::new(transfer.item.alias, transfer.item.size_bytes, &transfer.range, transfer.class)
+            })
+            .collect();
+        self.offered.push_back(batch);
+        Some(Offer { entries })
+    }
+
+    /// Applies the reply to the oldest offer, and returns the transfers whose bytes the receiver already holds.
+    pub fn apply_reply(&mut self, reply: &Reply) -> Result<Vec<Transfer>, ProtocolError> {
+        let batch = self.offered.pop_front().filter(|batch| batch.len() == reply.verdicts.len());
+        let batch = batch.ok_or(ProtocolError::UnexpectedReply(reply.verdicts.len()))?;
+        let (mut held, mut ranges) = (Vec::new(), reply.ranges.iter().peekable());
+        for ((index, ranked), verdict) in (0..).zip(batch).zip(&reply.verdicts) {
+            match Verdict::try_from(*verdict).unwrap_or_default() {
+                Verdict::Granted => self.granted.push(ranked),
+                Verdict::GrantedInPart => {
+                    while let Some(part) = ranges.next_if(|part| part.index == index) {
+                        let offered = &ranked.transfer.range;
+                        let range = part.start.max(offered.start)..part.end.min(offered.end);
+                        validate_range(&range, ranked.transfer.item.size_bytes)?;
+                        self.granted.push(ranked.with_range(range));
+                    }
+                }
+                Verdict::Held => held.push(ranked.transfer),
+                Verdict::Busy => self.deferred.push(ranked),
+                Verdict::NoSpace => {
+                    let class =
+                        self.space_limit.map_or(ranked.transfer.class, |(class, _)| class.min(ranked.transfer.class));
+                    self.space_limit = Some((class, reply.free_bytes));
+                    self.deferred.push(ranked);
+                }
+            }
+        }
+        Ok(held)
+    }
+
+    /// Returns the highest granted transfer that fits in `remaining_bytes` and that still `is_needed`.
+    pub fn pop_granted(&mut self, remaining_bytes: u64, is_needed: impl Fn(&Transfer) -> bool) -> Option<Transfer> {
+        loop {
+            let ranked = self.granted.pop()?;
+            let alias = ranked.transfer.item.alias;
+            if is_needed(&ranked.transfer) {
+                if ranked.get_link_bytes() <= remaining_bytes {
+                    return Some(ranked.transfer);
+                }
+                self.overflow.push(ranked);
+            }
+            self.cancelled.insert(alias);
+        }
+    }
+}
