@@ -3,3 +3,4 @@ pub mod emulator;
 pub mod run;
 pub mod scenario;
 pub mod table;
+pub mod workload;
