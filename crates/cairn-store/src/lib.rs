@@ -1,1 +1,31 @@
-//! Durable payloads and index of a Cairn node.
+//! Durable payloads and index of a Cairn node: the real side of [`cairn_core::storage`].
+//!
+//! Payloads are self-describing records in sparse segment files, and SQLite indexes them; docs/formats.md gives the
+//! layout. Callers read and write on their own threads. The store's one thread syncs all finished writes as a group,
+//! commits them together with any pending transactions, and runs their callbacks in the order of submission.
+//!
+//! Every method that returns a `Result` may block on the disk. Callbacks must not call those methods.
+
+mod committer;
+mod config;
+mod directory;
+mod error;
+mod index;
+mod inspection;
+mod payload;
+mod query;
+mod record;
+mod recovery;
+mod segments;
+mod space;
+mod store;
+mod volume;
+mod writer;
+
+pub use config::{DurableStep, FaultInjector, Notice, StoreConfig};
+pub use error::StoreError;
+pub use inspection::{InspectedPayload, Inspector};
+pub use payload::{PayloadReader, ScrubReport};
+pub use query::{ListingFilter, ListingPage};
+pub use store::Store;
+pub use writer::{PutWriter, ReceptionWriter, StoredPayload};

@@ -1,0 +1,59 @@
+//! What a driver decides about a store before opening it.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use cairn_core::alias::Alias;
+use cairn_core::fleet::{Fleet, NodeId};
+use cairn_core::storage::get_capacity_bytes;
+
+#[derive(Clone)]
+pub struct StoreConfig {
+    pub directory: PathBuf,
+    /// A member of `fleet`.
+    pub node: NodeId,
+    pub fleet: Arc<Fleet>,
+    /// Bounds the disk blocks of everything that the store writes.
+    pub storage_bytes: u64,
+    /// Must return quickly. [`Notice::Corrupted`] arrives in order with the callbacks of writes and transactions.
+    pub listener: Arc<dyn Fn(Notice) + Send + Sync>,
+    pub fault_injector: FaultInjector,
+}
+
+impl StoreConfig {
+    /// Returns a configuration that ignores notices and injects no faults.
+    pub fn new(directory: impl Into<PathBuf>, node: NodeId, fleet: Arc<Fleet>, storage_bytes: u64) -> Self {
+        let (listener, fault_injector) = (Arc::new(drop), Arc::new(|_| Ok(())));
+        Self { directory: directory.into(), node, fleet, storage_bytes, listener, fault_injector }
+    }
+
+    /// Returns an eighth of the space that payloads may not use. The index's log gets two such shares, the ballast and
+    /// the quarantine one each, and control records the rest.
+    pub(crate) fn get_reserve_share_bytes(&self) -> u64 {
+        (self.storage_bytes - get_capacity_bytes(self.storage_bytes)) / 8
+    }
+}
+
+/// Damage that the store found while it was open.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Notice {
+    /// As [`cairn_core::driver::Event::Corrupted`].
+    Corrupted { alias: Alias, size_bytes: u32 },
+    /// Every write fails from now on. The driver restarts the node, and opening the store rebuilds the index.
+    IndexDamaged,
+}
+
+/// The steps by which a store changes its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DurableStep {
+    CreateSegment,
+    SyncDirectory,
+    WriteSegment,
+    SyncSegment,
+    CommitIndex,
+    PunchHole,
+}
+
+/// Runs before every [`DurableStep`]; an error takes the step's place. Tests fail steps and take crash images here.
+pub type FaultInjector = Arc<dyn Fn(DurableStep) -> io::Result<()> + Send + Sync>;

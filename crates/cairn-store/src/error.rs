@@ -1,0 +1,79 @@
+//! The errors of a store.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use cairn_core::alias::Alias;
+use cairn_core::observation::{FieldError, ObservationId};
+use rusqlite::ErrorCode;
+
+pub(crate) type Result<T, E = StoreError> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("data directory {0:?} was never initialised; check that its disk is mounted")]
+    NotInitialized(PathBuf),
+    #[error("data directory {0:?} already holds a store")]
+    AlreadyInitialized(PathBuf),
+    #[error("data directory {0:?} is in use by another process")]
+    Locked(PathBuf),
+    #[error("data directory {directory:?} cannot be used: {reason}")]
+    UnusableDirectory { directory: PathBuf, reason: String },
+    #[error(transparent)]
+    InvalidField(#[from] FieldError),
+    #[error("size_bytes {size_bytes} does not fit: {used_bytes} of capacity_bytes {capacity_bytes} are used")]
+    QuotaExceeded { size_bytes: u32, used_bytes: u64, capacity_bytes: u64 },
+    #[error("received {received_bytes} payload bytes where {expected_bytes} were declared")]
+    LengthMismatch { received_bytes: usize, expected_bytes: usize },
+    #[error("the received chunk at offset {offset} of alias {alias} does not match its hash")]
+    InvalidChunk { alias: Alias, offset: u32 },
+    #[error("alias {0} is already bound to another id")]
+    AliasConflict(Alias),
+    #[error("id {0} is already stored")]
+    RepeatedPut(ObservationId),
+    #[error("alias {0} is in custody and may not be deleted")]
+    CustodyDeletion(Alias),
+    #[error("the requested bytes of alias {0} are not held here")]
+    NotHeld(Alias),
+    #[error("the stored copy of alias {0} failed verification")]
+    Corrupt(Alias),
+    #[error("the index is damaged, and the next start rebuilds it: {0}")]
+    IndexDamaged(String),
+    #[error("disk operation failed: {0}")]
+    Io(Arc<io::Error>),
+}
+
+impl StoreError {
+    /// Returns whether the quota or the disk is exhausted.
+    pub fn is_storage_full(&self) -> bool {
+        use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+        match self {
+            Self::Io(error) => matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge),
+            error => matches!(error, Self::QuotaExceeded { .. }),
+        }
+    }
+
+    pub(crate) fn from_index_damage(cause: impl ToString) -> Self {
+        Self::IndexDamaged(cause.to_string())
+    }
+}
+
+impl From<io::Error> for StoreError {
+    fn from(error: io::Error) -> Self {
+        Self::Io(Arc::new(error))
+    }
+}
+
+impl From<rusqlite::Error> for StoreError {
+    fn from(error: rusqlite::Error) -> Self {
+        match error.sqlite_error_code() {
+            Some(ErrorCode::DiskFull) => io::Error::new(io::ErrorKind::StorageFull, error).into(),
+            // The statements are fixed, so a missing table (`Unknown`) or a value of the wrong type (`None`) is damage.
+            Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase | ErrorCode::Unknown) | None => {
+                Self::from_index_damage(error)
+            }
+            Some(_) => io::Error::other(error).into(),
+        }
+    }
+}

@@ -1,0 +1,10 @@
+//! The SQLite index. Everything in it except the entries can be rebuilt from the records.
+
+pub mod read;
+pub mod row;
+pub mod tiles;
+pub mod write;
+
+pub const INDEX_FILE: &str = "index.sqlite";
+pub const LOG_FILE: &str = "index.sqlite-wal";
+pub const SHARED_MEMORY_FILE: &str = "index.sqlite-shm";

@@ -1,0 +1,72 @@
+//! Read-only connections, and the reads that recovery and inspection share.
+
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use cairn_core::alias::{AliasSet, SEQUENCE_LIMIT, StreamId};
+use parking_lot::Mutex;
+use roaring::RoaringBitmap;
+use rusqlite::{Connection, OpenFlags};
+
+use super::INDEX_FILE;
+use crate::error::{Result, StoreError};
+
+/// Each connection takes two file descriptors, and up to 2 MB of cache.
+const MAX_CONNECTION_COUNT: usize = 8;
+
+pub fn open_read_only(directory: &Path) -> Result<Connection> {
+    let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+    Ok(Connection::open_with_flags(directory.join(INDEX_FILE), flags)?)
+}
+
+/// Connections that open on demand. In WAL mode they never wait for the writer.
+pub struct ConnectionPool {
+    directory: PathBuf,
+    slots: [Mutex<Option<Connection>>; MAX_CONNECTION_COUNT],
+}
+
+impl ConnectionPool {
+    pub fn new(directory: PathBuf) -> Self {
+        Self { directory, slots: Default::default() }
+    }
+
+    pub fn run_read<T>(&self, read: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {
+        let wait_for_slot = || self.slots[rand::random_range(0..MAX_CONNECTION_COUNT)].lock();
+        let mut slot = self.slots.iter().find_map(Mutex::try_lock).unwrap_or_else(wait_for_slot);
+        match &*slot {
+            Some(connection) => read(connection),
+            None => read(slot.insert(open_read_only(&self.directory)?)),
+        }
+    }
+}
+
+/// Returns the aliases whose bits are set in `column` of `alias_words`.
+pub fn read_alias_set(connection: &Connection, column: &str) -> Result<AliasSet> {
+    let mut statement = connection.prepare(&format!("SELECT stream, word, {column} FROM alias_words"))?;
+    let mut rows = statement.query([])?;
+    let (mut set, mut stream, mut sequences) = (AliasSet::new(), StreamId(0), RoaringBitmap::new());
+    while let Some(row) = rows.next()? {
+        let (row_stream, word, bits): (i64, u32, i64) = row.try_into()?;
+        if word >= SEQUENCE_LIMIT / 64 {
+            return Err(StoreError::IndexDamaged(format!("alias word {word} is out of range")));
+        }
+        if row_stream as u64 != stream.0 {
+            set.insert_stream(stream, std::mem::take(&mut sequences));
+            stream = StreamId(row_stream as u64);
+        }
+        if bits == -1 {
+            sequences.insert_range(word * 64..(word + 1) * 64);
+        } else {
+            sequences.extend((0..64).filter(|bit| bits >> bit & 1 == 1).map(|bit| word * 64 + bit));
+        }
+    }
+    set.insert_stream(stream, sequences);
+    Ok(set)
+}
+
+/// Returns all entries, sorted by key.
+pub fn read_entries(connection: &Connection) -> Result<Vec<(Bytes, Bytes)>> {
+    let mut statement = connection.prepare("SELECT key, value FROM entries ORDER BY key")?;
+    let decode = |row: &rusqlite::Row| Ok((row.get::<_, Vec<u8>>(0)?.into(), row.get::<_, Vec<u8>>(1)?.into()));
+    statement.query_and_then([], decode)?.collect()
+}

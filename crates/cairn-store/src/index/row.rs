@@ -1,0 +1,110 @@
+//! A row of the `payloads` table.
+
+use bytes::{BufMut, Bytes};
+use cairn_core::alias::{Alias, StreamId};
+use cairn_core::chunk::get_chunk_indexes;
+use cairn_core::envelope::Envelope;
+use cairn_core::item::ByteRange;
+use roaring::RoaringBitmap;
+use rusqlite::{Connection, Params};
+
+use crate::error::{Result, StoreError};
+use crate::record::{Location, Records, compute_checksum};
+
+#[derive(Clone, Debug)]
+pub struct PayloadRow {
+    /// Grows in the order in which rows are written, and is never reused.
+    pub arrival: i64,
+    pub location: Location,
+    pub id_prefix: u64,
+    /// The chunks of a partial payload; `None` for a whole one.
+    pub chunks: Option<RoaringBitmap>,
+    pub inline_envelope: Option<Bytes>,
+}
+
+impl PayloadRow {
+    /// SQLite has no checksums, and a wrong address would make a deletion punch a hole in another record.
+    pub fn compute_checksum(&self) -> i64 {
+        let Location { alias, address, envelope_bytes, size_bytes } = self.location;
+        let mut bytes = Vec::with_capacity(32);
+        bytes.put_u64(alias.stream.0);
+        bytes.put_u32(alias.sequence);
+        bytes.put_u16(envelope_bytes);
+        bytes.put_u32(size_bytes);
+        bytes.put_u64(self.id_prefix);
+        self.chunks.iter().flatten().for_each(|chunk| bytes.put_u32(chunk));
+        compute_checksum(address, &bytes)
+    }
+
+    fn decode(row: &rusqlite::Row) -> Result<Self> {
+        let alias = Alias { stream: StreamId(row.get::<_, i64>(1)? as u64), sequence: row.get(2)? };
+        let address = row.get::<_, i64>(3)? as u64;
+        let chunks = row.get::<_, Option<Vec<u8>>>(7)?.map(|bytes| RoaringBitmap::deserialize_from(&bytes[..]));
+        let decoded = Self {
+            arrival: row.get(0)?,
+            location: Location { alias, address, envelope_bytes: row.get(4)?, size_bytes: row.get(5)? },
+            id_prefix: row.get::<_, i64>(6)? as u64,
+            chunks: chunks.transpose().map_err(StoreError::from_index_damage)?,
+            inline_envelope: row.get::<_, Option<Vec<u8>>>(8)?.map(Bytes::from),
+        };
+        if decoded.compute_checksum() != row.get::<_, i64>(9)? {
+            return Err(StoreError::IndexDamaged(format!("the row of alias {alias} has a wrong checksum")));
+        }
+        Ok(decoded)
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.chunks.is_none()
+    }
+
+    pub fn contains_range(&self, range: &ByteRange) -> bool {
+        self.chunks.as_ref().is_none_or(|chunks| chunks.contains_range(get_chunk_indexes(range)))
+    }
+
+    pub fn read_envelope(&self, records: &Records) -> Result<Envelope> {
+        let is_intact = |envelope: &Envelope| {
+            (envelope.id().to_prefix(), envelope.alias()) == (self.id_prefix, self.location.alias)
+        };
+        match self.inline_envelope.clone().and_then(|bytes| Envelope::parse(bytes).ok()).filter(is_intact) {
+            Some(envelope) => Ok(envelope),
+            None => Ok(records.read_head(&self.location)?.envelope),
+        }
+    }
+
+    /// Reads and verifies the head and all held chunks.
+    pub fn verify_record(&self, records: &Records) -> Result<()> {
+        let head = records.read_head(&self.location)?;
+        match &self.chunks {
+            Some(chunks) => records.verify_chunks(&head, chunks),
+            None => records.verify_chunks(&head, get_chunk_indexes(&(0..self.location.size_bytes))),
+        }
+    }
+}
+
+/// Passes the rows that the SQL `clauses` select to `visit`.
+pub fn visit_rows(
+    connection: &Connection,
+    clauses: &str,
+    parameters: impl Params,
+    mut visit: impl FnMut(PayloadRow),
+) -> Result<()> {
+    const SELECT: &str = "SELECT arrival, stream, sequence, address, envelope_bytes, size_bytes, id_prefix, chunks, \
+                          envelope, checksum FROM payloads ";
+    let mut statement = connection.prepare_cached(&[SELECT, clauses].concat())?;
+    statement.query_and_then(parameters, PayloadRow::decode)?.try_for_each(|row| row.map(&mut visit))
+}
+
+pub fn select_rows(connection: &Connection, clauses: &str, parameters: impl Params) -> Result<Vec<PayloadRow>> {
+    let mut rows = Vec::new();
+    visit_rows(connection, clauses, parameters, |row| rows.push(row))?;
+    Ok(rows)
+}
+
+pub fn find_row(connection: &Connection, alias: Alias) -> Result<Option<PayloadRow>> {
+    Ok(select_rows(connection, "WHERE stream = ? AND sequence = ?", (alias.stream.0 as i64, alias.sequence))?.pop())
+}
+
+/// Returns the whole payloads whose ids start with `id_prefix`, in arrival order.
+pub fn find_whole_rows(connection: &Connection, id_prefix: u64) -> Result<Vec<PayloadRow>> {
+    select_rows(connection, "WHERE id_prefix = ? AND chunks IS NULL ORDER BY arrival", [id_prefix as i64])
+}

@@ -1,0 +1,125 @@
+//! The spatial part of the index: items with their cells, stored under the tiles that they cover.
+//!
+//! An item's rows must fit the index's share of its footprint. So a wide item is stored under coarse tiles, of 343 tiles
+//! each, and a very wide one also without its cells, which are then computed at every read.
+
+use std::collections::BTreeSet;
+
+use cairn_core::alias::{Alias, StreamId};
+use cairn_core::grid::{Cell, Position, Region, Tile, compute_coverage};
+use cairn_core::item::Item;
+use cairn_core::observation::{Metadata, convert_radius};
+use cairn_core::value::ValueModel;
+use prost::Message;
+
+use crate::error::{Result, StoreError};
+
+const MAX_BYTES_PER_ITEM: usize = 640;
+const ROW_OVERHEAD_BYTES: usize = 24;
+
+#[derive(Message)]
+struct EncodedItem {
+    #[prost(fixed64, tag = "1")]
+    stream: u64,
+    #[prost(uint32, tag = "2")]
+    sequence: u32,
+    #[prost(fixed64, tag = "3")]
+    id_prefix: u64,
+    #[prost(int64, tag = "4")]
+    effective_at: i64,
+    /// The name, because a later manifest may add a kind that is unknown now.
+    #[prost(string, tag = "5")]
+    kind: String,
+    #[prost(float, tag = "6")]
+    importance: f32,
+    #[prost(uint32, tag = "7")]
+    size_bytes: u32,
+    #[prost(message, required, tag = "8")]
+    position: Position,
+    #[prost(uint32, tag = "9")]
+    radius_mm: u32,
+    /// The differences between successive cell indexes, from 0, without the digits that the resolution does not use.
+    #[prost(uint64, repeated, tag = "10")]
+    cell_deltas: Vec<u64>,
+}
+
+fn count_unused_bits(model: &ValueModel) -> u8 {
+    3 * (15 - u8::from(model.resolution))
+}
+
+fn coarsen_tile(tile: Tile, model: &ValueModel) -> Tile {
+    Tile(tile.0 | ((1 << (count_unused_bits(model) + 3 * u8::from(model.resolution).min(6))) - 1))
+}
+
+/// Returns the tiles under which `item` is stored, and the value of those rows.
+pub fn encode_item(item: &Item, metadata: &Metadata, model: &ValueModel) -> (BTreeSet<Tile>, Vec<u8>) {
+    let digits = item.cells.iter().map(|cell| cell.0 >> count_unused_bits(model));
+    let mut encoded = EncodedItem {
+        stream: item.alias.stream.0,
+        sequence: item.alias.sequence,
+        id_prefix: item.id_prefix,
+        effective_at: item.effective_at,
+        kind: metadata.kind.clone(),
+        importance: item.importance,
+        size_bytes: item.size_bytes,
+        position: item.position,
+        radius_mm: metadata.radius_mm,
+        cell_deltas: digits.scan(0, |previous, cell| Some(cell - std::mem::replace(previous, cell))).collect(),
+    };
+    let max_row_count = MAX_BYTES_PER_ITEM / (encoded.encoded_len() + ROW_OVERHEAD_BYTES);
+    let mut tiles: BTreeSet<Tile> = item.cells.iter().map(|cell| cell.split().0).collect();
+    if tiles.len() > max_row_count {
+        tiles = tiles.into_iter().map(|tile| coarsen_tile(tile, model)).collect();
+    }
+    if tiles.len() > max_row_count {
+        encoded.cell_deltas.clear();
+    }
+    (tiles, encoded.encode_to_vec())
+}
+
+/// Returns the tiles under which the items that cover a cell of `region` are stored.
+pub fn list_search_tiles(region: &Region, model: &ValueModel) -> BTreeSet<Tile> {
+    region.tiles.keys().flat_map(|tile| [*tile, coarsen_tile(*tile, model)]).collect()
+}
+
+/// Reuses its buffers from row to row.
+pub struct ItemDecoder<'a> {
+    model: &'a ValueModel,
+    encoded: EncodedItem,
+}
+
+impl<'a> ItemDecoder<'a> {
+    pub fn new(model: &'a ValueModel) -> Self {
+        Self { model, encoded: EncodedItem::default() }
+    }
+
+    /// Decodes the first column of `row`.
+    pub fn decode_item(&mut self, row: &rusqlite::Row) -> Result<Item> {
+        let (encoded, model) = (&mut self.encoded, self.model);
+        let bytes = row.get_ref(0)?.as_blob().map_err(StoreError::from_index_damage)?;
+        encoded.clear();
+        encoded.merge(bytes).map_err(StoreError::from_index_damage)?;
+        let cells = if encoded.cell_deltas.is_empty() {
+            let radius_m = f64::from(encoded.radius_mm) / 1000.0;
+            convert_radius(radius_m, model.resolution).map_err(StoreError::from_index_damage)?;
+            compute_coverage(encoded.position, radius_m, model.resolution)
+        } else {
+            let (shift, mut digits) = (count_unused_bits(model), 0_u64);
+            let decode_cell = |delta: &u64| {
+                digits = digits.wrapping_add(*delta);
+                Cell(digits << shift | ((1 << shift) - 1))
+            };
+            encoded.cell_deltas.iter().map(decode_cell).collect()
+        };
+        Ok(Item {
+            alias: Alias { stream: StreamId(encoded.stream), sequence: encoded.sequence },
+            id_prefix: encoded.id_prefix,
+            effective_at: encoded.effective_at,
+            kind: model.find_kind(&encoded.kind),
+            importance: encoded.importance,
+            size_bytes: encoded.size_bytes,
+            position: encoded.position,
+            cells,
+        })
+    }
+}

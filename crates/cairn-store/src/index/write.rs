@@ -1,0 +1,269 @@
+//! The index's one writing connection.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::{Duration, UNIX_EPOCH};
+
+use cairn_core::alias::{Alias, AliasSet, StreamId};
+use cairn_core::envelope::Envelope;
+use cairn_core::fleet::Role;
+use cairn_core::item::Item;
+use cairn_core::storage::{StorageClass, get_footprint_bytes};
+use cairn_core::value::ValueModel;
+use roaring::RoaringBitmap;
+use rusqlite::{Connection, OptionalExtension, Params, TransactionBehavior, params};
+
+use super::row::PayloadRow;
+use super::tiles::encode_item;
+use super::{INDEX_FILE, LOG_FILE};
+use crate::config::{DurableStep, FaultInjector, StoreConfig};
+use crate::error::{Result, StoreError};
+use crate::record::Location;
+
+/// A longer envelope would overflow the index's share of the footprint, and is read from its record.
+const MAX_INLINE_ENVELOPE_BYTES: usize = 384;
+const PAGE_BYTES: u64 = 4096;
+const MAX_CHECKPOINT_BYTES: u64 = 64 << 20;
+/// How long a forced checkpoint waits for readers.
+const BUSY_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The row of the `state` table.
+#[derive(Clone, Copy)]
+pub struct IndexState {
+    pub generation: i64,
+    /// Of whole and partial payloads.
+    pub footprint_bytes: u64,
+    /// Every record below this address is in the index.
+    pub recovery_address: u64,
+    pub scrub_cursor: i64,
+}
+
+pub struct Index {
+    pub connection: Connection,
+    pub state: IndexState,
+    log_path: PathBuf,
+    max_log_bytes: u64,
+    fault_injector: FaultInjector,
+}
+
+impl Index {
+    /// Opens the index, and creates it if it is missing or empty.
+    pub fn open(config: &StoreConfig, role: Role) -> Result<Self> {
+        let connection = Connection::open(config.directory.join(INDEX_FILE))?;
+        let checkpoint_bytes = config.get_reserve_share_bytes().clamp(PAGE_BYTES, MAX_CHECKPOINT_BYTES);
+        let is_new = connection.pragma_query_value(None, "user_version", |row| row.get::<_, u32>(0))? == 0;
+        if is_new {
+            connection.pragma_update(None, "auto_vacuum", "FULL")?;
+        }
+        connection.execute_batch(&format!(
+            "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA temp_store = MEMORY;
+             PRAGMA cache_size = -{cache_kib}; PRAGMA wal_autocheckpoint = {checkpoint_pages};
+             PRAGMA journal_size_limit = {kept_log_bytes};",
+            cache_kib = if role == Role::Station { 64 << 10 } else { 4 << 10 },
+            checkpoint_pages = checkpoint_bytes / PAGE_BYTES,
+            kept_log_bytes = checkpoint_bytes * 3 / 2,
+        ))?;
+        if is_new {
+            connection.execute_batch(concat!("BEGIN;", include_str!("schema.sql"), "COMMIT;"))?;
+        }
+        connection.busy_timeout(BUSY_TIMEOUT)?;
+        connection.set_prepared_statement_cache_capacity(32);
+        let state = connection.query_row("SELECT * FROM state", [], |row| {
+            let (generation, footprint_bytes, recovery_address, scrub_cursor): (_, i64, i64, _) = row.try_into()?;
+            let (footprint_bytes, recovery_address) = (footprint_bytes as u64, recovery_address as u64);
+            Ok(IndexState { generation, footprint_bytes, recovery_address, scrub_cursor })
+        })?;
+        Ok(Self {
+            connection,
+            state,
+            log_path: config.directory.join(LOG_FILE),
+            max_log_bytes: 2 * checkpoint_bytes,
+            fault_injector: config.fault_injector.clone(),
+        })
+    }
+
+    /// Raises arrival numbers to the wall clock in microseconds. After a wipe, rollback or rebuild, a client's old
+    /// listing cursor then repeats observations instead of skipping them.
+    pub fn advance_generation_to_clock(&mut self) {
+        let now_us = UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_micros() as i64);
+        self.state.generation = self.state.generation.max(now_us);
+    }
+
+    /// Runs `change` in a transaction and syncs it. After an error, a crash may still reveal the transaction as
+    /// committed, until a later one succeeds.
+    pub fn commit_change<T>(&mut self, change: impl FnOnce(&mut IndexChange) -> Result<T>) -> Result<T> {
+        let transaction = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+        let mut index_change = IndexChange { connection: &transaction, state: self.state };
+        let output = change(&mut index_change)?;
+        let state = IndexState { generation: index_change.state.generation + 1, ..index_change.state };
+        index_change.execute(
+            "UPDATE state SET generation = ?, footprint_bytes = ?, recovery_address = ?, scrub_cursor = ?",
+            [state.generation, state.footprint_bytes as i64, state.recovery_address as i64, state.scrub_cursor],
+        )?;
+        (self.fault_injector)(DurableStep::CommitIndex)?;
+        transaction.commit()?;
+        self.state = state;
+        Ok(output)
+    }
+
+    /// Empties the log if overlapping readers or a large transaction have let it outgrow its share of the quota.
+    pub fn limit_log(&self) -> Result<()> {
+        if self.log_path.metadata()?.len() > self.max_log_bytes {
+            self.connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?;
+        }
+        Ok(())
+    }
+}
+
+/// An open transaction.
+pub struct IndexChange<'a> {
+    pub connection: &'a Connection,
+    pub state: IndexState,
+}
+
+/// Returns the key in `alias_words` of `alias`, and its bit there.
+fn locate_bit(alias: Alias) -> (i64, u32, i64) {
+    (alias.stream.0 as i64, alias.sequence / 64, 1 << (alias.sequence % 64))
+}
+
+fn split_into_words(aliases: &AliasSet) -> impl Iterator<Item = (i64, u32, i64)> + use<> {
+    let mut words = BTreeMap::<_, i64>::new();
+    for (stream, word, bit) in aliases.iter().map(locate_bit) {
+        *words.entry((stream, word)).or_default() |= bit;
+    }
+    words.into_iter().map(|((stream, word), bits)| (stream, word, bits))
+}
+
+impl IndexChange<'_> {
+    fn execute(&self, sql: &str, parameters: impl Params) -> Result<()> {
+        self.connection.prepare_cached(sql)?.execute(parameters)?;
+        Ok(())
+    }
+
+    /// Adds a row for the record at `address`; `chunks` is `None` if it is whole. A new alias starts as cache.
+    pub fn insert_row(
+        &mut self,
+        envelope: &Envelope,
+        item: &Item,
+        address: u64,
+        chunks: Option<RoaringBitmap>,
+        model: &ValueModel,
+    ) -> Result<()> {
+        self.state.generation += 1;
+        self.state.footprint_bytes += get_footprint_bytes(item.size_bytes);
+        let (arrival, location) = (self.state.generation, Location::new(envelope, address));
+        let inline_envelope =
+            Some(envelope.as_bytes().clone()).filter(|bytes| bytes.len() <= MAX_INLINE_ENVELOPE_BYTES);
+        let mut row = PayloadRow { arrival, location, id_prefix: item.id_prefix, chunks, inline_envelope };
+        let (metadata, mut chunk_bytes) = (&envelope.header().metadata, None);
+        let (tiles, encoded_item) = match &mut row.chunks {
+            None => encode_item(item, metadata, model),
+            Some(chunks) => {
+                chunks.optimize();
+                chunks.serialize_into(chunk_bytes.insert(Vec::new()))?;
+                Default::default()
+            }
+        };
+        self.execute(
+            "INSERT INTO payloads VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+            params![
+                arrival,
+                item.alias.stream.0 as i64,
+                item.alias.sequence,
+                address as i64,
+                location.envelope_bytes,
+                item.size_bytes,
+                item.id_prefix as i64,
+                row.compute_checksum(),
+                metadata.captured_at,
+                item.position.lat_e7,
+                item.position.lon_e7,
+                metadata.kind,
+                tiles.first().map(|tile| tile.0 as i64),
+                tiles.iter().flat_map(|tile| tile.0.to_be_bytes()).collect::<Vec<u8>>(),
+                chunk_bytes,
+                row.inline_envelope.as_deref(),
+            ],
+        )?;
+        for tile in tiles {
+            self.execute("INSERT INTO tiles VALUES (?, ?, ?)", (tile.0 as i64, arrival, &encoded_item))?;
+        }
+        self.execute(
+            "INSERT INTO alias_words VALUES (?1, ?2, ?3, 0) ON CONFLICT DO UPDATE SET stored = stored | ?3",
+            locate_bit(item.alias),
+        )
+    }
+
+    /// Removes `row` and keeps its alias's class, for a row that is about to be replaced.
+    pub fn remove_row(&mut self, row: &PayloadRow) -> Result<()> {
+        self.state.footprint_bytes -= get_footprint_bytes(row.location.size_bytes);
+        let mut statement = self.connection.prepare_cached("SELECT all_tiles FROM payloads WHERE arrival = ?")?;
+        let tiles: Vec<u8> = statement.query_row([row.arrival], |row| row.get(0))?;
+        for tile in tiles.as_chunks().0 {
+            self.execute("DELETE FROM tiles WHERE tile = ? AND arrival = ?", [i64::from_be_bytes(*tile), row.arrival])?;
+        }
+        self.execute("DELETE FROM payloads WHERE arrival = ?", [row.arrival])
+    }
+
+    pub fn delete_payload(&mut self, row: &PayloadRow) -> Result<()> {
+        self.remove_row(row)?;
+        let (stream, word, bit) = locate_bit(row.location.alias);
+        self.execute(
+            "UPDATE alias_words SET stored = stored & ~?3, custody = custody & ~?3 WHERE stream = ?1 AND word = ?2",
+            (stream, word, bit),
+        )?;
+        self.execute("DELETE FROM alias_words WHERE stream = ? AND word = ? AND stored = 0", (stream, word))?;
+        self.execute("INSERT OR IGNORE INTO tombstones VALUES (?)", [row.location.address as i64])
+    }
+
+    /// To be called when all earlier holes are synced.
+    pub fn clear_tombstones(&self) -> Result<()> {
+        self.execute("DELETE FROM tombstones WHERE true", [])
+    }
+
+    pub fn set_class(&self, aliases: &AliasSet, class: StorageClass) -> Result<()> {
+        let sql = match class {
+            StorageClass::Cache => "UPDATE alias_words SET custody = custody & ~?3 WHERE stream = ?1 AND word = ?2",
+            StorageClass::Custody => {
+                "UPDATE alias_words SET custody = custody | (stored & ?3) WHERE stream = ?1 AND word = ?2"
+            }
+        };
+        split_into_words(aliases).try_for_each(|word| self.execute(sql, word))
+    }
+
+    /// Returns one of `aliases` that is in custody.
+    pub fn find_in_custody(&self, aliases: &AliasSet) -> Result<Option<Alias>> {
+        let sql = "SELECT custody & ?3 FROM alias_words WHERE stream = ?1 AND word = ?2 AND custody & ?3";
+        let mut statement = self.connection.prepare_cached(sql)?;
+        for (stream, word, bits) in split_into_words(aliases) {
+            if let Some(bits) = statement.query_row((stream, word, bits), |row| row.get::<_, i64>(0)).optional()? {
+                return Ok(Some(Alias {
+                    stream: StreamId(stream as u64),
+                    sequence: word * 64 + bits.trailing_zeros(),
+                }));
+            }
+        }
+        Ok(None)
+    }
+
+    /// `None` deletes the key.
+    pub fn set_entry(&self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
+        match value {
+            Some(value) => {
+                self.execute("INSERT INTO entries VALUES (?1, ?2) ON CONFLICT DO UPDATE SET value = ?2", [key, value])
+            }
+            None => self.execute("DELETE FROM entries WHERE key = ?", [key]),
+        }
+    }
+
+    /// Runs `change`, and undoes it if it returns a refusal.
+    pub fn undo_if_refused(&self, change: impl FnOnce() -> Result<Option<StoreError>>) -> Result<Option<StoreError>> {
+        self.execute("SAVEPOINT change", [])?;
+        let refusal = change()?;
+        if refusal.is_some() {
+            self.execute("ROLLBACK TO change", [])?;
+        }
+        self.execute("RELEASE change", [])?;
+        Ok(refusal)
+    }
+}

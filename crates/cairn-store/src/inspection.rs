@@ -1,0 +1,82 @@
+//! Reading a store from outside its node, for the promise checker and for fault injection.
+
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use cairn_core::alias::Alias;
+use cairn_core::envelope::Envelope;
+use cairn_core::storage::StorageClass;
+
+use crate::directory::Identity;
+use crate::error::{Result, StoreError};
+use crate::index::INDEX_FILE;
+use crate::index::read::{open_read_only, read_alias_set, read_entries};
+use crate::index::row::{PayloadRow, select_rows};
+use crate::record::Records;
+use crate::segments::Segments;
+
+/// A read-only view of a data directory. It takes no lock, so the node may be running, frozen or dead. It is `Sync`.
+pub struct Inspector {
+    directory: PathBuf,
+    records: Records,
+}
+
+/// A payload as the index lists it. [`Inspector::verify_payload`] checks the claim.
+#[derive(Clone, Debug)]
+pub struct InspectedPayload {
+    pub alias: Alias,
+    pub size_bytes: u32,
+    pub class: StorageClass,
+    pub is_complete: bool,
+    row: PayloadRow,
+}
+
+impl Inspector {
+    pub fn open(directory: &Path) -> Result<Self> {
+        let records = Records::new(Segments::new(directory, None), &Identity::read(directory)?);
+        Ok(Self { directory: directory.into(), records })
+    }
+
+    /// Returns the whole and partial payloads, in arrival order.
+    pub fn list_payloads(&self) -> Result<Vec<InspectedPayload>> {
+        self.read_index(|connection| {
+            let custody = read_alias_set(connection, "custody")?;
+            let describe = |row: PayloadRow| {
+                let (alias, size_bytes) = (row.location.alias, row.location.size_bytes);
+                let class = if custody.contains(alias) { StorageClass::Custody } else { StorageClass::Cache };
+                InspectedPayload { alias, size_bytes, class, is_complete: row.is_whole(), row }
+            };
+            Ok(select_rows(connection, "ORDER BY arrival", [])?.into_iter().map(describe).collect())
+        })
+    }
+
+    /// Returns the keys and values that transactions have written.
+    pub fn list_entries(&self) -> Result<Vec<(Bytes, Bytes)>> {
+        self.read_index(read_entries)
+    }
+
+    pub fn read_envelope(&self, payload: &InspectedPayload) -> Result<Envelope> {
+        payload.row.read_envelope(&self.records)
+    }
+
+    /// Reads every held byte, and returns whether they match the id.
+    pub fn verify_payload(&self, payload: &InspectedPayload) -> Result<bool> {
+        match payload.row.verify_record(&self.records) {
+            Err(StoreError::Corrupt(_)) => Ok(false),
+            result => result.map(|()| true),
+        }
+    }
+
+    /// Returns the file that holds byte `offset` of the payload, and the byte's offset in that file.
+    pub fn locate_byte(&self, payload: &InspectedPayload, offset: u32) -> (PathBuf, u64) {
+        self.records.segments.locate_address(payload.row.location.get_payload_address(offset))
+    }
+
+    /// A store that was never opened has no index, and is empty.
+    fn read_index<T: Default>(&self, read: impl FnOnce(&rusqlite::Connection) -> Result<T>) -> Result<T> {
+        if !self.directory.join(INDEX_FILE).exists() {
+            return Ok(T::default());
+        }
+        read(&*open_read_only(&self.directory)?.transaction()?)
+    }
+}

@@ -1,0 +1,172 @@
+//! Lookups, region queries and the archive listing. They see only whole, durable payloads, on read-only connections.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use cairn_core::Timestamp;
+use cairn_core::alias::{Alias, AliasSet};
+use cairn_core::envelope::Envelope;
+use cairn_core::fleet::NodeId;
+use cairn_core::grid::{Position, Region};
+use cairn_core::item::Item;
+use cairn_core::observation::ObservationId;
+use rusqlite::named_params;
+use rustc_hash::FxHashSet;
+
+use crate::error::{Result, StoreError};
+use crate::index::row::{PayloadRow, find_row, find_whole_rows, select_rows};
+use crate::index::tiles::{ItemDecoder, list_search_tiles};
+use crate::store::Store;
+
+/// The rows that a listing examines in one read transaction. A longer one would delay checkpoints.
+const LISTING_WINDOW_ROW_COUNT: i64 = 100_000;
+
+/// The default matches everything.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct ListingFilter {
+    /// The south-west and north-east corners of a box that contains the position. A box whose western longitude is
+    /// the greater one crosses the antimeridian.
+    pub bounds: Option<(Position, Position)>,
+    pub captured_at: Option<RangeInclusive<Timestamp>>,
+    /// Empty matches every kind.
+    pub kinds: Vec<String>,
+    pub source: Option<NodeId>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct ListingPage {
+    /// In arrival order. An id with two aliases is listed once.
+    pub envelopes: Vec<Envelope>,
+    /// Continues after this page. That of the last page later yields new arrivals.
+    pub next_cursor: u64,
+    pub has_more: bool,
+}
+
+impl Store {
+    /// Returns the items that cover a cell of `region` and pass `filter`, one per id.
+    pub fn find_items(&self, region: &Region, mut filter: impl FnMut(&Item) -> bool) -> Result<Vec<Item>> {
+        let fleet = self.volume().get_fleet();
+        self.read_index(|connection| {
+            let snapshot = connection.unchecked_transaction()?;
+            let mut statement = snapshot.prepare_cached("SELECT item FROM tiles WHERE tile = ?")?;
+            let (mut decoder, mut ids, mut items) = (ItemDecoder::new(&fleet.model), FxHashSet::default(), Vec::new());
+            for tile in list_search_tiles(region, &fleet.model) {
+                for item in statement.query_and_then([tile.0 as i64], |row| decoder.decode_item(row))? {
+                    let item = item?;
+                    let is_inside = item.cells.iter().any(|cell| region.contains(*cell));
+                    if is_inside && filter(&item) && ids.insert(item.id_prefix) {
+                        items.push(item);
+                    }
+                }
+            }
+            Ok(items)
+        })
+    }
+
+    /// Returns the items of the whole payloads among `aliases`: the answer to [`cairn_core::driver::Action::Load`].
+    pub fn load_items(&self, aliases: &AliasSet) -> Result<Vec<Arc<Item>>> {
+        let fleet = self.volume().get_fleet();
+        self.read_index(|connection| {
+            let mut statement = connection.prepare_cached(
+                "SELECT item FROM payloads CROSS JOIN tiles USING (tile, arrival)
+                 WHERE stream = ? AND sequence BETWEEN ? AND ? ORDER BY sequence",
+            )?;
+            let (mut decoder, mut items) = (ItemDecoder::new(&fleet.model), Vec::new());
+            for (stream, sequences) in aliases.iter_streams() {
+                let mut sequences = sequences.iter();
+                while let Some(run) = sequences.next_range() {
+                    let parameters = (stream.0 as i64, run.start(), run.end());
+                    for item in statement.query_and_then(parameters, |row| decoder.decode_item(row))? {
+                        items.push(Arc::new(item?));
+                    }
+                }
+            }
+            Ok(items)
+        })
+    }
+
+    /// Returns the envelope of each alias, in order; `None` where the whole payload is not held.
+    pub fn read_envelopes(&self, aliases: impl IntoIterator<Item = Alias>) -> Result<Vec<Option<Envelope>>> {
+        let rows: Vec<_> = self.read_index(|connection| {
+            let snapshot = connection.unchecked_transaction()?;
+            aliases.into_iter().map(|alias| find_row(&snapshot, alias)).collect()
+        })?;
+        let whole_rows = rows.into_iter().map(|row| row.filter(PayloadRow::is_whole));
+        whole_rows.map(|row| row.map_or(Ok(None), |row| self.read_row_envelope(&row))).collect()
+    }
+
+    /// Returns one envelope per alias under which the whole payload of `id` is held, in arrival order.
+    pub fn find_envelopes(&self, id: ObservationId) -> Result<Vec<Envelope>> {
+        let mut envelopes = Vec::new();
+        for row in self.read_index(|connection| find_whole_rows(connection, id.to_prefix()))? {
+            envelopes.extend(self.read_row_envelope(&row)?.filter(|envelope| envelope.id() == id));
+        }
+        Ok(envelopes)
+    }
+
+    /// Returns up to `limit` matches that arrived after `cursor`, which is 0 for the first page.
+    pub fn list_observations(&self, filter: &ListingFilter, cursor: u64, limit: usize) -> Result<ListingPage> {
+        let mut page = ListingPage { next_cursor: cursor, ..ListingPage::default() };
+        loop {
+            let row_limit = (limit - page.envelopes.len()).saturating_add(1);
+            let Some((rows, window_end)) = self.search_window(filter, page.next_cursor, row_limit)? else {
+                return Ok(page);
+            };
+            for row in rows {
+                if page.envelopes.len() == limit {
+                    return Ok(ListingPage { next_cursor: row.arrival as u64 - 1, has_more: true, ..page });
+                }
+                page.envelopes.extend(self.read_row_envelope(&row)?);
+            }
+            page.next_cursor = window_end as u64;
+        }
+    }
+
+    /// Returns the next matches after `cursor`, and the last arrival number examined; `None` at the end of the index.
+    fn search_window(
+        &self,
+        filter: &ListingFilter,
+        cursor: u64,
+        limit: usize,
+    ) -> Result<Option<(Vec<PayloadRow>, i64)>> {
+        let corners = [i32::MIN, i32::MAX].map(|limit| Position { lat_e7: limit, lon_e7: limit });
+        let (south_west, north_east) = filter.bounds.unwrap_or(corners.into());
+        let period = filter.captured_at.clone().unwrap_or(Timestamp::MIN..=Timestamp::MAX);
+        let kinds = (!filter.kinds.is_empty()).then(|| serde_json::json!(filter.kinds).to_string());
+        self.read_index(|connection| {
+            let mut statement = connection.prepare_cached(
+                "SELECT (SELECT min(arrival) FROM payloads WHERE arrival > ?), (SELECT max(arrival) FROM payloads)",
+            )?;
+            let arrivals = statement.query_row([i64::try_from(cursor).unwrap_or(i64::MAX)], |row| row.try_into())?;
+            let (Some(first), Some(last)): (Option<i64>, Option<i64>) = arrivals else { return Ok(None) };
+            let last = last.min(first + LISTING_WINDOW_ROW_COUNT);
+            let rows = select_rows(
+                connection,
+                "WHERE arrival BETWEEN :first AND :last AND captured_at BETWEEN :start AND :end
+                   AND lat_e7 BETWEEN :south AND :north
+                   AND iif(:west <= :east, lon_e7 BETWEEN :west AND :east, lon_e7 >= :west OR lon_e7 <= :east)
+                   AND (:source IS NULL OR (stream >> 48) & 65535 = :source)
+                   AND (:kinds IS NULL OR kind IN (SELECT value FROM json_each(:kinds))) AND chunks IS NULL
+                   AND NOT EXISTS (SELECT 1 FROM payloads AS earlier WHERE earlier.id_prefix = payloads.id_prefix
+                                   AND earlier.arrival < payloads.arrival AND earlier.chunks IS NULL)
+                 ORDER BY arrival LIMIT :limit",
+                named_params! {
+                    ":first": first, ":last": last, ":start": period.start(), ":end": period.end(),
+                    ":south": south_west.lat_e7, ":north": north_east.lat_e7,
+                    ":west": south_west.lon_e7, ":east": north_east.lon_e7,
+                    ":source": filter.source.map(|source| source.0), ":kinds": kinds, ":limit": limit as i64,
+                },
+            )?;
+            let window_end = rows.get(limit - 1).map_or(last, |row| row.arrival);
+            Ok(Some((rows, window_end)))
+        })
+    }
+
+    /// Returns `None` if the payload has just been deleted or quarantined.
+    fn read_row_envelope(&self, row: &PayloadRow) -> Result<Option<Envelope>> {
+        match self.read_record(row, |records| row.read_envelope(records)) {
+            Err(StoreError::NotHeld(_) | StoreError::Corrupt(_)) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+}

@@ -1,0 +1,219 @@
+//! One sparse byte address space, stored in segment files of a fixed span.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
+use rustix::io::Errno;
+
+use crate::config::{DurableStep, FaultInjector};
+use crate::directory::{open_or_create, sync_directory};
+
+pub const SEGMENT_DIRECTORY: &str = "segments";
+/// A 200 GB satellite has 12 segments, which bounds both its open files and the syncs per group.
+const SEGMENT_BYTES: u64 = 16 << 30;
+const MAX_CACHED_FILE_COUNT: usize = 32;
+
+pub fn punch_file(file: &File, offset: u64, length: u64) -> io::Result<()> {
+    Ok(fallocate(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, length)?)
+}
+
+/// The part of an address range that lies in one segment.
+struct Piece {
+    segment: u64,
+    file_offset: u64,
+    /// Relative to the start of the address range.
+    bytes: Range<usize>,
+}
+
+fn split_range(address: u64, length: usize) -> impl Iterator<Item = Piece> {
+    let end = address + length as u64;
+    (address / SEGMENT_BYTES..end.div_ceil(SEGMENT_BYTES)).map(move |segment| {
+        let (start, end) = (address.max(segment * SEGMENT_BYTES), end.min((segment + 1) * SEGMENT_BYTES));
+        let bytes = (start - address) as usize..(end - address) as usize;
+        Piece { segment, file_offset: start % SEGMENT_BYTES, bytes }
+    })
+}
+
+pub struct Segments {
+    directory: PathBuf,
+    /// `None` makes the segments read-only.
+    fault_injector: Option<FaultInjector>,
+    /// The most recently used is last.
+    cached_files: Mutex<Vec<(u64, Arc<File>)>>,
+    /// These stay open until they are synced, so that the sync reports their writeback errors.
+    dirty_files: Mutex<BTreeMap<u64, Arc<File>>>,
+    failed_sync_count: AtomicU64,
+}
+
+impl Segments {
+    pub fn new(data_directory: &Path, fault_injector: Option<FaultInjector>) -> Self {
+        Self {
+            directory: data_directory.join(SEGMENT_DIRECTORY),
+            fault_injector,
+            cached_files: Mutex::default(),
+            dirty_files: Mutex::default(),
+            failed_sync_count: AtomicU64::new(0),
+        }
+    }
+
+    fn get_path(&self, segment: u64) -> PathBuf {
+        self.directory.join(format!("{segment:08}"))
+    }
+
+    /// Returns the file that holds `address`, and the offset there.
+    pub fn locate_address(&self, address: u64) -> (PathBuf, u64) {
+        (self.get_path(address / SEGMENT_BYTES), address % SEGMENT_BYTES)
+    }
+
+    fn begin_step(&self, step: DurableStep) -> io::Result<()> {
+        self.fault_injector.as_ref().map_or(Err(io::ErrorKind::ReadOnlyFilesystem.into()), |inject| inject(step))
+    }
+
+    fn open_file(&self, segment: u64, may_create: bool) -> io::Result<Arc<File>> {
+        let mut files = self.cached_files.lock();
+        let file = match files.iter().rposition(|(cached, _)| *cached == segment) {
+            Some(index) => files.remove(index).1,
+            None if may_create => {
+                self.begin_step(DurableStep::CreateSegment)?;
+                let file = open_or_create(&self.get_path(segment))?;
+                self.sync_names()?;
+                Arc::new(file)
+            }
+            None => {
+                Arc::new(File::options().read(true).write(self.fault_injector.is_some()).open(self.get_path(segment))?)
+            }
+        };
+        if files.len() == MAX_CACHED_FILE_COUNT {
+            files.remove(0);
+        }
+        files.push((segment, file.clone()));
+        Ok(file)
+    }
+
+    /// Makes the directory entries of the segments durable.
+    pub fn sync_names(&self) -> io::Result<()> {
+        self.begin_step(DurableStep::SyncDirectory)?;
+        sync_directory(&self.directory)
+    }
+
+    /// Fills `buffer`. Like holes, the bytes beyond the end of a segment file and those of a missing one read as zeros.
+    pub fn read_at(&self, address: u64, buffer: &mut [u8]) -> io::Result<()> {
+        for piece in split_range(address, buffer.len()) {
+            let (mut rest, mut offset) = (&mut buffer[piece.bytes], piece.file_offset);
+            while !rest.is_empty() {
+                match self.open_file(piece.segment, false).and_then(|file| file.read_at(rest, offset)) {
+                    Ok(0) => break,
+                    Ok(length) => (rest, offset) = (&mut rest[length..], offset + length as u64),
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => break,
+                    Err(error) => return Err(error),
+                }
+            }
+            rest.fill(0);
+        }
+        Ok(())
+    }
+
+    fn change_range(&self, range: Range<u64>, change: impl Fn(&File, &Piece) -> io::Result<()>) -> io::Result<()> {
+        for piece in split_range(range.start, (range.end - range.start) as usize) {
+            let file = self.open_file(piece.segment, true)?;
+            change(&file, &piece)?;
+            self.dirty_files.lock().entry(piece.segment).or_insert(file);
+        }
+        Ok(())
+    }
+
+    pub fn write_at(&self, address: u64, bytes: &[u8]) -> io::Result<()> {
+        self.begin_step(DurableStep::WriteSegment)?;
+        let range = address..address + bytes.len() as u64;
+        self.change_range(range, |file, piece| file.write_all_at(&bytes[piece.bytes.clone()], piece.file_offset))
+    }
+
+    /// Zeroes `range`, and returns its whole blocks to the file system.
+    pub fn punch_hole(&self, range: Range<u64>) -> io::Result<()> {
+        self.begin_step(DurableStep::PunchHole)?;
+        self.change_range(range, |file, piece| punch_file(file, piece.file_offset, piece.bytes.len() as u64))
+    }
+
+    /// Includes `range`, which an earlier process wrote, in the next sync.
+    pub fn mark_dirty(&self, range: Range<u64>) -> io::Result<()> {
+        self.change_range(range, |_, _| Ok(()))
+    }
+
+    /// Makes all finished changes durable.
+    pub fn sync_changes(&self) -> io::Result<()> {
+        let files = std::mem::take(&mut *self.dirty_files.lock());
+        let sync_file = |file: &Arc<File>| self.begin_step(DurableStep::SyncSegment).and_then(|()| file.sync_data());
+        let result = files.values().try_for_each(sync_file);
+        if result.is_err() {
+            self.failed_sync_count.fetch_add(1, Ordering::SeqCst);
+            self.dirty_files.lock().extend(files);
+        }
+        result
+    }
+
+    /// A failed sync may drop the unsynced pages of any writer, and the next sync then succeeds without them. So a write
+    /// is durable only if this count is the same before its first byte and after its sync.
+    pub fn count_failed_syncs(&self) -> u64 {
+        self.failed_sync_count.load(Ordering::SeqCst)
+    }
+
+    /// Returns the first address in `range` that is not in a hole.
+    pub fn find_data(&self, range: Range<u64>) -> io::Result<Option<u64>> {
+        for piece in split_range(range.start, range.end.saturating_sub(range.start) as usize) {
+            let file = match self.open_file(piece.segment, false) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                file => file?,
+            };
+            match seek(&*file, SeekFrom::Data(piece.file_offset)) {
+                Err(Errno::NXIO) => {}
+                offset => {
+                    return Ok(Some(piece.segment * SEGMENT_BYTES + offset?).filter(|found| range.contains(found)));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the address after the last byte of the last segment file.
+    pub fn find_end_address(&self) -> io::Result<u64> {
+        let mut last_segment = None;
+        for entry in fs::read_dir(&self.directory)? {
+            last_segment = last_segment.max(entry?.file_name().to_str().and_then(|name| name.parse().ok()));
+        }
+        last_segment.map_or(Ok(0), |segment| Ok(segment * SEGMENT_BYTES + self.get_path(segment).metadata()?.len()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ranges_cross_the_boundaries_of_more_segments_than_are_cached() {
+        let directory = tempfile::tempdir().unwrap();
+        fs::create_dir(directory.path().join(SEGMENT_DIRECTORY)).unwrap();
+        let segments = Segments::new(directory.path(), Some(Arc::new(|_| Ok(()))));
+        let addresses = (1..=40).map(|index| index * SEGMENT_BYTES - 4096);
+        let expected: Vec<u8> = (0..8192).map(|index| (index % 251) as u8).collect();
+        addresses.clone().for_each(|address| segments.write_at(address, &expected).unwrap());
+        assert_eq!(segments.find_end_address().unwrap(), 40 * SEGMENT_BYTES + 4096);
+        for address in addresses {
+            let mut actual = vec![1; 8192];
+            segments.read_at(address, &mut actual).unwrap();
+            assert_eq!(actual, expected);
+            assert_eq!(segments.find_data(address..address + SEGMENT_BYTES).unwrap(), Some(address));
+            segments.punch_hole(address..address + 8192).unwrap();
+            segments.read_at(address, &mut actual).unwrap();
+            assert_eq!(actual, [0; 8192]);
+        }
+        assert_eq!(segments.cached_files.lock().len(), MAX_CACHED_FILE_COUNT);
+    }
+}

@@ -1,0 +1,81 @@
+//! The handle of an open store. `writer`, `payload` and `query` add its other methods.
+
+use std::io;
+use std::path::Path;
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
+
+use cairn_core::fleet::{Fleet, Role};
+use cairn_core::storage::{RestoredState, Transaction};
+use rusqlite::Connection;
+
+use crate::committer::{Change, Job, Outcome};
+use crate::config::StoreConfig;
+use crate::directory::Identity;
+use crate::error::Result;
+use crate::index::read::ConnectionPool;
+use crate::recovery::recover_store;
+use crate::volume::Volume;
+
+/// Cheap to clone. Dropping the last clone, reader and writer finishes the submitted work and unlocks the directory.
+#[derive(Clone)]
+pub struct Store(Arc<Shared>);
+
+/// The fields drop in this order: closing `jobs` ends the thread.
+struct Shared {
+    connections: ConnectionPool,
+    jobs: mpsc::Sender<Job>,
+    _thread: JoinOnDrop,
+    volume: Arc<Volume>,
+}
+
+struct JoinOnDrop(Option<JoinHandle<()>>);
+
+impl Drop for JoinOnDrop {
+    fn drop(&mut self) {
+        // A callback may own the last clone, and a thread cannot join itself.
+        if let Some(handle) = self.0.take_if(|handle| handle.thread().id() != thread::current().id()) {
+            let _ = handle.join();
+        }
+    }
+}
+
+impl Store {
+    /// Creates an empty store for one node. `directory` is created if it is missing, and may hold other files.
+    pub fn initialize(directory: &Path, node_name: &str, role: Role) -> Result<()> {
+        Identity::create(directory, node_name, role)
+    }
+
+    /// Locks the directory, recovers from any crash, and rebuilds the index if it is missing or damaged.
+    pub fn open(config: &StoreConfig) -> Result<(Self, RestoredState)> {
+        let (committer, state) = recover_store(config)?;
+        let (volume, (jobs, receiver)) = (committer.volume.clone(), mpsc::channel());
+        let thread = thread::Builder::new().name("cairn-store".into()).spawn(|| committer.run_jobs(receiver))?;
+        let connections = ConnectionPool::new(config.directory.clone());
+        Ok((Self(Arc::new(Shared { connections, jobs, _thread: JoinOnDrop(Some(thread)), volume })), state))
+    }
+
+    /// Replaces the fleet by whose kinds items are built.
+    pub fn set_fleet(&self, fleet: Arc<Fleet>) {
+        *self.0.volume.fleet.write() = fleet;
+    }
+
+    /// Returns at once. `callback` runs once, when `transaction` is durable or has failed as a whole.
+    pub fn commit_transaction(&self, transaction: Transaction, callback: impl FnOnce(Result<()>) + Send + 'static) {
+        self.submit_change(Change::Transaction(transaction), |result| callback(result.map(drop)));
+    }
+
+    pub(crate) fn volume(&self) -> &Arc<Volume> {
+        &self.0.volume
+    }
+
+    pub(crate) fn submit_change(&self, change: Change, callback: impl FnOnce(Result<Outcome>) + Send + 'static) {
+        if let Err(mpsc::SendError(job)) = self.0.jobs.send(Job { change, callback: Box::new(callback) }) {
+            (job.callback)(Err(io::Error::other("the store's thread has panicked").into()));
+        }
+    }
+
+    pub(crate) fn read_index<T>(&self, read: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {
+        self.0.connections.run_read(read).inspect_err(|error| self.0.volume.report_index_damage(error))
+    }
+}

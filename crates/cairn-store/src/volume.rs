@@ -1,0 +1,155 @@
+//! The state that all threads of an open store share, and the ownership of space by writes in progress.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use cairn_core::alias::Alias;
+use cairn_core::envelope::Envelope;
+use cairn_core::fleet::Fleet;
+use cairn_core::storage::{get_capacity_bytes, get_footprint_bytes};
+use parking_lot::{Condvar, Mutex, RwLock};
+
+use crate::config::{Notice, StoreConfig};
+use crate::directory::Directory;
+use crate::error::{Result, StoreError};
+use crate::record::{Location, Records};
+use crate::space::Allocator;
+
+/// The state machine may grant space whose deletion is still on its way to the store.
+const SPACE_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct Space {
+    pub allocator: Allocator,
+    /// The footprints of whole payloads, partial payloads and writes in progress.
+    pub used_bytes: u64,
+}
+
+pub struct Volume {
+    pub directory: Directory,
+    pub records: Records,
+    pub fleet: RwLock<Arc<Fleet>>,
+    pub listener: Arc<dyn Fn(Notice) + Send + Sync>,
+    pub space: Mutex<Space>,
+    /// The arrival number of the last payload that the scrub verified.
+    pub scrub_cursor: AtomicI64,
+    capacity_bytes: u64,
+    space_freed: Condvar,
+    /// Records whose hole could not be punched. They count against the quota until it can.
+    unpunched: Mutex<Vec<Location>>,
+    /// Receptions of one alias share an extent, so that their ranges assemble and count against the quota once.
+    shared_extents: Mutex<BTreeMap<Alias, Weak<Extent>>>,
+}
+
+/// The space of a record that is partial or being written. Dropping it frees the space, unless it is retained.
+pub struct Extent {
+    volume: Arc<Volume>,
+    pub location: Location,
+    /// The envelope of the first reception, whose length fixed the layout. `None` for a put.
+    pub envelope: Option<Envelope>,
+    /// The index owns the space: the payload is whole, or the store is closing.
+    pub is_retained: AtomicBool,
+}
+
+impl Drop for Extent {
+    fn drop(&mut self) {
+        let mut extents = self.volume.shared_extents.lock();
+        if extents.get(&self.location.alias).is_some_and(|extent| extent.strong_count() == 0) {
+            extents.remove(&self.location.alias);
+        }
+        drop(extents);
+        if !*self.is_retained.get_mut() {
+            self.volume.free_record(self.location);
+        }
+    }
+}
+
+impl Volume {
+    pub fn new(config: &StoreConfig, directory: Directory, records: Records, space: Space, scrub_cursor: i64) -> Self {
+        Self {
+            directory,
+            records,
+            fleet: RwLock::new(config.fleet.clone()),
+            listener: config.listener.clone(),
+            space: Mutex::new(space),
+            scrub_cursor: scrub_cursor.into(),
+            capacity_bytes: get_capacity_bytes(config.storage_bytes),
+            space_freed: Condvar::new(),
+            unpunched: Mutex::default(),
+            shared_extents: Mutex::default(),
+        }
+    }
+
+    pub fn get_fleet(&self) -> Arc<Fleet> {
+        self.fleet.read().clone()
+    }
+
+    pub fn find_extent(&self, alias: Alias) -> Option<Arc<Extent>> {
+        self.shared_extents.lock().get(&alias)?.upgrade()
+    }
+
+    /// Returns space for a record with the lengths of `location`, whose address is ignored. With an `envelope`, that is
+    /// the extent of its alias, if there is one.
+    pub fn allocate_extent(self: &Arc<Self>, location: Location, envelope: Option<&Envelope>) -> Result<Arc<Extent>> {
+        self.directory.restore_ballast()?;
+        let unpunched = std::mem::take(&mut *self.unpunched.lock());
+        unpunched.into_iter().for_each(|location| self.free_record(location));
+        let (size_bytes, capacity_bytes) = (location.size_bytes, self.capacity_bytes);
+        let (footprint_bytes, deadline) = (get_footprint_bytes(size_bytes), Instant::now() + SPACE_TIMEOUT);
+        let mut space = self.space.lock();
+        loop {
+            if let Some(extent) = envelope.and_then(|envelope| self.find_extent(envelope.alias())) {
+                return Ok(extent);
+            }
+            if space.used_bytes + footprint_bytes <= capacity_bytes {
+                break;
+            }
+            if footprint_bytes > capacity_bytes || self.space_freed.wait_until(&mut space, deadline).timed_out() {
+                return Err(StoreError::QuotaExceeded { size_bytes, used_bytes: space.used_bytes, capacity_bytes });
+            }
+        }
+        space.used_bytes += footprint_bytes;
+        let Range { end: length, .. } = self.records.get_range(&Location { address: 0, ..location });
+        let address = space.allocator.allocate_range(length);
+        Ok(self.register_extent(Location { address, ..location }, envelope.cloned()))
+    }
+
+    /// Takes ownership of space that is already allocated and counted.
+    pub fn register_extent(self: &Arc<Self>, location: Location, envelope: Option<Envelope>) -> Arc<Extent> {
+        let extent = Arc::new(Extent { volume: self.clone(), location, envelope, is_retained: false.into() });
+        if extent.envelope.is_some() {
+            self.shared_extents.lock().insert(location.alias, Arc::downgrade(&extent));
+        }
+        extent
+    }
+
+    /// Frees a whole record that has left the index, as soon as no reception writes to it.
+    pub fn release_whole_record(&self, location: Location) {
+        match self.find_extent(location.alias).filter(|extent| extent.location == location) {
+            Some(extent) => extent.is_retained.store(false, Ordering::SeqCst),
+            None => self.free_record(location),
+        }
+    }
+
+    fn free_record(&self, location: Location) {
+        let range = self.records.get_range(&location);
+        if let Err(error) = self.records.segments.punch_hole(range.clone()) {
+            tracing::warn!(%error, ?range, "cannot free a record; the next allocation tries again");
+            return self.unpunched.lock().push(location);
+        }
+        let mut space = self.space.lock();
+        space.allocator.free_range(range);
+        space.used_bytes -= get_footprint_bytes(location.size_bytes);
+        self.space_freed.notify_all();
+    }
+
+    /// Schedules a rebuild of the index if `error` shows that it is damaged.
+    pub fn report_index_damage(&self, error: &StoreError) {
+        if matches!(error, StoreError::IndexDamaged(_)) && self.directory.mark_index_damaged() {
+            tracing::error!(%error);
+            (self.listener)(Notice::IndexDamaged);
+        }
+    }
+}
