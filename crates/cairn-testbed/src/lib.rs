@@ -1,4 +1,5 @@
 //! Scenarios, simulator, link emulator, cluster launcher and promise checker for Cairn.
+pub mod check;
 pub mod emulator;
 pub mod run;
 pub mod scenario;

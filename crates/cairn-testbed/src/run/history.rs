@@ -14,7 +14,7 @@ use cairn_core::storage::StorageClass;
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
 
-use super::{Answer, Mismatch, Overtaking, PutStatus, RunSettings};
+use super::{Answer, Mismatch, Overtaking, PutStatus, RunSettings, Time};
 use crate::scenario::Scenario;
 
 /// One recorder per node. [`History::finish`] turns it into a [`super::Run`].
@@ -93,7 +93,7 @@ pub(super) enum EventKind {
 #[derive(Clone, Copy)]
 pub(super) struct StoreEvent {
     observation_and_kind: u32,
-    pub time_ms: u32,
+    pub time: Time,
 }
 
 impl StoreEvent {
@@ -106,10 +106,6 @@ impl StoreEvent {
         [StoredInCustody, StoredInCache, MovedToCustody, MovedToCache, Deleted, Lost, Forwarded]
             [self.observation_and_kind as usize & 15]
     }
-}
-
-pub(super) fn to_milliseconds(time_s: f64) -> u32 {
-    (time_s * 1000.0 + 0.5) as u32
 }
 
 /// Totals for one direction of one contact. The recorders of both ends may hold a part.
@@ -286,7 +282,7 @@ impl NodeRecorder {
 
     fn push_event(&mut self, time_s: f64, observation: u32, kind: EventKind) {
         let observation_and_kind = observation << 4 | kind as u32;
-        self.events.push(StoreEvent { observation_and_kind, time_ms: to_milliseconds(time_s) });
+        self.events.push(StoreEvent { observation_and_kind, time: Time::from_seconds(time_s) });
     }
 }
 

@@ -1,14 +1,151 @@
 //! The result of running a scenario. `docs/scenarios.md` defines its files and figures.
 //!
-//! A driver records facts in a [`History`], which reduces them to a [`Run`], from which a `Report` is computed.
-#![allow(dead_code)]
+//! A driver records facts in a [`History`], which reduces them to a [`Run`], from which a [`Report`] is computed.
 
+mod files;
 mod history;
+mod ready;
+mod recall;
+mod reduce;
+mod report;
+mod timeline;
+
+use std::ops::Range;
 
 use cairn_core::fleet::NodeId;
 use serde::{Deserialize, Serialize};
 
+pub use files::check_output_directory;
 pub use history::{Arrival, Departure, History, NodeRecorder};
+pub use report::Report;
+
+use crate::scenario::Scenario;
+
+/// The content of a run directory. Bytes are those of the unscaled scenario.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Run {
+    pub settings: RunSettings,
+    /// Sorted by visit.
+    pub answers: Vec<Answer>,
+    /// By observation index.
+    pub outcomes: Vec<Outcome>,
+    pub links: Vec<LinkRow>,
+    /// `None` unless the run is traced.
+    pub transfers: Option<Vec<Arrival>>,
+    /// `None` for a run directory that has only the required files.
+    pub evidence: Option<Evidence>,
+}
+
+impl Run {
+    pub fn find_answer(&self, visit: usize) -> Option<&Answer> {
+        self.answers.binary_search_by_key(&visit, |answer| answer.visit as usize).ok().map(|index| &self.answers[index])
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Outcome {
+    pub status: PutStatus,
+    /// Durable at a second station.
+    pub saved: Time,
+    pub released: Time,
+    /// Durable at every station.
+    pub replicated: Time,
+}
+
+impl Outcome {
+    /// The outcome of an observation about which nothing was recorded.
+    const UNKNOWN: Self =
+        Self { status: PutStatus::Unknown, saved: Time::NEVER, released: Time::NEVER, replicated: Time::NEVER };
+}
+
+/// Milliseconds from the scenario's start: the compact form of a time, for tables of millions of rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Time(pub u32);
+
+impl Time {
+    pub const NEVER: Self = Self(u32::MAX);
+
+    pub fn from_seconds(time_s: f64) -> Self {
+        Self((time_s * 1000.0 + 0.5) as u32)
+    }
+
+    /// Returns infinity for [`Self::NEVER`].
+    pub fn to_seconds(self) -> f64 {
+        self.to_finite_seconds().unwrap_or(f64::INFINITY)
+    }
+
+    pub fn to_finite_seconds(self) -> Option<f64> {
+        (self != Self::NEVER).then(|| f64::from(self.0) / 1000.0)
+    }
+}
+
+/// One direction of one contact.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct LinkRow {
+    pub contact: u32,
+    pub sender: NodeId,
+    pub ready_s: Option<f64>,
+    pub first_payload_s: Option<f64>,
+    pub wire_bytes: u64,
+    pub new_payload_bytes: u64,
+    pub duplicate_payload_bytes: u64,
+    /// The observation that was worth sending at `ready_s`.
+    pub ready_observation: Option<u32>,
+    /// The longest one on this link.
+    pub overtaking: Option<Overtaking>,
+}
+
+impl LinkRow {
+    /// Returns the time from `ready_s` to the first payload or, if there was none, to the end of the contact or run.
+    pub fn get_first_payload_delay_s(&self, scenario: &Scenario) -> Option<f64> {
+        let end_s = scenario.contacts[self.contact as usize].end_s.min(scenario.settings.duration_s);
+        Some(self.first_payload_s.unwrap_or(end_s) - self.ready_s?)
+    }
+}
+
+/// What the promise validators need beyond the required files.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Evidence {
+    /// Sorted by observation: every copy of each observation that was late to a station, left a station, or was lost
+    /// at its origin.
+    pub copies: Vec<StoredCopy>,
+    pub mismatches: Vec<Mismatch>,
+    /// Periods in which a node did not run, beyond those of the scenario's faults.
+    pub downtime: Vec<(NodeId, Range<f64>)>,
+}
+
+/// The period in which one node held one whole payload durably.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StoredCopy {
+    pub observation: u32,
+    pub node: NodeId,
+    pub stored: Time,
+    pub removed: Time,
+    pub state: CopyState,
+}
+
+impl StoredCopy {
+    pub fn is_held_at(&self, time: Time) -> bool {
+        (self.stored..self.removed).contains(&time)
+    }
+}
+
+/// The state of a copy after the run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CopyState {
+    Intact,
+    Deleted,
+    /// Destroyed, corrupt, or absent from the store without a deletion.
+    Lost,
+    /// The node's store was not read after the run.
+    Unread,
+}
+
+/// Returns those of `rows`, which are sorted by `get_key`, whose key is `key`.
+pub(crate) fn find_rows<T>(rows: &[T], key: u32, get_key: impl Fn(&T) -> u32) -> &[T] {
+    let rest = &rows[rows.partition_point(|row| get_key(row) < key)..];
+    &rest[..rest.iter().take_while(|row| get_key(row) == key).count()]
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default)]

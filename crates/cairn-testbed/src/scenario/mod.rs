@@ -169,6 +169,16 @@ impl Fault {
         matches!(self.kind, FaultKind::Kill | FaultKind::Pause | FaultKind::Wipe | FaultKind::Rollback { .. })
     }
 
+    /// Returns whether the fault can destroy a payload that its node stored at `stored_s`, plus or minus `tolerance_s`.
+    pub fn can_destroy(&self, stored_s: f64, tolerance_s: f64) -> bool {
+        let max_age_s = match self.kind {
+            FaultKind::Wipe | FaultKind::Corrupt { .. } => f64::INFINITY,
+            FaultKind::Rollback { age_s } => age_s,
+            _ => return false,
+        };
+        (-tolerance_s..=max_age_s + tolerance_s).contains(&(self.start_s - stored_s))
+    }
+
     pub fn is_clock_skew(&self) -> bool {
         matches!(self.kind, FaultKind::ClockSkew { .. })
     }

@@ -89,6 +89,11 @@ impl Settings {
         })?)
     }
 
+    /// Returns the time that promise 5 allows for replication: two cycles.
+    pub fn get_replication_limit_s(&self) -> f64 {
+        2.0 * self.cycle_s
+    }
+
     pub fn to_timestamp(&self, time_s: f64) -> Timestamp {
         add_seconds(self.start_at, time_s)
     }

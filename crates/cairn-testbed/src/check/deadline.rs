@@ -1,0 +1,74 @@
+//! When an observation is due at a station.
+
+use cairn_core::fleet::NodeId;
+use cairn_core::plan::ContactPlan;
+
+use crate::run::{StoredCopy, Time};
+use crate::scenario::{Availability, Scenario};
+
+/// Plain times here are milliseconds from the scenario's start.
+pub(super) struct Deadlines {
+    published_plan: ContactPlan,
+    working_plan: ContactPlan,
+    /// Sorted.
+    fault_starts: Vec<Time>,
+    /// Two cycles.
+    limit_ms: i64,
+}
+
+impl Deadlines {
+    pub fn new(scenario: &Scenario, availability: &Availability<'_>) -> Self {
+        let mut fault_starts: Vec<_> = scenario.faults.iter().map(|fault| Time::from_seconds(fault.start_s)).collect();
+        fault_starts.sort_unstable();
+        fault_starts.dedup();
+        Self {
+            published_plan: ContactPlan::new(scenario.contacts.iter().map(|contact| contact.to_contact(0)).collect()),
+            working_plan: availability.to_working_plan(),
+            fault_starts,
+            limit_ms: (scenario.settings.get_replication_limit_s() * 1000.0).round() as i64,
+        }
+    }
+
+    /// A cheap necessary condition for [`Self::find_missed_deadline`]: `station` had a working contact early enough.
+    pub fn can_be_late(&self, station: NodeId, from: Time, actual: Time) -> bool {
+        let (from_ms, until_ms) = (i64::from(from.0), i64::from(actual.0) - self.limit_ms);
+        from_ms < until_ms && self.working_plan.iter_contacts(station, from_ms, until_ms).next().is_some()
+    }
+
+    /// Returns the deadline at `station` of the observation with these `copies`, if it is before `actual`.
+    ///
+    /// The deadline is two cycles after the earliest arrival, over the contacts that worked, from the holders at
+    /// `from`. A fault that begins before the deadline extends it by as much as it delays the earliest arrival from
+    /// then on: routes ignore volume, so otherwise a station that fails a millisecond after `from` would be overdue.
+    pub fn find_missed_deadline(
+        &self,
+        copies: &[StoredCopy],
+        station: NodeId,
+        from: Time,
+        actual: Time,
+    ) -> Option<Time> {
+        if !self.can_be_late(station, from, actual) {
+            return None;
+        }
+        let actual_ms = i64::from(actual.0);
+        let compute_arrival = |plan: &ContactPlan, held_at: Time, until_ms: i64| {
+            let holders = copies.iter().filter(|copy| copy.is_held_at(held_at) && copy.node != station);
+            let sources: Vec<_> = holders.map(|copy| (copy.node, i64::from(held_at.0))).collect();
+            plan.compute_earliest_arrivals(&sources, until_ms).get(station.index()).copied().flatten()
+        };
+        let mut excused_until_ms = compute_arrival(&self.working_plan, from, actual_ms - self.limit_ms)?;
+        let mut deadline_ms = excused_until_ms + self.limit_ms;
+        for start in self.fault_starts.iter().filter(|start| **start > from) {
+            if deadline_ms >= actual_ms || i64::from(start.0) >= deadline_ms {
+                break;
+            }
+            let Some(unfaulted_ms) = compute_arrival(&self.published_plan, Time(start.0 - 1), actual_ms) else {
+                continue;
+            };
+            let arrival_ms = compute_arrival(&self.working_plan, *start, actual_ms).unwrap_or(actual_ms);
+            deadline_ms += (arrival_ms - excused_until_ms.max(unfaulted_ms + 1)).max(0);
+            excused_until_ms = excused_until_ms.max(arrival_ms);
+        }
+        (deadline_ms < actual_ms).then_some(Time(deadline_ms as u32))
+    }
+}

@@ -1,0 +1,84 @@
+//! One validator per promise, and one for the consistency of a run's files. `docs/checker.md` states their rules.
+
+mod consistency;
+mod deadline;
+mod never_blocked;
+mod never_lost;
+mod saved;
+mod twenty_seconds;
+mod two_cycles;
+mod verdict;
+
+use rayon::prelude::*;
+
+pub use twenty_seconds::FIRST_PAYLOAD_LIMIT_S;
+pub use verdict::{Promise, Verdict, Verdicts, Violations};
+
+use crate::run::{Evidence, Mismatch, Run, StoredCopy, find_rows};
+use crate::scenario::{Availability, Fault, Scenario};
+use cairn_core::fleet::NodeId;
+use deadline::Deadlines;
+
+pub fn check_run(scenario: &Scenario, run: &Run) -> Verdicts {
+    let no_evidence = Evidence::default();
+    let evidence = run.evidence.as_ref().unwrap_or(&no_evidence);
+    let availability = Availability::new(scenario, &evidence.downtime);
+    let deadlines = Deadlines::new(scenario, &availability);
+    let input = Input { scenario, run, evidence, availability, deadlines, tolerance_s: run.settings.get_tolerance_s() };
+    let validate = |promise| match promise {
+        Promise::Saved => saved::validate_run(&input),
+        Promise::NeverLost => never_lost::validate_run(&input),
+        Promise::NeverBlocked => never_blocked::validate_run(&input),
+        Promise::TwentySeconds => twenty_seconds::validate_run(&input),
+        Promise::TwoCycles => two_cycles::validate_run(&input),
+    };
+    let promises = Promise::ALL.into_par_iter().map(|promise| (promise, validate(promise))).collect();
+    Verdicts { promises, consistency: consistency::validate_run(&input) }
+}
+
+/// What every validator reads.
+struct Input<'a> {
+    scenario: &'a Scenario,
+    run: &'a Run,
+    /// Empty if the run has none.
+    evidence: &'a Evidence,
+    availability: Availability<'a>,
+    deadlines: Deadlines,
+    tolerance_s: f64,
+}
+
+impl Input<'_> {
+    /// Returns an empty verdict. `needs_evidence` describes what cannot be checked on a run without [`Evidence`].
+    fn create_verdict(&self, needs_evidence: &str) -> Verdict {
+        let unchecked = self.run.evidence.is_none().then(|| needs_evidence.to_owned());
+        Verdict { unchecked: unchecked.into_iter().collect(), ..Verdict::default() }
+    }
+
+    fn find_copies(&self, observation: u32) -> &[StoredCopy] {
+        find_rows(&self.evidence.copies, observation, |copy| copy.observation)
+    }
+
+    /// Returns the faults that can account for the loss of `copy`.
+    fn iter_loss_causes(&self, copy: &StoredCopy) -> impl Iterator<Item = &Fault> {
+        self.availability.get_faults(copy.node).iter().copied().filter(|fault| {
+            fault.can_destroy(copy.stored.to_seconds(), self.tolerance_s)
+                && fault.start_s <= copy.removed.to_seconds() + self.tolerance_s
+        })
+    }
+
+    fn describe_copy(&self, copy: &StoredCopy) -> String {
+        let (name, stored_s, removed_s) =
+            (self.scenario.get_name(copy.node), copy.stored.to_seconds(), copy.removed.to_seconds());
+        format!("observation {} at {name}: stored_s {stored_s}, removed_s {removed_s}", copy.observation)
+    }
+
+    fn describe_mismatch(&self, mismatch: &Mismatch) -> String {
+        let subject = mismatch.observation.map_or("an id".to_owned(), |index| format!("observation {index}"));
+        format!("{subject} from {} at time_s {:.3}", self.scenario.get_name(mismatch.node), mismatch.time_s)
+    }
+
+    fn describe_link(&self, contact: u32, sender: NodeId) -> String {
+        let receiver = self.scenario.contacts[contact as usize].get_peer(sender);
+        format!("contact {contact} from {} to {}", self.scenario.get_name(sender), self.scenario.get_name(receiver))
+    }
+}

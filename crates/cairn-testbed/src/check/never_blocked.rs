@@ -1,0 +1,41 @@
+//! Promise 3: a running node answers every query at once, with the true capture time and source of each item.
+
+use super::{Input, Verdict};
+use crate::run::MismatchKind;
+
+/// In real time. It separates a query that waited for a link from one that was slow on a busy machine.
+const MAX_QUERY_LATENCY_MS: f64 = 5000.0;
+
+pub(super) fn validate_run(input: &Input<'_>) -> Verdict {
+    let mut verdict = input.create_verdict("the capture times and sources in answers (no mismatches.csv)");
+    for (index, visit) in input.scenario.visits.iter().enumerate() {
+        let Some(entry_s) = visit.entry_s.filter(|time_s| *time_s < input.scenario.settings.duration_s) else {
+            continue;
+        };
+        let describe_entry =
+            || format!("visit {index} of {} at entry_s {entry_s}", input.scenario.get_name(visit.robot));
+        verdict.checked_count += 1;
+        let Some(answer) = input.run.find_answer(index) else {
+            let is_running = input.availability.is_running(visit.robot, entry_s, input.tolerance_s);
+            verdict.reject_if(is_running, "entry without an answer", describe_entry);
+            continue;
+        };
+        let latency_ms = answer.latency_ms.unwrap_or(0.0);
+        // A pause that begins while the query is in progress is not the node's delay.
+        let half_latency_s = latency_ms / 2000.0 * input.run.settings.speed;
+        let is_blocked = latency_ms > MAX_QUERY_LATENCY_MS
+            && input.availability.is_running(visit.robot, entry_s + half_latency_s, half_latency_s);
+        verdict.reject_if(is_blocked, "answer after 5 s", || format!("{}: latency_ms {latency_ms}", describe_entry()));
+    }
+    for mismatch in &input.evidence.mismatches {
+        let rule = match mismatch.kind {
+            MismatchKind::Payload => continue,
+            MismatchKind::CaptureTime => "answer with a wrong capture time",
+            MismatchKind::Source => "answer with a wrong source",
+            MismatchKind::UnknownId => "answer with an id that no client put",
+            MismatchKind::NotStored => "answer with an observation that the robot had not stored",
+        };
+        verdict.reject_if(true, rule, || input.describe_mismatch(mismatch));
+    }
+    verdict
+}

@@ -1,0 +1,118 @@
+//! Promise 2: a saved observation is never lost, altered or returned in part.
+
+use std::collections::BTreeMap;
+
+use cairn_core::fleet::{NodeId, Role};
+
+use super::{Input, Verdict};
+use crate::run::{CopyState, MismatchKind, StoredCopy, Time};
+use crate::scenario::FaultKind;
+
+/// Recovery shares a station's links with new data, so it is due once they could carry this multiple of what was lost.
+const RECOVERY_VOLUME_FACTOR: f64 = 2.0;
+
+pub(super) fn validate_run(input: &Input<'_>) -> Verdict {
+    let mut verdict = input.create_verdict("returned payloads and station stores (no mismatches.csv or copies.csv)");
+    if input.run.evidence.is_some() {
+        verdict.checked_count = input.run.outcomes.iter().filter(|outcome| outcome.saved != Time::NEVER).count();
+    }
+    for mismatch in &input.evidence.mismatches {
+        let is_altered = mismatch.kind == MismatchKind::Payload;
+        verdict.reject_if(is_altered, "returned payload altered or incomplete", || input.describe_mismatch(mismatch));
+    }
+    let is_at_station = |copy: &&StoredCopy| input.scenario.get_role(copy.node) == Role::Station;
+    let mut unread_count = 0;
+    for copy in input.evidence.copies.iter().filter(is_at_station) {
+        unread_count += usize::from(copy.state == CopyState::Unread);
+        verdict.reject_if(copy.state == CopyState::Deleted, "deleted at a station", || input.describe_copy(copy));
+        let is_unexplained = copy.state == CopyState::Lost && input.iter_loss_causes(copy).next().is_none();
+        verdict.reject_if(is_unexplained, "lost at a station without a disk fault", || input.describe_copy(copy));
+    }
+    if unread_count > 0 {
+        verdict.unchecked.push(format!("{unread_count} copies in station stores that were not read after the run"));
+    }
+    check_corruption_counts(input, &mut verdict);
+    check_recovery(input, &mut verdict);
+    verdict
+}
+
+/// A `corrupt` fault accounts for the loss of any payload, but only for as many as it damaged.
+fn check_corruption_counts(input: &Input<'_>, verdict: &mut Verdict) {
+    let mut lost_counts: BTreeMap<NodeId, u64> = BTreeMap::new();
+    for copy in input.evidence.copies.iter().filter(|copy| copy.state == CopyState::Lost) {
+        let mut causes = input.iter_loss_causes(copy).peekable();
+        if causes.peek().is_some() && causes.all(|fault| !fault.stops_node()) {
+            *lost_counts.entry(copy.node).or_default() += 1;
+        }
+    }
+    for (node, lost_count) in lost_counts {
+        let corrupted_counts = input.availability.get_faults(node).iter().map(|fault| match fault.kind {
+            FaultKind::Corrupt { payload_count } => u64::from(payload_count),
+            _ => 0,
+        });
+        let corrupted_count: u64 = corrupted_counts.sum();
+        verdict.reject_if(lost_count > corrupted_count, "more payloads lost than corrupted", || {
+            format!("{}: {lost_count} lost, {corrupted_count} corrupted", input.scenario.get_name(node))
+        });
+    }
+}
+
+/// A saved observation that a station lost must be intact there again, if the run left enough time.
+fn check_recovery(input: &Input<'_>, verdict: &mut Verdict) {
+    let (mut lost_bytes, mut missing) = (vec![0.0; input.scenario.nodes.len()], Vec::new());
+    let groups =
+        input.evidence.copies.chunk_by(|left, right| (left.observation, left.node) == (right.observation, right.node));
+    for copies in groups.filter(|copies| input.scenario.get_role(copies[0].node) == Role::Station) {
+        let (last, index) = (&copies[copies.len() - 1], copies[0].observation as usize);
+        if copies[0].state == CopyState::Lost {
+            lost_bytes[last.node.index()] += f64::from(input.scenario.observations[index].size_bytes);
+        }
+        if last.state == CopyState::Lost && input.run.outcomes[index].saved != Time::NEVER {
+            missing.push((last, last.removed.max(input.run.outcomes[index].saved)));
+        }
+    }
+    let latest_starts: Vec<_> = (input.scenario.iter_nodes().zip(lost_bytes))
+        .map(|(node, lost_bytes)| find_latest_recovery_start(input, node, lost_bytes * RECOVERY_VOLUME_FACTOR))
+        .collect();
+    verdict.search_violations("not recovered at a station", &missing, |(copy, from)| {
+        let copies = input.find_copies(copy.observation);
+        input.deadlines.find_missed_deadline(copies, copy.node, *from, latest_starts[copy.node.index()])?;
+        Some(input.describe_copy(copy))
+    });
+    if verdict.is_kept() && !missing.is_empty() {
+        let missing_count = missing.len();
+        missing.dedup_by_key(|(copy, _)| copy.observation);
+        missing.retain(|(copy, _)| input.find_copies(copy.observation).iter().all(|copy| copy.removed != Time::NEVER));
+        verdict.unchecked.push(format!(
+            "recovery of {missing_count} station copies, which was not due by the end of the run; \
+             faults left no copy of {} saved observations",
+            missing.len()
+        ));
+    }
+}
+
+/// Returns the latest time from which the working contacts of `station` can still bring it `volume_bytes`.
+fn find_latest_recovery_start(input: &Input<'_>, station: NodeId, volume_bytes: f64) -> Time {
+    let end = Time::from_seconds(input.scenario.settings.duration_s);
+    if volume_bytes == 0.0 {
+        return end;
+    }
+    let mut inflows = Vec::new();
+    for contact in input.scenario.contacts.iter().filter(|contact| contact.has_node(station)) {
+        // Another station is the source; a relay delivers no faster than it is loaded.
+        let peer = contact.get_peer(station);
+        let is_direct = input.scenario.get_role(peer) == Role::Station;
+        let rate_bps =
+            if is_direct { contact.get_rate_bps(peer) } else { contact.rate_ab_bps.min(contact.rate_ba_bps) };
+        inflows.extend(input.availability.list_working_periods(contact).into_iter().map(|period| {
+            (rate_bps as f64 / 8.0 * input.availability.get_rate_factor(contact, period.clone()), period)
+        }));
+    }
+    let (mut low_s, mut high_s) = (0.0, end.to_seconds());
+    while high_s - low_s > 1.0 {
+        let middle_s = f64::midpoint(low_s, high_s);
+        let volumes = inflows.iter().map(|(rate, period)| rate * (period.end - period.start.max(middle_s)).max(0.0));
+        *(if volumes.sum::<f64>() >= volume_bytes { &mut low_s } else { &mut high_s }) = middle_s;
+    }
+    Time::from_seconds(low_s)
+}

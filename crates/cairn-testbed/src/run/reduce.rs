@@ -1,0 +1,185 @@
+//! Reduces a [`History`] to a [`Run`].
+
+use cairn_core::fleet::{NodeId, Role};
+use rayon::prelude::*;
+use roaring::{MultiOps, RoaringBitmap};
+
+use super::history::{NodeRecorder, Traffic};
+use super::ready::ReadyTimes;
+use super::timeline::Timeline;
+use super::*;
+use crate::scenario::{Availability, Scenario};
+
+impl History {
+    pub fn finish(self, scenario: &Scenario) -> Run {
+        let Self { settings, nodes: mut recorders } = self;
+        let timelines: Vec<_> = recorders
+            .par_iter_mut()
+            .with_max_len(1)
+            .map(|recorder| Timeline::replay(scenario, &settings, recorder))
+            .collect();
+        let (mut answers, mut mismatches, mut downtime) = (Vec::new(), Vec::new(), Vec::new());
+        for recorder in &mut recorders {
+            answers.append(&mut recorder.answers);
+            mismatches.append(&mut recorder.mismatches);
+            downtime.extend(recorder.downtime.drain(..).map(|period| (recorder.node, period)));
+        }
+        answers.sort_by_key(|answer| answer.visit);
+        let unstored = answers.par_iter().flat_map(|answer| list_unstored(scenario, &settings, &timelines, answer));
+        mismatches.par_extend(unstored);
+
+        let availability = Availability::new(scenario, &downtime);
+        let (outcomes, first_archived) = compute_outcomes(scenario, &recorders, &timelines);
+        let ready_times = ReadyTimes::new(scenario, &settings, &availability, &timelines, &first_archived);
+        let compute_links = |recorder: &NodeRecorder| {
+            let mut links = sum_traffic(scenario, &settings, &recorders, recorder.node);
+            ready_times.assign_times(recorder, &mut links);
+            links
+        };
+        let mut links: Vec<_> = recorders.par_iter().with_max_len(1).flat_map_iter(compute_links).collect();
+        links.sort_by_key(|link| (link.contact, link.sender != scenario.contacts[link.contact as usize].node_a));
+        let copies = select_copies(scenario, &availability, &outcomes, timelines);
+        let transfers = settings.is_traced.then(|| merge_arrivals(scenario, &settings, recorders));
+        Run { settings, answers, outcomes, links, transfers, evidence: Some(Evidence { copies, mismatches, downtime }) }
+    }
+}
+
+/// Returns a mismatch for each observation in `answer` that the robot had not stored by the time of the reply.
+fn list_unstored(
+    scenario: &Scenario,
+    settings: &RunSettings,
+    timelines: &[Timeline],
+    answer: &Answer,
+) -> Vec<Mismatch> {
+    let visit = &scenario.visits[answer.visit as usize];
+    let (node, time_s) = (visit.robot, visit.entry_s.unwrap_or_default());
+    let reply_s = time_s + settings.get_tolerance_s() + answer.latency_ms.unwrap_or(0.0) / 1000.0 * settings.speed;
+    let is_unstored = |observation: &u32| {
+        timelines[node.index()].find_copies(*observation).first().is_none_or(|copy| copy.stored.to_seconds() > reply_s)
+    };
+    let unstored = answer.observations.iter().copied().filter(is_unstored).map(Some);
+    unstored.map(|observation| Mismatch { time_s, node, observation, kind: MismatchKind::NotStored }).collect()
+}
+
+/// Returns, by observation, its outcome and the time at which a station first stored it.
+fn compute_outcomes(
+    scenario: &Scenario,
+    recorders: &[NodeRecorder],
+    timelines: &[Timeline],
+) -> (Vec<Outcome>, Vec<Time>) {
+    let (row_count, end) = (scenario.observations.len(), Time::from_seconds(scenario.settings.duration_s));
+    let mut outcomes = vec![Outcome::UNKNOWN; row_count];
+    for (observation, status) in recorders.iter().flat_map(|recorder| &recorder.puts) {
+        outcomes[*observation as usize].status = *status;
+    }
+    for (observation, time) in timelines.iter().flat_map(|timeline| &timeline.releases).filter(|(_, time)| *time <= end)
+    {
+        let released = &mut outcomes[*observation as usize].released;
+        *released = (*released).min(*time);
+    }
+    let (mut first_archived, mut station_counts) = (vec![Time::NEVER; row_count], vec![0_u16; row_count]);
+    for station in scenario.iter_role(Role::Station) {
+        let groups = timelines[station.index()].copies.chunk_by(|left, right| left.observation == right.observation);
+        for copy in groups.map(|copies| copies[0]).filter(|copy| copy.stored <= end) {
+            let index = copy.observation as usize;
+            let (outcome, first) = (&mut outcomes[index], &mut first_archived[index]);
+            outcome.saved = outcome.saved.min(copy.stored.max(*first));
+            outcome.replicated = if *first == Time::NEVER { copy.stored } else { copy.stored.max(outcome.replicated) };
+            *first = copy.stored.min(*first);
+            station_counts[index] += 1;
+        }
+    }
+    let station_count = scenario.iter_role(Role::Station).count();
+    for (outcome, _) in outcomes.iter_mut().zip(station_counts).filter(|(_, count)| usize::from(*count) < station_count)
+    {
+        outcome.replicated = Time::NEVER;
+    }
+    (outcomes, first_archived)
+}
+
+/// Returns the rows of `sender`'s links, without ready times.
+fn sum_traffic(
+    scenario: &Scenario,
+    settings: &RunSettings,
+    recorders: &[NodeRecorder],
+    sender: NodeId,
+) -> Vec<LinkRow> {
+    let unscale = |bytes: u64| (bytes as f64 / settings.payload_scale).round() as u64;
+    let contacts = (0..).zip(&scenario.contacts).take_while(|(_, row)| row.start_s < scenario.settings.duration_s);
+    let rows = contacts.filter(|(_, row)| row.has_node(sender)).map(|(contact, row)| {
+        let mut traffic = Traffic::default();
+        for node in [row.node_a, row.node_b] {
+            traffic.add(recorders[node.index()].traffic.get(&(contact, sender)).copied().unwrap_or_default());
+        }
+        LinkRow {
+            contact,
+            sender,
+            ready_s: None,
+            first_payload_s: traffic.first_payload_s.map(round_to_milliseconds),
+            wire_bytes: unscale(traffic.wire_bytes),
+            new_payload_bytes: unscale(traffic.new_payload_bytes),
+            duplicate_payload_bytes: unscale(traffic.duplicate_payload_bytes),
+            ready_observation: None,
+            overtaking: recorders[sender.index()].send_orders[&contact]
+                .worst_overtaking
+                .map(|worst| Overtaking { duration_s: round_to_milliseconds(worst.duration_s), ..worst }),
+        }
+    });
+    rows.collect()
+}
+
+fn round_to_milliseconds(time_s: f64) -> f64 {
+    Time::from_seconds(time_s).to_seconds()
+}
+
+/// Returns all arrivals by end time. Offsets are unscaled, not lengths, so that adjacent ranges stay adjacent.
+fn merge_arrivals(scenario: &Scenario, settings: &RunSettings, recorders: Vec<NodeRecorder>) -> Vec<Arrival> {
+    let mut arrivals: Vec<_> = recorders.into_iter().filter_map(|recorder| recorder.arrivals).flatten().collect();
+    arrivals.par_iter_mut().for_each(|arrival| {
+        let size_bytes = scenario.observations[arrival.observation as usize].size_bytes;
+        let scaled_bytes = u64::from(settings.scale_size(size_bytes));
+        let unscale = |offset: u32| (u64::from(offset) * u64::from(size_bytes) / scaled_bytes) as u32;
+        arrival.range = unscale(arrival.range.start)..unscale(arrival.range.end);
+        arrival.duplicate_bytes = unscale(arrival.duplicate_bytes);
+        [arrival.start_s, arrival.end_s] = [arrival.start_s, arrival.end_s].map(round_to_milliseconds);
+    });
+    arrivals.par_sort_by(|left, right| left.end_s.total_cmp(&right.end_s));
+    arrivals
+}
+
+/// Returns [`Evidence::copies`]. For any other observation, the outcome alone shows that the promises hold.
+fn select_copies(
+    scenario: &Scenario,
+    availability: &Availability<'_>,
+    outcomes: &[Outcome],
+    timelines: Vec<Timeline>,
+) -> Vec<StoredCopy> {
+    let plan = availability.to_working_plan();
+    let select_at_node = |(index, timeline): (usize, &Timeline)| -> RoaringBitmap {
+        let node = NodeId(index as u16);
+        if scenario.get_role(node) != Role::Station {
+            let is_doubtful = |copy: &&StoredCopy| {
+                matches!(copy.state, CopyState::Lost | CopyState::Unread)
+                    && scenario.observations[copy.observation as usize].robot == node
+            };
+            return timeline.copies.iter().filter(is_doubtful).map(|copy| copy.observation).collect();
+        }
+        // Nothing is due at a station after its last working contact.
+        let last_contact = Time(plan.get_expiry(node).unwrap_or(0) as u32);
+        let mut remaining = &timeline.copies[..];
+        let is_selected = |(observation, outcome): &(u32, &Outcome)| {
+            let copies;
+            (copies, remaining) =
+                remaining.split_at(remaining.iter().take_while(|copy| copy.observation == *observation).count());
+            let stored_s = copies.first().map_or(scenario.settings.duration_s, |copy| copy.stored.to_seconds());
+            let is_late = stored_s - outcome.saved.to_seconds() > scenario.settings.get_replication_limit_s();
+            (is_late && outcome.saved < last_contact) || copies.iter().any(|copy| copy.state != CopyState::Intact)
+        };
+        (0..).zip(outcomes).filter(is_selected).map(|(observation, _)| observation).collect()
+    };
+    let selected = timelines.par_iter().enumerate().with_max_len(1).map(select_at_node).collect::<Vec<_>>().union();
+    let copies = timelines.into_par_iter().flat_map_iter(|timeline| timeline.copies);
+    let mut copies: Vec<_> = copies.filter(|copy| selected.contains(copy.observation)).collect();
+    copies.par_sort_unstable_by_key(|copy| (copy.observation, copy.node, copy.stored, copy.removed));
+    copies
+}

@@ -1,0 +1,193 @@
+//! The figures and verdicts of a run: `report.json`, and its summary for the terminal.
+
+use std::fmt;
+
+use serde_json::{Map, Value, json};
+
+use super::recall::{EntryScore, score_entries};
+use super::{LinkRow, PutStatus, Run, Time};
+use crate::check::{Verdicts, check_run};
+use crate::scenario::Scenario;
+
+const KIND_RECALL_PREFIX: &str = "recall_kind:";
+
+pub struct Report {
+    /// An undefined or infinite figure is null. A driver may add figures of its own.
+    pub figures: Map<String, Value>,
+    pub verdicts: Verdicts,
+}
+
+impl Report {
+    pub fn compute(scenario: &Scenario, run: &Run) -> Self {
+        let ((recall, archive), verdicts) = rayon::join(
+            || rayon::join(|| summarize_recall(scenario, run), || summarize_archive(scenario, run)),
+            || check_run(scenario, run),
+        );
+        let mut latencies_ms: Vec<_> = run.answers.iter().filter_map(|answer| answer.latency_ms).collect();
+        let general = json!({
+            "scenario": scenario.settings.name,
+            "query_latency_p99_ms": compute_quantile(&mut latencies_ms, 0.99, f64::ceil),
+            "transfers_audited": run.transfers.is_some(),
+        });
+        let mut figures = Map::new();
+        for mut part in [json!(run.settings), general, recall, archive, summarize_links(scenario, run)] {
+            figures.append(part.as_object_mut().expect("each part is a JSON object"));
+        }
+        Self { figures, verdicts }
+    }
+
+    pub fn get_figure(&self, key: &str) -> Option<f64> {
+        self.figures.get(key)?.as_f64()
+    }
+
+    /// Returns false if a promise is broken or the run reports something impossible.
+    pub fn is_valid(&self) -> bool {
+        self.verdicts.is_valid()
+    }
+
+    pub fn to_json(&self) -> Value {
+        Value::Object(self.figures.clone().into_iter().chain(self.verdicts.to_json()).collect())
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let format_figure = |(label, key): &(&str, &str)| {
+            let text = match (self.get_figure(key), key.rsplit('_').next().filter(|_| !key.contains(':'))) {
+                (None, _) => "n/a".to_owned(),
+                (Some(seconds), Some("s")) if seconds >= 120.0 => format!("{:.1} min", seconds / 60.0),
+                (Some(time), Some(unit @ ("s" | "ms"))) => format!("{time:.2} {unit}"),
+                (Some(count), Some("count")) => count.to_string(),
+                (Some(share), _) => format!("{share:.4}"),
+            };
+            format!("{} {text}", label.escape_debug())
+        };
+        let kinds = self.figures.keys().filter_map(|key| Some((key.strip_prefix(KIND_RECALL_PREFIX)?, key.as_str())));
+        let lines: [(&str, &[(&str, &str)]); 8] = [
+            (
+                "Entry recall",
+                &[
+                    ("mean", "entry_recall"),
+                    ("tail", "tail_recall"),
+                    ("weighted", "weighted_recall"),
+                    ("hazards", "hazard_recall"),
+                    ("entries", "entry_count"),
+                ],
+            ),
+            ("  by notice", &[("with", "announced_recall"), ("without", "unannounced_recall")]),
+            ("  by kind", &kinds.collect::<Vec<_>>()),
+            (
+                "Archive",
+                &[
+                    ("saved share", "saved_share"),
+                    ("saved", "saved_count"),
+                    ("released", "released_count"),
+                    ("refused", "refused_count"),
+                ],
+            ),
+            (
+                "Save latency",
+                &[
+                    ("p50", "save_latency_p50_s"),
+                    ("p99", "save_latency_p99_s"),
+                    ("replication max", "replication_latency_max_s"),
+                ],
+            ),
+            ("First payload", &[("p99", "first_payload_p99_s"), ("max", "first_payload_max_s")]),
+            ("Links", &[("goodput share", "goodput_share"), ("duplicate share", "duplicate_share")]),
+            ("Query latency", &[("p99", "query_latency_p99_ms")]),
+        ];
+        let [scenario, policy, speed, scale] =
+            ["scenario", "policy", "speed", "payload_scale"].map(|key| &self.figures[key]);
+        writeln!(formatter, "Scenario {scenario}, policy {policy}, speed {speed}, payload scale {scale}")?;
+        for (title, figures) in lines {
+            writeln!(formatter, "{title:<15}{}", figures.iter().map(format_figure).collect::<Vec<_>>().join(", "))?;
+        }
+        self.verdicts.fmt(formatter)
+    }
+}
+
+/// Returns NaN if `values` is empty. `round_index` chooses between the two values that are nearest to `quantile`.
+fn compute_quantile(values: &mut [f64], quantile: f64, round_index: fn(f64) -> f64) -> f64 {
+    let Some(last_index) = values.len().checked_sub(1) else { return f64::NAN };
+    let (_, value, _) =
+        values.select_nth_unstable_by(round_index(last_index as f64 * quantile) as usize, f64::total_cmp);
+    (*value * 1e6).round() / 1e6
+}
+
+fn compute_mean(values: impl Iterator<Item = f64>) -> f64 {
+    let (sum, count) = values.fold((0.0, 0.0), |(sum, count), value| (sum + value, count + 1.0));
+    sum / count
+}
+
+fn summarize_recall(scenario: &Scenario, run: &Run) -> Value {
+    let scores = score_entries(scenario, run);
+    let sum_scores = |get_term: fn(&EntryScore) -> f64| scores.iter().map(get_term).sum::<f64>();
+    let compute_recall_by_notice = |is_announced| {
+        let scores = scores.iter().filter(|score| score.is_announced == is_announced);
+        compute_mean(scores.filter_map(|score| score.total.get_recall()))
+    };
+    let mut recalls: Vec<_> = scores.iter().filter_map(|score| score.total.get_recall()).collect();
+    let known_hazard_count = sum_scores(|score| score.known_hazard_count.into());
+    let mut figures = json!({
+        "entry_count": scores.len(),
+        "entry_recall": compute_mean(recalls.iter().copied()),
+        "tail_recall": compute_quantile(&mut recalls, 0.1, f64::floor),
+        "weighted_recall": sum_scores(|score| score.total.actual.max(0.0)) / sum_scores(|score| score.total.ideal),
+        "announced_recall": compute_recall_by_notice(true),
+        "unannounced_recall": compute_recall_by_notice(false),
+        "hazard_recall": known_hazard_count / sum_scores(|score| score.hazard_count.into()),
+    });
+    for (index, kind) in scenario.settings.model.kinds.iter().enumerate() {
+        let recall = compute_mean(scores.iter().filter_map(|score| score.by_kind[index].get_recall()));
+        figures[format!("{KIND_RECALL_PREFIX}{}", kind.name)] = recall.into();
+    }
+    figures
+}
+
+fn summarize_archive(scenario: &Scenario, run: &Run) -> Value {
+    let (duration_s, limit_s) = (scenario.settings.duration_s, scenario.settings.get_replication_limit_s());
+    let (mut offered_bytes, mut saved_bytes) = (0.0, 0.0);
+    let (mut save_latencies_s, mut replication_latencies_s) = (Vec::new(), Vec::new());
+    let rows = scenario.observations.iter().zip(&run.outcomes);
+    for (observation, outcome) in rows.filter(|(_, outcome)| outcome.status != PutStatus::Down) {
+        let saved_s = outcome.saved.to_seconds();
+        offered_bytes += f64::from(observation.size_bytes);
+        if saved_s.is_finite() {
+            saved_bytes += f64::from(observation.size_bytes);
+        }
+        if observation.time_s < duration_s / 2.0 {
+            save_latencies_s.push(saved_s - observation.time_s);
+        }
+        if saved_s + limit_s < duration_s {
+            replication_latencies_s.push(outcome.replicated.to_seconds() - saved_s);
+        }
+    }
+    json!({
+        "observation_count": run.outcomes.len(),
+        "refused_count": run.outcomes.iter().filter(|outcome| outcome.status == PutStatus::Refused).count(),
+        "saved_count": run.outcomes.iter().filter(|outcome| outcome.saved != Time::NEVER).count(),
+        "released_count": run.outcomes.iter().filter(|outcome| outcome.released != Time::NEVER).count(),
+        "saved_share": saved_bytes / offered_bytes,
+        "save_latency_p50_s": compute_quantile(&mut save_latencies_s, 0.5, f64::ceil),
+        "save_latency_p99_s": compute_quantile(&mut save_latencies_s, 0.99, f64::ceil),
+        "replication_latency_max_s": compute_quantile(&mut replication_latencies_s, 1.0, f64::ceil),
+        "replicated_after_two_cycles_count": replication_latencies_s.iter().filter(|time_s| **time_s > limit_s).count(),
+    })
+}
+
+fn summarize_links(scenario: &Scenario, run: &Run) -> Value {
+    let sum_bytes = |get_bytes: fn(&LinkRow) -> u64| run.links.iter().map(get_bytes).fold(0, u64::saturating_add);
+    let wire_bytes = sum_bytes(|link| link.wire_bytes);
+    let new_bytes = sum_bytes(|link| link.new_payload_bytes);
+    let duplicate_bytes = sum_bytes(|link| link.duplicate_payload_bytes);
+    let mut delays_s: Vec<_> = run.links.iter().filter_map(|link| link.get_first_payload_delay_s(scenario)).collect();
+    json!({
+        "first_payload_p99_s": compute_quantile(&mut delays_s, 0.99, f64::ceil),
+        "first_payload_max_s": compute_quantile(&mut delays_s, 1.0, f64::ceil),
+        "duplicate_share": duplicate_bytes as f64 / (new_bytes as f64 + duplicate_bytes as f64),
+        "goodput_share": new_bytes as f64 / wire_bytes as f64,
+        "wire_bytes": wire_bytes,
+        "new_payload_bytes": new_bytes,
+    })
+}

@@ -1,0 +1,183 @@
+//! Replays the store events of one node, with the scenario's disk faults, into what it held and when.
+
+use cairn_core::fleet::{NodeId, Role};
+use cairn_core::storage::{StorageClass, get_footprint_bytes};
+use roaring::RoaringBitmap;
+
+use super::history::{EventKind, NodeRecorder, StoreEvent};
+use super::{CopyState, PutStatus, RunSettings, StoredCopy, Time, find_rows};
+use crate::scenario::{Fault, FaultKind, Scenario};
+
+/// The time resolution of custody totals.
+const INTERVAL_MS: u32 = 10_000;
+
+#[derive(Default)]
+pub(super) struct Timeline {
+    /// Sorted by observation, then time.
+    pub copies: Vec<StoredCopy>,
+    /// The copies that were stored in the custody class. Empty on a station, where all are.
+    pub custody_copies: Vec<StoredCopy>,
+    /// The first time at which each observation was forwarded.
+    pub forwardings: Vec<(u32, Time)>,
+    /// When the node released or deleted an observation of its own.
+    pub releases: Vec<(u32, Time)>,
+    /// Per interval, an upper bound of the scaled footprint of the custody class. Empty on a robot.
+    custody_bytes: Vec<i64>,
+}
+
+impl Timeline {
+    /// Takes the events out of `recorder`.
+    pub fn replay(scenario: &Scenario, settings: &RunSettings, recorder: &mut NodeRecorder) -> Self {
+        add_unreported_puts(scenario, recorder);
+        let (node, mut events) = (recorder.node, std::mem::take(&mut recorder.events));
+        events.sort_by_key(|event| u64::from(event.observation()) << 32 | u64::from(event.time.0));
+        let mut faults: Vec<_> = scenario.faults.iter().filter(|fault| fault.node == node).collect();
+        faults.sort_by(|left, right| left.start_s.total_cmp(&right.start_s));
+        let (role, end) = (scenario.get_role(node), Time::from_seconds(scenario.settings.duration_s));
+        let interval_count = if role == Role::Robot { 0 } else { to_interval(end) + 2 };
+        let timeline = Self { custody_bytes: vec![0; interval_count], ..Self::default() };
+        let final_contents = recorder.final_contents.as_ref();
+        let mut replay = Replay { scenario, settings, node, role, end, faults, final_contents, timeline };
+        for events in events.chunk_by(|left, right| left.observation() == right.observation()) {
+            replay.replay_observation(events);
+        }
+        replay.sum_custody_changes();
+        replay.timeline
+    }
+
+    pub fn find_copies(&self, observation: u32) -> &[StoredCopy] {
+        find_rows(&self.copies, observation, |copy| copy.observation)
+    }
+
+    pub fn get_peak_custody_bytes(&self, from_s: f64, until_s: f64) -> u64 {
+        let [first, last] = [from_s, until_s].map(|time_s| to_interval(Time::from_seconds(time_s)));
+        self.custody_bytes.iter().take(last + 1).skip(first).max().map_or(0, |bytes| *bytes as u64)
+    }
+}
+
+fn to_interval(time: Time) -> usize {
+    (time.0 / INTERVAL_MS) as usize
+}
+
+/// An accepted put must be in the origin's store, whether or not the node reported storing it.
+fn add_unreported_puts(scenario: &Scenario, recorder: &mut NodeRecorder) {
+    let accepted = recorder.puts.iter().filter(|(_, status)| *status == PutStatus::Accepted);
+    let mut unreported: RoaringBitmap = accepted.map(|(observation, _)| *observation).collect();
+    for event in recorder.events.iter().filter(|event| event.kind() == EventKind::StoredInCustody) {
+        unreported.remove(event.observation());
+    }
+    for observation in unreported {
+        let time_s = scenario.observations[observation as usize].time_s;
+        recorder.record_stored(time_s, observation, true, StorageClass::Custody);
+    }
+}
+
+struct Replay<'a> {
+    scenario: &'a Scenario,
+    settings: &'a RunSettings,
+    node: NodeId,
+    role: Role,
+    end: Time,
+    /// By start time.
+    faults: Vec<&'a Fault>,
+    final_contents: Option<&'a RoaringBitmap>,
+    /// Its `custody_bytes` are differences until `sum_custody_changes`.
+    timeline: Timeline,
+}
+
+impl Replay<'_> {
+    fn replay_observation(&mut self, events: &[StoreEvent]) {
+        let observation = events[0].observation();
+        let is_origin = self.role == Role::Robot && self.scenario.observations[observation as usize].robot == self.node;
+        // The events that began the current copy and the current period of custody.
+        let (mut stored, mut custody): (Option<StoreEvent>, Option<StoreEvent>) = (None, None);
+        for event in events {
+            if let Some(begin) = stored.take_if(|begin| self.find_erasure(begin.time) < event.time) {
+                self.add_copy(begin, self.find_erasure(begin.time), CopyState::Lost);
+            }
+            let kind = event.kind();
+            let ends_custody = matches!(kind, EventKind::MovedToCache | EventKind::Deleted | EventKind::Lost);
+            if let Some(begin) = custody.take_if(|begin| ends_custody || self.find_erasure(begin.time) < event.time) {
+                self.add_custody_period(begin, event.time);
+            }
+            if is_origin && stored.is_some() && matches!(kind, EventKind::MovedToCache | EventKind::Deleted) {
+                self.timeline.releases.push((observation, event.time));
+            }
+            match (kind, stored) {
+                (EventKind::StoredInCustody | EventKind::StoredInCache, None) => stored = Some(*event),
+                (EventKind::Deleted | EventKind::Lost, Some(begin)) => {
+                    let state = if kind == EventKind::Lost { CopyState::Lost } else { CopyState::Deleted };
+                    self.add_copy(begin, event.time, state);
+                    stored = None;
+                }
+                _ => {}
+            }
+            if matches!(kind, EventKind::StoredInCustody | EventKind::MovedToCustody) {
+                custody.get_or_insert(*event);
+            }
+        }
+        if let Some(begin) = stored {
+            self.add_last_copy(begin);
+        }
+        if let Some(begin) = custody {
+            self.add_custody_period(begin, self.end);
+        }
+        let forwarding = events.iter().find(|event| event.kind() == EventKind::Forwarded);
+        self.timeline.forwardings.extend(forwarding.map(|event| (observation, event.time)));
+    }
+
+    /// Returns the start of the first wipe or rollback that erases a write made at `time`.
+    fn find_erasure(&self, time: Time) -> Time {
+        let erasure = self.faults.iter().find(|fault| fault.stops_node() && fault.can_destroy(time.to_seconds(), 0.0));
+        erasure.map_or(Time::NEVER, |fault| Time::from_seconds(fault.start_s))
+    }
+
+    /// Adds a copy that no event ended. The store's final contents decide its state.
+    fn add_last_copy(&mut self, begin: StoreEvent) {
+        let erased = self.find_erasure(begin.time);
+        match self.final_contents.map(|contents| contents.contains(begin.observation())) {
+            Some(true) => self.add_copy(begin, Time::NEVER, CopyState::Intact),
+            _ if erased <= self.end => self.add_copy(begin, erased, CopyState::Lost),
+            None => self.add_copy(begin, Time::NEVER, CopyState::Unread),
+            Some(false) => {
+                let (stored_s, tolerance_s) = (begin.time.to_seconds(), self.settings.get_tolerance_s());
+                let causes = self.faults.iter().filter(|fault| fault.can_destroy(stored_s, tolerance_s));
+                let removed = causes.map(|fault| Time::from_seconds(fault.start_s)).rfind(|time| *time <= self.end);
+                self.add_copy(begin, removed.unwrap_or(self.end).max(begin.time), CopyState::Lost);
+            }
+        }
+    }
+
+    fn add_copy(&mut self, begin: StoreEvent, removed: Time, state: CopyState) {
+        let copy = StoredCopy { observation: begin.observation(), node: self.node, stored: begin.time, removed, state };
+        self.timeline.copies.push(copy);
+        if begin.kind() == EventKind::StoredInCustody && self.role != Role::Station {
+            self.timeline.custody_copies.push(copy);
+        }
+    }
+
+    fn add_custody_period(&mut self, begin: StoreEvent, until: Time) {
+        if self.role == Role::Robot || begin.time > self.end {
+            return;
+        }
+        let size_bytes = self.settings.scale_size(self.scenario.observations[begin.observation() as usize].size_bytes);
+        let footprint_bytes = get_footprint_bytes(size_bytes) as i64;
+        let until = until.min(self.find_erasure(begin.time)).min(self.end);
+        self.timeline.custody_bytes[to_interval(begin.time)] += footprint_bytes;
+        self.timeline.custody_bytes[to_interval(until) + 1] -= footprint_bytes;
+    }
+
+    fn sum_custody_changes(&mut self) {
+        let totals = &mut self.timeline.custody_bytes;
+        for index in 1..totals.len() {
+            totals[index] += totals[index - 1];
+        }
+        // A rollback restores custody that had ended, and no event says so.
+        for fault in &self.faults {
+            let FaultKind::Rollback { age_s } = fault.kind else { continue };
+            let [snapshot, start] = [age_s, 0.0].map(|age_s| to_interval(Time::from_seconds(fault.start_s - age_s)));
+            let restored_bytes = totals.get(snapshot).copied().unwrap_or(0);
+            totals.iter_mut().skip(start).for_each(|total| *total = total.saturating_add(restored_bytes));
+        }
+    }
+}
