@@ -6,6 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use cairn_core::fleet::NodeId;
 use cairn_core::record::Record;
+use cairn_store::Store;
 use rustls_pki_types::pem::PemObject;
 use rustls_pki_types::{CertificateDer, PrivateKeyDer};
 
@@ -64,10 +65,10 @@ impl Bundle {
     }
 }
 
-/// Prepares the data directory of the bundle in `bundle_directory`, for a new or replaced disk. It erases nothing.
+/// Prepares the data directory of the bundle in `bundle_directory`, for a new or replaced disk. It refuses a used one.
 pub fn initialize_data_directory(bundle_directory: &Path) -> Result<()> {
-    let config = Config::load(&bundle_directory.join(CONFIG_FILE))?;
-    Ok(std::fs::create_dir_all(&config.data_directory)?)
+    let Bundle { config, id, assembler, .. } = Bundle::load(bundle_directory)?;
+    Ok(Store::initialize(&config.data_directory, &config.name, assembler.get_fleet().nodes[id.index()].role)?)
 }
 
 fn read_pem<T: PemObject>(path: &Path) -> Result<T> {

@@ -15,16 +15,17 @@ use cairn_core::fleet::{Area, Fleet, MAX_NODE_COUNT, NodeId, Role};
 use cairn_core::plan::{Contact, ContactPlan};
 use cairn_core::record::{Audience, Record};
 use cairn_core::value::Kind;
+use cairn_store::Store;
 use ed25519_dalek::SigningKey;
 use rayon::prelude::*;
 
+use super::Keyring;
 use super::bundle::{CA_FILE, CERTIFICATE_FILE, CONFIG_FILE, KEY_FILE, MANIFEST_FILE, PLAN_FILE};
 use super::certificates::{CertificateAuthority, encode_key, generate_key, read_key};
 use super::files::{create_private_file, link_file, replace_file, replace_with};
 use super::manifest::{FleetSettings, Manifest, MemberEntry, RetractionEntry};
 use super::pages::{PageSet, Section, encode_record_file};
 use super::slices::{decode_slice, encode_slice, get_plan_audience};
-use super::{Keyring, initialize_data_directory};
 use crate::config::Config;
 
 const OPERATOR_KEY_FILE: &str = "operator.key";
@@ -124,7 +125,7 @@ impl Operator {
     /// Appends the nodes in order and writes their bundles. An invalid enrolment adds none of them.
     ///
     /// A data directory inside the bundle is initialised. Any other is a path on the node's own machine, and needs
-    /// [`initialize_data_directory`] there.
+    /// [`super::initialize_data_directory`] there.
     pub fn add_nodes(&mut self, enrolments: Vec<Enrolment>) -> Result<()> {
         let mut manifest = self.manifest.clone();
         let nodes = manifest.members.len()..manifest.members.len() + enrolments.len();
@@ -150,7 +151,10 @@ impl Operator {
             self.write_credentials(&directory, node, &append_key(member))?;
             self.write_slice(&directory, node, *role)?;
             let is_inside = config.data_directory.is_relative() && !config.data_directory.starts_with("..");
-            if is_inside { initialize_data_directory(&directory) } else { Ok(()) }
+            if is_inside {
+                Store::initialize(&directory.join(&config.data_directory), &config.name, *role)?;
+            }
+            anyhow::Ok(())
         })?;
         std::fs::create_dir_all(self.directory.join(BUNDLES_DIRECTORY))?;
         self.commit_manifest(manifest)?;
