@@ -1,5 +1,6 @@
 //! The `cairn` command line. Each subcommand lives in its own module.
 
+mod check;
 mod connection;
 mod output;
 mod requests;
@@ -12,6 +13,8 @@ use clap::Parser;
 #[derive(Parser)]
 #[command(name = "cairn", version)]
 enum Command {
+    /// Score a run directory and give a verdict per promise
+    Check(check::Arguments),
     /// Store an observation on a node and print its id
     Put(requests::put::Arguments),
     /// Show an observation, and optionally write its payload
@@ -28,6 +31,7 @@ enum Command {
 
 fn main() -> ExitCode {
     let result = match Command::parse() {
+        Command::Check(arguments) => check::run_command(arguments),
         Command::Put(arguments) => requests::put::run_command(arguments),
         Command::Get(arguments) => requests::get::run_command(arguments),
         Command::Query(arguments) => requests::query::run_command(arguments),

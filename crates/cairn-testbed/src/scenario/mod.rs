@@ -18,7 +18,7 @@ use cairn_core::value::KindId;
 
 pub use availability::Availability;
 pub use read::{NameIndex, read_areas, read_contacts, read_nodes};
-pub use settings::Settings;
+pub use settings::{Settings, parse_kinds};
 pub use write::{write_contacts, write_nodes};
 
 /// About 46 days. Histories store times as 32-bit milliseconds.

@@ -24,7 +24,7 @@ impl Scenario {
         let nodes = read_nodes(&find_table(directory, "nodes"))?;
         let node_names = NameIndex::new("nodes.csv", nodes.iter().map(|node| node.name.as_str()));
         let contacts = read_contacts(&find_table(directory, "contacts"), &node_names, true)?;
-        let areas = read_areas(&directory.join("areas.geojson"), settings.model.resolution)?;
+        let areas = read_areas(&directory.join("areas.geojson"), settings.model.resolution, DuplicateNames::Refuse)?;
         let reader = WorkloadReader { settings: &settings, nodes: &nodes, node_names };
         let visits = reader.read_visits(&find_table(directory, "visits"), &areas)?;
         let faults_path = find_table(directory, "faults");
@@ -105,9 +105,9 @@ pub fn read_contacts(path: &Path, node_names: &NameIndex<'_>, must_be_sorted: bo
     })?)
 }
 
-pub fn read_areas(path: &Path, resolution: Resolution) -> Result<Vec<Area>> {
-    let areas = parse_areas(&read_text(path)?, resolution, DuplicateNames::Refuse)
-        .with_context(|| path.display().to_string())?;
+pub fn read_areas(path: &Path, resolution: Resolution, duplicate_names: DuplicateNames) -> Result<Vec<Area>> {
+    let areas =
+        parse_areas(&read_text(path)?, resolution, duplicate_names).with_context(|| path.display().to_string())?;
     Ok(areas.into_iter().map(|(name, geometry)| Area::new(name, geometry, resolution)).collect())
 }
 

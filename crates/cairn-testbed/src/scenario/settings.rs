@@ -64,14 +64,7 @@ impl Settings {
         let Ok(resolution) = Resolution::try_from(cell_resolution) else {
             bail!("cell_resolution {cell_resolution} is outside 0 to 15");
         };
-        let kind_count = kinds.len();
-        ensure!((1..=MAX_KIND_COUNT).contains(&kind_count), "kinds has {kind_count} tables, not 1 to {MAX_KIND_COUNT}");
-        let parse_kind = |(name, KindTable { weight, half_life_s })| {
-            ensure!(weight.is_finite() && weight >= 0.0, "weight {weight} of kind {name:?} is negative or not finite");
-            ensure!(half_life_s > 0.0, "half_life_s {half_life_s} of kind {name:?} is not a positive number");
-            Ok(Kind { name, weight, half_life_s })
-        };
-        let model = ValueModel { resolution, kinds: kinds.into_iter().map(parse_kind).collect::<Result<_>>()? };
+        let model = ValueModel { resolution, kinds: validate_kinds(kinds)? };
         Ok(Self { name, start_at: start_time.as_millisecond(), duration_s, warmup_s, cycle_s, model })
     }
 
@@ -101,4 +94,24 @@ impl Settings {
     pub fn to_seconds(&self, time: Timestamp) -> f64 {
         time.saturating_sub(self.start_at) as f64 / 1000.0
     }
+}
+
+/// Parses the `[kinds.NAME]` tables of a TOML document, and ignores its other keys.
+pub fn parse_kinds(text: &str) -> Result<Vec<Kind>> {
+    #[derive(Deserialize)]
+    struct KindsFile {
+        kinds: IndexMap<String, KindTable>,
+    }
+    validate_kinds(toml::from_str::<KindsFile>(text)?.kinds)
+}
+
+fn validate_kinds(kinds: IndexMap<String, KindTable>) -> Result<Vec<Kind>> {
+    let kind_count = kinds.len();
+    ensure!((1..=MAX_KIND_COUNT).contains(&kind_count), "kinds has {kind_count} tables, not 1 to {MAX_KIND_COUNT}");
+    let parse_kind = |(name, KindTable { weight, half_life_s })| {
+        ensure!(weight.is_finite() && weight >= 0.0, "weight {weight} of kind {name:?} is negative or not finite");
+        ensure!(half_life_s > 0.0, "half_life_s {half_life_s} of kind {name:?} is not a positive number");
+        Ok(Kind { name, weight, half_life_s })
+    };
+    kinds.into_iter().map(parse_kind).collect()
 }
