@@ -1,6 +1,10 @@
 //! Scenarios, simulator, link emulator, cluster launcher and promise checker for Cairn.
 pub mod check;
 pub mod emulator;
+pub mod generate;
+pub mod options;
+pub mod orbit;
+pub mod plan;
 pub mod run;
 pub mod scenario;
 pub mod table;

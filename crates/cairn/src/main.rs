@@ -2,8 +2,11 @@
 
 mod check;
 mod connection;
+mod fleet;
 mod output;
+mod plan;
 mod requests;
+mod scenario;
 
 use std::process::ExitCode;
 
@@ -15,6 +18,14 @@ use clap::Parser;
 enum Command {
     /// Score a run directory and give a verdict per promise
     Check(check::Arguments),
+    /// Create a fleet, and enrol or revoke nodes
+    Fleet(fleet::Arguments),
+    /// Predict, import and publish contact plans
+    #[command(subcommand)]
+    Plan(plan::Command),
+    /// Generate scenarios for the simulator and the test cluster
+    #[command(subcommand)]
+    Scenario(scenario::Command),
     /// Store an observation on a node and print its id
     Put(requests::put::Arguments),
     /// Show an observation, and optionally write its payload
@@ -32,6 +43,9 @@ enum Command {
 fn main() -> ExitCode {
     let result = match Command::parse() {
         Command::Check(arguments) => check::run_command(arguments),
+        Command::Fleet(arguments) => fleet::run_command(arguments),
+        Command::Plan(command) => plan::run_command(command),
+        Command::Scenario(command) => scenario::run_command(command),
         Command::Put(arguments) => requests::put::run_command(arguments),
         Command::Get(arguments) => requests::get::run_command(arguments),
         Command::Query(arguments) => requests::query::run_command(arguments),

@@ -13,7 +13,7 @@ use cairn_core::value::{Kind, MAX_KIND_COUNT, ValueModel};
 use geo::{LineString, Polygon};
 use prost::Message;
 
-use super::pages::{PageSet, Section};
+use super::pages::{PageSet, Section, split_by_size};
 
 /// Frozen: page `n` starts at node index `n * MEMBERS_PER_PAGE`. A revocation resends one page, of about 9 KB.
 const MEMBERS_PER_PAGE: usize = 128;
@@ -218,13 +218,7 @@ impl Manifest {
 
     /// Returns the page bodies of each section.
     pub fn encode_sections(&self) -> [(Section, Vec<Vec<u8>>); 4] {
-        let mut page_bytes = 0;
-        let area_pages = self.areas.split_inclusive(|area| {
-            page_bytes += area.encoded_len();
-            let is_full = page_bytes >= AREA_PAGE_BYTES;
-            page_bytes = if is_full { 0 } else { page_bytes };
-            is_full
-        });
+        let area_pages = split_by_size(&self.areas, AREA_PAGE_BYTES, Message::encoded_len);
         [
             (Section::Members, self.members.chunks(MEMBERS_PER_PAGE).map(encode_list).collect()),
             (Section::Settings, vec![self.settings.encode_to_vec()]),

@@ -22,3 +22,4 @@ pub use certificates::get_server_name;
 pub use keyring::Keyring;
 pub use manifest::FleetSettings;
 pub use operator::{Enrolment, Operator};
+pub use pages::split_by_size;

@@ -185,6 +185,12 @@ impl Operator {
         self.commit_manifest(manifest)
     }
 
+    pub fn set_address(&mut self, name: &str, address: SocketAddr) -> Result<()> {
+        let mut manifest = self.manifest.clone();
+        manifest.members[self.manifest.find_node(name)?.index()].address = address.to_string();
+        self.commit_manifest(manifest)
+    }
+
     pub fn retract_ids(&mut self, ids: &[[u8; 32]]) -> Result<()> {
         let entries = ids.iter().map(|id| RetractionEntry { id: Bytes::copy_from_slice(id), ..Default::default() });
         self.append_retractions(entries)
@@ -216,6 +222,18 @@ impl Operator {
             manifest.set_areas(areas)?;
         }
         self.commit_manifest(manifest)
+    }
+
+    /// Replaces the plan from `start_at` on, or from the first of `contacts` if that is earlier. The previous plan's
+    /// contacts between `now` and then are kept, so that publishing next week's plan does not cancel this week's.
+    pub fn replace_plan_from(&mut self, start_at: Timestamp, contacts: &[Contact], now: Timestamp) -> Result<()> {
+        let boundary = contacts.iter().map(|contact| contact.start_at).fold(start_at, Timestamp::min);
+        let previous = self
+            .list_contacts()?
+            .into_iter()
+            .map(|contact| Contact { end_at: contact.end_at.min(boundary), ..contact });
+        let kept = previous.filter(|contact| contact.end_at > contact.start_at.max(now));
+        self.set_plan(&kept.chain(contacts.iter().copied()).collect::<Vec<_>>())
     }
 
     /// Replaces the plan. Stations get all of it, and every other node its own contacts.

@@ -104,3 +104,16 @@ pub fn encode_record_file<'a>(records: impl Iterator<Item = &'a Record>) -> Vec<
     content.extend(blake3::hash(&content).as_bytes());
     content
 }
+
+/// Splits `items` into runs, each of which ends with the item that brings its size to `limit_bytes`.
+pub fn split_by_size<T>(
+    items: &[T],
+    limit_bytes: usize,
+    get_size_bytes: impl Fn(&T) -> usize,
+) -> impl Iterator<Item = &[T]> {
+    let mut run_bytes = 0;
+    items.split_inclusive(move |item| {
+        run_bytes = if run_bytes >= limit_bytes { 0 } else { run_bytes } + get_size_bytes(item);
+        run_bytes >= limit_bytes
+    })
+}

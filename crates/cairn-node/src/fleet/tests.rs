@@ -186,3 +186,13 @@ fn mismatched_or_truncated_bundle_is_refused() {
         std::fs::write(directory.join(file_name), original).unwrap();
     }
 }
+
+#[test]
+fn future_plan_keeps_the_contacts_until_it_starts() {
+    let (_directory, mut operator) = create_fleet();
+    operator.set_plan(&build_contacts(0..100)).unwrap();
+    operator.replace_plan_from(50 * 60_000 + 7, &build_contacts(60..70), 20 * 60_000).unwrap();
+    let mut expected = [build_contacts(20..51), build_contacts(60..70)].concat();
+    expected[30].end_at = expected[30].start_at + 7;
+    assert_eq!(operator.list_contacts().unwrap(), expected);
+}

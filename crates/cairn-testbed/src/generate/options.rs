@@ -1,0 +1,106 @@
+//! The generator's parameters. The defaults describe the full fleet for two days.
+
+use std::path::PathBuf;
+
+use clap::Parser;
+
+use crate::options::parse_within;
+use crate::orbit::{LinkOptions, MAX_SATELLITE_COUNT};
+use crate::scenario::MAX_DURATION_S;
+
+pub const MAX_HOURS: f64 = (MAX_DURATION_S / 3600.0).floor();
+
+/// The parser checks each range; code that sets a field directly must stay within it.
+#[derive(Clone, Debug, Parser)]
+#[command(about = None, long_about = None)]
+pub struct GenerateOptions {
+    /// Seed of the areas, routes and captures
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Duration
+    #[arg(long, default_value_t = 48.0, value_parser = parse_within(0.01..=MAX_HOURS))]
+    pub hours: f64,
+    /// Share of the duration in which entries do not count towards recall
+    #[arg(long, default_value_t = 0.5, value_parser = parse_within(0.0..=1.0))]
+    pub warmup_share: f64,
+    /// RFC 3339 start time [default: the hour after the newest epoch in --orbits, or 2027-07-01T00:00:00Z]
+    #[arg(long)]
+    pub start: Option<jiff::Timestamp>,
+    /// Take all station links down, unannounced, for this long from the start
+    #[arg(long, default_value_t = 0.0, value_parser = parse_within(0.0..=MAX_HOURS))]
+    pub station_outage_hours: f64,
+
+    /// Robot count; the generated region grows with it
+    #[arg(long, help_heading = "Fleet", default_value_t = 400, value_parser = parse_within(1..=60_000_usize))]
+    pub robots: usize,
+    /// Satellite count [default: 60, or all of --orbits]
+    #[arg(long, help_heading = "Fleet", value_parser = parse_within(1..=MAX_SATELLITE_COUNT))]
+    pub satellites: Option<usize>,
+    /// Station count
+    #[arg(long, help_heading = "Fleet", default_value_t = 12, value_parser = parse_within(2..=200_usize))]
+    pub stations: usize,
+    /// TLE or OMM JSON file [default: a Walker star at 780 km]
+    #[arg(long, help_heading = "Fleet", value_name = "FILE")]
+    pub orbits: Option<PathBuf>,
+    /// Storage of each robot
+    #[arg(long, help_heading = "Fleet", default_value_t = 64.0, value_parser = parse_within(0.001..=1e6))]
+    pub robot_gb: f64,
+    /// Storage of each satellite
+    #[arg(long, help_heading = "Fleet", default_value_t = 200.0, value_parser = parse_within(0.001..=1e6))]
+    pub satellite_gb: f64,
+    /// Storage of each station
+    #[arg(long, help_heading = "Fleet", default_value_t = 1e6, value_parser = parse_within(0.001..=1e6))]
+    pub station_gb: f64,
+
+    /// GeoJSON file of named polygons [default: three generated valleys per robot]
+    #[arg(long, help_heading = "Workload", value_name = "FILE")]
+    pub areas: Option<PathBuf>,
+    /// H3 resolution of the value model
+    #[arg(long, help_heading = "Workload", default_value_t = 10, value_parser = parse_within(0..=12_u8))]
+    pub cell_resolution: u8,
+    /// TOML file of [kinds.NAME] tables [default: terrain_scan, thaw_hole and passability_note]
+    #[arg(long, help_heading = "Workload", value_name = "FILE")]
+    pub kinds: Option<PathBuf>,
+    /// Capture rate of each robot
+    #[arg(long, help_heading = "Workload", default_value_t = 4.0, value_parser = parse_within(1e-6..=1e4))]
+    pub gb_per_day: f64,
+    /// Driving speed of robots
+    #[arg(long, help_heading = "Workload", default_value_t = 1.0, value_parser = parse_within(0.01..=50.0))]
+    pub speed_m_per_s: f64,
+    /// Largest sideways deviation of an approach route as a share of its length; 0 for straight routes
+    #[arg(long, help_heading = "Workload", default_value_t = 0.3, value_parser = parse_within(0.0..=0.5))]
+    pub winding: f64,
+    /// Standard deviation of the logarithm of areas' popularity; 0 for even demand
+    #[arg(long, help_heading = "Workload", default_value_t = 1.5, value_parser = parse_within(0.0..=10.0))]
+    pub demand_skew: f64,
+    /// Draw every area's popularity again at this interval [default: never]
+    #[arg(long, help_heading = "Workload", value_parser = parse_within(0.01..=MAX_HOURS))]
+    pub demand_shift_hours: Option<f64>,
+    /// Median time from an intent to its entry
+    #[arg(long, help_heading = "Workload", default_value_t = 3600.0, value_parser = parse_within(0.0..=MAX_DURATION_S))]
+    pub notice_s: f64,
+    /// Largest error of an intent's arrival time, as a share of its notice
+    #[arg(long, help_heading = "Workload", default_value_t = 0.2, value_parser = parse_within(0.0..=1.0))]
+    pub arrival_error: f64,
+    /// Share of entries without an intent
+    #[arg(long, help_heading = "Workload", default_value_t = 0.15, value_parser = parse_within(0.0..=1.0))]
+    pub unannounced_share: f64,
+    /// Abandoned intents per entry
+    #[arg(long, help_heading = "Workload", default_value_t = 0.1, value_parser = parse_within(0.0..=1.0))]
+    pub abandoned_share: f64,
+
+    #[command(flatten)]
+    pub links: LinkOptions,
+}
+
+impl Default for GenerateOptions {
+    fn default() -> Self {
+        Self::parse_from(["generate"])
+    }
+}
+
+impl GenerateOptions {
+    pub fn get_duration_s(&self) -> f64 {
+        (self.hours * 3600.0).round()
+    }
+}

@@ -1,0 +1,130 @@
+use std::path::Path;
+
+use clap::Parser;
+use geo::Contains;
+use serde_json::json;
+
+use super::*;
+use crate::orbit::tests::{EPOCH, format_tle};
+
+fn parse_options(arguments: &str) -> Result<GenerateOptions> {
+    Ok(GenerateOptions::try_parse_from(["generate"].into_iter().chain(arguments.split_whitespace()))?)
+}
+
+fn generate_with(arguments: &str) -> Scenario {
+    generate_scenario(&parse_options(arguments).unwrap()).unwrap()
+}
+
+/// Counts the entries after warm-up into an area that another robot has observed.
+fn count_scored_entries(scenario: &Scenario) -> usize {
+    let entries = scenario.visits.iter().filter(|visit| visit.entry_s >= Some(scenario.settings.warmup_s));
+    let scored = entries.filter(|visit| {
+        let earlier = scenario.observations.iter().take_while(|observation| Some(observation.time_s) < visit.entry_s);
+        let mut positions = earlier.filter(|observation| observation.robot != visit.robot).map(|other| other.position);
+        positions
+            .any(|position| scenario.areas[visit.area].geometry.contains(&Point::new(position.lon(), position.lat())))
+    });
+    scored.count()
+}
+
+/// Writes 24 polar orbits, and a grid of 800 km² areas that share one name and straddle the antimeridian.
+fn write_input_files(directory: &Path) -> String {
+    let format_orbit =
+        |index: u32| format_tle(index + 1, 87.0, f64::from(index % 4) * 45.0, f64::from(index) * 15.0, 14.2);
+    std::fs::write(directory.join("orbits.tle"), (0..24).map(format_orbit).collect::<String>()).unwrap();
+    let build_feature = |index: u32| {
+        let [west, east] = [0, 1].map(|side| (f64::from(index % 6 + side) * 0.75 + 358.0) % 360.0 - 180.0);
+        let [south, north] = [0, 1].map(|side| 68.0 + f64::from(index / 6 + side) * 0.25);
+        let ring = [[west, south], [west, north], [east, north], [east, south], [west, south]];
+        json!({"type": "Feature", "properties": {"name": "Creek"}, "geometry": {"type": "Polygon", "coordinates": [ring]}})
+    };
+    let collection = json!({"type": "FeatureCollection", "features": (0..36).map(build_feature).collect::<Vec<_>>()});
+    std::fs::write(directory.join("input.geojson"), collection.to_string()).unwrap();
+    format!("--orbits {0}/orbits.tle --areas {0}/input.geojson", directory.display())
+}
+
+#[test]
+fn scenario_is_reproducible_and_loads_unchanged() {
+    let (directory, arguments) = (tempfile::tempdir().unwrap(), "--robots 30 --hours 3 --station-outage-hours 1");
+    generate_with(arguments).write(directory.path()).unwrap();
+    let (loaded, expected) = (Scenario::load(directory.path()).unwrap(), generate_with(arguments));
+    assert_eq!((&loaded.settings, &loaded.nodes, loaded.faults.len()), (&expected.settings, &expected.nodes, 12));
+    assert!(loaded.contacts == expected.contacts && loaded.visits == expected.visits);
+    assert!(loaded.observations == expected.observations);
+    assert!(generate_with(&format!("{arguments} --seed 2")).observations != expected.observations);
+    assert!(
+        generate_with(&format!("{arguments} --duplex half --unannounced-share 1")).observations
+            == expected.observations
+    );
+}
+
+#[test]
+fn default_passes_last_three_to_eight_minutes_at_an_uplink_load_near_084() {
+    let scenario = generate_with("--robots 12 --hours 24");
+    let mut capacity_bytes = 0.0;
+    for robot in scenario.iter_role(Role::Robot) {
+        let mut previous_end_s = 0.0;
+        for contact in scenario.contacts.iter().filter(|contact| contact.has_node(robot)) {
+            assert!((180.0..=480.0).contains(&(contact.end_s - contact.start_s)), "{contact:?}");
+            assert!((0.0..=2400.0).contains(&(contact.start_s - previous_end_s)), "{contact:?}");
+            capacity_bytes += (contact.end_s - contact.start_s) * contact.get_rate_bps(robot) as f64 / 8.0;
+            previous_end_s = contact.end_s;
+        }
+    }
+    let offered_bytes: f64 = scenario.observations.iter().map(|observation| f64::from(observation.size_bytes)).sum();
+    assert!((offered_bytes / 48e9 - 1.0).abs() < 0.03, "{offered_bytes}");
+    assert!((offered_bytes / capacity_bytes - 0.84).abs() < 0.03, "{capacity_bytes}");
+}
+
+#[test]
+fn short_scenarios_have_scored_entries_in_valleys_and_large_areas() {
+    let directory = tempfile::tempdir().unwrap();
+    let files = write_input_files(directory.path());
+    for seed in 1..=5 {
+        let arguments = format!("--robots 8 --stations 3 --hours 4 --seed {seed}");
+        assert!(count_scored_entries(&generate_with(&arguments)) >= 4);
+        let scenario = generate_with(&format!("{arguments} --satellites 18 {files}"));
+        assert!(count_scored_entries(&scenario) >= 4);
+        assert_eq!((scenario.settings.start_at, scenario.iter_role(Role::Satellite).count()), (EPOCH + HOUR_MS, 18));
+        scenario.write(directory.path()).unwrap();
+        assert_eq!(Scenario::load(directory.path()).unwrap().areas[35].name, "Creek (35)");
+    }
+}
+
+#[test]
+fn demand_is_uneven_until_it_shifts() {
+    let compute_top_share = |arguments: &str| {
+        let scenario =
+            generate_with(&format!("--robots 8 --satellites 1 --gb-per-day 0.01 --speed-m-per-s 10 {arguments}"));
+        let mut counts = vec![0; scenario.areas.len()];
+        scenario.visits.iter().for_each(|visit| counts[visit.area] += 1);
+        counts.sort_unstable();
+        counts.iter().rev().take(6).sum::<usize>() as f64 / scenario.visits.len() as f64
+    };
+    let shares =
+        ["--demand-skew 0", "--demand-skew 3", "--demand-skew 3 --demand-shift-hours 2"].map(compute_top_share);
+    assert!(shares[1] > shares[0] + 0.2 && shares[1] > shares[2] + 0.2, "{shares:?}");
+}
+
+#[test]
+fn kinds_come_from_a_file_and_bad_input_is_named() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let generate_kinds = |keys: &str, arguments: &str| {
+        std::fs::write(&file, format!("[kinds.lidar]\nweight = 9\nhalf_life_s = 60\n{keys}")).unwrap();
+        generate_scenario(&parse_options(&format!("--robots 1 --kinds {} {arguments}", file.path().display()))?)
+    };
+    let scenario = generate_kinds("size_bytes = [7000000, 7000000]", "").unwrap();
+    assert_eq!(scenario.settings.model.kinds[0].name, "lidar");
+    assert!(scenario.observations.len() > 1000 && scenario.observations.iter().all(|row| row.size_bytes == 7_000_000));
+    for (keys, arguments, expected) in [
+        ("size_bytes = [9, 1]", "", "kind \"lidar\": size_bytes [9, 1]"),
+        ("radius_m = [1, nan]", "", "radius_m [1.0, NaN]"),
+        ("share = 0", "", "positive share"),
+        ("size_bytes = [1, 1]", "", "the limit is"),
+        ("", "--hours nan", "--hours"),
+        ("", "--stations 1", "from 2 to"),
+    ] {
+        let message = format!("{:#}", generate_kinds(keys, arguments).unwrap_err());
+        assert!(message.contains(expected), "{message}");
+    }
+}

@@ -1,0 +1,10 @@
+//! Contact prediction: orbits, the windows in which ground sites see them, and the allocation of antennas to windows.
+
+mod elements;
+mod schedule;
+#[cfg(test)]
+pub(crate) mod tests;
+mod visibility;
+
+pub use elements::{MAX_SATELLITE_COUNT, Orbit, build_walker_star, read_orbits};
+pub use schedule::{Duplex, LinkOptions, Site, predict_contacts};

@@ -1,0 +1,230 @@
+//! `cairn plan`: predicting, importing and publishing contact plans.
+
+use std::collections::HashSet;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use cairn_core::fleet::{Fleet, MAX_NODE_COUNT, NodeId, Role};
+use cairn_testbed::generate::MAX_HOURS;
+use cairn_testbed::options::parse_within;
+use cairn_testbed::orbit::{LinkOptions, Site, predict_contacts, read_orbits};
+use cairn_testbed::plan::{Assessment, ImportOptions, MAX_LOAD, assess_plan, import_plan};
+use cairn_testbed::scenario::{NameIndex, ROLES, read_contacts, write_contacts};
+use cairn_testbed::table::read_table;
+use jiff::Timestamp;
+
+use crate::connection::Connection;
+use crate::fleet::{FleetDirectory, publish_records};
+use crate::output::{format_age, format_fields, format_list, format_table, format_time, write_stdout};
+
+/// Beyond this age of the elements, a low orbit's predicted pass times can be wrong by many seconds.
+const MAX_ELEMENT_AGE_DAYS: u64 = 14;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Compute contacts from orbits and ground sites
+    Predict(PredictArguments),
+    /// Convert an ION or HDTN contact plan
+    Import {
+        file: PathBuf,
+        /// The contacts.csv to write
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+        #[command(flatten)]
+        options: ImportOptions,
+    },
+    /// Sign a plan and hand it to a running station, which spreads it over the links
+    Publish(PublishArguments),
+}
+
+#[derive(clap::Args)]
+pub struct PredictArguments {
+    /// TLE or OMM JSON file. Its satellite names are the node names
+    #[arg(long, value_name = "FILE")]
+    orbits: PathBuf,
+    /// CSV file with the columns node,role,lat,lon. Satellite rows, if any, select from --orbits
+    #[arg(long, value_name = "FILE")]
+    sites: PathBuf,
+    /// The contacts.csv to write
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    /// RFC 3339 start time [default: now]
+    #[arg(long)]
+    start: Option<Timestamp>,
+    /// Duration; the default is a week and a day of margin
+    #[arg(long, default_value_t = 192.0, value_parser = parse_within(0.01..=MAX_HOURS))]
+    hours: f64,
+    #[command(flatten)]
+    links: Box<LinkOptions>,
+}
+
+#[derive(clap::Args)]
+pub struct PublishArguments {
+    /// A contacts.csv
+    file: PathBuf,
+    /// RFC 3339 time of the file's second 0. The previous plan stays in force until then
+    #[arg(long)]
+    start: Timestamp,
+    /// Report every node's load, and change nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Sign the plan and put it in the bundles, without contacting a node
+    #[arg(long, conflicts_with = "dry_run")]
+    offline: bool,
+    /// Accept a plan that has already ended by this machine's clock
+    #[arg(long)]
+    allow_expired: bool,
+    /// Capture rate of each robot, for the loads
+    #[arg(long, default_value_t = 4.0, value_parser = parse_within(1e-6..=1e6))]
+    gb_per_day: f64,
+    #[command(flatten)]
+    directory: FleetDirectory,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub fn run_command(command: Command) -> Result<()> {
+    match command {
+        Command::Predict(arguments) => predict_plan(arguments),
+        Command::Import { file, output, options } => {
+            let plan = import_plan(&file, &options)?;
+            write_contacts(&output, &plan.contacts, |node| &plan.node_names[node.index()])?;
+            println!("Wrote {} contacts among {} nodes.", plan.contacts.len(), plan.node_names.len());
+            plan.notes.iter().for_each(|(note, count)| eprintln!("{note}: {count}"));
+            plan.start.into_iter().for_each(print_start);
+            Ok(())
+        }
+        Command::Publish(arguments) => publish_plan(arguments),
+    }
+}
+
+fn print_start(start: Timestamp) {
+    println!("Publish it with --start {start}");
+}
+
+fn predict_plan(arguments: PredictArguments) -> Result<()> {
+    let mut orbits = read_orbits(&arguments.orbits)?;
+    let (mut names, mut listed, mut robots, mut stations) = (Vec::new(), HashSet::new(), Vec::new(), Vec::new());
+    read_table(&arguments.sites, ["node", "role", "lat", "lon"], |[name, role, lat, lon]| {
+        name.require(!name.is_empty() && listed.insert(name.text().to_owned()), "is empty or repeated")?;
+        let is_orbit = orbits.iter().any(|orbit| orbit.name == name.text());
+        let sites = match role.parse_keyword(&ROLES)? {
+            Role::Satellite => {
+                return name
+                    .require(is_orbit, format_args!("is not in --orbits, whose first name is {:?}", orbits[0].name));
+            }
+            Role::Robot => &mut robots,
+            Role::Station => &mut stations,
+        };
+        name.require(!is_orbit, "is also the name of a satellite")?;
+        name.require(
+            names.len() + orbits.len() < MAX_NODE_COUNT,
+            format_args!("exceeds the limit of {MAX_NODE_COUNT} nodes"),
+        )?;
+        let location = (lon.parse_number_in(-180.0..=180.0)?, lat.parse_number_in(-90.0..=90.0)?).into();
+        sites.push(Site { node: NodeId(names.len() as u16), location });
+        names.push(name.text().to_owned());
+        Ok(())
+    })?;
+    ensure!(!names.is_empty(), "{} has no robot or station", arguments.sites.display());
+    if listed.len() > names.len() {
+        orbits.retain(|orbit| listed.contains(&orbit.name));
+    }
+    let first_satellite = NodeId(names.len() as u16);
+    names.extend(orbits.iter().map(|orbit| orbit.name.clone()));
+
+    let start = arguments.start.unwrap_or(Timestamp::now().round(jiff::Unit::Second)?);
+    let (start_at, duration_s) = (start.as_millisecond(), (arguments.hours * 3600.0).round());
+    let age_days = orbits.iter().map(|orbit| orbit.get_epoch().abs_diff(start_at) / 86_400_000).fold(0, u64::max);
+    if age_days > MAX_ELEMENT_AGE_DAYS {
+        eprintln!(
+            "warning: the start is up to {age_days} days from the elements' epochs, so pass times are unreliable"
+        );
+    }
+    let contacts =
+        predict_contacts(&orbits, first_satellite, [&robots, &stations], start_at, duration_s, &arguments.links)?;
+    write_contacts(&arguments.output, &contacts, |node| &names[node.index()])?;
+    println!(
+        "Wrote {} contacts of {} robots, {} satellites and {} stations.",
+        contacts.len(),
+        robots.len(),
+        orbits.len(),
+        stations.len()
+    );
+    print_start(start);
+    Ok(())
+}
+
+fn publish_plan(arguments: PublishArguments) -> Result<()> {
+    let mut operator = cairn_node::fleet::Operator::open(&arguments.directory.path)?;
+    let (fleet, start_at) = (operator.get_fleet()?, arguments.start.as_millisecond());
+    let names = NameIndex::new("the manifest", fleet.nodes.iter().map(|member| member.name.as_str()));
+    let contacts: Vec<_> =
+        read_contacts(&arguments.file, &names, false)?.iter().map(|row| row.to_contact(start_at)).collect();
+    ensure!(!contacts.is_empty(), "{} has no contacts", arguments.file.display());
+    let assessment = assess_plan(&fleet, &contacts, arguments.gb_per_day * 1e9);
+    write_stdout(format_assessment(&fleet, &assessment, arguments.dry_run)?.as_bytes())?;
+    if arguments.dry_run {
+        return Ok(());
+    }
+    let now = Timestamp::now().as_millisecond();
+    let is_current = contacts.iter().any(|contact| contact.end_at > now);
+    ensure!(
+        is_current || arguments.allow_expired,
+        "with --start {}, every contact has already ended; correct it, or pass --allow-expired",
+        arguments.start
+    );
+    operator.replace_plan_from(start_at, &contacts, now)?;
+    if arguments.offline {
+        println!(
+            "Signed plan {}. It is in the bundles; `cairn fleet publish` sends it to running nodes.",
+            operator.get_plan_number()
+        );
+        return Ok(());
+    }
+    publish_records(&operator, &arguments.connection)
+        .context("the plan is signed but not sent; retry with `cairn fleet publish`")
+}
+
+fn format_assessment(fleet: &Fleet, assessment: &Assessment, includes_tables: bool) -> Result<String> {
+    let Assessment { period, robots, stations, ingest_load, unusable_contact_count } = assessment;
+    let get_name = |node: NodeId| fleet.nodes[node.index()].name.clone();
+    let mut sections = Vec::new();
+    if includes_tables {
+        let rows = robots.iter().map(|robot| {
+            [
+                get_name(robot.node),
+                robot.contact_count.to_string(),
+                format!("{:.2}", robot.uplink_load),
+                format_age(Some(robot.longest_gap_s)),
+            ]
+        });
+        sections.push(format_table(["ROBOT", "CONTACTS", "UPLINK LOAD", "LONGEST GAP"], rows));
+        let rows = stations.iter().map(|station| {
+            [get_name(station.node), format!("{:.2}", station.replication_load), format_age(station.longest_path_s)]
+        });
+        sections.push(format_table(["STATION", "REPLICATION LOAD", "LONGEST PATH"], rows));
+    }
+    let overloaded: Vec<_> =
+        robots.iter().filter(|robot| robot.uplink_load > MAX_LOAD).map(|robot| get_name(robot.node)).collect();
+    let lagging: Vec<_> =
+        stations.iter().filter(|station| !station.can_replicate()).map(|station| get_name(station.node)).collect();
+    let verdict = match (stations.len(), lagging.is_empty()) {
+        (..2, _) => "NO: nothing can be saved with fewer than two stations".into(),
+        (_, true) => "yes: every station has a path and the capacity".into(),
+        (_, false) => format!("NO: no path or too little capacity to {}", format_list(&lagging)),
+    };
+    let [start, end] = [period.start, period.end].map(|time| Timestamp::from_millisecond(time).map(format_time));
+    sections.push(format_fields([
+        ("period", format!("{} to {}", start?, end?)),
+        ("one-way or revoked contacts", unusable_contact_count.to_string()),
+        ("longest robot gap", format_age(robots.iter().map(|robot| robot.longest_gap_s).reduce(f64::max))),
+        ("overloaded robots", format_list(&overloaded)),
+        (
+            "station downlink load",
+            format!("{ingest_load:.2}{}", if *ingest_load > MAX_LOAD { " (overloaded)" } else { "" }),
+        ),
+        ("replication in two cycles", verdict),
+    ]));
+    Ok(sections.join("\n\n") + "\n")
+}
