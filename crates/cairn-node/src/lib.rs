@@ -4,3 +4,14 @@ pub mod config;
 pub mod emulation;
 pub mod event_log;
 pub mod fleet;
+
+mod clock;
+mod daemon;
+mod driver;
+mod handle;
+mod link;
+mod put;
+
+pub use daemon::Daemon;
+pub use handle::{NodeError, NodeHandle, Pass, Snapshot};
+pub use put::PutOutcome;

@@ -1,0 +1,169 @@
+//! Starts and stops the threads of one node: the store's, the driver's and the links'.
+//!
+//! The links have their own runtime, so that neither their packets nor their disk access can delay a query.
+
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
+
+use anyhow::{Context, Result};
+use arc_swap::ArcSwap;
+use cairn_core::Node;
+use cairn_core::config::NodeConfig;
+use cairn_core::driver::Event;
+use cairn_core::fleet::Role;
+use cairn_store::{Notice, Store, StoreConfig};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::{Notify, oneshot};
+
+use crate::clock::Clock;
+use crate::driver::Driver;
+use crate::event_log::{EventLog, NodeEvent};
+use crate::fleet::Bundle;
+use crate::handle::{NodeHandle, Reporter, Snapshot};
+use crate::link::{LinkManager, TlsConfigs};
+
+/// A full store is verified once in this period, and an emptier one more often, but at most once per pause.
+const SCRUB_PERIOD_MS: i64 = 7 * 86_400_000;
+const SCRUB_STEP_INTERVAL_MS: i64 = 60_000;
+const SCRUB_CYCLE_PAUSE_MS: i64 = 1_800_000;
+
+/// A node without its HTTP API. Dropping it closes its links and stops its threads. The data directory is unlocked
+/// once every [`NodeHandle`] is dropped too.
+pub struct Daemon {
+    handle: NodeHandle,
+    link_address: SocketAddr,
+    index_damage: Arc<Notify>,
+    stop_links: Arc<Notify>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl Daemon {
+    /// Returns once the store has recovered and the node takes requests.
+    pub fn start(bundle: Bundle) -> Result<Self> {
+        let Bundle { config, id, credentials, keyring, assembler, manifest_records } = bundle;
+        let (fleet, plan) = (assembler.get_fleet(), assembler.get_plan());
+        let role = fleet.nodes[id.index()].role;
+        let tls = TlsConfigs::new(credentials).context("the bundle's key or certificates are invalid")?;
+        let clock = Arc::new(Clock::new(config.emulation.as_ref())?);
+        let event_log = match &config.event_log {
+            Some(path) => EventLog::open(path).with_context(|| format!("cannot open event_log {}", path.display()))?,
+            None => EventLog::default(),
+        };
+        let (commands, command_receiver) = mpsc::channel();
+        let reporter = Reporter { commands, clock: clock.clone(), event_log: Arc::new(event_log) };
+
+        let index_damage = Arc::new(Notify::new());
+        let mut store_config = StoreConfig::new(&config.data_directory, id, fleet.clone(), config.storage_bytes);
+        store_config.listener = Arc::new(build_store_listener(reporter.clone(), index_damage.clone()));
+        let (store, restored) = Store::open(&store_config)?;
+        let listen = config.link.listen;
+        let socket = UdpSocket::bind(listen).with_context(|| format!("cannot bind link.listen {listen}"))?;
+        let link_address = socket.local_addr()?;
+        reporter.log_events([NodeEvent::Started]);
+
+        let snapshot = Arc::new(ArcSwap::from_pointee(Snapshot {
+            fleet: fleet.clone(),
+            plan: plan.clone(),
+            manifest_number: assembler.get_manifest_number(),
+            plan_number: assembler.get_plan_number(),
+            is_catching_up: true,
+            recent_passes: Vec::new(),
+            last_closed_at: None,
+        }));
+        let node_config = NodeConfig {
+            id,
+            fleet,
+            plan,
+            signer: keyring.clone(),
+            policy: config.policy,
+            tuning: config.tuning,
+            storage_bytes: config.storage_bytes,
+            seed: rand::random(),
+            speed: clock.speed(),
+            payload_scale: config.emulation.as_ref().map_or(1.0, |emulation| emulation.payload_scale),
+            defect: None,
+        };
+        let node = Node::new(node_config, restored, clock.now());
+        let handle = NodeHandle { id, reporter, snapshot, store, keyring };
+        // The state machine learns which pages the bundle has, so that no peer resends them.
+        let build_event = |request| Event::OperatorRecordsPublished { request, records: manifest_records };
+        handle.reporter.submit_command(|driver| driver.start_request(build_event, oneshot::channel().0));
+
+        let runtime = build_link_runtime(role)?;
+        let links = {
+            let _context = runtime.enter();
+            LinkManager::new(handle.clone(), socket, tls, config.emulation.map(|emulation| emulation.peers))?
+        };
+        let driver = Driver::new(node, handle.clone(), assembler, runtime.handle().clone());
+        let stop_links = Arc::new(Notify::new());
+        let mut daemon =
+            Self { handle, link_address, index_damage, stop_links: stop_links.clone(), threads: Vec::new() };
+        runtime.spawn(async move { clock.follow_file().await });
+        runtime.spawn(scrub_periodically(daemon.handle.clone(), config.storage_bytes));
+        daemon.spawn_thread("cairn-driver", move || driver.run_commands(&command_receiver))?;
+        daemon.spawn_thread("cairn-link", move || runtime.block_on(links.run_until(stop_links.notified())))?;
+        Ok(daemon)
+    }
+
+    fn spawn_thread(&mut self, name: &str, run: impl FnOnce() + Send + 'static) -> Result<()> {
+        self.threads.push(thread::Builder::new().name(name.into()).spawn(run)?);
+        Ok(())
+    }
+
+    pub fn handle(&self) -> &NodeHandle {
+        &self.handle
+    }
+
+    pub fn link_address(&self) -> SocketAddr {
+        self.link_address
+    }
+
+    /// Completes if the store finds its index damaged. Writes then fail until a restart rebuilds it.
+    pub async fn wait_for_index_damage(&self) {
+        self.index_damage.notified().await;
+    }
+}
+
+impl Drop for Daemon {
+    fn drop(&mut self) {
+        self.stop_links.notify_one();
+        self.handle.reporter.submit_command(|driver| driver.is_stopping = true);
+        for thread in self.threads.drain(..) {
+            // The panic hook has already reported a thread's panic.
+            let _ = thread.join();
+        }
+    }
+}
+
+fn build_store_listener(reporter: Reporter, index_damage: Arc<Notify>) -> impl Fn(Notice) {
+    move |notice| match notice {
+        Notice::Corrupted { alias, size_bytes } => {
+            tracing::error!(%alias, size_bytes, "quarantined a corrupt payload");
+            reporter.log_events([NodeEvent::Quarantined { alias }]);
+            reporter.report_event(Event::Corrupted { alias, size_bytes });
+        }
+        Notice::IndexDamaged => index_damage.notify_one(),
+    }
+}
+
+/// A robot has a few slow links, which one thread serves.
+fn build_link_runtime(role: Role) -> Result<Runtime> {
+    let (mut builder, blocking_thread_count) = match role {
+        Role::Robot => (Builder::new_current_thread(), 2),
+        Role::Satellite | Role::Station => (Builder::new_multi_thread(), 6),
+    };
+    builder.worker_threads(thread::available_parallelism()?.get().min(4)).max_blocking_threads(blocking_thread_count);
+    Ok(builder.thread_name("cairn-link").enable_all().build()?)
+}
+
+async fn scrub_periodically(handle: NodeHandle, storage_bytes: u64) {
+    let budget_bytes = (storage_bytes / (SCRUB_PERIOD_MS / SCRUB_STEP_INTERVAL_MS) as u64).max(1 << 20);
+    let mut delay_ms = SCRUB_STEP_INTERVAL_MS;
+    loop {
+        tokio::time::sleep(handle.reporter.clock.to_real_duration(delay_ms)).await;
+        let Ok(report) = handle.run_on_store(move |store| store.scrub_payloads(budget_bytes)).await else { return };
+        let report = report.inspect_err(|error| tracing::error!(%error, "cannot scrub the store")).unwrap_or_default();
+        delay_ms = if report.is_cycle_complete { SCRUB_CYCLE_PAUSE_MS } else { SCRUB_STEP_INTERVAL_MS };
+    }
+}

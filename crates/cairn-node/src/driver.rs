@@ -1,0 +1,242 @@
+//! The thread that owns the state machine: it passes events in and performs the actions that come out.
+
+use std::collections::HashMap;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use cairn_core::driver::{Action, Event, MAX_MESSAGE_BYTES, RequestError, RequestId, Transfer};
+use cairn_core::fleet::NodeId;
+use cairn_core::storage::Transaction;
+use cairn_core::{Node, Timestamp};
+use tokio::sync::oneshot;
+
+use crate::event_log::NodeEvent;
+use crate::fleet::{Assembler, Changes};
+use crate::handle::{NodeHandle, Pass, Snapshot};
+use crate::link::Link;
+use crate::put::Admission;
+
+/// Bounds how long the actions of the first command in a batch are delayed.
+const MAX_BATCH_COMMAND_COUNT: usize = 256;
+const LINKED_TICK_INTERVAL_MS: i64 = 1000;
+const IDLE_TICK_INTERVAL_MS: i64 = 20_000;
+const MIN_REAL_TICK_INTERVAL: Duration = Duration::from_millis(10);
+const RECENT_CLOSED_PASS_COUNT: usize = 16;
+/// A peer that reads no control messages loses its link rather than this node its memory.
+const MAX_QUEUED_CONTROL_BYTES: usize = 4 * MAX_MESSAGE_BYTES;
+
+pub(crate) type Command = Box<dyn FnOnce(&mut Driver) + Send>;
+type Reply = oneshot::Sender<Result<Option<Admission>, RequestError>>;
+
+pub(crate) struct Driver {
+    pub node: Node,
+    pub is_stopping: bool,
+    handle: NodeHandle,
+    assembler: Assembler,
+    /// Runs index reads on its blocking threads.
+    runtime: tokio::runtime::Handle,
+    links: HashMap<NodeId, Arc<Link>>,
+    replies: HashMap<RequestId, Reply>,
+    next_request: RequestId,
+}
+
+impl Driver {
+    /// Performs the node's first actions, so that a restored manifest applies before any link or query.
+    pub fn new(mut node: Node, handle: NodeHandle, assembler: Assembler, runtime: tokio::runtime::Handle) -> Self {
+        let (last_contact_at, links, replies) = (node.get_status().last_contact_at, HashMap::new(), HashMap::new());
+        let mut driver = Self { node, is_stopping: false, handle, assembler, runtime, links, replies, next_request: 0 };
+        driver.update_snapshot(|snapshot, _| snapshot.last_closed_at = last_contact_at);
+        driver.perform_actions();
+        driver
+    }
+
+    pub fn run_commands(mut self, commands: &mpsc::Receiver<Command>) {
+        let mut ticked_at = Instant::now();
+        while !self.is_stopping {
+            let interval_ms = if self.links.is_empty() { IDLE_TICK_INTERVAL_MS } else { LINKED_TICK_INTERVAL_MS };
+            let interval = self.handle.reporter.clock.to_real_duration(interval_ms).max(MIN_REAL_TICK_INTERVAL);
+            let first = commands.recv_timeout(interval.saturating_sub(ticked_at.elapsed()));
+            for command in first.into_iter().chain(commands.try_iter()).take(MAX_BATCH_COMMAND_COUNT) {
+                command(&mut self);
+            }
+            if ticked_at.elapsed() >= interval {
+                ticked_at = Instant::now();
+                self.handle_event(Event::Tick);
+            }
+            self.perform_actions();
+        }
+    }
+
+    pub fn handle_event(&mut self, event: Event) {
+        self.node.handle_event(self.handle.now(), event);
+    }
+
+    pub fn start_request(&mut self, build_event: impl FnOnce(RequestId) -> Event, reply: Reply) {
+        self.next_request += 1;
+        self.replies.insert(self.next_request, reply);
+        self.handle_event(build_event(self.next_request));
+    }
+
+    /// Returns whether `link` is open, as far as the state machine knows. Input from any other link is dropped.
+    pub fn is_current(&self, link: &Arc<Link>) -> bool {
+        self.links.get(&link.peer).is_some_and(|current| Arc::ptr_eq(current, link))
+    }
+
+    /// Replaces any earlier link to the same peer.
+    pub fn open_link(&mut self, link: Arc<Link>) {
+        let peer = link.peer;
+        self.close_link(peer, "replaced by a new connection");
+        self.links.insert(peer, link);
+        self.update_snapshot(|snapshot, now| {
+            snapshot.recent_passes.push(Pass { peer, opened_at: now, closed_at: None })
+        });
+        self.handle.reporter.log_events([NodeEvent::LinkOpened { peer }]);
+        self.handle_event(Event::LinkOpened { peer });
+    }
+
+    pub fn close_link(&mut self, peer: NodeId, reason: &str) {
+        if self.remove_link(peer, reason) {
+            // Discards what the state machine still had for the old link, before a new one can open.
+            self.perform_actions();
+        }
+    }
+
+    fn remove_link(&mut self, peer: NodeId, reason: &str) -> bool {
+        let Some(link) = self.links.remove(&peer) else { return false };
+        link.close(reason);
+        self.update_snapshot(|snapshot, now| {
+            snapshot.last_closed_at = Some(now);
+            let passes = &mut snapshot.recent_passes;
+            let mut closed_indexes = (0..passes.len()).filter(|index| passes[*index].closed_at.is_some());
+            if let Some(oldest_index) = closed_indexes.nth_back(RECENT_CLOSED_PASS_COUNT - 1) {
+                passes.remove(oldest_index);
+            }
+            if let Some(pass) = passes.iter_mut().rfind(|pass| pass.peer == peer) {
+                pass.closed_at = Some(now);
+            }
+        });
+        self.handle.reporter.log_events([NodeEvent::LinkClosed { peer }]);
+        self.handle_event(Event::LinkClosed { peer });
+        true
+    }
+
+    pub fn poll_transfers(&mut self, link: &Arc<Link>, credit_bytes: u64, unsent_bytes: u64) -> Vec<Transfer> {
+        let (peer, mut transfers) = (link.peer, Vec::new());
+        if self.is_current(link) {
+            self.node.poll_transfers(self.handle.now(), peer, credit_bytes, unsent_bytes, &mut transfers);
+        }
+        self.handle.reporter.log_events(transfers.iter().cloned().map(|transfer| {
+            let Transfer { item, range, class, score, ranked_at, eligible_at } = transfer;
+            let (id_prefix, alias) = (item.id_prefix, item.alias);
+            NodeEvent::TransferPolled { peer, id_prefix, alias, range, class, score, ranked_at, eligible_at }
+        }));
+        transfers
+    }
+
+    /// Repeats until there are none, because an action can cause further events.
+    fn perform_actions(&mut self) {
+        let mut actions = Vec::new();
+        loop {
+            self.node.poll_actions(self.handle.now(), &mut actions);
+            let is_catching_up = self.node.is_catching_up();
+            if is_catching_up != self.handle.snapshot.load().is_catching_up {
+                self.update_snapshot(|snapshot, _| snapshot.is_catching_up = is_catching_up);
+            }
+            if actions.is_empty() {
+                return;
+            }
+            actions.drain(..).for_each(|action| self.perform_action(action));
+            self.apply_operator_changes();
+        }
+    }
+
+    fn perform_action(&mut self, action: Action) {
+        match action {
+            Action::Send { peer, bytes } => {
+                if self.links.get(&peer).is_some_and(|link| link.outbox.push_message(bytes) > MAX_QUEUED_CONTROL_BYTES)
+                {
+                    self.remove_link(peer, "too many control bytes are queued");
+                }
+            }
+            Action::TransfersReady { peer } => {
+                if let Some(link) = self.links.get(&peer) {
+                    link.outbox.transfers_ready.notify_one();
+                }
+            }
+            Action::SetAirTimeShare { peer, share } => {
+                if let Some(link) = self.links.get(&peer) {
+                    link.outbox.set_air_time_share(share);
+                }
+            }
+            Action::CloseLink { peer, reason } => {
+                tracing::warn!(peer = peer.0, reason, "closing the link after a protocol error");
+                self.remove_link(peer, &reason);
+            }
+            Action::PutAdmitted { request, alias } => {
+                let admission = Admission { alias, reporter: self.handle.reporter.clone(), stored: None };
+                self.send_reply(request, Ok(Some(admission)));
+            }
+            Action::Completed { request, result } => self.send_reply(request, result.map(|()| None)),
+            Action::Commit(transaction) => self.commit_transaction(transaction),
+            Action::Load { aliases } => {
+                let handle = self.handle.clone();
+                self.runtime.spawn_blocking(move || {
+                    let items = handle.store.load_items(&aliases);
+                    let items = items.inspect_err(|error| tracing::error!(%error, "cannot load items from the index"));
+                    handle.reporter.report_event(Event::Loaded { items: items.unwrap_or_default() });
+                });
+            }
+            Action::ApplyOperatorRecord(record) => {
+                if let Err(error) = self.assembler.apply_record(&record) {
+                    tracing::error!(%error, "cannot apply an operator record");
+                }
+            }
+        }
+    }
+
+    fn send_reply(&mut self, request: RequestId, result: Result<Option<Admission>, RequestError>) {
+        if let Some(reply) = self.replies.remove(&request) {
+            let _ = reply.send(result);
+        }
+    }
+
+    fn commit_transaction(&self, transaction: Transaction) {
+        let reporter = self.handle.reporter.clone();
+        let [released, returned, deleted] =
+            [&transaction.to_cache, &transaction.to_custody, &transaction.deletions].map(Clone::clone);
+        self.handle.store.commit_transaction(transaction, move |result| {
+            match &result {
+                Ok(()) => reporter.log_events(
+                    (released.iter().map(|alias| NodeEvent::Released { alias }))
+                        .chain(returned.iter().map(|alias| NodeEvent::ReturnedToCustody { alias }))
+                        .chain(deleted.iter().map(|alias| NodeEvent::Deleted { alias })),
+                ),
+                Err(error) => tracing::error!(%error, "cannot commit a transaction"),
+            }
+            reporter.report_event(Event::Committed { is_durable: result.is_ok() });
+        });
+    }
+
+    fn apply_operator_changes(&mut self) {
+        let Changes { fleet, plan } = self.assembler.take_changes();
+        if let Some(fleet) = fleet {
+            let number = self.assembler.get_manifest_number();
+            tracing::info!(manifest_number = number, "applied manifest pages");
+            self.handle.store.set_fleet(fleet.clone());
+            self.update_snapshot(|snapshot, _| (snapshot.fleet, snapshot.manifest_number) = (fleet.clone(), number));
+            self.handle_event(Event::FleetChanged { fleet });
+        }
+        if let Some(plan) = plan {
+            let number = self.assembler.get_plan_number();
+            tracing::info!(plan_number = number, "applied plan pages");
+            self.update_snapshot(|snapshot, _| (snapshot.plan, snapshot.plan_number) = (plan.clone(), number));
+            self.handle_event(Event::PlanChanged { plan });
+        }
+    }
+
+    fn update_snapshot(&self, update: impl FnOnce(&mut Snapshot, Timestamp)) {
+        let mut snapshot = Snapshot::clone(&self.handle.snapshot.load());
+        update(&mut snapshot, self.handle.now());
+        self.handle.snapshot.store(Arc::new(snapshot));
+    }
+}

@@ -1,0 +1,194 @@
+//! The cloneable handle through which the API and the links use a running node.
+
+use std::sync::{Arc, mpsc};
+
+use arc_swap::ArcSwap;
+use cairn_core::alias::{Alias, AliasSet};
+use cairn_core::driver::{Event, Intent, RequestError, RequestId};
+use cairn_core::fleet::{Fleet, NodeId};
+use cairn_core::grid::Position;
+use cairn_core::item::Item;
+use cairn_core::plan::ContactPlan;
+use cairn_core::record::Record;
+use cairn_core::status::{CustodyState, Explanation, Health, Status};
+use cairn_core::{Node, Timestamp};
+use cairn_store::{Store, StoreError};
+use tokio::sync::oneshot;
+
+use crate::clock::Clock;
+use crate::driver::{Command, Driver};
+use crate::event_log::{EventLog, NodeEvent};
+use crate::fleet::Keyring;
+use crate::put::Admission;
+
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    /// The state machine refused the request.
+    #[error(transparent)]
+    Refused(#[from] RequestError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error("the payload could not be read from the client: {0}")]
+    Body(String),
+    #[error("the node is stopping")]
+    Stopping,
+}
+
+/// One link that was or is open.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Pass {
+    pub peer: NodeId,
+    pub opened_at: Timestamp,
+    pub closed_at: Option<Timestamp>,
+}
+
+/// The part of a node's state that can be read without waiting for the state machine.
+#[derive(Clone)]
+pub struct Snapshot {
+    pub fleet: Arc<Fleet>,
+    pub plan: Arc<ContactPlan>,
+    pub manifest_number: u64,
+    pub plan_number: u64,
+    pub is_catching_up: bool,
+    /// The open links and the latest closed ones, in the order in which they opened.
+    pub recent_passes: Vec<Pass>,
+    pub(crate) last_closed_at: Option<Timestamp>,
+}
+
+impl Snapshot {
+    /// Returns `now` while a link is open.
+    pub fn get_last_contact_at(&self, now: Timestamp) -> Option<Timestamp> {
+        if self.recent_passes.iter().any(|pass| pass.closed_at.is_none()) { Some(now) } else { self.last_closed_at }
+    }
+}
+
+/// Reaches the driver's thread and the event log. It holds no [`Store`], so the store's callbacks may own one.
+#[derive(Clone)]
+pub(crate) struct Reporter {
+    pub commands: mpsc::Sender<Command>,
+    pub clock: Arc<Clock>,
+    pub event_log: Arc<EventLog>,
+}
+
+impl Reporter {
+    /// Runs `command` on the driver's thread, after all earlier ones. A stopped driver drops it.
+    pub fn submit_command(&self, command: impl FnOnce(&mut Driver) + Send + 'static) {
+        let _ = self.commands.send(Box::new(command));
+    }
+
+    pub async fn call_driver<T: Send + 'static>(
+        &self,
+        command: impl FnOnce(&mut Driver) -> T + Send + 'static,
+    ) -> Result<T, NodeError> {
+        let (sender, receiver) = oneshot::channel();
+        self.submit_command(|driver| drop(sender.send(command(driver))));
+        receiver.await.map_err(|_| NodeError::Stopping)
+    }
+
+    pub fn report_event(&self, event: Event) {
+        self.submit_command(|driver| driver.handle_event(event));
+    }
+
+    pub fn log_events(&self, events: impl IntoIterator<Item = NodeEvent>) {
+        self.event_log.append(self.clock.now(), events);
+    }
+}
+
+/// The synchronous methods never wait. The asynchronous ones wait for the state machine, except [`Self::run_on_store`].
+#[derive(Clone)]
+pub struct NodeHandle {
+    pub(crate) id: NodeId,
+    pub(crate) reporter: Reporter,
+    pub(crate) snapshot: Arc<ArcSwap<Snapshot>>,
+    pub(crate) store: Store,
+    pub(crate) keyring: Arc<Keyring>,
+}
+
+impl NodeHandle {
+    pub fn id(&self) -> NodeId {
+        self.id
+    }
+
+    pub fn now(&self) -> Timestamp {
+        self.reporter.clock.now()
+    }
+
+    pub fn get_snapshot(&self) -> Arc<Snapshot> {
+        self.snapshot.load_full()
+    }
+
+    /// For reads, which may block. The store itself reports any corruption that they find to the state machine.
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
+    /// Runs `operation` on the blocking threads of the current runtime.
+    pub async fn run_on_store<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&Store) -> T + Send + 'static,
+    ) -> Result<T, NodeError> {
+        let store = self.store.clone();
+        tokio::task::spawn_blocking(move || operation(&store)).await.map_err(|error| match error.try_into_panic() {
+            Ok(panic) => std::panic::resume_unwind(panic),
+            Err(_) => NodeError::Stopping,
+        })
+    }
+
+    pub fn pin_items(&self, aliases: AliasSet) {
+        self.reporter.report_event(Event::Pinned { aliases });
+    }
+
+    pub async fn declare_intent(&self, intent: Intent) -> Result<(), NodeError> {
+        self.submit_request(|request| Event::IntentDeclared { request, intent }).await.map(drop)
+    }
+
+    pub async fn withdraw_intent(&self, name: String) -> Result<(), NodeError> {
+        self.submit_request(|request| Event::IntentWithdrawn { request, name }).await.map(drop)
+    }
+
+    pub async fn report_position(&self, position: Position) -> Result<(), NodeError> {
+        self.submit_request(move |request| Event::PositionReported { request, position }).await.map(drop)
+    }
+
+    pub async fn publish_operator_records(&self, records: Vec<Record>) -> Result<(), NodeError> {
+        self.submit_request(|request| Event::OperatorRecordsPublished { request, records }).await.map(drop)
+    }
+
+    pub async fn get_status(&self) -> Result<Status, NodeError> {
+        self.inspect_node(Node::get_status).await
+    }
+
+    pub async fn get_custody_state(&self, alias: Alias) -> Result<CustodyState, NodeError> {
+        self.inspect_node(move |node| node.get_custody_state(alias)).await
+    }
+
+    pub async fn list_intents(&self) -> Result<Vec<Intent>, NodeError> {
+        self.inspect_node(|node| node.list_intents()).await
+    }
+
+    pub async fn list_fleet_health(&self) -> Result<Vec<(NodeId, Health)>, NodeError> {
+        self.inspect_node(|node| node.list_fleet_health()).await
+    }
+
+    pub async fn explain_item(&self, item: Arc<Item>) -> Result<Explanation, NodeError> {
+        let now = self.now();
+        self.inspect_node(move |node| node.explain_item(now, &item)).await
+    }
+
+    pub(crate) async fn inspect_node<T: Send + 'static>(
+        &self,
+        inspect: impl FnOnce(&mut Node) -> T + Send + 'static,
+    ) -> Result<T, NodeError> {
+        self.reporter.call_driver(|driver| inspect(&mut driver.node)).await
+    }
+
+    /// Returns an [`Admission`] for an admitted put, and `None` for any other request that succeeds.
+    pub(crate) async fn submit_request(
+        &self,
+        build_event: impl FnOnce(RequestId) -> Event + Send + 'static,
+    ) -> Result<Option<Admission>, NodeError> {
+        let (sender, receiver) = oneshot::channel();
+        self.reporter.submit_command(|driver| driver.start_request(build_event, sender));
+        Ok(receiver.await.map_err(|_| NodeError::Stopping)??)
+    }
+}

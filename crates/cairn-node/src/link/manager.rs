@@ -1,0 +1,319 @@
+//! Opens links: dials on the plan's schedule, sends beacons outside it, and accepts connections.
+//!
+//! Of each pair, one node is the dialer. During a contact it dials afresh until a link opens, because the
+//! retransmission timer of an old dial has backed off. The other node sends beacons then, so one right clock is enough.
+//! The dialer also sends slow beacons at all times, which the other node answers, so no right clock is needed at all.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use cairn_core::Timestamp;
+use cairn_core::fleet::{NodeId, Role};
+use cairn_core::plan::Contact;
+use quinn::{Connection, Endpoint, EndpointConfig, Incoming, TokioRuntime};
+use quinn_proto::RandomConnectionIdGenerator;
+use tokio::sync::mpsc;
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::error::Elapsed;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::Link;
+use super::outbox::Outbox;
+use super::profile::LinkProfile;
+use super::sender::compute_read_ahead_bytes;
+use super::socket::{Beacon, BeaconSocket};
+use super::tls::{TlsConfigs, authenticate_connection};
+use crate::handle::{NodeHandle, Snapshot};
+
+/// Every packet carries one, so the default of 8 bytes would cost 0.3% of the link.
+const CONNECTION_ID_BYTES: usize = 4;
+/// The dialer sends beacons for this long before a contact, in case the link opens early.
+const CONTACT_LEAD_MS: i64 = 5000;
+/// The interval of beacons to all peers while links open on schedule, and while they do not.
+const SLOW_SWEEP_INTERVAL_MS: i64 = 60_000;
+const FAST_SWEEP_INTERVAL_MS: i64 = 8000;
+const MIN_REAL_INTERVAL: Duration = Duration::from_millis(100);
+/// Keeps the first packet of a dial from arriving just before the link opens.
+const START_MARGIN: Duration = Duration::from_millis(1);
+const MAX_HANDSHAKE_COUNT: usize = 4096;
+const CLOSE_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// The latest dial or beacon to one peer.
+#[derive(Default)]
+struct Attempt {
+    next_beacon_at: Option<Instant>,
+    next_dial_at: Option<Instant>,
+    dial: Option<AbortHandle>,
+    dial_count: u32,
+}
+
+pub struct LinkManager {
+    handle: NodeHandle,
+    /// The fleet and plan against which the open links were last checked.
+    snapshot: Arc<Snapshot>,
+    /// By name. If present, it replaces the addresses of the manifest.
+    address_overrides: Option<BTreeMap<String, SocketAddr>>,
+    tls: TlsConfigs,
+    endpoint: Endpoint,
+    socket: Arc<BeaconSocket>,
+    beacons: mpsc::Receiver<Beacon>,
+    addresses: BTreeMap<NodeId, SocketAddr>,
+    planned_peers: BTreeSet<NodeId>,
+    links: HashMap<NodeId, Arc<Link>>,
+    attempts: HashMap<NodeId, Attempt>,
+    handshakes: JoinSet<Result<Connection>>,
+    link_tasks: JoinSet<Arc<Link>>,
+    swept_at: Option<Instant>,
+    was_last_link_scheduled: bool,
+}
+
+impl LinkManager {
+    /// Must be called in the context of the runtime that will run it.
+    pub fn new(
+        handle: NodeHandle,
+        socket: UdpSocket,
+        tls: TlsConfigs,
+        address_overrides: Option<BTreeMap<String, SocketAddr>>,
+    ) -> io::Result<Self> {
+        let (socket, beacons) = BeaconSocket::new(socket)?;
+        let mut config = EndpointConfig::default();
+        config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(CONNECTION_ID_BYTES)));
+        let server_config = Some(tls.server.clone());
+        let mut manager = Self {
+            snapshot: handle.get_snapshot(),
+            handle,
+            address_overrides,
+            tls,
+            endpoint: Endpoint::new_with_abstract_socket(
+                config,
+                server_config,
+                socket.clone(),
+                Arc::new(TokioRuntime),
+            )?,
+            socket,
+            beacons,
+            addresses: BTreeMap::new(),
+            planned_peers: BTreeSet::new(),
+            links: HashMap::new(),
+            attempts: HashMap::new(),
+            handshakes: JoinSet::new(),
+            link_tasks: JoinSet::new(),
+            swept_at: None,
+            was_last_link_scheduled: true,
+        };
+        manager.index_peers();
+        Ok(manager)
+    }
+
+    pub async fn run_until(mut self, stop: impl Future) {
+        let (mut stop, mut clock_changes) = (pin!(stop), self.handle.reporter.clock.subscribe());
+        let mut wake_at = Instant::now() + START_MARGIN;
+        loop {
+            tokio::select! {
+                _ = &mut stop => break,
+                () = sleep_until(wake_at) => wake_at = self.follow_schedule(),
+                _ = clock_changes.changed() => wake_at = Instant::now(),
+                Some(incoming) = self.endpoint.accept() => self.accept_connection(incoming),
+                Some(beacon) = self.beacons.recv() => self.handle_beacon(&beacon),
+                Some(Ok(result)) = self.handshakes.join_next() => {
+                    if let Err(error) = result.and_then(|connection| self.open_link(connection)) {
+                        if !error.is::<Elapsed>() && error.downcast_ref() != Some(&quinn::ConnectionError::TimedOut) {
+                            tracing::warn!(%error, "handshake failed");
+                        }
+                        wake_at = Instant::now();
+                    }
+                }
+                Some(Ok(link)) = self.link_tasks.join_next() => {
+                    self.links.retain(|_, current| !Arc::ptr_eq(current, &link));
+                    wake_at = Instant::now();
+                }
+            }
+        }
+        self.endpoint.close(0u32.into(), b"the node is stopping");
+        let _ =
+            timeout(CLOSE_TIMEOUT, async { tokio::join!(self.link_tasks.join_all(), self.endpoint.wait_idle()) }).await;
+    }
+
+    /// Makes the attempts that are due, and returns when to run again.
+    fn follow_schedule(&mut self) -> Instant {
+        self.refresh_snapshot();
+        let (clock, node, plan) = (self.handle.reporter.clock.clone(), self.handle.id, self.snapshot.plan.clone());
+        let (now, real_now) = (clock.now(), Instant::now());
+        // Running at least once a second also catches steps of the machine's clock, and new plans.
+        let mut wake_at = self.sweep_peers(now).min(real_now + Duration::from_secs(1));
+        let horizon = now + CONTACT_LEAD_MS + (clock.speed() * 1000.0) as i64;
+        for contact in plan.iter_contacts(node, now, horizon) {
+            let (peer, wait_ms) = (contact.get_peer(node), contact.start_at - now);
+            let is_covered = |link: &Arc<Link>| link.contact.is_none_or(|linked| linked.end_at > contact.start_at);
+            if self.links.get(&peer).is_some_and(is_covered) {
+                continue;
+            }
+            let is_dialer = self.is_dialer(peer);
+            // The other node's first beacon leaves the dialer time for its first dial.
+            let first_attempt_ms = if is_dialer { wait_ms - CONTACT_LEAD_MS } else { wait_ms + 1000 };
+            for delay_ms in [first_attempt_ms, wait_ms].into_iter().filter(|delay_ms| *delay_ms > 0) {
+                wake_at = wake_at.min(real_now + clock.to_real_duration(delay_ms) + START_MARGIN);
+            }
+            let next_at = match (is_dialer && wait_ms <= 0, first_attempt_ms <= 0) {
+                (true, _) => self.dial_peer(peer),
+                (false, true) => self.addresses.get(&peer).copied().and_then(|address| self.send_beacon(peer, address)),
+                (false, false) => None,
+            };
+            wake_at = wake_at.min(next_at.unwrap_or(wake_at));
+        }
+        wake_at
+    }
+
+    /// Sends a beacon to every peer that this node dials, if that is due. Returns when it is next due.
+    fn sweep_peers(&mut self, now: Timestamp) -> Instant {
+        let Snapshot { fleet, plan, .. } = &*self.snapshot;
+        let has_next_contact = plan.iter_contacts(self.handle.id, now, now + fleet.cycle_ms).next().is_some();
+        let is_plan_trusted = has_next_contact && self.was_last_link_scheduled;
+        let interval_ms = if is_plan_trusted { SLOW_SWEEP_INTERVAL_MS } else { FAST_SWEEP_INTERVAL_MS };
+        let interval = self.handle.reporter.clock.to_real_duration(interval_ms).max(MIN_REAL_INTERVAL);
+        if let Some(swept_at) = self.swept_at.filter(|swept_at| swept_at.elapsed() < interval) {
+            return swept_at + interval;
+        }
+        for (peer, address) in &self.addresses {
+            let is_relay = fleet.get_role(*peer) != Some(Role::Robot);
+            let is_candidate = self.planned_peers.contains(peer) || (is_relay && !is_plan_trusted);
+            if is_candidate && self.is_dialer(*peer) && !self.links.contains_key(peer) {
+                self.socket.send_beacon(self.handle.id, *address);
+            }
+        }
+        *self.swept_at.insert(Instant::now()) + interval
+    }
+
+    /// Sends at most one beacon a second to `peer`. Returns when the next is due.
+    fn send_beacon(&mut self, peer: NodeId, address: SocketAddr) -> Option<Instant> {
+        let attempt = self.attempts.entry(peer).or_default();
+        if attempt.next_beacon_at <= Some(Instant::now()) {
+            self.socket.send_beacon(self.handle.id, address);
+            let interval = self.handle.reporter.clock.to_real_duration(1000).max(MIN_REAL_INTERVAL);
+            attempt.next_beacon_at = Some(Instant::now() + interval);
+        }
+        attempt.next_beacon_at
+    }
+
+    fn handle_beacon(&mut self, &Beacon { sender, source }: &Beacon) {
+        if sender == self.handle.id || self.snapshot.fleet.get_role(sender).is_none() {
+            return;
+        }
+        if !self.is_dialer(sender) {
+            self.send_beacon(sender, source);
+        } else if !self.links.contains_key(&sender) {
+            self.dial_peer(sender);
+        }
+    }
+
+    /// A node without an address dials. Otherwise robots dial satellites and stations, satellites dial stations, and
+    /// within a role the lower id dials.
+    fn is_dialer(&self, peer: NodeId) -> bool {
+        let get_rank = |node| (self.addresses.contains_key(&node), self.snapshot.fleet.get_role(node), node);
+        let (mut own_rank, peer_rank) = (get_rank(self.handle.id), get_rank(peer));
+        // The overrides need not list this node, and the emulator gives every node an address.
+        own_rank.0 |= self.address_overrides.is_some();
+        own_rank < peer_rank
+    }
+
+    /// Starts a dial, unless the last one is running or too recent. Returns when to call again; a dial that fails also
+    /// causes a call.
+    fn dial_peer(&mut self, peer: NodeId) -> Option<Instant> {
+        let (address, attempt) = (*self.addresses.get(&peer)?, self.attempts.entry(peer).or_default());
+        if attempt.dial.as_ref().is_some_and(|dial| !dial.is_finished()) {
+            return None;
+        } else if attempt.next_dial_at > Some(Instant::now()) {
+            return attempt.next_dial_at;
+        }
+        let (_, profile) = self.find_profile(Some(peer), address);
+        let (attempt, mut answer_timeout) = (self.attempts.entry(peer).or_default(), profile.get_dial_timeout());
+        attempt.next_dial_at = Some(Instant::now() + answer_timeout);
+        attempt.dial_count += 1;
+        // A link that is much slower than published answers only these.
+        if attempt.dial_count.is_multiple_of(4) {
+            answer_timeout *= 4;
+        }
+        let (endpoint, mut config) = (self.endpoint.clone(), self.tls.client.clone());
+        config.transport_config(profile.build_transport_config(true));
+        attempt.dial = Some(self.handshakes.spawn(async move {
+            let mut connecting = endpoint.connect_with(config, address, &crate::fleet::get_server_name(peer))?;
+            timeout(answer_timeout, connecting.handshake_data()).await??;
+            Ok(connecting.await?)
+        }));
+        None
+    }
+
+    fn accept_connection(&mut self, incoming: Incoming) {
+        if self.handshakes.len() >= MAX_HANDSHAKE_COUNT {
+            return incoming.ignore();
+        }
+        // The source address only selects timers and buffer sizes. The certificate decides who the peer is.
+        let source = incoming.remote_address();
+        let likely_peer = self.addresses.iter().find(|(_, address)| **address == source).map(|(peer, _)| *peer);
+        let mut config = self.tls.server.clone();
+        config.transport_config(self.find_profile(likely_peer, source).1.build_transport_config(false));
+        self.handshakes.spawn(async move { Ok(incoming.accept_with(Arc::new(config))?.await?) });
+    }
+
+    fn find_profile(&self, peer: Option<NodeId>, address: SocketAddr) -> (Option<Contact>, LinkProfile) {
+        let (node, clock) = (self.handle.id, &self.handle.reporter.clock);
+        let contact = peer.and_then(|peer| self.snapshot.plan.find_nearest_contact(node, peer, clock.now()));
+        (contact.copied(), LinkProfile::new(contact, node, clock.speed(), address.ip().to_canonical().is_ipv4()))
+    }
+
+    fn open_link(&mut self, connection: Connection) -> Result<()> {
+        let peer = authenticate_connection(&connection, &self.handle.keyring)
+            .inspect_err(|error| connection.close(0u32.into(), error.to_string().as_bytes()))?;
+        anyhow::ensure!(peer != self.handle.id, "the peer presented this node's own certificate");
+        self.refresh_snapshot();
+        let (contact, profile) = self.find_profile(Some(peer), connection.remote_address());
+        self.was_last_link_scheduled = contact.is_some_and(|contact| {
+            (contact.start_at - CONTACT_LEAD_MS..contact.end_at + CONTACT_LEAD_MS).contains(&self.handle.now())
+        });
+        let outbox = Outbox::new(compute_read_ahead_bytes(&profile));
+        let link = Arc::new(Link { peer, outbox, connection, contact, profile });
+        self.links.insert(peer, link.clone());
+        let (handle, opened_link) = (self.handle.clone(), link.clone());
+        handle.reporter.submit_command(|driver| driver.open_link(opened_link));
+        self.link_tasks.spawn(async move {
+            link.carry_traffic(&handle).await;
+            link
+        });
+        Ok(())
+    }
+
+    /// After a new manifest or plan, closes each link whose peer is no longer allowed, or whose rates have changed.
+    fn refresh_snapshot(&mut self) {
+        let previous = std::mem::replace(&mut self.snapshot, self.handle.get_snapshot());
+        if Arc::ptr_eq(&previous.fleet, &self.snapshot.fleet) && Arc::ptr_eq(&previous.plan, &self.snapshot.plan) {
+            return;
+        }
+        self.index_peers();
+        for link in self.links.values() {
+            if let Err(error) = authenticate_connection(&link.connection, &self.handle.keyring) {
+                link.close(&error.to_string());
+            } else if let (Some(_), profile) = self.find_profile(Some(link.peer), link.connection.remote_address())
+                && profile != link.profile
+            {
+                link.close("the plan changed the contact");
+            }
+        }
+    }
+
+    fn index_peers(&mut self) {
+        let (Snapshot { fleet, plan, .. }, node) = (&*self.snapshot, self.handle.id);
+        let members = fleet.nodes.iter().zip((0..).map(NodeId)).filter(|(member, _)| !member.is_revoked);
+        let addresses = members.filter_map(|(member, id)| match &self.address_overrides {
+            Some(overrides) => Some((id, *overrides.get(&member.name)?)),
+            None => Some((id, self.handle.keyring.get_address(id)?)),
+        });
+        self.addresses = addresses.collect();
+        let contacts = plan.iter_contacts(node, Timestamp::MIN, Timestamp::MAX);
+        self.planned_peers = contacts.map(|contact| contact.get_peer(node)).collect();
+    }
+}

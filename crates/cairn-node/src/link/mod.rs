@@ -1,0 +1,82 @@
+//! QUIC links between nodes: one connection per pass. docs/transport.md describes the protocol.
+//!
+//! Each side opens two unidirectional streams. The first carries control messages and has priority; the second carries
+//! payload frames in the order in which the state machine released them.
+
+mod manager;
+mod outbox;
+mod pacer;
+mod profile;
+mod receiver;
+mod sender;
+mod socket;
+mod tls;
+
+use std::sync::Arc;
+
+use cairn_core::fleet::NodeId;
+use cairn_core::plan::Contact;
+pub(crate) use manager::LinkManager;
+use outbox::Outbox;
+use profile::LinkProfile;
+use quinn::Connection;
+pub(crate) use tls::TlsConfigs;
+
+use crate::handle::NodeHandle;
+
+/// One of these two bytes precedes every chunk of a transfer but the first.
+const CHUNK_FOLLOWS: u8 = 1;
+/// The sender could not read the rest of the range. The next frame follows.
+const TRANSFER_ABORTED: u8 = 0;
+
+/// An established, authenticated connection.
+pub(crate) struct Link {
+    pub peer: NodeId,
+    pub outbox: Outbox,
+    connection: Connection,
+    /// The pair's contact that was nearest in time when the link opened.
+    contact: Option<Contact>,
+    profile: LinkProfile,
+}
+
+impl Link {
+    pub fn close(&self, reason: &str) {
+        if self.connection.close_reason().is_none() {
+            self.connection.close(0u32.into(), reason.as_bytes());
+        }
+    }
+
+    /// Carries traffic until the connection closes or fails.
+    async fn carry_traffic(self: &Arc<Self>, handle: &NodeHandle) {
+        let peer_name = handle.get_snapshot().fleet.nodes.get(self.peer.index()).map(|member| member.name.clone());
+        tracing::info!(peer = peer_name, "link opened");
+        let send = async {
+            let Err(error) = tokio::select! {
+                result = sender::write_bursts(self) => result,
+                result = sender::read_transfers(self, handle) => result,
+                error = self.connection.closed() => Err(error.into()),
+            };
+            self.close(&error.to_string());
+        };
+        // The receiver is never cancelled, because it stores the verified prefix of an interrupted transfer.
+        tokio::join!(send, receiver::receive_streams(self, handle));
+
+        let link = self.clone();
+        handle.reporter.submit_command(move |driver| {
+            if driver.is_current(&link) {
+                driver.close_link(link.peer, "");
+            }
+        });
+        let stats = self.connection.stats();
+        tracing::info!(
+            peer = peer_name,
+            reason = self.connection.close_reason().map(|reason| reason.to_string()),
+            sent_bytes = stats.udp_tx.bytes,
+            received_bytes = stats.udp_rx.bytes,
+            sent_packet_count = stats.path.sent_packets,
+            lost_packet_count = stats.path.lost_packets,
+            rtt_ms = stats.path.rtt.as_millis() as u64,
+            "link closed"
+        );
+    }
+}

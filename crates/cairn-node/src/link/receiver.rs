@@ -1,0 +1,186 @@
+//! The receiving side of a link: control messages go to the driver, and payloads to the store.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use anyhow::{Result, bail, ensure};
+use cairn_core::driver::{Event, MAX_MESSAGE_BYTES};
+use cairn_core::fleet::NodeId;
+use cairn_core::frame::{FRAME_PREFIX_BYTES, Frame};
+use cairn_core::item::CHUNK_BYTES;
+use cairn_store::{ReceptionWriter, StoreError, StoredPayload};
+use quinn::RecvStream;
+use tokio::io::AsyncReadExt;
+use tokio::sync::Semaphore;
+
+use super::{CHUNK_FOLLOWS, Link, TRANSFER_ABORTED};
+use crate::emulation::get_real_time_us;
+use crate::event_log::NodeEvent;
+use crate::handle::NodeHandle;
+
+/// Chunks go to a blocking thread in blocks of this much real air time, within the size limit.
+const BLOCK_DURATION_S: f64 = 0.02;
+const MAX_BLOCK_BYTES: usize = 512 << 10;
+/// What the smallest message counts against a link's limit of bytes that wait for the driver.
+const MIN_MESSAGE_COST_BYTES: usize = 16 << 10;
+
+/// Returns when the connection has closed. A protocol error closes it.
+pub async fn receive_streams(link: &Arc<Link>, handle: &NodeHandle) {
+    let close_link = |Err(error): Result<Infallible>| {
+        if link.connection.close_reason().is_none() {
+            tracing::warn!(peer = link.peer.0, %error, "closing the link after invalid input");
+            link.close(&error.to_string());
+        }
+    };
+    let Ok(control) = link.connection.accept_uni().await else { return };
+    tokio::join!(async { close_link(receive_messages(link, handle, control).await) }, async {
+        close_link(receive_payloads(link, handle).await);
+    });
+}
+
+async fn receive_messages(link: &Arc<Link>, handle: &NodeHandle, mut stream: RecvStream) -> Result<Infallible> {
+    let queue_limit = Arc::new(Semaphore::new(MAX_MESSAGE_BYTES));
+    loop {
+        let length = stream.read_u32().await? as usize;
+        ensure!(length <= MAX_MESSAGE_BYTES, "message length {length} exceeds the limit of {MAX_MESSAGE_BYTES} bytes");
+        let permit = queue_limit.clone().acquire_many_owned(length.max(MIN_MESSAGE_COST_BYTES) as u32).await?;
+        let mut bytes = vec![0; length];
+        stream.read_exact(&mut bytes).await?;
+        let link = link.clone();
+        handle.reporter.submit_command(move |driver| {
+            if driver.is_current(&link) {
+                driver.handle_event(Event::Message { peer: link.peer, bytes: bytes.into() });
+            }
+            drop(permit);
+        });
+    }
+}
+
+async fn receive_payloads(link: &Link, handle: &NodeHandle) -> Result<Infallible> {
+    let block_bytes = ((link.profile.receive_rate * BLOCK_DURATION_S) as usize).clamp(1, MAX_BLOCK_BYTES);
+    let mut stream = link.connection.accept_uni().await?;
+    let mut first_payload = Some(NodeEvent::FirstPayloadReceived { peer: link.peer });
+    loop {
+        let mut prefix = [0; FRAME_PREFIX_BYTES];
+        stream.read_exact(&mut prefix).await?;
+        let mut body = vec![0; Frame::get_body_bytes(prefix)?];
+        stream.read_exact(&mut body).await?;
+        let frame = Frame::decode(&body)?;
+        let first_byte = stream.read_u8().await?;
+        handle.reporter.log_events(first_payload.take());
+
+        let mut reception = Reception::new(handle.clone(), link.peer, frame, first_byte);
+        loop {
+            let has_more = reception.read_block(&mut stream, block_bytes).await;
+            if !matches!(has_more, Ok(true)) {
+                handle.run_on_store(|_| reception.finish()).await?;
+                has_more?;
+                break;
+            }
+            let write_block = |_: &_| {
+                reception.writer = Some(reception.write_block());
+                reception
+            };
+            reception = handle.run_on_store(write_block).await?;
+        }
+    }
+}
+
+/// One incoming transfer. If the store refuses it, its bytes are still read, and dropped.
+struct Reception {
+    handle: NodeHandle,
+    peer: NodeId,
+    frame: Frame,
+    /// `None` before the first block.
+    writer: Option<Result<ReceptionWriter, StoreError>>,
+    block: Vec<u8>,
+    received_bytes: usize,
+    first_byte_real_us: i64,
+    last_byte_real_us: i64,
+}
+
+impl Reception {
+    fn new(handle: NodeHandle, peer: NodeId, frame: Frame, first_byte: u8) -> Self {
+        let (block, first_byte_real_us) = (vec![first_byte], get_real_time_us());
+        let last_byte_real_us = first_byte_real_us;
+        Self { handle, peer, frame, writer: None, block, received_bytes: 1, first_byte_real_us, last_byte_real_us }
+    }
+
+    /// Reads whole chunks until the block has `block_bytes`. Returns whether the transfer continues after them.
+    async fn read_block(&mut self, stream: &mut RecvStream, block_bytes: usize) -> Result<bool> {
+        let (chunk_bytes, range_bytes) = (CHUNK_BYTES as usize, self.frame.range.len());
+        self.block.reserve_exact(block_bytes.next_multiple_of(chunk_bytes).min(range_bytes) - self.block.len());
+        while self.received_bytes < range_bytes {
+            if self.received_bytes.is_multiple_of(chunk_bytes) {
+                if self.block.len() >= block_bytes {
+                    return Ok(true);
+                }
+                match stream.read_u8().await? {
+                    CHUNK_FOLLOWS => {}
+                    TRANSFER_ABORTED => break,
+                    marker => bail!("chunk marker {marker} is neither {TRANSFER_ABORTED} nor {CHUNK_FOLLOWS}"),
+                }
+            }
+            let chunk_end = (self.received_bytes + 1).next_multiple_of(chunk_bytes).min(range_bytes);
+            while self.received_bytes < chunk_end {
+                let mut rest = (&mut *stream).take((chunk_end - self.received_bytes) as u64);
+                let read_bytes = rest.read_buf(&mut self.block).await?;
+                ensure!(read_bytes > 0, "the payload stream ended inside a chunk");
+                self.received_bytes += read_bytes;
+            }
+            self.last_byte_real_us = get_real_time_us();
+        }
+        Ok(false)
+    }
+
+    fn begin_writer(&self) -> Result<ReceptionWriter, StoreError> {
+        let (handle, mut frame) = (&self.handle, self.frame.clone());
+        frame.envelope.verify(&handle.get_snapshot().fleet, &*handle.keyring)?;
+        frame.envelope = frame.envelope.with_stamp(handle.now());
+        handle.store.begin_reception(frame)
+    }
+
+    fn write_block(&mut self) -> Result<ReceptionWriter, StoreError> {
+        let mut writer = self.writer.take().unwrap_or_else(|| self.begin_writer());
+        // After an error the writer ignores further bytes, and `finish` stores the verified prefix.
+        if let Ok(writer) = &mut writer
+            && let Err(error) = writer.write_bytes(&self.block)
+        {
+            tracing::debug!(%error, "cannot write a received block");
+        }
+        self.block.clear();
+        writer
+    }
+
+    /// Writes the last block, and reports the result when it is durable.
+    fn finish(mut self) {
+        let (writer, alias) = (self.write_block(), self.frame.envelope.alias());
+        let Self { handle: NodeHandle { reporter, .. }, peer, first_byte_real_us, last_byte_real_us, .. } = self;
+        let report_result = move |result: Result<StoredPayload, StoreError>| match result {
+            Ok(stored) => {
+                reporter.log_events([NodeEvent::RangeStored {
+                    peer,
+                    id_prefix: stored.item.id_prefix,
+                    alias,
+                    range: stored.range.clone(),
+                    is_complete: stored.is_complete,
+                    is_duplicate: stored.duplicate_bytes as usize == stored.range.len(),
+                    first_byte_real_us,
+                    last_byte_real_us,
+                }]);
+                reporter.report_event(stored.into_event(Some(peer)));
+            }
+            Err(error) => {
+                // A length mismatch is the end of a pass inside the first chunk.
+                if !matches!(error, StoreError::LengthMismatch { .. }) {
+                    tracing::warn!(peer = peer.0, %alias, %error, "cannot store a transfer");
+                }
+                reporter.report_event(Event::StoreFailed { alias, sender: Some(peer) });
+            }
+        };
+        match writer {
+            Ok(writer) => writer.finish(report_result),
+            Err(error) => report_result(Err(error)),
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! The sending side of a link: a reader that fills the outbox from the store, and a paced writer that drains it.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use bytes::Bytes;
+use cairn_core::driver::Transfer;
+use cairn_store::{PayloadReader, Store, StoreError};
+
+use super::pacer::Pacer;
+use super::profile::FixedWindow;
+use super::{CHUNK_FOLLOWS, Link, TRANSFER_ABORTED};
+use crate::handle::NodeHandle;
+
+const MAX_READ_AHEAD_BYTES: usize = 2 << 20;
+/// The resolution of the runtime's timer. A shorter delay stays in the pacer as debt.
+const MIN_SLEEP: Duration = Duration::from_millis(1);
+
+pub async fn write_bursts(link: &Link) -> Result<Infallible> {
+    let Link { connection, outbox, profile, .. } = link;
+    let (mut control, mut payload) = (connection.open_uni().await?, connection.open_uni().await?);
+    control.set_priority(1)?;
+    let window = connection.congestion_state().into_any().downcast::<FixedWindow>();
+    let window = window.expect("every transport configuration has a fixed window");
+    let mut pacer = Pacer::new(*profile, Instant::now(), connection.stats());
+    loop {
+        outbox.wait_for_data().await;
+        let stats = connection.stats();
+        pacer.air_time_share = outbox.get_air_time_share();
+        let delay = pacer.compute_delay(Instant::now(), stats);
+        if delay >= MIN_SLEEP || pacer.is_stalled() {
+            // The rate can rise during the sleep, with a new air time share.
+            tokio::time::sleep(delay.clamp(MIN_SLEEP, profile.scale_duration(250, 50))).await;
+            continue;
+        }
+        window.set_bytes(profile.compute_window_bytes(pacer.get_rate(), stats.path.min_rtt));
+        let mut burst = outbox.pop_burst(pacer.get_burst_bytes());
+        control.write_all_chunks(&mut burst.control).await?;
+        payload.write_all_chunks(&mut burst.payload).await?;
+        pacer.record_write(burst.byte_count);
+    }
+}
+
+/// Returns the payload bytes to keep queued: enough to cover a poll of the state machine and a disk read, and no more,
+/// because a queued transfer can no longer be overtaken by a better one.
+pub fn compute_read_ahead_bytes(profile: &super::LinkProfile) -> usize {
+    ((profile.send_rate * profile.scale_duration(500, 60).as_secs_f64()) as usize).min(MAX_READ_AHEAD_BYTES)
+}
+
+pub async fn read_transfers(link: &Arc<Link>, handle: &NodeHandle) -> Result<Infallible> {
+    loop {
+        link.outbox.transfers_ready.notified().await;
+        loop {
+            let (unsent_bytes, credit_bytes) = (link.outbox.wait_for_space().await, link.outbox.read_ahead_bytes);
+            let polled_link = link.clone();
+            let poll = handle.reporter.call_driver(move |driver| {
+                driver.poll_transfers(&polled_link, credit_bytes as u64, unsent_bytes as u64)
+            });
+            let transfers = poll.await?;
+            if transfers.is_empty() {
+                break;
+            }
+            for transfer in transfers {
+                let mut remainder = Some(TransferReader::new(transfer));
+                while let Some(reader) = remainder {
+                    link.outbox.wait_for_space().await;
+                    let link = link.clone();
+                    remainder = handle.run_on_store(move |store| reader.queue_block(store, &link)).await?;
+                }
+            }
+        }
+    }
+}
+
+struct TransferReader {
+    transfer: Transfer,
+    /// `None` until the frame is queued.
+    payload: Option<PayloadReader>,
+    remaining_bytes: usize,
+}
+
+impl TransferReader {
+    fn new(transfer: Transfer) -> Self {
+        Self { remaining_bytes: transfer.range.len(), transfer, payload: None }
+    }
+
+    /// Queues at least one chunk and about half the read-ahead. Returns `None` at the end of the transfer.
+    fn queue_block(mut self, store: &Store, link: &Link) -> Option<Self> {
+        let target_bytes = self.remaining_bytes.saturating_sub(link.outbox.read_ahead_bytes / 2 + 1);
+        while self.remaining_bytes > target_bytes {
+            match self.read_chunk(store) {
+                Ok([prefix, chunk]) => {
+                    self.remaining_bytes -= chunk.len();
+                    link.outbox.push_payload([prefix, chunk]);
+                }
+                Err(error) => {
+                    tracing::warn!(%error, alias = %self.transfer.item.alias, "skipping an unreadable transfer");
+                    if self.payload.is_some() {
+                        link.outbox.push_payload([Bytes::from_static(&[TRANSFER_ABORTED])]);
+                    }
+                    return None;
+                }
+            }
+        }
+        (self.remaining_bytes > 0).then_some(self)
+    }
+
+    /// Returns what precedes the next chunk on the stream, and the chunk.
+    fn read_chunk(&mut self, store: &Store) -> Result<[Bytes; 2], StoreError> {
+        let Transfer { item, range, class, .. } = &self.transfer;
+        let read_next = |payload: &mut PayloadReader| payload.read_chunk()?.ok_or(StoreError::NotHeld(item.alias));
+        if let Some(payload) = &mut self.payload {
+            return Ok([Bytes::from_static(&[CHUNK_FOLLOWS]), read_next(payload)?]);
+        }
+        let mut payload = store.open_payload(item.alias, range.clone())?;
+        let chunk = read_next(&mut payload)?;
+        Ok([self.payload.insert(payload).to_frame(*class).encode(), chunk])
+    }
+}

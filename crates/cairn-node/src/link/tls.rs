@@ -1,0 +1,70 @@
+//! Mutual TLS between the nodes of one fleet.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use cairn_core::fleet::NodeId;
+use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use quinn::rustls::client::Resumption;
+use quinn::rustls::pki_types::{CertificateDer, UnixTime};
+use quinn::rustls::server::WebPkiClientVerifier;
+use quinn::rustls::time_provider::TimeProvider;
+use quinn::rustls::{self, RootCertStore};
+
+use crate::fleet::{Credentials, Keyring};
+
+/// The versions of the link protocol, most preferred first. A handshake without a common one fails.
+const PROTOCOL_VERSIONS: [&[u8]; 1] = [b"cairn/1"];
+
+/// Checks certificates at 2030-01-01, so that no clock can fail a handshake. The manifest revokes certificates.
+#[derive(Debug)]
+struct FixedTime;
+
+impl TimeProvider for FixedTime {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::since_unix_epoch(Duration::from_secs(1_893_456_000)))
+    }
+}
+
+pub struct TlsConfigs {
+    pub client: quinn::ClientConfig,
+    pub server: quinn::ServerConfig,
+}
+
+impl TlsConfigs {
+    /// Session tickets and address tokens are off: they would cost bytes on every pass, and a pair rarely meets twice.
+    pub fn new(Credentials { certificate, ca_certificate, private_key }: Credentials) -> Result<Self> {
+        #[expect(deprecated, reason = "post-quantum key shares would add over 2 KB to the handshake of every pass")]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let mut roots = RootCertStore::empty();
+        roots.add(ca_certificate)?;
+        let roots = Arc::new(roots);
+
+        let mut client = rustls::ClientConfig::builder_with_details(provider.clone(), Arc::new(FixedTime))
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_root_certificates(roots.clone())
+            .with_client_auth_cert(vec![certificate.clone()], private_key.clone_key())?;
+        client.alpn_protocols = PROTOCOL_VERSIONS.map(Vec::from).into();
+        client.resumption = Resumption::disabled();
+
+        let mut server = rustls::ServerConfig::builder_with_details(provider.clone(), Arc::new(FixedTime))
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider).build()?)
+            .with_single_cert(vec![certificate], private_key)?;
+        server.alpn_protocols.clone_from(&client.alpn_protocols);
+        server.send_tls13_tickets = 0;
+
+        let mut server = quinn::ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(server)?));
+        server.migration(false).validation_token.sent(0);
+        server.max_incoming(4096).incoming_buffer_size_total(8 << 20);
+        Ok(Self { client: quinn::ClientConfig::new(Arc::new(QuicClientConfig::try_from(client)?)), server })
+    }
+}
+
+/// Returns the node at the other end of an established `connection`, if the current manifest allows it a link.
+pub fn authenticate_connection(connection: &quinn::Connection, keyring: &Keyring) -> Result<NodeId> {
+    let identity = connection.peer_identity();
+    let chain = identity.as_ref().and_then(|identity| identity.downcast_ref::<Vec<CertificateDer<'static>>>());
+    keyring.authenticate_peer(chain.and_then(|chain| chain.first()).context("the peer presented no certificate")?)
+}

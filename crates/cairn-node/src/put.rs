@@ -1,0 +1,143 @@
+//! A client's put: admission, streaming to the store, signing and repeat detection.
+
+use std::fmt::Display;
+use std::pin::pin;
+
+use bytes::Bytes;
+use cairn_core::alias::Alias;
+use cairn_core::driver::{Event, RequestError};
+use cairn_core::grid::{Cell, Region};
+use cairn_core::observation::{Metadata, ObservationId, validate_size};
+use cairn_store::{Store, StoreError, StoredPayload};
+use futures_util::{Stream, TryStreamExt};
+use tokio::sync::oneshot;
+
+use crate::event_log::NodeEvent;
+use crate::handle::{NodeError, NodeHandle, Reporter};
+
+/// The body goes to a blocking thread in batches of about this size.
+const BATCH_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PutOutcome {
+    pub id: ObservationId,
+    /// An intact copy was already durable.
+    pub is_repeat: bool,
+}
+
+/// Space that the state machine has reserved for a put. Dropping it reports the result, so that a client that
+/// disconnects at any point leaks nothing.
+pub(crate) struct Admission {
+    pub alias: Alias,
+    pub reporter: Reporter,
+    pub stored: Option<StoredPayload>,
+}
+
+impl Drop for Admission {
+    fn drop(&mut self) {
+        let alias = self.alias;
+        let Some(stored) = self.stored.take() else {
+            return self.reporter.report_event(Event::StoreFailed { alias, sender: None });
+        };
+        self.reporter.log_events([NodeEvent::PutStored { id_prefix: stored.item.id_prefix, alias }]);
+        self.reporter.report_event(stored.into_event(None));
+    }
+}
+
+impl NodeHandle {
+    /// Stores an observation whose payload is the `size_bytes` of `body`, and returns once it is durable.
+    /// `metadata.source` must be this node's name. `body` is not read if the put is invalid or does not fit, unless it
+    /// may be a repeat.
+    pub async fn put_observation<E: Display>(
+        &self,
+        metadata: Metadata,
+        size_bytes: u32,
+        body: impl Stream<Item = Result<Bytes, E>>,
+    ) -> Result<PutOutcome, NodeError> {
+        let resolution = self.get_snapshot().fleet.model.resolution;
+        metadata.validate(resolution).and(validate_size(size_bytes)).map_err(StoreError::from)?;
+        let body = pin!(body.map_err(|error| NodeError::Body(error.to_string())));
+        match self.submit_request(move |request| Event::PutRequested { request, size_bytes }).await {
+            Ok(admission) => {
+                let admission = admission.expect("a put that is not refused is admitted");
+                self.store_body(admission, metadata, size_bytes, body).await
+            }
+            Err(refusal @ NodeError::Refused(RequestError::StorageFull { .. })) => {
+                let cell = Cell::from_position(metadata.position, resolution);
+                let id = self.find_repeat(cell, metadata, size_bytes, body).await?.ok_or(refusal)?;
+                Ok(PutOutcome { id, is_repeat: true })
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn store_body(
+        &self,
+        mut admission: Admission,
+        metadata: Metadata,
+        size_bytes: u32,
+        mut body: impl Stream<Item = Result<Bytes, NodeError>> + Unpin,
+    ) -> Result<PutOutcome, NodeError> {
+        let mut writer = self.run_on_store(move |store| store.begin_put(metadata, size_bytes)).await??;
+        let mut batch: Vec<Bytes> = Vec::new();
+        let mut batch_bytes = 0;
+        while let Some(chunk) = body.try_next().await? {
+            batch_bytes += chunk.len();
+            batch.push(chunk);
+            if batch_bytes >= BATCH_BYTES {
+                let write_batch =
+                    move |_: &Store| batch.iter().try_for_each(|chunk| writer.write_bytes(chunk)).map(|()| writer);
+                writer = self.run_on_store(write_batch).await??;
+                (batch, batch_bytes) = (Vec::new(), 0);
+            }
+        }
+        let (keyring, (sender, receiver)) = (self.keyring.clone(), oneshot::channel());
+        let finish = move |_: &Store| {
+            batch.iter().try_for_each(|chunk| writer.write_bytes(chunk))?;
+            writer.finish(admission.alias, &*keyring, move |result| {
+                let result = result.map(|stored| admission.stored.insert(stored).id);
+                drop(admission);
+                let _ = sender.send(result);
+            });
+            Ok::<_, StoreError>(())
+        };
+        self.run_on_store(finish).await??;
+        match receiver.await.map_err(|_| NodeError::Stopping)? {
+            Ok(id) => Ok(PutOutcome { id, is_repeat: false }),
+            Err(StoreError::RepeatedPut(id)) => Ok(PutOutcome { id, is_repeat: true }),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Returns the id of the put if the node already holds it, without using any space. A client that retries after a
+    /// lost reply must not be told that the put which filled the node was refused.
+    async fn find_repeat(
+        &self,
+        cell: Cell,
+        metadata: Metadata,
+        size_bytes: u32,
+        mut body: impl Stream<Item = Result<Bytes, NodeError>> + Unpin,
+    ) -> Result<Option<ObservationId>, NodeError> {
+        let (mut region, (tile, offset), position) = (Region::default(), cell.split(), metadata.position);
+        region.tiles.entry(tile).or_default().insert(offset);
+        let find_candidates = move |store: &Store| {
+            let items = store.find_items(&region, |item| item.size_bytes == size_bytes && item.position == position)?;
+            store.read_envelopes(items.iter().map(|item| item.alias))
+        };
+        let envelopes = self.run_on_store(find_candidates).await??.into_iter().flatten();
+        let candidates: Vec<_> = envelopes.filter(|envelope| envelope.header().metadata == metadata).collect();
+        if candidates.is_empty() {
+            return Ok(None);
+        }
+        let mut hasher = blake3::Hasher::new();
+        while let Some(chunk) = body.try_next().await? {
+            hasher.update(&chunk);
+        }
+        let Some(envelope) = candidates.iter().find(|envelope| hasher.finalize() == envelope.header().payload_hash)
+        else {
+            return Ok(None);
+        };
+        let id = envelope.id();
+        self.run_on_store(move |store| matches!(store.open_verified_payload(id), Ok(Some(_))).then_some(id)).await
+    }
+}
