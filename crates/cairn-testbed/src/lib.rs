@@ -7,5 +7,6 @@ pub mod orbit;
 pub mod plan;
 pub mod run;
 pub mod scenario;
+pub mod simulator;
 pub mod table;
 pub mod workload;

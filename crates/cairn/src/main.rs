@@ -7,10 +7,14 @@ mod output;
 mod plan;
 mod requests;
 mod scenario;
+mod simulate;
 
 use std::process::ExitCode;
 
 use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Shared memory of field observations for robots on scheduled satellite passes.
 #[derive(Parser)]
@@ -26,6 +30,8 @@ enum Command {
     /// Generate scenarios for the simulator and the test cluster
     #[command(subcommand)]
     Scenario(scenario::Command),
+    /// Run a scenario in virtual time and check the promises
+    Simulate(simulate::Arguments),
     /// Store an observation on a node and print its id
     Put(requests::put::Arguments),
     /// Show an observation, and optionally write its payload
@@ -46,6 +52,7 @@ fn main() -> ExitCode {
         Command::Fleet(arguments) => fleet::run_command(arguments),
         Command::Plan(command) => plan::run_command(command),
         Command::Scenario(command) => scenario::run_command(command),
+        Command::Simulate(arguments) => simulate::run_command(arguments),
         Command::Put(arguments) => requests::put::run_command(arguments),
         Command::Get(arguments) => requests::get::run_command(arguments),
         Command::Query(arguments) => requests::query::run_command(arguments),

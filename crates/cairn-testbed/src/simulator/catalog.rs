@@ -1,0 +1,86 @@
+//! The immutable items of a run, interned so that a simulated store is a set of observation indexes.
+//!
+//! Stores only look up what they hold, so the order in which threads register items affects no result.
+
+use std::sync::{Arc, OnceLock};
+
+use cairn_core::alias::{Alias, AliasSet, StreamId};
+use cairn_core::grid::{Region, Resolution, Tile, compute_coverage};
+use cairn_core::item::Item;
+use parking_lot::RwLock;
+use roaring::{MultiOps, RoaringBitmap};
+use rustc_hash::FxHashMap;
+
+use crate::scenario::Observation;
+
+/// Returns the row index of an item that [`Catalog::register_item`] created.
+pub fn get_observation_index(item: &Item) -> u32 {
+    item.id_prefix as u32
+}
+
+/// Observation indexes by stream and sequence number.
+type StreamIndex = FxHashMap<StreamId, Vec<Option<u32>>>;
+
+pub struct Catalog {
+    resolution: Resolution,
+    /// By observation index.
+    items: Vec<OnceLock<Arc<Item>>>,
+    /// By the origin's node index.
+    streams: Vec<RwLock<StreamIndex>>,
+    tiles: RwLock<FxHashMap<Tile, RoaringBitmap>>,
+}
+
+impl Catalog {
+    pub fn new(node_count: usize, observation_count: usize, resolution: Resolution) -> Self {
+        Self {
+            resolution,
+            items: vec![OnceLock::new(); observation_count],
+            streams: (0..node_count).map(|_| RwLock::default()).collect(),
+            tiles: RwLock::default(),
+        }
+    }
+
+    /// Creates the item of the observation at `index`. Returns `None` if `index` or `alias` already has one.
+    pub fn register_item(&self, index: u32, row: &Observation, alias: Alias, captured_at: i64) -> Option<Arc<Item>> {
+        let item = Arc::new(Item {
+            alias,
+            // The high half is scrambled so that, as with real ids, the order of prefixes is unrelated to time.
+            id_prefix: u64::from(index.wrapping_mul(0x9E37_79B9)) << 32 | u64::from(index),
+            effective_at: captured_at,
+            kind: Some(row.kind),
+            importance: row.importance,
+            size_bytes: row.size_bytes,
+            position: row.position,
+            cells: compute_coverage(row.position, row.radius_m.into(), self.resolution),
+        });
+        self.items[index as usize].set(item.clone()).ok()?;
+        for cells in item.cells.chunk_by(|left, right| left.split().0 == right.split().0) {
+            self.tiles.write().entry(cells[0].split().0).or_default().insert(index);
+        }
+        let mut streams = self.streams[alias.stream.source().index()].write();
+        let indexes = streams.entry(alias.stream).or_default();
+        indexes.resize(indexes.len().max(alias.sequence as usize + 1), None);
+        indexes[alias.sequence as usize].replace(index).is_none().then_some(item)
+    }
+
+    pub fn get_item(&self, index: u32) -> &Arc<Item> {
+        self.items[index as usize].get().expect("stores hold only registered observations")
+    }
+
+    /// Returns the observation indexes of those `aliases` that are registered.
+    pub fn resolve_aliases(&self, aliases: &AliasSet) -> Vec<u32> {
+        let mut result = Vec::new();
+        for (stream, sequences) in aliases.iter_streams() {
+            if let Some(indexes) = self.streams[stream.source().index()].read().get(&stream) {
+                result.extend(sequences.iter().filter_map(|sequence| *indexes.get(sequence as usize)?));
+            }
+        }
+        result
+    }
+
+    /// Returns the observations that cover a cell in any tile of `region`.
+    pub fn find_candidates(&self, region: &Region) -> RoaringBitmap {
+        let tiles = self.tiles.read();
+        region.tiles.keys().filter_map(|tile| tiles.get(tile)).union()
+    }
+}

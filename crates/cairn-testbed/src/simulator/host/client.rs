@@ -1,0 +1,85 @@
+//! The requests of a robot's client.
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use cairn_core::alias::Alias;
+use cairn_core::driver::{Event, Intent, RequestId};
+use cairn_core::ranking::{Query, rank_items};
+
+use super::Host;
+use super::disk::DiskOperation;
+use crate::run::{Answer, PutStatus};
+use crate::simulator::catalog::get_observation_index;
+use crate::workload::{ClientRequest, format_intent_name};
+
+/// The request id of a put is its observation index. Those of intents start here.
+const FIRST_INTENT_REQUEST: RequestId = 1 << 32;
+
+impl Host<'_> {
+    pub(super) fn handle_request(&mut self, request: ClientRequest) {
+        let scenario = self.environment.scenario;
+        match request {
+            ClientRequest::Put { observation } if !self.is_running() => {
+                self.recorder.record_put(observation, PutStatus::Down);
+            }
+            _ if !self.is_running() => {}
+            ClientRequest::Put { observation } => {
+                let size_bytes = scenario.observations[observation as usize].size_bytes;
+                self.pending_puts.insert(observation);
+                self.pass_event(Event::PutRequested { request: observation.into(), size_bytes });
+            }
+            ClientRequest::DeclareIntent { visit } => {
+                let row = &scenario.visits[visit as usize];
+                let expected_s = row.notice.expect("only a visit with notice declares an intent").expected_s;
+                let intent = Intent {
+                    name: format_intent_name(visit),
+                    region: scenario.areas[row.area].get_region().clone(),
+                    expected_at: scenario.settings.to_timestamp(expected_s),
+                    expires_at: None,
+                    document: Bytes::new(),
+                };
+                self.pass_event(Event::IntentDeclared { request: FIRST_INTENT_REQUEST + 2 * u64::from(visit), intent });
+            }
+            ClientRequest::WithdrawIntent { visit } => {
+                let request = FIRST_INTENT_REQUEST + 2 * u64::from(visit) + 1;
+                self.pass_event(Event::IntentWithdrawn { request, name: format_intent_name(visit) });
+            }
+            ClientRequest::Query { visit } => self.answer_query(visit),
+        }
+    }
+
+    pub(super) fn write_put(&mut self, request: RequestId, alias: Alias) -> Result<()> {
+        let row = &self.environment.scenario.observations[request as usize];
+        let captured_at = self.environment.scenario.settings.to_timestamp(row.time_s);
+        let item = (self.environment.catalog.register_item(request as u32, row, alias, captured_at))
+            .with_context(|| format!("alias {alias} or request {request} was admitted twice"))?;
+        self.start_disk_operation(DiskOperation::Put(item));
+        Ok(())
+    }
+
+    /// Records the reply to `request`, if it is a pending put.
+    pub(super) fn finish_put(&mut self, request: RequestId, status: PutStatus) {
+        if request < FIRST_INTENT_REQUEST && self.pending_puts.remove(request as u32) {
+            self.recorder.record_put(request as u32, status);
+        }
+    }
+
+    pub(super) fn abandon_puts(&mut self) {
+        for observation in std::mem::take(&mut self.pending_puts) {
+            self.recorder.record_put(observation, PutStatus::Unknown);
+        }
+    }
+
+    /// Ranks as the HTTP API does, then reads each listed payload as the client does.
+    fn answer_query(&mut self, visit: u32) {
+        let scenario = self.environment.scenario;
+        let region = scenario.areas[scenario.visits[visit as usize].area].get_region();
+        let candidates = self.store.find_items(region);
+        let ranking = rank_items(&candidates, region, &self.environment.fleet, &Query::default(), self.clock);
+        let listed = ranking.items.iter().map(|ranked| &candidates[ranked.index]);
+        self.pass_event(Event::Pinned { aliases: listed.clone().map(|item| item.alias).collect() });
+        let observations =
+            listed.filter(|item| self.verify_payload(item)).map(|item| get_observation_index(item)).collect();
+        self.recorder.record_answer(Answer { visit, latency_ms: None, observations });
+    }
+}

@@ -1,0 +1,126 @@
+//! Disk operations in progress: their latency, their results, and what a crash leaves of them.
+
+use std::sync::Arc;
+
+use cairn_core::alias::AliasSet;
+use cairn_core::driver::Event;
+use cairn_core::item::{ByteRange, CHUNK_BYTES, Item};
+use cairn_core::storage::{StorageClass, Transaction};
+use rand::RngExt;
+
+use super::Host;
+use crate::run::{Arrival, PutStatus};
+use crate::simulator::catalog::get_observation_index;
+
+/// Syncs run back to back. An operation waits for the one in progress, and is durable at the end of the next.
+const SYNC_DURATION_S: f64 = 1.0 / 64.0;
+
+pub enum DiskOperation {
+    Put(Arc<Item>),
+    Receive { item: Arc<Item>, class: StorageClass, arrival: Arrival },
+    Commit(Transaction),
+    Load(AliasSet),
+}
+
+impl Host<'_> {
+    pub(super) fn start_disk_operation(&mut self, operation: DiskOperation) {
+        self.disk_operations.push(((self.now_s / SYNC_DURATION_S).floor() + 2.0) * SYNC_DURATION_S, operation);
+    }
+
+    /// Applies `operation` to the store, and returns the event that reports it.
+    pub(super) fn complete_disk_operation(&mut self, operation: DiskOperation) -> Event {
+        match operation {
+            DiskOperation::Put(item) => {
+                let (request, range) = (get_observation_index(&item).into(), 0..item.size_bytes);
+                let event = self.write_range(item, range, StorageClass::Custody, None);
+                let is_stored = matches!(event, Event::Stored { .. });
+                self.finish_put(request, if is_stored { PutStatus::Accepted } else { PutStatus::Refused });
+                event
+            }
+            DiskOperation::Receive { item, class, arrival } => {
+                self.write_range(item, arrival.range.clone(), class, Some(arrival))
+            }
+            DiskOperation::Commit(transaction) => Event::Committed { is_durable: self.commit_transaction(transaction) },
+            DiskOperation::Load(aliases) => Event::Loaded { items: self.store.load_items(&aliases) },
+        }
+    }
+
+    /// In a crash, each unsynced operation is lost, or reaches the disk unreported. A received range may also be torn,
+    /// which leaves a prefix of whole chunks.
+    pub(super) fn interrupt_disk_operations(&mut self) {
+        while let Some(mut operation) = self.disk_operations.pop_due(f64::INFINITY) {
+            let mut is_lost = self.random.random_bool(0.5);
+            if let DiskOperation::Receive { class, arrival, .. } = &mut operation
+                && self.random.random_bool(0.5)
+            {
+                arrival.range.end = self.random.random_range(arrival.range.clone()) / CHUNK_BYTES * CHUNK_BYTES;
+                *class = StorageClass::Cache;
+                is_lost |= arrival.range.is_empty();
+            }
+            if !is_lost {
+                self.complete_disk_operation(operation);
+            }
+        }
+    }
+
+    /// Reads the payload of `item`. Returns false, and reports it to the node, if it is corrupt.
+    pub(super) fn verify_payload(&mut self, item: &Item) -> bool {
+        let observation = get_observation_index(item);
+        let is_intact = self.store.verify_payload(observation);
+        if !is_intact {
+            self.recorder.record_lost(self.now_s, observation);
+            self.pass_event(Event::Corrupted { alias: item.alias, size_bytes: item.size_bytes });
+        }
+        is_intact
+    }
+
+    /// Verifies the whole store once per contact cycle.
+    pub(super) fn scrub_if_due(&mut self) {
+        if self.scrub_s <= self.now_s {
+            self.scrub_s = self.now_s + self.environment.scenario.settings.cycle_s;
+            for item in self.store.list_corrupt() {
+                self.verify_payload(&item);
+            }
+        }
+    }
+
+    fn write_range(
+        &mut self,
+        item: Arc<Item>,
+        range: ByteRange,
+        class: StorageClass,
+        arrival: Option<Arrival>,
+    ) -> Event {
+        let sender = arrival.as_ref().map(|arrival| arrival.sender);
+        let Some(outcome) = self.store.write_range(&item, &range, class) else {
+            self.summary.failed_write_count += 1;
+            return Event::StoreFailed { alias: item.alias, sender };
+        };
+        if let Some(arrival) = arrival {
+            self.recorder.record_arrival(Arrival { duplicate_bytes: outcome.duplicate_bytes, ..arrival });
+        }
+        self.recorder.record_stored(self.now_s, get_observation_index(&item), outcome.is_complete, class);
+        Event::Stored { item, range, is_complete: outcome.is_complete, class, sender }
+    }
+
+    fn commit_transaction(&mut self, mut transaction: Transaction) -> bool {
+        if !self.faults.has_crashes {
+            // Only a restart reads them.
+            transaction.entries.clear();
+        }
+        let Some(outcome) = self.store.commit_transaction(transaction) else {
+            self.summary.failed_commit_count += 1;
+            return false;
+        };
+        for observation in outcome.moved_to_cache {
+            self.recorder.record_class_change(self.now_s, observation, StorageClass::Cache);
+        }
+        for observation in outcome.moved_to_custody {
+            self.recorder.record_class_change(self.now_s, observation, StorageClass::Custody);
+        }
+        for observation in outcome.deleted {
+            self.recorder.record_deleted(self.now_s, observation);
+        }
+        true
+    }
+}

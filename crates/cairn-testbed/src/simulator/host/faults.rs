@@ -1,0 +1,88 @@
+//! The faults that act on a node. Link faults are part of each [`super::Connection`].
+
+use std::collections::BTreeMap;
+
+use cairn_core::Node;
+use cairn_core::fleet::{NodeId, Role};
+use rand::RngExt;
+
+use super::Host;
+use crate::scenario::{Fault, FaultKind, Scenario};
+use crate::simulator::connection::is_crash;
+use crate::simulator::store::SimulatedStore;
+
+pub struct FaultState<'a> {
+    own_faults: Vec<&'a Fault>,
+    /// The disks that rollbacks restore, by fault index.
+    snapshots: BTreeMap<usize, SimulatedStore<'a>>,
+    is_stopped: bool,
+    clock_offset_s: f64,
+    /// When the current process started.
+    pub started_s: f64,
+    pub has_crashes: bool,
+}
+
+impl<'a> FaultState<'a> {
+    pub fn new(scenario: &'a Scenario, node: NodeId) -> Self {
+        let own_faults: Vec<_> = scenario.faults.iter().filter(|fault| fault.node == node).collect();
+        let has_crashes = own_faults.iter().copied().any(is_crash);
+        Self {
+            own_faults,
+            snapshots: BTreeMap::new(),
+            is_stopped: true,
+            clock_offset_s: 0.0,
+            started_s: 0.0,
+            has_crashes,
+        }
+    }
+}
+
+impl Host<'_> {
+    pub(super) fn is_running(&self) -> bool {
+        !self.faults.is_stopped
+    }
+
+    pub(super) fn update_clock(&mut self) {
+        self.clock = self.environment.scenario.settings.to_timestamp(self.now_s + self.faults.clock_offset_s);
+    }
+
+    pub(super) fn take_snapshot(&mut self, fault_index: usize) {
+        self.faults.snapshots.insert(fault_index, self.store.clone());
+    }
+
+    pub(super) fn start_fault(&mut self, fault_index: usize) {
+        let fault = &self.environment.scenario.faults[fault_index];
+        if is_crash(fault) {
+            self.node = None;
+            self.links.clear();
+            self.abandon_puts();
+            self.interrupt_disk_operations();
+        }
+        match fault.kind {
+            FaultKind::Wipe => self.store = self.environment.create_store(self.id),
+            FaultKind::Rollback { .. } => {
+                self.store = self.faults.snapshots.remove(&fault_index).expect("a snapshot precedes its rollback");
+            }
+            FaultKind::Corrupt { payload_count } => self.store.corrupt_payloads(payload_count, &mut self.random),
+            _ => {}
+        }
+        self.apply_active_faults();
+    }
+
+    /// Sets the clock, and starts or resumes the process unless a fault stops it. Faults may overlap.
+    pub(super) fn apply_active_faults(&mut self) {
+        let active = self.faults.own_faults.iter().filter(|fault| fault.get_period().contains(&self.now_s));
+        self.faults.is_stopped = active.clone().any(|fault| fault.stops_node());
+        self.faults.clock_offset_s =
+            active.map(|fault| if let FaultKind::ClockSkew { offset_s } = fault.kind { offset_s } else { 0.0 }).sum();
+        self.update_clock();
+        if self.is_running() && self.node.is_none() {
+            let config = self.environment.create_config(self.id, self.random.random());
+            let restored = self.store.restore_state(self.role != Role::Station);
+            self.node = Some(Box::new(Node::new(config, restored, self.clock)));
+            self.faults.started_s = self.now_s;
+            self.needs_poll = true;
+            self.schedule_tick();
+        }
+    }
+}

@@ -1,0 +1,294 @@
+//! A host's end of its links. Each end owns the direction in which it sends.
+
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use cairn_core::driver::{Event, MAX_MESSAGE_BYTES, Transfer};
+use cairn_core::fleet::NodeId;
+use cairn_core::frame::{get_frame_bytes, validate_range};
+use cairn_core::item::Item;
+use cairn_core::observation::{DEFAULT_MEDIA_TYPE, get_header_bytes};
+use cairn_core::storage::StorageClass;
+
+use super::disk::DiskOperation;
+use super::{Host, Transmission};
+use crate::run::{Arrival, Departure};
+use crate::simulator::catalog::get_observation_index;
+use crate::simulator::connection::{Connection, IDLE_TIMEOUT_S};
+use crate::simulator::scheduler::compute_delivery_s;
+use crate::simulator::transmitter::{SentTransfer, Transmitter};
+
+/// The air time that one call of `poll_transfers` fills.
+const CREDIT_S: f64 = 1.0;
+/// The delay before a link is polled again after an empty result, so that virtual time always advances.
+const REPOLL_DELAY_S: f64 = 0.01;
+const MIN_AIR_TIME_SHARE: f64 = 0.02;
+const MESSAGE_PREFIX_BYTES: usize = 4;
+/// Bounds how long a message waits for the later ones of its batch.
+const MAX_MESSAGE_BATCH_BYTES: usize = 8192;
+
+/// Consecutive messages to one peer. They share packets, and arrive together.
+pub struct MessageBatch {
+    receiver: NodeId,
+    messages: Vec<Bytes>,
+    /// With each message's length prefix.
+    stream_bytes: usize,
+}
+
+pub enum LinkInput {
+    Messages(MessageBatch),
+    Transfers(Vec<SentTransfer>),
+    /// The prefix of the transfer that the cut interrupted.
+    InterruptedTransfer(Box<SentTransfer>),
+    /// The share of a half-duplex link that the peer tries to use. The node does not learn of it.
+    PeerShare(f64),
+    /// The host's own timers.
+    BatchEnded,
+    IdleTimeout,
+}
+
+pub struct Link<'a> {
+    transmitter: Transmitter<'a>,
+    /// From `TransfersReady` until `poll_transfers` returns nothing.
+    has_transfers: bool,
+    next_poll_s: f64,
+    /// Whether a [`LinkInput::BatchEnded`] is pending.
+    has_timer: bool,
+    own_share: f64,
+    peer_share: f64,
+}
+
+impl Link<'_> {
+    /// When the two ends together ask for more than the air time, it is divided in proportion.
+    fn apply_shares(&mut self, now_s: f64) {
+        self.transmitter.set_air_time_share(now_s, self.own_share / (self.own_share + self.peer_share).max(1.0));
+    }
+}
+
+impl<'a> Host<'a> {
+    pub(super) fn open_link(&mut self, connection: &'a Connection) {
+        let peer = connection.contact.get_peer(self.id);
+        let transmitter = Transmitter::new(connection, self.id);
+        let link = Link {
+            transmitter,
+            has_transfers: false,
+            next_poll_s: 0.0,
+            has_timer: false,
+            own_share: 0.5,
+            peer_share: 0.5,
+        };
+        if self.links.insert(peer, link).is_some() {
+            self.pass_event(Event::LinkClosed { peer });
+        }
+        self.recorder.record_link_opened(connection.contact_index);
+        self.pass_event(Event::LinkOpened { peer });
+        self.schedule_tick();
+    }
+
+    /// Ends the link silently: the node learns of it after the idle timeout.
+    pub(super) fn cut_link(&mut self, connection: &'a Connection) {
+        let Some(Link { transmitter, .. }) = self.find_link(connection) else { return };
+        let interrupted = transmitter.cut_link();
+        let sent = std::mem::take(&mut transmitter.sent);
+        let (wire_bytes, first_payload_s) = (transmitter.wire_bytes, transmitter.first_payload_s);
+        self.recorder.record_wire_bytes(connection.contact_index, self.id, wire_bytes as u64);
+        if let Some(time_s) = first_payload_s {
+            self.recorder.record_first_payload(connection.contact_index, self.id, time_s);
+        }
+        self.deliver_transfers(connection, sent);
+        let timeout_s = self.now_s + connection.get_delay_s() + IDLE_TIMEOUT_S;
+        self.link_inputs.push(timeout_s, (connection, LinkInput::IdleTimeout));
+        if let Some(prefix) = interrupted {
+            self.transmit_input(connection, timeout_s, LinkInput::InterruptedTransfer(Box::new(prefix)));
+        }
+    }
+
+    pub(super) fn handle_link_input(&mut self, connection: &'a Connection, input: LinkInput) -> Result<()> {
+        if connection.open_s < self.faults.started_s {
+            // The connection belonged to an earlier process.
+            return Ok(());
+        }
+        let (peer, now_s) = (connection.contact.get_peer(self.id), self.now_s);
+        match (input, self.find_link(connection)) {
+            (LinkInput::Transfers(batch), link) => {
+                if let Some(link) = link {
+                    let stream_bytes = batch.iter().map(|sent| sent.transfer.range.len()).sum();
+                    let duration_s =
+                        batch.iter().map(|sent| sent.end_s - sent.start_s - connection.get_delay_s()).sum();
+                    link.transmitter.send_acks(now_s, stream_bytes, duration_s);
+                }
+                for sent in batch {
+                    self.write_transfer(connection, sent.transfer.class.get_storage_class(self.role), sent);
+                }
+            }
+            (LinkInput::InterruptedTransfer(prefix), _) => {
+                self.write_transfer(connection, StorageClass::Cache, *prefix)
+            }
+            (_, None) => {}
+            (LinkInput::Messages(batch), Some(link)) => {
+                link.transmitter.send_acks(now_s, batch.stream_bytes, 0.0);
+                batch.messages.into_iter().for_each(|bytes| self.pass_event(Event::Message { peer, bytes }));
+            }
+            (LinkInput::PeerShare(share), Some(link)) => {
+                link.peer_share = share;
+                link.apply_shares(now_s);
+            }
+            (LinkInput::BatchEnded, Some(link)) => {
+                link.has_timer = false;
+                self.service_link(peer)?;
+            }
+            (LinkInput::IdleTimeout, Some(_)) => {
+                self.links.remove(&peer);
+                self.pass_event(Event::LinkClosed { peer });
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn send_message(&mut self, peer: NodeId, bytes: Bytes) -> Result<()> {
+        ensure!(bytes.len() <= MAX_MESSAGE_BYTES, "a message of {} bytes exceeds {MAX_MESSAGE_BYTES}", bytes.len());
+        let stream_bytes = MESSAGE_PREFIX_BYTES + bytes.len();
+        match &mut self.message_batch {
+            Some(batch) if batch.receiver == peer && batch.stream_bytes + stream_bytes <= MAX_MESSAGE_BATCH_BYTES => {
+                batch.messages.push(bytes);
+                batch.stream_bytes += stream_bytes;
+            }
+            _ => {
+                self.flush_messages();
+                self.message_batch = Some(MessageBatch { receiver: peer, messages: vec![bytes], stream_bytes });
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn flush_messages(&mut self) {
+        if let Some(batch) = self.message_batch.take()
+            && let Some(Link { transmitter, .. }) = self.links.get_mut(&batch.receiver)
+            && self.now_s < transmitter.connection.cut_s
+        {
+            let connection = transmitter.connection;
+            let arrival_s = transmitter.send_control(self.now_s, batch.stream_bytes, &mut self.random);
+            let traffic = &mut self.summary.traffic[self.environment.scenario.get_role(batch.receiver) as usize];
+            traffic.message_count += batch.messages.len() as u64;
+            traffic.control_bytes += batch.stream_bytes as u64;
+            self.transmit_input(connection, arrival_s, LinkInput::Messages(batch));
+        }
+    }
+
+    pub(super) fn resume_transfers(&mut self, peer: NodeId) -> Result<()> {
+        let Some(link) = self.find_working_link(peer) else { return Ok(()) };
+        link.has_transfers = true;
+        if link.has_timer { Ok(()) } else { self.service_link(peer) }
+    }
+
+    pub(super) fn set_air_time_share(&mut self, peer: NodeId, share: f64) {
+        let (now_s, share) = (self.now_s, share.clamp(MIN_AIR_TIME_SHARE, 1.0 - MIN_AIR_TIME_SHARE));
+        if let Some(link) = self.find_working_link(peer)
+            && link.transmitter.connection.contact.is_half_duplex
+        {
+            link.own_share = share;
+            link.apply_shares(now_s);
+            let connection = link.transmitter.connection;
+            self.transmit_input(connection, now_s, LinkInput::PeerShare(share));
+        }
+    }
+
+    /// Delivers the completed transfers, refills an empty queue, and sets the link's timer.
+    fn service_link(&mut self, peer: NodeId) -> Result<()> {
+        let now_s = self.now_s;
+        let Some(Link { transmitter, .. }) = self.find_working_link(peer) else { return Ok(()) };
+        transmitter.advance_to(now_s);
+        let (connection, sent) = (transmitter.connection, std::mem::take(&mut transmitter.sent));
+        self.deliver_transfers(connection, sent);
+        while let Some(link) = self.links.get_mut(&peer) {
+            let timer_s = match (link.transmitter.has_payload(), link.has_transfers) {
+                (true, _) => link.transmitter.compute_batch_end_s(),
+                (false, false) => break,
+                (false, true) if now_s < link.next_poll_s => link.next_poll_s,
+                (false, true) => {
+                    self.poll_transfers(peer)?;
+                    continue;
+                }
+            };
+            link.has_timer = true;
+            self.link_inputs.push(timer_s, (connection, LinkInput::BatchEnded));
+            break;
+        }
+        Ok(())
+    }
+
+    fn poll_transfers(&mut self, peer: NodeId) -> Result<()> {
+        let (Some(node), Some(link)) = (&mut self.node, self.links.get_mut(&peer)) else { return Ok(()) };
+        let (contact, mut transfers) = (link.transmitter.connection.contact_index, Vec::new());
+        let credit_bytes = link.transmitter.compute_credit_bytes(self.now_s, CREDIT_S);
+        node.poll_transfers(self.clock, peer, credit_bytes, 0, &mut transfers);
+        self.needs_poll = true;
+        if transfers.is_empty() {
+            (link.has_transfers, link.next_poll_s) = (false, self.now_s + REPOLL_DELAY_S);
+        }
+        self.summary.traffic[self.environment.scenario.get_role(peer) as usize].transfer_count +=
+            transfers.len() as u64;
+        for transfer in transfers {
+            let Transfer { item, range, .. } = &transfer;
+            validate_range(range, item.size_bytes)?;
+            let observation = get_observation_index(item);
+            if !self.verify_payload(item) || self.store.count_held_bytes(observation, range) < range.end - range.start {
+                self.summary.failed_read_count += 1;
+                continue;
+            }
+            self.recorder.record_departure(Departure::new(contact, observation, self.now_s, self.clock, &transfer));
+            let frame_bytes = self.compute_frame_bytes(item);
+            if let Some(link) = self.links.get_mut(&peer) {
+                link.transmitter.send_transfer(self.now_s, transfer, frame_bytes);
+            }
+        }
+        Ok(())
+    }
+
+    fn compute_frame_bytes(&self, item: &Item) -> usize {
+        let (scenario, source) = (self.environment.scenario, item.alias.stream.source());
+        let kind = scenario.settings.model.get_kind(item.kind).map_or("", |kind| &kind.name);
+        let header_bytes = get_header_bytes(scenario.get_name(source), kind, DEFAULT_MEDIA_TYPE, "");
+        get_frame_bytes(header_bytes, source != self.id, item.size_bytes)
+    }
+
+    fn write_transfer(&mut self, connection: &Connection, storage_class: StorageClass, sent: SentTransfer) {
+        let SentTransfer { transfer: Transfer { mut item, range, class, score, .. }, start_s, end_s } = sent;
+        let sender = connection.contact.get_peer(self.id);
+        let effective_at = self.environment.fleet.get_effective_time(item.effective_at, Some(self.clock));
+        if sender == item.alias.stream.source() && effective_at != item.effective_at {
+            Arc::make_mut(&mut item).effective_at = effective_at;
+        }
+        let (contact, observation) = (connection.contact_index, get_observation_index(&item));
+        let arrival = Arrival { contact, sender, observation, start_s, end_s, range, duplicate_bytes: 0, class, score };
+        self.start_disk_operation(DiskOperation::Receive { item, class: storage_class, arrival });
+    }
+
+    fn deliver_transfers(&mut self, connection: &'a Connection, batch: Vec<SentTransfer>) {
+        if let Some(last) = batch.last() {
+            self.transmit_input(connection, last.end_s, LinkInput::Transfers(batch));
+        }
+    }
+
+    fn transmit_input(&mut self, connection: &'a Connection, arrival_s: f64, input: LinkInput) {
+        let time_s = compute_delivery_s(connection, self.now_s, arrival_s);
+        self.outbox.push_back(Transmission {
+            receiver: connection.contact.get_peer(self.id),
+            time_s,
+            connection,
+            input,
+        });
+    }
+
+    /// Returns the link of `connection` unless it was closed or replaced.
+    fn find_link(&mut self, connection: &Connection) -> Option<&mut Link<'a>> {
+        let link = self.links.get_mut(&connection.contact.get_peer(self.id));
+        link.filter(|link| std::ptr::eq(link.transmitter.connection, connection))
+    }
+
+    /// Returns the link to `peer` unless it is cut.
+    fn find_working_link(&mut self, peer: NodeId) -> Option<&mut Link<'a>> {
+        self.links.get_mut(&peer).filter(|link| self.now_s < link.transmitter.connection.cut_s)
+    }
+}

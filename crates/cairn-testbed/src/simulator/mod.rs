@@ -1,0 +1,134 @@
+//! Runs a scenario on [`cairn_core::Node`]s in virtual time. `docs/simulator.md` describes the model and its limits.
+
+pub mod catalog;
+pub mod store;
+
+mod connection;
+mod host;
+mod queue;
+mod scheduler;
+mod signer;
+mod summary;
+mod transmitter;
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use cairn_core::Timestamp;
+use cairn_core::config::{Defect, NodeConfig, Policy, Tuning};
+use cairn_core::fleet::{Fleet, NodeId, Role};
+use cairn_core::plan::ContactPlan;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+
+use self::catalog::Catalog;
+use self::connection::{Connection, list_connections};
+use self::host::{Host, create_hosts};
+use self::signer::TagSigner;
+use self::store::SimulatedStore;
+pub use self::summary::{NodeSummary, Traffic};
+use crate::run::{History, Report, Run, RunSettings};
+use crate::scenario::Scenario;
+
+#[derive(Clone, Debug, Default)]
+pub struct SimulationOptions {
+    pub policy: Policy,
+    pub tuning: Tuning,
+    pub seed: u64,
+    /// Keep every transfer, for `transfers.csv`.
+    pub is_traced: bool,
+    /// Give the nodes no named areas. Intents and queries still carry their regions.
+    pub hides_areas: bool,
+    pub defect: Option<Defect>,
+}
+
+pub struct Simulation {
+    pub run: Run,
+    pub report: Report,
+    /// By node index.
+    pub nodes: Vec<NodeSummary>,
+}
+
+/// Runs `scenario` on the current Rayon thread pool. The result does not depend on the pool's size.
+///
+/// A broken promise is part of the report. An error means that a node panicked, or broke the protocol or its contract
+/// with the driver.
+pub fn simulate_scenario(scenario: &Scenario, options: &SimulationOptions) -> Result<Simulation> {
+    simulate_with_progress(scenario, options, |_| {})
+}
+
+/// As [`simulate_scenario`], and calls `report_progress` with the scenario seconds done so far.
+pub fn simulate_with_progress(
+    scenario: &Scenario,
+    options: &SimulationOptions,
+    report_progress: impl Fn(f64) + Send,
+) -> Result<Simulation> {
+    let settings =
+        RunSettings { policy: options.policy.to_string(), is_traced: options.is_traced, ..RunSettings::default() };
+    let mut history = History::new(scenario, settings);
+    // Inside the pool, the scheduler's many short parallel sections need no handover from another thread.
+    let nodes = rayon::scope(|_| -> Result<Vec<NodeSummary>> {
+        let mut random = ChaCha8Rng::seed_from_u64(options.seed);
+        let environment = Environment::new(scenario, options, &mut random);
+        let mut hosts = create_hosts(&environment, &mut history.nodes, &mut random);
+        scheduler::run_hosts(&mut hosts, &environment.connections, scenario.settings.duration_s, report_progress)?;
+        Ok(hosts.into_par_iter().map(Host::into_summary).collect())
+    })?;
+    let run = history.finish(scenario);
+    let mut report = Report::compute(scenario, &run);
+    report.figures.insert("simulation".to_owned(), summary::summarize_simulation(scenario, options, &nodes));
+    Ok(Simulation { run, report, nodes })
+}
+
+/// What the hosts of one run share.
+struct Environment<'a> {
+    scenario: &'a Scenario,
+    options: &'a SimulationOptions,
+    fleet: Arc<Fleet>,
+    plan: Arc<ContactPlan>,
+    connections: Vec<Connection>,
+    catalog: Catalog,
+}
+
+impl<'a> Environment<'a> {
+    fn new(scenario: &'a Scenario, options: &'a SimulationOptions, random: &mut ChaCha8Rng) -> Self {
+        let mut fleet = scenario.to_fleet();
+        if options.hides_areas {
+            fleet.areas.clear();
+        }
+        Self {
+            scenario,
+            options,
+            catalog: Catalog::new(scenario.nodes.len(), scenario.observations.len(), fleet.model.resolution),
+            fleet: Arc::new(fleet),
+            plan: Arc::new(scenario.to_contact_plan()),
+            connections: list_connections(scenario, random),
+        }
+    }
+
+    fn create_store(&self, node: NodeId) -> SimulatedStore<'_> {
+        SimulatedStore::new(&self.catalog, self.scenario.nodes[node.index()].storage_bytes)
+    }
+
+    /// As in a deployed fleet, only stations get the whole plan.
+    fn create_config(&self, node: NodeId, seed: [u8; 32]) -> NodeConfig {
+        let own_contacts = self.plan.iter_contacts(node, Timestamp::MIN, Timestamp::MAX);
+        NodeConfig {
+            id: node,
+            fleet: self.fleet.clone(),
+            plan: match self.scenario.get_role(node) {
+                Role::Station => self.plan.clone(),
+                Role::Robot | Role::Satellite => Arc::new(ContactPlan::new(own_contacts.copied().collect())),
+            },
+            signer: Arc::new(TagSigner(node)),
+            policy: self.options.policy,
+            tuning: self.options.tuning.clone(),
+            storage_bytes: self.scenario.nodes[node.index()].storage_bytes,
+            seed,
+            speed: 1.0,
+            payload_scale: 1.0,
+            defect: self.options.defect,
+        }
+    }
+}

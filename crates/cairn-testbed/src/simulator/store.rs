@@ -1,0 +1,198 @@
+//! The durable state of one simulated node, following [`cairn_core::storage`]. Payloads are lengths, not bytes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cairn_core::alias::AliasSet;
+use cairn_core::chunk::get_chunk_indexes;
+use cairn_core::grid::Region;
+use cairn_core::item::{ByteRange, CHUNK_BYTES, Item};
+use cairn_core::storage::{
+    PartialPayload, RestoredState, StorageClass, Transaction, get_capacity_bytes, get_footprint_bytes,
+};
+use roaring::RoaringBitmap;
+use rustc_hash::FxHashMap;
+
+use super::catalog::{Catalog, get_observation_index};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WriteOutcome {
+    pub is_complete: bool,
+    /// The written bytes that the store already held.
+    pub duplicate_bytes: u32,
+}
+
+/// The observations that a transaction changed.
+#[derive(Debug, PartialEq, Eq)]
+pub struct CommitOutcome {
+    pub moved_to_cache: Vec<u32>,
+    pub moved_to_custody: Vec<u32>,
+    pub deleted: Vec<u32>,
+}
+
+/// Sets hold observation indexes. A clone is a snapshot of the disk.
+#[derive(Clone)]
+pub struct SimulatedStore<'a> {
+    catalog: &'a Catalog,
+    capacity_bytes: u64,
+    used_bytes: u64,
+    whole: RoaringBitmap,
+    /// The stored chunks of each incomplete payload.
+    partials: BTreeMap<u32, RoaringBitmap>,
+    custody: RoaringBitmap,
+    /// Payloads that will fail their next verification.
+    corrupt: RoaringBitmap,
+    /// Items that differ from the catalog's, because a custodian with a slow clock stamped them.
+    restamped: FxHashMap<u32, Arc<Item>>,
+    entries: FxHashMap<Bytes, Bytes>,
+}
+
+impl<'a> SimulatedStore<'a> {
+    pub fn new(catalog: &'a Catalog, storage_bytes: u64) -> Self {
+        Self {
+            catalog,
+            capacity_bytes: get_capacity_bytes(storage_bytes),
+            used_bytes: 0,
+            whole: RoaringBitmap::new(),
+            partials: BTreeMap::new(),
+            custody: RoaringBitmap::new(),
+            corrupt: RoaringBitmap::new(),
+            restamped: FxHashMap::default(),
+            entries: FxHashMap::default(),
+        }
+    }
+
+    /// Makes `range` of `item` durable. Returns `None`, and changes nothing, if it exceeds the quota.
+    pub fn write_range(&mut self, item: &Arc<Item>, range: &ByteRange, class: StorageClass) -> Option<WriteOutcome> {
+        let index = get_observation_index(item);
+        if !self.contains(index) {
+            let used_bytes = self.used_bytes + get_footprint_bytes(item.size_bytes);
+            self.used_bytes = (used_bytes <= self.capacity_bytes).then_some(used_bytes)?;
+            if !Arc::ptr_eq(item, self.catalog.get_item(index)) {
+                self.restamped.insert(index, item.clone());
+            }
+        }
+        if class == StorageClass::Custody {
+            self.custody.insert(index);
+        }
+        let duplicate_bytes = self.count_held_bytes(index, range);
+        let is_complete = *range == (0..item.size_bytes) || self.whole.contains(index) || {
+            let chunks = self.partials.entry(index).or_default();
+            chunks.insert_range(get_chunk_indexes(range));
+            chunks.contains_range(get_chunk_indexes(&(0..item.size_bytes)))
+        };
+        if is_complete {
+            self.partials.remove(&index);
+            self.whole.insert(index);
+        }
+        Some(WriteOutcome { is_complete, duplicate_bytes })
+    }
+
+    /// Applies `transaction`. Returns `None`, and changes nothing, if it would delete a payload in custody.
+    pub fn commit_transaction(&mut self, transaction: Transaction) -> Option<CommitOutcome> {
+        let [mut moved_to_cache, mut moved_to_custody, deleted] =
+            [&transaction.to_cache, &transaction.to_custody, &transaction.deletions].map(|aliases| {
+                let mut indexes = self.catalog.resolve_aliases(aliases);
+                indexes.retain(|index| self.contains(*index));
+                indexes
+            });
+        let ends_in_custody = |index: &u32| {
+            let alias = self.get_item(*index).alias;
+            transaction.to_custody.contains(alias)
+                || (self.custody.contains(*index) && !transaction.to_cache.contains(alias))
+        };
+        if deleted.iter().any(ends_in_custody) {
+            return None;
+        }
+        for (key, value) in transaction.entries {
+            match value {
+                Some(value) => self.entries.insert(key, value),
+                None => self.entries.remove(&key),
+            };
+        }
+        moved_to_cache.retain(|index| self.custody.remove(*index));
+        moved_to_custody.retain(|index| self.custody.insert(*index));
+        deleted.iter().for_each(|index| self.remove_payload(*index));
+        Some(CommitOutcome { moved_to_cache, moved_to_custody, deleted })
+    }
+
+    /// Returns how many bytes of `range` the store holds of the observation at `index`.
+    pub fn count_held_bytes(&self, index: u32, range: &ByteRange) -> u32 {
+        if self.whole.contains(index) {
+            return range.end - range.start;
+        }
+        let Some(chunks) = self.partials.get(&index) else { return 0 };
+        chunks.range(get_chunk_indexes(range)).map(|chunk| (range.end - chunk * CHUNK_BYTES).min(CHUNK_BYTES)).sum()
+    }
+
+    /// Returns the items of those `aliases` whose payloads are whole.
+    pub fn load_items(&self, aliases: &AliasSet) -> Vec<Arc<Item>> {
+        let indexes = self.catalog.resolve_aliases(aliases).into_iter();
+        indexes.filter(|index| self.whole.contains(*index)).map(|index| self.get_item(index).clone()).collect()
+    }
+
+    /// Returns the whole items in the tiles of `region`.
+    pub fn find_items(&self, region: &Region) -> Vec<Arc<Item>> {
+        (self.catalog.find_candidates(region) & &self.whole).iter().map(|index| self.get_item(index).clone()).collect()
+    }
+
+    pub fn list_intact(&self) -> RoaringBitmap {
+        &self.whole - &self.corrupt
+    }
+
+    pub fn list_corrupt(&self) -> Vec<Arc<Item>> {
+        self.corrupt.iter().map(|index| self.get_item(index).clone()).collect()
+    }
+
+    /// Damages up to `payload_count` whole payloads, chosen at random.
+    pub fn corrupt_payloads(&mut self, payload_count: u32, random: &mut impl rand::Rng) {
+        let intact = self.list_intact();
+        let ranks =
+            rand::seq::index::sample(random, intact.len() as usize, intact.len().min(payload_count.into()) as usize);
+        self.corrupt.extend(ranks.into_iter().filter_map(|rank| intact.select(rank as u32)));
+    }
+
+    /// Returns false, and removes the payload, if the observation at `index` is corrupt.
+    pub fn verify_payload(&mut self, index: u32) -> bool {
+        let is_corrupt = self.corrupt.contains(index);
+        if is_corrupt {
+            self.remove_payload(index);
+        }
+        !is_corrupt
+    }
+
+    /// `includes_items` is false on a station.
+    pub fn restore_state(&self, includes_items: bool) -> RestoredState {
+        let items = || self.whole.iter().map(|index| self.get_item(index));
+        let mut entries: Vec<_> = self.entries.clone().into_iter().collect();
+        entries.sort_unstable();
+        RestoredState {
+            held: items().map(|item| item.alias).collect(),
+            custody: self.custody.iter().map(|index| self.get_item(index).alias).collect(),
+            held_footprint_bytes: items().map(|item| get_footprint_bytes(item.size_bytes)).sum(),
+            items: if includes_items { items().cloned().collect() } else { Vec::new() },
+            partials: (self.partials.iter())
+                .map(|(index, chunks)| PartialPayload { item: self.get_item(*index).clone(), chunks: chunks.clone() })
+                .collect(),
+            entries,
+        }
+    }
+
+    fn contains(&self, index: u32) -> bool {
+        self.whole.contains(index) || self.partials.contains_key(&index)
+    }
+
+    fn get_item(&self, index: u32) -> &Arc<Item> {
+        self.restamped.get(&index).unwrap_or_else(|| self.catalog.get_item(index))
+    }
+
+    fn remove_payload(&mut self, index: u32) {
+        self.used_bytes -= get_footprint_bytes(self.get_item(index).size_bytes);
+        for set in [&mut self.whole, &mut self.custody, &mut self.corrupt] {
+            set.remove(index);
+        }
+        self.partials.remove(&index);
+        self.restamped.remove(&index);
+    }
+}

@@ -1,0 +1,193 @@
+//! One direction of a connection, as a fluid queue: it charges for packets without simulating them one by one.
+
+use std::collections::VecDeque;
+
+use cairn_core::driver::Transfer;
+use cairn_core::fleet::NodeId;
+use cairn_core::item::CHUNK_BYTES;
+use rand::RngExt;
+
+use super::connection::{Connection, HANDSHAKE_BYTES};
+
+const PACKET_BYTES: f64 = 1500.0;
+/// IP and UDP headers (28), and the QUIC short header, STREAM frame header and AEAD tag (29).
+const PACKET_OVERHEAD_BYTES: f64 = 57.0;
+const PACKET_DATA_BYTES: f64 = PACKET_BYTES - PACKET_OVERHEAD_BYTES;
+/// A packet that carries only an ACK or a PING.
+const ACK_BYTES: f64 = 62.0;
+const PACKETS_PER_ACK: f64 = 16.0;
+const MAX_ACK_DELAY_S: f64 = 0.025;
+/// ACKs for a much faster opposite direction can exceed the rate. Those beyond this backlog are dropped.
+const MAX_ACK_BACKLOG_S: f64 = 1.5;
+const KEEP_ALIVE_INTERVAL_S: f64 = 2.0;
+/// Absorbs floating-point error, so that a transfer is complete at the time computed for it.
+const ROUNDING_S: f64 = 1e-6;
+/// A batch's last transfer is delivered with the earlier ones if it takes less than this.
+const MAX_BATCH_TAIL_S: f64 = 0.5;
+
+/// A transfer, or the prefix of one, that has crossed the link.
+#[derive(Debug)]
+pub struct SentTransfer {
+    pub transfer: Transfer,
+    /// When the first byte left.
+    pub start_s: f64,
+    /// When the last byte arrived.
+    pub end_s: f64,
+}
+
+struct QueuedTransfer {
+    transfer: Transfer,
+    start_s: Option<f64>,
+    unsent_wire_bytes: f64,
+}
+
+pub struct Transmitter<'a> {
+    pub connection: &'a Connection,
+    /// Wire bytes per second with all of the air time.
+    published_rate: f64,
+    air_time_share: f64,
+    /// The time up to which the fields below are current.
+    advanced_s: f64,
+    /// Unsent wire bytes of control messages and ACKs, which precede all payload.
+    priority_bytes: f64,
+    /// When the latest control message has left, and when it arrives.
+    control_sent_s: f64,
+    control_arrival_s: f64,
+    queue: VecDeque<QueuedTransfer>,
+    /// Complete transfers, for the owner to take.
+    pub sent: Vec<SentTransfer>,
+    pub wire_bytes: f64,
+    pub first_payload_s: Option<f64>,
+}
+
+impl<'a> Transmitter<'a> {
+    pub fn new(connection: &'a Connection, sender: NodeId) -> Self {
+        Self {
+            connection,
+            published_rate: connection.contact.get_rate_bps(sender) as f64 / 8.0,
+            air_time_share: if connection.contact.is_half_duplex { 0.5 } else { 1.0 },
+            advanced_s: connection.open_s,
+            priority_bytes: 0.0,
+            control_sent_s: 0.0,
+            control_arrival_s: 0.0,
+            queue: VecDeque::new(),
+            sent: Vec::new(),
+            wire_bytes: HANDSHAKE_BYTES,
+            first_payload_s: None,
+        }
+    }
+
+    pub fn has_payload(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    /// Returns the wire bytes that the link carries in the `duration_s` after `now_s`.
+    pub fn compute_credit_bytes(&self, now_s: f64, duration_s: f64) -> u64 {
+        (self.connection.compute_air_time_s(now_s..now_s + duration_s) * self.get_rate()).max(1.0) as u64
+    }
+
+    pub fn set_air_time_share(&mut self, now_s: f64, share: f64) {
+        self.advance_to(now_s);
+        self.air_time_share = share;
+    }
+
+    /// Sends what fits until `now_s`, and appends the completed transfers to [`Self::sent`].
+    pub fn advance_to(&mut self, now_s: f64) {
+        if now_s <= self.advanced_s {
+            return;
+        }
+        let (connection, from_s, rate) = (self.connection, self.advanced_s, self.get_rate());
+        let get_time_s = |used_bytes: f64| connection.compute_finish_s(from_s, used_bytes / rate).min(now_s);
+        let budget_bytes = connection.compute_air_time_s(from_s..now_s) * rate;
+        let mut used_bytes = self.priority_bytes.min(budget_bytes);
+        self.priority_bytes -= used_bytes;
+        while used_bytes < budget_bytes
+            && let Some(mut head) = self.queue.pop_front()
+        {
+            let start_s = *head.start_s.get_or_insert_with(|| get_time_s(used_bytes));
+            self.first_payload_s.get_or_insert(start_s);
+            used_bytes += head.unsent_wire_bytes;
+            if used_bytes <= budget_bytes {
+                let end_s = get_time_s(used_bytes) + connection.get_delay_s();
+                self.sent.push(SentTransfer { transfer: head.transfer, start_s, end_s });
+            } else {
+                self.queue.push_front(QueuedTransfer { unsent_wire_bytes: used_bytes - budget_bytes, ..head });
+                used_bytes = budget_bytes;
+            }
+        }
+        let keep_alive_count = ((budget_bytes - used_bytes) / rate / KEEP_ALIVE_INTERVAL_S) as u32;
+        self.wire_bytes += (used_bytes + f64::from(keep_alive_count) * ACK_BYTES).min(budget_bytes);
+        self.advanced_s = now_s;
+    }
+
+    /// Sends control messages ahead of all payload. Returns when they arrive: never, if the link is cut first.
+    pub fn send_control(&mut self, now_s: f64, stream_bytes: usize, random: &mut impl rand::Rng) -> f64 {
+        self.advance_to(now_s);
+        let stream_bytes = stream_bytes as f64;
+        let packet_count = (stream_bytes / PACKET_DATA_BYTES).ceil();
+        let wire_bytes = (stream_bytes + packet_count * PACKET_OVERHEAD_BYTES) / self.get_delivery_probability();
+        self.priority_bytes += wire_bytes;
+        self.control_sent_s =
+            self.connection.compute_finish_s(self.control_sent_s.max(now_s), wire_bytes / self.get_rate());
+        let delay_s = self.connection.get_delay_s();
+        let (mut sent_s, mut unsent_count) = (self.control_sent_s, packet_count as i32);
+        while sent_s <= self.connection.cut_s && !random.random_bool(self.get_delivery_probability().powi(unsent_count))
+        {
+            sent_s += 3.0 * delay_s + MAX_ACK_DELAY_S;
+            unsent_count = (unsent_count as f32 * self.connection.contact.loss).ceil() as i32;
+        }
+        self.control_arrival_s = self.control_arrival_s.max(self.connection.compute_finish_s(sent_s, 0.0) + delay_s);
+        self.control_arrival_s
+    }
+
+    /// Queues `transfer`, preceded by a frame of `frame_bytes`.
+    pub fn send_transfer(&mut self, now_s: f64, transfer: Transfer, frame_bytes: usize) {
+        self.advance_to(now_s);
+        let unsent_wire_bytes = (frame_bytes + transfer.range.len()) as f64 / self.get_efficiency();
+        self.queue.push_back(QueuedTransfer { transfer, start_s: None, unsent_wire_bytes });
+    }
+
+    /// Acknowledges `stream_bytes` that the opposite direction delivered over `duration_s`.
+    pub fn send_acks(&mut self, now_s: f64, stream_bytes: usize, duration_s: f64) {
+        self.advance_to(now_s);
+        let packet_count = (stream_bytes as f64 / PACKET_DATA_BYTES).max(1.0);
+        // The ACK timer starts with the first packet after the previous ACK. A loss causes an immediate ACK.
+        let timer_count = duration_s / (MAX_ACK_DELAY_S + duration_s / packet_count);
+        let loss_count = packet_count * f64::from(self.connection.contact.loss);
+        let ack_bytes = ((packet_count / PACKETS_PER_ACK).max(timer_count).max(1.0) + loss_count) * ACK_BYTES;
+        self.priority_bytes += ack_bytes.min(MAX_ACK_BACKLOG_S * self.get_rate() - self.priority_bytes).max(0.0);
+    }
+
+    /// Returns when the queued transfers are complete, leaving out a long last one unless it is the only one.
+    pub fn compute_batch_end_s(&self) -> f64 {
+        let Some(last) = self.queue.back() else { return f64::INFINITY };
+        let has_long_tail = self.queue.len() > 1 && last.unsent_wire_bytes > MAX_BATCH_TAIL_S * self.get_rate();
+        let batch = self.queue.range(..self.queue.len() - usize::from(has_long_tail));
+        let wire_bytes = self.priority_bytes + batch.map(|queued| queued.unsent_wire_bytes).sum::<f64>();
+        self.connection.compute_finish_s(self.advanced_s, wire_bytes / self.get_rate()) + ROUNDING_S
+    }
+
+    /// Advances to the cut, and returns the whole chunks that arrived of the transfer that it interrupted.
+    pub fn cut_link(&mut self) -> Option<SentTransfer> {
+        self.advance_to(self.connection.cut_s);
+        let QueuedTransfer { mut transfer, start_s, unsent_wire_bytes } = self.queue.drain(..).next()?;
+        let unsent_bytes = (unsent_wire_bytes * self.get_efficiency()).ceil() as u32;
+        transfer.range.end = transfer.range.end.saturating_sub(unsent_bytes) / CHUNK_BYTES * CHUNK_BYTES;
+        let end_s = self.connection.cut_s + self.connection.get_delay_s();
+        (!transfer.range.is_empty()).then_some(SentTransfer { transfer, start_s: start_s?, end_s })
+    }
+
+    /// Returns wire bytes per second of air time.
+    fn get_rate(&self) -> f64 {
+        self.published_rate * self.air_time_share
+    }
+
+    fn get_delivery_probability(&self) -> f64 {
+        1.0 - f64::from(self.connection.contact.loss)
+    }
+
+    /// Returns delivered stream bytes per wire byte, in full packets.
+    fn get_efficiency(&self) -> f64 {
+        PACKET_DATA_BYTES / PACKET_BYTES * self.get_delivery_probability()
+    }
+}

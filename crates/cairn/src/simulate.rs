@@ -1,0 +1,74 @@
+//! `cairn simulate`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use cairn_core::config::{Policy, Tuning};
+use cairn_testbed::run::check_output_directory;
+use cairn_testbed::scenario::Scenario;
+use cairn_testbed::simulator::{SimulationOptions, simulate_with_progress};
+use indicatif::{ProgressBar, ProgressStyle};
+
+use crate::output::write_stdout;
+
+/// More threads cost CPU time and gain little: see journal/simulator-scheduling.md.
+const MAX_DEFAULT_THREAD_COUNT: usize = 6;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The scenario directory
+    scenario: PathBuf,
+    /// The run directory to write
+    #[arg(long, value_name = "DIR")]
+    output: PathBuf,
+    /// One of utility, archive-only, epidemic, cgr and rapid
+    #[arg(long, default_value_t)]
+    policy: Policy,
+    /// The same seed gives the same run, with any number of threads
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Also write transfers.csv
+    #[arg(long)]
+    trace: bool,
+    /// Set a planner parameter to a TOML value; repeatable. report.json lists all of them
+    #[arg(long, value_name = "KEY=VALUE")]
+    tune: Vec<String>,
+    /// Give the nodes no named areas; intents and queries still carry their polygons
+    #[arg(long)]
+    no_areas: bool,
+    /// Worker threads; 1 uses the least CPU time [default: one per core, at most 6]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1024))]
+    threads: Option<u16>,
+}
+
+pub fn run_command(arguments: Arguments) -> Result<()> {
+    let tuning: Tuning = toml::from_str(&arguments.tune.join("\n")).context("invalid --tune")?;
+    let options = SimulationOptions {
+        policy: arguments.policy,
+        tuning,
+        seed: arguments.seed,
+        is_traced: arguments.trace,
+        hides_areas: arguments.no_areas,
+        defect: None,
+    };
+    check_output_directory(&arguments.output)?;
+    let default_thread_count = std::thread::available_parallelism()?.get().min(MAX_DEFAULT_THREAD_COUNT);
+    rayon::ThreadPoolBuilder::new()
+        .num_threads(arguments.threads.map_or(default_thread_count, usize::from))
+        .build_global()?;
+    let scenario = Scenario::load(&arguments.scenario)?;
+
+    let style = ProgressStyle::with_template("simulating {wide_bar} {pos}/{len} s, {elapsed} elapsed, {eta} left")?;
+    let progress = ProgressBar::new(scenario.settings.duration_s as u64).with_style(style);
+    let simulation = simulate_with_progress(&scenario, &options, |done_s| progress.set_position(done_s as u64))?;
+    simulation.run.write(&scenario, &simulation.report, &arguments.output)?;
+    progress.finish_and_clear();
+
+    write_stdout(simulation.report.to_string().as_bytes())?;
+    ensure!(
+        simulation.report.is_valid(),
+        "the run failed a check: see {}",
+        arguments.output.join("report.json").display()
+    );
+    Ok(())
+}
