@@ -140,7 +140,7 @@ pub fn validate_size(size_bytes: u32) -> Result<(), FieldError> {
     Ok(())
 }
 
-fn validate_name(field: &'static str, text: &str, max_bytes: usize) -> Result<(), FieldError> {
+pub fn validate_name(field: &'static str, text: &str, max_bytes: usize) -> Result<(), FieldError> {
     if !(1..=max_bytes).contains(&text.len()) || text.contains(char::is_control) {
         let reason = format!("is not 1 to {max_bytes} bytes without control characters");
         return Err(FieldError::for_text(field, text, reason));

@@ -38,6 +38,11 @@ pub struct Query {
 }
 
 impl Query {
+    /// Returns whether `item` passes `kinds` and `since`.
+    pub fn matches_item(&self, item: &Item) -> bool {
+        self.since.is_none_or(|since| item.effective_at >= since) && self.includes_kind(item.kind)
+    }
+
     fn includes_kind(&self, kind: Option<KindId>) -> bool {
         self.kinds.as_ref().is_none_or(|kinds| kind.is_some_and(|kind| kinds.contains(&kind)))
     }
@@ -102,8 +107,7 @@ impl<'a> Candidates<'a> {
         let (mut entries, mut slots) = (Vec::with_capacity(items.len()), Vec::new());
         let mut slots_by_key = FxHashMap::with_capacity_and_hasher(items.len(), Default::default());
         for (index, item) in items.iter().map(Borrow::borrow).enumerate() {
-            let is_recent = query.since.is_none_or(|since| item.effective_at >= since);
-            if !is_recent || !query.includes_kind(item.kind) || fleet.retractions.contains(item) {
+            if !query.matches_item(item) || fleet.retractions.contains(item) {
                 continue;
             }
             let start = slots.len();

@@ -1,0 +1,65 @@
+//! Conversions from the core's types to the API's.
+
+use cairn_client::{Feature, GeoJsonType, Header, PointGeometry};
+use cairn_core::Timestamp;
+use cairn_core::envelope::Envelope;
+use cairn_core::fleet::{Fleet, NodeId, Role};
+use cairn_core::grid::Position;
+
+/// Saturates, because a peer's clock can report any time.
+pub fn convert_time(time: Timestamp) -> jiff::Timestamp {
+    jiff::Timestamp::from_millisecond(time).unwrap_or(if time < 0 {
+        jiff::Timestamp::MIN
+    } else {
+        jiff::Timestamp::MAX
+    })
+}
+
+pub fn compute_age_s(time: Option<Timestamp>, now: Timestamp) -> Option<f64> {
+    time.map(|time| now.saturating_sub(time).max(0) as f64 / 1000.0)
+}
+
+pub fn get_node_name(fleet: &Fleet, node: NodeId) -> String {
+    fleet.nodes.get(node.index()).map_or_else(|| format!("#{}", node.0), |member| member.name.clone())
+}
+
+pub fn list_node_names(fleet: &Fleet, nodes: &[NodeId]) -> Vec<String> {
+    nodes.iter().map(|node| get_node_name(fleet, *node)).collect()
+}
+
+pub fn convert_role(role: Role) -> cairn_client::Role {
+    match role {
+        Role::Robot => cairn_client::Role::Robot,
+        Role::Satellite => cairn_client::Role::Satellite,
+        Role::Station => cairn_client::Role::Station,
+    }
+}
+
+pub fn convert_position(position: Position) -> cairn_client::Position {
+    cairn_client::Position { lat: position.lat(), lon: position.lon() }
+}
+
+pub fn convert_header(envelope: &Envelope) -> Header {
+    let (header, metadata) = (envelope.header(), &envelope.header().metadata);
+    Header {
+        id: envelope.id().to_string(),
+        source: metadata.source.clone(),
+        captured_at: convert_time(metadata.captured_at),
+        kind: metadata.kind.clone(),
+        lat: metadata.position.lat(),
+        lon: metadata.position.lon(),
+        radius_m: metadata.radius_m(),
+        importance: metadata.importance(),
+        media_type: metadata.media_type.clone(),
+        // A valid header holds a JSON object or the empty string.
+        properties: serde_json::from_str(&metadata.properties).unwrap_or_default(),
+        size_bytes: header.size_bytes.into(),
+        payload_hash: blake3::Hash::from(header.payload_hash).to_string(),
+    }
+}
+
+pub fn build_feature<P>(envelope: &Envelope, build_properties: impl FnOnce(Header) -> P) -> Feature<P> {
+    let header = convert_header(envelope);
+    let (id, geometry) = (header.id.clone(), PointGeometry::Point([header.lon, header.lat]));
+    Feature { r#type: GeoJsonType::Feature, id, geometry, properties: build_properties(header) }
+}

@@ -1,0 +1,82 @@
+//! The fleet as this node knows it, and the operator's changes to it.
+
+use axum::Json;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use cairn_client::{
+    AreaCollection, AreaFeature, AreaProperties, Fleet, FleetNode, GeoJsonType, Health, Kind, OperatorRecords,
+};
+use cairn_core::geometry::format_geometry;
+use cairn_core::record::Record;
+use cairn_store::Store;
+
+use super::Api;
+use super::convert::{convert_position, convert_role, convert_time};
+use super::extract::JsonBody;
+use super::problem::{ApiError, ApiResult};
+
+/// Holds 8 MiB of records in hexadecimal, with room for one more record.
+type RecordsBody = JsonBody<OperatorRecords, { 20 << 20 }>;
+
+/// Get the fleet's kinds, and each node's last report
+#[utoipa::path(get, path = "/v1/fleet", responses((status = 200, description = "As heard here", body = Fleet)))]
+pub async fn get_fleet(api: Api) -> ApiResult<Json<Fleet>> {
+    let reports = api.node.list_fleet_health().await?;
+    let fleet = &api.node.get_snapshot().fleet;
+    let nodes = fleet.nodes.iter().map(|member| FleetNode {
+        name: member.name.clone(),
+        role: convert_role(member.role),
+        revoked: member.is_revoked,
+        health: None,
+    });
+    let mut nodes: Vec<_> = nodes.collect();
+    for (id, health) in reports {
+        let Some(node) = nodes.get_mut(id.index()) else { continue };
+        node.health = Some(Health {
+            reported_at: convert_time(health.reported_at),
+            observation_count: health.item_count,
+            backlog_count: health.backlog_count,
+            backlog_bytes: health.backlog_bytes,
+            used_bytes: health.used_bytes,
+            capacity_bytes: health.capacity_bytes,
+            position: health.position.map(convert_position),
+            lost_count: health.lost_count,
+            plan_expires_at: health.plan_expires_at.map(convert_time),
+        });
+    }
+    let kinds = (fleet.model.kinds.iter()).map(|kind| Kind {
+        name: kind.name.clone(),
+        weight: kind.weight,
+        half_life_s: kind.half_life_s,
+    });
+    Ok(Json(Fleet { cell_resolution: fleet.model.resolution.into(), kinds: kinds.collect(), nodes }))
+}
+
+/// List the fleet's named areas
+#[utoipa::path(get, path = "/v1/areas", responses((status = 200, description = "GeoJSON", body = AreaCollection)))]
+pub async fn list_areas(api: Api) -> ApiResult<Response> {
+    let fleet = api.node.get_snapshot().fleet.clone();
+    let encode_areas = move |_: &Store| {
+        let features = fleet.areas.iter().map(|area| AreaFeature {
+            r#type: GeoJsonType::Feature,
+            properties: AreaProperties { name: area.name.clone() },
+            geometry: format_geometry(&area.geometry),
+        });
+        Json(AreaCollection { r#type: GeoJsonType::FeatureCollection, features: features.collect() }).into_response()
+    };
+    Ok(api.node.run_on_store(encode_areas).await?)
+}
+
+/// Publish signed operator records
+///
+/// The node applies those that address it, and spreads all of them over its links. Needs the `admin` scope.
+#[utoipa::path(post, path = "/v1/admin/records", request_body = OperatorRecords,
+    responses((status = 204, description = "Verified and durable")))]
+pub async fn publish_records(api: Api, JsonBody(body): RecordsBody) -> ApiResult<StatusCode> {
+    let parse_record = |text: &str| anyhow::Ok(Record::parse(hex::decode(text)?.into())?);
+    let records = body.records.iter().enumerate().map(|(index, text)| {
+        parse_record(text).map_err(|reason| ApiError::for_field(&format!("records[{index}]"), text, reason))
+    });
+    api.node.publish_operator_records(records.collect::<ApiResult<_>>()?).await?;
+    Ok(StatusCode::NO_CONTENT)
+}

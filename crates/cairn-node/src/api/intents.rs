@@ -1,0 +1,82 @@
+//! A robot's intents and position.
+
+use axum::Json;
+use axum::http::StatusCode;
+use cairn_client::{Intent, IntentList, Position};
+use cairn_core::driver::{self, RequestError};
+use cairn_core::observation::{FieldError, validate_name};
+
+use super::Api;
+use super::extract::{JsonBody, Segment};
+use super::problem::{ApiError, ApiResult};
+use super::query::resolve_region;
+use crate::NodeError;
+
+const MAX_NAME_BYTES: usize = 128;
+
+/// Declare or replace an intent to enter an area
+#[utoipa::path(put, path = "/v1/intents/{name}", params(("name" = String, Path)), request_body = Intent,
+    responses((status = 200, description = "Durable", body = Intent)))]
+pub async fn put_intent(
+    api: Api,
+    Segment(name): Segment,
+    JsonBody(mut intent): JsonBody<Intent>,
+) -> ApiResult<Json<Intent>> {
+    validate_name("name", &name, MAX_NAME_BYTES)?;
+    if let Some(other_name) = intent.name.replace(name.clone()).filter(|other_name| *other_name != name) {
+        return Err(ApiError::for_field("name", other_name, format!("the name in the path is {name:?}")));
+    }
+    if let Some(expires_at) = intent.expires_at.filter(|expires_at| *expires_at < intent.expected_at) {
+        let reason = format!("it is before expected_at {}", intent.expected_at);
+        return Err(ApiError::for_field("expires_at", expires_at, reason));
+    }
+    let (fleet, Intent { area, geometry, .. }) = (api.node.get_snapshot().fleet.clone(), intent.clone());
+    let declared = driver::Intent {
+        name,
+        region: api.node.run_on_store(move |_| resolve_region(&fleet, area.as_deref(), geometry.as_ref())).await??,
+        expected_at: intent.expected_at.as_millisecond(),
+        expires_at: intent.expires_at.map(jiff::Timestamp::as_millisecond),
+        document: serde_json::to_vec(&intent).expect("an intent is valid JSON").into(),
+    };
+    api.node.declare_intent(declared).await?;
+    Ok(Json(intent))
+}
+
+/// Get an intent
+#[utoipa::path(get, path = "/v1/intents/{name}", params(("name" = String, Path)),
+    responses((status = 200, description = "As declared", body = Intent)))]
+pub async fn get_intent(api: Api, Segment(name): Segment) -> ApiResult<Json<Intent>> {
+    let intent = api.node.list_intents().await?.into_iter().find(|intent| intent.name == name);
+    parse_document(&intent.ok_or(NodeError::Refused(RequestError::UnknownIntent(name)))?).map(Json)
+}
+
+/// List the robot's intents
+#[utoipa::path(get, path = "/v1/intents", responses((status = 200, description = "By name", body = IntentList)))]
+pub async fn list_intents(api: Api) -> ApiResult<Json<IntentList>> {
+    let intents = api.node.list_intents().await?.iter().map(parse_document).collect::<ApiResult<_>>()?;
+    Ok(Json(IntentList { intents }))
+}
+
+/// Withdraw an intent
+#[utoipa::path(delete, path = "/v1/intents/{name}", params(("name" = String, Path)),
+    responses((status = 204, description = "Durably withdrawn")))]
+pub async fn delete_intent(api: Api, Segment(name): Segment) -> ApiResult<StatusCode> {
+    api.node.withdraw_intent(name).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Report the robot's position
+///
+/// Without it, the position is that of the latest capture.
+#[utoipa::path(put, path = "/v1/position", request_body = Position, responses((status = 204, description = "Durable")))]
+pub async fn put_position(api: Api, JsonBody(position): JsonBody<Position>) -> ApiResult<StatusCode> {
+    let position = cairn_core::grid::Position::from_degrees(position.lat, position.lon).map_err(FieldError::from)?;
+    api.node.report_position(position).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+fn parse_document(intent: &driver::Intent) -> ApiResult<Intent> {
+    serde_json::from_slice(&intent.document).map_err(|error| {
+        ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, format!("stored intent {:?} is invalid: {error}", intent.name))
+    })
+}

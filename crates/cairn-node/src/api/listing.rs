@@ -1,0 +1,89 @@
+//! The archive listing.
+
+use std::ops::RangeInclusive;
+
+use axum::Json;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use cairn_client::{GeoJsonType, ListParameters, Page};
+use cairn_core::Timestamp;
+use cairn_core::fleet::{Fleet, NodeId};
+use cairn_core::grid::Position;
+use cairn_store::{ListingFilter, Store};
+
+use super::Api;
+use super::convert::build_feature;
+use super::extract::Parameters;
+use super::problem::{ApiError, ApiResult};
+
+const DEFAULT_PAGE_SIZE: usize = 1000;
+const MAX_PAGE_SIZE: usize = 10_000;
+
+/// List the node's observations in order of arrival
+///
+/// Status 503 while a station is catching up.
+#[utoipa::path(get, path = "/v1/observations", params(ListParameters),
+    responses((status = 200, description = "One page", body = Page)))]
+pub async fn list_observations(api: Api, Parameters(parameters): Parameters<ListParameters>) -> ApiResult<Response> {
+    let snapshot = api.node.get_snapshot();
+    let filter = ListingFilter {
+        bounds: parse_parameter("bbox", parameters.bbox, parse_bbox)?,
+        captured_at: parse_parameter("datetime", parameters.datetime, parse_interval)?,
+        kinds: Vec::from_iter(parameters.kind),
+        source: parse_parameter("source", parameters.source, |name| find_node(&snapshot.fleet, name))?,
+    };
+    let cursor = parse_parameter("cursor", parameters.cursor, |text| Ok(text.parse()?))?.unwrap_or(0);
+    let limit = parameters.limit.unwrap_or(DEFAULT_PAGE_SIZE);
+    if !(1..=MAX_PAGE_SIZE).contains(&limit) {
+        return Err(ApiError::for_field("limit", limit, format!("expected 1 to {MAX_PAGE_SIZE}")));
+    }
+    if snapshot.is_catching_up {
+        let detail = "this station is catching up with its peers, so its listing could be incomplete";
+        return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, detail));
+    }
+    let read_page = move |store: &Store| {
+        let page = store.list_observations(&filter, cursor, limit)?;
+        let response = Json(Page {
+            r#type: GeoJsonType::FeatureCollection,
+            features: page.envelopes.iter().map(|envelope| build_feature(envelope, |header| header)).collect(),
+            next_cursor: page.has_more.then(|| page.next_cursor.to_string()),
+            resume_cursor: page.next_cursor.to_string(),
+        });
+        Ok(response.into_response())
+    };
+    api.node.run_on_store(read_page).await?
+}
+
+fn parse_parameter<T>(
+    field: &str,
+    text: Option<String>,
+    parse: impl FnOnce(&str) -> anyhow::Result<T>,
+) -> ApiResult<Option<T>> {
+    text.map(|text| parse(&text).map_err(|reason| ApiError::for_field(field, &text, reason))).transpose()
+}
+
+fn find_node(fleet: &Fleet, name: &str) -> anyhow::Result<NodeId> {
+    let index = fleet.nodes.iter().position(|member| member.name == name);
+    index.map(|index| NodeId(index as u16)).ok_or(anyhow::anyhow!("the manifest has no such node"))
+}
+
+fn parse_bbox(text: &str) -> anyhow::Result<(Position, Position)> {
+    let numbers: Result<Vec<f64>, _> = text.split(',').map(|number| number.trim().parse()).collect();
+    let Ok(&[west, south, east, north]) = numbers.as_deref() else {
+        anyhow::bail!("expected four numbers: west,south,east,north");
+    };
+    let corners = (Position::from_degrees(south, west)?, Position::from_degrees(north, east)?);
+    anyhow::ensure!(south <= north, "south {south} exceeds north {north}");
+    Ok(corners)
+}
+
+fn parse_interval(text: &str) -> anyhow::Result<RangeInclusive<Timestamp>> {
+    let parse_bound = |text: &str, open_bound| match text {
+        "" | ".." => Ok(open_bound),
+        text => text.parse().map(jiff::Timestamp::as_millisecond),
+    };
+    let (start, end) = text.split_once('/').unwrap_or((text, text));
+    let interval = parse_bound(start, Timestamp::MIN)?..=parse_bound(end, Timestamp::MAX)?;
+    anyhow::ensure!(!interval.is_empty(), "the interval ends before it starts");
+    Ok(interval)
+}

@@ -1,0 +1,97 @@
+//! Prometheus metrics: the node's status, and the duration of API requests.
+
+use std::time::Instant;
+
+use axum::extract::{MatchedPath, Request};
+use axum::http::header::CONTENT_TYPE;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use cairn_client::Status;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::Histogram;
+use prometheus_client::registry::Registry;
+
+use super::Api;
+use super::problem::ApiResult;
+use super::status::get_status;
+
+const MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub type RequestDurations = Family<[(&'static str, String); 3], Histogram>;
+
+pub fn create_request_durations() -> RequestDurations {
+    Family::new_with_constructor(|| Histogram::new([0.001, 0.005, 0.025, 0.1, 0.5, 2.5]))
+}
+
+pub async fn record_request(api: Api, request: Request, next: Next) -> Response {
+    // Labels come from fixed sets, so that no client can grow the family.
+    let route = request.extensions().get().map_or("other", MatchedPath::as_str).to_owned();
+    let method = ["GET", "POST", "PUT", "DELETE"].into_iter().find(|name| request.method() == name).unwrap_or("other");
+    let started_at = Instant::now();
+    let response = next.run(request).await;
+    let (status, duration_s) = (response.status().as_u16(), started_at.elapsed().as_secs_f64());
+    tracing::debug!(method, route, status, duration_s, "answered an API request");
+    let labels = [("method", method.into()), ("route", route), ("status", status.to_string())];
+    api.request_durations.get_or_create(&labels).observe(duration_s);
+    response
+}
+
+/// Get Prometheus metrics
+#[utoipa::path(get, path = "/metrics",
+    responses((status = 200, description = "Current", body = String, content_type = "application/openmetrics-text")))]
+pub async fn get_metrics(api: Api) -> ApiResult<impl IntoResponse> {
+    let status = get_status(api.clone()).await?;
+    let mut registry = Registry::with_prefix("cairn");
+    register_status(&mut registry, &status);
+    registry.register("http_request_duration_seconds", "Time until the response starts", api.request_durations.clone());
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a string cannot fail");
+    Ok(([(CONTENT_TYPE, MEDIA_TYPE)], text))
+}
+
+fn register_status(registry: &mut Registry, status: &Status) {
+    let Status { backlog, storage, removals, counters, .. } = status;
+    let get_unix_s = |time: Option<jiff::Timestamp>| time.map_or(0, |time| time.as_second().max(0) as u64);
+    let oldest_unsaved_age_s = backlog.oldest_unsaved_age_s.unwrap_or(0.0) as u64;
+    let gauges = [
+        ("observations", "Observations held", status.observation_count),
+        ("backlog_observations", "Unsaved observations in custody", backlog.count),
+        ("backlog_bytes", "Unsaved payload bytes in custody", backlog.bytes),
+        ("oldest_unsaved_age_seconds", "Age of the oldest unsaved observation, or 0", oldest_unsaved_age_s),
+        ("lost_observations", "Unsaved observations whose only known copy was corrupt", status.lost.len() as u64),
+        ("storage_capacity_bytes", "Space for payloads", storage.capacity_bytes),
+        ("storage_custody_bytes", "Space that eviction cannot free", storage.custody_bytes),
+        ("storage_cache_bytes", "Space that eviction can free", storage.cache_bytes),
+        ("storage_partial_bytes", "Space of incomplete payloads", storage.partial_bytes),
+        ("full", "1 if the latest put or custody offer was refused", status.full.into()),
+        ("catching_up", "1 while a station catches up with its peers", status.catching_up.into()),
+        ("open_links", "Peers connected now", status.open_links.len() as u64),
+        ("last_contact_timestamp_seconds", "Time of the last contact, or 0", get_unix_s(status.last_contact_at)),
+        (
+            "plan_expiry_timestamp_seconds",
+            "End of the last scheduled contact, or 0",
+            get_unix_s(status.plan_expires_at),
+        ),
+    ];
+    let totals = [
+        ("evicted", "Whole payloads evicted", removals.evicted),
+        ("evicted_partial", "Partial payloads evicted", removals.evicted_partial),
+        ("quarantined", "Payloads that failed verification", removals.quarantined),
+        ("released", "Own observations released after two receipts", counters.released_count),
+        ("refused_puts", "Puts refused for lack of space", counters.refused_put_count),
+        ("refused_offers", "Offers declined for lack of space", counters.refused_offer_count),
+        ("lapsed_leases", "Leases that lapsed before a receipt", counters.lapsed_lease_count),
+        ("rejected_records", "Records with a bad signature or author", counters.rejected_record_count),
+        ("control_sent_bytes", "Control bytes sent", counters.control_bytes_sent),
+        ("payload_sent_bytes", "Payload bytes sent", counters.payload_bytes_sent),
+        ("payload_received_bytes", "Payload bytes received", counters.payload_bytes_received),
+    ];
+    for (name, help, value) in gauges {
+        registry.register(name, help, ConstGauge::new(value as f64));
+    }
+    for (name, help, value) in totals {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+}

@@ -1,0 +1,77 @@
+//! The HTTP API. docs/api.md is its manual, and `cairn_client` has its request and response types.
+
+mod auth;
+mod body;
+mod convert;
+mod extract;
+mod fleet;
+mod intents;
+mod listing;
+mod metrics;
+mod observations;
+mod openapi;
+mod problem;
+mod query;
+mod server;
+mod status;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::http::{Method, StatusCode, Uri};
+use axum::middleware::{from_fn_with_state, map_request};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use self::problem::ApiError;
+pub use self::server::Server;
+use crate::NodeHandle;
+use crate::config::Config;
+
+struct Context {
+    node: NodeHandle,
+    max_payload_bytes: u32,
+    tokens: auth::Tokens,
+    request_durations: metrics::RequestDurations,
+}
+
+type Api = axum::extract::State<Arc<Context>>;
+
+/// Each handler's attribute gives both its route and its part of the OpenAPI document.
+fn collect_routes() -> OpenApiRouter<Arc<Context>> {
+    OpenApiRouter::new()
+        .routes(routes!(observations::put_observation, listing::list_observations))
+        .routes(routes!(observations::get_observation))
+        .routes(routes!(observations::get_payload))
+        .routes(routes!(observations::get_explanation))
+        .routes(routes!(query::query_area))
+        .routes(routes!(intents::list_intents))
+        .routes(routes!(intents::put_intent, intents::get_intent, intents::delete_intent))
+        .routes(routes!(intents::put_position))
+        .routes(routes!(status::get_status))
+        .routes(routes!(fleet::get_fleet))
+        .routes(routes!(fleet::list_areas))
+        .routes(routes!(fleet::publish_records))
+        .routes(routes!(metrics::get_metrics))
+        .routes(routes!(openapi::get_document))
+}
+
+fn build_router(node: NodeHandle, config: &Config) -> Router {
+    let context = Arc::new(Context {
+        node,
+        max_payload_bytes: config.max_payload_bytes,
+        tokens: auth::Tokens::new(&config.api.tokens),
+        request_durations: metrics::create_request_durations(),
+    });
+    Router::from(collect_routes())
+        .fallback(async |uri: Uri| {
+            ApiError::new(StatusCode::NOT_FOUND, format!("path {:.200} is not in /openapi.json", uri.path()))
+        })
+        .method_not_allowed_fallback(async |method: Method| {
+            ApiError::new(StatusCode::METHOD_NOT_ALLOWED, format!("method {method} is not allowed on this path"))
+        })
+        .layer(from_fn_with_state(context.clone(), auth::authorize_request))
+        .layer(from_fn_with_state(context.clone(), metrics::record_request))
+        .layer(map_request(body::guard_body))
+        .with_state(context)
+}

@@ -1,0 +1,150 @@
+//! Putting and reading single observations.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::Request;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use cairn_client::{Explanation, Observation, PutParameters, PutResponse, State};
+use cairn_core::envelope::Envelope;
+use cairn_core::grid::Position;
+use cairn_core::observation::{
+    DEFAULT_MEDIA_TYPE, FieldError, Metadata, ObservationId, convert_importance, convert_radius,
+};
+use cairn_core::status::CustodyState;
+use cairn_core::storage::StorageClass;
+use cairn_store::PayloadReader;
+
+use super::Api;
+use super::body::BodyLimit;
+use super::convert::{convert_header, get_node_name, list_node_names};
+use super::extract::{Parameters, Segment};
+use super::openapi::Payload;
+use super::problem::{ApiError, ApiResult};
+use crate::{NodeError, NodeHandle};
+
+/// A payload up to this size is in memory before its response starts, so that no eviction can interrupt it.
+const MAX_BUFFERED_PAYLOAD_BYTES: u32 = 8 << 20;
+
+/// Store an observation
+///
+/// The body is the payload, and `Content-Type` its media type. Status 413: too large. Status 507: the node is full.
+#[utoipa::path(post, path = "/v1/observations", params(PutParameters),
+    request_body(content = Payload, content_type = "*/*"),
+    responses((status = 201, description = "Durable on this node", body = PutResponse),
+              (status = 200, description = "A repeat of an earlier put", body = PutResponse)))]
+pub async fn put_observation(
+    api: Api,
+    Parameters(parameters): Parameters<PutParameters>,
+    request: Request,
+) -> ApiResult<(StatusCode, Json<PutResponse>)> {
+    let fleet = api.node.get_snapshot().fleet.clone();
+    let media_type = request.headers().get(header::CONTENT_TYPE).filter(|value| !value.is_empty());
+    let metadata = Metadata {
+        source: get_node_name(&fleet, api.node.id()),
+        captured_at: parameters.captured_at.as_millisecond(),
+        kind: parameters.kind,
+        position: Position::from_degrees(parameters.lat, parameters.lon).map_err(FieldError::from)?,
+        radius_mm: convert_radius(parameters.radius_m.unwrap_or(0.0), fleet.model.resolution)?,
+        importance_e9: convert_importance(parameters.importance.unwrap_or(1.0))?,
+        media_type: media_type
+            .map_or(DEFAULT_MEDIA_TYPE.into(), |value| String::from_utf8_lossy(value.as_bytes()).into()),
+        properties: parameters.properties.unwrap_or_default(),
+    };
+    let warnings = Vec::from_iter(fleet.model.find_kind(&metadata.kind).is_none().then(|| {
+        format!("kind {:?} is not in the manifest, so the observation is archived but has no value", metadata.kind)
+    }));
+    let limit = BodyLimit { name: "max_payload_bytes", max_bytes: api.max_payload_bytes };
+    let (size_bytes, body) = limit.open_stream(request).await?;
+    let outcome = api.node.put_observation(metadata, size_bytes, body).await?;
+    let status = if outcome.is_repeat { StatusCode::OK } else { StatusCode::CREATED };
+    Ok((status, Json(PutResponse { id: outcome.id.to_string(), is_new: !outcome.is_repeat, warnings })))
+}
+
+/// Get an observation's header and state
+#[utoipa::path(get, path = "/v1/observations/{id}", params(("id" = String, Path)),
+    responses((status = 200, description = "Held here", body = Observation)))]
+pub async fn get_observation(api: Api, Segment(id): Segment) -> ApiResult<Json<Observation>> {
+    let (state, envelope) = find_envelope(&api.node, id.parse()?).await?;
+    Ok(Json(Observation { header: convert_header(&envelope), state }))
+}
+
+/// Get where an observation is known to be, and its score
+#[utoipa::path(get, path = "/v1/observations/{id}/explanation", params(("id" = String, Path)),
+    responses((status = 200, description = "Held here", body = Explanation)))]
+pub async fn get_explanation(api: Api, Segment(id): Segment) -> ApiResult<Json<Explanation>> {
+    let (_, envelope) = find_envelope(&api.node, id.parse()?).await?;
+    let fleet = api.node.get_snapshot().fleet.clone();
+    let explanation = api.node.explain_item(Arc::new(envelope.to_item(&fleet))).await?;
+    Ok(Json(Explanation {
+        id: envelope.id().to_string(),
+        state: convert_state(explanation.state),
+        storage_class: explanation.storage_class.map(|class| match class {
+            StorageClass::Cache => cairn_client::StorageClass::Cache,
+            StorageClass::Custody => cairn_client::StorageClass::Custody,
+        }),
+        receipted_by: list_node_names(&fleet, &explanation.receipted_by),
+        carried_by: list_node_names(&fleet, &explanation.carried_by),
+        own_value: explanation.own_value,
+        expected_gain: explanation.expected_gain,
+        archive_term: explanation.archive_term,
+        score: explanation.score,
+        reason: explanation.reason,
+    }))
+}
+
+/// Get an observation's verified payload
+#[utoipa::path(get, path = "/v1/observations/{id}/payload", params(("id" = String, Path)),
+    responses((status = 200, description = "`ETag` is the payload hash", body = Payload, content_type = "*/*")))]
+pub async fn get_payload(api: Api, Segment(id): Segment) -> ApiResult<impl IntoResponse> {
+    let id = id.parse()?;
+    let reader = api.node.run_on_store(move |store| store.open_verified_payload(id)).await??;
+    let reader = reader.ok_or_else(|| build_not_held_error(id))?;
+    let stored = reader.envelope().header();
+    let headers = [
+        (header::CONTENT_TYPE, stored.metadata.media_type.clone()),
+        (header::CONTENT_LENGTH, stored.size_bytes.to_string()),
+        (header::ETAG, format!("\"{}\"", blake3::Hash::from(stored.payload_hash))),
+        // Any robot chooses the bytes and the media type, so a browser must not run them in this origin.
+        (header::CONTENT_DISPOSITION, format!("attachment; filename=\"{id}\"")),
+        (header::CONTENT_SECURITY_POLICY, "sandbox; default-src 'none'".into()),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff".into()),
+    ];
+    if stored.size_bytes > MAX_BUFFERED_PAYLOAD_BYTES {
+        return Ok((headers, stream_payload(api.node.clone(), reader)));
+    }
+    Ok((headers, api.node.run_on_store(|_| reader.read_to_end()).await??.into()))
+}
+
+/// A failed read closes the connection short of `Content-Length`, which clients report as an error.
+fn stream_payload(node: NodeHandle, reader: PayloadReader) -> Body {
+    node.pin_items([reader.envelope().alias()].into_iter().collect());
+    Body::from_stream(futures_util::stream::try_unfold((node, reader), async |(node, mut reader)| {
+        let (chunk, reader) = node.run_on_store(move |_| (reader.read_chunk(), reader)).await?;
+        Ok::<_, NodeError>(chunk?.map(|chunk| (chunk, (node, reader))))
+    }))
+}
+
+/// Returns, of the aliases under which `id` is held, the one that has come furthest.
+async fn find_envelope(node: &NodeHandle, id: ObservationId) -> ApiResult<(State, Envelope)> {
+    let mut copies = Vec::new();
+    for envelope in node.run_on_store(move |store| store.find_envelopes(id)).await?? {
+        copies.push((convert_state(node.get_custody_state(envelope.alias()).await?), envelope));
+    }
+    copies.into_iter().max_by_key(|(state, _)| *state).ok_or_else(|| build_not_held_error(id))
+}
+
+fn convert_state(state: CustodyState) -> State {
+    match state {
+        CustodyState::Local => State::Local,
+        CustodyState::InTransit => State::InTransit,
+        CustodyState::Saved => State::Saved,
+    }
+}
+
+fn build_not_held_error(id: ObservationId) -> ApiError {
+    ApiError::new(StatusCode::NOT_FOUND, format!("id {id} is not held here; another node may hold it"))
+        .with_field("id", Some(id.to_string()))
+}

@@ -1,0 +1,89 @@
+//! The node's own status.
+
+use axum::Json;
+use cairn_client::{Backlog, Counters, Pass, Removals, Status, Storage};
+use cairn_core::Timestamp;
+
+use super::Api;
+use super::convert::{compute_age_s, convert_position, convert_role, convert_time, get_node_name, list_node_names};
+use super::problem::ApiResult;
+
+const LISTED_PASS_COUNT: usize = 10;
+const PLAN_WARNING_HOURS: i64 = 48;
+
+/// Get the node's backlog, storage and passes
+#[utoipa::path(get, path = "/v1/status", responses((status = 200, description = "Current", body = Status)))]
+pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
+    let status = api.node.get_status().await?;
+    let (id, snapshot, now) = (api.node.id(), api.node.get_snapshot(), api.node.now());
+    let (fleet, counters, plan_expires_at) = (&snapshot.fleet, &status.counters, snapshot.plan.get_expiry(id));
+    let member = &fleet.nodes[id.index()];
+    let build_pass = |peer, start_at, end_at| Pass {
+        peer: get_node_name(fleet, peer),
+        start_at: convert_time(start_at),
+        end_at: convert_time(end_at),
+    };
+    let recent_passes = (snapshot.recent_passes.iter().rev())
+        .filter_map(|pass| Some(build_pass(pass.peer, pass.opened_at, pass.closed_at?)));
+    let coming_passes = (snapshot.plan.iter_contacts(id, now, Timestamp::MAX))
+        .map(|contact| build_pass(contact.get_peer(id), contact.start_at, contact.end_at));
+
+    let plan_remaining_ms = plan_expires_at.map_or(0, |expires_at| expires_at.saturating_sub(now));
+    let conditions = [
+        (member.is_revoked, "this node is revoked"),
+        (status.is_catching_up, "this station is catching up with its peers"),
+        (status.is_full, "storage is full, and new data is refused"),
+        (!status.lost.is_empty(), "the only known copy of an unsaved observation was corrupt; see lost"),
+        (now < fleet.created_at, "the clock is earlier than the creation of the fleet"),
+        (plan_remaining_ms <= 0, "the contact plan has no further contact for this node"),
+        (
+            (1..PLAN_WARNING_HOURS * 3_600_000).contains(&plan_remaining_ms),
+            &format!("the contact plan ends within {PLAN_WARNING_HOURS} hours"),
+        ),
+    ];
+    Ok(Json(Status {
+        node: member.name.clone(),
+        role: convert_role(member.role),
+        version: env!("CARGO_PKG_VERSION").into(),
+        time: convert_time(now),
+        catching_up: status.is_catching_up,
+        full: status.is_full,
+        observation_count: status.item_count,
+        position: status.position.map(convert_position),
+        backlog: Backlog {
+            count: status.backlog_count,
+            bytes: status.backlog_bytes,
+            oldest_unsaved_age_s: compute_age_s(status.oldest_unsaved_at, now),
+        },
+        storage: Storage {
+            capacity_bytes: status.capacity_bytes,
+            custody_bytes: status.custody_bytes,
+            cache_bytes: status.cache_bytes,
+            partial_bytes: status.partial_bytes,
+        },
+        removals: Removals {
+            evicted: counters.evicted_count,
+            evicted_partial: counters.evicted_partial_count,
+            quarantined: counters.quarantined_count,
+        },
+        counters: Counters {
+            refused_put_count: counters.refused_put_count,
+            refused_offer_count: counters.refused_offer_count,
+            released_count: counters.released_count,
+            lapsed_lease_count: counters.lapsed_lease_count,
+            rejected_record_count: counters.rejected_record_count,
+            control_bytes_sent: counters.control_bytes_sent,
+            payload_bytes_sent: counters.payload_bytes_sent,
+            payload_bytes_received: counters.payload_bytes_received,
+        },
+        lost: status.lost.iter().map(ToString::to_string).collect(),
+        open_links: list_node_names(fleet, &status.open_links),
+        last_contact_at: status.last_contact_at.map(convert_time),
+        manifest_number: snapshot.manifest_number,
+        plan_number: snapshot.plan_number,
+        plan_expires_at: plan_expires_at.map(convert_time),
+        recent_passes: recent_passes.take(LISTED_PASS_COUNT).collect(),
+        coming_passes: coming_passes.take(LISTED_PASS_COUNT).collect(),
+        warnings: conditions.into_iter().filter(|(is_met, _)| *is_met).map(|(_, warning)| warning.into()).collect(),
+    }))
+}
