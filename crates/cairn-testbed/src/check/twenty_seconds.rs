@@ -1,6 +1,7 @@
 //! Promise 4: payload flows within 20 seconds of a link being ready, in order of class and score.
 
 use super::{Input, Verdict};
+use crate::run::LinkRow;
 
 pub const FIRST_PAYLOAD_LIMIT_S: f64 = 20.0;
 /// An item may be overtaken while its offer and grant are under way: for this many round trips, which allows for
@@ -11,31 +12,40 @@ const CONTROL_QUEUE_BYTES: f64 = 4096.0;
 pub(super) fn validate_run(input: &Input<'_>) -> Verdict {
     let mut verdict = input.create_verdict("the send order (no overtaken_for_s in links.csv)");
     for link in &input.run.links {
-        let describe_link = || input.describe_link(link.contact, link.sender);
-        let has_payload = link.new_payload_bytes > 0 || link.duplicate_payload_bytes > 0;
-        verdict.reject_if(has_payload && link.ready_s.is_none(), "payload without ready_s", describe_link);
-        let Some((ready_s, delay_s)) = link.ready_s.zip(link.get_first_payload_delay_s(input.scenario)) else {
-            continue;
-        };
-        verdict.checked_count += 1;
-        verdict.reject_if(delay_s > FIRST_PAYLOAD_LIMIT_S, "first payload after 20 s", || {
-            let cause = link.ready_observation.map(|index| format!(" with observation {index}")).unwrap_or_default();
-            format!("{}: ready_s {ready_s}{cause}, then no payload for {delay_s:.3} s", describe_link())
-        });
-
-        let Some(overtaking) = link.overtaking else { continue };
-        let contact = &input.scenario.contacts[link.contact as usize];
-        let periods = input.availability.list_working_periods(contact).into_iter();
-        let rate_factor = periods.map(|period| input.availability.get_rate_factor(contact, period)).fold(1.0, f64::min);
-        let transmission_s = [contact.rate_ab_bps, contact.rate_ba_bps].map(|rate_bps| {
-            8.0 * CONTROL_QUEUE_BYTES / (rate_bps as f64 * rate_factor * input.run.settings.payload_scale)
-        });
-        let round_trip_s = 2.0 * f64::from(contact.delay_ms) / 1000.0;
-        let limit_s = ROUND_TRIP_COUNT * round_trip_s + 2.0 * input.tolerance_s + transmission_s.iter().sum::<f64>();
-        verdict.reject_if(overtaking.duration_s > limit_s, "sent out of order", || {
-            let (index, duration_s) = (overtaking.observation, overtaking.duration_s);
-            format!("{}: observation {index} overtaken for {duration_s} s, limit {limit_s:.3} s", describe_link())
-        });
+        check_first_payload(input, &mut verdict, link);
+        check_send_order(input, &mut verdict, link);
     }
     verdict
+}
+
+fn check_first_payload(input: &Input<'_>, verdict: &mut Verdict, link: &LinkRow) {
+    let describe_link = || input.describe_link(link.contact, link.sender);
+    let has_payload = link.new_payload_bytes > 0 || link.duplicate_payload_bytes > 0;
+    verdict.reject_if(has_payload && link.ready_s.is_none(), "payload without ready_s", describe_link);
+    let Some((ready_s, delay_s)) = link.ready_s.zip(link.get_first_payload_delay_s(input.scenario)) else {
+        return;
+    };
+    verdict.checked_count += 1;
+    verdict.reject_if(delay_s > FIRST_PAYLOAD_LIMIT_S, "first payload after 20 s", || {
+        let cause = link.ready_observation.map(|index| format!(" with observation {index}")).unwrap_or_default();
+        format!("{}: ready_s {ready_s}{cause}, then no payload for {delay_s:.3} s", describe_link())
+    });
+}
+
+fn check_send_order(input: &Input<'_>, verdict: &mut Verdict, link: &LinkRow) {
+    let Some(overtaking) = link.overtaking else { return };
+    let contact = &input.scenario.contacts[link.contact as usize];
+    let periods = input.availability.list_working_periods(contact).into_iter();
+    let rate_factor = periods.map(|period| input.availability.get_rate_factor(contact, period)).fold(1.0, f64::min);
+    let transmission_s = [contact.rate_ab_bps, contact.rate_ba_bps]
+        .map(|rate_bps| 8.0 * CONTROL_QUEUE_BYTES / (rate_bps as f64 * rate_factor * input.run.settings.payload_scale));
+    let round_trip_s = 2.0 * f64::from(contact.delay_ms) / 1000.0;
+    let limit_s = ROUND_TRIP_COUNT * round_trip_s + 2.0 * input.tolerance_s + transmission_s.iter().sum::<f64>();
+    verdict.reject_if(overtaking.duration_s > limit_s, "sent out of order", || {
+        let (index, duration_s) = (overtaking.observation, overtaking.duration_s);
+        format!(
+            "{}: observation {index} overtaken for {duration_s} s, limit {limit_s:.3} s",
+            input.describe_link(link.contact, link.sender)
+        )
+    });
 }

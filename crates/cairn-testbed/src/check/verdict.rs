@@ -82,16 +82,24 @@ impl Verdict {
         }
     }
 
+    fn get_label(&self) -> &'static str {
+        match self.is_kept() {
+            false => "broken",
+            true if self.checked_count == 0 && !self.unchecked.is_empty() => "unchecked",
+            true => "kept",
+        }
+    }
+
     fn to_json(&self) -> Value {
         let mut value = json!(self);
-        value["verdict"] = if self.is_kept() { "kept" } else { "broken" }.into();
+        value["verdict"] = self.get_label().into();
         value
     }
 }
 
 impl fmt::Display for Verdict {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(formatter, "{} ({} checked)", if self.is_kept() { "kept" } else { "BROKEN" }, self.checked_count)?;
+        writeln!(formatter, "{} ({} checked)", self.get_label(), self.checked_count)?;
         for (rule, violations) in &self.violations {
             writeln!(formatter, "    {rule}: {}", violations.count)?;
             violations.examples.iter().try_for_each(|example| writeln!(formatter, "        {example}"))?;

@@ -2,8 +2,11 @@
 //!
 //! A driver records facts in a [`History`], which reduces them to a [`Run`], from which a [`Report`] is computed.
 
+mod coverage;
 mod files;
+mod gauge;
 mod history;
+mod pending;
 mod ready;
 mod recall;
 mod reduce;

@@ -5,6 +5,7 @@ use rayon::prelude::*;
 use roaring::{MultiOps, RoaringBitmap};
 
 use super::history::{NodeRecorder, Traffic};
+use super::pending::Facts;
 use super::ready::ReadyTimes;
 use super::timeline::Timeline;
 use super::*;
@@ -30,7 +31,15 @@ impl History {
 
         let availability = Availability::new(scenario, &downtime);
         let (outcomes, first_archived) = compute_outcomes(scenario, &recorders, &timelines);
-        let ready_times = ReadyTimes::new(scenario, &settings, &availability, &timelines, &first_archived);
+        let facts = Facts {
+            scenario,
+            settings: &settings,
+            availability: &availability,
+            timelines: &timelines,
+            outcomes: &outcomes,
+            first_archived: &first_archived,
+        };
+        let ready_times = ReadyTimes::new(facts);
         let compute_links = |recorder: &NodeRecorder| {
             let mut links = sum_traffic(scenario, &settings, &recorders, recorder.node);
             ready_times.assign_times(recorder, &mut links);
@@ -38,6 +47,7 @@ impl History {
         };
         let mut links: Vec<_> = recorders.par_iter().with_max_len(1).flat_map_iter(compute_links).collect();
         links.sort_by_key(|link| (link.contact, link.sender != scenario.contacts[link.contact as usize].node_a));
+        drop(ready_times);
         let copies = select_copies(scenario, &availability, &outcomes, timelines);
         let transfers = settings.is_traced.then(|| merge_arrivals(scenario, &settings, recorders));
         Run { settings, answers, outcomes, links, transfers, evidence: Some(Evidence { copies, mismatches, downtime }) }
@@ -54,9 +64,8 @@ fn list_unstored(
     let visit = &scenario.visits[answer.visit as usize];
     let (node, time_s) = (visit.robot, visit.entry_s.unwrap_or_default());
     let reply_s = time_s + settings.get_tolerance_s() + answer.latency_ms.unwrap_or(0.0) / 1000.0 * settings.speed;
-    let is_unstored = |observation: &u32| {
-        timelines[node.index()].find_copies(*observation).first().is_none_or(|copy| copy.stored.to_seconds() > reply_s)
-    };
+    let is_unstored =
+        |observation: &u32| timelines[node.index()].find_first_stored(*observation).to_seconds() > reply_s;
     let unstored = answer.observations.iter().copied().filter(is_unstored).map(Some);
     unstored.map(|observation| Mismatch { time_s, node, observation, kind: MismatchKind::NotStored }).collect()
 }

@@ -1,17 +1,16 @@
 //! Replays the store events of one node, with the scenario's disk faults, into what it held and when.
 
+use std::ops::Range;
+
 use cairn_core::fleet::{NodeId, Role};
 use cairn_core::storage::{StorageClass, get_footprint_bytes};
 use roaring::RoaringBitmap;
 
+use super::gauge::Gauge;
 use super::history::{EventKind, NodeRecorder, StoreEvent};
 use super::{CopyState, PutStatus, RunSettings, StoredCopy, Time, find_rows};
 use crate::scenario::{Fault, FaultKind, Scenario};
 
-/// The time resolution of custody totals.
-const INTERVAL_MS: u32 = 10_000;
-
-#[derive(Default)]
 pub(super) struct Timeline {
     /// Sorted by observation, then time.
     pub copies: Vec<StoredCopy>,
@@ -21,8 +20,8 @@ pub(super) struct Timeline {
     pub forwardings: Vec<(u32, Time)>,
     /// When the node released or deleted an observation of its own.
     pub releases: Vec<(u32, Time)>,
-    /// Per interval, an upper bound of the scaled footprint of the custody class. Empty on a robot.
-    custody_bytes: Vec<i64>,
+    /// The scaled footprint of what an incoming payload need not displace: the custody class, and a robot's cache.
+    pub occupancy: Gauge,
 }
 
 impl Timeline {
@@ -34,29 +33,35 @@ impl Timeline {
         let mut faults: Vec<_> = scenario.faults.iter().filter(|fault| fault.node == node).collect();
         faults.sort_by(|left, right| left.start_s.total_cmp(&right.start_s));
         let (role, end) = (scenario.get_role(node), Time::from_seconds(scenario.settings.duration_s));
-        let interval_count = if role == Role::Robot { 0 } else { to_interval(end) + 2 };
-        let timeline = Self { custody_bytes: vec![0; interval_count], ..Self::default() };
-        let final_contents = recorder.final_contents.as_ref();
-        let mut replay = Replay { scenario, settings, node, role, end, faults, final_contents, timeline };
+        let mut replay = Replay {
+            scenario,
+            settings,
+            node,
+            role,
+            end,
+            faults,
+            final_contents: recorder.final_contents.as_ref(),
+            copies: Vec::new(),
+            custody_copies: Vec::new(),
+            forwardings: Vec::new(),
+            releases: Vec::new(),
+            custody_periods: Vec::new(),
+        };
         for events in events.chunk_by(|left, right| left.observation() == right.observation()) {
             replay.replay_observation(events);
         }
-        replay.sum_custody_changes();
-        replay.timeline
+        let occupancy = replay.compute_occupancy();
+        let Replay { copies, custody_copies, forwardings, releases, .. } = replay;
+        Self { copies, custody_copies, forwardings, releases, occupancy }
+    }
+
+    pub fn find_first_stored(&self, observation: u32) -> Time {
+        self.find_copies(observation).first().map_or(Time::NEVER, |copy| copy.stored)
     }
 
     pub fn find_copies(&self, observation: u32) -> &[StoredCopy] {
         find_rows(&self.copies, observation, |copy| copy.observation)
     }
-
-    pub fn get_peak_custody_bytes(&self, from_s: f64, until_s: f64) -> u64 {
-        let [first, last] = [from_s, until_s].map(|time_s| to_interval(Time::from_seconds(time_s)));
-        self.custody_bytes.iter().take(last + 1).skip(first).max().map_or(0, |bytes| *bytes as u64)
-    }
-}
-
-fn to_interval(time: Time) -> usize {
-    (time.0 / INTERVAL_MS) as usize
 }
 
 /// An accepted put must be in the origin's store, whether or not the node reported storing it.
@@ -81,8 +86,12 @@ struct Replay<'a> {
     /// By start time.
     faults: Vec<&'a Fault>,
     final_contents: Option<&'a RoaringBitmap>,
-    /// Its `custody_bytes` are differences until `sum_custody_changes`.
-    timeline: Timeline,
+    copies: Vec<StoredCopy>,
+    custody_copies: Vec<StoredCopy>,
+    forwardings: Vec<(u32, Time)>,
+    releases: Vec<(u32, Time)>,
+    /// On a satellite: each observation that was in custody, whole or in part, and when.
+    custody_periods: Vec<(u32, Range<Time>)>,
 }
 
 impl Replay<'_> {
@@ -101,7 +110,7 @@ impl Replay<'_> {
                 self.add_custody_period(begin, event.time);
             }
             if is_origin && stored.is_some() && matches!(kind, EventKind::MovedToCache | EventKind::Deleted) {
-                self.timeline.releases.push((observation, event.time));
+                self.releases.push((observation, event.time));
             }
             match (kind, stored) {
                 (EventKind::StoredInCustody | EventKind::StoredInCache, None) => stored = Some(*event),
@@ -123,7 +132,7 @@ impl Replay<'_> {
             self.add_custody_period(begin, self.end);
         }
         let forwarding = events.iter().find(|event| event.kind() == EventKind::Forwarded);
-        self.timeline.forwardings.extend(forwarding.map(|event| (observation, event.time)));
+        self.forwardings.extend(forwarding.map(|event| (observation, event.time)));
     }
 
     /// Returns the start of the first wipe or rollback that erases a write made at `time`.
@@ -150,34 +159,32 @@ impl Replay<'_> {
 
     fn add_copy(&mut self, begin: StoreEvent, removed: Time, state: CopyState) {
         let copy = StoredCopy { observation: begin.observation(), node: self.node, stored: begin.time, removed, state };
-        self.timeline.copies.push(copy);
+        self.copies.push(copy);
         if begin.kind() == EventKind::StoredInCustody && self.role != Role::Station {
-            self.timeline.custody_copies.push(copy);
+            self.custody_copies.push(copy);
         }
     }
 
     fn add_custody_period(&mut self, begin: StoreEvent, until: Time) {
-        if self.role == Role::Robot || begin.time > self.end {
-            return;
+        if self.role == Role::Satellite {
+            self.custody_periods.push((begin.observation(), begin.time..until.min(self.find_erasure(begin.time))));
         }
-        let size_bytes = self.settings.scale_size(self.scenario.observations[begin.observation() as usize].size_bytes);
-        let footprint_bytes = get_footprint_bytes(size_bytes) as i64;
-        let until = until.min(self.find_erasure(begin.time)).min(self.end);
-        self.timeline.custody_bytes[to_interval(begin.time)] += footprint_bytes;
-        self.timeline.custody_bytes[to_interval(until) + 1] -= footprint_bytes;
     }
 
-    fn sum_custody_changes(&mut self) {
-        let totals = &mut self.timeline.custody_bytes;
-        for index in 1..totals.len() {
-            totals[index] += totals[index - 1];
-        }
-        // A rollback restores custody that had ended, and no event says so.
+    fn compute_occupancy(&self) -> Gauge {
+        let copies = if self.role == Role::Satellite { &[][..] } else { &self.copies };
+        let periods = copies.iter().map(|copy| (copy.observation, copy.stored..copy.removed));
+        let footprints = periods.chain(self.custody_periods.iter().cloned()).map(|(observation, period)| {
+            let size_bytes = self.scenario.observations[observation as usize].size_bytes;
+            (get_footprint_bytes(self.settings.scale_size(size_bytes)), period)
+        });
+        let mut occupancy = Gauge::new(self.end, footprints);
+        // A rollback restores payloads that had been deleted, and no event says so.
         for fault in &self.faults {
             let FaultKind::Rollback { age_s } = fault.kind else { continue };
-            let [snapshot, start] = [age_s, 0.0].map(|age_s| to_interval(Time::from_seconds(fault.start_s - age_s)));
-            let restored_bytes = totals.get(snapshot).copied().unwrap_or(0);
-            totals.iter_mut().skip(start).for_each(|total| *total = total.saturating_add(restored_bytes));
+            let snapshot_s = fault.start_s - age_s;
+            occupancy.add_bytes_from(fault.start_s, occupancy.get_peak_bytes(snapshot_s..snapshot_s));
         }
+        occupancy
     }
 }

@@ -1,0 +1,9 @@
+//! Tests of scenario files, run directories and the promise validators, on histories that no node produced.
+
+mod figures;
+mod fixture;
+mod promises;
+mod ready_times;
+mod run_files;
+mod scenario_files;
+mod tables;

@@ -1,0 +1,129 @@
+//! `ready_s` against senders that stay idle, or that claim to have had nothing to send.
+
+use cairn_core::fleet::NodeId;
+use cairn_testbed::check::{Promise, check_run};
+use cairn_testbed::run::Departure;
+
+use crate::fixture::*;
+
+fn compute_ready_s(builder: HistoryBuilder, contact: u32, sender: NodeId) -> Option<f64> {
+    let (_, run) = builder.finish_with_answer(&[]);
+    run.links.iter().find(|link| (link.contact, link.sender) == (contact, sender)).unwrap().ready_s
+}
+
+#[test]
+fn slow_planner_cannot_postpone_the_ready_time() {
+    for (start_s, is_kept) in [(120.0, true), (120.1, false)] {
+        let mut builder = HistoryBuilder::new(&[add_fault("250,,kill,relay,,")]);
+        builder.put_observation(0);
+        builder.send_observation(start_s, SCOUT_RELAY, SCOUT, 0);
+        let (scenario, run) = builder.finish_with_answer(&[]);
+        assert_eq!(check_run(&scenario, &run).promises[&Promise::TwentySeconds].is_kept(), is_kept);
+    }
+}
+
+#[test]
+fn idle_robot_is_ready_when_an_upload_is_possible() {
+    let cases = [
+        (add_fault(""), Some(100.0)),
+        (add_fault("50,130,kill,relay,,"), Some(130.0)),
+        (add_fault("105,140,link_down,relay,,"), Some(140.0)),
+        (add_fault("105,140,link_down,relay,north,"), Some(100.0)),
+        (add_fault("0,,link_slow,scout,,0.01"), None),
+        (("observations.csv", "200000", "20000000"), None),
+        (("nodes.csv", "70000000", "200000"), None),
+    ];
+    for (edit, expected) in cases {
+        let mut builder = HistoryBuilder::new(&[edit]);
+        builder.put_observation(0);
+        assert_eq!(compute_ready_s(builder, SCOUT_RELAY, SCOUT), expected, "{edit:?}");
+    }
+}
+
+#[test]
+fn capture_during_a_pass_makes_the_link_ready() {
+    let mut builder = HistoryBuilder::new(&[("observations.csv", "", "150,scout,scan,70,20,0,1,1000")]);
+    builder.put_observation(2);
+    assert_eq!(compute_ready_s(builder, SCOUT_RELAY, SCOUT), Some(150.0));
+}
+
+#[test]
+fn satellite_that_is_full_of_custody_has_no_room() {
+    for (deleted_s, expected) in [(50.0, Some(100.0)), (250.0, None)] {
+        let mut builder = HistoryBuilder::new(&[("nodes.csv", "70000000", "600000")]);
+        builder.put_observation(0);
+        builder.store_observation(10.0, RELAY, 1);
+        builder.delete_observation(deleted_s, RELAY, 1);
+        assert_eq!(compute_ready_s(builder, SCOUT_RELAY, SCOUT), expected);
+    }
+}
+
+#[test]
+fn idle_satellite_is_ready_until_a_station_has_its_custody() {
+    for (archived_s, expected) in [(250.0, None), (450.0, Some(300.0))] {
+        let mut builder = HistoryBuilder::new(&[]);
+        builder.store_observation(103.0, RELAY, 0);
+        builder.store_observation(archived_s, ISLAND, 0);
+        assert_eq!(compute_ready_s(builder, RELAY_NORTH, RELAY), expected);
+    }
+}
+
+#[test]
+fn station_with_a_replication_backlog_has_no_room() {
+    for (rate_bps, expected) in [("9000000", Some(300.0)), ("9000", None)] {
+        let mut builder = HistoryBuilder::new(&[("contacts.csv", "9000000", rate_bps)]);
+        builder.store_observation(103.0, RELAY, 0);
+        builder.store_observation(290.0, NORTH, 1);
+        assert_eq!(compute_ready_s(builder, RELAY_NORTH, RELAY), expected);
+    }
+}
+
+#[test]
+fn idle_station_is_ready_unless_another_station_delivers() {
+    for (first_station, received_s, expected) in
+        [(NORTH, 400.0, Some(300.0)), (ISLAND, 400.0, None), (ISLAND, 900.0, Some(303.0))]
+    {
+        let mut builder = HistoryBuilder::new(&[]);
+        builder.store_observation(300.0, first_station, 0);
+        builder.store_observation(303.0, NORTH, 0);
+        builder.store_observation(received_s, SOUTH, 0);
+        assert_eq!(compute_ready_s(builder, NORTH_SOUTH, NORTH), expected);
+    }
+}
+
+#[test]
+fn idle_satellite_is_ready_for_a_declared_intent() {
+    let cases = [
+        (add_fault(""), "utility", Some(600.0)),
+        (add_fault(""), "archive-only", None),
+        (add_fault("550,560,wipe,rover,,"), "utility", None),
+        (("visits.csv", "500", "630"), "utility", Some(630.0)),
+        (("visits.csv", "500,990", ","), "utility", None),
+        (("observations.csv", "70.01", "71"), "utility", None),
+        (("observations.csv", "scout,scan", "scout,hole"), "utility", None),
+    ];
+    for (edit, policy, expected) in cases {
+        let mut builder = HistoryBuilder::new(&[edit]);
+        builder.history.settings.policy = policy.to_owned();
+        builder.store_observation(103.0, RELAY, 0);
+        builder.store_observation(103.0, ROVER, 1);
+        assert_eq!(compute_ready_s(builder, RELAY_ROVER, RELAY), expected, "{edit:?} {policy}");
+    }
+}
+
+#[test]
+fn other_links_are_ready_when_any_of_their_transfers_was_eligible() {
+    for (eligible_s, has_reconnected, expected) in
+        [(Some(340.0), false, 340.0), (None, false, 300.0), (None, true, 350.0)]
+    {
+        let mut builder = HistoryBuilder::new(&[]);
+        builder.send_observation(350.0, RELAY_NORTH, NORTH, 0);
+        if has_reconnected {
+            builder.get_recorder(NORTH).record_link_opened(RELAY_NORTH);
+        }
+        builder
+            .get_recorder(NORTH)
+            .record_departure(Departure { eligible_s, ..create_departure(360.0, RELAY_NORTH, 1) });
+        assert_eq!(compute_ready_s(builder, RELAY_NORTH, NORTH), Some(expected));
+    }
+}

@@ -1,0 +1,73 @@
+//! Loading, validation and writing of scenario directories.
+
+use cairn_testbed::scenario::{Availability, FaultKind, Scenario};
+
+use crate::fixture::*;
+
+#[test]
+fn scenario_survives_a_round_trip() {
+    let faults = "1,2,kill,north,,\n1,,pause,rover,,\n3,4,wipe,south,,\n5,6,rollback,scout,,4.5\n1,2,link_down,relay,north,\n\
+                  1,2,link_slow,relay,,0.125\n0,,clock_skew,scout,,-600\n9,,corrupt,island,,3";
+    let scenario = load_scenario(&[
+        add_fault(faults),
+        ("nodes.csv", "", "\"=1+\"\"a\"\", b\",robot,1000"),
+        ("visits.csv", "", "scout,basin,,,7\nscout,basin,1,2,"),
+    ])
+    .unwrap();
+    assert_eq!(scenario.faults[4].kind, FaultKind::LinkDown { peer: Some(NORTH) });
+    let directory = tempfile::tempdir().unwrap();
+    scenario.write(directory.path()).unwrap();
+    assert_eq!(format!("{:?}", Scenario::load(directory.path()).unwrap()), format!("{scenario:?}"));
+    assert!(std::fs::read_to_string(directory.path().join("nodes.csv")).unwrap().contains("\"'=1+"));
+}
+
+#[test]
+fn scenario_converts_to_core_types() {
+    let scenario = load_scenario(&[("scenario.toml", "'2030-06-01T12:00:00Z'", "1970-01-01T02:00:00+01:00")]).unwrap();
+    let fleet = scenario.to_fleet();
+    assert_eq!((fleet.created_at, fleet.cycle_ms, fleet.model.kinds[0].name.as_str()), (3_600_000, 500_000, "scan"));
+    let contact = scenario.to_contact_plan().contacts()[RELAY_ISLAND as usize];
+    assert_eq!((contact.end_at, contact.node_b, contact.is_half_duplex), (4_550_500, ISLAND, true));
+}
+
+#[test]
+fn working_periods_exclude_overlapping_outages() {
+    let faults = "10,30,kill,north,,\n20,25,pause,south,,\n40,50,link_down,south,north,\n60,70,link_slow,south,,0.5\n90,,wipe,south,,";
+    let scenario = load_scenario(&[add_fault(faults)]).unwrap();
+    let availability = Availability::new(&scenario, &[(NORTH, 30.0..32.0)]);
+    assert_eq!(availability.list_working_periods(&scenario.contacts[0]), [0.0..10.0, 32.0..40.0, 50.0..90.0]);
+    assert_eq!(availability.get_rate_factor(&scenario.contacts[0], 50.0..90.0), 0.5);
+}
+
+#[test]
+fn errors_name_the_file_line_column_and_value() {
+    let cases = [
+        (("scenario.toml", "5000", "-1"), ": duration_s -1 is outside"),
+        (("scenario.toml", "= 9", "= 16"), ": cell_resolution 16 is outside"),
+        (("scenario.toml", "00Z", "00"), ": start \"2030-06-01T12:00:00\" is not a time with a UTC offset"),
+        (("scenario.toml", "= 1000", "= nan"), ": half_life_s NaN of kind \"scan\""),
+        (("nodes.csv", "rover", "scout"), ", line 3: node \"scout\" is already defined on line 2"),
+        (("nodes.csv", "satellite", "balloon"), ", line 4: role \"balloon\" is not one of robot, satellite, station"),
+        (("nodes.csv", "role", "type"), ", line 1: the header row lacks role"),
+        (("contacts.csv", "100,200", "100,100"), ", line 3: end_s \"100\" is not after start_s 100"),
+        (("contacts.csv", "300,400", "50,400"), ", line 4: start_s \"50\" is before the previous row's 100"),
+        (("contacts.csv", "south,island", "south,north"), ", line 7: start_s \"1500\" starts a contact that overlaps"),
+        (("contacts.csv", "scout,relay", "scout,moon"), ", line 3: node_b \"moon\" is not in nodes.csv"),
+        (("contacts.csv", "0.01", "5"), ", line 3: loss \"5\" is outside 0 to 1"),
+        (("observations.csv", "70.01", "91"), ", line 2: lat \"91\" is outside -90 to 90"),
+        (("observations.csv", "20.05", "NaN"), ", line 2: lon \"NaN\" is not a finite number"),
+        (("observations.csv", "0,scout,hole", "9,scout,hole"), ", line 3: time_s \"0\" is before"),
+        (("observations.csv", "scout", "relay"), ", line 2: robot \"relay\" does not have the role robot"),
+        (("observations.csv", "hole", "crack"), ", line 2: kind \"crack\" is not in scenario.toml"),
+        (("observations.csv", "0.5", "0"), ", line 3: importance \"0\" is not positive"),
+        (("observations.csv", "200000", "5000000000"), ", line 2: size_bytes \"5000000000\" is too large"),
+        (("visits.csv", "basin", "ridge"), ", line 2: area \"ridge\" is not in areas.geojson"),
+        (("visits.csv", "990", ""), ", line 2: expected_s \"\" is empty, but declared_s is not"),
+        (add_fault("1,2,rollback,north,,"), ", line 2: value \"\" is not a finite number"),
+        (add_fault("1,2,kill,north,south,"), ", line 2: peer \"south\" applies only to"),
+        (("areas.geojson", "FeatureCollection", "Point"), ": "),
+    ];
+    for (edit, expected) in cases {
+        assert_error(load_scenario(&[edit]), &format!("{}{expected}", edit.0));
+    }
+}
