@@ -1,5 +1,6 @@
 //! Scenarios, simulator, link emulator, cluster launcher and promise checker for Cairn.
 pub mod check;
+pub mod cluster;
 pub mod emulator;
 pub mod generate;
 pub mod options;

@@ -25,7 +25,7 @@ impl ScenarioClock {
     }
 
     pub fn to_scenario_time(self, real_time: SystemTime) -> Timestamp {
-        self.start_at + (self.get_offset_s(real_time) * self.speed * 1e3).floor() as i64
+        self.start_at.saturating_add((self.get_offset_s(real_time) * self.speed * 1e3).floor() as i64)
     }
 
     /// Returns the real time that remains until the clock reads `time`; zero if it has passed.

@@ -122,6 +122,14 @@ impl Emulator {
         }
     }
 
+    /// Silences every link, in both directions.
+    pub fn close_links(&self) {
+        for &(node, peer) in self.shared.links.keys() {
+            self.override_link(node, peer, |link| link.rate_factor = 0.0);
+            self.override_link(peer, node, |link| link.rate_factor = 0.0);
+        }
+    }
+
     /// Returns the contact index, sender and traffic so far of every direction, by contact index, `node_a` first.
     pub fn list_traffic(&self) -> Vec<(usize, NodeId, Traffic)> {
         let mut rows = Vec::new();

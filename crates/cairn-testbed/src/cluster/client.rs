@@ -1,0 +1,180 @@
+//! One robot's software: it sends the scenario's requests through the HTTP API, and checks what comes back.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use cairn_client::{Error, Header, Intent, QueryRequest};
+use cairn_core::fleet::NodeId;
+use cairn_core::observation::DEFAULT_MEDIA_TYPE;
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
+
+use super::catalog::{build_put_parameters, generate_payload, to_api_time};
+use super::{Cluster, ClusterNode};
+use crate::run::{Answer, Mismatch, MismatchKind, PutStatus};
+use crate::workload::{ClientEvent, ClientRequest, format_intent_name};
+
+/// What one robot's client sent and got back.
+#[derive(Default)]
+pub(super) struct ClientLog {
+    pub puts: Vec<(u32, PutStatus)>,
+    pub answers: Vec<Answer>,
+    pub mismatches: Vec<Mismatch>,
+    /// Requests that failed although no fault had stopped the node. A full node's refusal is not among them.
+    pub failures: Vec<String>,
+    /// The most real time by which a request was sent after its scheduled time.
+    pub max_lag_ms: f64,
+}
+
+struct RobotClient {
+    cluster: Arc<Cluster>,
+    robot: NodeId,
+    log: Mutex<ClientLog>,
+}
+
+/// Sends each of `events` at its time, or when the previous one has its reply, so that a query sees earlier puts.
+pub(super) async fn run_client(cluster: Arc<Cluster>, robot: NodeId, events: Vec<ClientEvent>) -> Result<ClientLog> {
+    let client = Arc::new(RobotClient { cluster: cluster.clone(), robot, log: Mutex::default() });
+    let mut verifications = JoinSet::new();
+    for ClientEvent { time_s, request } in events {
+        cluster.sleep_until(time_s).await;
+        if !client.get_node().is_running() {
+            if let ClientRequest::Put { observation } = request {
+                client.log.lock().puts.push((observation, PutStatus::Down));
+            }
+            continue;
+        }
+        client.record_lag((cluster.get_time_s() - time_s) / cluster.settings.speed * 1e3);
+        match request {
+            ClientRequest::Put { observation } => client.put_observation(observation).await?,
+            ClientRequest::DeclareIntent { visit } => client.declare_intent(visit).await?,
+            ClientRequest::WithdrawIntent { visit } => {
+                let name = format_intent_name(visit);
+                drop(client.await_reply("withdrawal", client.get_node().get_client().delete_intent(&name)).await);
+            }
+            ClientRequest::Query { visit } => {
+                // An accelerated clock leaves no time to read an answer's payloads before the next capture.
+                if let Some((answer, headers)) = client.query_area(visit).await {
+                    verifications.spawn(client.clone().verify_answer(answer, headers));
+                }
+            }
+        }
+    }
+    verifications.join_all().await;
+    Ok(std::mem::take(&mut client.log.lock()))
+}
+
+impl RobotClient {
+    fn get_node(&self) -> &ClusterNode {
+        &self.cluster.nodes[self.robot.index()]
+    }
+
+    fn generate_payload(&self, observation: u32) -> Vec<u8> {
+        let size_bytes = self.cluster.scenario.observations[observation as usize].size_bytes;
+        generate_payload(observation, self.cluster.settings.scale_size(size_bytes))
+    }
+
+    fn record_lag(&self, lag_ms: f64) {
+        let mut log = self.log.lock();
+        log.max_lag_ms = log.max_lag_ms.max(lag_ms);
+    }
+
+    fn record_mismatch(&self, observation: Option<u32>, kind: MismatchKind) {
+        let time_s = self.cluster.get_time_s();
+        self.log.lock().mismatches.push(Mismatch { time_s, node: self.robot, observation, kind });
+    }
+
+    /// Returns `None` if a fault stops the node first: the requests that are due during a pause must find it down,
+    /// and not queue behind this one.
+    async fn await_reply<T>(
+        &self,
+        name: &str,
+        reply: impl Future<Output = Result<T, Error>>,
+    ) -> Option<Result<T, Error>> {
+        let result = tokio::select! {
+            biased;
+            result = reply => result,
+            () = self.get_node().wait_until_down() => return None,
+        };
+        if let Err(error) = &result
+            && error.get_status() != Some(507)
+            && self.get_node().is_running()
+        {
+            let (robot, time_s) = (self.get_node().get_name(), self.cluster.get_time_s());
+            self.log.lock().failures.push(format!("{name} on {robot:?} at {time_s:.0} s: {error}"));
+        }
+        Some(result)
+    }
+
+    async fn put_observation(&self, observation: u32) -> Result<()> {
+        let (parameters, payload) =
+            (build_put_parameters(&self.cluster.scenario, observation)?, self.generate_payload(observation));
+        let reply = self.get_node().get_client().put_observation(&parameters, DEFAULT_MEDIA_TYPE, payload);
+        let status = match self.await_reply("put", reply).await {
+            Some(Ok(response)) => {
+                if response.id != self.cluster.catalog.get_id(observation).to_string() {
+                    self.record_mismatch(Some(observation), MismatchKind::UnknownId);
+                }
+                PutStatus::Accepted
+            }
+            Some(Err(error)) if matches!(error.get_status(), Some(400..500 | 507)) => PutStatus::Refused,
+            _ => PutStatus::Unknown,
+        };
+        self.log.lock().puts.push((observation, status));
+        Ok(())
+    }
+
+    async fn declare_intent(&self, visit: u32) -> Result<()> {
+        let (scenario, name) = (&self.cluster.scenario, format_intent_name(visit));
+        let row = &scenario.visits[visit as usize];
+        let notice = row.notice.with_context(|| format!("visit {visit} has no declared_s"))?;
+        let intent = Intent::for_area(&scenario.areas[row.area].name, to_api_time(scenario, notice.expected_s)?);
+        self.await_reply("intent", self.get_node().get_client().put_intent(&name, &intent)).await;
+        Ok(())
+    }
+
+    /// Returns an answer without observations, and the headers that the node listed.
+    async fn query_area(&self, visit: u32) -> Option<(Answer, Vec<Header>)> {
+        let scenario = &self.cluster.scenario;
+        let query = QueryRequest::for_area(&scenario.areas[scenario.visits[visit as usize].area].name);
+        let start = Instant::now();
+        let reply = self.await_reply("query", self.get_node().get_client().query_area(&query)).await?.ok()?;
+        let answer = Answer { visit, latency_ms: Some(start.elapsed().as_secs_f64() * 1e3), observations: Vec::new() };
+        let headers = reply.features.iter().map(|feature| feature.properties.header.clone()).collect();
+        // This fails only when there is no subscriber.
+        let _ = self.cluster.answer_sender.send((visit, Arc::new(reply)));
+        Some((answer, headers))
+    }
+
+    async fn verify_answer(self: Arc<Self>, mut answer: Answer, headers: Vec<Header>) {
+        for header in headers {
+            let Some(observation) = header.id.parse().ok().and_then(|id| self.cluster.catalog.find_by_id(id)) else {
+                self.record_mismatch(None, MismatchKind::UnknownId);
+                continue;
+            };
+            match self.verify_observation(observation, &header).await {
+                Ok(is_fetched) => answer.observations.extend(is_fetched.then_some(observation)),
+                Err(kind) => self.record_mismatch(Some(observation), kind),
+            }
+        }
+        self.log.lock().answers.push(answer);
+    }
+
+    /// Returns false if the node gave a clean error in place of the payload.
+    async fn verify_observation(&self, observation: u32, header: &Header) -> Result<bool, MismatchKind> {
+        let scenario = &self.cluster.scenario;
+        let row = &scenario.observations[observation as usize];
+        if header.captured_at.as_millisecond() != scenario.settings.to_timestamp(row.time_s) {
+            return Err(MismatchKind::CaptureTime);
+        }
+        if header.source != scenario.get_name(row.robot) {
+            return Err(MismatchKind::Source);
+        }
+        match self.await_reply("payload read", self.get_node().get_client().get_payload(header)).await {
+            Some(Ok(payload)) if payload == self.generate_payload(observation) => Ok(true),
+            Some(Ok(_) | Err(Error::PayloadMismatch { .. })) => Err(MismatchKind::Payload),
+            _ => Ok(false),
+        }
+    }
+}

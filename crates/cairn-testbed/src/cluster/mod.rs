@@ -1,0 +1,224 @@
+//! A fleet of real `cairn node` processes behind the link emulator. `docs/cluster.md` describes its use.
+//!
+//! [`Cluster::start`] starts nodes and links. [`Cluster::run_scenario`] then plays the scenario's workload and faults
+//! and returns the judged run. Tests may instead, or at the same time, drive [`ClusterNode`]s themselves.
+
+mod catalog;
+mod client;
+mod demo;
+mod directory;
+mod faults;
+mod node;
+mod process;
+mod provision;
+mod replay;
+mod run;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Result, ensure};
+use cairn_client::Answer;
+use cairn_core::config::Policy;
+use cairn_node::config::Config;
+use cairn_node::emulation::ClockSetting;
+use futures_util::{StreamExt, TryStreamExt, future, stream};
+use serde::{Deserialize, Serialize};
+use tokio::sync::broadcast;
+
+pub use catalog::{Catalog, generate_payload};
+pub use demo::build_demo_scenario;
+pub use directory::{ENDPOINTS_FILE, StateLocation};
+use directory::{StateDirectory, estimate_disk_bytes};
+pub use node::ClusterNode;
+use process::{Spawner, raise_open_file_limit};
+pub use run::ClusterOutcome;
+
+use crate::emulator::{Emulator, ScenarioClock};
+use crate::run::RunSettings;
+use crate::scenario::{ContactRow, Scenario};
+
+pub const MAX_SPEED: f64 = 10_000.0;
+const MIN_SPEED: f64 = 0.001;
+/// Nodes read their clock file every 100 ms, and all must have read it when the scenario starts.
+const CLOCK_START_DELAY: Duration = Duration::from_millis(400);
+const CLOCK_START_DELAY_PER_NODE: Duration = Duration::from_millis(1);
+/// An emulator socket, a port reservation and client connections.
+const OPEN_FILES_PER_NODE: u64 = 4;
+
+#[derive(Clone)]
+pub struct ClusterOptions {
+    /// The `cairn` program.
+    pub executable: PathBuf,
+    pub state_location: StateLocation,
+    pub policy: Policy,
+    /// Scenario seconds per real second.
+    pub speed: f64,
+    /// Multiplies payload sizes, link rates and quotas.
+    pub payload_scale: f64,
+    /// Decides which packets are lost.
+    pub seed: u64,
+    pub is_traced: bool,
+    /// The plan that nodes are given, if it differs from the scenario's contacts, which the links follow.
+    pub published_contacts: Option<Vec<ContactRow>>,
+    /// Edits each node's configuration before it is saved.
+    pub configure_node: Arc<dyn Fn(&mut Config) + Send + Sync>,
+}
+
+impl ClusterOptions {
+    pub fn new(executable: impl Into<PathBuf>) -> Self {
+        Self {
+            executable: executable.into(),
+            state_location: StateLocation::New { parent: std::env::temp_dir(), is_kept: false },
+            policy: Policy::default(),
+            speed: 1.0,
+            payload_scale: 1.0,
+            seed: 1,
+            is_traced: false,
+            published_contacts: None,
+            configure_node: Arc::new(|_| {}),
+        }
+    }
+
+    fn to_run_settings(&self) -> Result<RunSettings> {
+        let Self { speed, payload_scale, is_traced, .. } = *self;
+        ensure!((MIN_SPEED..=MAX_SPEED).contains(&speed), "speed {speed} is not from {MIN_SPEED} to {MAX_SPEED}");
+        ensure!(payload_scale > 0.0 && payload_scale <= 1.0, "payload_scale {payload_scale} is not in (0, 1]");
+        Ok(RunSettings { policy: self.policy.to_string(), speed, payload_scale, is_traced })
+    }
+}
+
+/// A value of `endpoints.json`, whose keys are node names.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Endpoint {
+    pub url: String,
+    pub token: String,
+    /// `None` while the node has no process.
+    pub pid: Option<u32>,
+}
+
+/// Dropping a cluster kills its processes, and then deletes a temporary state directory.
+pub struct Cluster {
+    /// By node index. Declared first, so that the processes end before their directory is deleted.
+    nodes: Vec<ClusterNode>,
+    scenario: Scenario,
+    settings: RunSettings,
+    catalog: Catalog,
+    emulator: Emulator,
+    clock: ScenarioClock,
+    answer_sender: broadcast::Sender<(u32, Arc<Answer>)>,
+    directory: StateDirectory,
+}
+
+impl Cluster {
+    /// Starts every node, and then the scenario clock. Returns at scenario time zero.
+    pub async fn start(scenario: Scenario, options: ClusterOptions) -> Result<Arc<Self>> {
+        let (settings, node_count, start_at) =
+            (options.to_run_settings()?, scenario.nodes.len(), scenario.settings.start_at);
+        raise_open_file_limit(OPEN_FILES_PER_NODE * node_count as u64 + 64)?;
+        let directory = StateDirectory::open(&options.state_location, estimate_disk_bytes(&scenario, &settings))?;
+        let catalog = Catalog::compute(&scenario, &settings)?;
+        let plan = scenario.to_contact_plan();
+        let emulator = Emulator::bind(node_count, plan.contacts(), options.payload_scale, options.seed)?;
+        let spawner = Arc::new(Spawner::new()?);
+        let setups = provision::provision_nodes(&directory.path.join("fleet"), &scenario, &options, &emulator)?;
+        let create_node = |setup| ClusterNode::new(setup, options.executable.clone(), spawner.clone());
+        let nodes: Vec<_> = setups.into_iter().map(create_node).collect();
+
+        let mut clock_setting = ClockSetting { scenario_start: start_at, real_start_us: None, offset_ms: 0 };
+        nodes.iter().try_for_each(|node| node.write_clock(clock_setting))?;
+        let concurrency = 2 * std::thread::available_parallelism()?.get();
+        stream::iter(&nodes).map(Ok).try_for_each_concurrent(concurrency, ClusterNode::start).await?;
+
+        let anchor = SystemTime::now() + CLOCK_START_DELAY + CLOCK_START_DELAY_PER_NODE * node_count as u32;
+        let clock = ScenarioClock { start_at, anchor, speed: options.speed };
+        clock_setting.real_start_us = Some(anchor.duration_since(UNIX_EPOCH)?.as_micros() as i64);
+        nodes.iter().try_for_each(|node| node.write_clock(clock_setting))?;
+        emulator.start_clock(clock);
+        let answer_sender = broadcast::Sender::new(64);
+        let cluster = Self { nodes, scenario, settings, catalog, emulator, clock, answer_sender, directory };
+        cluster.sleep_until(0.0).await;
+        cluster.write_endpoints()?;
+        Ok(Arc::new(cluster))
+    }
+
+    /// Stops every node with SIGTERM.
+    pub async fn stop(&self) -> Result<()> {
+        self.directory.remove_endpoints();
+        future::try_join_all(self.nodes.iter().map(ClusterNode::stop)).await.map(drop)
+    }
+
+    pub fn get_scenario(&self) -> &Scenario {
+        &self.scenario
+    }
+
+    pub fn get_catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    pub fn get_emulator(&self) -> &Emulator {
+        &self.emulator
+    }
+
+    pub fn get_clock(&self) -> ScenarioClock {
+        self.clock
+    }
+
+    /// The operator's fleet directory is `fleet` inside it.
+    pub fn get_state_directory(&self) -> &Path {
+        &self.directory.path
+    }
+
+    /// Returns the nodes by index.
+    pub fn get_nodes(&self) -> &[ClusterNode] {
+        &self.nodes
+    }
+
+    /// # Panics
+    /// If the scenario has no node `name`.
+    pub fn get_node(&self, name: &str) -> &ClusterNode {
+        let node = self.nodes.iter().find(|node| node.get_name() == name);
+        node.unwrap_or_else(|| panic!("the scenario has no node {name:?}"))
+    }
+
+    /// Returns a receiver of the visit index and the node's reply for each later query of the workload.
+    pub fn subscribe_to_answers(&self) -> broadcast::Receiver<(u32, Arc<Answer>)> {
+        self.answer_sender.subscribe()
+    }
+
+    /// Returns the scenario seconds since the start.
+    pub fn get_time_s(&self) -> f64 {
+        self.to_time_s(cairn_node::emulation::get_real_time_us())
+    }
+
+    /// Converts real microseconds since the Unix epoch, as in event logs, to scenario seconds.
+    pub fn to_time_s(&self, real_us: i64) -> f64 {
+        let time = self.clock.to_scenario_time(UNIX_EPOCH + Duration::from_micros(real_us as u64));
+        (time - self.clock.start_at).max(0) as f64 / 1e3
+    }
+
+    /// Returns once the scenario is `time_s` seconds old.
+    pub async fn sleep_until(&self, time_s: f64) {
+        let duration = self.clock.get_duration_until(self.clock.start_at.saturating_add((time_s * 1e3).ceil() as i64));
+        if !duration.is_zero() {
+            tokio::time::sleep(duration).await;
+        }
+    }
+
+    /// Replaces `endpoints.json` atomically. It holds tokens, so its mode is 0600.
+    pub fn write_endpoints(&self) -> Result<()> {
+        let _guard = self.directory.endpoints_lock.lock();
+        let endpoints = self.nodes.iter().map(|node| {
+            (
+                node.get_name(),
+                Endpoint { url: node.get_url().into(), token: node.get_token().into(), pid: node.get_pid() },
+            )
+        });
+        let file = tempfile::NamedTempFile::new_in(&self.directory.path)?;
+        std::fs::write(&file, serde_json::to_vec_pretty(&endpoints.collect::<BTreeMap<_, _>>())?)?;
+        file.persist(self.directory.path.join(ENDPOINTS_FILE))?;
+        Ok(())
+    }
+}

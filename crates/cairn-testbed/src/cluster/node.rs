@@ -1,0 +1,312 @@
+//! One node of a cluster: its process, its files, and the faults that act on them.
+
+use std::fs::{self, File};
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use cairn_client::Client;
+use cairn_core::fleet::NodeId;
+use cairn_core::observation::ObservationId;
+use cairn_node::emulation::{ClockSetting, get_real_time_us};
+use cairn_node::event_log::{LoggedEvent, read_events};
+use cairn_node::fleet::initialize_data_directory;
+use cairn_store::{InspectedPayload, Inspector};
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use rustix::process::Signal;
+
+use super::process::{Process, Spawner};
+
+pub(super) const CLOCK_FILE: &str = "clock.json";
+pub(super) const EVENT_LOG_FILE: &str = "events.jsonl";
+const LOG_FILE: &str = "node.log";
+const START_TIMEOUT: Duration = Duration::from_secs(120);
+const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+const POLL_PERIOD: Duration = Duration::from_millis(10);
+const LOG_EXCERPT_LINE_COUNT: usize = 15;
+
+/// What stays the same across a node's restarts.
+pub(super) struct NodeSetup {
+    pub id: NodeId,
+    pub name: String,
+    pub bundle_directory: PathBuf,
+    pub data_directory: PathBuf,
+    pub url: String,
+    pub token: String,
+    pub client: Client,
+    /// Bound to the API's port with `SO_REUSEADDR`, and not listening: the node can bind the port, and the kernel
+    /// assigns it to no other socket.
+    pub _api_reservation: tokio::net::TcpSocket,
+}
+
+#[derive(Default)]
+struct Lifecycle {
+    process: Option<Process>,
+    is_running: bool,
+    /// The periods in which the launcher kept the node from running. The end of an open one is `i64::MAX`.
+    downtime_us: Vec<Range<i64>>,
+    exit_times_us: Vec<i64>,
+}
+
+impl Lifecycle {
+    fn set_running(&mut self, is_running: bool) {
+        match (std::mem::replace(&mut self.is_running, is_running), is_running, self.downtime_us.last_mut()) {
+            (true, false, _) => self.downtime_us.push(get_real_time_us()..i64::MAX),
+            (false, true, Some(period)) => period.end = get_real_time_us(),
+            _ => {}
+        }
+    }
+}
+
+/// A handle of one `cairn node` process, valid across its restarts.
+pub struct ClusterNode {
+    setup: NodeSetup,
+    executable: PathBuf,
+    spawner: Arc<Spawner>,
+    lifecycle: Mutex<Lifecycle>,
+}
+
+impl ClusterNode {
+    pub(super) fn new(setup: NodeSetup, executable: PathBuf, spawner: Arc<Spawner>) -> Self {
+        Self { setup, executable, spawner, lifecycle: Mutex::default() }
+    }
+
+    pub fn get_id(&self) -> NodeId {
+        self.setup.id
+    }
+
+    pub fn get_name(&self) -> &str {
+        &self.setup.name
+    }
+
+    pub fn get_url(&self) -> &str {
+        &self.setup.url
+    }
+
+    /// Returns the token with the `admin` scope.
+    pub fn get_token(&self) -> &str {
+        &self.setup.token
+    }
+
+    /// Returns a client with the `admin` scope that does not retry.
+    pub fn get_client(&self) -> &Client {
+        &self.setup.client
+    }
+
+    pub fn get_bundle_directory(&self) -> &Path {
+        &self.setup.bundle_directory
+    }
+
+    pub fn get_data_directory(&self) -> &Path {
+        &self.setup.data_directory
+    }
+
+    pub fn get_pid(&self) -> Option<u32> {
+        self.lifecycle.lock().process.as_ref().map(Process::get_pid)
+    }
+
+    /// Returns whether the node is expected to answer: it has become ready, and was not stopped or paused since.
+    pub fn is_running(&self) -> bool {
+        self.lifecycle.lock().is_running
+    }
+
+    pub(super) async fn wait_until_down(&self) {
+        while self.is_running() {
+            tokio::time::sleep(POLL_PERIOD).await;
+        }
+    }
+
+    /// Returns the standard output and standard error of all the node's processes.
+    pub fn read_log(&self) -> io::Result<String> {
+        fs::read_to_string(self.setup.bundle_directory.join(LOG_FILE))
+    }
+
+    pub fn read_events(&self) -> Result<Vec<LoggedEvent>> {
+        let path = self.setup.bundle_directory.join(EVENT_LOG_FILE);
+        read_events(&path).with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    /// Starts the process, and returns once its API answers.
+    pub async fn start(&self) -> Result<()> {
+        self.start_with(|_| {}).await
+    }
+
+    /// As [`Self::start`]; `configure_command` may add environment variables or resource limits.
+    pub async fn start_with(&self, configure_command: impl FnOnce(&mut Command)) -> Result<()> {
+        let NodeSetup { name, bundle_directory, client, .. } = &self.setup;
+        ensure!(self.get_pid().is_none(), "node {name:?} already has a process");
+        let log = File::options().create(true).append(true).open(bundle_directory.join(LOG_FILE))?;
+        let mut command = Command::new(&self.executable);
+        command.arg("node").arg(bundle_directory).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        configure_command(&mut command);
+        let process = self.spawner.spawn_process(&mut command);
+        self.lifecycle.lock().process =
+            Some(process.with_context(|| format!("cannot start {} for node {name:?}", self.executable.display()))?);
+        let deadline = Instant::now() + START_TIMEOUT;
+        while let Err(error) = client.get_status().await {
+            self.check_process()?;
+            ensure!(Instant::now() < deadline, "node {name:?} is not ready after {START_TIMEOUT:?}: {error}");
+            tokio::time::sleep(POLL_PERIOD).await;
+        }
+        self.lifecycle.lock().set_running(true);
+        Ok(())
+    }
+
+    /// Fails, once, with the end of the node's log if its process has exited without the launcher's doing.
+    pub fn check_process(&self) -> Result<()> {
+        let Some(status) = self.poll_exit_status() else { return Ok(()) };
+        self.kill();
+        let log = self.read_log()?;
+        let lines: Vec<_> = log.lines().collect();
+        let excerpt = lines[lines.len().saturating_sub(LOG_EXCERPT_LINE_COUNT)..].join("\n  ");
+        Err(anyhow!("node {:?} exited unexpectedly ({status}). Its log ends with:\n  {excerpt}", self.setup.name))
+    }
+
+    fn poll_exit_status(&self) -> Option<std::process::ExitStatus> {
+        self.lifecycle.lock().process.as_mut()?.poll_exit_status()
+    }
+
+    /// Sends SIGKILL, and returns once the process is gone.
+    pub fn kill(&self) {
+        self.lifecycle.lock().set_running(false);
+        let process = self.lifecycle.lock().process.take();
+        if let Some(process) = process {
+            drop(process);
+            self.lifecycle.lock().exit_times_us.push(get_real_time_us());
+        }
+    }
+
+    /// Sends SIGTERM, and SIGKILL if the process is still there after five seconds.
+    pub async fn stop(&self) -> Result<()> {
+        self.lifecycle.lock().set_running(false);
+        self.send_signal(Signal::TERM)?;
+        self.send_signal(Signal::CONT)?;
+        let deadline = Instant::now() + STOP_TIMEOUT;
+        while self.get_pid().is_some() && self.poll_exit_status().is_none() && Instant::now() < deadline {
+            tokio::time::sleep(POLL_PERIOD).await;
+        }
+        self.kill();
+        Ok(())
+    }
+
+    /// Sends SIGSTOP, and returns once every thread has stopped.
+    pub fn pause(&self) -> Result<()> {
+        self.lifecycle.lock().set_running(false);
+        self.send_signal(Signal::STOP)
+    }
+
+    pub fn resume(&self) -> Result<()> {
+        ensure!(self.get_pid().is_some(), "node {:?} has no process to resume", self.setup.name);
+        self.send_signal(Signal::CONT)?;
+        self.lifecycle.lock().set_running(true);
+        Ok(())
+    }
+
+    fn send_signal(&self, signal: Signal) -> Result<()> {
+        Ok(self.lifecycle.lock().process.as_mut().map_or(Ok(()), |process| process.send_signal(signal))?)
+    }
+
+    /// Kills the node and replaces its data with an empty, initialised directory.
+    pub fn wipe_data(&self) -> Result<()> {
+        self.remove_data()?;
+        initialize_data_directory(&self.setup.bundle_directory)
+    }
+
+    /// Copies the node's data as a crash would leave it now. A running node is frozen during the copy, and its
+    /// clients' requests wait.
+    pub fn save_snapshot(&self, snapshot_name: &str) -> Result<()> {
+        let start_us = get_real_time_us();
+        self.send_signal(Signal::STOP)?;
+        let result = copy_directory(&self.setup.data_directory, &self.get_snapshot_directory(snapshot_name));
+        if self.is_running() {
+            self.send_signal(Signal::CONT)?;
+            self.lifecycle.lock().downtime_us.push(start_us..get_real_time_us());
+        }
+        result.with_context(|| format!("cannot save snapshot {snapshot_name:?} of node {:?}", self.setup.name))
+    }
+
+    /// Kills the node and replaces its data with the snapshot.
+    pub fn restore_snapshot(&self, snapshot_name: &str) -> Result<()> {
+        let snapshot_directory = self.get_snapshot_directory(snapshot_name);
+        ensure!(snapshot_directory.exists(), "node {:?} has no snapshot {snapshot_name:?}", self.setup.name);
+        self.remove_data()?;
+        copy_directory(&snapshot_directory, &self.setup.data_directory)
+    }
+
+    fn remove_data(&self) -> io::Result<()> {
+        self.kill();
+        fs::remove_dir_all(&self.setup.data_directory)
+    }
+
+    fn get_snapshot_directory(&self, snapshot_name: &str) -> PathBuf {
+        self.setup.bundle_directory.join(format!("snapshot-{snapshot_name}"))
+    }
+
+    /// Flips one byte in each of `payload_count` intact payloads, spread evenly over the store. Returns their ids.
+    pub fn corrupt_payloads(&self, payload_count: usize) -> Result<Vec<ObservationId>> {
+        let ids = self.list_intact_ids()?;
+        let step = (ids.len() / payload_count.max(1)).max(1);
+        let ids: Vec<_> = ids.into_iter().step_by(step).take(payload_count).collect();
+        self.corrupt_ids(&ids).map(|()| ids)
+    }
+
+    /// Flips the middle byte of the stored payload of each of `ids`, without the node's knowledge.
+    pub fn corrupt_ids(&self, ids: &[ObservationId]) -> Result<()> {
+        let inspector = Inspector::open(&self.setup.data_directory)?;
+        for (_, payload) in list_whole_payloads(&inspector)?.iter().filter(|(id, _)| ids.contains(id)) {
+            let (path, offset) = inspector.locate_byte(payload, payload.size_bytes / 2);
+            let (file, mut byte) = (File::options().read(true).write(true).open(path)?, [0]);
+            file.read_exact_at(&mut byte, offset)?;
+            file.write_all_at(&[!byte[0]], offset)?;
+        }
+        Ok(())
+    }
+
+    /// Reads the store directly, and returns the ids of the whole payloads whose every byte verifies.
+    pub fn list_intact_ids(&self) -> Result<Vec<ObservationId>> {
+        let inspector = Inspector::open(&self.setup.data_directory)?;
+        let payloads = list_whole_payloads(&inspector)?.into_par_iter();
+        let ids = payloads.map(|(id, payload)| Ok(inspector.verify_payload(&payload)?.then_some(id)));
+        ids.filter_map(Result::transpose).collect()
+    }
+
+    /// Sets the error of the node's clock, which the node notices within 100 ms of real time.
+    pub fn set_clock_offset(&self, offset_s: f64) -> Result<()> {
+        let setting = ClockSetting::read(&self.setup.bundle_directory.join(CLOCK_FILE))?;
+        self.write_clock(ClockSetting { offset_ms: (offset_s * 1e3) as i64, ..setting })
+    }
+
+    pub(super) fn write_clock(&self, setting: ClockSetting) -> Result<()> {
+        Ok(setting.write(&self.setup.bundle_directory.join(CLOCK_FILE))?)
+    }
+
+    pub(super) fn list_downtime_us(&self) -> Vec<Range<i64>> {
+        self.lifecycle.lock().downtime_us.clone()
+    }
+
+    pub(super) fn list_exit_times_us(&self) -> Vec<i64> {
+        self.lifecycle.lock().exit_times_us.clone()
+    }
+}
+
+/// Skips a payload whose header is damaged, or that a running node has just deleted.
+fn list_whole_payloads(inspector: &Inspector) -> Result<Vec<(ObservationId, InspectedPayload)>> {
+    let payloads = inspector.list_payloads()?.into_iter().filter(|payload| payload.is_complete);
+    Ok(payloads.filter_map(|payload| Some((inspector.read_envelope(&payload).ok()?.id(), payload))).collect())
+}
+
+/// Replaces `destination` with a copy of `source`. Segment files are sparse, and `fs::copy` would fill their holes.
+fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
+    if destination.exists() {
+        fs::remove_dir_all(destination)?;
+    }
+    let output = Command::new("cp").args(["--archive", "--sparse=always"]).args([source, destination]).output()?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    Ok(())
+}

@@ -1,0 +1,122 @@
+//! Turns a scenario into a fleet directory with one bundle per node, as an operator would.
+
+use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use cairn_client::{Client, ClientOptions};
+use cairn_core::plan::Contact;
+use cairn_node::config::{Config, Scope};
+use cairn_node::emulation::EmulationConfig;
+use cairn_node::fleet::{CONFIG_FILE, Enrolment, FleetSettings, Operator};
+use rayon::prelude::*;
+use tokio::net::TcpSocket;
+
+use super::ClusterOptions;
+use super::node::{CLOCK_FILE, NodeSetup};
+use crate::emulator::Emulator;
+use crate::scenario::{ContactRow, Scenario};
+
+/// Creates the fleet in `fleet_directory`, or updates the one that is there. Keys, tokens and data are kept.
+pub(super) fn provision_nodes(
+    fleet_directory: &Path,
+    scenario: &Scenario,
+    options: &ClusterOptions,
+    emulator: &Emulator,
+) -> Result<Vec<NodeSetup>> {
+    let scale = |value: u64| (value as f64 * options.payload_scale).ceil() as u64;
+    let mut operator = open_fleet(fleet_directory, scenario)?;
+    let to_contact = |row: &ContactRow| Contact {
+        rate_ab_bps: scale(row.rate_ab_bps),
+        rate_ba_bps: scale(row.rate_ba_bps),
+        ..row.to_contact(scenario.settings.start_at)
+    };
+    let published_contacts = options.published_contacts.as_ref().unwrap_or(&scenario.contacts);
+    operator.set_plan(&published_contacts.iter().map(to_contact).collect::<Vec<_>>())?;
+
+    let mut peers = vec![BTreeMap::new(); scenario.nodes.len()];
+    for contact in scenario.contacts.iter().chain(options.published_contacts.iter().flatten()) {
+        for (node, peer) in [(contact.node_a, contact.node_b), (contact.node_b, contact.node_a)] {
+            peers[node.index()].insert(scenario.get_name(peer).to_owned(), emulator.get_public_address(peer));
+        }
+    }
+    let nodes = scenario.iter_nodes().zip(peers).collect::<Vec<_>>().into_par_iter().map(|(node, peers)| {
+        let bundle_directory = operator.get_bundle_directory(scenario.get_name(node));
+        let api_reservation = TcpSocket::new_v4()?;
+        api_reservation.set_reuseaddr(true)?;
+        api_reservation.bind((Ipv4Addr::LOCALHOST, 0).into())?;
+
+        let config_path = bundle_directory.join(CONFIG_FILE);
+        let mut config = Config::new(scenario.get_name(node), scale(scenario.nodes[node.index()].storage_bytes));
+        config.api.tokens = Config::load(&config_path)?.api.tokens;
+        config.api.listen = api_reservation.local_addr()?;
+        config.link.listen = emulator.get_private_address(node);
+        config.policy = options.policy;
+        config.event_log = Some(super::node::EVENT_LOG_FILE.into());
+        let (speed, payload_scale) = (options.speed, options.payload_scale);
+        let clock_file = bundle_directory.join(CLOCK_FILE);
+        config.emulation = Some(EmulationConfig { speed, payload_scale, clock_file, peers });
+        (options.configure_node)(&mut config);
+        config.save(&config_path)?;
+
+        let url = format!("http://{}", config.api.listen);
+        let token = config.api.find_token(Scope::Admin).unwrap_or_default().to_owned();
+        // A retry would hide a failure from the history.
+        let client = Client::with_options(&url, &token, ClientOptions { retry_count: 0, ..Default::default() })?;
+        let data_directory = bundle_directory.join(config.data_directory);
+        Ok(NodeSetup {
+            id: node,
+            name: config.name,
+            bundle_directory,
+            data_directory,
+            url,
+            token,
+            client,
+            _api_reservation: api_reservation,
+        })
+    });
+    nodes.collect()
+}
+
+fn open_fleet(directory: &Path, scenario: &Scenario) -> Result<Operator> {
+    let expected = scenario.to_fleet();
+    if !directory.exists() {
+        // The rename makes creation atomic, so an interrupted start leaves nothing that a later one must repair.
+        let staging = tempfile::tempdir_in(directory.parent().unwrap_or(directory))?;
+        let fleet = expected.clone();
+        let settings = FleetSettings {
+            created_at: fleet.created_at,
+            cycle_ms: fleet.cycle_ms,
+            model: fleet.model,
+            areas: fleet.areas,
+        };
+        let enrolments = scenario.nodes.iter().map(|node| Enrolment {
+            role: node.role,
+            address: None,
+            config: Config::new(&node.name, node.storage_bytes),
+        });
+        Operator::create(staging.path(), settings)?.add_nodes(enrolments.collect())?;
+        std::fs::rename(staging.path(), directory)?;
+        return Operator::open(directory);
+    }
+    let mut operator = Operator::open(directory)?;
+    let actual = operator.get_fleet()?;
+    for (field, is_equal) in [
+        (
+            "nodes.csv",
+            actual
+                .nodes
+                .iter()
+                .map(|node| (&node.name, node.role))
+                .eq(scenario.nodes.iter().map(|node| (&node.name, node.role))),
+        ),
+        ("start", actual.created_at == expected.created_at),
+        ("cycle_s", actual.cycle_ms == expected.cycle_ms),
+        ("cell_resolution", actual.model.resolution == expected.model.resolution),
+    ] {
+        ensure!(is_equal, "{field} differs from that of the scenario that created {}", directory.display());
+    }
+    operator.update_settings(&expected.model.kinds, Some(&expected.areas))?;
+    Ok(operator)
+}

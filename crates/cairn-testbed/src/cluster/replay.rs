@@ -1,0 +1,276 @@
+//! Turns the nodes' event logs and final stores into a [`History`].
+//!
+//! A node logs a change after it is durable, so a kill can fall between the two. Such a change is recorded at the
+//! time of the kill, but only if a later fact proves that it happened.
+
+use anyhow::{Context, Result};
+use cairn_core::alias::Alias;
+use cairn_core::fleet::NodeId;
+use cairn_core::item::ByteRange;
+use cairn_core::storage::StorageClass;
+use cairn_node::event_log::{LoggedEvent, NodeEvent};
+use rayon::prelude::*;
+use rustc_hash::FxHashMap;
+
+use super::client::ClientLog;
+use super::{Cluster, ClusterNode};
+use crate::run::{Arrival, Departure, History, NodeRecorder, PutStatus};
+
+/// A transfer as its sender logged it.
+struct SentTransfer {
+    sender: NodeId,
+    range: ByteRange,
+    departure: Departure,
+}
+
+/// What the replay of one node needs from the schedule and from the other nodes' logs.
+struct FleetIndex<'a> {
+    cluster: &'a Cluster,
+    /// Contact indexes by start time, under both orders of each pair.
+    contacts: FxHashMap<(NodeId, NodeId), Vec<u32>>,
+    observations: FxHashMap<Alias, u32>,
+    /// By the receiver's index, in order of departure.
+    transfers: Vec<Vec<SentTransfer>>,
+}
+
+impl<'a> FleetIndex<'a> {
+    fn new(cluster: &'a Cluster, event_logs: &[Vec<LoggedEvent>]) -> Self {
+        let transfers = event_logs.iter().map(|_| Vec::new()).collect();
+        let mut index = Self { cluster, contacts: Default::default(), observations: Default::default(), transfers };
+        for (contact, row) in (0..).zip(&cluster.scenario.contacts) {
+            for pair in [(row.node_a, row.node_b), (row.node_b, row.node_a)] {
+                index.contacts.entry(pair).or_default().push(contact);
+            }
+        }
+        for (node, events) in cluster.scenario.iter_nodes().zip(event_logs) {
+            for line in events {
+                if let NodeEvent::PutStored { id_prefix, alias } | NodeEvent::TransferPolled { id_prefix, alias, .. } =
+                    line.event
+                {
+                    index.observations.extend(cluster.catalog.find_by_prefix(id_prefix).map(|row| (alias, row)));
+                }
+                if let Some((receiver, transfer)) = index.parse_transfer(node, line) {
+                    index.transfers[receiver.index()].push(transfer);
+                }
+            }
+        }
+        for transfers in &mut index.transfers {
+            transfers.sort_by(|left, right| left.departure.time_s.total_cmp(&right.departure.time_s));
+        }
+        index
+    }
+
+    /// Returns the pair's latest contact that had started at `time_s`: nodes notice a silent close only later.
+    fn find_contact(&self, node: NodeId, peer: NodeId, time_s: f64) -> Option<u32> {
+        let (contacts, rows) = (self.contacts.get(&(node, peer))?, &self.cluster.scenario.contacts);
+        Some(contacts[contacts.partition_point(|contact| rows[*contact as usize].start_s <= time_s).saturating_sub(1)])
+    }
+
+    /// Returns the receiver and the transfer if `line` is the departure of one of the scenario's observations.
+    fn parse_transfer(&self, sender: NodeId, line: &LoggedEvent) -> Option<(NodeId, SentTransfer)> {
+        let NodeEvent::TransferPolled { peer, id_prefix, ref range, class, score, ranked_at, eligible_at, .. } =
+            line.event
+        else {
+            return None;
+        };
+        let time_s = self.cluster.to_time_s(line.real_us);
+        let (contact, observation) =
+            (self.find_contact(sender, peer, time_s)?, self.cluster.catalog.find_by_prefix(id_prefix)?);
+        let to_seconds = |time| time_s - line.node_time.saturating_sub(time).max(0) as f64 / 1e3;
+        let (ranked_s, eligible_s) = (to_seconds(ranked_at), eligible_at.map(to_seconds));
+        let departure = Departure { contact, observation, time_s, class, score, ranked_s, eligible_s };
+        Some((peer, SentTransfer { sender, range: range.clone(), departure }))
+    }
+}
+
+/// A write that began and was not logged.
+#[derive(Clone, Copy)]
+enum PendingWrite<'a> {
+    Put,
+    Transfer(&'a SentTransfer),
+}
+
+struct NodeReplay<'a> {
+    index: &'a FleetIndex<'a>,
+    node: NodeId,
+    recorder: &'a mut NodeRecorder,
+    exit_times_s: Vec<f64>,
+    /// The transfers to this node that depart after the event being replayed.
+    future_transfers: &'a [SentTransfer],
+    /// The latest transfer to this node of each sender and observation.
+    latest_transfers: FxHashMap<(NodeId, u32), &'a SentTransfer>,
+    pending_writes: FxHashMap<u32, PendingWrite<'a>>,
+    /// When each observation that the log shows in custody entered it.
+    custody_times_s: FxHashMap<u32, f64>,
+}
+
+impl NodeReplay<'_> {
+    fn advance_to(&mut self, time_s: f64) {
+        let due_count = self.future_transfers.partition_point(|transfer| transfer.departure.time_s <= time_s);
+        for transfer in self.future_transfers.split_off(..due_count).unwrap_or_default() {
+            self.latest_transfers.insert((transfer.sender, transfer.departure.observation), transfer);
+            self.pending_writes.insert(transfer.departure.observation, PendingWrite::Transfer(transfer));
+        }
+    }
+
+    /// Returns `None` for an event that concerns no observation or contact of the scenario.
+    fn replay_event(&mut self, line: &LoggedEvent) -> Option<()> {
+        let (index, node, cluster) = (self.index, self.node, self.index.cluster);
+        let time_s = cluster.to_time_s(line.real_us);
+        let find_observation = |alias| index.observations.get(&alias).copied();
+        self.advance_to(time_s);
+        match line.event {
+            NodeEvent::Started | NodeEvent::LinkClosed { .. } => {}
+            NodeEvent::LinkOpened { peer } => self.recorder.record_link_opened(index.find_contact(node, peer, time_s)?),
+            NodeEvent::TransferPolled { .. } => {
+                let departure = index.parse_transfer(node, line)?.1.departure;
+                self.confirm_write(departure.observation, time_s);
+                self.recorder.record_departure(departure);
+            }
+            NodeEvent::FirstPayloadReceived { peer } => {
+                self.recorder.record_first_payload(index.find_contact(node, peer, time_s)?, peer, time_s);
+            }
+            NodeEvent::RangeStored {
+                peer,
+                alias,
+                ref range,
+                is_complete,
+                is_duplicate,
+                first_byte_real_us,
+                last_byte_real_us,
+                ..
+            } => {
+                let transfer = *self.latest_transfers.get(&(peer, find_observation(alias)?))?;
+                let period_s = [first_byte_real_us, last_byte_real_us].map(|real_us| cluster.to_time_s(real_us));
+                let duplicate_bytes = if is_duplicate { range.len() as u32 } else { 0 };
+                let arrival =
+                    Arrival { range: range.clone(), duplicate_bytes, ..self.build_arrival(transfer, period_s) };
+                self.record_reception(time_s, arrival, is_complete);
+            }
+            NodeEvent::PutStored { alias, .. } => {
+                self.record_stored(time_s, find_observation(alias)?, true, StorageClass::Custody);
+            }
+            NodeEvent::Released { alias } => self.record_release(time_s, find_observation(alias)?),
+            NodeEvent::ReturnedToCustody { alias } => {
+                self.custody_times_s.insert(find_observation(alias)?, time_s);
+                self.recorder.record_class_change(time_s, find_observation(alias)?, StorageClass::Custody);
+            }
+            NodeEvent::Deleted { alias } => {
+                let observation = find_observation(alias)?;
+                let custody_s = self.custody_times_s.remove(&observation).unwrap_or(time_s);
+                // The store deletes only from the cache, so an exit in between hid the release.
+                if let Some(exit_s) = self.exit_times_s.iter().rfind(|exit_s| (custody_s..time_s).contains(exit_s)) {
+                    self.record_release(*exit_s, observation);
+                }
+                self.recorder.record_deleted(time_s, observation);
+            }
+            NodeEvent::Quarantined { alias } => self.recorder.record_lost(time_s, find_observation(alias)?),
+        }
+        Some(())
+    }
+
+    /// The receiver may read bytes after the link has closed, but the emulator delivered them before.
+    fn build_arrival(&self, transfer: &SentTransfer, period_s: [f64; 2]) -> Arrival {
+        let (Departure { contact, observation, class, score, .. }, sender) = (transfer.departure, transfer.sender);
+        let contact = self.index.find_contact(self.node, sender, period_s[1]).unwrap_or(contact);
+        let row = &self.index.cluster.scenario.contacts[contact as usize];
+        let [start_s, end_s] = period_s.map(|time_s| time_s.clamp(row.start_s, row.end_s));
+        let range = transfer.range.clone();
+        Arrival { contact, sender, observation, start_s, end_s, range, duplicate_bytes: 0, class, score }
+    }
+
+    fn record_reception(&mut self, time_s: f64, arrival: Arrival, is_complete: bool) {
+        let class = arrival.class.get_storage_class(self.index.cluster.scenario.get_role(self.node));
+        self.record_stored(time_s, arrival.observation, is_complete, class);
+        self.recorder.record_arrival(arrival);
+    }
+
+    fn record_stored(&mut self, time_s: f64, observation: u32, is_complete: bool, class: StorageClass) {
+        self.pending_writes.remove(&observation);
+        if class == StorageClass::Custody {
+            self.custody_times_s.insert(observation, time_s);
+        }
+        self.recorder.record_stored(time_s, observation, is_complete, class);
+    }
+
+    fn record_release(&mut self, time_s: f64, observation: u32) {
+        self.confirm_write(observation, time_s);
+        self.custody_times_s.remove(&observation);
+        self.recorder.record_class_change(time_s, observation, StorageClass::Cache);
+    }
+
+    /// The node held `observation` at `time_s`. Records its pending write, if an exit came between the two.
+    fn confirm_write(&mut self, observation: u32, time_s: f64) {
+        let Some(&write) = self.pending_writes.get(&observation) else { return };
+        let start_s = match write {
+            PendingWrite::Put => self.index.cluster.scenario.observations[observation as usize].time_s,
+            PendingWrite::Transfer(transfer) => transfer.departure.time_s,
+        };
+        let Some(&exit_s) = self.exit_times_s.iter().find(|exit_s| (start_s..=time_s).contains(exit_s)) else { return };
+        match write {
+            PendingWrite::Put => self.record_stored(exit_s, observation, true, StorageClass::Custody),
+            PendingWrite::Transfer(transfer) => {
+                self.record_reception(exit_s, self.build_arrival(transfer, [start_s, exit_s]), true);
+            }
+        }
+    }
+}
+
+/// Builds the history of a cluster whose nodes have all exited. `client_logs` are by node index.
+pub(super) fn build_history(cluster: &Cluster, client_logs: &[ClientLog]) -> Result<History> {
+    let event_logs = cluster.nodes.par_iter().map(ClusterNode::read_events).collect::<Result<Vec<_>>>()?;
+    let index = FleetIndex::new(cluster, &event_logs);
+    let mut history = History::new(&cluster.scenario, cluster.settings.clone());
+    (&mut history.nodes, &cluster.nodes, &event_logs, client_logs)
+        .into_par_iter()
+        .try_for_each(|(recorder, node, events, client_log)| replay_node(&index, recorder, node, events, client_log))?;
+    for (contact, sender, traffic) in cluster.emulator.list_traffic() {
+        history.get_recorder(sender).record_wire_bytes(contact as u32, sender, traffic.wire_bytes);
+    }
+    Ok(history)
+}
+
+fn replay_node(
+    index: &FleetIndex,
+    recorder: &mut NodeRecorder,
+    node: &ClusterNode,
+    events: &[LoggedEvent],
+    client_log: &ClientLog,
+) -> Result<()> {
+    let cluster = index.cluster;
+    let unanswered_puts = client_log.puts.iter().filter(|(_, status)| *status == PutStatus::Unknown);
+    let mut replay = NodeReplay {
+        index,
+        node: node.get_id(),
+        recorder,
+        exit_times_s: node.list_exit_times_us().into_iter().map(|real_us| cluster.to_time_s(real_us)).collect(),
+        future_transfers: &index.transfers[node.get_id().index()],
+        latest_transfers: Default::default(),
+        pending_writes: unanswered_puts.map(|(observation, _)| (*observation, PendingWrite::Put)).collect(),
+        custody_times_s: Default::default(),
+    };
+    for line in events {
+        replay.replay_event(line);
+    }
+    replay.advance_to(f64::INFINITY);
+    for answer in &client_log.answers {
+        let entry_s = cluster.scenario.visits[answer.visit as usize].entry_s.unwrap_or_default();
+        answer.observations.iter().for_each(|observation| replay.confirm_write(*observation, entry_s));
+    }
+    let ids = node.list_intact_ids().with_context(|| format!("cannot read the store of node {:?}", node.get_name()))?;
+    let contents: Vec<_> = ids.into_iter().filter_map(|id| cluster.catalog.find_by_id(id)).collect();
+    contents.iter().for_each(|observation| replay.confirm_write(*observation, f64::INFINITY));
+
+    recorder.record_final_contents(contents);
+    client_log.puts.iter().for_each(|(observation, status)| recorder.record_put(*observation, *status));
+    client_log.answers.iter().for_each(|answer| recorder.record_answer(answer.clone()));
+    client_log.mismatches.iter().for_each(|mismatch| recorder.record_mismatch(*mismatch));
+    let duration_s = cluster.scenario.settings.duration_s;
+    for period in node.list_downtime_us() {
+        let [start_s, end_s] = [period.start, period.end].map(|real_us| cluster.to_time_s(real_us).min(duration_s));
+        if start_s < duration_s {
+            recorder.record_downtime(start_s..end_s);
+        }
+    }
+    Ok(())
+}
