@@ -11,8 +11,10 @@ mod daemon;
 mod driver;
 mod handle;
 mod link;
+mod process;
 mod put;
 
 pub use daemon::Daemon;
 pub use handle::{NodeError, NodeHandle, Pass, Snapshot};
+pub use process::{ReadyMessage, run_process};
 pub use put::PutOutcome;

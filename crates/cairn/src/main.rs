@@ -3,6 +3,7 @@
 mod check;
 mod connection;
 mod fleet;
+mod node;
 mod output;
 mod plan;
 mod requests;
@@ -24,6 +25,8 @@ enum Command {
     Check(check::Arguments),
     /// Create a fleet, and enrol or revoke nodes
     Fleet(fleet::Arguments),
+    /// Run one robot, satellite or station
+    Node(node::Arguments),
     /// Predict, import and publish contact plans
     #[command(subcommand)]
     Plan(plan::Command),
@@ -50,6 +53,7 @@ fn main() -> ExitCode {
     let result = match Command::parse() {
         Command::Check(arguments) => check::run_command(arguments),
         Command::Fleet(arguments) => fleet::run_command(arguments),
+        Command::Node(arguments) => node::run_command(arguments),
         Command::Plan(command) => plan::run_command(command),
         Command::Scenario(command) => scenario::run_command(command),
         Command::Simulate(arguments) => simulate::run_command(arguments),

@@ -1,0 +1,114 @@
+//! A node as an operating-system process: logs, the API listener, signals and panics.
+
+use std::io::{self, IsTerminal, Write};
+use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::time::Duration;
+use std::{env, panic, process, thread};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::oneshot;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+use crate::config::LogFormat;
+use crate::fleet::Bundle;
+use crate::{Daemon, api};
+
+const LOG_FILTER_VARIABLE: &str = "CAIRN_LOG";
+const API_THREAD_NAME: &str = "cairn-api";
+const API_BLOCKING_THREAD_COUNT: usize = 8;
+/// How long requests in progress may delay a stop.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The one line of JSON that a node prints on standard output, once it takes requests.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadyMessage {
+    pub api_url: String,
+    pub link_address: SocketAddr,
+}
+
+#[derive(Debug, PartialEq)]
+enum StopCause {
+    Signal,
+    StdinClosed,
+    IndexDamaged,
+}
+
+/// Runs the node of `bundle_directory` on the main thread until SIGTERM or SIGINT. If its index is damaged, the process
+/// executes itself again, because opening the store rebuilds the index.
+pub fn run_process(bundle_directory: &Path, exits_on_stdin_close: bool) -> Result<()> {
+    let bundle = Bundle::load(bundle_directory)?;
+    initialize_logging(bundle.config.log_format)?;
+    exit_on_panic();
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.max_blocking_threads(API_BLOCKING_THREAD_COUNT).thread_name(API_THREAD_NAME).enable_all();
+    let cause = builder.build()?.block_on(serve_requests(bundle, exits_on_stdin_close))?;
+    if cause == StopCause::IndexDamaged {
+        let error = process::Command::new(env::current_exe()?).args(env::args_os().skip(1)).exec();
+        return Err(error).context("cannot restart to rebuild the damaged index");
+    }
+    Ok(())
+}
+
+async fn serve_requests(bundle: Bundle, exits_on_stdin_close: bool) -> Result<StopCause> {
+    let config = bundle.config.clone();
+    let daemon = Daemon::start(bundle)?;
+    let server = api::Server::new(daemon.handle().clone(), &config)?;
+    let listen = config.api.listen;
+    let listener = TcpListener::bind(listen).await.with_context(|| format!("cannot bind api.listen {listen}"))?;
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+
+    let scheme = if config.api.tls.is_some() { "https" } else { "http" };
+    let (api_url, link_address) = (format!("{scheme}://{}", listener.local_addr()?), daemon.link_address());
+    tracing::info!(node = config.name, api_url, %link_address, "started");
+    // A supervisor may have closed standard output.
+    let _ = writeln!(io::stdout(), "{}", serde_json::to_string(&ReadyMessage { api_url, link_address })?);
+
+    let (stop_server, server_stopped) = oneshot::channel::<()>();
+    let serving = tokio::spawn(server.serve(listener, async { drop(server_stopped.await) }));
+    let cause = tokio::select! {
+        _ = terminate.recv() => StopCause::Signal,
+        _ = interrupt.recv() => StopCause::Signal,
+        () = wait_for_stdin_close(), if exits_on_stdin_close => StopCause::StdinClosed,
+        () = daemon.wait_for_index_damage() => StopCause::IndexDamaged,
+    };
+    tracing::info!(?cause, "stopping");
+    drop(stop_server);
+    let _ = tokio::time::timeout(DRAIN_TIMEOUT, serving).await;
+    Ok(cause)
+}
+
+/// Reads on a detached thread, because a blocked read on one of the runtime's would delay its shutdown for ever.
+async fn wait_for_stdin_close() {
+    let (sender, receiver) = oneshot::channel();
+    thread::spawn(|| sender.send(io::copy(&mut io::stdin(), &mut io::sink())));
+    let _ = receiver.await;
+}
+
+fn initialize_logging(format: LogFormat) -> Result<()> {
+    let filter = env::var(LOG_FILTER_VARIABLE).unwrap_or_else(|_| "info".into());
+    let filter: Targets = filter.parse().with_context(|| format!("{LOG_FILTER_VARIABLE} {filter:?} is invalid"))?;
+    let layer = tracing_subscriber::fmt::layer().with_writer(io::stderr).with_target(false).log_internal_errors(false);
+    let layer = match format {
+        LogFormat::Text => layer.with_ansi(io::stderr().is_terminal()).boxed(),
+        LogFormat::Json => layer.json().flatten_event(true).boxed(),
+    };
+    Ok(tracing_subscriber::registry().with(layer).with(filter).try_init()?)
+}
+
+/// A panic in a request fails that request. Anywhere else it may have broken an invariant, and a restart from the disk
+/// is the only safe way to continue.
+fn exit_on_panic() {
+    let report_panic = panic::take_hook();
+    panic::set_hook(Box::new(move |info| {
+        report_panic(info);
+        if !matches!(thread::current().name(), Some("main" | API_THREAD_NAME)) {
+            process::exit(101);
+        }
+    }));
+}
