@@ -164,6 +164,11 @@ fn publish_plan(arguments: PublishArguments) -> Result<()> {
     ensure!(!contacts.is_empty(), "{} has no contacts", arguments.file.display());
     let assessment = assess_plan(&fleet, &contacts, arguments.gb_per_day * 1e9);
     write_stdout(format_assessment(&fleet, &assessment, arguments.dry_run)?.as_bytes())?;
+    let is_undialable = |pair: &[NodeId; 2]| pair.iter().all(|node| operator.get_address(*node).is_none());
+    if let Some(pair) = contacts.iter().map(|contact| [contact.node_a, contact.node_b]).find(is_undialable) {
+        let [name_a, name_b] = pair.map(|node| &fleet.nodes[node.index()].name);
+        eprintln!("warning: nodes without an address cannot link to each other, such as {name_a:?} and {name_b:?}");
+    }
     if arguments.dry_run {
         return Ok(());
     }
@@ -184,6 +189,13 @@ fn publish_plan(arguments: PublishArguments) -> Result<()> {
     }
     publish_records(&operator, &arguments.connection)
         .context("the plan is signed but not sent; retry with `cairn fleet publish`")
+}
+
+fn abbreviate_names(names: &[String]) -> String {
+    match names.split_at_checked(5) {
+        Some((shown, rest @ [_, ..])) => format!("{} and {} more", format_list(shown), rest.len()),
+        _ => format_list(names),
+    }
 }
 
 fn format_assessment(fleet: &Fleet, assessment: &Assessment, includes_tables: bool) -> Result<String> {
@@ -212,14 +224,14 @@ fn format_assessment(fleet: &Fleet, assessment: &Assessment, includes_tables: bo
     let verdict = match (stations.len(), lagging.is_empty()) {
         (..2, _) => "NO: nothing can be saved with fewer than two stations".into(),
         (_, true) => "yes: every station has a path and the capacity".into(),
-        (_, false) => format!("NO: no path or too little capacity to {}", format_list(&lagging)),
+        (_, false) => format!("NO: no path or too little capacity to {}", abbreviate_names(&lagging)),
     };
     let [start, end] = [period.start, period.end].map(|time| Timestamp::from_millisecond(time).map(format_time));
     sections.push(format_fields([
         ("period", format!("{} to {}", start?, end?)),
         ("one-way or revoked contacts", unusable_contact_count.to_string()),
         ("longest robot gap", format_age(robots.iter().map(|robot| robot.longest_gap_s).reduce(f64::max))),
-        ("overloaded robots", format_list(&overloaded)),
+        ("overloaded robots", abbreviate_names(&overloaded)),
         (
             "station downlink load",
             format!("{ingest_load:.2}{}", if *ingest_load > MAX_LOAD { " (overloaded)" } else { "" }),

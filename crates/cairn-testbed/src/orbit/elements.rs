@@ -5,6 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use cairn_core::Timestamp;
+use serde_json::{Map, Value};
 use sgp4::{Constants, Elements, MinutesSinceEpoch};
 
 use crate::table::read_text;
@@ -85,8 +86,8 @@ pub fn read_orbits(path: &Path) -> Result<Vec<Orbit>> {
 
 pub(super) fn parse_orbits(text: &str) -> Result<Vec<Orbit>> {
     let element_sets = match text.trim_start().chars().next() {
-        Some('[') => serde_json::from_str(text).context("invalid OMM JSON")?,
-        Some('{') => vec![serde_json::from_str(text).context("invalid OMM JSON")?],
+        Some('[') => parse_omm(serde_json::from_str(text)?)?,
+        Some('{') => parse_omm(vec![serde_json::from_str(text)?])?,
         _ => parse_tle(text)?,
     };
     let count = element_sets.len();
@@ -111,9 +112,25 @@ pub(super) fn parse_orbits(text: &str) -> Result<Vec<Orbit>> {
     element_sets.into_iter().zip(&names).map(build_orbit).collect()
 }
 
+fn parse_omm(objects: Vec<Map<String, Value>>) -> Result<Vec<Elements>> {
+    let parse_object = |mut object: Map<String, Value>| {
+        // The sgp4 crate accepts only one of the spellings of a time.
+        if let Some(Value::String(epoch)) = object.get_mut("EPOCH") {
+            let time = epoch.parse().map(|time| jiff::tz::Offset::UTC.to_datetime(time)).or_else(|_| epoch.parse());
+            *epoch = time.ok().with_context(|| format!("EPOCH {epoch:?} is not an ISO 8601 time"))?.to_string();
+        }
+        anyhow::Ok(serde_json::from_value(object.into())?)
+    };
+    objects
+        .into_iter()
+        .zip(0..)
+        .map(|(object, index)| parse_object(object).with_context(|| format!("OMM object {index}")))
+        .collect()
+}
+
 /// The sgp4 crate's own file parsers report no line numbers, and refuse blank lines and trailing spaces.
 fn parse_tle(text: &str) -> Result<Vec<Elements>> {
-    let lines = text.lines().map(str::trim).zip(1..);
+    let lines = text.lines().flat_map(|line| line.split('\r')).map(str::trim).zip(1..);
     let mut lines = lines.filter(|(line, _)| !line.is_empty() && !line.starts_with('#')).peekable();
     let mut element_sets = Vec::new();
     while let Some(&(_, start_number)) = lines.peek() {

@@ -65,9 +65,12 @@ fn tle_spellings_and_omm_give_the_same_orbit() {
     let compute_position_m =
         |orbit: &Orbit| orbit.compute_position(EPOCH + 9_000_000).unwrap().map(|km| (km * 1e3).round());
     let expected = compute_position_m(&parse_orbits(&tle).unwrap()[0]);
-    for text in
-        [format!("RELAY\n{tle}"), format!("\n0 RELAY\n{tle}\n").replace('\n', " \r\n"), omm.into(), format!("[{omm}]")]
-    {
+    for text in [
+        format!("RELAY\n{tle}"),
+        format!("\n0 RELAY\n{tle}\n").replace('\n', " \r\n"),
+        omm.replace("T00:00:00", " 00:00:00Z"),
+        format!("[{omm}]"),
+    ] {
         let orbits = parse_orbits(&text).unwrap();
         assert_eq!((orbits[0].name.as_str(), compute_position_m(&orbits[0])), ("RELAY", expected));
     }

@@ -11,7 +11,8 @@ pub const MAX_LOAD: f64 = 0.94;
 
 #[derive(Debug)]
 pub struct Assessment {
-    /// From the first start to the last end of the robots' contacts; of all contacts if they have none.
+    /// From the first start to the last end of the passes. Links between stations, which may last years, count only if
+    /// there is nothing else.
     pub period: Range<Timestamp>,
     pub robots: Vec<RobotAssessment>,
     pub stations: Vec<StationAssessment>,
@@ -51,8 +52,8 @@ pub fn assess_plan(fleet: &Fleet, contacts: &[Contact], capture_bytes_per_day: f
     let is_usable =
         |contact: &Contact| contact.rate_ab_bps.min(contact.rate_ba_bps) > 0 && !get_roles(contact).contains(&None);
     let plan = ContactPlan::new(contacts.iter().copied().filter(is_usable).collect());
-    let robot_contacts = plan.contacts().iter().filter(|contact| get_roles(contact).contains(&Some(Role::Robot)));
-    let period = compute_span(robot_contacts).or(compute_span(contacts.iter())).unwrap_or(0..0);
+    let passes = contacts.iter().filter(|contact| get_roles(contact) != [Some(Role::Station); 2]);
+    let period = compute_span(passes).or(compute_span(contacts.iter())).unwrap_or(0..0);
     let iter_contacts = |node| plan.iter_contacts(node, period.start, period.end);
     // Bytes that `node` can send to, and receive from, the peers that are stations, or those that are not.
     let sum_capacity = |node, is_station: bool| {

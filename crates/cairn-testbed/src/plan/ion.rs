@@ -45,7 +45,7 @@ pub fn parse_plan(text: &str, start: Option<Timestamp>) -> Result<SourcePlan> {
     if let Some(start) = start {
         (interpreter.clock.reference_s, interpreter.clock.is_reference_absolute) = (start.as_second(), true);
     }
-    for (line, line_number) in text.lines().zip(1..) {
+    for (line, line_number) in text.lines().flat_map(|line| line.split('\r')).zip(1..) {
         let command = line.split('#').next().unwrap_or_default().to_lowercase();
         let words: Vec<_> = command.split_whitespace().collect();
         interpreter.execute_command(&words).with_context(|| format!("line {line_number}"))?;
