@@ -122,7 +122,8 @@ fn spawn_node(network: &Network, node: NodeId, arguments: &Arguments) -> Child {
 
 fn report_process(name: &str, child: &Child, real_pass_s: f64) {
     let read_file = |file| std::fs::read_to_string(format!("/proc/{}/{file}", child.id())).unwrap();
-    let tick_count: f64 = read_file("stat").split(' ').skip(13).take(2).map(|ticks| ticks.parse::<f64>().unwrap()).sum();
+    let tick_count: f64 =
+        read_file("stat").split(' ').skip(13).take(2).map(|ticks| ticks.parse::<f64>().unwrap()).sum();
     let status = read_file("status");
     let get_field = |field| status.lines().find_map(|line| line.strip_prefix(field)).unwrap().trim();
     let (core_count, memory, threads) = (tick_count / 100.0 / real_pass_s, get_field("VmHWM:"), get_field("Threads:"));

@@ -7,8 +7,8 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use cairn_core::Timestamp;
-use cairn_core::fleet::{Area, NodeId, Role};
 use cairn_core::driver::Intent;
+use cairn_core::fleet::{Area, NodeId, Role};
 use cairn_core::grid::{Position, Resolution};
 use cairn_core::observation::{DEFAULT_MEDIA_TYPE, Metadata};
 use cairn_core::plan::Contact;
@@ -133,7 +133,8 @@ impl Network {
 /// Returns an observation of `node` somewhere in the valley. `seed` decides the position and the payload.
 pub fn build_observation(node: NodeId, seed: u64, size_bytes: u32) -> (Metadata, Bytes) {
     let mut generator = ChaCha8Rng::seed_from_u64(seed << 16 | u64::from(node.0));
-    let position = Position::from_degrees(generator.random_range(68.01..68.09), generator.random_range(-150.29..-150.01));
+    let position =
+        Position::from_degrees(generator.random_range(68.01..68.09), generator.random_range(-150.29..-150.01));
     let metadata = Metadata {
         source: get_name(node),
         captured_at: START,
@@ -157,7 +158,12 @@ pub async fn put_observation(handle: &NodeHandle, seed: u64, size_bytes: u32) ->
 /// Declares that the robot will enter the valley an hour after the start.
 pub async fn declare_intent(handle: &NodeHandle) {
     let region = handle.get_snapshot().fleet.areas[0].get_region().clone();
-    let intent =
-        Intent { name: "next".into(), region, expected_at: START + 3_600_000, expires_at: None, document: Bytes::new() };
+    let intent = Intent {
+        name: "next".into(),
+        region,
+        expected_at: START + 3_600_000,
+        expires_at: None,
+        document: Bytes::new(),
+    };
     handle.declare_intent(intent).await.unwrap();
 }

@@ -29,7 +29,8 @@ fn read_payload(daemon: &Daemon, id: ObservationId) -> Option<Vec<u8>> {
 }
 
 async fn wait_for_payload(daemon: &Daemon, id: ObservationId) {
-    wait_until(&format!("{:?} holds the payload", daemon.handle().id()), async || read_payload(daemon, id).is_some()).await;
+    wait_until(&format!("{:?} holds the payload", daemon.handle().id()), async || read_payload(daemon, id).is_some())
+        .await;
 }
 
 fn count_events(network: &Network, node: NodeId, filter: impl Fn(&NodeEvent) -> bool) -> usize {
