@@ -1,7 +1,9 @@
 //! The `cairn` command line. Each subcommand lives in its own module.
 
 mod check;
+mod cluster;
 mod connection;
+mod demo;
 mod fleet;
 mod node;
 mod output;
@@ -21,6 +23,10 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(name = "cairn", version)]
 enum Command {
+    /// Watch a small fleet of real processes for a minute
+    Demo(demo::Arguments),
+    /// Run a scenario on real processes behind emulated links
+    Cluster(cluster::Arguments),
     /// Score a run directory and give a verdict per promise
     Check(check::Arguments),
     /// Create a fleet, and enrol or revoke nodes
@@ -51,6 +57,8 @@ enum Command {
 
 fn main() -> ExitCode {
     let result = match Command::parse() {
+        Command::Demo(arguments) => demo::run_command(arguments),
+        Command::Cluster(arguments) => cluster::run_command(arguments),
         Command::Check(arguments) => check::run_command(arguments),
         Command::Fleet(arguments) => fleet::run_command(arguments),
         Command::Node(arguments) => node::run_command(arguments),

@@ -1,0 +1,186 @@
+//! `cairn cluster run` and `cairn cluster up`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use cairn_core::config::Policy;
+use cairn_testbed::cluster::{Cluster, ClusterOptions, ClusterOutcome, ENDPOINTS_FILE, StateLocation};
+use cairn_testbed::run::check_output_directory;
+use cairn_testbed::scenario::Scenario;
+use indicatif::{HumanDuration, ProgressBar, ProgressStyle};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::check::print_report;
+use crate::output::{Output, format_bytes, write_stdout};
+
+const PROGRESS_PERIOD: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Play a scenario's workload and faults, write a run directory, and check the promises
+    Run(RunArguments),
+    /// Start a scenario's nodes and links without a workload, until SIGTERM or Ctrl-C
+    Up(UpArguments),
+}
+
+#[derive(clap::Args)]
+struct CommonArguments {
+    /// The scenario directory
+    scenario: PathBuf,
+    /// One of utility, archive-only, epidemic, cgr and rapid
+    #[arg(long, default_value_t)]
+    policy: Policy,
+    /// Scenario seconds per real second; link rates are multiplied too
+    #[arg(long, value_name = "K", default_value_t = 1.0)]
+    speed: f64,
+    /// Decides which packets the links lose
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+}
+
+impl CommonArguments {
+    fn to_options(&self, state_location: StateLocation) -> Result<ClusterOptions> {
+        let Self { policy, speed, seed, .. } = *self;
+        Ok(ClusterOptions { state_location, policy, speed, seed, ..ClusterOptions::new(std::env::current_exe()?) })
+    }
+}
+
+#[derive(clap::Args)]
+struct RunArguments {
+    #[command(flatten)]
+    common: CommonArguments,
+    /// The run directory to write
+    #[arg(long = "output", value_name = "DIR")]
+    output_directory: PathBuf,
+    /// Multiply payload sizes, link rates and quotas by this, at most 1
+    #[arg(long, value_name = "F", default_value_t = 1.0)]
+    payload_scale: f64,
+    /// Also write transfers.csv
+    #[arg(long)]
+    trace: bool,
+    /// Keep node data in a new subdirectory of this one during the run
+    #[arg(long, value_name = "DIR", default_value_os_t = std::env::temp_dir())]
+    state_directory: PathBuf,
+    /// Leave node data and logs in place after the run
+    #[arg(long)]
+    keep_state: bool,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(clap::Args)]
+struct UpArguments {
+    #[command(flatten)]
+    common: CommonArguments,
+    /// Holds keys, node data, logs and endpoints.json; its data is reused
+    #[arg(long, value_name = "DIR")]
+    state_directory: PathBuf,
+}
+
+pub fn run_command(arguments: Arguments) -> Result<()> {
+    match arguments.command {
+        Command::Run(arguments) => run_scenario(arguments),
+        Command::Up(arguments) => serve_cluster(arguments),
+    }
+}
+
+/// Returns `None` if SIGINT or SIGTERM arrives first.
+pub async fn run_until_signal<T>(work: impl Future<Output = Result<T>>) -> Result<Option<T>> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    tokio::select! {
+        result = work => result.map(Some),
+        _ = interrupt.recv() => Ok(None),
+        _ = terminate.recv() => Ok(None),
+    }
+}
+
+#[tokio::main]
+async fn run_scenario(arguments: RunArguments) -> Result<()> {
+    let scenario = Scenario::load(&arguments.common.scenario)?;
+    check_output_directory(&arguments.output_directory)?;
+    let state_location = StateLocation::New { parent: arguments.state_directory, is_kept: arguments.keep_state };
+    let (payload_scale, is_traced) = (arguments.payload_scale, arguments.trace);
+    let options = ClusterOptions { payload_scale, is_traced, ..arguments.common.to_options(state_location)? };
+    let outcome = run_until_signal(async {
+        eprintln!("Starting {} nodes.", scenario.nodes.len());
+        let cluster = Cluster::start(scenario, options).await?;
+        eprintln!("Node data and logs are in {}.", cluster.get_state_directory().display());
+        let outcome = tokio::select! {
+            outcome = cluster.run_scenario() => outcome?,
+            never = show_progress(&cluster) => never,
+        };
+        outcome.run.write(cluster.get_scenario(), &outcome.report, &arguments.output_directory)?;
+        Ok(outcome)
+    });
+    print_outcome(&outcome.await?.context("interrupted; no run directory was written")?, &arguments.output)
+}
+
+fn print_outcome(outcome: &ClusterOutcome, output: &Output) -> Result<()> {
+    eprint!("{}", outcome.format_diagnostics());
+    print_report(&outcome.report, output)?;
+    if let Some(violation) = outcome.fidelity.find_violation() {
+        bail!("the run is invalid: {violation}");
+    }
+    Ok(())
+}
+
+/// Draws a bar on a terminal, and otherwise prints a line for each tenth of the scenario.
+async fn show_progress(cluster: &Cluster) -> ! {
+    let settings = &cluster.get_scenario().settings;
+    let style = ProgressStyle::with_template("{wide_bar} {msg}").expect("the template is valid");
+    let (bar, mut printed_tenths) = (ProgressBar::new(1000).with_style(style), 0);
+    loop {
+        let time_s = cluster.get_time_s().min(settings.duration_s);
+        let wire_bytes = cluster.get_emulator().list_traffic().iter().map(|row| row.2.wire_bytes).sum();
+        let remaining = cluster.get_clock().get_duration_until(settings.to_timestamp(settings.duration_s));
+        let phase =
+            if remaining.is_zero() { "verifying stores".into() } else { format!("{} left", HumanDuration(remaining)) };
+        bar.set_position((1000.0 * time_s / settings.duration_s) as u64);
+        bar.set_message(format!(
+            "{time_s:.0}/{:.0} s, {} over links, {phase}",
+            settings.duration_s,
+            format_bytes(wire_bytes)
+        ));
+        if bar.is_hidden() && bar.position() / 100 > printed_tenths {
+            printed_tenths = bar.position() / 100;
+            eprintln!("{}", bar.message());
+        }
+        tokio::time::sleep(PROGRESS_PERIOD).await;
+    }
+}
+
+#[tokio::main]
+async fn serve_cluster(arguments: UpArguments) -> Result<()> {
+    let scenario =
+        Scenario { observations: Vec::new(), visits: Vec::new(), ..Scenario::load(&arguments.common.scenario)? };
+    let options = arguments.common.to_options(StateLocation::Persistent(arguments.state_directory))?;
+    let mut started_cluster = None;
+    run_until_signal::<()>(async {
+        let cluster = &*started_cluster.insert(Cluster::start(scenario, options).await?);
+        let (node_count, path) = (cluster.get_nodes().len(), cluster.get_state_directory().join(ENDPOINTS_FILE));
+        write_stdout(
+            format!("{node_count} nodes are ready: see {}. Stop them with Ctrl-C.\n", path.display()).as_bytes(),
+        )?;
+        tokio::try_join!(cluster.inject_faults(), report_exits(cluster)).map(drop)
+    })
+    .await?;
+    if let Some(cluster) = started_cluster {
+        cluster.stop().await?;
+    }
+    Ok(())
+}
+
+/// The rest of the cluster keeps running, because users kill nodes to see what happens.
+async fn report_exits(cluster: &Cluster) -> Result<()> {
+    loop {
+        eprintln!("warning: {}", cluster.wait_for_unexpected_exit().await);
+        cluster.write_endpoints()?;
+    }
+}
