@@ -53,18 +53,23 @@ impl<'a> Field<'a> {
         (!self.is_empty()).then(|| parse(self)).transpose()
     }
 
-    /// Parses a finite number, with a decimal point or comma, and digit groups where they are unambiguous.
     pub fn parse_number(self) -> Result<f64> {
-        let number = match self.text.parse() {
-            Ok(number) => Some(number),
-            Err(_) if self.separator != b';' && self.has_ambiguous_mark(',') => return Err(self.reject_ambiguous()),
-            Err(_) => parse_localized_number(self.text, ',').or_else(|| parse_localized_number(self.text, '.')),
-        };
-        number.filter(|number| number.is_finite()).ok_or_else(|| self.reject("is not a finite number"))
+        self.parse_number_in(f64::MIN..=f64::MAX)
     }
 
+    /// Parses a finite number, with a decimal point or comma, and digit groups where they are unambiguous.
     pub fn parse_number_in(self, range: RangeInclusive<f64>) -> Result<f64> {
-        let number = self.parse_number()?;
+        let number = self
+            .text
+            .parse()
+            .ok()
+            .or_else(|| [',', '.'].into_iter().find_map(|mark| parse_localized_number(self.text, mark)));
+        let number = number.filter(|number| number.is_finite()).ok_or_else(|| self.reject("is not a finite number"))?;
+        // Spreadsheets separate fields with semicolons in the locales that group digits with points.
+        let group_mark = if self.separator == b';' { '.' } else { ',' };
+        if range.contains(&(number * 1000.0)) && self.has_ambiguous_mark(group_mark) {
+            return Err(self.reject_ambiguous());
+        }
         self.require(range.contains(&number), format_args!("is outside {} to {}", range.start(), range.end()))?;
         Ok(number)
     }
@@ -114,7 +119,8 @@ impl<'a> Field<'a> {
     }
 
     fn reject_ambiguous(self) -> TableError {
-        self.reject("has either a decimal mark or a thousands separator; write it as in 1234 or 1.2340")
+        let [whole, decimal] = ["", "."].map(|mark| self.text.replace([',', '.'], mark));
+        self.reject(format_args!("has either a decimal mark or a thousands separator; write {decimal}0 or {whole}"))
     }
 }
 

@@ -44,6 +44,7 @@ fn ambiguous_and_malformed_rows_are_rejected_with_their_line() {
     for (row, expected) in cases {
         assert_error(parse_table([b"Title\r\nname,time_s,size_bytes\r\n\r\n", row].concat()), expected);
     }
+    assert_error(parse_table("name;time_s;size_bytes\na;3.600;1"), "write 3.6000 or 3600");
     assert_error(parse_table(""), "line 1: the header row lacks name, time_s, size_bytes");
     assert_error(parse_table("name,time_s,size_bytes,Name\n"), "has column name more than once");
     assert_error(parse_table(format!("name,time_s,size_bytes\n\"{}", "a,1,2\n".repeat(500_000))), "unclosed quote");
