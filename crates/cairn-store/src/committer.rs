@@ -156,7 +156,7 @@ impl Committer {
 
     /// Keeps the damaged record for the operator, because it may be the only copy.
     fn copy_to_quarantine(&self, location: &Location) -> io::Result<()> {
-        let range = location.address..location.get_payload_address(location.size_bytes);
+        let range = location.address..location.get_end_address();
         let file = self.volume.directory.create_quarantine_file(location.alias, range.end - range.start)?;
         let Some(mut file) = file else { return Ok(()) };
         for address in range.clone().step_by(CHUNK_BYTES as usize) {

@@ -42,6 +42,10 @@ impl Location {
         let head_bytes = PREFIX_BYTES + usize::from(self.envelope_bytes) + get_table_bytes(self.size_bytes);
         self.address + head_bytes as u64 + u64::from(offset)
     }
+
+    pub fn get_end_address(&self) -> u64 {
+        self.get_payload_address(self.size_bytes)
+    }
 }
 
 /// The verified part of a record that precedes its payload.
@@ -72,7 +76,7 @@ impl Records {
     }
 
     pub fn get_range(&self, location: &Location) -> Range<u64> {
-        location.address..location.get_payload_address(location.size_bytes).next_multiple_of(self.alignment_bytes)
+        location.address..location.get_end_address().next_multiple_of(self.alignment_bytes)
     }
 
     pub fn write_head(&self, head: &RecordHead) -> io::Result<()> {

@@ -122,9 +122,15 @@ impl Recovery<'_> {
         if verdict == "ok" { Ok(()) } else { Err(StoreError::IndexDamaged(verdict)) }
     }
 
-    /// Returns the unclaimed ranges above the recovery address, and the end of the address space in use.
+    /// Returns the unclaimed ranges that may hold data, and the end of the address space in use.
     fn find_gaps(&self) -> Result<(Vec<Range<u64>>, u64)> {
-        let (mut gaps, mut claimed_end) = (Vec::new(), self.index.state.recovery_address);
+        let mut claimed_end = self.index.state.recovery_address;
+        let mut tombstones = self
+            .index
+            .connection
+            .prepare("SELECT * FROM tombstones WHERE address < ? AND address NOT IN (SELECT address FROM payloads)")?;
+        let decode = |row: &rusqlite::Row| row.try_into().map(|(start, end): (i64, i64)| start as u64..end as u64);
+        let mut gaps = tombstones.query_map([claimed_end as i64], decode)?.collect::<Result<Vec<_>, _>>()?;
         visit_rows(&self.index.connection, "WHERE address >= ? ORDER BY address", [claimed_end as i64], |row| {
             let range = self.records.get_range(&row.location);
             gaps.extend(Some(claimed_end..range.start).filter(|gap| !gap.is_empty()));

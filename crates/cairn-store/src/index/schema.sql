@@ -43,7 +43,7 @@ CREATE TABLE alias_words (
 ) WITHOUT ROWID;
 
 -- Deleted records whose holes may not be durable yet. Recovery does not adopt them.
-CREATE TABLE tombstones (address INTEGER PRIMARY KEY);
+CREATE TABLE tombstones (address INTEGER PRIMARY KEY, end_address INTEGER NOT NULL);
 
 CREATE TABLE entries (key BLOB PRIMARY KEY NOT NULL, value BLOB NOT NULL);
 

@@ -213,7 +213,8 @@ impl IndexChange<'_> {
             (stream, word, bit),
         )?;
         self.execute("DELETE FROM alias_words WHERE stream = ? AND word = ? AND stored = 0", (stream, word))?;
-        self.execute("INSERT OR IGNORE INTO tombstones VALUES (?)", [row.location.address as i64])
+        let addresses = [row.location.address, row.location.get_end_address()];
+        self.execute("INSERT OR REPLACE INTO tombstones VALUES (?, ?)", addresses.map(u64::cast_signed))
     }
 
     /// To be called when all earlier holes are synced.

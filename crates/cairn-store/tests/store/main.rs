@@ -1,0 +1,8 @@
+//! The store through its public interface, on a real file system.
+
+mod crashes;
+mod damage;
+mod queries;
+mod quota;
+mod support;
+mod writes;

@@ -1,0 +1,150 @@
+//! Blocking wrappers around the store. The benchmark includes this file too.
+#![allow(dead_code)]
+
+#[path = "../../../cairn-core/tests/formats/fixtures.rs"]
+mod fixtures;
+
+use std::fs;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+use std::sync::{Arc, mpsc};
+
+use cairn_core::alias::AliasSet;
+use cairn_core::driver::TransferClass;
+use cairn_core::fleet::NodeId;
+use cairn_core::item::ByteRange;
+use cairn_core::storage::{RestoredState, Transaction};
+use cairn_store::{Inspector, Notice, PutWriter, Store, StoreConfig, StoreError, StoredPayload};
+pub use fixtures::*;
+use tempfile::TempDir;
+
+pub type Result<T> = std::result::Result<T, StoreError>;
+
+/// An initialised temporary data directory.
+pub struct Disk {
+    pub config: StoreConfig,
+    pub notices: mpsc::Receiver<Notice>,
+    _directory: TempDir,
+}
+
+impl Disk {
+    pub fn new(node: NodeId) -> Self {
+        Self::with_quota(node, 1 << 30)
+    }
+
+    pub fn with_quota(node: NodeId, storage_bytes: u64) -> Self {
+        let (directory, fleet, (sender, notices)) = (TempDir::new().unwrap(), create_fleet(), mpsc::channel());
+        let member = &fleet.nodes[node.index()];
+        Store::initialize(directory.path(), &member.name, member.role).unwrap();
+        let mut config = StoreConfig::new(directory.path(), node, fleet, storage_bytes);
+        config.listener = Arc::new(move |notice| drop(sender.send(notice)));
+        Self { config, notices, _directory: directory }
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.config.directory
+    }
+
+    pub fn open_store(&self) -> Store {
+        self.restore_store().0
+    }
+
+    pub fn restore_store(&self) -> (Store, RestoredState) {
+        Store::open(&self.config).unwrap()
+    }
+
+    /// Inverts the byte at `offset` from the start of the stored payload.
+    pub fn corrupt_byte(&self, sample: &Sample, offset: i64) {
+        let inspector = Inspector::open(self.path()).unwrap();
+        let payload = inspector.list_payloads().unwrap().into_iter().find(|payload| payload.alias == sample.alias());
+        let (path, start) = inspector.locate_byte(&payload.unwrap(), 0);
+        invert_byte(&path, start.strict_add_signed(offset));
+    }
+}
+
+pub fn invert_byte(path: &Path, offset: u64) {
+    let (file, mut byte) = (fs::File::options().read(true).write(true).open(path).unwrap(), [0]);
+    file.read_exact_at(&mut byte, offset).unwrap();
+    file.write_all_at(&[!byte[0]], offset).unwrap();
+}
+
+pub fn write_sparse_file(path: &Path, bytes: &[u8]) {
+    let file = fs::File::create(path).unwrap();
+    file.set_len(bytes.len() as u64).unwrap();
+    for (block, index) in bytes.chunks(4096).zip(0..).filter(|(block, _)| block.iter().any(|byte| *byte != 0)) {
+        file.write_all_at(block, index * 4096).unwrap();
+    }
+}
+
+pub fn copy_directory(source: &Path, target: &Path) {
+    fs::create_dir_all(target).unwrap();
+    for entry in fs::read_dir(source).unwrap().map(|entry| entry.unwrap()) {
+        if entry.path().is_dir() {
+            copy_directory(&entry.path(), &target.join(entry.file_name()));
+        } else {
+            write_sparse_file(&target.join(entry.file_name()), &fs::read(entry.path()).unwrap());
+        }
+    }
+}
+
+/// Returns the allocated bytes, as `du` counts them.
+pub fn measure_disk_bytes(path: &Path) -> u64 {
+    let children = fs::read_dir(path).into_iter().flatten().map(|entry| measure_disk_bytes(&entry.unwrap().path()));
+    path.metadata().map_or(0, |metadata| metadata.blocks() * 512) + children.sum::<u64>()
+}
+
+/// Passes a callback to `start`, and returns the callback's argument.
+pub fn wait_for_callback<T: Send + 'static>(start: impl FnOnce(Box<dyn FnOnce(T) + Send>)) -> T {
+    let (sender, receiver) = mpsc::channel();
+    start(Box::new(move |result| sender.send(result).unwrap()));
+    receiver.recv().unwrap()
+}
+
+pub fn write_put(store: &Store, sample: &Sample) -> Result<PutWriter> {
+    let header = sample.envelope.header();
+    let mut writer = store.begin_put(header.metadata.clone(), header.size_bytes)?;
+    sample.payload.chunks(100_001).try_for_each(|bytes| writer.write_bytes(bytes))?;
+    Ok(writer)
+}
+
+pub fn finish_put(writer: PutWriter, sample: &Sample) -> Result<StoredPayload> {
+    wait_for_callback(|callback| writer.finish(sample.alias(), &HashSigner(ROBOT), callback))
+}
+
+pub fn put_sample(store: &Store, sample: &Sample) -> Result<StoredPayload> {
+    finish_put(write_put(store, sample)?, sample)
+}
+
+pub fn receive_range(store: &Store, sample: &Sample, range: ByteRange, class: TransferClass) -> Result<StoredPayload> {
+    let mut writer = store.begin_reception(sample.to_frame(range.clone(), class))?;
+    sample.get_bytes(range).chunks(1400).try_for_each(|bytes| writer.write_bytes(bytes))?;
+    wait_for_callback(|callback| writer.finish(callback))
+}
+
+/// Receives the whole payload; as cache, except on a station.
+pub fn receive_sample(store: &Store, sample: &Sample) -> Result<StoredPayload> {
+    receive_range(store, sample, sample.get_range(), TransferClass::Delivery)
+}
+
+pub fn commit_transaction(store: &Store, transaction: Transaction) -> Result<()> {
+    wait_for_callback(|callback| store.commit_transaction(transaction, callback))
+}
+
+pub fn delete_aliases(store: &Store, deletions: AliasSet) -> Result<()> {
+    commit_transaction(store, Transaction { deletions, ..Transaction::default() })
+}
+
+pub fn create_set(sequences: impl IntoIterator<Item = u32>) -> AliasSet {
+    sequences.into_iter().map(create_alias).collect()
+}
+
+/// Reads `range`, and panics if the store returns other bytes than the sample's.
+pub fn check_range(store: &Store, sample: &Sample, range: ByteRange) -> Result<()> {
+    let bytes = store.open_payload(sample.alias(), range.clone())?.read_to_end()?;
+    assert!(bytes == sample.get_bytes(range), "alias {} has wrong bytes", sample.alias());
+    Ok(())
+}
+
+pub fn check_sample(store: &Store, sample: &Sample) -> Result<()> {
+    check_range(store, sample, sample.get_range())
+}
