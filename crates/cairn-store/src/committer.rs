@@ -15,7 +15,7 @@ use cairn_core::storage::{StorageClass, Transaction};
 
 use crate::error::{Result, StoreError};
 use crate::index::row::{PayloadRow, find_row, find_whole_rows};
-use crate::index::write::{Index, IndexChange};
+use crate::index::write::{Durability, Index, IndexChange};
 use crate::record::Location;
 use crate::volume::{Extent, Volume};
 
@@ -108,9 +108,10 @@ impl Committer {
         if volume.directory.is_index_damaged() {
             return Err(StoreError::from_index_damage("an earlier operation found the damage"));
         }
+        let durability = self.choose_durability(changes)?;
         let sync_result = volume.records.segments.sync_changes().map_err(StoreError::from);
         let (results, effects) = volume.directory.retry_without_ballast(|| {
-            self.index.commit_change(|index| {
+            self.index.commit_change(durability, |index| {
                 if sync_result.is_ok() {
                     index.clear_tombstones()?;
                 }
@@ -121,10 +122,23 @@ impl Committer {
                 Ok((results, group.effects))
             })
         })?;
-        volume.directory.write_generation(self.index.state.generation);
+        volume.directory.write_generation(self.index.synced_state.generation);
         effects.into_iter().for_each(|effect| self.apply_effect(effect));
         self.undecided.clear();
         Ok(results)
+    }
+
+    fn choose_durability(&self, changes: &[Change]) -> Result<Durability> {
+        for change in changes {
+            let Change::Write(write) = change else { return Ok(Durability::Synced) };
+            // Another reception of the same alias would write its own class into the record.
+            let is_sole_writer = write.extent.as_ref().is_some_and(|extent| Arc::strong_count(extent) == 1);
+            let is_whole = write.range == (0..write.item.size_bytes);
+            if !is_sole_writer || !is_whole || find_row(&self.index.connection, write.item.alias)?.is_some() {
+                return Ok(Durability::Synced);
+            }
+        }
+        Ok(Durability::Recoverable)
     }
 
     fn apply_effect(&mut self, effect: Effect) {

@@ -51,7 +51,10 @@ pub enum DurableStep {
     SyncDirectory,
     WriteSegment,
     SyncSegment,
-    CommitIndex,
+    /// An unsynced commit becomes durable with the next synced one.
+    CommitIndex {
+        is_synced: bool,
+    },
     PunchHole,
 }
 

@@ -11,7 +11,7 @@ use cairn_core::alias::AliasSet;
 use cairn_core::envelope::Envelope;
 use cairn_core::fleet::Role;
 use cairn_core::item::Item;
-use cairn_core::storage::{PartialPayload, RestoredState, get_footprint_bytes};
+use cairn_core::storage::{PartialPayload, RestoredState, StorageClass, get_footprint_bytes};
 
 use crate::committer::Committer;
 use crate::config::StoreConfig;
@@ -20,7 +20,7 @@ use crate::error::{Result, StoreError};
 use crate::index::read::{open_read_only, read_alias_set, read_entries};
 use crate::index::row::{PayloadRow, find_row, select_rows, visit_rows};
 use crate::index::tiles::ItemDecoder;
-use crate::index::write::Index;
+use crate::index::write::{Durability, Index};
 use crate::index::{INDEX_FILE, LOG_FILE, SHARED_MEMORY_FILE};
 use crate::record::{RecordHead, Records};
 use crate::segments::Segments;
@@ -94,7 +94,7 @@ impl Recovery<'_> {
         self.check_index(min_generation)?;
         self.index.advance_generation_to_clock();
         // This commit also syncs any that a killed process left in the page cache, before space is freed on its word.
-        let partials = self.index.commit_change(|change| {
+        let partials = self.index.commit_change(Durability::Synced, |change| {
             entries.iter().try_for_each(|(key, value)| change.set_entry(key, Some(value)))?;
             let mut partials = Vec::new();
             for row in select_rows(change.connection, "INDEXED BY partial_payloads WHERE chunks IS NOT NULL", [])? {
@@ -173,12 +173,16 @@ impl Recovery<'_> {
         let (segments, fleet) = (&self.records.segments, &self.config.fleet);
         heads.iter().try_for_each(|head| segments.mark_dirty(self.records.get_range(&head.location)))?;
         segments.sync_changes()?;
-        self.index.commit_change(|change| {
+        self.index.commit_change(Durability::Synced, |change| {
             let mut tombstone = change.connection.prepare_cached("SELECT 1 FROM tombstones WHERE address = ?")?;
             for RecordHead { location, class, envelope, .. } in heads {
-                let is_deleted = tombstone.exists([location.address as i64])?;
-                if !is_deleted && find_row(change.connection, location.alias)?.is_none() {
+                if tombstone.exists([location.address as i64])? {
+                    continue;
+                }
+                if find_row(change.connection, location.alias)?.is_none() {
                     change.insert_row(&envelope, &envelope.to_item(fleet), location.address, None, &fleet.model)?;
+                }
+                if class == StorageClass::Custody {
                     change.set_class(&AliasSet::from_iter([location.alias]), class)?;
                 }
             }

@@ -24,6 +24,10 @@ use crate::record::Location;
 const MAX_INLINE_ENVELOPE_BYTES: usize = 384;
 const PAGE_BYTES: u64 = 4096;
 const MAX_CHECKPOINT_BYTES: u64 = 64 << 20;
+/// Bounds the records that recovery has to verify and adopt after a power loss.
+const MAX_UNSYNCED_FOOTPRINT_BYTES: u64 = 64 << 20;
+/// Exceeds the generations that unsynced commits can consume.
+const GENERATION_GAP: i64 = 1 << 20;
 /// How long a forced checkpoint waits for readers.
 const BUSY_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -38,9 +42,20 @@ pub struct IndexState {
     pub scrub_cursor: i64,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Durability {
+    Synced,
+    /// The change only adds whole, synced records. Recovery would adopt them, so the commit needs no sync of its own.
+    Recoverable,
+}
+
 pub struct Index {
     pub connection: Connection,
     pub state: IndexState,
+    /// As of the last synced commit.
+    pub synced_state: IndexState,
+    /// No commit has succeeded since the start, or since one failed.
+    is_sync_due: bool,
     log_path: PathBuf,
     max_log_bytes: u64,
     fault_injector: FaultInjector,
@@ -76,6 +91,8 @@ impl Index {
         Ok(Self {
             connection,
             state,
+            synced_state: state,
+            is_sync_due: true,
             log_path: config.directory.join(LOG_FILE),
             max_log_bytes: 2 * checkpoint_bytes,
             fault_injector: config.fault_injector.clone(),
@@ -86,12 +103,19 @@ impl Index {
     /// listing cursor then repeats observations instead of skipping them.
     pub fn advance_generation_to_clock(&mut self) {
         let now_us = UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_micros() as i64);
-        self.state.generation = self.state.generation.max(now_us);
+        self.state.generation = (self.state.generation + GENERATION_GAP).max(now_us);
     }
 
-    /// Runs `change` in a transaction and syncs it. After an error, a crash may still reveal the transaction as
-    /// committed, until a later one succeeds.
-    pub fn commit_change<T>(&mut self, change: impl FnOnce(&mut IndexChange) -> Result<T>) -> Result<T> {
+    /// Runs `change` in a transaction. After an error, a crash may still reveal the transaction as committed, until a
+    /// later one succeeds.
+    pub fn commit_change<T>(
+        &mut self,
+        durability: Durability,
+        change: impl FnOnce(&mut IndexChange) -> Result<T>,
+    ) -> Result<T> {
+        let is_synced = durability == Durability::Synced || self.must_sync()?;
+        self.is_sync_due = true;
+        self.connection.pragma_update(None, "synchronous", if is_synced { "FULL" } else { "NORMAL" })?;
         let transaction = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
         let mut index_change = IndexChange { connection: &transaction, state: self.state };
         let output = change(&mut index_change)?;
@@ -100,10 +124,20 @@ impl Index {
             "UPDATE state SET generation = ?, footprint_bytes = ?, recovery_address = ?, scrub_cursor = ?",
             [state.generation, state.footprint_bytes as i64, state.recovery_address as i64, state.scrub_cursor],
         )?;
-        (self.fault_injector)(DurableStep::CommitIndex)?;
+        (self.fault_injector)(DurableStep::CommitIndex { is_synced })?;
         transaction.commit()?;
-        self.state = state;
+        (self.state, self.is_sync_due) = (state, false);
+        if is_synced {
+            self.synced_state = state;
+        }
         Ok(output)
+    }
+
+    fn must_sync(&self) -> Result<bool> {
+        Ok(self.is_sync_due
+            || self.state.footprint_bytes > self.synced_state.footprint_bytes + MAX_UNSYNCED_FOOTPRINT_BYTES
+            // A tombstone that survived would keep recovery from adopting a new record at its address.
+            || self.connection.prepare_cached("SELECT 1 FROM tombstones")?.exists([])?)
     }
 
     /// Empties the log if overlapping readers or a large transaction have let it outgrow its share of the quota.
