@@ -196,3 +196,31 @@ fn future_plan_keeps_the_contacts_until_it_starts() {
     expected[30].end_at = expected[30].start_at + 7;
     assert_eq!(operator.list_contacts().unwrap(), expected);
 }
+
+/// Nodes in the field hold pages in this encoding, so it must never change.
+#[test]
+fn page_encoding_is_frozen() {
+    let model = ValueModel { resolution: Resolution::Ten, kinds: vec![build_kind("scan", 1.0)] };
+    let areas = vec![Area::new(
+        "a".into(),
+        geo::wkt!(MULTIPOLYGON(((0. 0., 1e-7 0., 0. 2e-7, 0. 0.), (0. 0.)))),
+        Resolution::Ten,
+    )];
+    let mut manifest = manifest::Manifest::new(FleetSettings { created_at: 1, cycle_ms: 2, model, areas }).unwrap();
+    let mut member = manifest::MemberEntry::new("n".into(), Role::Station, "x".into());
+    (member.keys, member.revoked_from) = (vec!["k".into()], Some(3));
+    manifest.members.push(member);
+    manifest.retractions.push(manifest::RetractionEntry { id: "i".into(), source: 4, start_at: 5, end_at: 6 });
+    let plan = (pages::Section::Plan, slices::encode_slice(build_contacts(5..6).iter()));
+    let sections = manifest.encode_sections().into_iter().chain([plan]);
+    let actual: Vec<_> =
+        sections.map(|(section, pages)| format!("{} {}", section as u8, hex::encode(&pages[0]))).collect();
+    let expected = [
+        "1 0a0d0a016e10021a017822016b2803",
+        "2 08011002180a22180a047363616e11000000000000f03f19000000000020ac40",
+        "3 0a090a0169100418052006",
+        "5 0a170a0161120a0a08000002000104000312060a0200001001",
+        "4 080112100882897a180125000008412d0ad7a33b1a09e0a712b1ea01000100",
+    ];
+    assert_eq!(actual, expected);
+}
