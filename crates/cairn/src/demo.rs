@@ -1,6 +1,7 @@
 //! `cairn demo`.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,10 +25,16 @@ pub struct Arguments {
     /// Scenario seconds per real second
     #[arg(long, value_name = "K", default_value_t = 30.0)]
     speed: f64,
+    /// Only write the demo's scenario, for `cairn cluster` or `cairn simulate`
+    #[arg(long, value_name = "DIR")]
+    write_scenario: Option<PathBuf>,
 }
 
 #[tokio::main]
 pub async fn run_command(arguments: Arguments) -> Result<()> {
+    if let Some(directory) = arguments.write_scenario {
+        return build_demo_scenario().write(&directory);
+    }
     run_until_signal(run_demo(arguments.speed)).await?.context("interrupted")
 }
 
@@ -41,7 +48,7 @@ async fn run_demo(speed: f64) -> Result<()> {
     print_line(format!(
         "{}\n{robot_count} robots, {satellite_count} satellites and {station_count} ground stations are running, each \
          as a process with its own store.\nThe robots survey {} valleys, and have a link only while a satellite passes.\n\
-         {} pass in {}, with payloads and link rates at {}% of their real size.\n",
+         The scenario of {} runs in {}, with payloads and link rates at {}% of their real size.\n",
         style("Cairn demo").bold(),
         scenario.areas.len(),
         format_age(Some(scenario.settings.duration_s)),
