@@ -42,6 +42,9 @@ enum StopCause {
 /// Runs the node of `bundle_directory` on the main thread until SIGTERM or SIGINT. If its index is damaged, the process
 /// executes itself again, because opening the store rebuilds the index.
 pub fn run_process(bundle_directory: &Path, exits_on_stdin_close: bool) -> Result<()> {
+    // The allocator asks for huge pages, which cost a node megabytes per thread: see journal/daemon.md.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
     let bundle = Bundle::load(bundle_directory)?;
     initialize_logging(bundle.config.log_format)?;
     exit_on_panic();

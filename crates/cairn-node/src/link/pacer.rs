@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use quinn::ConnectionStats;
+use quinn::{ConnectionStats, PathStats};
 
 use super::profile::{LinkProfile, PACKET_BYTES};
 
@@ -17,11 +17,21 @@ const QUIC_OVERHEAD_BYTES: usize = 29;
 const ACK_RESERVE_BYTES: usize = 24;
 const MAX_BURST_PACKET_COUNT: f64 = 60.0;
 /// Fewer packets give too noisy a loss ratio.
-const MIN_SAMPLE_PACKET_COUNT: u64 = 20;
+const MIN_SAMPLE_BYTES: f64 = 16.0 * PACKET_BYTES;
+/// Less loss than this never counts as congestion.
+const MIN_CONGESTION_LOSS: f64 = 0.08;
 /// More loss than this counts as congestion even if the round-trip time has not grown.
 const MAX_RANDOM_LOSS: f64 = 0.45;
 const MIN_RATE_FACTOR: f64 = 1.0 / 256.0;
-const RATE_INCREASE: f64 = 1.08;
+const RATE_INCREASE: f64 = 1.5;
+const RATE_INCREASE_WITH_QUEUE: f64 = 1.04;
+
+/// The connection's totals at the start of the period over which loss is measured.
+struct Sample {
+    started_at: Instant,
+    acknowledged_bytes: u64,
+    lost_bytes: u64,
+}
 
 pub struct Pacer {
     profile: LinkProfile,
@@ -34,8 +44,7 @@ pub struct Pacer {
     unsent_bytes: f64,
     updated_at: Instant,
     stats: ConnectionStats,
-    sample_started_at: Instant,
-    sample_start: quinn::PathStats,
+    sample: Sample,
 }
 
 impl Pacer {
@@ -48,8 +57,7 @@ impl Pacer {
             unsent_bytes: 0.0,
             updated_at: now,
             stats,
-            sample_started_at: now,
-            sample_start: stats.path,
+            sample: Sample { started_at: now, acknowledged_bytes: 0, lost_bytes: stats.path.lost_bytes },
         }
     }
 
@@ -82,8 +90,7 @@ impl Pacer {
         let max_debt_bytes = self.profile.compute_window_bytes(rate, Duration::ZERO);
         self.token_bytes = self.token_bytes.clamp(-max_debt_bytes, self.get_bucket_bytes());
         (self.updated_at, self.stats) = (now, stats);
-        self.adapt_rate(now);
-        Duration::from_secs_f64((self.unsent_bytes - self.token_bytes).max(0.0) / self.get_rate())
+        Duration::from_secs_f64((self.unsent_bytes - self.token_bytes).max(0.0) / rate)
     }
 
     /// Returns whether QUIC is not sending what it was given. More data would leave as one flood when it resumes.
@@ -97,18 +104,104 @@ impl Pacer {
     }
 
     /// Loss alone is a property of the radio link. Loss together with a standing queue means that the link is slower
-    /// than the rate, which then falls to what was delivered. Otherwise it climbs back to the published rate.
-    fn adapt_rate(&mut self, now: Instant) {
-        let path = self.stats.path;
-        let sent_count = path.sent_packets - self.sample_start.sent_packets;
-        let min_duration = self.profile.scale_duration(250, 50).max(2 * path.rtt);
-        if sent_count < MIN_SAMPLE_PACKET_COUNT || now - self.sample_started_at < min_duration {
+    /// than the rate, which then falls to the rate of delivery. Without a queue it climbs back to the published rate.
+    pub fn adapt_rate(&mut self, now: Instant, path: &PathStats, acknowledged_bytes: u64) {
+        let duration = now - self.sample.started_at;
+        let delivered_bytes = (acknowledged_bytes - self.sample.acknowledged_bytes) as f64;
+        let lost_bytes = (path.lost_bytes - self.sample.lost_bytes) as f64;
+        if delivered_bytes + lost_bytes < MIN_SAMPLE_BYTES
+            || duration < self.profile.scale_duration(250, 50).max(2 * path.rtt)
+        {
             return;
         }
-        let loss = (path.lost_packets - self.sample_start.lost_packets) as f64 / sent_count as f64;
-        let has_queue = path.rtt > path.min_rtt + self.profile.scale_duration(75, 25);
-        let change = if loss > MAX_RANDOM_LOSS || (has_queue && loss > 0.05) { 1.0 - loss } else { RATE_INCREASE };
-        self.rate_factor = (self.rate_factor * change.max(0.5)).clamp(MIN_RATE_FACTOR, 1.0);
-        (self.sample_started_at, self.sample_start) = (now, path);
+        let loss = lost_bytes / (delivered_bytes + lost_bytes);
+        let serialization = Duration::from_secs_f64(2.0 * PACKET_BYTES / self.get_rate());
+        let has_queue = path.rtt > path.min_rtt + self.profile.scale_duration(75, 25).max(serialization);
+        let change = if loss > MAX_RANDOM_LOSS || (has_queue && loss > MIN_CONGESTION_LOSS) {
+            (delivered_bytes / duration.as_secs_f64() / self.get_rate()).clamp(0.5, 1.0)
+        } else if has_queue {
+            RATE_INCREASE_WITH_QUEUE
+        } else {
+            RATE_INCREASE
+        };
+        self.rate_factor = (self.rate_factor * change).clamp(MIN_RATE_FACTOR, 1.0);
+        self.sample = Sample { started_at: now, acknowledged_bytes, lost_bytes: path.lost_bytes };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cairn_core::fleet::NodeId;
+
+    use super::*;
+
+    const PUBLISHED_RATE: f64 = 250_000.0;
+
+    /// A backlogged sender in virtual time, on a fluid link with a 100 ms queue.
+    struct Model {
+        pacer: Pacer,
+        now: Instant,
+        stats: ConnectionStats,
+        queued_bytes: f64,
+        acknowledged_bytes: f64,
+    }
+
+    impl Model {
+        fn new() -> Self {
+            let (now, mut stats) = (Instant::now(), ConnectionStats::default());
+            (stats.path.current_mtu, stats.path.min_rtt) = (1472, Duration::from_millis(30));
+            let pacer = Pacer::new(LinkProfile::new(None, NodeId(0), 1.0, true), now, stats);
+            Self { pacer, now, stats, queued_bytes: 0.0, acknowledged_bytes: 0.0 }
+        }
+
+        /// Runs for 30 s, and returns the send rate of the last 20 s over the published rate.
+        fn measure_rate(&mut self, capacity_factor: f64, random_loss: f64) -> f64 {
+            let (capacity, mut measured_bytes) = (PUBLISHED_RATE * capacity_factor, 0.0);
+            for elapsed_ms in 0..30_000 {
+                self.now += Duration::from_millis(1);
+                self.pacer.adapt_rate(self.now, &self.stats.path, self.acknowledged_bytes as u64);
+                if self.pacer.compute_delay(self.now, self.stats).is_zero() {
+                    let packet_count = self.pacer.get_burst_bytes().div_ceil(1472) as u64;
+                    self.pacer.record_write(self.pacer.get_burst_bytes());
+                    self.stats.udp_tx.datagrams += packet_count;
+                    self.stats.udp_tx.bytes += packet_count * 1472;
+                    self.queued_bytes += packet_count as f64 * PACKET_BYTES;
+                    measured_bytes += if elapsed_ms >= 10_000 { packet_count as f64 * PACKET_BYTES } else { 0.0 };
+                }
+                let overflow_bytes = (self.queued_bytes - PUBLISHED_RATE / 10.0).max(0.0);
+                let carried_bytes = self.queued_bytes.min(capacity / 1000.0);
+                self.queued_bytes -= overflow_bytes + carried_bytes;
+                self.acknowledged_bytes += carried_bytes * (1.0 - random_loss);
+                self.stats.path.lost_bytes += (overflow_bytes + carried_bytes * random_loss) as u64;
+                self.stats.path.rtt = self.stats.path.min_rtt + Duration::from_secs_f64(self.queued_bytes / capacity);
+            }
+            measured_bytes / 20.0 / PUBLISHED_RATE
+        }
+    }
+
+    #[track_caller]
+    fn check_rate(actual: f64, expected: std::ops::Range<f64>) {
+        assert!(expected.contains(&actual), "rate {actual} is outside {expected:?}");
+    }
+
+    #[test]
+    fn random_loss_does_not_lower_the_published_rate() {
+        for random_loss in [0.0, 0.01, 0.2] {
+            check_rate(Model::new().measure_rate(1.0, random_loss), 0.996..1.002);
+        }
+    }
+
+    #[test]
+    fn rate_follows_a_slow_link_and_recovers_with_it() {
+        let mut model = Model::new();
+        check_rate(model.measure_rate(0.1, 0.0), 0.09..0.12);
+        check_rate(model.measure_rate(1.0, 0.0), 0.996..1.002);
+    }
+
+    #[test]
+    fn half_duplex_direction_keeps_to_its_share() {
+        let mut model = Model::new();
+        (model.pacer.profile.is_half_duplex, model.pacer.air_time_share) = (true, 0.3);
+        check_rate(model.measure_rate(1.0, 0.0), 0.298..0.302);
     }
 }

@@ -12,6 +12,7 @@ use cairn_core::fleet::NodeId;
 use cairn_core::plan::Contact;
 use quinn::congestion::{Controller, ControllerFactory};
 use quinn::{AckFrequencyConfig, MtuDiscoveryConfig, TransportConfig, VarInt};
+use quinn_proto::RttEstimator;
 
 /// The MTU, IP and UDP headers included.
 pub const PACKET_BYTES: f64 = 1500.0;
@@ -112,13 +113,21 @@ impl LinkProfile {
     }
 }
 
-/// A congestion controller that ignores loss. Clones share one window, which the pacer sets.
+/// A congestion controller that ignores loss. Clones share their state, which the pacer reads and sets.
 #[derive(Clone, Default)]
-pub struct FixedWindow(Arc<AtomicU64>);
+pub struct FixedWindow {
+    window_bytes: Arc<AtomicU64>,
+    acknowledged_bytes: Arc<AtomicU64>,
+}
 
 impl FixedWindow {
     pub fn set_bytes(&self, window_bytes: f64) {
-        self.0.store(window_bytes as u64, Ordering::Relaxed);
+        self.window_bytes.store(window_bytes as u64, Ordering::Relaxed);
+    }
+
+    /// Returns the UDP payload bytes that the peer has acknowledged so far.
+    pub fn get_acknowledged_bytes(&self) -> u64 {
+        self.acknowledged_bytes.load(Ordering::Relaxed)
     }
 }
 
@@ -129,12 +138,16 @@ impl ControllerFactory for FixedWindow {
 }
 
 impl Controller for FixedWindow {
+    fn on_ack(&mut self, _now: Instant, _sent: Instant, bytes: u64, _is_app_limited: bool, _rtt: &RttEstimator) {
+        self.acknowledged_bytes.fetch_add(bytes, Ordering::Relaxed);
+    }
+
     fn on_congestion_event(&mut self, _now: Instant, _sent: Instant, _is_persistent: bool, _lost_bytes: u64) {}
 
     fn on_mtu_update(&mut self, _new_mtu: u16) {}
 
     fn window(&self) -> u64 {
-        self.0.load(Ordering::Relaxed)
+        self.window_bytes.load(Ordering::Relaxed)
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {

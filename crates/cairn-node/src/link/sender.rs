@@ -27,9 +27,10 @@ pub async fn write_bursts(link: &Link) -> Result<Infallible> {
     let mut pacer = Pacer::new(*profile, Instant::now(), connection.stats());
     loop {
         outbox.wait_for_data().await;
-        let stats = connection.stats();
+        let (now, stats) = (Instant::now(), connection.stats());
         pacer.air_time_share = outbox.get_air_time_share();
-        let delay = pacer.compute_delay(Instant::now(), stats);
+        pacer.adapt_rate(now, &stats.path, window.get_acknowledged_bytes());
+        let delay = pacer.compute_delay(now, stats);
         if delay >= MIN_SLEEP || pacer.is_stalled() {
             // The rate can rise during the sleep, with a new air time share.
             tokio::time::sleep(delay.clamp(MIN_SLEEP, profile.scale_duration(250, 50))).await;
