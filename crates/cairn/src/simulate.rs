@@ -2,14 +2,15 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use cairn_core::config::{Policy, Tuning};
 use cairn_testbed::run::check_output_directory;
 use cairn_testbed::scenario::Scenario;
 use cairn_testbed::simulator::{SimulationOptions, simulate_with_progress};
 use indicatif::{ProgressBar, ProgressStyle};
 
-use crate::output::write_stdout;
+use crate::check::print_report;
+use crate::output::Output;
 
 /// More threads cost CPU time and gain little: see journal/simulator-scheduling.md.
 const MAX_DEFAULT_THREAD_COUNT: usize = 6;
@@ -39,6 +40,8 @@ pub struct Arguments {
     /// Worker threads; 1 uses the least CPU time [default: one per core, at most 6]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
+    #[command(flatten)]
+    format: Output,
 }
 
 pub fn run_command(arguments: Arguments) -> Result<()> {
@@ -64,11 +67,5 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     simulation.run.write(&scenario, &simulation.report, &arguments.output)?;
     progress.finish_and_clear();
 
-    write_stdout(simulation.report.to_string().as_bytes())?;
-    ensure!(
-        simulation.report.is_valid(),
-        "the run failed a check: see {}",
-        arguments.output.join("report.json").display()
-    );
-    Ok(())
+    print_report(&simulation.report, &arguments.format)
 }

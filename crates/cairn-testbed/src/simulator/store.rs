@@ -63,6 +63,10 @@ impl<'a> SimulatedStore<'a> {
         }
     }
 
+    pub fn get_used_bytes(&self) -> u64 {
+        self.used_bytes
+    }
+
     /// Makes `range` of `item` durable. Returns `None`, and changes nothing, if it exceeds the quota.
     pub fn write_range(&mut self, item: &Arc<Item>, range: &ByteRange, class: StorageClass) -> Option<WriteOutcome> {
         let index = get_observation_index(item);

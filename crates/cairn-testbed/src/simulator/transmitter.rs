@@ -14,7 +14,7 @@ const PACKET_BYTES: f64 = 1500.0;
 const PACKET_OVERHEAD_BYTES: f64 = 57.0;
 const PACKET_DATA_BYTES: f64 = PACKET_BYTES - PACKET_OVERHEAD_BYTES;
 /// A packet that carries only an ACK or a PING.
-const ACK_BYTES: f64 = 62.0;
+const ACK_BYTES: f64 = 58.0;
 const PACKETS_PER_ACK: f64 = 16.0;
 const MAX_ACK_DELAY_S: f64 = 0.025;
 /// ACKs for a much faster opposite direction can exceed the rate. Those beyond this backlog are dropped.

@@ -14,6 +14,9 @@ use crate::simulator::catalog::get_observation_index;
 
 /// Syncs run back to back. An operation waits for the one in progress, and is durable at the end of the next.
 const SYNC_DURATION_S: f64 = 1.0 / 64.0;
+const FULL_SCRUB_DURATION_S: f64 = 7.0 * 86_400.0;
+const MIN_SCRUB_BYTES_PER_S: f64 = (1 << 20) as f64 / 60.0;
+const SCRUB_PAUSE_S: f64 = 1800.0;
 
 pub enum DiskOperation {
     Put(Arc<Item>),
@@ -74,10 +77,12 @@ impl Host<'_> {
         is_intact
     }
 
-    /// Verifies the whole store once per contact cycle.
+    /// Verifies the whole store at the end of each of the daemon's scrub passes.
     pub(super) fn scrub_if_due(&mut self) {
         if self.scrub_s <= self.now_s {
-            self.scrub_s = self.now_s + self.environment.scenario.settings.cycle_s;
+            let storage_bytes = self.environment.scenario.nodes[self.id.index()].storage_bytes;
+            let rate = (storage_bytes as f64 / FULL_SCRUB_DURATION_S).max(MIN_SCRUB_BYTES_PER_S);
+            self.scrub_s = self.now_s + SCRUB_PAUSE_S + self.store.get_used_bytes() as f64 / rate;
             for item in self.store.list_corrupt() {
                 self.verify_payload(&item);
             }

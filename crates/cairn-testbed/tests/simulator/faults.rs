@@ -1,0 +1,118 @@
+//! Each fault has its effect, and the promises hold through it.
+
+use cairn_core::fleet::NodeId;
+use cairn_core::item::CHUNK_BYTES;
+use cairn_testbed::run::{CopyState, PutStatus, Time};
+use cairn_testbed::scenario::FaultKind;
+use cairn_testbed::simulator::{Simulation, SimulationOptions, simulate_scenario};
+
+use crate::fixture::*;
+
+/// Returns the observations of which `node` stored a final, intact copy after `time_s`.
+fn list_stored_after(simulation: &Simulation, node: NodeId, time_s: f64) -> Vec<u32> {
+    let copies = simulation.run.evidence.as_ref().unwrap().copies.iter();
+    let intact = copies.filter(|copy| copy.node == node && copy.state == CopyState::Intact);
+    intact.filter(|copy| copy.stored.to_seconds() > time_s).map(|copy| copy.observation).collect()
+}
+
+fn list_statuses(simulation: &Simulation) -> Vec<PutStatus> {
+    simulation.run.outcomes.iter().map(|outcome| outcome.status).collect()
+}
+
+#[test]
+fn kill_leaves_a_put_unanswered_and_pause_answers_it_late() {
+    use PutStatus::{Accepted, Down, Unknown};
+    for (kind, expected) in [(FaultKind::Kill, Unknown), (FaultKind::Pause, Accepted)] {
+        let simulation = simulate_valid(&add_fault(build_scenario(5, 100_000), SCOUT, 1.01..4.0, kind));
+        assert_eq!(list_statuses(&simulation), [Accepted, expected, Down, Down, Accepted]);
+        assert!(simulation.run.outcomes[0].released < Time::NEVER);
+    }
+}
+
+#[test]
+fn unsynced_put_survives_a_kill_only_with_some_seeds() {
+    let scenario = add_fault(build_scenario(2, 100_000), SCOUT, 1.01..4.0, FaultKind::Kill);
+    let is_saved = |seed: &u64| {
+        let simulation =
+            simulate_scenario(&scenario, &SimulationOptions { seed: *seed, ..Default::default() }).unwrap();
+        simulation.run.outcomes[1].saved < Time::NEVER
+    };
+    assert!((1..12).contains(&(0..12).filter(is_saved).count()));
+}
+
+#[test]
+fn query_to_a_dead_robot_is_lost() {
+    let simulation =
+        simulate_valid(&add_fault(build_scenario(5, 100_000), ROVER, 800.0..f64::INFINITY, FaultKind::Kill));
+    assert_eq!(simulation.run.answers, []);
+    assert_eq!(simulation.nodes[ROVER.index()].status, None);
+}
+
+#[test]
+fn short_pause_stalls_a_transfer_without_cutting_it() {
+    let simulation =
+        simulate_valid(&add_fault(build_scenario(1, 1_000_000), SATELLITE, 202.0..205.0, FaultKind::Pause));
+    let [arrival] = &list_arrivals(&simulation, UPLOAD, SCOUT)[..] else { panic!("expected one arrival") };
+    assert_eq!(arrival.range, 0..1_000_000);
+    assert_within(arrival.end_s - arrival.start_s, 11.3..11.5);
+}
+
+#[test]
+fn link_down_keeps_the_verified_prefix_and_a_redial_resumes_it() {
+    let fault = FaultKind::LinkDown { peer: Some(SATELLITE) };
+    let simulation = simulate_valid(&add_fault(build_scenario(1, 1_000_000), ROVER, 602.2..630.0, fault));
+    let [prefix, rest] = &list_arrivals(&simulation, DOWNLOAD, SATELLITE)[..] else { panic!("expected two arrivals") };
+    assert_eq!((prefix.range.clone(), rest.range.clone()), (0..7 * CHUNK_BYTES, 7 * CHUNK_BYTES..1_000_000));
+    assert_within(rest.start_s, 630.0..632.0);
+}
+
+#[test]
+fn link_slow_scales_the_rate_during_its_period() {
+    let fault = FaultKind::LinkSlow { peer: None, rate_factor: 0.2 };
+    let simulation = simulate_valid(&add_fault(build_scenario(1, 1_000_000), SATELLITE, 202.0..212.0, fault));
+    // The transfer needs 8.3 s of air time, and the fault takes away 8 s.
+    assert_within(list_arrivals(&simulation, UPLOAD, SCOUT)[0].end_s, 216.3..216.8);
+}
+
+#[test]
+fn station_fetches_again_exactly_what_a_crash_took_from_its_disk() {
+    // Each pass carries one observation, so south stores them in the first, second and third 1,000 s.
+    for (kind, expected) in
+        [(FaultKind::Kill, vec![]), (FaultKind::Rollback { age_s: 1000.0 }, vec![2]), (FaultKind::Wipe, vec![0, 1, 2])]
+    {
+        let mut scenario = add_fault(build_scenario(3, 100_000), SOUTH, 3000.0..3100.0, kind);
+        scenario.observations.iter_mut().for_each(|observation| observation.time_s *= 1000.0);
+        assert_eq!(list_stored_after(&simulate_valid(&scenario), SOUTH, 3100.0), expected, "{kind:?}");
+    }
+}
+
+#[test]
+fn scrub_finds_corrupt_copies_and_the_station_replaces_them() {
+    let fault = FaultKind::Corrupt { payload_count: 3 };
+    let simulation = simulate_valid(&add_fault(build_scenario(10, 100_000), SOUTH, 1000.0..1000.0, fault));
+    assert_eq!(simulation.nodes[SOUTH.index()].status.as_ref().unwrap().counters.quarantined_count, 3);
+    assert_eq!(list_stored_after(&simulation, SOUTH, 1000.0).len(), 3);
+}
+
+#[test]
+fn corrupt_copy_is_neither_sent_nor_answered() {
+    let fault = FaultKind::Corrupt { payload_count: 3 };
+    let scenario = add_fault(build_scenario(10, 100_000), SATELLITE, 550.0..550.0, fault);
+    let simulation = simulate_valid(&add_fault(scenario, ROVER, 800.0..800.0, fault));
+    assert_eq!(simulation.nodes[SATELLITE.index()].failed_read_count, 3);
+    assert_eq!(simulation.run.answers[0].observations.len(), 4);
+}
+
+#[test]
+fn clock_skew_moves_the_stamp_of_the_first_custodian() {
+    let get_oldest_unsaved_s = |offset_s| {
+        let mut scenario =
+            add_fault(build_scenario(1, 100_000), SATELLITE, 100.0..350.0, FaultKind::ClockSkew { offset_s });
+        scenario.observations[0].time_s = 150.0;
+        scenario.contacts.truncate(UPLOAD + 1);
+        let status = simulate_valid(&scenario).nodes[SATELLITE.index()].status.clone().unwrap();
+        scenario.settings.to_seconds(status.oldest_unsaved_at.unwrap())
+    };
+    assert_eq!(get_oldest_unsaved_s(0.0), 150.0);
+    assert_within(get_oldest_unsaved_s(-120.0), 80.0..83.0);
+}

@@ -1,0 +1,75 @@
+//! What links charge. The first pass of the fixture carries 12,500,000 wire bytes in each direction.
+
+use cairn_testbed::scenario::{ContactRow, Observation};
+use cairn_testbed::simulator::Simulation;
+
+use crate::fixture::*;
+
+const PASS_BYTES: f64 = 12_500_000.0;
+
+/// The scout has more data than one pass carries.
+fn simulate_backlog(edit_contact: impl FnOnce(&mut ContactRow)) -> Simulation {
+    let mut scenario = build_scenario(100, 150_000);
+    edit_contact(&mut scenario.contacts[UPLOAD]);
+    simulate_valid(&scenario)
+}
+
+#[test]
+fn backlog_fills_a_pass_less_packet_overhead() {
+    let simulation = simulate_backlog(|_| {});
+    let upload = get_link(&simulation, UPLOAD, SCOUT);
+    assert_within(upload.wire_bytes as f64 / PASS_BYTES, 0.97..1.0);
+    assert_within(upload.new_payload_bytes as f64 / upload.wire_bytes as f64, 0.95..0.962);
+    let acknowledgements = get_link(&simulation, UPLOAD, SATELLITE);
+    assert_eq!(acknowledgements.new_payload_bytes, 0);
+    assert_within(acknowledgements.wire_bytes as f64 / PASS_BYTES, 0.005..0.03);
+}
+
+#[test]
+fn lost_packets_are_sent_again() {
+    let upload = get_link(&simulate_backlog(|contact| contact.loss = 0.2), UPLOAD, SCOUT);
+    assert_within(upload.wire_bytes as f64 / PASS_BYTES, 0.96..1.0);
+    assert_within(upload.new_payload_bytes as f64 / upload.wire_bytes as f64, 0.75..0.77);
+}
+
+#[test]
+fn first_payload_waits_for_the_handshake_and_a_grant() {
+    let upload = get_link(&simulate_backlog(|contact| contact.delay_ms = 500.0), UPLOAD, SCOUT);
+    assert_within(upload.first_payload_s.unwrap(), 202.5..203.8);
+}
+
+#[test]
+fn transfers_take_their_air_time_one_after_another() {
+    let arrivals = list_arrivals(&simulate_backlog(|_| {}), UPLOAD, SCOUT);
+    assert!(arrivals.len() > 70);
+    for pair in arrivals.windows(2) {
+        assert_within(pair[0].end_s - pair[0].start_s, 1.25..1.3);
+        assert!(pair[1].start_s >= pair[0].end_s - 0.0111, "{pair:?} overlap by more than the delay");
+    }
+}
+
+#[test]
+fn half_duplex_directions_share_the_air_time() {
+    // In the scout's second pass, each end has a backlog for the other.
+    const SECOND_UPLOAD: usize = UPLOAD + 3;
+    let measure_shares = |is_half_duplex| {
+        let mut scenario = build_scenario(100, 500_000);
+        for observation in scenario.observations.iter_mut().step_by(3) {
+            *observation = Observation { robot: ROVER, ..*observation };
+        }
+        scenario.contacts[SECOND_UPLOAD].is_half_duplex = is_half_duplex;
+        let simulation = simulate_valid(&scenario);
+        [SCOUT, SATELLITE].map(|sender| get_link(&simulation, SECOND_UPLOAD, sender).wire_bytes as f64 / PASS_BYTES)
+    };
+    assert_within(measure_shares(false).iter().sum(), 1.8..2.0);
+    let [upload_share, download_share] = measure_shares(true);
+    assert_within(upload_share + download_share, 0.85..1.0);
+    assert_within(upload_share, 0.6..0.95);
+}
+
+#[test]
+fn idle_link_carries_keep_alives() {
+    let backbone = get_link(&simulate_valid(&build_scenario(0, 1)), BACKBONE, SOUTH);
+    assert_eq!(backbone.first_payload_s, None);
+    assert_within(backbone.wire_bytes as f64 / 8000.0, 25.0..40.0);
+}

@@ -1,0 +1,7 @@
+//! Tests of the simulator, on the real state machine and small in-memory scenarios.
+
+mod faults;
+mod fixture;
+mod links;
+mod runs;
+mod store;

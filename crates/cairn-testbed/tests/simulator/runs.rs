@@ -1,0 +1,95 @@
+//! Whole runs: the main job, determinism and the options.
+
+use cairn_core::config::{Defect, Policy};
+use cairn_testbed::check::Promise;
+use cairn_testbed::generate::{GenerateOptions, generate_scenario};
+use cairn_testbed::run::PutStatus;
+use cairn_testbed::scenario::{FaultKind, Notice, Visit};
+use cairn_testbed::simulator::{SimulationOptions, simulate_scenario};
+use cairn_testbed::workload::{ClientRequest, list_client_events};
+
+use crate::fixture::*;
+
+#[test]
+fn rover_enters_with_the_observations_of_the_scout() {
+    let simulation = simulate_valid(&build_scenario(20, 200_000));
+    assert_eq!(simulation.report.get_figure("entry_recall"), Some(1.0));
+    for outcome in simulation.run.outcomes {
+        assert_within(outcome.saved.to_seconds(), 400.0..410.0);
+        // The receipts reach the scout on one of its next two passes.
+        assert_within(outcome.released.to_seconds(), 1200.0..2300.0);
+    }
+}
+
+#[test]
+fn without_named_areas_an_intent_still_brings_data() {
+    let count_answered =
+        |options| simulate_scenario(&build_scenario(20, 200_000), &options).unwrap().run.answers[0].observations.len();
+    assert_eq!(count_answered(SimulationOptions { hides_areas: true, ..Default::default() }), 20);
+    assert_eq!(count_answered(SimulationOptions { policy: Policy::ArchiveOnly, ..Default::default() }), 0);
+}
+
+#[test]
+fn full_robot_refuses_puts() {
+    let mut scenario = build_scenario(10, 1_000_000);
+    scenario.nodes[SCOUT.index()].storage_bytes = 10_000_000;
+    let statuses: Vec<_> = simulate_valid(&scenario).run.outcomes.iter().map(|outcome| outcome.status).collect();
+    assert_eq!(statuses, [vec![PutStatus::Accepted; 7], vec![PutStatus::Refused; 3]].concat());
+}
+
+#[test]
+fn release_after_one_receipt_breaks_the_first_promise() {
+    let scenario = add_fault(build_scenario(5, 100_000), SOUTH, 100.0..4000.0, FaultKind::Kill);
+    simulate_valid(&scenario);
+    let options = SimulationOptions { defect: Some(Defect::ReleaseAfterOneReceipt), ..Default::default() };
+    assert_eq!(simulate_scenario(&scenario, &options).unwrap().report.verdicts.list_broken(), [Promise::Saved]);
+}
+
+#[test]
+fn run_depends_on_the_seed_and_not_on_the_thread_count() {
+    let options = GenerateOptions { robots: 12, stations: 4, hours: 2.0, ..Default::default() };
+    let mut scenario = generate_scenario(&options).unwrap();
+    for node in scenario.iter_nodes().step_by(3) {
+        let start_s = 1000.0 + 60.0 * f64::from(node.0);
+        scenario = add_fault(scenario, node, start_s..start_s + 100.0, FaultKind::Kill);
+    }
+    let simulate = |seed, thread_count| {
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().unwrap();
+        let options = SimulationOptions { seed, is_traced: true, ..Default::default() };
+        pool.install(|| simulate_scenario(&scenario, &options)).unwrap().run
+    };
+    let expected = simulate(1, 1);
+    assert!(expected.transfers.as_ref().unwrap().len() > 5000);
+    assert!(simulate(1, 4) == expected, "the run with 4 threads differs");
+    assert!(simulate(2, 1) != expected, "the run with seed 2 is the same");
+}
+
+#[test]
+fn visits_expand_into_intents_and_queries() {
+    use ClientRequest::{DeclareIntent, Put, Query, WithdrawIntent};
+    let mut scenario = build_scenario(2, 1);
+    let build_visit = |notice: Option<(f64, f64)>, entry_s| Visit {
+        robot: SCOUT,
+        area: 0,
+        notice: notice.map(|(declared_s, expected_s)| Notice { declared_s, expected_s }),
+        entry_s,
+    };
+    scenario.visits = vec![
+        build_visit(Some((2.0, 4.0)), Some(9.0)),
+        build_visit(Some((3.0, 5.0)), None),
+        build_visit(None, Some(1.0)),
+    ];
+    let events: Vec<_> =
+        list_client_events(&scenario)[SCOUT.index()].iter().map(|event| (event.time_s, event.request)).collect();
+    let expected = [
+        (0.0, Put { observation: 0 }),
+        (1.0, Put { observation: 1 }),
+        (1.0, Query { visit: 2 }),
+        (2.0, DeclareIntent { visit: 0 }),
+        (3.0, DeclareIntent { visit: 1 }),
+        (5.0, WithdrawIntent { visit: 1 }),
+        (9.0, Query { visit: 0 }),
+        (9.0, WithdrawIntent { visit: 0 }),
+    ];
+    assert_eq!(events, expected);
+}
