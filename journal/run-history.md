@@ -41,6 +41,13 @@ build, on 32 cores with a load average near 80 from other work, so wall times ar
 The worst case that we found is a history in which no link carries payload, because every pair of stations must then be
 compared in full: 43 s to reduce and 6.3 GB for the week.
 
+## Agreement with a second implementation
+
+A separate scorer in Python, which rounds to four decimals, gave every figure within 0.00005 of `report.json` on: a
+five-node scenario, simulated and on real processes; 40 simulated robots for a day; two simulations with faults; and
+random answers and outcomes for the 3.0-million-observation scenario (1,554 entries). On the last, `cairn check` took
+4.1 s and the Python scorer 35 s.
+
 ## Reading tables
 
 The reader cuts the decoded stream into 1 MiB blocks at line ends outside quotes, and parses 32 blocks in parallel.
