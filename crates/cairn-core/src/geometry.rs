@@ -119,17 +119,18 @@ pub fn parse_areas(
 
     let (mut areas, mut indexes_by_name) = (Vec::new(), BTreeMap::new());
     for (index, feature) in features.iter().enumerate() {
-        let locate_error = |name, cause| GeometryError::InFeature { index, name, cause: Box::new(cause) };
-        let mut name = read_name(feature).map_err(|cause| locate_error(None, cause))?;
+        let locate_error =
+            |cause| GeometryError::InFeature { index, name: read_name(feature).ok(), cause: Box::new(cause) };
+        let geometry = parse_geometry(feature, resolution).map_err(locate_error)?;
+        let mut name = read_name(feature).map_err(locate_error)?;
         if duplicate_names == DuplicateNames::AppendId && name_counts[&name] > 1 {
             let id = format_label(find_property(feature, "id")).or_else(|| format_label(&feature["id"]));
             name = format!("{name} ({})", id.unwrap_or_else(|| index.to_string()));
         }
-        let geometry = match indexes_by_name.insert(name.clone(), index) {
-            Some(first_index) => Err(GeometryError::DuplicateName(first_index)),
-            None => parse_geometry(feature, resolution),
-        };
-        areas.push((name.clone(), geometry.map_err(|cause| locate_error(Some(name), cause))?));
+        if let Some(first_index) = indexes_by_name.insert(name.clone(), index) {
+            return Err(locate_error(GeometryError::DuplicateName(first_index)));
+        }
+        areas.push((name, geometry));
     }
     Ok(areas)
 }

@@ -1,0 +1,52 @@
+//! Tokens, scopes and TLS.
+
+use cairn_client::{Client, ClientOptions, Error};
+use cairn_core::fleet::Role;
+use cairn_node::config::{Scope, TlsFiles};
+use serde_json::Value;
+
+use crate::fixture::{TestNode, expect_problem};
+
+#[tokio::test]
+async fn every_documented_operation_requires_its_scope() {
+    let node = TestNode::start_robot();
+    let document: Value = node.build_request("GET", "/openapi.json").send().await.unwrap().json().await.unwrap();
+    let paths = document["paths"].as_object().unwrap();
+    assert!(paths.len() >= 14);
+    for (path, operations) in paths {
+        for method in operations.as_object().unwrap().keys().map(|method| method.to_uppercase()) {
+            let required = match (method.as_str(), path.as_str()) {
+                (_, "/v1/admin/records") => Scope::Admin,
+                ("GET", _) | (_, "/v1/query") => Scope::Read,
+                _ => Scope::Write,
+            };
+            let build_request = || node.build_anonymous_request(&method, &path.replace(['{', '}'], ""));
+            expect_problem(build_request(), 401).await;
+            expect_problem(build_request().bearer_auth(&node.get_token(Scope::Admin)[1..]), 401).await;
+            for scope in [Scope::Read, Scope::Write, Scope::Admin] {
+                let status = build_request().bearer_auth(node.get_token(scope)).send().await.unwrap().status();
+                assert!(status != 401 && (status == 403) == (scope < required), "{method} {path}, {scope:?}: {status}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn tls_listener_needs_a_client_that_trusts_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let [own, other] = [(); 2].map(|()| rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap());
+    let files = TlsFiles { certificate: directory.path().join("api.crt"), key: directory.path().join("api.key") };
+    std::fs::write(&files.certificate, own.cert.pem()).unwrap();
+    std::fs::write(&files.key, own.signing_key.serialize_pem()).unwrap();
+    let node = TestNode::start_with(Role::Robot, |config| config.api.tls = Some(files));
+
+    let get_status = async |scheme: &str, root_pem: String| {
+        let options =
+            ClientOptions { retry_count: 0, root_certificates_pem: Some(root_pem.into()), ..Default::default() };
+        let url = format!("{scheme}://{}", node.address);
+        Client::with_options(&url, node.get_token(Scope::Read), options).unwrap().get_status().await
+    };
+    assert!(matches!(get_status("http", own.cert.pem()).await, Err(Error::Transport(_))));
+    assert!(matches!(get_status("https", other.cert.pem()).await, Err(Error::Transport(_))));
+    assert_eq!(get_status("https", own.cert.pem()).await.unwrap().node, "local");
+}

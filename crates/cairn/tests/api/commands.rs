@@ -1,0 +1,75 @@
+//! The request subcommands.
+
+use std::process::Command;
+
+use cairn_node::config::Scope;
+use serde_json::{Value, json};
+
+use crate::fixture::{AREAS, TestNode, build_polygon};
+
+/// Runs `cairn` in the node's temporary directory, and returns its standard output, or on failure its standard error.
+fn run_cairn(node: &TestNode, arguments: &str) -> Result<String, String> {
+    let output = Command::new(env!("CARGO_BIN_EXE_cairn"))
+        .args(arguments.split(' '))
+        .envs([("CAIRN_URL", node.get_url().as_str()), ("CAIRN_TOKEN", node.get_token(Scope::Write))])
+        .current_dir(&node.directory)
+        .output()
+        .unwrap();
+    let [stdout, stderr] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+    if output.status.success() { Ok(stdout.trim_end().into()) } else { Err(stderr) }
+}
+
+fn run_for_json(node: &TestNode, arguments: &str) -> Value {
+    serde_json::from_str(&run_cairn(node, &format!("{arguments} --json")).unwrap()).unwrap()
+}
+
+#[test]
+fn put_is_visible_to_the_other_commands() {
+    let node = TestNode::start_robot();
+    let get_path = |name| node.directory.path().join(name);
+    std::fs::write(get_path("note.txt"), "soft ground").unwrap();
+    let put = "put note.txt --kind note --lat 68.02 --lon -149.95";
+    let id = run_cairn(&node, put).unwrap();
+    assert_eq!(run_for_json(&node, put), json!({"id": id}));
+
+    assert_eq!(run_cairn(&node, &format!("get {id} -o -")).unwrap(), "soft ground");
+    assert_eq!(run_for_json(&node, &format!("get {id} -o copy.txt"))["state"], "local");
+    assert_eq!(std::fs::read(get_path("copy.txt")).unwrap(), b"soft ground");
+    assert!(run_cairn(&node, &format!("get {id} -o copy.txt")).unwrap_err().contains("cannot write copy.txt"));
+    assert!(run_cairn(&node, &format!("explain {id}")).unwrap().contains("custody"));
+    assert_eq!(run_for_json(&node, "status")["backlog"]["count"], 1);
+    assert!(run_cairn(&node, "status --fleet").unwrap().contains("remote"));
+
+    let table = run_cairn(&node, "query --area valley --since 1d").unwrap();
+    assert!(table.lines().any(|line| line.contains("local") && line.ends_with(&id)), "{table}");
+    assert!(run_cairn(&node, "query --area watershed").unwrap().contains("does not mean that it is safe"));
+    let features = [json!({"type": "Feature", "geometry": build_polygon(AREAS[0].1)})];
+    let collection = json!({"type": "FeatureCollection", "features": features});
+    std::fs::write(get_path("area.geojson"), format!("\u{feff}{collection}\r\n")).unwrap();
+    assert_eq!(run_for_json(&node, "query --geometry area.geojson")["features"][0]["id"], id);
+    assert!(run_cairn(&node, &put.replace("68.02", "91")).unwrap_err().contains("lat 91"));
+
+    // U+009B starts a terminal command, and JSON does not escape it.
+    let id = run_cairn(&node, &format!("{put} --properties {{\"a\":\"\u{9b}2J\"}}")).unwrap();
+    assert!(run_cairn(&node, &format!("get {id}")).unwrap().contains("\\u{9b}2J"));
+}
+
+#[test]
+fn intents_are_set_listed_and_deleted() {
+    let node = TestNode::start_robot();
+    let intent = run_for_json(&node, "intent set next --area valley --expected-at 90m");
+    let expected_at: jiff::Timestamp = intent["expected_at"].as_str().unwrap().parse().unwrap();
+    assert!((85..=90).contains(&expected_at.duration_since(jiff::Timestamp::now()).as_mins()));
+    assert!(run_cairn(&node, "intent list").unwrap().contains("next  valley"));
+    run_cairn(&node, "intent delete next").unwrap();
+    assert!(run_cairn(&node, "intent delete next").unwrap_err().contains("does not exist"));
+}
+
+#[test]
+fn config_overrides_the_environment() {
+    let (robot, mut station) =
+        (TestNode::start_robot(), TestNode::start_with(cairn_core::fleet::Role::Station, |_| {}));
+    station.config.api.listen = station.address;
+    station.config.save(&robot.directory.path().join("node.toml")).unwrap();
+    assert_eq!(run_for_json(&robot, "status --config .")["role"], "station");
+}

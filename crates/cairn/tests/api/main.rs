@@ -1,0 +1,10 @@
+//! The HTTP API, the client and the request subcommands, against a node with a real store and real sockets.
+
+mod access;
+mod bad_input;
+mod commands;
+mod fixture;
+mod observations;
+mod queries;
+mod retries;
+mod status;
