@@ -89,7 +89,14 @@ pub struct Directory {
     /// `None` once the index is marked as damaged.
     generation_file: Mutex<Option<File>>,
     ballast: Mutex<File>,
-    _lock: File,
+    lock: File,
+}
+
+impl Drop for Directory {
+    /// Closing the file is not enough: a child process shares the lock between its fork and its exec.
+    fn drop(&mut self) {
+        let _ = self.lock.unlock();
+    }
 }
 
 impl Directory {
@@ -110,7 +117,7 @@ impl Directory {
             reserve_share_bytes: config.get_reserve_share_bytes(),
             generation_file: Mutex::new(Some(open_or_create(&path.join("generation"))?)),
             ballast: Mutex::new(open_or_create(&path.join("ballast"))?),
-            _lock: lock,
+            lock,
             path,
         })
     }
