@@ -1,18 +1,19 @@
 //! Area queries. They read the index and a snapshot, and never wait for the state machine.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
-use axum::Json;
+use axum::body::Body;
 use axum::http::StatusCode;
+use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use cairn_client::{Answer, GeoJsonType, KindCoverage, QueryRequest, RankedHeader, Select};
 use cairn_core::Timestamp;
 use cairn_core::alias::AliasSet;
-use cairn_core::envelope::Envelope;
 use cairn_core::fleet::Fleet;
 use cairn_core::geometry::parse_region;
 use cairn_core::grid::Region;
-use cairn_core::ranking::{Query, Ranking, Selection, rank_items};
+use cairn_core::ranking::{Query, RankedItem, Ranking, Selection, rank_items};
 use serde_json::Value;
 
 use super::Api;
@@ -24,6 +25,8 @@ use crate::NodeHandle;
 /// These two bound the memory of one query on a station.
 const MAX_CANDIDATE_COUNT: usize = 2_000_000;
 const MAX_FEATURE_COUNT: usize = 200_000;
+/// Features are read, and later sent, in batches of this size, so that no buffer grows with the answer.
+const BATCH_FEATURE_COUNT: usize = 128;
 
 /// List the node's observations of an area, most useful first
 ///
@@ -33,7 +36,7 @@ const MAX_FEATURE_COUNT: usize = 200_000;
 pub async fn query_area(api: Api, JsonBody(request): JsonBody<QueryRequest>) -> ApiResult<Response> {
     let node = api.node.clone();
     // Tiling, ranking and encoding a watershed take milliseconds each, so all run on a blocking thread.
-    Ok(api.node.run_on_store(move |_| compute_answer(&node, &request).map(Json).into_response()).await?)
+    api.node.run_on_store(move |_| compute_answer(&node, &request)).await?
 }
 
 /// Returns the cells that a request names by `area` or `geometry`. It may take long enough to need a blocking thread.
@@ -69,12 +72,12 @@ fn build_query(fleet: &Fleet, request: &QueryRequest) -> ApiResult<Query> {
     })
 }
 
-fn compute_answer(node: &NodeHandle, request: &QueryRequest) -> ApiResult<Answer> {
+fn compute_answer(node: &NodeHandle, request: &QueryRequest) -> ApiResult<Response> {
     let (snapshot, now) = (node.get_snapshot(), node.now());
     let fleet = &snapshot.fleet;
     let query = build_query(fleet, request)?;
     let region = resolve_region(fleet, request.area.as_deref(), request.geometry.as_ref())?;
-    let (ranking, envelopes) = rank_stored_items(node, fleet, &region, &query, now)?;
+    let (ranking, features) = rank_stored_items(node, fleet, &region, &query, now)?;
 
     let cell_count = region.count_cells();
     let coverage = ranking.coverage.iter().map(|coverage| {
@@ -87,11 +90,9 @@ fn compute_answer(node: &NodeHandle, request: &QueryRequest) -> ApiResult<Answer
         };
         (fleet.model.kinds[usize::from(coverage.kind.0)].name.clone(), converted)
     });
-    let features = (envelopes.into_iter().zip(&ranking.items))
-        .map(|(envelope, ranked)| build_feature(&envelope, |header| RankedHeader { header, value: ranked.value }));
     let mut contact_starts =
         snapshot.plan.iter_contacts(node.id(), now, Timestamp::MAX).map(|contact| contact.start_at);
-    Ok(Answer {
+    let summary = Answer {
         r#type: GeoJsonType::FeatureCollection,
         answered_at: convert_time(now),
         cell_count,
@@ -100,18 +101,34 @@ fn compute_answer(node: &NodeHandle, request: &QueryRequest) -> ApiResult<Answer
         catching_up: snapshot.is_catching_up,
         last_contact_at: snapshot.get_last_contact_at(now).map(convert_time),
         next_contact_at: contact_starts.find(|start_at| *start_at > now).map(convert_time),
-        features: features.collect(),
-    })
+        features: Vec::new(),
+    };
+    Ok(build_response(&summary, features))
 }
 
-/// Returns the ranking with one envelope per listed item, and pins those items.
+/// Returns the JSON of `summary`, with the encoded `features` in place of its empty array.
+fn build_response(summary: &Answer, mut features: Vec<Vec<u8>>) -> Response {
+    let mut prefix = serde_json::to_vec(summary).expect("an answer is valid JSON");
+    let suffix = prefix.split_off(prefix.len() - "]}".len());
+    debug_assert!(prefix.ends_with(b"\"features\":["), "features must be the last member of Answer");
+    features.last_mut().map(Vec::pop);
+    let parts: Vec<_> = [prefix].into_iter().chain(features).chain([suffix]).collect();
+    let size_bytes: usize = parts.iter().map(Vec::len).sum();
+    let batches = (0..parts.len())
+        .step_by(BATCH_FEATURE_COUNT)
+        .map(move |start| Ok::<_, Infallible>(parts[start..parts.len().min(start + BATCH_FEATURE_COUNT)].concat()));
+    let headers = [(CONTENT_TYPE, "application/json".into()), (CONTENT_LENGTH, size_bytes.to_string())];
+    (headers, Body::from_stream(futures_util::stream::iter(batches))).into_response()
+}
+
+/// Returns the ranking, and per listed item its feature as JSON with a trailing comma. Pins those items.
 fn rank_stored_items(
     node: &NodeHandle,
     fleet: &Fleet,
     region: &Region,
     query: &Query,
     now: Timestamp,
-) -> ApiResult<(Ranking, Vec<Envelope>)> {
+) -> ApiResult<(Ranking, Vec<Vec<u8>>)> {
     let mut candidate_count = 0;
     let mut items = node.store().find_items(region, |item| {
         let is_match = query.matches_item(item);
@@ -124,13 +141,30 @@ fn rank_stored_items(
     }
     loop {
         let ranking = rank_items(&items, region, fleet, query, now);
-        let aliases = ranking.items.iter().map(|ranked| items[ranked.index].alias);
-        node.pin_items(aliases.clone().collect());
-        let envelopes = node.store().read_envelopes(aliases.clone())?;
-        let missing: AliasSet =
-            aliases.zip(&envelopes).filter(|(_, envelope)| envelope.is_none()).map(|(alias, _)| alias).collect();
+        // The order of aliases follows that of the index, so consecutive reads share pages.
+        let mut ranks_by_alias: Vec<_> =
+            ranking.items.iter().map(|ranked| items[ranked.index].alias).zip(0..).collect();
+        ranks_by_alias.sort_unstable();
+        node.pin_items(ranks_by_alias.iter().map(|(alias, _)| *alias).collect());
+
+        let mut features = vec![Vec::new(); ranking.items.len()];
+        let (mut missing, mut buffer) = (AliasSet::new(), Vec::new());
+        for batch in ranks_by_alias.chunks(BATCH_FEATURE_COUNT) {
+            let envelopes = node.store().read_envelopes(batch.iter().map(|(alias, _)| *alias))?;
+            for (&(alias, rank), envelope) in batch.iter().zip(&envelopes) {
+                let Some(envelope) = envelope else {
+                    missing.insert(alias);
+                    continue;
+                };
+                let RankedItem { value, .. } = ranking.items[rank];
+                let feature = build_feature(envelope, |header| RankedHeader { header, value });
+                buffer.clear();
+                serde_json::to_writer(&mut buffer, &feature).expect("a feature is valid JSON");
+                features[rank] = [&buffer[..], b","].concat();
+            }
+        }
         if missing.is_empty() {
-            return Ok((ranking, envelopes.into_iter().flatten().collect()));
+            return Ok((ranking, features));
         }
         // These were evicted or quarantined meanwhile, so the items that they superseded now add value.
         items.retain(|item| !missing.contains(item.alias));
