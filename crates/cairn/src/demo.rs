@@ -46,9 +46,9 @@ async fn run_demo(speed: f64) -> Result<()> {
     let [robot_count, satellite_count, station_count] =
         [Role::Robot, Role::Satellite, Role::Station].map(|role| scenario.iter_role(role).count());
     print_line(format!(
-        "{}\n{robot_count} robots, {satellite_count} satellites and {station_count} ground stations are running, each \
-         as a process with its own store.\nThe robots survey {} valleys, and have a link only while a satellite passes.\n\
-         The scenario of {} runs in {}, with payloads and link rates at {}% of their real size.\n",
+        "{}\n{robot_count} robots, {satellite_count} satellites and {station_count} ground stations are running, one \
+         process each.\nThe robots survey {} valleys, and have a link only while a satellite passes.\n\
+         The scenario of {} runs in {}, with payloads and link rates at {}%.\n",
         style("Cairn demo").bold(),
         scenario.areas.len(),
         format_age(Some(scenario.settings.duration_s)),
