@@ -1,4 +1,4 @@
-//! Measures the store on the file system of `TMPDIR`. docs/formats.md lists the commands and results.
+//! Measures the store on the file system of `TMPDIR`. docs/storage.md lists the commands and results.
 
 #[path = "../tests/store/support.rs"]
 mod support;
