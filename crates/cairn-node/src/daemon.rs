@@ -90,19 +90,24 @@ impl Daemon {
         let build_event = |request| Event::OperatorRecordsPublished { request, records: manifest_records };
         handle.reporter.submit_command(|driver| driver.start_request(build_event, oneshot::channel().0));
 
-        let runtime = build_link_runtime(role)?;
+        let (runtime, worker_runtime) = build_link_runtimes(role)?;
+        let workers = worker_runtime.as_ref().unwrap_or(&runtime).handle().clone();
         let links = {
             let _context = runtime.enter();
-            LinkManager::new(handle.clone(), socket, tls, config.emulation.map(|emulation| emulation.peers))?
+            let address_overrides = config.emulation.map(|emulation| emulation.peers);
+            LinkManager::new(handle.clone(), workers.clone(), socket, tls, address_overrides)?
         };
-        let driver = Driver::new(node, handle.clone(), assembler, runtime.handle().clone());
+        let driver = Driver::new(node, handle.clone(), assembler, workers.clone());
         let stop_links = Arc::new(Notify::new());
         let mut daemon =
             Self { handle, link_address, index_damage, stop_links: stop_links.clone(), threads: Vec::new() };
-        runtime.spawn(async move { clock.follow_file().await });
-        runtime.spawn(scrub_periodically(daemon.handle.clone(), config.storage_bytes));
+        workers.spawn(async move { clock.follow_file().await });
+        workers.spawn(scrub_periodically(daemon.handle.clone(), config.storage_bytes));
         daemon.spawn_thread("cairn-driver", move || driver.run_commands(&command_receiver))?;
-        daemon.spawn_thread("cairn-link", move || runtime.block_on(links.run_until(stop_links.notified())))?;
+        daemon.spawn_thread("cairn-socket", move || {
+            runtime.block_on(links.run_until(stop_links.notified()));
+            drop(worker_runtime);
+        })?;
         Ok(daemon)
     }
 
@@ -147,14 +152,14 @@ fn build_store_listener(reporter: Reporter, index_damage: Arc<Notify>) -> impl F
     }
 }
 
-/// A robot has a few slow links, which one thread serves.
-fn build_link_runtime(role: Role) -> Result<Runtime> {
-    let (mut builder, blocking_thread_count) = match role {
-        Role::Robot => (Builder::new_current_thread(), 2),
-        Role::Satellite | Role::Station => (Builder::new_multi_thread(), 6),
-    };
-    builder.worker_threads(thread::available_parallelism()?.get().min(4)).max_blocking_threads(blocking_thread_count);
-    Ok(builder.thread_name("cairn-link").enable_all().build()?)
+/// Returns the runtime that reads the socket, and the one that runs the connections, except on a robot, where the first
+/// does both. As one task among hundreds of connections, the socket's reader would starve under load.
+fn build_link_runtimes(role: Role) -> Result<(Runtime, Option<Runtime>)> {
+    let build_runtime = |builder: &mut Builder| builder.thread_name("cairn-link").enable_all().build();
+    let worker_count = thread::available_parallelism()?.get().min(3);
+    let workers = (role != Role::Robot)
+        .then(|| build_runtime(Builder::new_multi_thread().worker_threads(worker_count).max_blocking_threads(6)));
+    Ok((build_runtime(Builder::new_current_thread().max_blocking_threads(2))?, workers.transpose()?))
 }
 
 async fn scrub_periodically(handle: NodeHandle, storage_bytes: u64) {

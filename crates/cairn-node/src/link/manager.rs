@@ -15,8 +15,9 @@ use anyhow::Result;
 use cairn_core::Timestamp;
 use cairn_core::fleet::{NodeId, Role};
 use cairn_core::plan::Contact;
-use quinn::{Connection, Endpoint, EndpointConfig, Incoming, TokioRuntime};
+use quinn::{Connection, ConnectionError, Endpoint, EndpointConfig, Incoming, TokioRuntime, TransportErrorCode};
 use quinn_proto::RandomConnectionIdGenerator;
+use tokio::runtime;
 use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::error::Elapsed;
@@ -52,12 +53,23 @@ struct Attempt {
     dial_count: u32,
 }
 
+/// Returns whether either side gave up on a handshake, which is routine on a link that is down.
+fn is_handshake_timeout(error: &anyhow::Error) -> bool {
+    match error.downcast_ref() {
+        Some(ConnectionError::TimedOut) => true,
+        Some(ConnectionError::ConnectionClosed(close)) => close.error_code == TransportErrorCode::APPLICATION_ERROR,
+        _ => error.is::<Elapsed>(),
+    }
+}
+
 pub struct LinkManager {
     handle: NodeHandle,
     /// The fleet and plan against which the open links were last checked.
     snapshot: Arc<Snapshot>,
     /// By name. If present, it replaces the addresses of the manifest.
     address_overrides: Option<BTreeMap<String, SocketAddr>>,
+    /// Runs handshakes and connections.
+    workers: runtime::Handle,
     tls: TlsConfigs,
     endpoint: Endpoint,
     socket: Arc<BeaconSocket>,
@@ -73,9 +85,10 @@ pub struct LinkManager {
 }
 
 impl LinkManager {
-    /// Must be called in the context of the runtime that will run it.
+    /// Must be called in the context of the runtime that will run it, which also reads the socket.
     pub fn new(
         handle: NodeHandle,
+        workers: runtime::Handle,
         socket: UdpSocket,
         tls: TlsConfigs,
         address_overrides: Option<BTreeMap<String, SocketAddr>>,
@@ -88,6 +101,7 @@ impl LinkManager {
             snapshot: handle.get_snapshot(),
             handle,
             address_overrides,
+            workers,
             tls,
             endpoint: Endpoint::new_with_abstract_socket(
                 config,
@@ -122,7 +136,7 @@ impl LinkManager {
                 Some(beacon) = self.beacons.recv() => self.handle_beacon(&beacon),
                 Some(Ok(result)) = self.handshakes.join_next() => {
                     if let Err(error) = result.and_then(|connection| self.open_link(connection)) {
-                        if !error.is::<Elapsed>() && error.downcast_ref() != Some(&quinn::ConnectionError::TimedOut) {
+                        if !is_handshake_timeout(&error) {
                             tracing::warn!(%error, "handshake failed");
                         }
                         wake_at = Instant::now();
@@ -240,11 +254,14 @@ impl LinkManager {
         }
         let (endpoint, mut config) = (self.endpoint.clone(), self.tls.client.clone());
         config.transport_config(profile.build_transport_config(true));
-        attempt.dial = Some(self.handshakes.spawn(async move {
-            let mut connecting = endpoint.connect_with(config, address, &crate::fleet::get_server_name(peer))?;
-            timeout(answer_timeout, connecting.handshake_data()).await??;
-            Ok(connecting.await?)
-        }));
+        attempt.dial = Some(self.handshakes.spawn_on(
+            async move {
+                let mut connecting = endpoint.connect_with(config, address, &crate::fleet::get_server_name(peer))?;
+                timeout(answer_timeout, connecting.handshake_data()).await??;
+                Ok(timeout(3 * answer_timeout, connecting).await??)
+            },
+            &self.workers,
+        ));
         None
     }
 
@@ -257,7 +274,7 @@ impl LinkManager {
         let likely_peer = self.addresses.iter().find(|(_, address)| **address == source).map(|(peer, _)| *peer);
         let mut config = self.tls.server.clone();
         config.transport_config(self.find_profile(likely_peer, source).1.build_transport_config(false));
-        self.handshakes.spawn(async move { Ok(incoming.accept_with(Arc::new(config))?.await?) });
+        self.handshakes.spawn_on(async move { Ok(incoming.accept_with(Arc::new(config))?.await?) }, &self.workers);
     }
 
     fn find_profile(&self, peer: Option<NodeId>, address: SocketAddr) -> (Option<Contact>, LinkProfile) {
@@ -280,10 +297,7 @@ impl LinkManager {
         self.links.insert(peer, link.clone());
         let (handle, opened_link) = (self.handle.clone(), link.clone());
         handle.reporter.submit_command(|driver| driver.open_link(opened_link));
-        self.link_tasks.spawn(async move {
-            link.carry_traffic(&handle).await;
-            link
-        });
+        self.link_tasks.spawn_on(link.carry_traffic(handle), &self.workers);
         Ok(())
     }
 

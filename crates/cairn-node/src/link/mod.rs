@@ -46,20 +46,20 @@ impl Link {
         }
     }
 
-    /// Carries traffic until the connection closes or fails.
-    async fn carry_traffic(self: &Arc<Self>, handle: &NodeHandle) {
+    /// Carries traffic until the connection closes or fails, and returns the link.
+    async fn carry_traffic(self: Arc<Self>, handle: NodeHandle) -> Arc<Self> {
         let peer_name = handle.get_snapshot().fleet.nodes.get(self.peer.index()).map(|member| member.name.clone());
         tracing::info!(peer = peer_name, "link opened");
         let send = async {
             let Err(error) = tokio::select! {
-                result = sender::write_bursts(self) => result,
-                result = sender::read_transfers(self, handle) => result,
+                result = sender::write_bursts(&self) => result,
+                result = sender::read_transfers(&self, &handle) => result,
                 error = self.connection.closed() => Err(error.into()),
             };
             self.close(&error.to_string());
         };
         // The receiver is never cancelled, because it stores the verified prefix of an interrupted transfer.
-        tokio::join!(send, receiver::receive_streams(self, handle));
+        tokio::join!(send, receiver::receive_streams(&self, &handle));
 
         let link = self.clone();
         handle.reporter.submit_command(move |driver| {
@@ -78,5 +78,6 @@ impl Link {
             rtt_ms = stats.path.rtt.as_millis() as u64,
             "link closed"
         );
+        self
     }
 }

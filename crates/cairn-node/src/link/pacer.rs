@@ -18,8 +18,9 @@ const ACK_RESERVE_BYTES: usize = 24;
 const MAX_BURST_PACKET_COUNT: f64 = 60.0;
 /// Fewer packets give too noisy a loss ratio.
 const MIN_SAMPLE_BYTES: f64 = 16.0 * PACKET_BYTES;
-/// Less loss than this never counts as congestion.
+/// With a standing queue, more loss than this, or a smaller share of the sent bytes delivered, counts as congestion.
 const MIN_CONGESTION_LOSS: f64 = 0.08;
+const MIN_DELIVERED_SHARE: f64 = 0.6;
 /// More loss than this counts as congestion even if the round-trip time has not grown.
 const MAX_RANDOM_LOSS: f64 = 0.45;
 const MIN_RATE_FACTOR: f64 = 1.0 / 256.0;
@@ -31,6 +32,8 @@ struct Sample {
     started_at: Instant,
     acknowledged_bytes: u64,
     lost_bytes: u64,
+    /// Since the start.
+    written_bytes: usize,
 }
 
 pub struct Pacer {
@@ -57,7 +60,12 @@ impl Pacer {
             unsent_bytes: 0.0,
             updated_at: now,
             stats,
-            sample: Sample { started_at: now, acknowledged_bytes: 0, lost_bytes: stats.path.lost_bytes },
+            sample: Sample {
+                started_at: now,
+                acknowledged_bytes: 0,
+                lost_bytes: stats.path.lost_bytes,
+                written_bytes: 0,
+            },
         }
     }
 
@@ -76,6 +84,7 @@ impl Pacer {
 
     pub fn record_write(&mut self, byte_count: usize) {
         self.unsent_bytes += byte_count as f64;
+        self.sample.written_bytes += byte_count;
     }
 
     /// Accounts for the connection's latest `stats`, and returns the delay after which the next burst is due.
@@ -103,29 +112,32 @@ impl Pacer {
         (self.get_rate() * self.profile.scale_duration(28, 15).as_secs_f64()).clamp(PACKET_BYTES, 1e6)
     }
 
-    /// Loss alone is a property of the radio link. Loss together with a standing queue means that the link is slower
+    /// Loss alone is a property of the radio link. Falling behind with a standing queue means that the link is slower
     /// than the rate, which then falls to the rate of delivery. Without a queue it climbs back to the published rate.
     pub fn adapt_rate(&mut self, now: Instant, path: &PathStats, acknowledged_bytes: u64) {
         let duration = now - self.sample.started_at;
         let delivered_bytes = (acknowledged_bytes - self.sample.acknowledged_bytes) as f64;
         let lost_bytes = (path.lost_bytes - self.sample.lost_bytes) as f64;
         if delivered_bytes + lost_bytes < MIN_SAMPLE_BYTES
-            || duration < self.profile.scale_duration(250, 50).max(2 * path.rtt)
+            || duration < self.profile.scale_duration(250, 50).max(path.rtt)
         {
             return;
         }
         let loss = lost_bytes / (delivered_bytes + lost_bytes);
         let serialization = Duration::from_secs_f64(2.0 * PACKET_BYTES / self.get_rate());
         let has_queue = path.rtt > path.min_rtt + self.profile.scale_duration(75, 25).max(serialization);
-        let change = if loss > MAX_RANDOM_LOSS || (has_queue && loss > MIN_CONGESTION_LOSS) {
-            (delivered_bytes / duration.as_secs_f64() / self.get_rate()).clamp(0.5, 1.0)
+        let delivered_share = delivered_bytes / (self.sample.written_bytes as f64 + lost_bytes);
+        let is_falling_behind = loss > MIN_CONGESTION_LOSS || delivered_share < MIN_DELIVERED_SHARE;
+        let change = if loss > MAX_RANDOM_LOSS || (has_queue && is_falling_behind) {
+            // The first ratio is too low after idle time, and the second while losses at an earlier rate are reported.
+            (delivered_bytes / duration.as_secs_f64() / self.get_rate()).max(delivered_share).clamp(0.1, 1.0)
         } else if has_queue {
             RATE_INCREASE_WITH_QUEUE
         } else {
             RATE_INCREASE
         };
         self.rate_factor = (self.rate_factor * change).clamp(MIN_RATE_FACTOR, 1.0);
-        self.sample = Sample { started_at: now, acknowledged_bytes, lost_bytes: path.lost_bytes };
+        self.sample = Sample { started_at: now, acknowledged_bytes, lost_bytes: path.lost_bytes, written_bytes: 0 };
     }
 }
 

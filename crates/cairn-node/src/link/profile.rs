@@ -16,6 +16,7 @@ use quinn_proto::RttEstimator;
 
 /// The MTU, IP and UDP headers included.
 pub const PACKET_BYTES: f64 = 1500.0;
+pub const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 /// Assumed for a pair of nodes that the plan does not mention.
 const UNPLANNED_RATE_BPS: u64 = 2_000_000;
 const UNPLANNED_DELAY_MS: f32 = 15.0;
@@ -101,7 +102,8 @@ impl LinkProfile {
             .datagram_receive_buffer_size(None)
             .stream_receive_window(VarInt::from_u32(receive_window.clamp(256e3, 2.0 * MAX_WINDOW_BYTES) as u32))
             .send_window(3 * MAX_WINDOW_BYTES as u64)
-            .send_fairness(false)
+            // Without fairness, quinn finishes a partly sent stream before one of higher priority.
+            .send_fairness(true)
             .initial_rtt(rtt)
             .initial_mtu(udp_payload_bytes)
             .mtu_discovery_config(Some(mtu_discovery))

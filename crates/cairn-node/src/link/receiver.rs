@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use cairn_core::driver::{Event, MAX_MESSAGE_BYTES};
@@ -13,6 +14,7 @@ use quinn::RecvStream;
 use tokio::io::AsyncReadExt;
 use tokio::sync::Semaphore;
 
+use super::profile::{LinkProfile, TIMER_RESOLUTION};
 use super::{CHUNK_FOLLOWS, Link, TRANSFER_ABORTED};
 use crate::emulation::get_real_time_us;
 use crate::event_log::NodeEvent;
@@ -57,7 +59,6 @@ async fn receive_messages(link: &Arc<Link>, handle: &NodeHandle, mut stream: Rec
 }
 
 async fn receive_payloads(link: &Link, handle: &NodeHandle) -> Result<Infallible> {
-    let block_bytes = ((link.profile.receive_rate * BLOCK_DURATION_S) as usize).clamp(1, MAX_BLOCK_BYTES);
     let mut stream = link.connection.accept_uni().await?;
     let mut first_payload = Some(NodeEvent::FirstPayloadReceived { peer: link.peer });
     loop {
@@ -71,7 +72,7 @@ async fn receive_payloads(link: &Link, handle: &NodeHandle) -> Result<Infallible
 
         let mut reception = Reception::new(handle.clone(), link.peer, frame, first_byte);
         loop {
-            let has_more = reception.read_block(&mut stream, block_bytes).await;
+            let has_more = reception.read_block(&mut stream, &link.profile).await;
             if !matches!(has_more, Ok(true)) {
                 handle.run_on_store(|_| reception.finish()).await?;
                 has_more?;
@@ -106,8 +107,9 @@ impl Reception {
         Self { handle, peer, frame, writer: None, block, received_bytes: 1, first_byte_real_us, last_byte_real_us }
     }
 
-    /// Reads whole chunks until the block has `block_bytes`. Returns whether the transfer continues after them.
-    async fn read_block(&mut self, stream: &mut RecvStream, block_bytes: usize) -> Result<bool> {
+    /// Reads whole chunks until the block is full. Returns whether the transfer continues after them.
+    async fn read_block(&mut self, stream: &mut RecvStream, profile: &LinkProfile) -> Result<bool> {
+        let block_bytes = ((profile.receive_rate * BLOCK_DURATION_S) as usize).clamp(1, MAX_BLOCK_BYTES);
         let (chunk_bytes, range_bytes) = (CHUNK_BYTES as usize, self.frame.range.len());
         self.block.reserve_exact(block_bytes.next_multiple_of(chunk_bytes).min(range_bytes) - self.block.len());
         while self.received_bytes < range_bytes {
@@ -127,6 +129,11 @@ impl Reception {
                 let read_bytes = rest.read_buf(&mut self.block).await?;
                 ensure!(read_bytes > 0, "the payload stream ended inside a chunk");
                 self.received_bytes += read_bytes;
+                // Sleeping while the rest of the chunk is on the air saves a wake-up per packet.
+                let air_time = Duration::from_secs_f64((chunk_end - self.received_bytes) as f64 / profile.receive_rate);
+                if air_time > 2 * TIMER_RESOLUTION {
+                    tokio::time::sleep((air_time - TIMER_RESOLUTION).min(profile.scale_duration(130, 20))).await;
+                }
             }
             self.last_byte_real_us = get_real_time_us();
         }

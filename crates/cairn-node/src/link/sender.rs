@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -10,13 +10,11 @@ use cairn_core::driver::Transfer;
 use cairn_store::{PayloadReader, Store, StoreError};
 
 use super::pacer::Pacer;
-use super::profile::FixedWindow;
+use super::profile::{FixedWindow, LinkProfile, TIMER_RESOLUTION};
 use super::{CHUNK_FOLLOWS, Link, TRANSFER_ABORTED};
 use crate::handle::NodeHandle;
 
 const MAX_READ_AHEAD_BYTES: usize = 2 << 20;
-/// The resolution of the runtime's timer. A shorter delay stays in the pacer as debt.
-const MIN_SLEEP: Duration = Duration::from_millis(1);
 
 pub async fn write_bursts(link: &Link) -> Result<Infallible> {
     let Link { connection, outbox, profile, .. } = link;
@@ -30,13 +28,14 @@ pub async fn write_bursts(link: &Link) -> Result<Infallible> {
         let (now, stats) = (Instant::now(), connection.stats());
         pacer.air_time_share = outbox.get_air_time_share();
         pacer.adapt_rate(now, &stats.path, window.get_acknowledged_bytes());
+        window.set_bytes(profile.compute_window_bytes(pacer.get_rate(), stats.path.rtt));
         let delay = pacer.compute_delay(now, stats);
-        if delay >= MIN_SLEEP || pacer.is_stalled() {
+        // A delay that is too short to sleep stays in the pacer as debt.
+        if delay >= TIMER_RESOLUTION || pacer.is_stalled() {
             // The rate can rise during the sleep, with a new air time share.
-            tokio::time::sleep(delay.clamp(MIN_SLEEP, profile.scale_duration(250, 50))).await;
+            tokio::time::sleep(delay.clamp(TIMER_RESOLUTION, profile.scale_duration(250, 50))).await;
             continue;
         }
-        window.set_bytes(profile.compute_window_bytes(pacer.get_rate(), stats.path.min_rtt));
         let mut burst = outbox.pop_burst(pacer.get_burst_bytes());
         control.write_all_chunks(&mut burst.control).await?;
         payload.write_all_chunks(&mut burst.payload).await?;
@@ -46,7 +45,7 @@ pub async fn write_bursts(link: &Link) -> Result<Infallible> {
 
 /// Returns the payload bytes to keep queued: enough to cover a poll of the state machine and a disk read, and no more,
 /// because a queued transfer can no longer be overtaken by a better one.
-pub fn compute_read_ahead_bytes(profile: &super::LinkProfile) -> usize {
+pub fn compute_read_ahead_bytes(profile: &LinkProfile) -> usize {
     ((profile.send_rate * profile.scale_duration(500, 60).as_secs_f64()) as usize).min(MAX_READ_AHEAD_BYTES)
 }
 

@@ -55,6 +55,6 @@ async fn truncated_and_cancelled_puts_return_their_space() {
         _ = handle.put_observation(metadata, 1_000_000, build_body().chain(stream::pending())) => unreachable!(),
         () = wait_until("the put is admitted", async || handle.get_status().await.unwrap().partial_bytes > 0) => {}
     }
-    let status = handle.get_status().await.unwrap();
-    assert_eq!((status.item_count, status.partial_bytes), (0, 0));
+    wait_until("the space is returned", async || handle.get_status().await.unwrap().partial_bytes == 0).await;
+    assert_eq!(handle.get_status().await.unwrap().item_count, 0);
 }
