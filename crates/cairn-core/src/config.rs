@@ -63,6 +63,9 @@ impl std::str::FromStr for Policy {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Defect {
     ReleaseAfterOneReceipt,
+    SignBeforeSync,
     EvictCustody,
+    /// Acts in the simulated driver, because payload bytes never enter the state machine.
+    SkipVerification,
     ReverseSendOrder,
 }

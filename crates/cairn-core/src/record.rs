@@ -1,8 +1,11 @@
 //! Signed, versioned control records. Nodes relay them as their original bytes, so releases can mix.
 
 use bytes::{Buf, BufMut, Bytes};
+use prost::Message as _;
 
+use crate::alias::{AliasSet, EncodedAliasSet};
 use crate::fleet::NodeId;
+use crate::record_body::Receipt;
 
 pub const SIGNATURE_BYTES: usize = 64;
 pub const MAX_RECORD_BYTES: usize = 1 << 20;
@@ -126,6 +129,12 @@ impl Record {
 
     pub fn body(&self) -> Bytes {
         self.bytes.slice(PREFIX_BYTES..self.bytes.len() - SIGNATURE_BYTES)
+    }
+
+    /// Returns what a receipt lists, revoked or not, and `None` for any other record.
+    pub fn decode_receipted_aliases(&self) -> Option<AliasSet> {
+        let receipt = (self.key.kind == RecordKind::RECEIPT).then(|| Receipt::decode(self.body()))?.ok()?;
+        EncodedAliasSet { streams: vec![receipt.sequences] }.to_set().ok()
     }
 
     pub fn as_bytes(&self) -> &Bytes {

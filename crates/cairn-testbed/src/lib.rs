@@ -8,6 +8,7 @@ pub mod orbit;
 pub mod plan;
 pub mod run;
 pub mod scenario;
+pub mod search;
 pub mod simulator;
 pub mod table;
 pub mod workload;

@@ -10,6 +10,7 @@ mod output;
 mod plan;
 mod requests;
 mod scenario;
+mod search_faults;
 mod simulate;
 
 use std::process::ExitCode;
@@ -41,6 +42,8 @@ enum Command {
     Scenario(scenario::Command),
     /// Run a scenario in virtual time and check the promises
     Simulate(simulate::Arguments),
+    /// Simulate small random fleets under random faults, and check promises, invariants and convergence
+    SearchFaults(search_faults::Arguments),
     /// Store an observation on a node and print its id
     Put(requests::put::Arguments),
     /// Show an observation, and optionally write its payload
@@ -65,6 +68,7 @@ fn main() -> ExitCode {
         Command::Plan(command) => plan::run_command(command),
         Command::Scenario(command) => scenario::run_command(command),
         Command::Simulate(arguments) => simulate::run_command(arguments),
+        Command::SearchFaults(arguments) => search_faults::run_command(arguments),
         Command::Put(arguments) => requests::put::run_command(arguments),
         Command::Get(arguments) => requests::get::run_command(arguments),
         Command::Query(arguments) => requests::query::run_command(arguments),

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use prost::Message as _;
+use roaring::RoaringBitmap;
 
 use super::Node;
 use crate::Timestamp;
@@ -162,12 +163,16 @@ impl Node {
         let station_count = self.config.fleet.iter_role(Role::Station).count();
         self.receipts.signing_period_ms =
             ((streams.len() * station_count.pow(2)) as i64 * 40).min(MAX_SIGNING_PERIOD_MS);
-        let incarnation = *self.receipts.incarnations.valid.last().expect("a station starts with an incarnation");
         for stream in streams {
-            if let Some(sequences) = self.holdings.held.get_stream(stream) {
-                let receipt = Receipt { incarnation, sequences: EncodedStream::new(stream, sequences) };
-                self.publish_record(RecordKind::RECEIPT, stream.0, &receipt.encode_to_vec());
+            if let Some(sequences) = self.holdings.held.get_stream(stream).cloned() {
+                self.publish_receipt(stream, &sequences);
             }
         }
+    }
+
+    pub(super) fn publish_receipt(&mut self, stream: StreamId, sequences: &RoaringBitmap) {
+        let incarnation = *self.receipts.incarnations.valid.last().expect("a station starts with an incarnation");
+        let receipt = Receipt { incarnation, sequences: EncodedStream::new(stream, sequences) };
+        self.publish_record(RecordKind::RECEIPT, stream.0, &receipt.encode_to_vec());
     }
 }

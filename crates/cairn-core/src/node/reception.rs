@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use super::Node;
 use crate::alias::{Alias, SEQUENCE_LIMIT, StreamId};
+use crate::config::Defect;
 use crate::driver::{Action, RequestError, RequestId, TransferClass};
 use crate::fleet::{NodeId, Role};
 use crate::holdings::{list_missing_ranges, to_chunk_range};
@@ -140,6 +141,9 @@ impl Node {
         }
         if self.role == Role::Satellite && !is_custody {
             self.eviction.protect(alias, entry.get_class(), self.now, self.config.fleet.cycle_ms);
+        }
+        if self.role == Role::Station && self.config.defect == Some(Defect::SignBeforeSync) {
+            self.publish_receipt(alias.stream, &[alias.sequence].into());
         }
         let Some(missing) = missing else {
             self.holdings.reserve(alias, entry.size_bytes, Some(peer), self.now);

@@ -12,6 +12,7 @@ mod summary;
 mod transmitter;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use anyhow::Result;
 use cairn_core::Timestamp;
@@ -52,8 +53,8 @@ pub struct Simulation {
 
 /// Runs `scenario` on the current Rayon thread pool. The result does not depend on the pool's size.
 ///
-/// A broken promise is part of the report. An error means that a node panicked, or broke the protocol or its contract
-/// with the driver.
+/// A broken promise is part of the report. An error means that a node panicked, or broke an invariant, the protocol or
+/// its contract with the driver.
 pub fn simulate_scenario(scenario: &Scenario, options: &SimulationOptions) -> Result<Simulation> {
     simulate_with_progress(scenario, options, |_| {})
 }
@@ -89,6 +90,8 @@ struct Environment<'a> {
     plan: Arc<ContactPlan>,
     connections: Vec<Connection>,
     catalog: Catalog,
+    /// By observation: whether a station has ever synced any of it.
+    is_at_station: Vec<AtomicBool>,
 }
 
 impl<'a> Environment<'a> {
@@ -101,6 +104,7 @@ impl<'a> Environment<'a> {
             scenario,
             options,
             catalog: Catalog::new(scenario.nodes.len(), scenario.observations.len(), fleet.model.resolution),
+            is_at_station: scenario.observations.iter().map(|_| AtomicBool::new(false)).collect(),
             fleet: Arc::new(fleet),
             plan: Arc::new(scenario.to_contact_plan()),
             connections: list_connections(scenario, random),
@@ -112,7 +116,7 @@ impl<'a> Environment<'a> {
     }
 
     /// As in a deployed fleet, only stations get the whole plan.
-    fn create_config(&self, node: NodeId, seed: [u8; 32]) -> NodeConfig {
+    fn create_config(&self, node: NodeId, seed: [u8; 32], signer: Arc<TagSigner>) -> NodeConfig {
         let own_contacts = self.plan.iter_contacts(node, Timestamp::MIN, Timestamp::MAX);
         NodeConfig {
             id: node,
@@ -121,7 +125,7 @@ impl<'a> Environment<'a> {
                 Role::Station => self.plan.clone(),
                 Role::Robot | Role::Satellite => Arc::new(ContactPlan::new(own_contacts.copied().collect())),
             },
-            signer: Arc::new(TagSigner(node)),
+            signer,
             policy: self.options.policy,
             tuning: self.options.tuning.clone(),
             storage_bytes: self.scenario.nodes[node.index()].storage_bytes,

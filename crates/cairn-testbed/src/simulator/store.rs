@@ -145,6 +145,14 @@ impl<'a> SimulatedStore<'a> {
         &self.whole - &self.corrupt
     }
 
+    pub fn list_custody(&self) -> RoaringBitmap {
+        self.custody.clone()
+    }
+
+    pub fn is_corrupt(&self, index: u32) -> bool {
+        self.corrupt.contains(index)
+    }
+
     pub fn list_corrupt(&self) -> Vec<Arc<Item>> {
         self.corrupt.iter().map(|index| self.get_item(index).clone()).collect()
     }
@@ -159,7 +167,7 @@ impl<'a> SimulatedStore<'a> {
 
     /// Returns false, and removes the payload, if the observation at `index` is corrupt.
     pub fn verify_payload(&mut self, index: u32) -> bool {
-        let is_corrupt = self.corrupt.contains(index);
+        let is_corrupt = self.is_corrupt(index);
         if is_corrupt {
             self.remove_payload(index);
         }

@@ -1,6 +1,7 @@
 //! The figures that only a simulation has.
 
 use cairn_core::status::{Counters, Status};
+use roaring::RoaringBitmap;
 use serde_json::{Map, Value, json};
 
 use super::SimulationOptions;
@@ -22,12 +23,14 @@ pub struct NodeSummary {
     pub traffic: [Traffic; 3],
     /// Writes that exceeded the quota.
     pub failed_write_count: u64,
-    /// Transactions that would have deleted a payload in custody.
-    pub failed_commit_count: u64,
     /// Transfers of a payload that was corrupt or not in the store.
     pub failed_read_count: u64,
     /// At the end of the run; `None` if the process was dead.
     pub status: Option<Status>,
+    /// The observations that are whole and intact on its disk at the end.
+    pub intact: RoaringBitmap,
+    /// The observations, whole or partial, that are in the custody class on its disk at the end.
+    pub custody: RoaringBitmap,
 }
 
 /// Returns the `simulation` object of `report.json`.
@@ -59,7 +62,6 @@ fn summarize_nodes(nodes: &[&NodeSummary]) -> Value {
     json!({
         "sent_to": sent_to.collect::<Map<_, _>>(),
         "failed_write_count": sum(&|node| node.failed_write_count),
-        "failed_commit_count": sum(&|node| node.failed_commit_count),
         "failed_read_count": sum(&|node| node.failed_read_count),
         "custody_bytes": sum_status(&|status| status.custody_bytes),
         "cache_bytes": sum_status(&|status| status.cache_bytes),

@@ -8,7 +8,7 @@ use cairn_core::ranking::{Query, rank_items};
 
 use super::Host;
 use super::disk::DiskOperation;
-use crate::run::{Answer, PutStatus};
+use crate::run::{Answer, Mismatch, MismatchKind, PutStatus};
 use crate::simulator::catalog::get_observation_index;
 use crate::workload::{ClientRequest, format_intent_name};
 
@@ -78,8 +78,12 @@ impl Host<'_> {
         let ranking = rank_items(&candidates, region, &self.environment.fleet, &Query::default(), self.clock);
         let listed = ranking.items.iter().map(|ranked| &candidates[ranked.index]);
         self.pass_event(Event::Pinned { aliases: listed.clone().map(|item| item.alias).collect() });
-        let observations =
+        let mut observations: Vec<_> =
             listed.filter(|item| self.verify_payload(item)).map(|item| get_observation_index(item)).collect();
+        for observation in observations.extract_if(.., |index| self.store.is_corrupt(*index)).map(Some) {
+            let (time_s, node) = (self.now_s, self.id);
+            self.recorder.record_mismatch(Mismatch { time_s, node, observation, kind: MismatchKind::Payload });
+        }
         self.recorder.record_answer(Answer { visit, latency_ms: None, observations });
     }
 }

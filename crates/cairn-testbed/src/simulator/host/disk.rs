@@ -1,9 +1,13 @@
 //! Disk operations in progress: their latency, their results, and what a crash leaves of them.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
+use anyhow::{Context, Result};
 use cairn_core::alias::AliasSet;
+use cairn_core::config::Defect;
 use cairn_core::driver::Event;
+use cairn_core::fleet::Role;
 use cairn_core::item::{ByteRange, CHUNK_BYTES, Item};
 use cairn_core::storage::{StorageClass, Transaction};
 use rand::RngExt;
@@ -31,8 +35,8 @@ impl Host<'_> {
     }
 
     /// Applies `operation` to the store, and returns the event that reports it.
-    pub(super) fn complete_disk_operation(&mut self, operation: DiskOperation) -> Event {
-        match operation {
+    pub(super) fn complete_disk_operation(&mut self, operation: DiskOperation) -> Result<Event> {
+        Ok(match operation {
             DiskOperation::Put(item) => {
                 let (request, range) = (get_observation_index(&item).into(), 0..item.size_bytes);
                 let event = self.write_range(item, range, StorageClass::Custody, None);
@@ -43,14 +47,17 @@ impl Host<'_> {
             DiskOperation::Receive { item, class, arrival } => {
                 self.write_range(item, arrival.range.clone(), class, Some(arrival))
             }
-            DiskOperation::Commit(transaction) => Event::Committed { is_durable: self.commit_transaction(transaction) },
+            DiskOperation::Commit(transaction) => {
+                self.commit_transaction(transaction)?;
+                Event::Committed { is_durable: true }
+            }
             DiskOperation::Load(aliases) => Event::Loaded { items: self.store.load_items(&aliases) },
-        }
+        })
     }
 
     /// In a crash, each unsynced operation is lost, or reaches the disk unreported. A received range may also be torn,
     /// which leaves a prefix of whole chunks.
-    pub(super) fn interrupt_disk_operations(&mut self) {
+    pub(super) fn interrupt_disk_operations(&mut self) -> Result<()> {
         while let Some(mut operation) = self.disk_operations.pop_due(f64::INFINITY) {
             let mut is_lost = self.random.random_bool(0.5);
             if let DiskOperation::Receive { class, arrival, .. } = &mut operation
@@ -61,16 +68,19 @@ impl Host<'_> {
                 is_lost |= arrival.range.is_empty();
             }
             if !is_lost {
-                self.complete_disk_operation(operation);
+                self.complete_disk_operation(operation)?;
             }
         }
+        Ok(())
     }
 
     /// Reads the payload of `item`. Returns false, and reports it to the node, if it is corrupt.
     pub(super) fn verify_payload(&mut self, item: &Item) -> bool {
         let observation = get_observation_index(item);
-        let is_intact = self.store.verify_payload(observation);
+        let is_intact =
+            self.environment.options.defect == Some(Defect::SkipVerification) || self.store.verify_payload(observation);
         if !is_intact {
+            self.checked_receipts.remove(item.alias);
             self.recorder.record_lost(self.now_s, observation);
             self.pass_event(Event::Corrupted { alias: item.alias, size_bytes: item.size_bytes });
         }
@@ -101,6 +111,9 @@ impl Host<'_> {
             self.summary.failed_write_count += 1;
             return Event::StoreFailed { alias: item.alias, sender };
         };
+        if self.role == Role::Station {
+            self.environment.is_at_station[get_observation_index(&item) as usize].store(true, Ordering::Relaxed);
+        }
         if let Some(arrival) = arrival {
             self.recorder.record_arrival(Arrival { duplicate_bytes: outcome.duplicate_bytes, ..arrival });
         }
@@ -108,16 +121,15 @@ impl Host<'_> {
         Event::Stored { item, range, is_complete: outcome.is_complete, class, sender }
     }
 
-    fn commit_transaction(&mut self, mut transaction: Transaction) -> bool {
+    fn commit_transaction(&mut self, mut transaction: Transaction) -> Result<()> {
         if !self.faults.has_crashes {
             // Only a restart reads them.
             transaction.entries.clear();
         }
-        let Some(outcome) = self.store.commit_transaction(transaction) else {
-            self.summary.failed_commit_count += 1;
-            return false;
-        };
+        let outcome =
+            self.store.commit_transaction(transaction).context("I4: a transaction deletes a payload in custody")?;
         for observation in outcome.moved_to_cache {
+            self.check_release(observation)?;
             self.recorder.record_class_change(self.now_s, observation, StorageClass::Cache);
         }
         for observation in outcome.moved_to_custody {
@@ -126,6 +138,6 @@ impl Host<'_> {
         for observation in outcome.deleted {
             self.recorder.record_deleted(self.now_s, observation);
         }
-        true
+        Ok(())
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use anyhow::Result;
 use cairn_core::Node;
 use cairn_core::fleet::{NodeId, Role};
 use rand::RngExt;
@@ -19,6 +20,8 @@ pub struct FaultState<'a> {
     clock_offset_s: f64,
     /// When the current process started.
     pub started_s: f64,
+    /// Whether the current process has received a message.
+    pub has_heard_peer: bool,
     pub has_crashes: bool,
 }
 
@@ -32,6 +35,7 @@ impl<'a> FaultState<'a> {
             is_stopped: true,
             clock_offset_s: 0.0,
             started_s: 0.0,
+            has_heard_peer: false,
             has_crashes,
         }
     }
@@ -50,13 +54,14 @@ impl Host<'_> {
         self.faults.snapshots.insert(fault_index, self.store.clone());
     }
 
-    pub(super) fn start_fault(&mut self, fault_index: usize) {
+    pub(super) fn start_fault(&mut self, fault_index: usize) -> Result<()> {
         let fault = &self.environment.scenario.faults[fault_index];
         if is_crash(fault) {
             self.node = None;
             self.links.clear();
             self.abandon_puts();
-            self.interrupt_disk_operations();
+            self.interrupt_disk_operations()?;
+            (self.faults.has_heard_peer, self.checked_receipts) = Default::default();
         }
         match fault.kind {
             FaultKind::Wipe => self.store = self.environment.create_store(self.id),
@@ -67,6 +72,7 @@ impl Host<'_> {
             _ => {}
         }
         self.apply_active_faults();
+        Ok(())
     }
 
     /// Sets the clock, and starts or resumes the process unless a fault stops it. Faults may overlap.
@@ -77,7 +83,7 @@ impl Host<'_> {
             active.map(|fault| if let FaultKind::ClockSkew { offset_s } = fault.kind { offset_s } else { 0.0 }).sum();
         self.update_clock();
         if self.is_running() && self.node.is_none() {
-            let config = self.environment.create_config(self.id, self.random.random());
+            let config = self.environment.create_config(self.id, self.random.random(), self.signer.clone());
             let restored = self.store.restore_state(self.role != Role::Station);
             self.node = Some(Box::new(Node::new(config, restored, self.clock)));
             self.faults.started_s = self.now_s;

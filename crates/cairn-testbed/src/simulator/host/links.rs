@@ -128,6 +128,7 @@ impl<'a> Host<'a> {
             (_, None) => {}
             (LinkInput::Messages(batch), Some(link)) => {
                 link.transmitter.send_acks(now_s, batch.stream_bytes, 0.0);
+                self.faults.has_heard_peer = true;
                 batch.messages.into_iter().for_each(|bytes| self.pass_event(Event::Message { peer, bytes }));
             }
             (LinkInput::PeerShare(share), Some(link)) => {

@@ -3,12 +3,15 @@
 mod client;
 mod disk;
 mod faults;
+mod invariants;
 mod links;
 
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail};
+use cairn_core::alias::AliasSet;
 use cairn_core::driver::{Action, Event};
 use cairn_core::fleet::{NodeId, Role};
 use cairn_core::{Node, Timestamp};
@@ -22,6 +25,7 @@ use self::faults::FaultState;
 use self::links::{Link, LinkInput, MessageBatch};
 use super::connection::Connection;
 use super::queue::TimeQueue;
+use super::signer::TagSigner;
 use super::store::SimulatedStore;
 use super::{Environment, NodeSummary};
 use crate::run::{NodeRecorder, PutStatus};
@@ -77,6 +81,9 @@ pub struct Host<'a> {
     /// The observations whose puts have no reply yet.
     pending_puts: RoaringBitmap,
     faults: FaultState<'a>,
+    signer: Arc<TagSigner>,
+    /// What receipts have listed and the disk has backed since it last lost anything.
+    checked_receipts: AliasSet,
     random: ChaCha8Rng,
     recorder: &'a mut NodeRecorder,
     summary: NodeSummary,
@@ -111,6 +118,8 @@ pub fn create_hosts<'a>(
         scrub_s: 0.0,
         pending_puts: RoaringBitmap::new(),
         faults: FaultState::new(scenario, id),
+        signer: Arc::new(TagSigner::new(id)),
+        checked_receipts: AliasSet::new(),
         random: ChaCha8Rng::from_rng(random),
         recorder,
         summary: NodeSummary::default(),
@@ -169,7 +178,7 @@ impl<'a> Host<'a> {
         self.abandon_puts();
         self.recorder.record_final_contents(self.store.list_intact());
         let status = self.node.map(|mut node| node.get_status());
-        NodeSummary { status, ..self.summary }
+        NodeSummary { status, intact: self.store.list_intact(), custody: self.store.list_custody(), ..self.summary }
     }
 
     fn handle_due_events(&mut self) -> Result<()> {
@@ -177,7 +186,7 @@ impl<'a> Host<'a> {
         while let Some(event) = self.planned_events.pop_due(self.now_s) {
             match event {
                 PlannedEvent::Snapshot(index) => self.take_snapshot(index),
-                PlannedEvent::FaultStarted(index) => self.start_fault(index),
+                PlannedEvent::FaultStarted(index) => self.start_fault(index)?,
                 PlannedEvent::FaultsChanged => self.apply_active_faults(),
                 PlannedEvent::LinkOpened(connection) => self.open_link(connection),
                 PlannedEvent::LinkCut(connection) => self.cut_link(connection),
@@ -188,7 +197,7 @@ impl<'a> Host<'a> {
             return Ok(());
         }
         while let Some(operation) = self.disk_operations.pop_due(self.now_s) {
-            let event = self.complete_disk_operation(operation);
+            let event = self.complete_disk_operation(operation)?;
             self.pass_event(event);
         }
         while let Some((connection, input)) = self.link_inputs.pop_due(self.now_s) {
@@ -199,6 +208,7 @@ impl<'a> Host<'a> {
             self.pass_event(Event::Tick);
             self.schedule_tick();
         }
+        self.check_receipts()?;
         let mut actions = std::mem::take(&mut self.actions);
         while std::mem::take(&mut self.needs_poll)
             && let Some(node) = &mut self.node

@@ -1,0 +1,229 @@
+//! The random fleet, schedule and workload of a trial.
+
+use std::collections::BTreeSet;
+
+use cairn_core::fleet::{Area, NodeId, Role};
+use cairn_core::grid::{Position, Resolution};
+use cairn_core::value::{Kind, KindId, ValueModel};
+use geo::Rect;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::faults::generate_faults;
+use crate::scenario::{ContactRow, Fault, FaultKind, NodeRow, Notice, Observation, ROLES, Scenario, Settings, Visit};
+
+/// Captures, entries and faults start within this many cycles.
+const ACTIVE_CYCLES: f64 = 6.0;
+/// The cycles left after that for faults to end and for timeouts and round trips, before any allowance for volume.
+const QUIET_CYCLES: f64 = 18.0;
+/// The allowance for volume is the time in which the tightest bottleneck passes the data this many times.
+const VOLUME_FACTOR: f64 = 2.0;
+const MAX_CAPTURE_COUNT: usize = 80;
+/// Exceeds the volume of the longest pass of a robot.
+const LARGE_ITEM_BYTES: u32 = 11_000_000;
+const AMPLE_STORAGE_BYTES: u64 = 1 << 38;
+const RESOLUTION: Resolution = Resolution::Nine;
+
+/// Everything that one seed determines.
+pub struct Trial {
+    pub seed: u64,
+    pub scenario: Scenario,
+    /// False if the satellites hold only a few payloads each.
+    pub has_relay_capacity: bool,
+}
+
+pub fn generate_trial(seed: u64) -> Trial {
+    let mut builder = Builder::new(seed);
+    let has_relay_capacity = builder.random.random_bool(0.75);
+    let has_ample_robots = builder.random.random_bool(0.6);
+    let robots = builder.add_nodes(Role::Robot, 1..=4, has_ample_robots);
+    let satellites = builder.add_nodes(Role::Satellite, 2..=5, has_relay_capacity);
+    let stations = builder.add_nodes(Role::Station, 2..=4, true);
+    let pairs = builder.choose_pairs(&robots, &satellites, &stations);
+    let passes: Vec<_> = pairs.into_iter().map(|pair| builder.generate_pass(pair)).collect();
+
+    let (mut total_bytes, mut transfer_cycles) = (0.0, 0.0_f64);
+    for robot in robots {
+        let is_uplink = |pass: &&ContactRow| pass.node_a == robot && pass.node_b > satellites[0];
+        let uplinks = passes.iter().filter(is_uplink);
+        let cycle_bytes: f64 = uplinks.map(|pass| (pass.end_s - pass.start_s) * pass.rate_ab_bps as f64 / 8.0).sum();
+        let load = builder.choose_value(&[0.1, 0.7, 1.6]);
+        let captured_bytes = builder.add_workload(robot, load * cycle_bytes * ACTIVE_CYCLES);
+        total_bytes += captured_bytes;
+        transfer_cycles = transfer_cycles.max(captured_bytes / cycle_bytes);
+    }
+    let satellite_bytes = satellites.iter().map(|node| builder.scenario.nodes[node.index()].storage_bytes as f64);
+    transfer_cycles += stations.len() as f64 * total_bytes / satellite_bytes.fold(f64::INFINITY, f64::min);
+    let cycle_count = (ACTIVE_CYCLES + QUIET_CYCLES + VOLUME_FACTOR * transfer_cycles).ceil();
+    builder.add_contacts(&passes, &stations, cycle_count);
+    builder.add_faults(satellites[0]);
+    Trial { seed, scenario: builder.scenario, has_relay_capacity }
+}
+
+struct Builder {
+    random: ChaCha8Rng,
+    scenario: Scenario,
+    active_s: f64,
+}
+
+impl Builder {
+    fn new(seed: u64) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let cycle_s = f64::from(random.random_range(1000..2000));
+        let kinds = [("scan", 1.0, 200_000.0), ("hazard", 6.0, 20_000.0)].map(|(name, weight, half_life_s)| Kind {
+            name: name.into(),
+            weight,
+            half_life_s,
+        });
+        let areas = [20.0, 20.1, 20.4].map(|lon| {
+            let polygon = Rect::new((lon, 70.0), (lon + 0.06, 70.02)).to_polygon();
+            Area::new(format!("area-{lon}"), polygon.into(), RESOLUTION)
+        });
+        let scenario = Scenario {
+            settings: Settings {
+                name: format!("fault-search-{seed}"),
+                start_at: 1_814_400_000_000,
+                duration_s: 0.0,
+                warmup_s: 0.0,
+                cycle_s,
+                model: ValueModel { resolution: RESOLUTION, kinds: kinds.into() },
+            },
+            nodes: Vec::new(),
+            contacts: Vec::new(),
+            observations: Vec::new(),
+            areas: areas.into(),
+            visits: Vec::new(),
+            faults: Vec::new(),
+        };
+        Self { random, scenario, active_s: ACTIVE_CYCLES * cycle_s }
+    }
+
+    fn choose_value<T: Copy>(&mut self, values: &[T]) -> T {
+        values[self.random.random_range(0..values.len())]
+    }
+
+    fn add_nodes(&mut self, role: Role, counts: std::ops::RangeInclusive<usize>, is_ample: bool) -> Vec<NodeId> {
+        for index in 0..self.random.random_range(counts) {
+            let storage_bytes =
+                if is_ample { AMPLE_STORAGE_BYTES } else { self.random.random_range(15_000_000..40_000_000) };
+            let name = format!("{}-{index}", ROLES[role as usize].0);
+            self.scenario.nodes.push(NodeRow { name, role, storage_bytes });
+        }
+        self.scenario.iter_role(role).collect()
+    }
+
+    /// Returns the pairs that meet once a cycle, lower id first. They connect the fleet even without `satellites[0]`.
+    fn choose_pairs(&mut self, robots: &[NodeId], satellites: &[NodeId], stations: &[NodeId]) -> BTreeSet<[NodeId; 2]> {
+        let mut pairs = BTreeSet::new();
+        pairs.extend(robots.iter().map(|robot| [*robot, self.choose_value(&satellites[1..])]));
+        pairs.extend(satellites.iter().map(|satellite| [*satellite, self.choose_value(stations)]));
+        for neighbors in stations.windows(2) {
+            let satellite = self.choose_value(&satellites[1..]);
+            pairs.extend(neighbors.iter().map(|station| [satellite, *station]));
+        }
+        let (common, rare) = ([0.2, 0.6, 1.0], [0.0, 0.0, 0.3]);
+        for (lower, higher, densities) in [
+            (robots, satellites, common),
+            (satellites, stations, common),
+            (robots, robots, rare),
+            (robots, stations, rare),
+            (satellites, satellites, rare),
+        ] {
+            let density = self.choose_value(&densities);
+            pairs.extend(iter_pairs(lower, higher).filter(|_| self.random.random_bool(density)));
+        }
+        pairs
+    }
+
+    /// Returns a contact of the pair in the first cycle.
+    fn generate_pass(&mut self, [node_a, node_b]: [NodeId; 2]) -> ContactRow {
+        let start_s = self.random.random_range(0.0..self.scenario.settings.cycle_s).round();
+        let has_robot = self.scenario.get_role(node_a) == Role::Robot;
+        ContactRow {
+            start_s,
+            end_s: start_s + f64::from(self.random.random_range(60..160)),
+            node_a,
+            node_b,
+            rate_ab_bps: if has_robot { 500_000 } else { 400_000_000 },
+            rate_ba_bps: if has_robot { 500_000 } else { 200_000_000 },
+            is_half_duplex: self.random.random_bool(if has_robot { 0.3 } else { 0.05 }),
+            delay_ms: self.choose_value(&[5.0, 20.0, 120.0]),
+            loss: self.choose_value(&[0.0, 0.01, 0.05]),
+        }
+    }
+
+    /// Repeats `passes` in every cycle, and joins none, some or all of `stations` by permanent links.
+    fn add_contacts(&mut self, passes: &[ContactRow], stations: &[NodeId], cycle_count: f64) {
+        let cycle_s = self.scenario.settings.cycle_s;
+        let (duration_s, backbone_density) = (cycle_count * cycle_s, self.choose_value(&[0.0, 0.5, 1.0]));
+        for pair in iter_pairs(stations, stations) {
+            let link = ContactRow { start_s: 0.0, end_s: duration_s, ..self.generate_pass(pair) };
+            self.scenario.contacts.extend(self.random.random_bool(backbone_density).then_some(link));
+        }
+        for offset_s in (0..cycle_count as u32).map(|cycle| f64::from(cycle) * cycle_s) {
+            let shift_pass = |pass: &ContactRow| ContactRow {
+                start_s: pass.start_s + offset_s,
+                end_s: pass.end_s + offset_s,
+                ..*pass
+            };
+            self.scenario.contacts.extend(passes.iter().map(shift_pass).filter(|pass| pass.end_s <= duration_s));
+        }
+        self.scenario.contacts.sort_by(|left, right| left.start_s.total_cmp(&right.start_s));
+        self.scenario.settings.duration_s = duration_s;
+    }
+
+    /// Adds entries of `robot` and captures of about `target_bytes`, and returns their exact size.
+    fn add_workload(&mut self, robot: NodeId, target_bytes: f64) -> f64 {
+        let Self { random, scenario, active_s } = self;
+        // A short period leaves faults that no new traffic follows.
+        let (period_s, mut total_bytes) = (*active_s * random.random_range(0.2..1.0), 0.0);
+        for index in 0..MAX_CAPTURE_COUNT {
+            let is_large = index == 0 && random.random_bool(0.15);
+            let size_bytes =
+                if is_large { LARGE_ITEM_BYTES } else { random.random_range(13.0..21.0_f64).exp2() as u32 };
+            let bounds = scenario.areas[random.random_range(0..scenario.areas.len())].bounds;
+            let lat = random.random_range(bounds.min().y..bounds.max().y);
+            let lon = random.random_range(bounds.min().x..bounds.max().x + bounds.width() / 4.0);
+            scenario.observations.push(Observation {
+                time_s: random.random_range(0.0..period_s),
+                robot,
+                kind: KindId(random.random_range(0..2)),
+                position: Position::from_degrees(lat, lon).expect("the areas have valid coordinates"),
+                radius_m: random.random_range(0.0..400.0),
+                importance: random.random_range(0.05..1.0),
+                size_bytes,
+            });
+            total_bytes += f64::from(size_bytes);
+            if total_bytes >= target_bytes && !is_large {
+                break;
+            }
+        }
+        scenario.observations.sort_by(|left, right| left.time_s.total_cmp(&right.time_s));
+        for area in 0..scenario.areas.len() {
+            let entry_s = random.random_range(1.0..*active_s);
+            let notice = Notice { declared_s: random.random_range(0.0..entry_s), expected_s: entry_s };
+            let notice = random.random_bool(0.7).then_some(notice);
+            scenario.visits.push(Visit { robot, area, notice, entry_s: Some(entry_s) });
+        }
+        total_bytes
+    }
+
+    fn add_faults(&mut self, expendable_satellite: NodeId) {
+        self.scenario.faults = generate_faults(&self.scenario, self.active_s, &mut self.random);
+        if self.random.random_bool(0.3) {
+            let start_s = self.random.random_range(0.0..self.active_s);
+            self.scenario.faults.push(Fault {
+                start_s,
+                end_s: None,
+                node: expendable_satellite,
+                kind: FaultKind::Kill,
+            });
+        }
+        self.scenario.faults.sort_by(|left, right| left.start_s.total_cmp(&right.start_s));
+    }
+}
+
+/// Returns each pair of one of `lower` and one of `higher` whose ids ascend.
+fn iter_pairs(lower: &[NodeId], higher: &[NodeId]) -> impl Iterator<Item = [NodeId; 2]> {
+    lower.iter().flat_map(move |low| higher.iter().map(|high| [*low, *high])).filter(|[low, high]| low < high)
+}

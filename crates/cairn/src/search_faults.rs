@@ -1,0 +1,56 @@
+//! `cairn search-faults`.
+
+use std::ops::Range;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use cairn_testbed::search::{generate_trial, search_faults};
+use indicatif::ProgressBar;
+
+use crate::output::{Output, format_table};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// One seed, or the seeds from A up to but not including B
+    #[arg(long, value_name = "A..B", default_value = "0..300", value_parser = parse_seeds)]
+    seeds: Range<u64>,
+    /// Write the scenario of a single seed to a new directory; `cairn simulate DIR --seed SEED` repeats its run
+    #[arg(long, value_name = "DIR")]
+    write_scenario: Option<PathBuf>,
+    /// Worker threads [default: one per core]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1024))]
+    threads: Option<u16>,
+    #[command(flatten)]
+    format: Output,
+}
+
+fn parse_seeds(text: &str) -> Result<Range<u64>> {
+    let seeds = match text.split_once("..") {
+        Some((start, end)) => start.parse()?..end.parse()?,
+        None => text.parse().map(|seed: u64| seed..seed.saturating_add(1))?,
+    };
+    Some(seeds).filter(|seeds| !seeds.is_empty()).context("the range contains no seed")
+}
+
+pub fn run_command(Arguments { seeds, write_scenario, threads, format }: Arguments) -> Result<()> {
+    let seed_count = seeds.end - seeds.start;
+    if let Some(directory) = write_scenario {
+        ensure!(seed_count == 1, "--write-scenario needs one seed, and --seeds {seeds:?} has {seed_count}");
+        ensure!(!directory.exists(), "--write-scenario {} already exists", directory.display());
+        generate_trial(seeds.start).scenario.write(&directory)?;
+    }
+    let thread_count = threads.map_or(std::thread::available_parallelism()?.get(), usize::from);
+    let progress = ProgressBar::new(seed_count);
+    let violations = search_faults(seeds, thread_count, || progress.inc(1))?;
+    progress.finish_and_clear();
+    format.print_result(&violations, |violations| {
+        if violations.is_empty() {
+            return format!("{seed_count} of {seed_count} seeds passed");
+        }
+        let rows = violations.iter().map(|found| [found.seed.to_string(), found.rule.into(), found.example.clone()]);
+        format_table(["SEED", "RULE", "EXAMPLE"], rows)
+    })?;
+    let failed_count = violations.chunk_by(|left, right| left.seed == right.seed).count();
+    ensure!(failed_count == 0, "{failed_count} of {seed_count} seeds failed");
+    Ok(())
+}
