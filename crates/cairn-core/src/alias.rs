@@ -9,8 +9,10 @@ use crate::fleet::NodeId;
 
 /// Sequence numbers are below this limit. An origin that reaches it starts a new stream.
 pub const SEQUENCE_LIMIT: u32 = 1 << 24;
-/// Bounds the memory of a decoded set, in Roaring containers of 65,536 sequence numbers each.
-const MAX_CONTAINER_COUNT: u32 = 1 << 18;
+/// Bounds the memory of a decoded set: a few encoded bytes can describe a bitmap of kilobytes.
+const MAX_DECODED_BYTES: usize = 32 << 20;
+/// The memory of a Roaring container of 65,536 sequence numbers, apart from its content.
+const CONTAINER_BYTES: usize = 128;
 const NONCE_BITS: u32 = 48;
 
 /// One run of one origin: the origin's [`NodeId`] in the top 16 bits, and 48 bits that are random at every start.
@@ -79,7 +81,7 @@ impl AliasSet {
             .flat_map(|(stream, sequences)| sequences.iter().map(move |sequence| Alias { stream, sequence }))
     }
 
-    pub fn iter_streams(&self) -> impl Iterator<Item = (StreamId, &RoaringBitmap)> {
+    pub fn iter_streams(&self) -> impl ExactSizeIterator<Item = (StreamId, &RoaringBitmap)> {
         self.0.iter().map(|(stream, sequences)| (*stream, sequences))
     }
 
@@ -130,6 +132,16 @@ impl AliasSet {
         result
     }
 
+    /// Returns the whole set if it has at most `count` members, or else about that many: the first of each stream.
+    pub fn select_first(&self, count: u64) -> Self {
+        let (total_count, mut result) = (self.len(), Self::new());
+        for (stream, sequences) in self.iter_streams() {
+            let share = (sequences.len() * count).div_ceil(total_count) as usize;
+            result.insert_stream(stream, sequences.iter().take(share).collect());
+        }
+        result
+    }
+
     pub fn to_encoded(&self) -> EncodedAliasSet {
         EncodedAliasSet { streams: self.iter_streams().map(|(stream, set)| EncodedStream::new(stream, set)).collect() }
     }
@@ -155,7 +167,7 @@ impl FromIterator<Alias> for AliasSet {
 pub enum AliasSetError {
     #[error("sequence {0} exceeds the limit {SEQUENCE_LIMIT}")]
     SequenceTooLarge(u64),
-    #[error("alias set spans more than {MAX_CONTAINER_COUNT} blocks of 65536 sequence numbers")]
+    #[error("alias set needs more than {MAX_DECODED_BYTES} bytes of memory")]
     TooLarge,
 }
 
@@ -169,11 +181,12 @@ pub struct EncodedAliasSet {
 impl EncodedAliasSet {
     pub fn to_set(&self) -> Result<AliasSet, AliasSetError> {
         let mut set = AliasSet::new();
-        let mut container_count = 0;
+        let mut decoded_bytes = 0;
         for stream in &self.streams {
             let sequences = stream.to_bitmap()?;
-            container_count += sequences.max().map_or(0, |sequence| 1 + (sequence >> 16));
-            if container_count > MAX_CONTAINER_COUNT {
+            let container_count = sequences.max().map_or(0, |sequence| 1 + (sequence >> 16)) as usize;
+            decoded_bytes += container_count * CONTAINER_BYTES + sequences.serialized_size();
+            if decoded_bytes > MAX_DECODED_BYTES {
                 return Err(AliasSetError::TooLarge);
             }
             set.insert_stream(StreamId(stream.stream), sequences);

@@ -20,7 +20,8 @@ use crate::plan::ContactPlan;
 use crate::record::Record;
 use crate::storage::{StorageClass, Transaction};
 
-pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
+/// Decoding can take 16 times as much memory, for a list of empty entries.
+pub const MAX_MESSAGE_BYTES: usize = 2 << 20;
 pub const MAX_INTENT_COUNT: usize = 256;
 
 /// Chosen by the driver, to match a client's request with its result.

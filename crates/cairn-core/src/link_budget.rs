@@ -56,8 +56,7 @@ impl LinkBudget {
 
     /// Returns whether the contact is over, and the link has either outlived it or entered the next one.
     pub fn is_outdated(&self, config: &NodeConfig, peer: NodeId, now: Timestamp) -> bool {
-        let is_planned =
-            || config.plan.iter_contacts(config.id, now, now).any(|contact| contact.get_peer(config.id) == peer);
+        let is_planned = || config.plan.has_contact(config.id, peer, now);
         self.end_at.is_some_and(|end_at| now >= end_at && (now - end_at > OVERRUN_MS || is_planned()))
     }
 

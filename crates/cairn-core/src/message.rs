@@ -23,6 +23,8 @@ pub enum ProtocolError {
     InvalidRange { range: ByteRange, size_bytes: u32 },
     #[error("a reply with {0} verdicts matches no outstanding offer")]
     UnexpectedReply(usize),
+    #[error("{name} {value} exceeds the limit of {limit}")]
+    LimitExceeded { name: &'static str, value: usize, limit: usize },
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

@@ -68,6 +68,11 @@ impl ContactPlan {
             .filter(move |contact| contact.end_at > from)
     }
 
+    /// Returns whether the pair has a contact that is open at `now`.
+    pub fn has_contact(&self, node: NodeId, peer: NodeId, now: Timestamp) -> bool {
+        self.iter_contacts(node, now, now).any(|contact| contact.get_peer(node) == peer)
+    }
+
     /// Returns the end of the last contact of `node`.
     pub fn get_expiry(&self, node: NodeId) -> Option<Timestamp> {
         Some(self.by_node.get(node.index())?.last()?.1)

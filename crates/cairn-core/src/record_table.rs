@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use prost::Message;
-use roaring::RoaringBitmap;
+use roaring::{MultiOps, RoaringBitmap};
 
 use crate::Timestamp;
 use crate::alias::{AliasSet, StreamId};
@@ -35,6 +35,8 @@ pub struct Evidence {
 #[derive(Default)]
 pub struct RecordTable {
     records: BTreeMap<RecordKey, HeardRecord>,
+    /// The incarnations that the newest record of each station lists, less those that any record has revoked.
+    valid: BTreeMap<NodeId, BTreeSet<u64>>,
     revoked: BTreeSet<(NodeId, u64)>,
     /// Computed on demand: a station hears far more receipts than it reads.
     evidence: BTreeMap<StreamId, Evidence>,
@@ -54,9 +56,13 @@ impl RecordTable {
         self.get(key).map(|heard| heard.record.version)
     }
 
-    /// Decodes the record of a kind that each author has one of.
+    /// Returns the record of a kind that each author has one of.
+    pub fn get_singleton(&self, kind: RecordKind, author: NodeId) -> Option<&HeardRecord> {
+        self.get(RecordKey { kind, subject: 0, author })
+    }
+
     pub fn decode_singleton<Body: Message + Default>(&self, kind: RecordKind, author: NodeId) -> Option<Body> {
-        Body::decode(self.get(RecordKey { kind, subject: 0, author })?.record.body()).ok()
+        Body::decode(self.get_singleton(kind, author)?.record.body()).ok()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &HeardRecord> {
@@ -77,8 +83,19 @@ impl RecordTable {
         let key = heard.record.key;
         if key.kind == RecordKind::RECEIPT {
             self.evidence.remove(&StreamId(key.subject));
+        } else if key.kind == RecordKind::INCARNATIONS {
+            let Incarnations { valid, revoked } = Incarnations::decode(heard.record.body()).unwrap_or_default();
+            self.revoked.extend(revoked.into_iter().map(|incarnation| (key.author, incarnation)));
+            let valid = valid.into_iter().filter(|incarnation| !self.revoked.contains(&(key.author, *incarnation)));
+            self.valid.insert(key.author, valid.collect());
+            self.invalidate_evidence();
         }
         self.records.insert(key, heard);
+    }
+
+    /// Notes that a peer still spreads the record.
+    pub fn refresh_record(&mut self, key: RecordKey, now: Timestamp) {
+        self.records.entry(key).and_modify(|heard| heard.heard_at = now);
     }
 
     pub fn remove(&mut self, key: RecordKey) {
@@ -86,26 +103,14 @@ impl RecordTable {
         self.evidence.remove(&StreamId(key.subject));
     }
 
-    /// Notes the revocations in an incarnations record of any version, and returns whether one was new.
-    pub fn add_revocations(&mut self, record: &Record) -> bool {
-        let previous_count = self.revoked.len();
-        let revoked = Incarnations::decode(record.body()).unwrap_or_default().revoked;
-        self.revoked.extend(revoked.into_iter().map(|incarnation| (record.key.author, incarnation)));
-        let has_changed = self.revoked.len() > previous_count;
-        if has_changed {
-            self.invalidate_evidence();
-        }
-        has_changed
-    }
-
     pub fn invalidate_evidence(&mut self) {
         self.evidence.clear();
     }
 
-    /// Returns the sequences of a receipt, unless it is revoked or malformed.
+    /// Returns the sequences of a receipt, unless it is malformed or its incarnation is not known to be valid.
     pub fn decode_receipt(&self, record: &Record) -> Option<RoaringBitmap> {
         let receipt = Receipt::decode(record.body()).ok()?;
-        if self.revoked.contains(&(record.key.author, receipt.incarnation)) {
+        if !self.valid.get(&record.key.author)?.contains(&receipt.incarnation) {
             return None;
         }
         receipt.sequences.to_bitmap().ok()
@@ -145,6 +150,17 @@ impl RecordTable {
             self.evidence.insert(stream, evidence);
         }
         &self.evidence[&stream]
+    }
+
+    /// Returns the members of `aliases` that lack a receipt from some station.
+    pub fn filter_unreplicated(&self, aliases: &AliasSet, fleet: &Fleet) -> AliasSet {
+        let (station_count, mut unreplicated) = (fleet.iter_role(Role::Station).count(), AliasSet::new());
+        for (stream, sequences) in aliases.iter_streams() {
+            let receipts = Some(self.list_receipts(stream, fleet)).filter(|receipts| receipts.len() == station_count);
+            let replicated = receipts.into_iter().flatten().map(|(_, sequences)| sequences).intersection();
+            unreplicated.insert_stream(stream, sequences - replicated);
+        }
+        unreplicated
     }
 
     /// Returns the members of `aliases` that lack receipts from two stations.

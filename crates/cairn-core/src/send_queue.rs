@@ -8,10 +8,13 @@ use crate::alias::AliasSet;
 use crate::driver::{Transfer, TransferClass};
 use crate::item::CHUNK_BYTES;
 use crate::message::{Offer, OfferEntry, ProtocolError, Reply, Verdict, validate_range};
+use crate::timer::has_elapsed;
 
 /// An upper estimate of the envelope and framing that accompany each transfer.
 const FRAME_BYTES: u64 = 300;
-const MAX_OFFER_ENTRY_COUNT: usize = 2048;
+pub const MAX_OFFER_ENTRY_COUNT: usize = 2048;
+pub const MAX_OUTSTANDING_OFFER_COUNT: usize = 16;
+const MAX_OVERTAKING_MS: i64 = 1500;
 /// The first offer of a link is this short, so that its reply returns quickly. Each next one may be twice as long.
 const FIRST_OFFER_ENTRY_COUNT: usize = 32;
 
@@ -121,6 +124,15 @@ impl SendQueue {
         !self.granted.is_empty()
     }
 
+    /// Returns whether a granted transfer may leave. It overtakes a higher one only while that one's offer is fresh.
+    pub fn can_send(&self, now: Timestamp) -> bool {
+        let Some(next) = self.granted.peek() else { return false };
+        let is_higher = |ranked: &&Ranked| ranked.priority > next.priority;
+        let mut unanswered = self.offered.iter().flat_map(|batch| batch.iter().take_while(is_higher));
+        self.waiting.peek().filter(is_higher).is_none()
+            && !unanswered.any(|ranked| has_elapsed(now, ranked.transfer.ranked_at, MAX_OVERTAKING_MS))
+    }
+
     fn iter_outstanding(&self) -> impl Iterator<Item = &Ranked> {
         self.offered.iter().flatten().chain(&self.granted)
     }
@@ -169,7 +181,7 @@ impl SendQueue {
         let top_priority = self.waiting.peek()?.priority;
         let ahead = self.iter_outstanding().filter(|ranked| ranked.priority >= top_priority);
         let mut ahead_bytes: u64 = ahead.map(|ranked| ranked.get_link_bytes().min(limits.window_bytes / 3)).sum();
-        if ahead_bytes > limits.window_bytes * 3 / 4 || self.offered.len() >= 16 {
+        if ahead_bytes > limits.window_bytes * 3 / 4 || self.offered.len() >= MAX_OUTSTANDING_OFFER_COUNT {
             return None;
         }
         self.offer_entry_limit = (self.offer_entry_limit * 2).clamp(FIRST_OFFER_ENTRY_COUNT, MAX_OFFER_ENTRY_COUNT);
@@ -235,8 +247,13 @@ impl SendQueue {
     }
 
     /// Returns the highest granted transfer that fits in `remaining_bytes` and that still `is_needed`.
-    pub fn pop_granted(&mut self, remaining_bytes: u64, is_needed: impl Fn(&Transfer) -> bool) -> Option<Transfer> {
-        loop {
+    pub fn pop_granted(
+        &mut self,
+        now: Timestamp,
+        remaining_bytes: u64,
+        is_needed: impl Fn(&Transfer) -> bool,
+    ) -> Option<Transfer> {
+        while self.can_send(now) {
             let ranked = self.granted.pop()?;
             let alias = ranked.transfer.item.alias;
             if is_needed(&ranked.transfer) {
@@ -247,5 +264,6 @@ impl SendQueue {
             }
             self.cancelled.insert(alias);
         }
+        None
     }
 }

@@ -12,15 +12,18 @@ use crate::driver::{Action, TransferClass};
 use crate::fleet::{NodeId, Role};
 use crate::grid::Tile;
 use crate::link_budget::LinkBudget;
-use crate::message::{Hello, Message, Offer, OfferEntry};
+use crate::message::{Hello, Message, Offer, OfferEntry, ProtocolError};
 use crate::record::RecordKey;
 use crate::record_body::Demand;
-use crate::send_queue::SendQueue;
+use crate::send_queue::{MAX_OFFER_ENTRY_COUNT, MAX_OUTSTANDING_OFFER_COUNT, SendQueue};
 use crate::timer::Timer;
 
 /// Summaries and records take at most this share of a link, so that payloads flow beside them.
 const BULK_SHARE: f64 = 0.5;
 const DEFERRED_RETRY_MS: i64 = 8000;
+const MAX_BULK_BYTES: usize = 256 << 20;
+const MAX_ANNOUNCED_COUNT: usize = 1 << 22;
+const MAX_STREAM_COUNT: usize = 1 << 18;
 
 pub struct Session {
     pub peer: NodeId,
@@ -73,6 +76,7 @@ pub struct Session {
 
     urgent_messages: Vec<Bytes>,
     bulk_messages: VecDeque<Bytes>,
+    bulk_bytes: usize,
     bulk_credit_bytes: f64,
     bulk_credited_at: Timestamp,
     retry_timer: Timer,
@@ -115,6 +119,7 @@ impl Session {
             needs_reconciliation: false,
             urgent_messages: Vec::new(),
             bulk_messages: VecDeque::new(),
+            bulk_bytes: 0,
             bulk_credit_bytes: 0.0,
             bulk_credited_at: now - 200,
             retry_timer: Timer::started_at(now),
@@ -129,8 +134,27 @@ impl Session {
 
     /// Sends an encoded message within [`BULK_SHARE`], in order with other bulk messages.
     pub fn send_bulk(&mut self, message: Bytes) {
+        self.bulk_bytes += message.len();
         self.bulk_messages.push_back(message);
         self.needs_flush = true;
+    }
+
+    /// Fails if the peer's messages have made a queue or table of this link exceed its limit.
+    pub fn check_limits(&self) -> Result<(), ProtocolError> {
+        let sizes = [
+            ("unanswered_offer_count", self.pending_offers.len(), MAX_OUTSTANDING_OFFER_COUNT),
+            (
+                "offer_entry_count",
+                self.pending_offers.back().map_or(0, |offer| offer.entries.len()),
+                MAX_OFFER_ENTRY_COUNT,
+            ),
+            ("unsent_bulk_bytes", self.bulk_bytes, MAX_BULK_BYTES),
+            ("announced_record_count", self.known_versions.len().max(self.awaited_records.len()), MAX_ANNOUNCED_COUNT),
+            ("inventory_stream_count", self.peer_holdings.iter_streams().len(), MAX_STREAM_COUNT),
+            ("custody_stream_count", self.peer_custody_streams.len(), MAX_STREAM_COUNT),
+        ];
+        let excess = sizes.into_iter().find(|(_, value, limit)| value > limit);
+        excess.map_or(Ok(()), |(name, value, limit)| Err(ProtocolError::LimitExceeded { name, value, limit }))
     }
 
     /// Makes the next tick announce records, whether or not any has changed.
@@ -196,10 +220,11 @@ impl Session {
         while let Some(bytes) =
             self.bulk_messages.pop_front_if(|bytes| self.bulk_credit_bytes >= max_credit_bytes.min(bytes.len() as f64))
         {
+            self.bulk_bytes -= bytes.len();
             self.bulk_credit_bytes -= bytes.len() as f64;
             send_message(bytes);
         }
-        if self.is_driver_waiting && self.queue.has_grants() {
+        if self.is_driver_waiting && self.queue.can_send(now) {
             self.is_driver_waiting = false;
             actions.push(Action::TransfersReady { peer });
         }

@@ -23,7 +23,7 @@ const IDLE_TICK_INTERVAL_MS: i64 = 20_000;
 const MIN_REAL_TICK_INTERVAL: Duration = Duration::from_millis(10);
 const RECENT_CLOSED_PASS_COUNT: usize = 16;
 /// A peer that reads no control messages loses its link rather than this node its memory.
-const MAX_QUEUED_CONTROL_BYTES: usize = 4 * MAX_MESSAGE_BYTES;
+const MAX_QUEUED_CONTROL_BYTES: usize = 32 * MAX_MESSAGE_BYTES;
 
 pub(crate) type Command = Box<dyn FnOnce(&mut Driver) + Send>;
 type Reply = oneshot::Sender<Result<Option<Admission>, RequestError>>;

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use prost::Message as _;
 
 use super::Node;
+use super::leases::MAX_LEASE_CYCLES;
 use crate::Timestamp;
 use crate::alias::{AliasSet, EncodedAliasSet};
 use crate::driver::{Transfer, TransferClass};
 use crate::fleet::{NodeId, Role};
-use crate::holdings::list_byte_ranges;
+use crate::holdings::{list_byte_ranges, to_chunk_range};
 use crate::item::Item;
 use crate::message::{Hello, Inventory, Message};
 use crate::plan::Contact;
@@ -44,7 +45,8 @@ impl Node {
     }
 
     fn build_hello(&self) -> Hello {
-        let to_delay_s = |time: Timestamp| ((time - self.now).clamp(0, 16 * self.get_cycle_ms()) / 1000) as u32;
+        let to_delay_s =
+            |time: Timestamp| ((time - self.now).clamp(0, MAX_LEASE_CYCLES * self.get_cycle_ms()) / 1000) as u32;
         let contacts: Vec<_> = self.iter_coming_contacts(self.config.id, Role::Station, i64::MAX).take(2).collect();
         Hello {
             station_delay_s: contacts.first().map(|contact| to_delay_s(contact.start_at)),
@@ -75,8 +77,8 @@ impl Node {
         session.hello = hello;
         if self.role == Role::Satellite && session.peer_role == Role::Satellite {
             let get_delay_s = |hello: Hello| hello.station_delay_s.unwrap_or(u32::MAX);
-            session.is_nearer_ground = get_delay_s(hello) <= get_delay_s(self.build_hello());
-            if session.is_nearer_ground {
+            if !session.is_nearer_ground && get_delay_s(hello) <= get_delay_s(self.build_hello()) {
+                session.is_nearer_ground = true;
                 self.enqueue_backlog(session);
             }
         }
@@ -117,7 +119,7 @@ impl Node {
     /// Queues what a station says that it lacks. Stations recover everything, so this includes cache.
     pub(super) fn enqueue_missing(&self, session: &mut Session, missing: &AliasSet) {
         let eligible_at = Some(session.inventory_sent_at).filter(|time| *time != session.opened_at);
-        let unqueued = missing.difference(&self.carrier.undelivered).difference(&session.peer_holdings);
+        let unqueued = missing.difference(&session.queue.collect_aliases()).difference(&session.peer_holdings);
         for item in self.holdings.iter_items(&unqueued) {
             session.queue.push(self.create_ground_transfer(item, eligible_at));
         }
@@ -125,16 +127,27 @@ impl Node {
 
     /// Queues the ranges held of items that travel in ranges.
     pub(super) fn enqueue_partials(&self, session: &mut Session, class: TransferClass, eligible_at: Option<Timestamp>) {
-        let is_in_transit = |alias| self.holdings.custody.contains(alias) || self.eviction.is_awaited(alias);
-        let partials: Vec<_> =
-            self.holdings.partials.values().filter(|partial| is_in_transit(partial.item.alias)).collect();
+        let partials = &self.holdings.partials;
         let queued = if partials.is_empty() { AliasSet::new() } else { session.queue.collect_aliases() };
-        for partial in partials.into_iter().filter(|partial| !queued.contains(partial.item.alias)) {
+        for partial in partials.values().filter(|partial| !queued.contains(partial.item.alias)) {
             let score = compute_archive_score(&self.config, &partial.item, None, self.now);
             for range in list_byte_ranges(&partial.chunks, partial.item.size_bytes) {
                 session
                     .queue
                     .push(Transfer { range, ..self.create_transfer(&partial.item, class, score, eligible_at) });
+            }
+        }
+    }
+
+    /// Notes that a station holds the range of `transfer`. No receipt covers an incomplete payload, and its other ranges
+    /// may never come, so it becomes cache once stations hold all of it that is here.
+    pub(super) fn confirm_range(&mut self, transfer: &Transfer) {
+        let alias = transfer.item.alias;
+        if let Some(partial) = self.holdings.partials.get(&alias).filter(|_| self.holdings.custody.contains(alias)) {
+            let confirmed = self.leases.handed_chunks.entry(alias).or_default();
+            confirmed.insert_range(to_chunk_range(&transfer.range));
+            if partial.chunks.is_subset(confirmed) {
+                self.release_custody(&AliasSet::from_iter([alias]));
             }
         }
     }

@@ -2,12 +2,21 @@
 
 use std::collections::BTreeSet;
 
+use prost::Message as _;
+
 use super::Node;
 use super::persistence::EntryKey;
+use crate::Timestamp;
 use crate::alias::{Alias, AliasSet, StreamId};
 use crate::config::Defect;
 use crate::fleet::Role;
+use crate::record::Record;
+use crate::record_body::Incarnations;
 use crate::storage::StorageClass;
+use crate::timer::has_elapsed;
+
+/// A robot's request for receipts is normally answered within this many cycles.
+const RECEIPT_TRIP_CYCLES: i64 = 3;
 
 #[derive(Default)]
 pub struct CustodyTracker {
@@ -17,12 +26,59 @@ pub struct CustodyTracker {
     saved: AliasSet,
     /// On a robot: own observations whose copy here was corrupt before any station had receipted them.
     pub lost: AliasSet,
+    /// On a robot: others' observations in its cache, for which it has seen no valid receipt since a station restarted.
+    unreceipted: AliasSet,
+    station_restarted_at: Option<Timestamp>,
 }
 
 impl Node {
+    /// A station that has restarted may have lost data, of which this node may hold the last copy.
+    pub(super) fn handle_new_incarnation(&mut self, record: &Record) {
+        let Incarnations { valid, revoked } = Incarnations::decode(record.body()).unwrap_or_default();
+        let is_first_start = valid.len() + revoked.len() == 1 && self.records.get(record.key).is_none();
+        self.review_all_custody();
+        if self.role == Role::Robot && !is_first_start {
+            self.custody.station_restarted_at = Some(self.now);
+            for (stream, sequences) in self.holdings.held.iter_streams() {
+                if stream.source() != self.config.id {
+                    self.custody.unreceipted.insert_stream(stream, sequences.clone());
+                    self.custody.outdated_streams.insert(stream);
+                }
+            }
+        }
+    }
+
+    /// Notes that a peer has sent this robot an observation.
+    pub(super) fn review_delivery(&mut self, alias: Alias) {
+        if alias.stream.source() != self.config.id && self.has_station_restarted_within(4 * RECEIPT_TRIP_CYCLES) {
+            self.custody.unreceipted.insert(alias);
+        }
+        self.review_custody(alias.stream);
+    }
+
+    fn has_station_restarted_within(&self, cycle_count: i64) -> bool {
+        let duration_ms = cycle_count * self.get_cycle_ms();
+        self.custody.station_restarted_at.is_some_and(|time| !has_elapsed(self.now, time, duration_ms))
+    }
+
+    /// Returns others' observations in this robot's cache that no station seems to hold any more.
+    pub(super) fn collect_orphans(&self) -> AliasSet {
+        if self.has_station_restarted_within(RECEIPT_TRIP_CYCLES) {
+            return AliasSet::new();
+        }
+        self.custody.unreceipted.intersection(&self.holdings.held)
+    }
+
+    /// Returns the streams whose receipts this robot needs, its own first.
+    pub(super) fn list_open_streams(&self) -> Vec<u64> {
+        let sets = [&self.holdings.custody, &self.custody.lost, &self.custody.unreceipted];
+        sets.into_iter().flat_map(AliasSet::iter_streams).map(|(stream, _)| stream.0).collect()
+    }
+
     /// Schedules a comparison of the storage classes of `stream` with its receipts.
     pub(super) fn review_custody(&mut self, stream: StreamId) {
-        if self.role == Role::Satellite || (self.role == Role::Robot && stream.source() == self.config.id) {
+        let is_tracked = stream.source() == self.config.id || self.custody.unreceipted.get_stream(stream).is_some();
+        if self.role == Role::Satellite || (self.role == Role::Robot && is_tracked) {
             self.custody.outdated_streams.insert(stream);
         }
     }
@@ -44,6 +100,11 @@ impl Node {
             let get_sequences = |set: &AliasSet| set.get_stream(stream).cloned().unwrap_or_default();
             let (held, custody) = (get_sequences(&self.holdings.held), get_sequences(&self.holdings.custody));
             let evidence = self.records.get_evidence(stream, &self.config.fleet);
+            if self.role == Role::Robot && stream.source() != self.config.id {
+                let unreceipted = (self.custody.unreceipted.remove_stream(stream) & held) - &evidence.receipted;
+                self.custody.unreceipted.insert_stream(stream, unreceipted);
+                continue;
+            }
             let saved = if self.config.defect == Some(Defect::ReleaseAfterOneReceipt) {
                 &evidence.receipted
             } else {
@@ -78,6 +139,7 @@ impl Node {
         if !aliases.is_empty() {
             self.holdings.custody.remove_all(aliases);
             self.carrier.undelivered.remove_all(aliases);
+            self.leases.handed_chunks.retain(|alias, _| !aliases.contains(*alias));
             self.persistence.write_classes(aliases);
             self.eviction.invalidate_exhaustion(StorageClass::Cache);
         }
@@ -107,6 +169,7 @@ impl Node {
         }
         self.holdings.remove(alias, size_bytes);
         self.carrier.undelivered.remove(alias);
+        self.leases.handed_chunks.remove(&alias);
         for session in self.sessions.values_mut() {
             session.queue.cancelled.insert(alias);
             (session.needs_flush, session.needs_reconciliation) = (true, true);

@@ -32,6 +32,8 @@ impl Node {
         selection.add_indexed_candidates(&self.index, |_| false);
         // The surplus lets the pass end with items that fit. An item larger than the pass goes in ranges.
         let mut remaining_bytes = session.budget.get_planning_bytes(self.now) * 9 / 8;
+        // The robot may decline any item, so none may take the whole plan.
+        let max_item_bytes = remaining_bytes / 8 + 1;
         for selected in selection {
             session.queue.push(self.create_transfer(
                 selected.item,
@@ -39,7 +41,9 @@ impl Node {
                 selected.score,
                 eligible_at,
             ));
-            let Some(rest) = remaining_bytes.checked_sub(selected.item.size_bytes.into()) else { break };
+            let Some(rest) = remaining_bytes.checked_sub(max_item_bytes.min(selected.item.size_bytes.into())) else {
+                break;
+            };
             remaining_bytes = rest;
         }
     }

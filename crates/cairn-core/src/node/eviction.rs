@@ -64,7 +64,7 @@ impl EvictionState {
 
     pub fn protect(&mut self, alias: Alias, class: TransferClass, now: Timestamp, cycle_ms: i64) {
         self.rotate_protection(now, cycle_ms);
-        if class == TransferClass::Delivery { &mut self.staged[0] } else { &mut self.relayed[0] }.insert(alias);
+        if class == TransferClass::Replication { &mut self.relayed[0] } else { &mut self.staged[0] }.insert(alias);
     }
 
     fn rotate_protection(&mut self, now: Timestamp, cycle_ms: i64) {
@@ -76,7 +76,7 @@ impl EvictionState {
     }
 
     /// Returns whether a station waits for this cached payload.
-    pub fn is_awaited(&self, alias: Alias) -> bool {
+    fn is_awaited(&self, alias: Alias) -> bool {
         self.relayed.iter().any(|set| set.contains(alias))
     }
 

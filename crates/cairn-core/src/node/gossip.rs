@@ -3,12 +3,13 @@
 //! A sender announces versions and the receiver requests what it lacks, so no node keeps a history per peer.
 //! Stations push new records to each other at once.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use prost::Message as _;
 
 use super::Node;
 use super::persistence::EntryKey;
+use crate::Timestamp;
 use crate::alias::StreamId;
 use crate::driver::{Action, RequestError, RequestId};
 use crate::fleet::{NodeId, Role};
@@ -22,6 +23,10 @@ use crate::timer::has_elapsed;
 const ANNOUNCEMENT_ENTRY_COUNT: usize = 256;
 /// Bookings and leases are forgotten after this many cycles, and receipts this recent go to their robot unasked.
 const RECENT_CYCLES: i64 = 3;
+/// A version is a time. That of a custody claim is followed by random bits, because a station that has lost its disk
+/// and its clock could otherwise sign two claims with one version, and the second would never replace the first.
+const CLAIM_NONCE_BITS: u32 = 16;
+const MAX_OPEN_STREAM_COUNT: usize = 1024;
 
 pub fn send_announcement(session: &mut Session, entries: &[RecordVersion]) {
     let mut parts = entries.chunks(ANNOUNCEMENT_ENTRY_COUNT);
@@ -36,12 +41,19 @@ fn is_custody_claim(kind: RecordKind) -> bool {
     matches!(kind, RecordKind::RECEIPT | RecordKind::INCARNATIONS)
 }
 
+fn get_version_time(kind: RecordKind, version: u64) -> Timestamp {
+    (if is_custody_claim(kind) { version >> CLAIM_NONCE_BITS } else { version }) as Timestamp
+}
+
 impl Node {
     /// Signs and spreads a new version of one of this node's records. Returns `None` if it exceeds the size limit.
     pub(super) fn publish_record(&mut self, kind: RecordKind, subject: u64, body: &[u8]) -> Option<Record> {
         let key = RecordKey { kind, subject, author: self.config.id };
-        let version =
-            self.records.get_version(key).map_or(0, |version| version.saturating_add(1)).max(self.now.max(0) as u64);
+        let previous_time = self.records.get_version(key).map_or(0, |version| get_version_time(kind, version));
+        let mut version = self.now.max(previous_time.saturating_add(1)).max(0) as u64;
+        if is_custody_claim(kind) {
+            version = version << CLAIM_NONCE_BITS | self.generate_nonce() >> (u64::BITS - CLAIM_NONCE_BITS);
+        }
         let record = Some(Record::sign(key, version, body, &*self.config.signer))
             .filter(|record| record.as_bytes().len() <= MAX_RECORD_BYTES)?;
         self.accept_record(record.clone(), None);
@@ -89,7 +101,7 @@ impl Node {
         let is_newer = current.is_none_or(|current| current.version < record.version);
         let (is_own, is_peer_demand) =
             (key.author == self.config.id, key.kind == RecordKind::DEMAND && key.author == peer);
-        if !(is_newer || is_own || is_peer_demand) {
+        if !(is_newer || is_own || is_peer_demand) || self.has_expired(key.kind, record.version) {
             return;
         }
         if !self.is_authentic(&record) {
@@ -160,7 +172,7 @@ impl Node {
     pub(super) fn apply_record(&mut self, heard: HeardRecord) {
         let (record, key) = (&heard.record, heard.record.key);
         match key.kind {
-            RecordKind::INCARNATIONS if self.records.add_revocations(record) => self.review_all_custody(),
+            RecordKind::INCARNATIONS => self.handle_new_incarnation(record),
             RecordKind::RECEIPT => self.review_custody(StreamId(key.subject)),
             RecordKind::LEASE if StreamId(key.subject).source() == self.config.id => {
                 self.renew_lease(key.author, &LeaseRenewal::decode(record.body()).unwrap_or_default());
@@ -236,25 +248,26 @@ impl Node {
 
     fn list_records_for_satellite(&mut self, session: &Session) -> Vec<RecordVersion> {
         let satellite = session.peer;
-        let mut entries = self.list_versions(|heard| match heard.record.key.kind {
-            RecordKind::INCARNATIONS | RecordKind::OPERATOR => true,
-            // Tells stations across a partition that this one is alive.
-            RecordKind::HEALTH => heard.record.key.author == self.config.id,
-            _ => false,
-        });
-        let mut robots = BTreeMap::new();
-        for contact in self.iter_coming_contacts(satellite, Role::Robot, self.compute_staging_horizon_ms(satellite)) {
-            let robot = contact.get_peer(satellite);
-            robots.insert(robot, self.records.decode_singleton::<Demand>(RecordKind::DEMAND, robot));
+        if self.has_relay_audience(satellite) {
+            return self.list_versions(|_| true);
         }
-        for (robot, demand) in robots {
+        let urgent = [RecordKind::INCARNATIONS, RecordKind::OPERATOR].map(|kind| self.records.iter_kind(kind));
+        // The health record tells stations across a partition that this one is alive.
+        let health = self.records.get_singleton(RecordKind::HEALTH, self.config.id).map(|heard| &heard.record);
+        let mut entries: Vec<_> = urgent.into_iter().flatten().chain(health).map(to_version).collect();
+        let robots: BTreeSet<_> = if self.config.plan.has_contact(self.config.id, satellite, session.opened_at) {
+            let passes = self.iter_coming_contacts(satellite, Role::Robot, self.compute_staging_horizon_ms(satellite));
+            passes.map(|contact| contact.get_peer(satellite)).collect()
+        } else {
+            // The clock or the plan is wrong, so the satellite may pass any robot.
+            self.config.fleet.iter_role(Role::Robot).collect()
+        };
+        for robot in robots {
+            let demand = self.records.decode_singleton::<Demand>(RecordKind::DEMAND, robot);
             self.add_robot_records(robot, demand.as_ref(), &mut entries);
         }
         for stream in &session.peer_custody_streams {
             self.add_witness_receipts(*stream, &mut entries);
-        }
-        if self.has_relay_audience(satellite) {
-            entries.extend(self.list_versions(|_| true));
         }
         entries
     }
@@ -262,13 +275,14 @@ impl Node {
     /// Adds the leases of `robot`, and receipts for the streams that it may still have in custody.
     fn add_robot_records(&mut self, robot: NodeId, demand: Option<&Demand>, entries: &mut Vec<RecordVersion>) {
         entries.extend(self.records.iter_subjects(RecordKind::LEASE, get_robot_subjects(robot)).map(to_version));
-        let is_open = |record: &&Record| {
-            demand.is_none_or(|demand| demand.open_streams.contains(&record.key.subject))
-                || !has_elapsed(self.now, record.version as i64, RECENT_CYCLES * self.get_cycle_ms())
-        };
+        // A record from a clock that ran ahead hides its successors until the robot hears it and republishes above it.
+        let own = [RecordKind::DEMAND, RecordKind::HEALTH].map(|kind| self.records.get_singleton(kind, robot));
+        let is_postdated = |entry: &RecordVersion| entry.version as Timestamp > self.now + self.get_cycle_ms() / 2;
+        entries.extend(own.into_iter().flatten().map(|heard| to_version(&heard.record)).filter(is_postdated));
         let receipts = self.records.iter_subjects(RecordKind::RECEIPT, get_robot_subjects(robot));
-        let mut streams: Vec<_> = receipts.filter(is_open).map(|record| StreamId(record.key.subject)).collect();
-        streams.dedup();
+        let recent = receipts.filter(|record| demand.is_none() || self.is_recent(record.key.kind, record.version));
+        let open = demand.into_iter().flat_map(|demand| &demand.open_streams).take(MAX_OPEN_STREAM_COUNT);
+        let streams: BTreeSet<_> = recent.map(|record| record.key.subject).chain(open.copied()).map(StreamId).collect();
         for stream in streams {
             self.add_witness_receipts(stream, entries);
         }
@@ -288,11 +302,15 @@ impl Node {
                 let known_version = session.known_versions.entry(key).or_default();
                 *known_version = entry.version.max(*known_version);
             }
+            if key.kind == RecordKind::RECEIPT && version == Some(entry.version) {
+                // A satellite passes on what it has heard recently, and a wiped station needs old receipts too.
+                self.records.refresh_record(key, self.now);
+            }
             // Any other version of an own claim may come from a disk that this station has lost.
             let is_own_claim =
                 key.author == self.config.id && is_custody_claim(key.kind) && version != Some(entry.version);
             let needs_check = is_own_claim && (key.kind == RecordKind::INCARNATIONS || self.is_auditing_claims());
-            if needs_check || version < Some(entry.version) {
+            if needs_check || (version < Some(entry.version) && !self.has_expired(key.kind, entry.version)) {
                 if is_custody_claim(key.kind) && self.is_catching_up() {
                     session.awaited_records.insert(key);
                 }
@@ -306,18 +324,25 @@ impl Node {
     }
 
     pub(super) fn send_requested_records(&self, session: &mut Session, requested: &RecordList) {
-        let keys: std::collections::BTreeSet<_> =
+        let keys: BTreeSet<_> =
             requested.entries.iter().take(ANNOUNCEMENT_ENTRY_COUNT).map(RecordVersion::key).collect();
         for heard in keys.into_iter().filter_map(|key| self.records.get(key)) {
             session.send_bulk(Message::Record(heard.record.as_bytes().clone()).into_bytes());
         }
     }
 
+    /// Bookings and leases expire by version, and are then refused, so that nodes do not keep teaching them to each other.
+    fn has_expired(&self, kind: RecordKind, version: u64) -> bool {
+        matches!(kind, RecordKind::BOOKING | RecordKind::LEASE) && !self.is_recent(kind, version)
+    }
+
+    fn is_recent(&self, kind: RecordKind, version: u64) -> bool {
+        !has_elapsed(self.now, get_version_time(kind, version), RECENT_CYCLES * self.get_cycle_ms())
+    }
+
     pub(super) fn remove_expired_records(&mut self) {
         let lifetime_ms = RECENT_CYCLES * self.get_cycle_ms();
         let expired = self.list_versions(|heard| match heard.record.key.kind {
-            // By version, which is a time, so that nodes do not keep teaching each other an expired record.
-            RecordKind::BOOKING | RecordKind::LEASE => has_elapsed(self.now, heard.record.version as i64, lifetime_ms),
             RecordKind::DEMAND => {
                 self.role == Role::Satellite && has_elapsed(self.now, heard.heard_at, 8 * lifetime_ms)
             }
@@ -325,7 +350,7 @@ impl Node {
                 has_elapsed(self.now, heard.heard_at, 8 * lifetime_ms)
                     && self.holdings.held.get_stream(StreamId(heard.record.key.subject)).is_none()
             }
-            _ => false,
+            kind => self.has_expired(kind, heard.record.version),
         });
         for key in expired.iter().map(RecordVersion::key) {
             self.records.remove(key);

@@ -109,13 +109,7 @@ impl Node {
         let budget_bytes = (session.budget.get_rate() * FORECAST_BUDGET_MS).min(FORECAST_BUDGET_BYTES) as usize;
         let demand = Demand {
             issued_at: self.now,
-            open_streams: self
-                .holdings
-                .custody
-                .iter_streams()
-                .chain(self.custody.lost.iter_streams())
-                .map(|(stream, _)| stream.0)
-                .collect(),
+            open_streams: self.list_open_streams(),
             forecast: build_forecast(&targets, &self.index, &self.config.fleet, budget_bytes, self.now)
                 .encode_to_vec()
                 .into(),

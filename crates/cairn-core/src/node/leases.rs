@@ -14,6 +14,9 @@ use crate::item::ByteRange;
 use crate::record_body::{LeaseRenewal, StoredLease};
 use crate::session::Session;
 
+/// A satellite promises no delivery later than this.
+pub const MAX_LEASE_CYCLES: i64 = 16;
+
 pub struct Lease {
     /// The robot itself, for observations that a revocation returned to custody.
     pub holder: NodeId,
@@ -24,6 +27,15 @@ pub struct Lease {
 }
 
 impl Lease {
+    /// Returns whether the lease was granted or renewed while the clock ran ahead.
+    fn is_postdated(&self, now: Timestamp, cycle_ms: i64) -> bool {
+        self.granted_at > now + cycle_ms || self.expires_at > now + (MAX_LEASE_CYCLES + 2) * cycle_ms
+    }
+
+    pub fn is_overdue(&self, now: Timestamp, cycle_ms: i64) -> bool {
+        now >= self.expires_at + cycle_ms || self.is_postdated(now, cycle_ms)
+    }
+
     pub fn to_stored(&self) -> StoredLease {
         let (granted_at, expires_at) = (self.granted_at, self.expires_at);
         StoredLease { holder: self.holder.0.into(), granted_at, expires_at, aliases: self.aliases.to_encoded() }
@@ -44,6 +56,7 @@ impl Lease {
 pub struct Leases {
     pub by_id: BTreeMap<u64, Lease>,
     /// The acknowledged chunks of items that go up in ranges. An item gets its lease with its last range.
+    /// On a satellite: the chunks of incomplete payloads that a station has confirmed.
     pub handed_chunks: BTreeMap<Alias, RoaringBitmap>,
     /// Items that a link's end cut short. They go up in ranges next time, so that a slow link makes progress.
     pub interrupted: AliasSet,
@@ -138,9 +151,8 @@ impl Node {
                 self.records.get_evidence(alias.stream, &self.config.fleet).receipted.contains(alias.sequence)
             };
             let has_lapsed = proven_at.is_some_and(|proven_at| {
-                let is_from_the_future = lease.granted_at > now + cycle_ms;
                 let overdue_ms = proven_at - lease.expires_at;
-                is_from_the_future
+                lease.is_postdated(now, cycle_ms)
                     || overdue_ms > 2 * cycle_ms
                     || (overdue_ms > 0 && !lease.aliases.iter().all(&mut is_receipted))
             });
@@ -151,7 +163,6 @@ impl Node {
             }
             !has_ended
         });
-        self.leases.handed_chunks.retain(|alias, _| self.holdings.custody.contains(*alias));
         if !returned.is_empty() {
             // The remaining station probably repairs the loss, so wait for its receipts before sending again.
             let lease_id = self.generate_nonce();

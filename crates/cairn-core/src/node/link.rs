@@ -106,6 +106,9 @@ impl Node {
             Role::Satellite => self.plan_staging(session, eligible_at),
             Role::Station => {}
         }
+        if (self.role, session.peer_role) == (Role::Satellite, Role::Satellite) {
+            self.plan_crosslink_relay(session, eligible_at);
+        }
     }
 
     pub(super) fn handle_message(&mut self, peer: NodeId, bytes: Bytes) {
@@ -138,6 +141,9 @@ impl Node {
                 for transfer in session.queue.apply_reply(&reply)? {
                     self.record_peer_copy(session, &transfer);
                     self.record_handover(session, transfer.item.alias, &transfer.range);
+                    if (self.role, session.peer_role) == (Role::Satellite, Role::Station) {
+                        self.confirm_range(&transfer);
+                    }
                 }
             }
             Message::Acknowledge(acknowledged) => {
@@ -168,7 +174,7 @@ impl Node {
             }
             _ => {}
         }
-        Ok(())
+        session.check_limits()
     }
 
     pub(super) fn set_air_time_share(&mut self, session: &mut Session, share: f64) {
@@ -208,7 +214,9 @@ impl Node {
                 let is_needed = |transfer: &Transfer| {
                     node.holdings.contains(transfer.item.alias) && !node.is_uploaded_elsewhere(transfer)
                 };
-                let Some(transfer) = session.queue.pop_granted(remaining_bytes - link_bytes, is_needed) else { break };
+                let Some(transfer) = session.queue.pop_granted(now, remaining_bytes - link_bytes, is_needed) else {
+                    break;
+                };
                 link_bytes += get_link_bytes(transfer.range.end - transfer.range.start);
                 payload_bytes += transfer.range.len() as u64;
                 node.record_peer_copy(session, &transfer);

@@ -210,7 +210,7 @@ impl Node {
         self.index.insert(item, &self.config.fleet);
         match self.role {
             Role::Robot if sender.is_none() => self.add_capture(item),
-            Role::Robot => self.review_custody(item.alias.stream),
+            Role::Robot => self.review_delivery(item.alias),
             Role::Satellite => self.add_carried_item(item, sender),
             Role::Station => {
                 self.flood_order.insert(&self.config, item);

@@ -1,6 +1,7 @@
 //! Replication through satellites, to stations that no terrestrial link reaches.
-
-use std::collections::BTreeMap;
+//!
+//! The plan chooses one carrier per item and station. Plans, clocks and carriers can fail, so the oldest items that
+//! still lack a receipt also spread to every satellite, in spare air time.
 
 use super::Node;
 use crate::Timestamp;
@@ -8,7 +9,8 @@ use crate::alias::AliasSet;
 use crate::driver::TransferClass;
 use crate::fleet::{NodeId, Role};
 use crate::planner::bookings::encode_delivery;
-use crate::record::{RecordKey, RecordKind};
+use crate::planner::score::compute_archive_score;
+use crate::record::RecordKind;
 use crate::record_body::BookedDelivery;
 use crate::session::Session;
 use crate::timer::has_elapsed;
@@ -16,11 +18,13 @@ use crate::timer::has_elapsed;
 const RELAY_HORIZON_CYCLES: i64 = 16;
 /// A station is presumed alive for this long after news of it.
 const LIVENESS_CYCLES: i64 = 4;
+/// Bounds the spare copies that one plan of a link adds. See journal/relay.md.
+const MAX_SPARE_COUNT: u64 = 1024;
 
 impl Node {
     /// Returns whether the latest health record of `station` came from a peer of `sender_role` within `period_ms`.
     fn has_heard_through(&self, station: NodeId, sender_role: Role, period_ms: i64) -> bool {
-        self.records.get(RecordKey { kind: RecordKind::HEALTH, subject: 0, author: station }).is_some_and(|heard| {
+        self.records.get_singleton(RecordKind::HEALTH, station).is_some_and(|heard| {
             heard.sender_role == Some(sender_role) && !has_elapsed(self.now, heard.heard_at, period_ms)
         })
     }
@@ -67,37 +71,48 @@ impl Node {
     /// Returns what it already carries for them.
     pub(super) fn plan_relay(&self, session: &mut Session, eligible_at: Option<Timestamp>) -> Vec<BookedDelivery> {
         let (now, cycle_ms, satellite) = (self.now, self.get_cycle_ms(), session.peer);
-        let stations = self.list_remote_stations().into_iter();
-        let arrivals: BTreeMap<_, _> =
-            stations.filter_map(|station| Some((station, self.find_delivery_time(satellite, station, now)?))).collect();
-        let (mut required, mut spare, mut deliveries) = (AliasSet::new(), AliasSet::new(), Vec::new());
-        for (&station, &delivered_at) in &arrivals {
-            let mut missing =
-                self.holdings.held.difference(&self.records.collect_receipted(|author| author == station));
-            missing.remove_all(&self.bookings.collect_booked(
-                station,
-                now - cycle_ms..=delivered_at + cycle_ms / 2,
-                satellite,
-                now,
-            ));
-            deliveries.push(encode_delivery(station, delivered_at, &missing.intersection(&session.peer_holdings)));
-            let has_faster_carrier =
-                self.iter_coming_contacts(self.config.id, Role::Satellite, delivered_at - now).any(|contact| {
-                    let time =
-                        self.find_delivery_time(contact.get_peer(self.config.id), station, contact.start_at.max(now));
-                    time.is_some_and(|time| time + cycle_ms / 2 < delivered_at)
-                });
-            if self.is_presumed_alive(station) && !has_faster_carrier { &mut required } else { &mut spare }
-                .insert_all(&missing);
+        let stations = self.list_remote_stations();
+        let (mut required, mut unreceipted, mut deliveries) = (AliasSet::new(), AliasSet::new(), Vec::new());
+        for &station in &stations {
+            let missing = self.holdings.held.difference(&self.records.collect_receipted(|author| author == station));
+            unreceipted.insert_all(&missing);
+            let Some(delivered_at) = self.find_delivery_time(satellite, station, now) else { continue };
+            let period = now - cycle_ms..=delivered_at + cycle_ms / 2;
+            let unbooked = missing.difference(&self.bookings.collect_booked(station, period, satellite, now));
+            deliveries.push(encode_delivery(station, delivered_at, &unbooked.intersection(&session.peer_holdings)));
+            if self.is_presumed_alive(station) && !self.has_carrier_before(station, delivered_at - cycle_ms / 2) {
+                required.insert_all(&unbooked);
+            }
         }
-        session.unloaded_spare = spare.difference(&required);
-        required.insert_all(&spare);
         required.remove_all(&session.peer_holdings);
-        session.queue.remove_unoffered(|transfer| !required.contains(transfer.item.alias));
-        session.unloaded = required;
-        if !arrivals.is_empty() {
+        let spare = unreceipted.difference(&required).difference(&session.peer_holdings).select_first(MAX_SPARE_COUNT);
+        session.queue.remove_unoffered(|transfer| {
+            !if transfer.class == TransferClass::Spare { &spare } else { &required }.contains(transfer.item.alias)
+        });
+        required.insert_all(&spare);
+        (session.unloaded, session.unloaded_spare) = (required, spare);
+        if !stations.is_empty() {
             self.enqueue_partials(session, TransferClass::Replication, eligible_at);
         }
         deliveries
+    }
+
+    /// Returns whether a satellite that this station meets can bring data to `station` before `deadline`.
+    fn has_carrier_before(&self, station: NodeId, deadline: Timestamp) -> bool {
+        self.iter_coming_contacts(self.config.id, Role::Satellite, deadline - self.now).any(|contact| {
+            let time =
+                self.find_delivery_time(contact.get_peer(self.config.id), station, contact.start_at.max(self.now));
+            time.is_some_and(|time| time < deadline)
+        })
+    }
+
+    /// Offers another satellite spare copies of what some station may lack.
+    pub(super) fn plan_crosslink_relay(&self, session: &mut Session, eligible_at: Option<Timestamp>) {
+        let unsent = self.holdings.held.difference(&session.peer_holdings).difference(&session.queue.collect_aliases());
+        let spare = self.records.filter_unreplicated(&unsent, &self.config.fleet).select_first(MAX_SPARE_COUNT);
+        for item in self.holdings.iter_items(&spare) {
+            let score = compute_archive_score(&self.config, item, None, self.now);
+            session.queue.push(self.create_transfer(item, TransferClass::Spare, score, eligible_at));
+        }
     }
 }

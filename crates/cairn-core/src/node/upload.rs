@@ -73,12 +73,9 @@ impl Node {
         let (now, cycle_ms) = (self.now, self.get_cycle_ms());
         unsent.remove_all(&first_copies);
         if session.peer_role != Role::Station {
-            unsent.remove_all(
-                &self
-                    .leases
-                    .collect_aliases(|lease| (lease.granted_at - cycle_ms..lease.expires_at + cycle_ms).contains(&now)),
-            );
+            unsent.remove_all(&self.leases.collect_aliases(|lease| !lease.is_overdue(now, cycle_ms)));
         }
+        unsent.insert_all(&self.collect_orphans());
         let mut budget_bytes = session.budget.get_planning_bytes(now) as i64;
         let overdue = self.holdings.iter_items(&unsent).take_while(|item| {
             budget_bytes -= i64::from(item.size_bytes);

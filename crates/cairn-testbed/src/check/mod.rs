@@ -9,6 +9,8 @@ mod twenty_seconds;
 mod two_cycles;
 mod verdict;
 
+use std::sync::LazyLock;
+
 use rayon::prelude::*;
 
 pub use twenty_seconds::FIRST_PAYLOAD_LIMIT_S;
@@ -20,20 +22,13 @@ use cairn_core::fleet::NodeId;
 use deadline::Deadlines;
 
 pub fn check_run(scenario: &Scenario, run: &Run) -> Verdicts {
-    let no_evidence = Evidence::default();
-    let evidence = run.evidence.as_ref().unwrap_or(&no_evidence);
-    let availability = Availability::new(scenario, &evidence.downtime);
-    let deadlines = Deadlines::new(scenario, &availability);
-    let input = Input { scenario, run, evidence, availability, deadlines, tolerance_s: run.settings.get_tolerance_s() };
-    let validate = |promise| match promise {
-        Promise::Saved => saved::validate_run(&input),
-        Promise::NeverLost => never_lost::validate_run(&input),
-        Promise::NeverBlocked => never_blocked::validate_run(&input),
-        Promise::TwentySeconds => twenty_seconds::validate_run(&input),
-        Promise::TwoCycles => two_cycles::validate_run(&input),
-    };
-    let promises = Promise::ALL.into_par_iter().map(|promise| (promise, validate(promise))).collect();
+    let input = Input::new(scenario, run);
+    let promises = Promise::ALL.into_par_iter().map(|promise| (promise, input.validate_promise(promise))).collect();
     Verdicts { promises, consistency: consistency::validate_run(&input) }
+}
+
+pub fn check_promise(scenario: &Scenario, run: &Run, promise: Promise) -> Verdict {
+    Input::new(scenario, run).validate_promise(promise)
 }
 
 /// What every validator reads.
@@ -47,7 +42,25 @@ struct Input<'a> {
     tolerance_s: f64,
 }
 
-impl Input<'_> {
+impl<'a> Input<'a> {
+    fn new(scenario: &'a Scenario, run: &'a Run) -> Self {
+        static NO_EVIDENCE: LazyLock<Evidence> = LazyLock::new(Evidence::default);
+        let evidence = run.evidence.as_ref().unwrap_or(&NO_EVIDENCE);
+        let availability = Availability::new(scenario, &evidence.downtime);
+        let deadlines = Deadlines::new(scenario, &availability);
+        Self { scenario, run, evidence, availability, deadlines, tolerance_s: run.settings.get_tolerance_s() }
+    }
+
+    fn validate_promise(&self, promise: Promise) -> Verdict {
+        match promise {
+            Promise::Saved => saved::validate_run(self),
+            Promise::NeverLost => never_lost::validate_run(self),
+            Promise::NeverBlocked => never_blocked::validate_run(self),
+            Promise::TwentySeconds => twenty_seconds::validate_run(self),
+            Promise::TwoCycles => two_cycles::validate_run(self),
+        }
+    }
+
     /// Returns an empty verdict. `needs_evidence` describes what cannot be checked on a run without [`Evidence`].
     fn create_verdict(&self, needs_evidence: &str) -> Verdict {
         let unchecked = self.run.evidence.is_none().then(|| needs_evidence.to_owned());

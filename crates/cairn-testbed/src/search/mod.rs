@@ -9,10 +9,11 @@ use std::ops::Range;
 
 use anyhow::Result;
 use cairn_core::config::Defect;
+use cairn_core::fleet::Role;
 use parking_lot::Mutex;
 
 pub use self::fleet::{Trial, generate_trial};
-use crate::check::Promise;
+use crate::check::{Promise, Verdicts, check_promise};
 use crate::simulator::{Simulation, SimulationOptions, simulate_scenario};
 
 /// One broken rule of one seed.
@@ -24,29 +25,33 @@ pub struct Violation {
 }
 
 impl Trial {
-    /// Fails if a node panics, or breaks the protocol or an invariant.
-    pub fn run_simulation(&self, defect: Option<Defect>) -> Result<Simulation> {
+    pub fn find_violations(&self, defect: Option<Defect>) -> Vec<Violation> {
         let options = SimulationOptions { seed: self.seed, is_traced: true, defect, ..Default::default() };
-        simulate_scenario(&self.scenario, &options)
+        let found = match simulate_scenario(&self.scenario, &options) {
+            Ok(simulation) => self.check_simulation(simulation),
+            Err(error) => vec![("node failed", format!("{error:#}"))],
+        };
+        found.into_iter().map(|(rule, example)| Violation { seed: self.seed, rule, example }).collect()
     }
 
-    pub fn find_violations(&self, defect: Option<Defect>) -> Vec<Violation> {
-        let to_violation = |(rule, example)| Violation { seed: self.seed, rule, example };
-        let simulation = match self.run_simulation(defect) {
-            Ok(simulation) => simulation,
-            Err(error) => return vec![to_violation(("invariant broken", format!("{error:#}")))],
-        };
-        let verdicts = &simulation.report.verdicts;
-        let promised = verdicts.promises.iter().filter(|(promise, _)| {
-            // The deadline ignores volume, so it presumes that a satellite has space for what it must relay.
-            **promise != Promise::TwoCycles || self.has_relay_capacity
+    fn check_simulation(&self, simulation: Simulation) -> Vec<(&'static str, String)> {
+        let mut found = convergence::list_divergences(&self.scenario, &simulation);
+        for (row, summary) in self.scenario.nodes.iter().zip(&simulation.nodes) {
+            let first = summary.invariant_violations.first();
+            found.extend(first.map(|(time_s, rule)| (*rule, format!("{} at time_s {time_s:.3}", row.name))));
+        }
+        let Verdicts { mut promises, consistency } = simulation.report.verdicts;
+        // Promise 5 is judged within the two limits that docs/guarantees.md states. Convergence has no such limits.
+        promises.remove(&Promise::TwoCycles);
+        let replication = self.has_relay_capacity.then(|| {
+            let mut relays = self.scenario.clone();
+            relays.contacts.retain(|contact| self.scenario.get_role(contact.node_a) != Role::Robot);
+            check_promise(&relays, &simulation.run, Promise::TwoCycles)
         });
-        let rules = promised.map(|(_, verdict)| verdict).chain([&verdicts.consistency]);
-        (rules.flat_map(|verdict| &verdict.violations))
-            .map(|(rule, violations)| (*rule, violations.examples[0].clone()))
-            .chain(convergence::list_divergences(&self.scenario, &simulation))
-            .map(to_violation)
-            .collect()
+        let rules =
+            promises.into_values().chain(replication).chain([consistency]).flat_map(|verdict| verdict.violations);
+        found.extend(rules.map(|(rule, mut violations)| (rule, violations.examples.remove(0))));
+        found
     }
 }
 

@@ -53,8 +53,8 @@ pub struct Simulation {
 
 /// Runs `scenario` on the current Rayon thread pool. The result does not depend on the pool's size.
 ///
-/// A broken promise is part of the report. An error means that a node panicked, or broke an invariant, the protocol or
-/// its contract with the driver.
+/// A broken promise is part of the report. An error means that a node panicked, or broke the protocol or its contract
+/// with the driver.
 pub fn simulate_scenario(scenario: &Scenario, options: &SimulationOptions) -> Result<Simulation> {
     simulate_with_progress(scenario, options, |_| {})
 }

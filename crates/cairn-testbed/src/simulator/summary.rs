@@ -25,6 +25,8 @@ pub struct NodeSummary {
     pub failed_write_count: u64,
     /// Transfers of a payload that was corrupt or not in the store.
     pub failed_read_count: u64,
+    /// The time and description of each violation of a custody invariant.
+    pub invariant_violations: Vec<(f64, &'static str)>,
     /// At the end of the run; `None` if the process was dead.
     pub status: Option<Status>,
     /// The observations that are whole and intact on its disk at the end.
@@ -62,6 +64,7 @@ fn summarize_nodes(nodes: &[&NodeSummary]) -> Value {
     json!({
         "sent_to": sent_to.collect::<Map<_, _>>(),
         "failed_write_count": sum(&|node| node.failed_write_count),
+        "invariant_violation_count": sum(&|node| node.invariant_violations.len() as u64),
         "failed_read_count": sum(&|node| node.failed_read_count),
         "custody_bytes": sum_status(&|status| status.custody_bytes),
         "cache_bytes": sum_status(&|status| status.cache_bytes),

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use anyhow::{Context, Result};
 use cairn_core::alias::AliasSet;
 use cairn_core::config::Defect;
 use cairn_core::driver::Event;
@@ -35,8 +34,8 @@ impl Host<'_> {
     }
 
     /// Applies `operation` to the store, and returns the event that reports it.
-    pub(super) fn complete_disk_operation(&mut self, operation: DiskOperation) -> Result<Event> {
-        Ok(match operation {
+    pub(super) fn complete_disk_operation(&mut self, operation: DiskOperation) -> Event {
+        match operation {
             DiskOperation::Put(item) => {
                 let (request, range) = (get_observation_index(&item).into(), 0..item.size_bytes);
                 let event = self.write_range(item, range, StorageClass::Custody, None);
@@ -47,17 +46,14 @@ impl Host<'_> {
             DiskOperation::Receive { item, class, arrival } => {
                 self.write_range(item, arrival.range.clone(), class, Some(arrival))
             }
-            DiskOperation::Commit(transaction) => {
-                self.commit_transaction(transaction)?;
-                Event::Committed { is_durable: true }
-            }
+            DiskOperation::Commit(transaction) => Event::Committed { is_durable: self.commit_transaction(transaction) },
             DiskOperation::Load(aliases) => Event::Loaded { items: self.store.load_items(&aliases) },
-        })
+        }
     }
 
     /// In a crash, each unsynced operation is lost, or reaches the disk unreported. A received range may also be torn,
     /// which leaves a prefix of whole chunks.
-    pub(super) fn interrupt_disk_operations(&mut self) -> Result<()> {
+    pub(super) fn interrupt_disk_operations(&mut self) {
         while let Some(mut operation) = self.disk_operations.pop_due(f64::INFINITY) {
             let mut is_lost = self.random.random_bool(0.5);
             if let DiskOperation::Receive { class, arrival, .. } = &mut operation
@@ -68,10 +64,9 @@ impl Host<'_> {
                 is_lost |= arrival.range.is_empty();
             }
             if !is_lost {
-                self.complete_disk_operation(operation)?;
+                self.complete_disk_operation(operation);
             }
         }
-        Ok(())
     }
 
     /// Reads the payload of `item`. Returns false, and reports it to the node, if it is corrupt.
@@ -121,15 +116,17 @@ impl Host<'_> {
         Event::Stored { item, range, is_complete: outcome.is_complete, class, sender }
     }
 
-    fn commit_transaction(&mut self, mut transaction: Transaction) -> Result<()> {
+    fn commit_transaction(&mut self, mut transaction: Transaction) -> bool {
         if !self.faults.has_crashes {
             // Only a restart reads them.
             transaction.entries.clear();
         }
-        let outcome =
-            self.store.commit_transaction(transaction).context("I4: a transaction deletes a payload in custody")?;
+        let Some(outcome) = self.store.commit_transaction(transaction) else {
+            self.record_violation("I4: a transaction would delete a payload in custody");
+            return false;
+        };
         for observation in outcome.moved_to_cache {
-            self.check_release(observation)?;
+            self.check_release(observation);
             self.recorder.record_class_change(self.now_s, observation, StorageClass::Cache);
         }
         for observation in outcome.moved_to_custody {
@@ -138,6 +135,6 @@ impl Host<'_> {
         for observation in outcome.deleted {
             self.recorder.record_deleted(self.now_s, observation);
         }
-        Ok(())
+        true
     }
 }

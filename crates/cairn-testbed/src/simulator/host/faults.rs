@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::Result;
 use cairn_core::Node;
 use cairn_core::fleet::{NodeId, Role};
 use rand::RngExt;
@@ -54,13 +53,13 @@ impl Host<'_> {
         self.faults.snapshots.insert(fault_index, self.store.clone());
     }
 
-    pub(super) fn start_fault(&mut self, fault_index: usize) -> Result<()> {
+    pub(super) fn start_fault(&mut self, fault_index: usize) {
         let fault = &self.environment.scenario.faults[fault_index];
         if is_crash(fault) {
             self.node = None;
             self.links.clear();
             self.abandon_puts();
-            self.interrupt_disk_operations()?;
+            self.interrupt_disk_operations();
             (self.faults.has_heard_peer, self.checked_receipts) = Default::default();
         }
         match fault.kind {
@@ -72,7 +71,6 @@ impl Host<'_> {
             _ => {}
         }
         self.apply_active_faults();
-        Ok(())
     }
 
     /// Sets the clock, and starts or resumes the process unless a fault stops it. Faults may overlap.

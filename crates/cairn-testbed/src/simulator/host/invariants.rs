@@ -1,32 +1,34 @@
-//! Custody invariants that no run file shows. They are checked against the disks in every run, which a violation ends.
+//! Custody invariants that no run file shows. They are checked against the disks throughout every run.
 
 use std::sync::atomic::Ordering;
 
-use anyhow::{Result, ensure};
 use cairn_core::fleet::Role;
 
 use super::Host;
 
 impl Host<'_> {
-    /// I2 and I7, for the receipts that the node has signed since the last call.
-    pub(super) fn check_receipts(&mut self) -> Result<()> {
+    /// Checks the receipts that the node has signed since the last call.
+    pub(super) fn check_receipts(&mut self) {
         for aliases in self.signer.take_receipts() {
-            ensure!(self.faults.has_heard_peer, "I7: a receipt was signed before any message from a peer");
+            if !self.faults.has_heard_peer {
+                self.record_violation("I7: a receipt was signed before any message from a peer");
+            }
             let added = aliases.difference(&self.checked_receipts);
-            let unsynced_count = added.len() - self.store.load_items(&added).len() as u64;
-            ensure!(unsynced_count == 0, "I2: a receipt lists {unsynced_count} payloads that are not synced");
+            if added.len() > self.store.load_items(&added).len() as u64 {
+                self.record_violation("I2: a receipt lists a payload that is not synced");
+            }
             self.checked_receipts.insert_all(&added);
         }
-        Ok(())
     }
 
-    /// I4, for an observation that has moved to the cache class.
-    pub(super) fn check_release(&self, observation: u32) -> Result<()> {
-        ensure!(
-            self.role != Role::Satellite
-                || self.environment.is_at_station[observation as usize].load(Ordering::Relaxed),
-            "I4: observation {observation} left custody before any station had synced a part of it"
-        );
-        Ok(())
+    /// Checks an observation that has moved to the cache class.
+    pub(super) fn check_release(&mut self, observation: u32) {
+        if self.role != Role::Station && !self.environment.is_at_station[observation as usize].load(Ordering::Relaxed) {
+            self.record_violation("I4: a payload left custody before any station had synced a part of it");
+        }
+    }
+
+    pub(super) fn record_violation(&mut self, description: &'static str) {
+        self.summary.invariant_violations.push((self.now_s, description));
     }
 }

@@ -186,7 +186,7 @@ impl<'a> Host<'a> {
         while let Some(event) = self.planned_events.pop_due(self.now_s) {
             match event {
                 PlannedEvent::Snapshot(index) => self.take_snapshot(index),
-                PlannedEvent::FaultStarted(index) => self.start_fault(index)?,
+                PlannedEvent::FaultStarted(index) => self.start_fault(index),
                 PlannedEvent::FaultsChanged => self.apply_active_faults(),
                 PlannedEvent::LinkOpened(connection) => self.open_link(connection),
                 PlannedEvent::LinkCut(connection) => self.cut_link(connection),
@@ -197,7 +197,7 @@ impl<'a> Host<'a> {
             return Ok(());
         }
         while let Some(operation) = self.disk_operations.pop_due(self.now_s) {
-            let event = self.complete_disk_operation(operation)?;
+            let event = self.complete_disk_operation(operation);
             self.pass_event(event);
         }
         while let Some((connection, input)) = self.link_inputs.pop_due(self.now_s) {
@@ -208,7 +208,7 @@ impl<'a> Host<'a> {
             self.pass_event(Event::Tick);
             self.schedule_tick();
         }
-        self.check_receipts()?;
+        self.check_receipts();
         let mut actions = std::mem::take(&mut self.actions);
         while std::mem::take(&mut self.needs_poll)
             && let Some(node) = &mut self.node
