@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use geo::CoordsIter;
 use indicatif::DecimalBytes;
 use tempfile::TempDir;
 
@@ -17,6 +18,10 @@ const TEMPORARY_PREFIX: &str = "cairn-cluster-";
 const TEMPORARY_MARKER_FILE: &str = "temporary";
 /// A bundle, an empty index and its log.
 const NODE_OVERHEAD_BYTES: f64 = 1e6;
+/// The store preallocates a little of its quota, up to this size.
+const MAX_PREALLOCATED_BYTES: f64 = 4.2e6;
+/// Each node keeps the manifest's areas in its index and in the index's log.
+const AREA_VERTEX_BYTES: usize = 16;
 /// An index row and event log lines.
 const COPY_OVERHEAD_BYTES: u64 = 1024;
 
@@ -124,11 +129,15 @@ pub(super) fn estimate_disk_bytes(scenario: &Scenario, settings: &RunSettings) -
             input_bytes[contact.get_peer(sender).index()] += bytes_per_s * open_s;
         }
     }
+    let manifest_bytes: usize =
+        scenario.areas.iter().map(|area| area.geometry.coords_count() * AREA_VERTEX_BYTES).sum();
     let snapshots = scenario.faults.iter().filter(|fault| matches!(fault.kind, FaultKind::Rollback { .. }));
     let store_sizes = scenario.iter_nodes().chain(snapshots.map(|fault| fault.node)).map(|node| {
         let quota_bytes = scenario.nodes[node.index()].storage_bytes as f64 * settings.payload_scale;
         let share = (input_bytes[node.index()] / payload_bytes.max(1) as f64).min(1.0);
-        NODE_OVERHEAD_BYTES + quota_bytes.min(share * allocated_bytes as f64)
+        let empty_bytes =
+            NODE_OVERHEAD_BYTES + manifest_bytes as f64 + MAX_PREALLOCATED_BYTES.min(quota_bytes / 1000.0);
+        empty_bytes + quota_bytes.min(share * allocated_bytes as f64)
     });
     store_sizes.sum::<f64>() as u64
 }

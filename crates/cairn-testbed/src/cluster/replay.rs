@@ -238,7 +238,8 @@ fn replay_node(
     client_log: &ClientLog,
 ) -> Result<()> {
     let cluster = index.cluster;
-    let unanswered_puts = client_log.puts.iter().filter(|(_, status)| *status == PutStatus::Unknown);
+    let sent_puts =
+        client_log.puts.iter().filter(|(_, status)| matches!(status, PutStatus::Accepted | PutStatus::Unknown));
     let mut replay = NodeReplay {
         index,
         node: node.get_id(),
@@ -246,7 +247,7 @@ fn replay_node(
         exit_times_s: node.list_exit_times_us().into_iter().map(|real_us| cluster.to_time_s(real_us)).collect(),
         future_transfers: &index.transfers[node.get_id().index()],
         latest_transfers: Default::default(),
-        pending_writes: unanswered_puts.map(|(observation, _)| (*observation, PendingWrite::Put)).collect(),
+        pending_writes: sent_puts.map(|(observation, _)| (*observation, PendingWrite::Put)).collect(),
         custody_times_s: Default::default(),
     };
     for line in events {
