@@ -1,0 +1,52 @@
+# What a query lists, and how fast
+
+## Which observations are "best"
+
+Plain greedy selection by marginal value has a flaw as an answer. An older scan of three cells (0.5 each) is picked
+before three fresh one-cell scans (1.0 each), which then supersede it in every cell. The robot would read a payload
+that adds nothing to the final answer.
+
+| Option | Full answer | With `limit` 2 in that example |
+| --- | --- | --- |
+| Greedy over all candidates | Lists the superseded scan | Value 2.0, all three cells covered |
+| Greedy over the per-cell maxima only | Every entry is needed | Value 2.0, one cell uncovered; with `limit` 1, 1.0 against 1.5 |
+| **The maxima if they all fit the limits, else all candidates** | Every entry is needed | As the first |
+
+A property test checks the third against the definition of value: each `value` is the exact marginal, `truncated` is
+true exactly when value was lost, and no entry of a full answer can be removed.
+
+Decay underflows to zero after 1,074 half-lives, 537 days for a kind with a 12-hour half-life. The only observation of
+a cell would then vanish from answers and coverage, so the value per cell has the smallest normal float as its floor.
+
+## Polygons
+
+Size is checked before tiling and before the self-intersection sweep: the area on an equal-area projection, and the
+boundary length. Area alone is not enough, because the tiler traces the boundary, and a sliver 90° long has almost no
+area. A bounding box would refuse long diagonal valleys. The largest of the 322 Arctic Alaska watersheds has 332,849
+cells, so the limit is a million. All 322 are accepted, and for every eighth we compared the cell count with that of
+the Python `h3` package: all 41 agree. Sent as `geometry` to a nearly empty node, the median query took 15 ms and the
+largest 94 ms. Named areas are tiled once.
+
+## Latency
+
+The targets are a p99 of 5 ms for a valley and 100 ms for a watershed. Simulated answers on the `small` workload list
+160 observations at the median and 1,062 at p99. A listed observation is several hundred bytes of JSON, so large answers
+are bound by reading and encoding headers: in a profile of the valley rows, ranking took under 3% of the samples.
+
+The first version built whole vectors of index rows, envelopes and features, and then one growing JSON buffer.
+Zeroing fresh pages took 20% of the samples, and copying 5%. The second reads 128 headers at a time in alias order,
+encodes each at once, and concatenates them as it sends. Three alternating runs, p50 in ms:
+
+| Listed | First | Second |
+| --- | --- | --- |
+| 283 | 7.44, 1.95, 1.34 | 1.86, 1.16, 1.41 |
+| 1,856 | 14.14, 9.29, 8.42 | 11.26, 7.33, 10.67 |
+
+The machine's load average was 70 to 116 on 32 cores, and these runs show no gain beyond the noise. For about 26,000
+listed, one run of each, minutes apart, gave 294 ms and 130 ms. The second version stays because it holds only the
+encoded features in memory.
+
+The valley target is not met in these runs: p99 was at least 7 ms with 283 listed. At 4 to 5 µs per listed observation,
+even the median passes 5 ms near 1,200 listed, and 100 ms near 20,000. After page zeroing and copying, SQLite's
+lookups led the profile. A cache of encoded features was rejected untried: it would speed up the benchmark's
+repeated query, but a robot asks once per entry.
