@@ -12,6 +12,7 @@ pub mod fleet;
 pub mod frame;
 pub mod geometry;
 pub mod grid;
+pub mod inspection;
 pub mod item;
 pub mod message;
 pub mod observation;

@@ -111,8 +111,9 @@ impl<'a> CoverageIndex<'a> {
         for disc in candidates {
             let start = coverage.cells.len();
             let position = scenario.observations[disc.index as usize].position;
-            coverage.cells.extend(cell_indexes.get(&Cell::from_position(position, resolution)));
-            coverage.cells.extend(centres.iter_overlapping(disc.centre, disc.chord).map(|cell| cell.index));
+            let centre_cell = cell_indexes.get(&Cell::from_position(position, resolution)).copied();
+            let cells = centres.iter_overlapping(disc.centre, disc.chord).map(|cell| cell.index);
+            coverage.cells.extend(cells.filter(|cell| Some(*cell) != centre_cell).chain(centre_cell));
             if coverage.cells.len() > start {
                 coverage.observations.push((disc.index, start..coverage.cells.len()));
             }

@@ -134,8 +134,8 @@ impl Run {
             NameIndex::new("the scenario's nodes.csv", scenario.nodes.iter().map(|node| node.name.as_str()));
         let reader = RunReader { scenario, directory, node_names };
         let has_table = |name| find_table(directory, name).exists();
-        let settings =
-            RunSettings { is_traced: has_table("transfers"), ..read_settings(&directory.join(REPORT_FILE))? };
+        let StoredReport { settings, analysis } = read_report(directory)?;
+        let settings = RunSettings { is_traced: has_table("transfers"), ..settings };
         Ok(Self {
             answers: reader.read_answers()?,
             outcomes: reader.read_outcomes()?,
@@ -143,6 +143,7 @@ impl Run {
             transfers: settings.is_traced.then(|| reader.read_transfers()).transpose()?,
             evidence: (has_table("copies") || has_table("mismatches")).then(|| reader.read_evidence()).transpose()?,
             settings,
+            analysis,
         })
     }
 }
@@ -162,8 +163,18 @@ fn write_evidence(scenario: &Scenario, evidence: &Evidence, directory: &Path) ->
     })
 }
 
-fn read_settings(path: &Path) -> Result<RunSettings> {
-    serde_json::from_str(&read_text(path)?).with_context(|| path.display().to_string())
+/// The parts of `report.json` that cannot be recomputed from the other files.
+#[derive(Deserialize)]
+struct StoredReport {
+    #[serde(flatten)]
+    settings: RunSettings,
+    analysis: Option<Analysis>,
+}
+
+/// Parses the `report.json` of the run in `directory`.
+pub fn read_report<T: serde::de::DeserializeOwned>(directory: &Path) -> Result<T> {
+    let path = directory.join(REPORT_FILE);
+    serde_json::from_str(&read_text(&path)?).with_context(|| path.display().to_string())
 }
 
 /// An empty field is [`Time::NEVER`].

@@ -31,6 +31,11 @@ impl Gauge {
         totals.for_each(|total| *total = total.saturating_add_unsigned(bytes));
     }
 
+    pub fn find_first_above(&self, limit_bytes: u64) -> Time {
+        let interval = self.totals.iter().position(|total| *total as u64 > limit_bytes);
+        interval.map_or(Time::NEVER, |interval| Time(interval as u32 * INTERVAL_MS))
+    }
+
     pub fn get_peak_bytes(&self, period_s: Range<f64>) -> u64 {
         let [first, last] = [period_s.start, period_s.end].map(|time_s| to_interval(Time::from_seconds(time_s)));
         self.totals.iter().take(last + 1).skip(first).max().map_or(0, |bytes| *bytes as u64)

@@ -9,6 +9,7 @@ use std::ops::Range;
 use cairn_core::Timestamp;
 use cairn_core::driver::{Transfer, TransferClass};
 use cairn_core::fleet::{NodeId, Role};
+use cairn_core::grid::Region;
 use cairn_core::item::ByteRange;
 use cairn_core::storage::StorageClass;
 use roaring::RoaringBitmap;
@@ -117,6 +118,16 @@ pub(super) struct Traffic {
     pub first_payload_s: Option<f64>,
 }
 
+/// An [`Arrival`] at a robot, or from a station at a satellite other than for replication, in 16 bytes.
+#[derive(Clone, Copy)]
+pub(super) struct Delivery {
+    pub sender: NodeId,
+    pub receiver: NodeId,
+    pub observation: u32,
+    pub started: Time,
+    pub size_bytes: u32,
+}
+
 /// What the departures on one contact show.
 #[derive(Default)]
 pub(super) struct SendOrder {
@@ -141,6 +152,11 @@ pub struct NodeRecorder {
     pub(super) mismatches: Vec<Mismatch>,
     pub(super) downtime: Vec<Range<f64>>,
     pub(super) final_contents: Option<RoaringBitmap>,
+    pub(super) deliveries: Vec<Delivery>,
+    /// By visit of this robot: the time of each forecast, and the share of its probability that the visit's area had.
+    pub(super) forecasts: FxHashMap<u32, Vec<(Time, f32)>>,
+    /// By contact and sender: the receiver, for the directions whose arrivals are deliveries.
+    delivery_receivers: FxHashMap<(u32, NodeId), NodeId>,
     /// When a `clock_skew` fault steps this node's clock.
     clock_steps_s: Vec<f64>,
 }
@@ -149,6 +165,14 @@ impl NodeRecorder {
     pub fn new(scenario: &Scenario, settings: &RunSettings, node: NodeId) -> Self {
         let role = scenario.get_role(node);
         let own_contacts = (0..).zip(&scenario.contacts).filter(|(_, contact)| contact.has_node(node));
+        let directions = own_contacts.clone().flat_map(|(index, contact)| {
+            [contact.node_a, contact.node_b].map(|sender| ((index, sender), contact.get_peer(sender)))
+        });
+        let delivery_receivers = directions.filter(|((_, sender), receiver)| {
+            let roles = (scenario.get_role(*sender), scenario.get_role(*receiver));
+            matches!(roles, (_, Role::Robot) | (Role::Station, Role::Satellite))
+        });
+        let own_visits = (0..).zip(&scenario.visits).filter(|(_, visit)| visit.robot == node);
         let send_orders = own_contacts.map(|(index, contact)| {
             let roles = (role, scenario.get_role(contact.get_peer(node)));
             let is_forwarding = matches!(roles, (Role::Robot, _) | (Role::Satellite, Role::Station));
@@ -166,6 +190,9 @@ impl NodeRecorder {
             mismatches: Vec::new(),
             downtime: Vec::new(),
             final_contents: None,
+            deliveries: Vec::new(),
+            forecasts: own_visits.map(|(index, _)| (index, Vec::new())).collect(),
+            delivery_receivers: delivery_receivers.collect(),
             clock_steps_s: skews.flat_map(|fault| [fault.start_s, fault.get_period().end]).collect(),
         }
     }
@@ -242,6 +269,13 @@ impl NodeRecorder {
             duplicate_payload_bytes: arrival.duplicate_bytes.into(),
             first_payload_s: Some(arrival.start_s),
         });
+        let Arrival { contact, sender, observation, class, .. } = arrival;
+        if class != TransferClass::Replication
+            && let Some(&receiver) = self.delivery_receivers.get(&(contact, sender))
+        {
+            let (started, size_bytes) = (Time::from_seconds(arrival.start_s), arrival.range.len() as u32);
+            self.deliveries.push(Delivery { sender, receiver, observation, started, size_bytes });
+        }
         if let Some(arrivals) = &mut self.arrivals {
             arrivals.push(arrival);
         }
@@ -256,6 +290,22 @@ impl NodeRecorder {
     /// Adds to the bytes that `sender` put on the link, packet headers included, at either end.
     pub fn record_wire_bytes(&mut self, contact: u32, sender: NodeId, wire_bytes: u64) {
         self.traffic.entry((contact, sender)).or_default().wire_bytes += wire_bytes;
+    }
+
+    /// Records the region and probability of each target of a forecast that this robot published, in time order.
+    /// Optional: without it, only a declared intent counts as predicted demand.
+    pub fn record_forecast(&mut self, scenario: &Scenario, time_s: f64, targets: &[(Region, f32)]) {
+        let total_probability = targets.iter().map(|(_, probability)| probability).sum::<f32>().max(f32::MIN_POSITIVE);
+        for (visit, shares) in &mut self.forecasts {
+            let visit = &scenario.visits[*visit as usize];
+            if visit.entry_s >= Some(time_s.max(scenario.settings.warmup_s)) {
+                let area = scenario.areas[visit.area].get_region();
+                let half_count = area.count_cells() / 2;
+                let covering = targets.iter().filter(|(region, _)| count_shared_cells(area, region) > half_count);
+                let probability: f32 = covering.map(|(_, probability)| probability).sum();
+                shares.push((Time::from_seconds(time_s), probability / total_probability));
+            }
+        }
     }
 
     /// Records the answer to an entry's query. A query that failed has none.
@@ -284,6 +334,11 @@ impl NodeRecorder {
         let observation_and_kind = observation << 4 | kind as u32;
         self.events.push(StoreEvent { observation_and_kind, time: Time::from_seconds(time_s) });
     }
+}
+
+fn count_shared_cells(left: &Region, right: &Region) -> usize {
+    let masks = left.tiles.iter().filter_map(|(tile, mask)| Some(mask.0.iter().zip(&right.tiles.get(tile)?.0)));
+    masks.flatten().map(|(left, right)| (left & right).count_ones() as usize).sum()
 }
 
 impl Traffic {

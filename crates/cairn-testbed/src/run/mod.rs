@@ -2,7 +2,9 @@
 //!
 //! A driver records facts in a [`History`], which reduces them to a [`Run`], from which a [`Report`] is computed.
 
+mod analysis;
 mod coverage;
+mod entry;
 mod files;
 mod gauge;
 mod history;
@@ -18,7 +20,8 @@ use std::ops::Range;
 use cairn_core::fleet::NodeId;
 use serde::{Deserialize, Serialize};
 
-pub use files::check_output_directory;
+pub use analysis::{Analysis, Cause, NoticeGroup, RecallAnalysis, StoreFill};
+pub use files::{check_output_directory, read_report};
 pub use history::{Arrival, Departure, History, NodeRecorder};
 pub use report::Report;
 
@@ -37,6 +40,8 @@ pub struct Run {
     pub transfers: Option<Vec<Arrival>>,
     /// `None` for a run directory that has only the required files.
     pub evidence: Option<Evidence>,
+    /// `None` for a run directory whose report has none.
+    pub analysis: Option<Analysis>,
 }
 
 impl Run {

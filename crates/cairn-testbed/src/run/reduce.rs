@@ -48,9 +48,12 @@ impl History {
         let mut links: Vec<_> = recorders.par_iter().with_max_len(1).flat_map_iter(compute_links).collect();
         links.sort_by_key(|link| (link.contact, link.sender != scenario.contacts[link.contact as usize].node_a));
         drop(ready_times);
-        let copies = select_copies(scenario, &availability, &outcomes, timelines);
-        let transfers = settings.is_traced.then(|| merge_arrivals(scenario, &settings, recorders));
-        Run { settings, answers, outcomes, links, transfers, evidence: Some(Evidence { copies, mismatches, downtime }) }
+        let mut run = Run { settings, answers, outcomes, links, transfers: None, evidence: None, analysis: None };
+        run.analysis = Some(Analysis::compute(scenario, &run, &availability, &recorders, &timelines));
+        let copies = select_copies(scenario, &availability, &run.outcomes, timelines);
+        run.evidence = Some(Evidence { copies, mismatches, downtime });
+        run.transfers = run.settings.is_traced.then(|| merge_arrivals(scenario, &run.settings, recorders));
+        run
     }
 }
 

@@ -5,7 +5,7 @@ use std::fmt;
 use serde_json::{Map, Value, json};
 
 use super::recall::{EntryScore, score_entries};
-use super::{LinkRow, PutStatus, Run, Time};
+use super::{Analysis, LinkRow, PutStatus, Run, Time};
 use crate::check::{Verdicts, check_run};
 use crate::scenario::Scenario;
 
@@ -15,6 +15,7 @@ pub struct Report {
     /// An undefined or infinite figure is null. A driver may add figures of its own.
     pub figures: Map<String, Value>,
     pub verdicts: Verdicts,
+    pub analysis: Option<Analysis>,
 }
 
 impl Report {
@@ -33,7 +34,7 @@ impl Report {
         for mut part in [json!(run.settings), general, recall, archive, summarize_links(scenario, run)] {
             figures.append(part.as_object_mut().expect("each part is a JSON object"));
         }
-        Self { figures, verdicts }
+        Self { figures, verdicts, analysis: run.analysis.clone() }
     }
 
     pub fn get_figure(&self, key: &str) -> Option<f64> {
@@ -46,7 +47,8 @@ impl Report {
     }
 
     pub fn to_json(&self) -> Value {
-        Value::Object(self.figures.clone().into_iter().chain(self.verdicts.to_json()).collect())
+        let analysis = ("analysis".to_owned(), json!(self.analysis));
+        Value::Object(self.figures.clone().into_iter().chain(self.verdicts.to_json()).chain([analysis]).collect())
     }
 }
 
@@ -103,6 +105,7 @@ impl fmt::Display for Report {
         for (title, figures) in lines {
             writeln!(formatter, "{title:<15}{}", figures.iter().map(format_figure).collect::<Vec<_>>().join(", "))?;
         }
+        self.analysis.iter().try_for_each(|analysis| analysis.fmt(formatter))?;
         self.verdicts.fmt(formatter)
     }
 }
@@ -115,7 +118,7 @@ fn compute_quantile(values: &mut [f64], quantile: f64, round_index: fn(f64) -> f
     (*value * 1e6).round() / 1e6
 }
 
-fn compute_mean(values: impl Iterator<Item = f64>) -> f64 {
+pub(super) fn compute_mean(values: impl Iterator<Item = f64>) -> f64 {
     let (sum, count) = values.fold((0.0, 0.0), |(sum, count), value| (sum + value, count + 1.0));
     sum / count
 }
@@ -163,7 +166,12 @@ fn summarize_archive(scenario: &Scenario, run: &Run) -> Value {
             replication_latencies_s.push(outcome.replicated.to_seconds() - saved_s);
         }
     }
+    save_latencies_s.sort_unstable_by(f64::total_cmp);
+    let get_percentile =
+        |percent: usize| save_latencies_s.get((save_latencies_s.len().checked_sub(1)? * percent).div_ceil(100));
+    let percentiles_s: Vec<f64> = (0..100_usize).filter_map(get_percentile).copied().collect();
     json!({
+        "save_latency_percentiles_s": percentiles_s,
         "observation_count": run.outcomes.len(),
         "refused_count": run.outcomes.iter().filter(|outcome| outcome.status == PutStatus::Refused).count(),
         "saved_count": run.outcomes.iter().filter(|outcome| outcome.saved != Time::NEVER).count(),

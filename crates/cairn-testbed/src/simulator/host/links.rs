@@ -5,8 +5,9 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use cairn_core::driver::{Event, MAX_MESSAGE_BYTES, Transfer};
-use cairn_core::fleet::NodeId;
+use cairn_core::fleet::{NodeId, Role};
 use cairn_core::frame::{get_frame_bytes, validate_range};
+use cairn_core::inspection::decode_forecast;
 use cairn_core::item::Item;
 use cairn_core::observation::{DEFAULT_MEDIA_TYPE, get_header_bytes};
 use cairn_core::storage::StorageClass;
@@ -149,6 +150,11 @@ impl<'a> Host<'a> {
 
     pub(super) fn send_message(&mut self, peer: NodeId, bytes: Bytes) -> Result<()> {
         ensure!(bytes.len() <= MAX_MESSAGE_BYTES, "a message of {} bytes exceeds {MAX_MESSAGE_BYTES}", bytes.len());
+        if self.role == Role::Robot
+            && let Some(targets) = decode_forecast(self.id, &bytes)
+        {
+            self.recorder.record_forecast(self.environment.scenario, self.now_s, &targets);
+        }
         let stream_bytes = MESSAGE_PREFIX_BYTES + bytes.len();
         match &mut self.message_batch {
             Some(batch) if batch.receiver == peer && batch.stream_bytes + stream_bytes <= MAX_MESSAGE_BATCH_BYTES => {

@@ -1,0 +1,25 @@
+//! Reading a robot's forecast from its outgoing messages, for the analysis of a run. No decision depends on it.
+
+use bytes::Bytes;
+use prost::Message as _;
+
+use crate::fleet::NodeId;
+use crate::grid::Region;
+use crate::message::Message;
+use crate::record::{Record, RecordKind, SIGNATURE_BYTES};
+use crate::record_body::{Demand, EncodedTile, Forecast};
+
+/// Returns each target's region and probability if `message` is a demand record of `robot`.
+pub fn decode_forecast(robot: NodeId, message: &Bytes) -> Option<Vec<(Region, f32)>> {
+    // Most messages are too short for a record, and need not be parsed.
+    if message.len() <= SIGNATURE_BYTES {
+        return None;
+    }
+    let Message::Record(bytes) = Message::parse(message.clone()).ok()?? else { return None };
+    let record = Record::parse(bytes)
+        .ok()
+        .filter(|record| record.key.kind == RecordKind::DEMAND && record.key.author == robot)?;
+    let forecast = Forecast::decode(Demand::decode(record.body()).ok()?.forecast).ok()?;
+    let to_region = |tiles: &[EncodedTile]| Region { tiles: tiles.iter().map(EncodedTile::to_mask).collect() };
+    Some(forecast.targets.iter().map(|target| (to_region(&target.tiles), target.probability)).collect())
+}
