@@ -85,6 +85,7 @@ impl LinkBudget {
             remaining_bytes: self.get_remaining_bytes(now),
             max_transfer_bytes: (self.duration_ms as f64 * self.measured_rate.unwrap_or(self.published_rate) / 8.0)
                 as u64,
+            max_spare_bytes: (self.duration_ms as f64 * self.get_rate() / 2.0) as u64,
         }
     }
 

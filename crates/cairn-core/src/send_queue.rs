@@ -68,6 +68,8 @@ pub struct LinkLimits {
     pub remaining_bytes: u64,
     /// Longer transfers are split into ranges.
     pub max_transfer_bytes: u64,
+    /// The same for spare transfers, which never win a larger share of a half-duplex link.
+    pub max_spare_bytes: u64,
 }
 
 #[derive(Default)]
@@ -85,6 +87,8 @@ pub struct SendQueue {
     /// After `NoSpace`: from this class down, only payloads up to this size are offered.
     space_limit: Option<(TransferClass, u64)>,
     offer_entry_limit: usize,
+    /// Consecutive replies that granted nothing. Each doubles the window, so that declined items soon give way.
+    declined_offer_count: u32,
     /// Grants that will not be used, of which the receiver has not been told.
     pub cancelled: AliasSet,
 }
@@ -186,7 +190,7 @@ impl SendQueue {
         }
         self.offer_entry_limit = (self.offer_entry_limit * 2).clamp(FIRST_OFFER_ENTRY_COUNT, MAX_OFFER_ENTRY_COUNT);
         let mut batch = Vec::new();
-        while ahead_bytes <= limits.window_bytes && batch.len() < self.offer_entry_limit {
+        while ahead_bytes >> self.declined_offer_count <= limits.window_bytes && batch.len() < self.offer_entry_limit {
             let Some(ranked) = self.waiting.pop() else { break };
             let (link_bytes, transfer) = (ranked.get_link_bytes(), &ranked.transfer);
             self.waiting_bytes -= link_bytes;
@@ -197,6 +201,10 @@ impl SendQueue {
                 self.deferred.push(ranked);
             } else if link_bytes > limits.max_transfer_bytes.max(get_link_bytes(CHUNK_BYTES)) {
                 self.push_split(transfer, limits.max_transfer_bytes / 4);
+            } else if transfer.class == TransferClass::Spare
+                && link_bytes > get_link_bytes(CHUNK_BYTES).max(limits.max_spare_bytes)
+            {
+                self.push_split(transfer, limits.max_spare_bytes / 2);
             } else if link_bytes > limits.remaining_bytes {
                 self.overflow.push(ranked);
             } else {
@@ -222,6 +230,7 @@ impl SendQueue {
         let batch = self.offered.pop_front().filter(|batch| batch.len() == reply.verdicts.len());
         let batch = batch.ok_or(ProtocolError::UnexpectedReply(reply.verdicts.len()))?;
         let (mut held, mut ranges) = (Vec::new(), reply.ranges.iter().peekable());
+        let previous_grant_count = self.granted.len();
         for ((index, ranked), verdict) in (0..).zip(batch).zip(&reply.verdicts) {
             match Verdict::try_from(*verdict).unwrap_or_default() {
                 Verdict::Granted => self.granted.push(ranked),
@@ -243,6 +252,8 @@ impl SendQueue {
                 }
             }
         }
+        let has_new_grant = self.granted.len() > previous_grant_count;
+        self.declined_offer_count = if has_new_grant { 0 } else { (self.declined_offer_count + 1).min(10) };
         Ok(held)
     }
 

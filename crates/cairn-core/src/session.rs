@@ -41,6 +41,9 @@ pub struct Session {
     /// The peer's offers that wait for an eviction to become durable.
     pub pending_offers: VecDeque<Offer>,
     pub pending_acknowledgements: Vec<OfferEntry>,
+    pub has_granted: bool,
+    /// When the peer first offered an item that another transfer was bringing.
+    pub first_busy_at: Option<Timestamp>,
 
     /// What the peer is known to hold or has been sent. Not kept between stations.
     pub peer_holdings: AliasSet,
@@ -98,6 +101,8 @@ impl Session {
             has_sent_payload: false,
             pending_offers: VecDeque::new(),
             pending_acknowledgements: Vec::new(),
+            has_granted: false,
+            first_busy_at: None,
             peer_holdings: AliasSet::new(),
             inventory_sent_at: now,
             is_nearer_ground: false,

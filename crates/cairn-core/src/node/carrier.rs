@@ -130,6 +130,11 @@ impl Node {
         let partials = &self.holdings.partials;
         let queued = if partials.is_empty() { AliasSet::new() } else { session.queue.collect_aliases() };
         for partial in partials.values().filter(|partial| !queued.contains(partial.item.alias)) {
+            let class = match session.peer_role {
+                _ if self.role == Role::Station || self.holdings.custody.contains(partial.item.alias) => class,
+                Role::Station => TransferClass::Replication,
+                _ => continue,
+            };
             let score = compute_archive_score(&self.config, &partial.item, None, self.now);
             for range in list_byte_ranges(&partial.chunks, partial.item.size_bytes) {
                 session

@@ -6,6 +6,7 @@ use prost::Message as _;
 
 use super::Node;
 use super::persistence::EntryKey;
+use super::receipts::AUDIT_CYCLES;
 use crate::Timestamp;
 use crate::alias::{Alias, AliasSet, StreamId};
 use crate::config::Defect;
@@ -50,13 +51,13 @@ impl Node {
 
     /// Notes that a peer has sent this robot an observation.
     pub(super) fn review_delivery(&mut self, alias: Alias) {
-        if alias.stream.source() != self.config.id && self.has_station_restarted_within(4 * RECEIPT_TRIP_CYCLES) {
+        if alias.stream.source() != self.config.id && self.has_station_restarted_within(AUDIT_CYCLES) {
             self.custody.unreceipted.insert(alias);
         }
         self.review_custody(alias.stream);
     }
 
-    fn has_station_restarted_within(&self, cycle_count: i64) -> bool {
+    pub(super) fn has_station_restarted_within(&self, cycle_count: i64) -> bool {
         let duration_ms = cycle_count * self.get_cycle_ms();
         self.custody.station_restarted_at.is_some_and(|time| !has_elapsed(self.now, time, duration_ms))
     }

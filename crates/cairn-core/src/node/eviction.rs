@@ -23,7 +23,7 @@ use crate::storage::{StorageClass, get_footprint_bytes};
 use crate::timer::{Timer, has_elapsed};
 
 const PIN_MS: i64 = 120_000;
-/// A partial payload written this recently may have further writes in progress.
+/// A partial payload written this recently may get further ranges, so only custody displaces it.
 const PARTIAL_IDLE_MS: i64 = 60_000;
 /// Each eviction ranks the whole cache, so it frees this fraction of the capacity beyond what is needed.
 const BATCH_DIVISOR: u64 = 32;
@@ -177,6 +177,7 @@ impl Node {
 
     /// Returns the payloads that may make way for `class`, first to go first.
     fn rank_victims(&mut self, class: StorageClass) -> Vec<Arc<Item>> {
+        self.eviction.rotate_protection(self.now, self.config.fleet.cycle_ms);
         let cache = if self.role == Role::Station {
             AliasSet::new()
         } else {
@@ -209,7 +210,7 @@ impl Node {
         }
         for (alias, partial) in &self.holdings.partials {
             let is_idle = self.holdings.get_reservation(*alias).is_none()
-                && has_elapsed(self.now, partial.written_at, PARTIAL_IDLE_MS);
+                && (class == StorageClass::Custody || has_elapsed(self.now, partial.written_at, PARTIAL_IDLE_MS));
             if is_idle && !self.holdings.custody.contains(*alias) {
                 victims.push((0.0, &partial.item));
             }
@@ -217,10 +218,13 @@ impl Node {
         let mut ranked: Vec<_> = victims
             .into_iter()
             .map(|(score, item)| {
-                ((self.eviction.get_tier(item.alias, self.now), score.to_bits(), item.effective_at), item)
+                let min_tier =
+                    if self.carrier.undelivered.contains(item.alias) { Tier::Relayed } else { Tier::Unreserved };
+                ((self.eviction.get_tier(item.alias, self.now).max(min_tier), score.to_bits(), item.effective_at), item)
             })
             .collect();
-        ranked.retain(|((tier, ..), _)| class == StorageClass::Custody || *tier < Tier::Pinned);
+        // If relayed items displaced each other, the first ones of every load would never arrive.
+        ranked.retain(|((tier, ..), _)| class == StorageClass::Custody || *tier < Tier::Relayed);
         ranked.sort_by_key(|(rank, _)| *rank);
         ranked.into_iter().map(|(_, item)| item.clone()).collect()
     }

@@ -9,6 +9,7 @@ use prost::Message as _;
 
 use super::Node;
 use super::persistence::EntryKey;
+use super::receipts::AUDIT_CYCLES;
 use crate::Timestamp;
 use crate::alias::StreamId;
 use crate::driver::{Action, RequestError, RequestId};
@@ -226,6 +227,8 @@ impl Node {
             match key.kind {
                 RecordKind::INCARNATIONS | RecordKind::OPERATOR => true,
                 RecordKind::RECEIPT if key.author == session.peer => true,
+                // A robot may hold the only receipt that shows a restarted station what it has lost.
+                RecordKind::RECEIPT if self.role == Role::Robot => self.has_station_restarted_within(AUDIT_CYCLES / 2),
                 _ if self.role == Role::Robot => key.author == self.config.id,
                 _ => {
                     session.peer_role == Role::Satellite

@@ -16,6 +16,8 @@ use crate::timer::{Timer, has_elapsed};
 /// After a start, a station with a planned terrestrial link waits this long for it before it compares with other peers.
 const STATION_PEER_TIMEOUT_MS: i64 = 120_000;
 const MAX_SIGNING_PERIOD_MS: i64 = 120_000;
+/// For this long after a station restarts, the fleet looks for receipts that its disk cannot back.
+pub const AUDIT_CYCLES: i64 = 16;
 
 #[derive(Default)]
 pub struct ReceiptIssuer {
@@ -47,7 +49,9 @@ impl Node {
 
     /// Returns whether this station still fetches superseded receipts in its own name, to check that it can back them.
     pub(super) fn is_auditing_claims(&self) -> bool {
-        !self.receipts.has_compared || !has_elapsed(self.now, self.started_at, 2 * self.get_cycle_ms())
+        let has_earlier_incarnation = self.receipts.incarnations.valid.len() > 1;
+        !self.receipts.has_compared
+            || (has_earlier_incarnation && !has_elapsed(self.now, self.started_at, AUDIT_CYCLES * self.get_cycle_ms()))
     }
 
     /// Starts a new incarnation, and checks the restored receipts against the restored payloads.

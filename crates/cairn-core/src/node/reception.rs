@@ -1,6 +1,6 @@
 //! Granting space to puts and offers, and taking in what the store has made durable.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use super::Node;
@@ -18,6 +18,7 @@ use crate::timer::has_elapsed;
 
 /// A grant keeps other transfers of its item away for this long, so a stalled sender cannot block the item.
 const GRANT_EXCLUSION_MS: i64 = 180_000;
+const RACE_DELAY_MS: i64 = 3000;
 const GRANT_TIMEOUT_MS: i64 = 3_600_000;
 
 #[derive(Default)]
@@ -40,9 +41,15 @@ impl Node {
     pub(super) fn resume_admissions(&mut self) {
         self.answer_puts();
         let waiting = self.sessions.values().filter(|session| !session.pending_offers.is_empty());
-        for peer in waiting.map(|session| session.peer).collect::<Vec<_>>() {
+        let waiting: BTreeSet<_> = waiting.map(|session| (!self.has_custody_offer(session), session.peer)).collect();
+        for (_, peer) in waiting {
             self.with_session(peer, Self::answer_offers);
         }
+    }
+
+    fn has_custody_offer(&self, session: &Session) -> bool {
+        let mut first_entries = session.pending_offers.iter().filter_map(|offer| offer.entries.first());
+        first_entries.any(|entry| entry.get_class().get_storage_class(self.role) == StorageClass::Custody)
     }
 
     fn answer_puts(&mut self) {
@@ -70,6 +77,10 @@ impl Node {
     }
 
     pub(super) fn answer_offers(&mut self, session: &mut Session) {
+        // Cache must not take the space that an eviction is freeing for custody.
+        if !self.has_custody_offer(session) && self.sessions.values().any(|other| self.has_custody_offer(other)) {
+            return;
+        }
         while let Some(offer) = session.pending_offers.pop_front() {
             if self.make_space_for_offer(&offer.entries) {
                 return session.pending_offers.push_front(offer);
@@ -78,7 +89,7 @@ impl Node {
                 self.role == Role::Station && session.peer_role != Role::Station && self.is_backbone_congested();
             let mut reply = Reply::default();
             for (index, entry) in (0..).zip(&offer.entries) {
-                let verdict = self.judge_offer(session.peer, index, entry, is_throttled, &mut reply.ranges);
+                let verdict = self.judge_offer(session, index, entry, is_throttled, &mut reply.ranges);
                 if verdict == Verdict::NoSpace {
                     self.counters.refused_offer_count += 1;
                     reply.free_bytes =
@@ -109,13 +120,13 @@ impl Node {
 
     fn judge_offer(
         &mut self,
-        peer: NodeId,
+        session: &mut Session,
         index: u32,
         entry: &OfferEntry,
         is_throttled: bool,
         ranges: &mut Vec<GrantedRange>,
     ) -> Verdict {
-        let alias = entry.alias();
+        let (peer, alias) = (session.peer, entry.alias());
         let is_custody = entry.get_class().get_storage_class(self.role) == StorageClass::Custody;
         let missing =
             self.holdings.partials.get(&alias).map(|partial| list_missing_ranges(&entry.range(), &partial.chunks));
@@ -129,7 +140,11 @@ impl Node {
             (reservation.sender != Some(peer) || entry.is_whole())
                 && !has_elapsed(self.now, reservation.granted_at, GRANT_EXCLUSION_MS)
         });
-        if is_in_progress || self.holdings.deleting.contains_key(&alias) {
+        // A link that would otherwise carry nothing races the other one, which may be far slower.
+        let is_racing = is_in_progress
+            && !session.has_granted
+            && has_elapsed(self.now, *session.first_busy_at.get_or_insert(self.now), RACE_DELAY_MS);
+        if (is_in_progress && !is_racing) || self.holdings.deleting.contains_key(&alias) {
             return Verdict::Busy;
         }
         let is_full = self.holdings.get_needed_bytes(alias, entry.size_bytes) > self.holdings.get_free_bytes();
@@ -145,6 +160,7 @@ impl Node {
         if self.role == Role::Station && self.config.defect == Some(Defect::SignBeforeSync) {
             self.publish_receipt(alias.stream, &[alias.sequence].into());
         }
+        session.has_granted = true;
         let Some(missing) = missing else {
             self.holdings.reserve(alias, entry.size_bytes, Some(peer), self.now);
             return Verdict::Granted;
@@ -199,7 +215,9 @@ impl Node {
         }
         self.eviction.invalidate_exhaustion(class);
         if is_new {
-            self.add_item(item, sender);
+            // The sender of a last range may lack the others, and then cannot pass the item on.
+            let has_sent_all = self.role != Role::Station || *range == (0..item.size_bytes);
+            self.add_item(item, sender.filter(|_| has_sent_all));
         }
     }
 

@@ -75,8 +75,13 @@ fn check_recovery(input: &Input<'_>, verdict: &mut Verdict) {
         .map(|(node, lost_bytes)| find_latest_recovery_start(input, node, lost_bytes * RECOVERY_VOLUME_FACTOR))
         .collect();
     verdict.search_violations("not recovered at a station", &missing, |(copy, from)| {
-        let copies = input.find_copies(copy.observation);
-        input.deadlines.find_missed_deadline(copies, copy.node, *from, latest_starts[copy.node.index()])?;
+        let mut copies = input.list_usable_copies(copy.observation);
+        if copies.iter().all(|copy| copy.removed != Time::NEVER) {
+            // Faults destroyed every station's copy. Until news of that reaches it, which no deadline covers, a cache
+            // may evict its copy and a robot does not offer it.
+            copies.retain(|copy| copy.state != CopyState::Deleted && input.scenario.get_role(copy.node) != Role::Robot);
+        }
+        input.deadlines.find_missed_deadline(&copies, copy.node, *from, latest_starts[copy.node.index()])?;
         Some(input.describe_copy(copy))
     });
     if verdict.is_kept() && !missing.is_empty() {

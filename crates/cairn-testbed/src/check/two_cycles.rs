@@ -21,7 +21,7 @@ pub(super) fn validate_run(input: &Input<'_>) -> Verdict {
     };
     verdict.checked_count = outcomes.iter().filter(|outcome| outcome.saved != Time::NEVER).count();
     verdict.search_violations("replicated after two cycles", &candidates, |(observation, outcome)| {
-        let (copies, saved_s) = (input.find_copies(*observation), outcome.saved.to_seconds());
+        let (copies, saved_s) = (&input.list_usable_copies(*observation), outcome.saved.to_seconds());
         if copies.is_empty() {
             let replicated_s = outcome.replicated.to_seconds();
             return is_late_for_any_holders(input, &stations, *observation, outcome.replicated.min(end))

@@ -127,6 +127,13 @@ impl Replay<'_> {
         }
         if let Some(begin) = stored {
             self.add_last_copy(begin);
+        } else if let Some(rollback) =
+            self.faults.iter().rfind(|fault| matches!(fault.kind, FaultKind::Rollback { .. }))
+            && self.final_contents.is_some_and(|contents| contents.contains(observation))
+        {
+            // The rollback restored a copy that had been removed, and no event says so.
+            let (node, stored) = (self.node, Time::from_seconds(rollback.start_s));
+            self.copies.push(StoredCopy { observation, node, stored, removed: Time::NEVER, state: CopyState::Intact });
         }
         if let Some(begin) = custody {
             self.add_custody_period(begin, self.end);
