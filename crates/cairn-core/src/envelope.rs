@@ -99,13 +99,17 @@ impl Envelope {
         Item {
             alias: self.alias,
             id_prefix: self.id.to_prefix(),
-            effective_at: fleet.get_effective_time(metadata.captured_at, self.stamped_at),
+            effective_at: self.get_effective_time(fleet),
             kind: fleet.model.find_kind(&metadata.kind),
             importance: metadata.importance() as f32,
             size_bytes: self.header.size_bytes,
             position: metadata.position,
             cells: compute_coverage(metadata.position, metadata.radius_m(), fleet.model.resolution),
         }
+    }
+
+    pub fn get_effective_time(&self, fleet: &Fleet) -> Timestamp {
+        fleet.get_effective_time(self.header.metadata.captured_at, self.stamped_at)
     }
 
     pub fn id(&self) -> ObservationId {

@@ -8,6 +8,7 @@ use geo::{BoundingRect, MultiPolygon, Rect};
 use serde::{Deserialize, Serialize};
 
 use crate::Timestamp;
+use crate::alias::Alias;
 use crate::grid::{Region, Resolution};
 use crate::item::Item;
 use crate::value::ValueModel;
@@ -75,9 +76,13 @@ pub struct Retractions {
 
 impl Retractions {
     pub fn contains(&self, item: &Item) -> bool {
-        let source = item.alias.stream.source();
-        self.id_prefixes.contains(&item.id_prefix)
-            || self.periods.iter().any(|(node, period)| *node == source && period.contains(&item.effective_at))
+        self.matches_capture(item.id_prefix, item.alias, item.effective_at)
+    }
+
+    pub fn matches_capture(&self, id_prefix: u64, alias: Alias, effective_at: Timestamp) -> bool {
+        let source = alias.stream.source();
+        self.id_prefixes.contains(&id_prefix)
+            || self.periods.iter().any(|(node, period)| *node == source && period.contains(&effective_at))
     }
 }
 

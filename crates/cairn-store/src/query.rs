@@ -33,6 +33,23 @@ pub struct ListingFilter {
     pub source: Option<NodeId>,
 }
 
+impl ListingFilter {
+    /// Applies the filter to an envelope that was found without a listing.
+    pub fn matches_envelope(&self, envelope: &Envelope) -> bool {
+        let metadata = &envelope.header().metadata;
+        let Position { lat_e7, lon_e7 } = metadata.position;
+        let contains_position = |(min, max): (Position, Position)| {
+            let (is_east, is_west) = (min.lon_e7 <= lon_e7, lon_e7 <= max.lon_e7);
+            (min.lat_e7..=max.lat_e7).contains(&lat_e7)
+                && if min.lon_e7 <= max.lon_e7 { is_east && is_west } else { is_east || is_west }
+        };
+        self.bounds.is_none_or(contains_position)
+            && self.captured_at.as_ref().is_none_or(|period| period.contains(&metadata.captured_at))
+            && (self.kinds.is_empty() || self.kinds.contains(&metadata.kind))
+            && self.source.is_none_or(|source| source == envelope.alias().stream.source())
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct ListingPage {
     /// In arrival order. An id with two aliases is listed once.
@@ -44,18 +61,33 @@ pub struct ListingPage {
 
 impl Store {
     /// Returns the items that cover a cell of `region` and pass `filter`, one per id.
-    pub fn find_items(&self, region: &Region, mut filter: impl FnMut(&Item) -> bool) -> Result<Vec<Item>> {
+    pub fn find_items(&self, region: &Region, filter: impl FnMut(&Item) -> bool) -> Result<Vec<Item>> {
+        self.find_latest_items(region, usize::MAX, filter)
+    }
+
+    /// As [`Self::find_items`], but returns only the latest `count_per_tile` arrivals of each index tile.
+    pub fn find_latest_items(
+        &self,
+        region: &Region,
+        count_per_tile: usize,
+        mut filter: impl FnMut(&Item) -> bool,
+    ) -> Result<Vec<Item>> {
         let fleet = self.volume().get_fleet();
         self.read_index(|connection| {
             let snapshot = connection.unchecked_transaction()?;
-            let mut statement = snapshot.prepare_cached("SELECT item FROM tiles WHERE tile = ?")?;
+            let mut statement =
+                snapshot.prepare_cached("SELECT item FROM tiles WHERE tile = ? ORDER BY arrival DESC")?;
             let (mut decoder, mut ids, mut items) = (ItemDecoder::new(&fleet.model), FxHashSet::default(), Vec::new());
             for tile in list_search_tiles(region, &fleet.model) {
+                let max_count = items.len().saturating_add(count_per_tile);
                 for item in statement.query_and_then([tile.0 as i64], |row| decoder.decode_item(row))? {
                     let item = item?;
                     let is_inside = item.cells.iter().any(|cell| region.contains(*cell));
                     if is_inside && filter(&item) && ids.insert(item.id_prefix) {
                         items.push(item);
+                    }
+                    if items.len() == max_count {
+                        break;
                     }
                 }
             }

@@ -8,6 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use cairn_client::{Answer, RankedHeader};
 use cairn_core::fleet::Role;
+use cairn_node::config::{Config, Scope};
+use cairn_node::fleet::CONFIG_FILE;
 use cairn_testbed::cluster::{Cluster, ClusterOptions, ClusterOutcome, build_demo_scenario};
 use cairn_testbed::scenario::Scenario;
 use console::style;
@@ -55,6 +57,7 @@ async fn run_demo(speed: f64) -> Result<()> {
         format_age(Some(scenario.settings.duration_s / speed)),
         PAYLOAD_SCALE * 100.0,
     ))?;
+    print_line(format!("Dashboard (--speed 5 gives more time to look): {}\n", format_dashboard_url(&cluster)?))?;
     let mut last_answer = None;
     let (outcome, ()) = tokio::try_join!(cluster.run_scenario(), show_passes(&cluster, &mut last_answer))?;
     let (visit, answer) = last_answer.context("no robot answered a query")?;
@@ -66,6 +69,14 @@ async fn run_demo(speed: f64) -> Result<()> {
         outcome.format_diagnostics()
     );
     Ok(())
+}
+
+/// The token is in the fragment, which a browser sends to no server.
+fn format_dashboard_url(cluster: &Cluster) -> Result<String> {
+    let station = cluster.get_node("station-0");
+    let api = Config::load(&station.get_bundle_directory().join(CONFIG_FILE))?.api;
+    let token = api.find_token(Scope::Read).context("station-0 has no read token")?;
+    Ok(format!("{}/#token={token}", station.get_url()))
 }
 
 fn print_line(text: String) -> Result<()> {

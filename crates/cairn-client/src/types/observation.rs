@@ -1,5 +1,7 @@
 //! Observations: putting, reading, listing and explaining them.
 
+use std::collections::BTreeSet;
+
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
@@ -126,6 +128,9 @@ pub struct ListParameters {
 pub struct Page {
     pub r#type: GeoJsonType,
     pub features: Vec<Feature<Header>>,
+    /// The features that the operator has retracted as bad data.
+    #[serde(default)]
+    pub retracted_ids: BTreeSet<String>,
     /// Null on the last page. A page that is not the last may be short or empty.
     pub next_cursor: Option<String>,
     /// Lists what arrives after this page, also when it is the last.

@@ -29,7 +29,8 @@ impl Tokens {
 pub async fn authorize_request(api: Api, request: Request, next: Next) -> ApiResult<Response> {
     let required = match request.uri().path() {
         path if path.starts_with("/v1/admin/") => Scope::Admin,
-        path if path == "/v1/query" || request.method().is_safe() => Scope::Read,
+        "/v1/query" | "/stac/search" => Scope::Read,
+        _ if request.method().is_safe() => Scope::Read,
         _ => Scope::Write,
     };
     match api.tokens.find_scope(&request) {

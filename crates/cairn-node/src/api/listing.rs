@@ -7,6 +7,7 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use cairn_client::{GeoJsonType, ListParameters, Page};
 use cairn_core::Timestamp;
+use cairn_core::envelope::Envelope;
 use cairn_core::fleet::{Fleet, NodeId};
 use cairn_core::grid::Position;
 use cairn_store::{ListingFilter, Store};
@@ -15,9 +16,10 @@ use super::Api;
 use super::convert::build_feature;
 use super::extract::Parameters;
 use super::problem::{ApiError, ApiResult};
+use crate::Snapshot;
 
 const DEFAULT_PAGE_SIZE: usize = 1000;
-const MAX_PAGE_SIZE: usize = 10_000;
+pub const MAX_PAGE_SIZE: usize = 10_000;
 
 /// List the node's observations in order of arrival
 ///
@@ -27,7 +29,7 @@ const MAX_PAGE_SIZE: usize = 10_000;
 pub async fn list_observations(api: Api, Parameters(parameters): Parameters<ListParameters>) -> ApiResult<Response> {
     let snapshot = api.node.get_snapshot();
     let filter = ListingFilter {
-        bounds: parse_parameter("bbox", parameters.bbox, parse_bbox)?,
+        bounds: parse_parameter("bbox", parameters.bbox, |text| convert_bbox(&parse_numbers(text)?))?,
         captured_at: parse_parameter("datetime", parameters.datetime, parse_interval)?,
         kinds: Vec::from_iter(parameters.kind),
         source: parse_parameter("source", parameters.source, |name| find_node(&snapshot.fleet, name))?,
@@ -37,15 +39,14 @@ pub async fn list_observations(api: Api, Parameters(parameters): Parameters<List
     if !(1..=MAX_PAGE_SIZE).contains(&limit) {
         return Err(ApiError::for_field("limit", limit, format!("expected 1 to {MAX_PAGE_SIZE}")));
     }
-    if snapshot.is_catching_up {
-        let detail = "this station is catching up with its peers, so its listing could be incomplete";
-        return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, detail));
-    }
+    check_caught_up(&snapshot)?;
     let read_page = move |store: &Store| {
         let page = store.list_observations(&filter, cursor, limit)?;
+        let retracted = page.envelopes.iter().filter(|envelope| is_retracted(&snapshot.fleet, envelope));
         let response = Json(Page {
             r#type: GeoJsonType::FeatureCollection,
             features: page.envelopes.iter().map(|envelope| build_feature(envelope, |header| header)).collect(),
+            retracted_ids: retracted.map(|envelope| envelope.id().to_string()).collect(),
             next_cursor: page.has_more.then(|| page.next_cursor.to_string()),
             resume_cursor: page.next_cursor.to_string(),
         });
@@ -54,7 +55,19 @@ pub async fn list_observations(api: Api, Parameters(parameters): Parameters<List
     api.node.run_on_store(read_page).await?
 }
 
-fn parse_parameter<T>(
+pub fn check_caught_up(snapshot: &Snapshot) -> ApiResult<()> {
+    if snapshot.is_catching_up {
+        let detail = "this station is catching up with its peers, so its listing could be incomplete";
+        return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, detail));
+    }
+    Ok(())
+}
+
+pub fn is_retracted(fleet: &Fleet, envelope: &Envelope) -> bool {
+    fleet.retractions.matches_capture(envelope.id().to_prefix(), envelope.alias(), envelope.get_effective_time(fleet))
+}
+
+pub fn parse_parameter<T>(
     field: &str,
     text: Option<String>,
     parse: impl FnOnce(&str) -> anyhow::Result<T>,
@@ -67,9 +80,14 @@ fn find_node(fleet: &Fleet, name: &str) -> anyhow::Result<NodeId> {
     index.map(|index| NodeId(index as u16)).ok_or(anyhow::anyhow!("the manifest has no such node"))
 }
 
-fn parse_bbox(text: &str) -> anyhow::Result<(Position, Position)> {
-    let numbers: Result<Vec<f64>, _> = text.split(',').map(|number| number.trim().parse()).collect();
-    let Ok(&[west, south, east, north]) = numbers.as_deref() else {
+pub fn parse_numbers(text: &str) -> anyhow::Result<Vec<f64>> {
+    let numbers: Result<_, _> = text.split(',').map(|number| number.trim().parse()).collect();
+    numbers.map_err(|_| anyhow::anyhow!("expected numbers, separated by commas"))
+}
+
+/// Ignores the altitudes of a box of six numbers.
+pub fn convert_bbox(numbers: &[f64]) -> anyhow::Result<(Position, Position)> {
+    let (&[west, south, east, north] | &[west, south, _, east, north, _]) = numbers else {
         anyhow::bail!("expected four numbers: west,south,east,north");
     };
     let corners = (Position::from_degrees(south, west)?, Position::from_degrees(north, east)?);
@@ -77,7 +95,7 @@ fn parse_bbox(text: &str) -> anyhow::Result<(Position, Position)> {
     Ok(corners)
 }
 
-fn parse_interval(text: &str) -> anyhow::Result<RangeInclusive<Timestamp>> {
+pub fn parse_interval(text: &str) -> anyhow::Result<RangeInclusive<Timestamp>> {
     let parse_bound = |text: &str, open_bound| match text {
         "" | ".." => Ok(open_bound),
         text => text.parse().map(jiff::Timestamp::as_millisecond),

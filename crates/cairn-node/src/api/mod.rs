@@ -3,6 +3,7 @@
 mod auth;
 mod body;
 mod convert;
+mod dashboard;
 mod extract;
 mod fleet;
 mod intents;
@@ -13,6 +14,7 @@ mod openapi;
 mod problem;
 mod query;
 mod server;
+mod stac;
 mod status;
 
 use std::sync::Arc;
@@ -31,6 +33,7 @@ use crate::config::Config;
 struct Context {
     node: NodeHandle,
     max_payload_bytes: u32,
+    uses_tls: bool,
     tokens: auth::Tokens,
     request_durations: metrics::RequestDurations,
 }
@@ -52,6 +55,16 @@ fn collect_routes() -> OpenApiRouter<Arc<Context>> {
         .routes(routes!(fleet::get_fleet))
         .routes(routes!(fleet::list_areas))
         .routes(routes!(fleet::publish_records))
+        .routes(routes!(dashboard::get_schedule))
+        .routes(routes!(dashboard::get_coverage))
+        .routes(routes!(stac::catalog::get_catalog))
+        .route("/stac/", axum::routing::get(stac::catalog::get_catalog))
+        .routes(routes!(stac::catalog::get_conformance))
+        .routes(routes!(stac::catalog::list_collections))
+        .routes(routes!(stac::catalog::get_collection))
+        .routes(routes!(stac::search::list_items))
+        .routes(routes!(stac::search::get_item))
+        .routes(routes!(stac::search::search_by_get, stac::search::search_by_post))
         .routes(routes!(metrics::get_metrics))
         .routes(routes!(openapi::get_document))
 }
@@ -60,6 +73,7 @@ fn build_router(node: NodeHandle, config: &Config) -> Router {
     let context = Arc::new(Context {
         node,
         max_payload_bytes: config.max_payload_bytes,
+        uses_tls: config.api.tls.is_some(),
         tokens: auth::Tokens::new(&config.api.tokens),
         request_durations: metrics::create_request_durations(),
     });
@@ -74,4 +88,5 @@ fn build_router(node: NodeHandle, config: &Config) -> Router {
         .layer(from_fn_with_state(context.clone(), metrics::record_request))
         .layer(map_request(body::guard_body))
         .with_state(context)
+        .merge(dashboard::build_file_router())
 }

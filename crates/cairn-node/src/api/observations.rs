@@ -144,7 +144,7 @@ fn convert_state(state: CustodyState) -> State {
     }
 }
 
-fn build_not_held_error(id: ObservationId) -> ApiError {
+pub fn build_not_held_error(id: ObservationId) -> ApiError {
     ApiError::new(StatusCode::NOT_FOUND, format!("id {id} is not held here; another node may hold it"))
         .with_field("id", Some(id.to_string()))
 }

@@ -1,0 +1,316 @@
+// The map: areas by coverage age, robots, and the observations of the selected area.
+//
+// Map units are kilometres in an equirectangular projection around the survey's centre, with y growing southwards.
+
+/** @import { Area, FleetNode, Point, RankedHeader } from "./types.d.ts" */
+import { createElement, createShape, findElement } from "./dom.js";
+import { computeAgeS, formatDuration } from "./format.js";
+
+const KM_PER_DEGREE = 111.195;
+/** With more names in view, none is shown. */
+const MAX_LABEL_COUNT = 120;
+const LABEL_CHARACTER_PX = { width: 7.5, height: 16 };
+const DRAG_THRESHOLD_PX = 4;
+const AGE_CLASSES = [
+  { maxAgeS: 3600, label: "under 1 h" },
+  { maxAgeS: 21_600, label: "6 h" },
+  { maxAgeS: 86_400, label: "24 h" },
+  { maxAgeS: Infinity, label: "older" },
+];
+
+/** @param {number} degrees */
+const convertToRadians = (degrees) => (degrees * Math.PI) / 180;
+
+/** @param {number} lon */
+const wrapLongitude = (lon) => lon - 360 * Math.round(lon / 360);
+
+/**
+ * Rounds down to 1, 2 or 5 times a power of ten.
+ * @param {number} value
+ */
+function roundStep(value) {
+  const power = 10 ** Math.floor(Math.log10(value));
+  return power * ([5, 2].find((factor) => factor * power <= value) ?? 1);
+}
+
+/** @param {Point[]} points */
+function computeBounds(points) {
+  let [left, top, right, bottom] = [Infinity, Infinity, -Infinity, -Infinity];
+  for (const [x, y] of points) {
+    [left, top, right, bottom] = [Math.min(left, x), Math.min(top, y), Math.max(right, x), Math.max(bottom, y)];
+  }
+  return { x: (left + right) / 2, y: (top + bottom) / 2, width: right - left, height: bottom - top };
+}
+
+/** @param {FleetNode[]} nodes */
+function listRobots(nodes) {
+  return nodes.flatMap(({ name, role, revoked, health }) =>
+    role === "robot" && !revoked && health?.position
+      ? [{ name, position: /** @type {Point} */ ([health.position.lon, health.position.lat]) }]
+      : [],
+  );
+}
+
+export class FleetMap {
+  #element = findElement("#map");
+  #origin = { lon: 0, lat: 0 };
+  /** The point at the centre of the element, and pixels per kilometre. */
+  #view = { x: 0, y: 0, scale: 1 };
+  /** Until the user pans or zooms, the view follows the extent of the data. */
+  #isFollowingExtent = true;
+  #selectedName = "";
+  /** @type {Map<string, {shape: SVGPathElement, points: Point[], labelPoint: Point}>} */
+  #areas = new Map();
+  /** @type {Map<string, Point>} */
+  #robots = new Map();
+
+  /** @param {(name: string) => void} handleAreaClick */
+  constructor(handleAreaClick) {
+    const element = this.#element;
+    let dragDistancePx = 0;
+    element.addEventListener("pointerdown", () => (dragDistancePx = 0));
+    element.addEventListener("pointermove", ({ buttons, movementX, movementY }) => {
+      if (buttons !== 1) return;
+      dragDistancePx += Math.hypot(movementX, movementY);
+      const { x, y, scale } = this.#view;
+      this.#setView(x - movementX / scale, y - movementY / scale, scale);
+    });
+    element.addEventListener("click", ({ clientX, clientY }) => {
+      // A robot's marker can hide a small area.
+      const shapes = document.elementsFromPoint(clientX, clientY);
+      const name = shapes.map((shape) => shape.getAttribute("data-area")).find(Boolean);
+      if (name && dragDistancePx < DRAG_THRESHOLD_PX) handleAreaClick(name);
+    });
+    element.addEventListener("wheel", (event) => {
+      event.preventDefault();
+      const { left, top, width, height } = element.getBoundingClientRect();
+      this.#zoomAt(2 ** (-event.deltaY / 250), event.clientX - left - width / 2, event.clientY - top - height / 2);
+    });
+    findElement("#zoom-in").onclick = () => this.#zoomAt(2, 0, 0);
+    findElement("#zoom-out").onclick = () => this.#zoomAt(0.5, 0, 0);
+    findElement("#zoom-all").onclick = () => this.#fitExtent();
+    new ResizeObserver(() => this.#updateView()).observe(findElement("#map-panel"));
+    findElement("#map-legend").append(
+      "Newest observation",
+      ...AGE_CLASSES.map(({ label }, index) => createElement("span", { class: `key age-${index}` }, label)),
+      createElement("span", { class: "key age-none" }, "none"),
+      createElement("span", { class: "key robot" }, "robot"),
+    );
+  }
+
+  /**
+   * Also centres the projection, on the mean direction so that a survey can span the antimeridian.
+   * @param {Area[]} areas
+   * @param {FleetNode[]} nodes
+   * @returns {boolean} False if no position is known to centre on.
+   */
+  drawAreas(areas, nodes) {
+    const positions = areas.flatMap((area) => area.geometry.coordinates.flat(2));
+    positions.push(...listRobots(nodes).map((robot) => robot.position));
+    let [sine, cosine, meanLat] = [0, 0, 0];
+    for (const [lon, lat] of positions) {
+      sine += Math.sin(convertToRadians(lon));
+      cosine += Math.cos(convertToRadians(lon));
+      meanLat += lat / positions.length;
+    }
+    this.#origin = { lon: Math.atan2(sine, cosine) / convertToRadians(1), lat: meanLat };
+    this.#areas.clear();
+    for (const { properties, geometry } of areas) {
+      const rings = geometry.coordinates.flat().map((ring) => ring.map((position) => this.#projectPosition(position)));
+      const attributes = { d: rings.map((ring) => `M${ring.join(" ")}Z`).join(""), "data-area": properties.name };
+      const [shape, points] = [createShape("path", { ...attributes, class: "age-none" }), rings.flat()];
+      const { x, y } = computeBounds(points);
+      this.#areas.set(properties.name, { shape, points, labelPoint: [x, y] });
+    }
+    findElement("#map-areas").replaceChildren(...[...this.#areas.values()].map((area) => area.shape));
+    this.drawObservations([]);
+    return positions.length > 0;
+  }
+
+  /**
+   * @param {Record<string, string>} newestCapturedAt By area name.
+   * @param {string} now
+   */
+  drawCoverage(newestCapturedAt, now) {
+    const times = new Map(Object.entries(newestCapturedAt));
+    for (const [name, { shape }] of this.#areas) {
+      const time = times.get(name);
+      const ageS = time ? computeAgeS(time, now) : NaN;
+      const ageClass = time ? AGE_CLASSES.findIndex(({ maxAgeS }) => ageS < maxAgeS) : "none";
+      // An area that gains coverage moves above its neighbours.
+      if (time && shape.classList.contains("age-none")) shape.parentElement?.append(shape);
+      shape.classList.replace(shape.classList[0], `age-${ageClass}`);
+      const description = time ? `newest observation ${formatDuration(ageS)} ago` : "no observation";
+      shape.replaceChildren(createShape("title", {}, `${name}: ${description}`));
+    }
+  }
+
+  /** @param {FleetNode[]} nodes */
+  drawRobots(nodes) {
+    this.#robots = new Map(listRobots(nodes).map(({ name, position }) => [name, this.#projectPosition(position)]));
+    findElement("#map-robots").replaceChildren(
+      ...[...this.#robots].map(([name, point]) =>
+        createShape("path", { d: `M${point}h0.001` }, createShape("title", {}, name)),
+      ),
+    );
+    this.#updateView();
+  }
+
+  /** @param {RankedHeader[]} observations */
+  drawObservations(observations) {
+    const circles = observations.map(({ lon, lat, radius_m }) => {
+      const [cx, cy] = this.#projectPosition([lon, lat]);
+      return createShape("circle", { cx, cy, r: Math.max(radius_m, 15) / 1000 });
+    });
+    findElement("#map-observations").replaceChildren(...circles);
+  }
+
+  /** @param {string} selectedName */
+  selectArea(selectedName) {
+    for (const [name, { shape }] of this.#areas) shape.classList.toggle("selected", name === selectedName);
+    this.#selectedName = selectedName;
+    this.drawObservations([]);
+    this.#drawView();
+  }
+
+  /** @param {string} name */
+  zoomToArea(name) {
+    this.#fitPoints(this.#areas.get(name)?.points ?? []);
+  }
+
+  /** @param {string} name */
+  zoomToRobot(name) {
+    const point = this.#robots.get(name);
+    if (point) this.#setView(...point, Math.max(this.#view.scale, 10));
+  }
+
+  /**
+   * @param {Point} position Longitude and latitude.
+   * @returns {Point}
+   */
+  #projectPosition([lon, lat]) {
+    const x = wrapLongitude(lon - this.#origin.lon) * this.#getKmPerDegreeEast();
+    return [x, (this.#origin.lat - lat) * KM_PER_DEGREE];
+  }
+
+  #getKmPerDegreeEast() {
+    return KM_PER_DEGREE * Math.cos(convertToRadians(this.#origin.lat));
+  }
+
+  #updateView() {
+    if (this.#isFollowingExtent) this.#fitExtent();
+    else this.#drawView();
+  }
+
+  #fitExtent() {
+    this.#fitPoints([...this.#areas.values()].flatMap((area) => area.points).concat([...this.#robots.values()]));
+    this.#isFollowingExtent = true;
+  }
+
+  /** @param {Point[]} points */
+  #fitPoints(points) {
+    if (points.length === 0) return;
+    const [{ x, y, width, height }, size] = [computeBounds(points), this.#element.getBoundingClientRect()];
+    this.#setView(x, y, Math.min((0.85 * size.width) / (width || 1), (0.8 * size.height) / (height || 1)));
+  }
+
+  /**
+   * Keeps the point at the offset from the centre, in pixels, in place.
+   * @param {number} factor
+   * @param {number} offsetX
+   * @param {number} offsetY
+   */
+  #zoomAt(factor, offsetX, offsetY) {
+    const { x, y, scale } = this.#view;
+    const newScale = Math.min(Math.max(scale * factor, 0.02), 5000);
+    const shift = 1 / scale - 1 / newScale;
+    this.#setView(x + offsetX * shift, y + offsetY * shift, newScale);
+  }
+
+  /**
+   * @param {number} x
+   * @param {number} y
+   * @param {number} scale 0 while the element is hidden.
+   */
+  #setView(x, y, scale) {
+    [this.#view, this.#isFollowingExtent] = [{ x, y, scale: scale || 1 }, false];
+    this.#drawView();
+  }
+
+  #drawView() {
+    const [{ x, y, scale }, { width, height }] = [this.#view, this.#element.getBoundingClientRect()];
+    const [left, top] = [width / 2 - x * scale, height / 2 - y * scale];
+    findElement("#map-content").setAttribute("transform", `translate(${left} ${top}) scale(${scale})`);
+    findElement("#map-robots").setAttribute("stroke-width", String(Math.min(2 + scale, 10)));
+    // A wide outline keeps the colour of an area visible when it is smaller than a marker.
+    findElement("#map-areas").setAttribute("stroke-width", String(Math.max(6 - 2 * scale, 1.5)));
+
+    const areaLabels = [...this.#areas].map(([name, area]) => /** @type {const} */ ([name, area.labelPoint]));
+    const labels = [...areaLabels.filter(([name]) => name === this.#selectedName), ...this.#robots, ...areaLabels]
+      .map(([name, point]) => ({ name, x: left + point[0] * scale, y: top + point[1] * scale - 9 }))
+      .filter((label) => label.x > 0 && label.x < width && label.y > 0 && label.y < height);
+    const shownLabels = labels.length <= MAX_LABEL_COUNT ? removeOverlaps(labels) : [];
+    findElement("#map-labels").replaceChildren(
+      ...shownLabels.map(({ name, ...point }) => createShape("text", point, name)),
+    );
+
+    findElement("#map-graticule").replaceChildren(
+      ...listGraticuleLines(this.#origin.lon, left, scale * this.#getKmPerDegreeEast(), width).flatMap((line) => [
+        createShape("path", { d: `M${line.offsetPx},0V${height}` }),
+        createShape("text", { x: line.offsetPx + 4, y: 14 }, formatDegrees(wrapLongitude(line.degrees), "EW")),
+      ]),
+      ...listGraticuleLines(-this.#origin.lat, top, scale * KM_PER_DEGREE, height)
+        .filter((line) => Math.abs(line.degrees) <= 90)
+        .flatMap((line) => [
+          createShape("path", { d: `M0,${line.offsetPx}H${width}` }),
+          createShape("text", { x: 6, y: line.offsetPx - 4 }, formatDegrees(line.degrees, "SN")),
+        ]),
+    );
+
+    const [scaleBar, lengthKm] = [findElement("#map-scale"), roundStep(140 / scale)];
+    scaleBar.textContent = lengthKm < 1 ? `${Math.round(lengthKm * 1000)} m` : `${lengthKm} km`;
+    scaleBar.style.width = `${lengthKm * scale}px`;
+  }
+}
+
+/**
+ * Keeps each label that overlaps no earlier one that is kept.
+ * @param {{name: string, x: number, y: number}[]} labels
+ */
+function removeOverlaps(labels) {
+  /** @type {typeof labels} */
+  const keptLabels = [];
+  for (const label of labels) {
+    const hasOverlap = keptLabels.some(
+      ({ name, x, y }) =>
+        Math.abs(y - label.y) < LABEL_CHARACTER_PX.height &&
+        2 * Math.abs(x - label.x) < (name.length + label.name.length) * LABEL_CHARACTER_PX.width,
+    );
+    if (!hasOverlap) keptLabels.push(label);
+  }
+  return keptLabels;
+}
+
+/**
+ * Returns the round coordinates along one axis of the element, on which `originDegrees` is at `originPx`.
+ * @param {number} originDegrees
+ * @param {number} originPx
+ * @param {number} pixelsPerDegree
+ * @param {number} lengthPx
+ */
+function listGraticuleLines(originDegrees, originPx, pixelsPerDegree, lengthPx) {
+  const step = roundStep(260 / pixelsPerDegree);
+  const firstIndex = Math.ceil((originDegrees - originPx / pixelsPerDegree) / step);
+  return Array.from({ length: Math.ceil(lengthPx / pixelsPerDegree / step) }, (_, index) => {
+    const degrees = (firstIndex + index) * step;
+    return { degrees, offsetPx: originPx + (degrees - originDegrees) * pixelsPerDegree };
+  });
+}
+
+/**
+ * @param {number} degrees
+ * @param {string} suffixes For positive and negative values.
+ */
+function formatDegrees(degrees, suffixes) {
+  return `${Number(Math.abs(degrees).toFixed(5))}°${suffixes[degrees < 0 ? 1 : 0]}`;
+}

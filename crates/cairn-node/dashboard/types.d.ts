@@ -1,0 +1,76 @@
+// The members of the API's responses that the dashboard reads.
+
+export type Point = [x: number, y: number];
+
+export interface Status {
+  node: string;
+  time: string;
+  observation_count: number;
+  open_links: string[];
+  manifest_number: number;
+  plan_expires_at: string | null;
+  warnings: string[];
+}
+
+export interface FleetNode {
+  name: string;
+  role: "robot" | "satellite" | "station";
+  revoked: boolean;
+  health: {
+    reported_at: string;
+    backlog_count: number;
+    backlog_bytes: number;
+    used_bytes: number;
+    capacity_bytes: number;
+    position: { lat: number; lon: number } | null;
+    lost_count: number;
+  } | null;
+}
+
+export interface Area {
+  properties: { name: string };
+  geometry: { coordinates: Point[][][] };
+}
+
+export interface Contact {
+  nodes: [string, string];
+  start_at: string;
+  end_at: string;
+}
+
+export interface Schedule {
+  start_at: string;
+  end_at: string;
+  contacts: Contact[];
+}
+
+export interface RankedHeader {
+  id: string;
+  source: string;
+  captured_at: string;
+  kind: string;
+  lat: number;
+  lon: number;
+  radius_m: number;
+  media_type: string;
+  size_bytes: number;
+  properties: object;
+  value: number;
+}
+
+export interface Answer {
+  answered_at: string;
+  coverage: Record<string, { observation_count: number; covered_share: number; newest_age_s: number | null }>;
+  catching_up: boolean;
+  features: { properties: RankedHeader }[];
+}
+
+/** By path below `/v1`. */
+export interface Responses {
+  status: Status;
+  fleet: { nodes: FleetNode[] };
+  areas: { features: Area[] };
+  schedule: Schedule;
+  coverage: { newest_captured_at: Record<string, string> };
+  query: Answer;
+}

@@ -1,0 +1,115 @@
+//! The embedded dashboard, and the summaries that it draws.
+
+use std::collections::BTreeMap;
+
+use axum::http::header;
+use axum::routing::get;
+use axum::{Json, Router};
+use cairn_store::Store;
+use jiff::Timestamp;
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use super::Api;
+use super::convert::{convert_time, get_node_name};
+use super::problem::ApiResult;
+
+/// Trusted Types make the browser refuse every assignment of markup, so text cannot become an element.
+const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
+    connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
+    require-trusted-types-for 'script'; trusted-types 'none'";
+
+/// The arrivals per index tile that `/v1/coverage` examines, so that its cost does not grow with the archive.
+const LATEST_ARRIVAL_COUNT: usize = 4;
+
+macro_rules! embed_file {
+    ($name:literal, $media_type:expr) => {
+        (concat!("/dashboard/", $name), $media_type, include_str!(concat!("../../dashboard/", $name)))
+    };
+}
+
+const SCRIPT: &str = "text/javascript; charset=utf-8";
+/// Path, media type and content.
+const FILES: &[(&str, &str, &str)] = &[
+    ("/", "text/html; charset=utf-8", include_str!("../../dashboard/index.html")),
+    embed_file!("style.css", "text/css; charset=utf-8"),
+    embed_file!("icon.svg", "image/svg+xml"),
+    embed_file!("main.js", SCRIPT),
+    embed_file!("answer.js", SCRIPT),
+    embed_file!("api.js", SCRIPT),
+    embed_file!("dom.js", SCRIPT),
+    embed_file!("format.js", SCRIPT),
+    embed_file!("map.js", SCRIPT),
+    embed_file!("nodes.js", SCRIPT),
+];
+
+/// These routes need no token: the files are the same on every node, and hold no data.
+pub fn build_file_router() -> Router {
+    FILES.iter().fold(Router::new(), |router, &(path, media_type, content)| {
+        let headers = [
+            (header::CONTENT_TYPE, media_type),
+            (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
+            (header::REFERRER_POLICY, "no-referrer"),
+            (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+            (header::CACHE_CONTROL, "no-cache"),
+        ];
+        router.route(path, get((headers, content)))
+    })
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Schedule {
+    start_at: Timestamp,
+    end_at: Timestamp,
+    /// The contacts that overlap the period, by start time.
+    contacts: Vec<ScheduledContact>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct ScheduledContact {
+    nodes: [String; 2],
+    start_at: Timestamp,
+    end_at: Timestamp,
+}
+
+/// Get the scheduled contacts from half a contact cycle ago until one and a half from now
+///
+/// A station knows those of the whole fleet, and another node only its own.
+#[utoipa::path(get, path = "/v1/schedule", responses((status = 200, description = "As published", body = Schedule)))]
+pub async fn get_schedule(api: Api) -> Json<Schedule> {
+    let (snapshot, now) = (api.node.get_snapshot(), api.node.now());
+    let (start_at, end_at) = (now - snapshot.fleet.cycle_ms / 2, now + snapshot.fleet.cycle_ms * 3 / 2);
+    let contacts = snapshot.plan.contacts().iter().take_while(|contact| contact.start_at < end_at);
+    let contacts = contacts.filter(|contact| contact.end_at > start_at).map(|contact| ScheduledContact {
+        nodes: [contact.node_a, contact.node_b].map(|node| get_node_name(&snapshot.fleet, node)),
+        start_at: convert_time(contact.start_at),
+        end_at: convert_time(contact.end_at),
+    });
+    Json(Schedule { start_at: convert_time(start_at), end_at: convert_time(end_at), contacts: contacts.collect() })
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Coverage {
+    /// By area name. An area without an observation is absent.
+    newest_captured_at: BTreeMap<String, Timestamp>,
+}
+
+/// Get the time of the newest observation of each area
+///
+/// It examines only the latest arrivals, so a time can be too early, but never too late. `/v1/query` is exact.
+#[utoipa::path(get, path = "/v1/coverage", responses((status = 200, description = "As held here", body = Coverage)))]
+pub async fn get_coverage(api: Api) -> ApiResult<Json<Coverage>> {
+    let fleet = api.node.get_snapshot().fleet.clone();
+    let compute_coverage = move |store: &Store| {
+        let mut newest_captured_at = BTreeMap::new();
+        for area in &fleet.areas {
+            let items = store.find_latest_items(area.get_region(), LATEST_ARRIVAL_COUNT, |item| {
+                item.kind.is_some() && !fleet.retractions.contains(item)
+            })?;
+            let newest_at = items.iter().map(|item| item.effective_at).max();
+            newest_captured_at.extend(newest_at.map(|time| (area.name.clone(), convert_time(time))));
+        }
+        Ok(Json(Coverage { newest_captured_at }))
+    };
+    api.node.run_on_store(compute_coverage).await?
+}

@@ -1,0 +1,259 @@
+//! Item search and the items of a collection, paged in order of arrival.
+
+use axum::Json;
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{StatusCode, Uri};
+use axum::response::{IntoResponse, Response};
+use cairn_client::GeoJsonType;
+use cairn_core::envelope::Envelope;
+use cairn_core::geometry::MAX_VERTEX_COUNT;
+use cairn_core::grid::Position;
+use cairn_store::{ListingFilter, ListingPage, Store};
+use geo::{BoundingRect, CoordsIter, Geometry, Intersects, Point};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use utoipa::{IntoParams, ToSchema};
+
+use super::catalog::find_kind;
+use super::item::{Item, build_item};
+use super::{GEOJSON, Link, Origin};
+use crate::api::Api;
+use crate::api::extract::{JsonBody, Parameters, Segment};
+use crate::api::listing::{
+    MAX_PAGE_SIZE, check_caught_up, convert_bbox, parse_interval, parse_numbers, parse_parameter,
+};
+use crate::api::observations::build_not_held_error;
+use crate::api::problem::{ApiError, ApiResult};
+
+const DEFAULT_PAGE_SIZE: usize = 1000;
+
+/// Extensions such as `sortby` and `filter` are refused, because ignoring them would give a wrong result.
+#[derive(Clone, Deserialize, Serialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Search {
+    collections: Option<Vec<String>>,
+    ids: Option<Vec<String>>,
+    bbox: Option<Vec<f64>>,
+    /// A GeoJSON geometry.
+    #[schema(value_type = Option<Object>)]
+    intersects: Option<Value>,
+    datetime: Option<String>,
+    limit: Option<usize>,
+    cursor: Option<u64>,
+}
+
+#[derive(Clone, Deserialize, Serialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct SearchParameters {
+    /// Kinds, separated by commas.
+    collections: Option<String>,
+    /// Observation ids, separated by commas.
+    ids: Option<String>,
+    /// `west,south,east,north` in degrees.
+    bbox: Option<String>,
+    /// A GeoJSON geometry.
+    intersects: Option<String>,
+    /// A capture time, or an inclusive interval `start/end` with `..` for an open end.
+    datetime: Option<String>,
+    /// The page size. Default 1,000; more than 10,000 counts as 10,000.
+    limit: Option<usize>,
+    /// Set by the `next` link.
+    cursor: Option<u64>,
+}
+
+impl SearchParameters {
+    fn into_search(self) -> ApiResult<Search> {
+        let split_list = |text: String| text.split(',').map(str::to_owned).collect();
+        Ok(Search {
+            collections: self.collections.map(split_list),
+            ids: self.ids.map(split_list),
+            bbox: parse_parameter("bbox", self.bbox, parse_numbers)?,
+            intersects: parse_parameter("intersects", self.intersects, |text| Ok(text.parse()?))?,
+            datetime: self.datetime,
+            limit: self.limit,
+            cursor: self.cursor,
+        })
+    }
+
+    fn build_link(&self, origin: &Origin, rel: &'static str, uri: &Uri, cursor: Option<u64>) -> Link {
+        let query = serde_urlencoded::to_string(Self { cursor, ..self.clone() }).expect("the parameters are scalars");
+        origin.build_link(rel, GEOJSON, format!("{}?{query}", uri.path()).trim_end_matches('?'))
+    }
+}
+
+#[derive(Serialize)]
+struct ItemCollection {
+    r#type: GeoJsonType,
+    #[serde(rename = "numberReturned")]
+    item_count: usize,
+    features: Vec<Item>,
+    links: Vec<Link>,
+}
+
+/// Search STAC items
+#[utoipa::path(get, path = "/stac/search", params(SearchParameters),
+    responses((status = 200, description = "One page", body = Object, content_type = GEOJSON)))]
+pub async fn search_by_get(
+    api: Api,
+    origin: Origin,
+    uri: Uri,
+    Parameters(parameters): Parameters<SearchParameters>,
+) -> ApiResult<Response> {
+    let search = parameters.clone().into_search()?;
+    run_search(api, origin, search, move |origin, rel, cursor| parameters.build_link(origin, rel, &uri, cursor)).await
+}
+
+/// Search STAC items with a JSON body
+#[utoipa::path(post, path = "/stac/search", request_body = Search,
+    responses((status = 200, description = "One page", body = Object, content_type = GEOJSON)))]
+pub async fn search_by_post(api: Api, origin: Origin, JsonBody(search): JsonBody<Search>) -> ApiResult<Response> {
+    let mut body = serde_json::json!(search);
+    body.as_object_mut().expect("a search is an object").retain(|_, value| !value.is_null());
+    let build_link = move |origin: &Origin, rel, cursor: Option<u64>| {
+        let mut body = body.clone();
+        body["cursor"] = cursor.unwrap_or(0).into();
+        Link { method: Some("POST"), body: Some(body), ..origin.build_link(rel, GEOJSON, "/stac/search") }
+    };
+    run_search(api, origin, search, build_link).await
+}
+
+/// List the STAC items of a collection
+#[utoipa::path(get, path = "/stac/collections/{kind}/items", params(("kind" = String, Path), SearchParameters),
+    responses((status = 200, description = "One page", body = Object, content_type = GEOJSON)))]
+pub async fn list_items(
+    api: Api,
+    origin: Origin,
+    uri: Uri,
+    Segment(kind): Segment,
+    Parameters(parameters): Parameters<SearchParameters>,
+) -> ApiResult<Response> {
+    // pystac-client repeats the collection as a parameter.
+    if let Some(collections) = parameters.collections.as_ref().filter(|collections| **collections != kind) {
+        return Err(ApiError::for_field("collections", collections, format!("the collection in the path is {kind:?}")));
+    }
+    let search = Search { collections: Some(vec![find_kind(&api, &kind)?.name]), ..parameters.clone().into_search()? };
+    run_search(api, origin, search, move |origin, rel, cursor| parameters.build_link(origin, rel, &uri, cursor)).await
+}
+
+/// Get a STAC item
+#[utoipa::path(get, path = "/stac/collections/{kind}/items/{id}",
+    params(("kind" = String, Path), ("id" = String, Path)),
+    responses((status = 200, description = "Held here", body = Object, content_type = GEOJSON)))]
+pub async fn get_item(api: Api, origin: Origin, Segment((kind, id)): Segment<(String, String)>) -> ApiResult<Response> {
+    let id = id.parse().map_err(|error| ApiError::new(StatusCode::NOT_FOUND, error))?;
+    let envelopes = api.node.run_on_store(move |store| store.find_envelopes(id)).await??;
+    let envelope = envelopes.first().filter(|envelope| envelope.header().metadata.kind == kind);
+    let envelope = envelope.ok_or_else(|| build_not_held_error(id))?;
+    Ok(encode_geojson(build_item(&origin, &api.node.get_snapshot().fleet, envelope)))
+}
+
+fn encode_geojson(body: impl Serialize) -> Response {
+    ([(CONTENT_TYPE, GEOJSON)], Json(body)).into_response()
+}
+
+/// `build_link` returns the link that repeats the request with another cursor.
+async fn run_search(
+    api: Api,
+    origin: Origin,
+    search: Search,
+    build_link: impl Fn(&Origin, &'static str, Option<u64>) -> Link + Send + 'static,
+) -> ApiResult<Response> {
+    let (snapshot, cursor) = (api.node.get_snapshot(), search.cursor);
+    let limit = match search.limit {
+        Some(0) => return Err(ApiError::for_field("limit", 0, "expected at least 1")),
+        limit => limit.unwrap_or(DEFAULT_PAGE_SIZE).min(MAX_PAGE_SIZE),
+    };
+    let selection = Selection::new(search)?;
+    check_caught_up(&snapshot)?;
+    let read_page = move |store: &Store| {
+        let page = selection.read_page(store, cursor.unwrap_or(0), limit)?;
+        let features: Vec<_> =
+            page.envelopes.iter().map(|envelope| build_item(&origin, &snapshot.fleet, envelope)).collect();
+        let mut links = vec![origin.build_root_link(), build_link(&origin, "self", cursor)];
+        links.extend(page.has_more.then(|| build_link(&origin, "next", Some(page.next_cursor))));
+        let (r#type, item_count) = (GeoJsonType::FeatureCollection, features.len());
+        Ok(encode_geojson(ItemCollection { r#type, item_count, features, links }))
+    };
+    api.node.run_on_store(read_page).await?
+}
+
+/// The validated filters of a [`Search`].
+struct Selection {
+    filter: ListingFilter,
+    geometry: Option<Geometry>,
+    /// Sorted and distinct. The cursor of a search by id is an index into it.
+    ids: Vec<String>,
+}
+
+impl Selection {
+    fn new(search: Search) -> ApiResult<Self> {
+        let (geometry, bounds) = match (search.intersects, search.bbox) {
+            (None, None) => (None, None),
+            (None, Some(bbox)) => {
+                let refuse = |reason| ApiError::for_field("bbox", format!("{bbox:?}"), reason);
+                (None, Some(convert_bbox(&bbox).map_err(refuse)?))
+            }
+            (Some(value), None) => {
+                Some(parse_intersects(&value).map_err(|reason| ApiError::for_field("intersects", &value, reason))?)
+                    .unzip()
+            }
+            (Some(value), Some(_)) => return Err(ApiError::for_field("intersects", value, "bbox is also set")),
+        };
+        let captured_at = parse_parameter("datetime", search.datetime, parse_interval)?;
+        let filter = ListingFilter { bounds, captured_at, kinds: search.collections.unwrap_or_default(), source: None };
+        let mut ids = search.ids.unwrap_or_default();
+        ids.sort_unstable();
+        ids.dedup();
+        Ok(Self { filter, geometry, ids })
+    }
+
+    fn intersects_position(&self, envelope: &Envelope) -> bool {
+        let position = envelope.header().metadata.position;
+        self.geometry.as_ref().is_none_or(|geometry| geometry.intersects(&Point::new(position.lon(), position.lat())))
+    }
+
+    /// Only the last page can be empty, because clients stop at an empty one.
+    fn read_page(&self, store: &Store, mut cursor: u64, limit: usize) -> ApiResult<ListingPage> {
+        loop {
+            let mut page = match self.ids.is_empty() {
+                true => store.list_observations(&self.filter, cursor, limit)?,
+                false => self.read_ids(store, cursor, limit)?,
+            };
+            page.envelopes.retain(|envelope| self.intersects_position(envelope));
+            if !(page.envelopes.is_empty() && page.has_more) {
+                return Ok(page);
+            }
+            cursor = page.next_cursor;
+        }
+    }
+
+    fn read_ids(&self, store: &Store, cursor: u64, limit: usize) -> ApiResult<ListingPage> {
+        let mut envelopes = Vec::new();
+        for id in self.ids.iter().skip(cursor as usize).take(limit).flat_map(|id| id.parse()) {
+            let mut copies = store.find_envelopes(id)?.into_iter();
+            envelopes.extend(copies.find(|envelope| self.filter.matches_envelope(envelope)));
+        }
+        let next_cursor = cursor.saturating_add(limit as u64);
+        Ok(ListingPage { envelopes, next_cursor, has_more: next_cursor < self.ids.len() as u64 })
+    }
+}
+
+fn has_short_array(value: &Value) -> bool {
+    match value {
+        Value::Array(values) => matches!(values[..], [] | [Value::Number(_)]) || values.iter().any(has_short_array),
+        Value::Object(members) => members.values().any(has_short_array),
+        _ => false,
+    }
+}
+
+/// Returns the geometry and the corners of its bounding box.
+fn parse_intersects(value: &Value) -> anyhow::Result<(Geometry, (Position, Position))> {
+    // The conversion below panics on such a position.
+    anyhow::ensure!(!has_short_array(value), "an array is empty, or a position has only one number");
+    let geometry = Geometry::try_from(geojson::Geometry::deserialize(value)?)?;
+    let vertex_count = geometry.coords_count();
+    anyhow::ensure!(vertex_count <= MAX_VERTEX_COUNT, "vertex count {vertex_count} exceeds {MAX_VERTEX_COUNT}");
+    let bounds = geometry.bounding_rect().ok_or(anyhow::anyhow!("the geometry is empty"))?;
+    Ok((geometry, convert_bbox(&[bounds.min().x, bounds.min().y, bounds.max().x, bounds.max().y])?))
+}
