@@ -29,7 +29,11 @@ impl Connection {
     /// Runs `send_requests` to completion on a new runtime. With --config, the client gets a token that grants `scope`.
     pub fn run_requests<T>(&self, scope: Scope, send_requests: impl AsyncFnOnce(&Client) -> Result<T>) -> Result<T> {
         let client = self.build_client(scope)?;
-        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(send_requests(&client))
+        tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(2)
+            .enable_all()
+            .build()?
+            .block_on(send_requests(&client))
     }
 
     fn build_client(&self, scope: Scope) -> Result<Client> {

@@ -56,6 +56,8 @@ enum Command {
     Status(requests::status::Arguments),
     /// Show where an observation is known to be, and how a node scores it
     Explain(requests::explain::Arguments),
+    /// Write a node's observations as CSV or GeoJSONSeq, optionally with payloads
+    Export(requests::export::Arguments),
 }
 
 fn main() -> ExitCode {
@@ -74,6 +76,7 @@ fn main() -> ExitCode {
         Command::Query(arguments) => requests::query::run_command(arguments),
         Command::Intent(arguments) => requests::intent::run_command(arguments),
         Command::Status(arguments) => requests::status::run_command(arguments),
+        Command::Export(arguments) => requests::export::run_command(arguments),
         Command::Explain(arguments) => requests::explain::run_command(arguments),
     };
     if let Err(error) = result {

@@ -2,6 +2,7 @@
 
 mod arguments;
 pub mod explain;
+pub mod export;
 pub mod get;
 pub mod intent;
 pub mod put;

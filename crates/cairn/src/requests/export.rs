@@ -1,0 +1,265 @@
+//! `cairn export`.
+
+use std::borrow::Cow;
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use cairn_client::{Client, Feature, Header, ListParameters, Page, Timestamp};
+use cairn_node::config::Scope;
+use futures_util::{StreamExt, TryStreamExt};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde::Serialize;
+use tempfile::NamedTempFile;
+
+use super::arguments::TimeArgument;
+use crate::cluster::run_until_signal;
+use crate::connection::Connection;
+
+const PAGE_SIZE: usize = 1000;
+const CONCURRENT_DOWNLOAD_COUNT: usize = 8;
+const CSV_HEADER: &str = "id,source,captured_at,kind,lat,lon,radius_m,importance,media_type,size_bytes,payload_hash,\
+    retracted,properties,payload_path\n";
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The new file to write; by default, standard output
+    #[arg(short = 'o', long = "output", value_name = "FILE")]
+    output_path: Option<PathBuf>,
+    /// By default from the extension of --output (.csv, .geojsonl or .geojsons), and csv on standard output
+    #[arg(long, ignore_case = true)]
+    format: Option<Format>,
+    /// Also write each verified payload into this directory; those already there are not fetched again
+    #[arg(long = "payloads", value_name = "DIR")]
+    payload_directory: Option<PathBuf>,
+    /// Export only positions in this box, in degrees
+    #[arg(long, value_name = "WEST,SOUTH,EAST,NORTH", allow_hyphen_values = true)]
+    bbox: Option<String>,
+    /// Ignore earlier captures: RFC 3339, or an age such as 6h
+    #[arg(long, value_name = "TIME")]
+    since: Option<TimeArgument>,
+    /// Ignore later captures: RFC 3339, or an age such as 6h
+    #[arg(long, value_name = "TIME")]
+    until: Option<TimeArgument>,
+    /// Export only this kind
+    #[arg(long)]
+    kind: Option<String>,
+    /// Export only the captures of this node
+    #[arg(long, value_name = "NODE")]
+    source: Option<String>,
+    /// Export only what has arrived since the export from the same node that printed this cursor
+    #[arg(long)]
+    cursor: Option<String>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Format {
+    Csv,
+    /// One GeoJSON Feature per line
+    Geojsonseq,
+}
+
+#[derive(Serialize)]
+struct Row {
+    #[serde(flatten)]
+    header: Header,
+    retracted: bool,
+    /// Relative to the payload directory.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    payload_path: Option<String>,
+}
+
+#[derive(Default)]
+struct Summary {
+    row_count: usize,
+    missing_payload_count: usize,
+    resume_cursor: String,
+}
+
+pub fn run_command(arguments: Arguments) -> Result<()> {
+    let path = arguments.output_path.as_deref().filter(|path| path.as_os_str() != "-");
+    let format = arguments.format.map_or_else(|| path.map_or(Ok(Format::Csv), infer_format), Ok)?;
+    let write_export = |output: &mut dyn Write| {
+        arguments.connection.run_requests(Scope::Read, async |client| {
+            run_until_signal(export_observations(client, &arguments, format, output)).await?.context("interrupted")
+        })
+    };
+    let summary = match path {
+        Some(path) => {
+            ensure!(!path.exists(), "--output {} already exists", path.display());
+            let mut file = create_temporary_file(path)?;
+            let summary = write_export(&mut file)?;
+            file.persist_noclobber(path).with_context(|| format!("cannot write {}", path.display()))?;
+            summary
+        }
+        None => match write_export(&mut std::io::stdout().lock()) {
+            Err(error) if error.downcast_ref().map(std::io::Error::kind) == Some(ErrorKind::BrokenPipe) => {
+                return Ok(());
+            }
+            result => result?,
+        },
+    };
+    let Summary { row_count, missing_payload_count, resume_cursor } = summary;
+    eprintln!("Exported {row_count} observations. To export later arrivals, pass --cursor {resume_cursor}");
+    ensure!(
+        missing_payload_count == 0,
+        "the node no longer holds {missing_payload_count} of the payloads, whose rows have no payload_path"
+    );
+    Ok(())
+}
+
+fn infer_format(path: &Path) -> Result<Format> {
+    match path.extension().unwrap_or_default().to_ascii_lowercase().to_str() {
+        Some("csv") => Ok(Format::Csv),
+        Some("geojsonl" | "geojsons") => Ok(Format::Geojsonseq),
+        _ => bail!("--output {} does not end in .csv, .geojsonl or .geojsons; pass --format", path.display()),
+    }
+}
+
+/// Returns a file to rename to `path` once it is complete, so that a failed export leaves no partial one.
+fn create_temporary_file(path: &Path) -> Result<NamedTempFile> {
+    let file = tempfile::Builder::new().make_in(path.with_file_name(""), |path| std::fs::File::create_new(path));
+    file.with_context(|| format!("cannot write {}", path.display()))
+}
+
+async fn export_observations(
+    client: &Client,
+    arguments: &Arguments,
+    format: Format,
+    output: &mut dyn Write,
+) -> Result<Summary> {
+    let parameters = build_parameters(client, arguments).await?;
+    let bar = create_progress_bar(client, &parameters).await?;
+    let request_page = |cursor| {
+        let (client, parameters) =
+            (client.clone(), ListParameters { cursor, limit: Some(PAGE_SIZE), ..parameters.clone() });
+        tokio::spawn(async move { client.list_observations(&parameters).await })
+    };
+    let (mut summary, mut request) = (Summary::default(), Some(request_page(parameters.cursor.clone())));
+    let mut buffer = Vec::from(if format == Format::Csv { CSV_HEADER } else { "" });
+    while let Some(response) = request {
+        let page = response.await??;
+        request = page.next_cursor.clone().map(|cursor| request_page(Some(cursor)));
+        summary.resume_cursor.clone_from(&page.resume_cursor);
+        let rows = build_rows(client, page, arguments.payload_directory.as_deref(), &bar).await?;
+        summary.row_count += rows.len();
+        if arguments.payload_directory.is_some() {
+            summary.missing_payload_count += rows.iter().filter(|row| row.properties.payload_path.is_none()).count();
+        }
+        match format {
+            Format::Csv => encode_csv(&rows, &mut buffer)?,
+            Format::Geojsonseq => encode_features(&rows, &mut buffer)?,
+        }
+        output.write_all(&buffer)?;
+        buffer.clear();
+    }
+    Ok(summary)
+}
+
+async fn build_parameters(client: &Client, arguments: &Arguments) -> Result<ListParameters> {
+    let format_bound = async |time: Option<TimeArgument>| match time {
+        Some(time) => time.into_past().resolve_timestamp(client).await.map(|time: Timestamp| time.to_string()),
+        None => Ok("..".to_owned()),
+    };
+    let interval = format!("{}/{}", format_bound(arguments.since).await?, format_bound(arguments.until).await?);
+    if let Some(name) = &arguments.kind {
+        let names: Vec<_> = client.get_fleet().await?.kinds.into_iter().map(|kind| kind.name).collect();
+        if !names.contains(name) {
+            eprintln!("warning: --kind {name:?} is not among the manifest's kinds {names:?}");
+        }
+    }
+    Ok(ListParameters {
+        bbox: arguments.bbox.clone(),
+        datetime: arguments.since.or(arguments.until).map(|_| interval),
+        kind: arguments.kind.clone(),
+        source: arguments.source.clone(),
+        cursor: arguments.cursor.clone(),
+        limit: None,
+    })
+}
+
+/// The total is known only without a filter.
+async fn create_progress_bar(client: &Client, parameters: &ListParameters) -> Result<ProgressBar> {
+    let (bar, template) = if *parameters == ListParameters::default() {
+        let total_count = client.get_status().await?.observation_count;
+        (ProgressBar::new(total_count), "{wide_bar} {human_pos}/{human_len} observations, {eta} left")
+    } else {
+        (ProgressBar::new_spinner(), "{spinner} {human_pos} observations in {elapsed}")
+    };
+    let bar = bar.with_style(ProgressStyle::with_template(template)?).with_finish(ProgressFinish::AndClear);
+    bar.enable_steady_tick(Duration::from_millis(200));
+    Ok(bar)
+}
+
+async fn build_rows(
+    client: &Client,
+    page: Page,
+    payload_directory: Option<&Path>,
+    bar: &ProgressBar,
+) -> Result<Vec<Feature<Row>>> {
+    let Page { features, retracted_ids, .. } = page;
+    let build_row = async |Feature { r#type, id, geometry, properties: header }| {
+        let payload_path = match payload_directory {
+            Some(directory) => download_payload(client, &header, directory).await?,
+            None => None,
+        };
+        bar.inc(1);
+        let properties = Row { retracted: retracted_ids.contains(&id), header, payload_path };
+        Ok(Feature { r#type, id, geometry, properties })
+    };
+    futures_util::stream::iter(features).map(&build_row).buffered(CONCURRENT_DOWNLOAD_COUNT).try_collect().await
+}
+
+/// Returns the path below `directory`, or `None` if the node has evicted or quarantined the payload since listing it.
+async fn download_payload(client: &Client, header: &Header, directory: &Path) -> Result<Option<String>> {
+    // Parsing keeps a faulty node from choosing the path.
+    let id = header.id.parse::<cairn_core::observation::ObservationId>()?.to_string();
+    let relative_path = format!("{}/{id}", &id[..2]);
+    let path = directory.join(&relative_path);
+    if tokio::fs::read(&path).await.is_ok_and(|payload| *blake3::hash(&payload).to_hex() == header.payload_hash) {
+        return Ok(Some(relative_path));
+    }
+    let payload = match client.get_payload(header).await {
+        Err(error) if error.get_status() == Some(404) => return Ok(None),
+        result => result?,
+    };
+    let write_payload = move || {
+        let subdirectory = path.with_file_name("");
+        std::fs::create_dir_all(&subdirectory).with_context(|| format!("cannot create {}", subdirectory.display()))?;
+        let mut file = create_temporary_file(&path)?;
+        file.write_all(&payload)?;
+        anyhow::Ok(file.persist(&path)?)
+    };
+    tokio::task::spawn_blocking(write_payload).await??;
+    Ok(Some(relative_path))
+}
+
+fn encode_features(rows: &[Feature<Row>], buffer: &mut Vec<u8>) -> Result<()> {
+    for row in rows {
+        serde_json::to_writer(&mut *buffer, row)?;
+        buffer.push(b'\n');
+    }
+    Ok(())
+}
+
+fn encode_csv(rows: &[Feature<Row>], buffer: &mut Vec<u8>) -> Result<()> {
+    let mut writer = csv::Writer::from_writer(buffer);
+    for Feature { properties: Row { header, retracted, payload_path }, .. } in rows {
+        writer.serialize((
+            (&header.id, escape_formula(&header.source), header.captured_at, escape_formula(&header.kind)),
+            (header.lat, header.lon, header.radius_m, header.importance),
+            (escape_formula(&header.media_type), header.size_bytes, &header.payload_hash, retracted),
+            (serde_json::to_string(&header.properties)?, payload_path),
+        ))?;
+    }
+    Ok(writer.flush()?)
+}
+
+/// Prefixes an apostrophe where a spreadsheet would evaluate `text`. A leading apostrophe gets one too, so that
+/// removing one always restores `text`.
+fn escape_formula(text: &str) -> Cow<'_, str> {
+    if text.trim_start().starts_with(['=', '+', '-', '@', '\'']) { format!("'{text}").into() } else { text.into() }
+}
