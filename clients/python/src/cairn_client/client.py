@@ -1,0 +1,257 @@
+"""One method per endpoint."""
+
+import json
+import ssl
+import time
+from collections.abc import Iterator, Mapping, Sequence
+from datetime import datetime
+from http import HTTPStatus
+from os import PathLike
+from typing import Any, Literal, Self, TypeVar
+from urllib.parse import quote
+
+import httpx
+from blake3 import blake3
+from pydantic import BaseModel, ValidationError
+
+from . import models
+from .errors import ApiError, CairnError, NotFoundError, PayloadMismatchError, StorageFullError, TransportError
+
+FIRST_RETRY_DELAY_S = 0.1
+MAX_RETRY_DELAY_S = 5.0
+TRANSIENT_STATUSES = (502, 503, 504)
+ERROR_TYPES: dict[int, type[ApiError]] = {404: NotFoundError, 507: StorageFullError}
+LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
+
+ModelT = TypeVar("ModelT", bound=BaseModel)
+
+
+class Client:
+    """A client of one node. It is thread-safe, and a context manager that closes its connections.
+
+    Every request is idempotent, and is repeated up to `retry_count` times after a transport error or status 502 to
+    504. `ca_certificate` is a PEM file to trust for an https `url`, in place of the system's certificates.
+    """
+
+    def __init__(
+        self,
+        url: str,
+        token: str,
+        *,
+        retry_count: int = 4,
+        timeout_s: float = 60.0,
+        ca_certificate: str | PathLike[str] | None = None,
+    ) -> None:
+        if not url.startswith(("http://", "https://")):
+            raise ValueError(f"url {url!r} is not an http:// or https:// address, such as http://127.0.0.1:7700")
+        self._retry_count = retry_count
+        self._http = httpx.Client(
+            base_url=f"{url.rstrip('/')}/v1",
+            headers={"Authorization": f"Bearer {token.strip()}"},
+            timeout=timeout_s,
+            verify=ssl.create_default_context(cafile=ca_certificate),
+            # A proxy from the environment must not receive requests for this machine, or their token.
+            trust_env=httpx.URL(url).host not in LOOPBACK_HOSTS,
+        )
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._http.close()
+
+    def put_observation(
+        self,
+        payload: bytes | bytearray | memoryview,
+        *,
+        kind: str,
+        lat: float,
+        lon: float,
+        captured_at: datetime,
+        media_type: str = "application/octet-stream",
+        radius_m: float = 0.0,
+        importance: float = 1.0,
+        properties: Mapping[str, Any] | None = None,
+    ) -> models.PutResponse:
+        """Return once the observation is durable. Equal arguments give the same id, and store it only once.
+
+        Raises `StorageFullError` if the node is full of unsaved observations.
+        """
+        encoded_properties = json.dumps(
+            dict(properties or {}), sort_keys=True, separators=(",", ":"), ensure_ascii=False, allow_nan=False
+        )
+        parameters = _encode_fields(
+            kind=kind,
+            lat=lat,
+            lon=lon,
+            captured_at=captured_at,
+            radius_m=radius_m,
+            importance=importance,
+            properties=encoded_properties if properties else None,
+        )
+        # A retry must send the same bytes, so a buffer is copied, and a file or iterator is refused.
+        content = bytes(memoryview(payload))
+        response = self._send_request(
+            "POST", "observations", params=parameters, content=content, headers={"Content-Type": media_type}
+        )
+        result = _parse_response(models.PutResponse, response)
+        result.is_new = response.status_code == HTTPStatus.CREATED
+        return result
+
+    def get_observation(self, observation_id: str) -> models.Observation:
+        return self._fetch_model(models.Observation, "GET", "observations", observation_id)
+
+    def get_payload(self, observation: models.Header | str) -> bytes:
+        """Return the payload of a header or id, after verifying it against the header's `payload_hash`."""
+        header = self.get_observation(observation) if isinstance(observation, str) else observation
+        payload = self._send_request("GET", "observations", header.id, "payload").content
+        if (actual_hash := blake3(payload).hexdigest()) != header.payload_hash:
+            raise PayloadMismatchError(
+                f"the payload of {header.id} has hash {actual_hash}, expected payload_hash {header.payload_hash}"
+            )
+        return payload
+
+    def get_explanation(self, observation_id: str) -> models.Explanation:
+        return self._fetch_model(models.Explanation, "GET", "observations", observation_id, "explanation")
+
+    def query_area(
+        self,
+        area: str | None = None,
+        *,
+        geometry: Mapping[str, Any] | None = None,
+        kinds: Sequence[str] | None = None,
+        since: datetime | None = None,
+        limit: int | None = None,
+        max_bytes: int | None = None,
+        select: Literal["best", "all"] = "best",
+    ) -> models.Answer:
+        """Return at once what is on board of a named `area` or a GeoJSON `geometry`, most useful first."""
+        body = _encode_fields(
+            area=area, geometry=geometry, kinds=kinds, since=since, limit=limit, max_bytes=max_bytes, select=select
+        )
+        return self._fetch_model(models.Answer, "POST", "query", json=body)
+
+    def iter_pages(
+        self,
+        *,
+        bbox: tuple[float, float, float, float] | None = None,
+        since: datetime | None = None,
+        until: datetime | None = None,
+        kind: str | None = None,
+        source: str | None = None,
+        cursor: str | None = None,
+        page_size: int = 1000,
+    ) -> Iterator[models.Page]:
+        """Yield the node's listing. `bbox` is west, south, east, north; `cursor` an earlier page's `resume_cursor`."""
+        bounds = _encode_fields(since=since, until=until)
+        filters = _encode_fields(
+            bbox=",".join(map(str, bbox)) if bbox else None,
+            datetime=f"{bounds.get('since', '..')}/{bounds.get('until', '..')}",
+            kind=kind,
+            source=source,
+            limit=page_size,
+        )
+        while True:
+            page = self._fetch_model(models.Page, "GET", "observations", params=filters | _encode_fields(cursor=cursor))
+            yield page
+            if (cursor := page.next_cursor) is None:
+                return
+
+    def list_areas(self) -> dict[str, dict[str, Any]]:
+        """Return the GeoJSON geometry of each of the fleet's areas, by name."""
+        areas = self._fetch_model(models.FeatureCollection[models.AreaProperties], "GET", "areas")
+        return {area.properties.name: area.geometry for area in areas.features}
+
+    def put_intent(
+        self,
+        name: str,
+        *,
+        expected_at: datetime,
+        area: str | None = None,
+        geometry: Mapping[str, Any] | None = None,
+        expires_at: datetime | None = None,
+    ) -> models.Intent:
+        """Declare or replace the intent `name` to enter an `area` or `geometry`, and return once it is durable."""
+        body = _encode_fields(area=area, geometry=geometry, expected_at=expected_at, expires_at=expires_at)
+        return self._fetch_model(models.Intent, "PUT", "intents", name, json=body)
+
+    def get_intent(self, name: str) -> models.Intent:
+        return self._fetch_model(models.Intent, "GET", "intents", name)
+
+    def list_intents(self) -> list[models.Intent]:
+        return self._fetch_model(models.IntentList, "GET", "intents").intents
+
+    def delete_intent(self, name: str) -> bool:
+        """Return False if the intent did not exist, which includes a retry after a lost response."""
+        try:
+            self._send_request("DELETE", "intents", name)
+        except NotFoundError:
+            return False
+        return True
+
+    def put_position(self, *, lat: float, lon: float) -> None:
+        self._send_request("PUT", "position", json={"lat": lat, "lon": lon})
+
+    def get_status(self) -> models.Status:
+        return self._fetch_model(models.Status, "GET", "status")
+
+    def get_fleet(self) -> models.Fleet:
+        return self._fetch_model(models.Fleet, "GET", "fleet")
+
+    def _fetch_model(self, model: type[ModelT], method: str, *segments: str, **options: Any) -> ModelT:
+        return _parse_response(model, self._send_request(method, *segments, **options))
+
+    def _send_request(self, method: str, *segments: str, **options: Any) -> httpx.Response:
+        # Dots are encoded too, so that the name ".." stays a name.
+        path = "/".join(quote(segment, safe="").replace(".", "%2E") for segment in segments)
+        request = self._http.build_request(method, path, **options)
+        delay_s = FIRST_RETRY_DELAY_S
+        for _ in range(self._retry_count):
+            try:
+                return self._send_once(request)
+            except (ApiError, TransportError) as error:
+                if isinstance(error, ApiError) and error.status not in TRANSIENT_STATUSES:
+                    raise
+            time.sleep(delay_s)
+            delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
+        return self._send_once(request)
+
+    def _send_once(self, request: httpx.Request) -> httpx.Response:
+        try:
+            response = self._http.send(request)
+        except httpx.RequestError as error:
+            raise TransportError(f"{request.method} {request.url} failed: {error!r}") from error
+        if response.is_success:
+            return response
+        try:
+            problem = _Problem.model_validate_json(response.content)
+        except ValidationError:
+            # A reverse proxy answers with a body of its own.
+            problem = _Problem(detail=response.text[:200])
+        raise ERROR_TYPES.get(response.status_code, ApiError)(response.status_code, **problem.model_dump())
+
+
+class _Problem(BaseModel):
+    detail: str
+    field: str | None = None
+    value: str | None = None
+
+
+def _parse_response(model: type[ModelT], response: httpx.Response) -> ModelT:
+    try:
+        return model.model_validate_json(response.content)
+    except ValidationError as error:
+        raise CairnError(f"the response from {response.url} is not that of a Cairn node") from error
+
+
+def _encode_fields(**fields: object) -> dict[str, Any]:
+    """Drop the fields that are None, and format times as RFC 3339."""
+    for name, value in fields.items():
+        if isinstance(value, datetime):
+            if value.utcoffset() is None:
+                raise ValueError(f"{name} {value.isoformat()} has no time zone; use one such as datetime.UTC")
+            fields[name] = value.isoformat()
+    return {name: value for name, value in fields.items() if value is not None}

@@ -1,0 +1,200 @@
+"""The API's responses. Members that a newer node adds are ignored."""
+
+from datetime import datetime
+from typing import Any, Generic, Literal, TypeVar
+
+from pydantic import BaseModel
+
+Role = Literal["robot", "satellite", "station"]
+State = Literal["local", "in_transit", "saved"]
+
+
+class Position(BaseModel):
+    lat: float
+    lon: float
+
+
+class PutResponse(BaseModel):
+    id: str
+    is_new: bool = False
+    """False if the node already held the observation, which includes a retry after a lost response."""
+    warnings: list[str] = []
+
+
+class Header(Position):
+    """The immutable description of an observation."""
+
+    id: str
+    source: str
+    captured_at: datetime
+    kind: str
+    radius_m: float
+    importance: float
+    media_type: str
+    properties: dict[str, Any]
+    size_bytes: int
+    payload_hash: str
+
+
+class Observation(Header):
+    state: State
+
+
+class RankedHeader(Header):
+    value: float
+    """What the observation adds to those listed before it."""
+
+
+PropertiesT = TypeVar("PropertiesT")
+
+
+class Feature(BaseModel, Generic[PropertiesT]):
+    geometry: dict[str, Any]
+    properties: PropertiesT
+
+
+class KindCoverage(BaseModel):
+    """What the listed observations of one kind cover. Ground that is not covered is unknown, not safe."""
+
+    observation_count: int
+    covered_cell_count: int
+    covered_share: float
+    newest_age_s: float | None
+    oldest_age_s: float | None
+
+
+class FeatureCollection(BaseModel, Generic[PropertiesT]):
+    features: list[Feature[PropertiesT]]
+
+
+class ObservationCollection(FeatureCollection[PropertiesT], Generic[PropertiesT]):
+    @property
+    def observations(self) -> list[PropertiesT]:
+        return [feature.properties for feature in self.features]
+
+
+class Answer(ObservationCollection[RankedHeader]):
+    """What the node holds of an area, most useful first."""
+
+    answered_at: datetime
+    cell_count: int
+    coverage: dict[str, KindCoverage]
+    truncated: bool
+    catching_up: bool
+    last_contact_at: datetime | None
+    next_contact_at: datetime | None
+
+
+class Page(ObservationCollection[Header]):
+    """Part of the listing, in order of arrival at the node."""
+
+    retracted_ids: set[str] = set()
+    next_cursor: str | None
+    resume_cursor: str
+    """Lists what arrives after this page, also when it is the last."""
+
+
+class AreaProperties(BaseModel):
+    name: str
+
+
+class Explanation(BaseModel):
+    id: str
+    state: State
+    storage_class: Literal["cache", "custody"] | None
+    receipted_by: list[str]
+    carried_by: list[str]
+    own_value: float
+    expected_gain: float
+    archive_term: float
+    score: float
+    reason: str
+
+
+class Intent(BaseModel):
+    name: str
+    area: str | None = None
+    geometry: dict[str, Any] | None = None
+    expected_at: datetime
+    expires_at: datetime | None = None
+
+
+class IntentList(BaseModel):
+    intents: list[Intent]
+
+
+class Backlog(BaseModel):
+    """The unsaved observations in the node's custody."""
+
+    count: int
+    bytes: int
+    oldest_unsaved_age_s: float | None
+
+
+class Storage(BaseModel):
+    capacity_bytes: int
+    custody_bytes: int
+    cache_bytes: int
+    partial_bytes: int
+
+
+class Pass(BaseModel):
+    peer: str
+    start_at: datetime
+    end_at: datetime
+
+
+class Status(BaseModel):
+    node: str
+    role: Role
+    version: str
+    time: datetime
+    catching_up: bool
+    full: bool
+    observation_count: int
+    position: Position | None
+    backlog: Backlog
+    storage: Storage
+    removals: dict[str, int]
+    counters: dict[str, int]
+    lost: list[str]
+    open_links: list[str]
+    last_contact_at: datetime | None
+    manifest_number: int
+    plan_number: int
+    plan_expires_at: datetime | None
+    recent_passes: list[Pass]
+    coming_passes: list[Pass]
+    warnings: list[str]
+
+
+class Kind(BaseModel):
+    name: str
+    weight: float
+    half_life_s: float
+
+
+class Health(BaseModel):
+    reported_at: datetime
+    observation_count: int
+    backlog_count: int
+    backlog_bytes: int
+    used_bytes: int
+    capacity_bytes: int
+    position: Position | None
+    lost_count: int
+    plan_expires_at: datetime | None
+
+
+class FleetNode(BaseModel):
+    name: str
+    role: Role
+    revoked: bool
+    health: Health | None
+    """None if no report of that node has reached the answering node."""
+
+
+class Fleet(BaseModel):
+    cell_resolution: int
+    kinds: list[Kind]
+    nodes: list[FleetNode]
