@@ -153,7 +153,8 @@ impl Node {
                 }
             }
             Message::Cancel(aliases) => {
-                let aliases = aliases.to_set()?;
+                // Other ranges of a partial payload may be in flight, and its reservation keeps eviction away.
+                let aliases = aliases.to_set()?.difference(&self.holdings.partials.keys().copied().collect());
                 self.holdings.cancel_reservations(|alias, reservation| {
                     reservation.sender == Some(session.peer) && aliases.contains(alias)
                 });
@@ -188,7 +189,9 @@ impl Node {
 
     /// Notes that the peer holds, or is being sent, the bytes of `transfer`.
     fn record_peer_copy(&mut self, session: &mut Session, transfer: &Transfer) {
-        if !self.is_backbone(session.peer_role) && transfer.range.end == transfer.item.size_bytes {
+        let is_last = transfer.range.end == transfer.item.size_bytes
+            && (transfer.range.start == 0 || self.holdings.held.contains(transfer.item.alias));
+        if !self.is_backbone(session.peer_role) && is_last {
             session.peer_holdings.insert(transfer.item.alias);
             if session.peer_role == Role::Station {
                 self.carrier.undelivered.remove(transfer.item.alias);

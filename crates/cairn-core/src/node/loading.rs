@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use super::Node;
+use crate::Timestamp;
 use crate::alias::AliasSet;
 use crate::driver::{Action, TransferClass};
 use crate::fleet::{NodeId, Role};
 use crate::item::Item;
 use crate::planner::level::{LevelScale, compute_key};
 use crate::planner::score::compute_archive_score;
-use crate::timer::Timer;
+use crate::timer::has_elapsed;
 
 const LOAD_ITEM_COUNT: usize = 4096;
 /// A link's queue is refilled while it is shorter than this.
@@ -23,7 +24,7 @@ pub struct Loader {
     pending: Option<LoadPurpose>,
     /// Held at the start, and not yet in the planner's index.
     pub unindexed: AliasSet,
-    trim_timer: Timer,
+    trimmed_at: Option<Timestamp>,
 }
 
 enum LoadPurpose {
@@ -119,8 +120,14 @@ impl Node {
 
     /// Keeps a station's memory proportional to its recent items.
     pub(super) fn trim_index(&mut self) {
-        let is_too_large = self.index.count_candidates() > MAX_CANDIDATE_COUNT;
-        if self.role == Role::Station && (is_too_large || self.loader.trim_timer.poll(self.now, TRIM_PERIOD_MS)) {
+        if self.loader.trimmed_at.take_if(|time| *time > self.now + TRIM_PERIOD_MS).is_some() {
+            // The clock was far ahead at the last trim, which therefore dropped items that still have value.
+            (self.index, self.loader.unindexed) = (Default::default(), self.holdings.held.clone());
+        }
+        let is_due = self.loader.trimmed_at.is_none_or(|time| has_elapsed(self.now, time, TRIM_PERIOD_MS));
+        let limit = if is_due { MAX_CANDIDATE_COUNT / 100 } else { MAX_CANDIDATE_COUNT };
+        if self.role == Role::Station && self.index.count_candidates() > limit {
+            self.loader.trimmed_at = Some(self.now);
             self.index.remove_lowest(&LevelScale::new(&self.config.fleet, self.now), MAX_CANDIDATE_COUNT * 9 / 10);
         }
     }

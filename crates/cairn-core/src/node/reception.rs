@@ -131,7 +131,8 @@ impl Node {
         let missing =
             self.holdings.partials.get(&alias).map(|partial| list_missing_ranges(&entry.range(), &partial.chunks));
         if self.holdings.held.contains(alias) || missing.as_ref().is_some_and(Vec::is_empty) {
-            if is_custody {
+            // Another satellite keeps its own custody. Taking it back would pass a range in a circle for ever.
+            if is_custody && (self.role, session.peer_role) != (Role::Satellite, Role::Satellite) {
                 self.take_custody(alias);
             }
             return Verdict::Held;

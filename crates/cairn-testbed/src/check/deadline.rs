@@ -1,7 +1,7 @@
 //! When an observation is due at a station.
 
 use cairn_core::fleet::NodeId;
-use cairn_core::plan::ContactPlan;
+use cairn_core::plan::{Contact, ContactPlan};
 
 use crate::run::{StoredCopy, Time};
 use crate::scenario::{Availability, Scenario};
@@ -17,13 +17,19 @@ pub(super) struct Deadlines {
 }
 
 impl Deadlines {
-    pub fn new(scenario: &Scenario, availability: &Availability<'_>) -> Self {
+    /// Routes use only the nodes for which `is_relay` holds.
+    pub fn new(scenario: &Scenario, availability: &Availability<'_>, is_relay: impl Fn(NodeId) -> bool) -> Self {
+        let is_usable = |contact: &Contact| is_relay(contact.node_a) && is_relay(contact.node_b);
         let mut fault_starts: Vec<_> = scenario.faults.iter().map(|fault| Time::from_seconds(fault.start_s)).collect();
         fault_starts.sort_unstable();
         fault_starts.dedup();
         Self {
-            published_plan: ContactPlan::new(scenario.contacts.iter().map(|contact| contact.to_contact(0)).collect()),
-            working_plan: availability.to_working_plan(),
+            published_plan: ContactPlan::new(
+                scenario.contacts.iter().map(|contact| contact.to_contact(0)).filter(is_usable).collect(),
+            ),
+            working_plan: ContactPlan::new(
+                availability.to_working_plan().contacts().iter().copied().filter(is_usable).collect(),
+            ),
             fault_starts,
             limit_ms: (scenario.settings.get_replication_limit_s() * 1000.0).round() as i64,
         }

@@ -13,22 +13,20 @@ use std::sync::LazyLock;
 
 use rayon::prelude::*;
 
+pub use never_lost::RECOVERY_DEADLINE_RULE;
 pub use twenty_seconds::FIRST_PAYLOAD_LIMIT_S;
+pub use two_cycles::{REPLICATION_DEADLINE_RULE, ROBOT_ROUTE_DEADLINE_RULE};
 pub use verdict::{Promise, Verdict, Verdicts, Violations};
 
 use crate::run::{CopyState, Evidence, Mismatch, Run, StoredCopy, Time, find_rows};
 use crate::scenario::{Availability, Fault, Scenario};
-use cairn_core::fleet::NodeId;
+use cairn_core::fleet::{NodeId, Role};
 use deadline::Deadlines;
 
 pub fn check_run(scenario: &Scenario, run: &Run) -> Verdicts {
     let input = Input::new(scenario, run);
     let promises = Promise::ALL.into_par_iter().map(|promise| (promise, input.validate_promise(promise))).collect();
     Verdicts { promises, consistency: consistency::validate_run(&input) }
-}
-
-pub fn check_promise(scenario: &Scenario, run: &Run, promise: Promise) -> Verdict {
-    Input::new(scenario, run).validate_promise(promise)
 }
 
 /// What every validator reads.
@@ -39,6 +37,8 @@ struct Input<'a> {
     evidence: &'a Evidence,
     availability: Availability<'a>,
     deadlines: Deadlines,
+    /// Over the contacts among stations and satellites only.
+    relay_deadlines: Deadlines,
     tolerance_s: f64,
 }
 
@@ -47,8 +47,17 @@ impl<'a> Input<'a> {
         static NO_EVIDENCE: LazyLock<Evidence> = LazyLock::new(Evidence::default);
         let evidence = run.evidence.as_ref().unwrap_or(&NO_EVIDENCE);
         let availability = Availability::new(scenario, &evidence.downtime);
-        let deadlines = Deadlines::new(scenario, &availability);
-        Self { scenario, run, evidence, availability, deadlines, tolerance_s: run.settings.get_tolerance_s() }
+        let deadlines = Deadlines::new(scenario, &availability, |_| true);
+        let relay_deadlines = Deadlines::new(scenario, &availability, |node| scenario.get_role(node) != Role::Robot);
+        Self {
+            scenario,
+            run,
+            evidence,
+            availability,
+            deadlines,
+            relay_deadlines,
+            tolerance_s: run.settings.get_tolerance_s(),
+        }
     }
 
     fn validate_promise(&self, promise: Promise) -> Verdict {

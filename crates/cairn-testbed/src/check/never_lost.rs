@@ -8,6 +8,7 @@ use super::{Input, Verdict};
 use crate::run::{CopyState, MismatchKind, StoredCopy, Time};
 use crate::scenario::FaultKind;
 
+pub const RECOVERY_DEADLINE_RULE: &str = "not recovered at a station";
 /// Recovery shares a station's links with new data, so it is due once they could carry this multiple of what was lost.
 const RECOVERY_VOLUME_FACTOR: f64 = 2.0;
 
@@ -74,7 +75,7 @@ fn check_recovery(input: &Input<'_>, verdict: &mut Verdict) {
     let latest_starts: Vec<_> = (input.scenario.iter_nodes().zip(lost_bytes))
         .map(|(node, lost_bytes)| find_latest_recovery_start(input, node, lost_bytes * RECOVERY_VOLUME_FACTOR))
         .collect();
-    verdict.search_violations("not recovered at a station", &missing, |(copy, from)| {
+    verdict.search_violations(RECOVERY_DEADLINE_RULE, &missing, |(copy, from)| {
         let mut copies = input.list_usable_copies(copy.observation);
         if copies.iter().all(|copy| copy.removed != Time::NEVER) {
             // Faults destroyed every station's copy. Until news of that reaches it, which no deadline covers, a cache

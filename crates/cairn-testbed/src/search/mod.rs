@@ -9,11 +9,10 @@ use std::ops::Range;
 
 use anyhow::Result;
 use cairn_core::config::Defect;
-use cairn_core::fleet::Role;
 use parking_lot::Mutex;
 
 pub use self::fleet::{Trial, generate_trial};
-use crate::check::{Promise, Verdicts, check_promise};
+use crate::check::{RECOVERY_DEADLINE_RULE, REPLICATION_DEADLINE_RULE, ROBOT_ROUTE_DEADLINE_RULE, Verdicts};
 use crate::simulator::{Simulation, SimulationOptions, simulate_scenario};
 
 /// One broken rule of one seed.
@@ -40,17 +39,15 @@ impl Trial {
             let first = summary.invariant_violations.first();
             found.extend(first.map(|(time_s, rule)| (*rule, format!("{} at time_s {time_s:.3}", row.name))));
         }
-        let Verdicts { mut promises, consistency } = simulation.report.verdicts;
-        // Promise 5 is judged within the two limits that docs/guarantees.md states. Convergence has no such limits.
-        promises.remove(&Promise::TwoCycles);
-        let replication = self.has_relay_capacity.then(|| {
-            let mut relays = self.scenario.clone();
-            relays.contacts.retain(|contact| self.scenario.get_role(contact.node_a) != Role::Robot);
-            check_promise(&relays, &simulation.run, Promise::TwoCycles)
-        });
-        let rules =
-            promises.into_values().chain(replication).chain([consistency]).flat_map(|verdict| verdict.violations);
+        let Verdicts { promises, consistency } = simulation.report.verdicts;
+        let rules = promises.into_values().chain([consistency]).flat_map(|verdict| verdict.violations);
         found.extend(rules.map(|(rule, mut violations)| (rule, violations.examples.remove(0))));
+        // Deadlines apply within the two limits that docs/guarantees.md states. Convergence has no such limits.
+        found.retain(|(rule, _)| match *rule {
+            ROBOT_ROUTE_DEADLINE_RULE => false,
+            REPLICATION_DEADLINE_RULE | RECOVERY_DEADLINE_RULE => self.has_relay_capacity,
+            _ => true,
+        });
         found
     }
 }
