@@ -2,6 +2,7 @@
 
 mod check;
 mod cluster;
+mod compare;
 mod connection;
 mod demo;
 mod fleet;
@@ -44,6 +45,8 @@ enum Command {
     Simulate(simulate::Arguments),
     /// Simulate small random fleets under random faults, and check promises, invariants and convergence
     SearchFaults(search_faults::Arguments),
+    /// Run the policies on a scenario and write an HTML report
+    Compare(compare::Arguments),
     /// Store an observation on a node and print its id
     Put(requests::put::Arguments),
     /// Show an observation, and optionally write its payload
@@ -71,6 +74,7 @@ fn main() -> ExitCode {
         Command::Scenario(command) => scenario::run_command(command),
         Command::Simulate(arguments) => simulate::run_command(arguments),
         Command::SearchFaults(arguments) => search_faults::run_command(arguments),
+        Command::Compare(arguments) => compare::run_command(arguments),
         Command::Put(arguments) => requests::put::run_command(arguments),
         Command::Get(arguments) => requests::get::run_command(arguments),
         Command::Query(arguments) => requests::query::run_command(arguments),

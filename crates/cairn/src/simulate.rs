@@ -13,7 +13,7 @@ use crate::check::print_report;
 use crate::output::Output;
 
 /// More threads cost CPU time and gain little: see journal/simulator-scheduling.md.
-const MAX_DEFAULT_THREAD_COUNT: usize = 6;
+pub const MAX_DEFAULT_THREAD_COUNT: usize = 6;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -61,11 +61,16 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         .build_global()?;
     let scenario = Scenario::load(&arguments.scenario)?;
 
-    let style = ProgressStyle::with_template("simulating {wide_bar} {pos}/{len} s, {elapsed} elapsed, {eta} left")?;
-    let progress = ProgressBar::new(scenario.settings.duration_s as u64).with_style(style);
+    let progress = create_progress_bar(&scenario, arguments.policy)?;
     let simulation = simulate_with_progress(&scenario, &options, |done_s| progress.set_position(done_s as u64))?;
     simulation.run.write(&scenario, &simulation.report, &arguments.output)?;
     progress.finish_and_clear();
 
     print_report(&simulation.report, &arguments.format)
+}
+
+/// Returns a progress bar that counts scenario seconds.
+pub fn create_progress_bar(scenario: &Scenario, policy: Policy) -> Result<ProgressBar> {
+    let style = ProgressStyle::with_template("{prefix:12} {wide_bar} {pos}/{len} s, {elapsed} elapsed, {eta} left")?;
+    Ok(ProgressBar::new(scenario.settings.duration_s as u64).with_style(style).with_prefix(policy.to_string()))
 }

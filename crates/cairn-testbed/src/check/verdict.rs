@@ -82,7 +82,7 @@ impl Verdict {
         }
     }
 
-    fn get_label(&self) -> &'static str {
+    pub fn get_label(&self) -> &'static str {
         match self.is_kept() {
             false => "broken",
             true if self.checked_count == 0 && !self.unchecked.is_empty() => "unchecked",

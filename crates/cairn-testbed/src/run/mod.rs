@@ -21,9 +21,11 @@ use cairn_core::fleet::NodeId;
 use serde::{Deserialize, Serialize};
 
 pub use analysis::{Analysis, Cause, NoticeGroup, RecallAnalysis, StoreFill};
-pub use files::{check_output_directory, read_report};
+pub use files::check_output_directory;
+pub(crate) use files::read_report;
 pub use history::{Arrival, Departure, History, NodeRecorder};
 pub use report::Report;
+pub(crate) use report::{format_hours, format_share};
 
 use crate::scenario::Scenario;
 

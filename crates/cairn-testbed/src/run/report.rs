@@ -41,6 +41,21 @@ impl Report {
         self.figures.get(key)?.as_f64()
     }
 
+    /// Returns the figure with the unit that ends its `key`.
+    pub fn format_figure(&self, key: &str) -> String {
+        match (self.get_figure(key), key.rsplit('_').next().filter(|_| !key.contains(':'))) {
+            (Some(seconds), Some("s")) if seconds >= 120.0 => format!("{:.1} min", seconds / 60.0),
+            (Some(time), Some(unit @ ("s" | "ms"))) => format!("{time:.2} {unit}"),
+            (Some(count), Some("count")) => count.to_string(),
+            (share, _) => format_share(share),
+        }
+    }
+
+    /// Returns the name of each kind, and the key of its recall.
+    pub fn iter_kind_keys(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.figures.keys().filter_map(|key| Some((key.strip_prefix(KIND_RECALL_PREFIX)?, key.as_str())))
+    }
+
     /// Returns false if a promise is broken or the run reports something impossible.
     pub fn is_valid(&self) -> bool {
         self.verdicts.is_valid()
@@ -54,17 +69,8 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let format_figure = |(label, key): &(&str, &str)| {
-            let text = match (self.get_figure(key), key.rsplit('_').next().filter(|_| !key.contains(':'))) {
-                (None, _) => "n/a".to_owned(),
-                (Some(seconds), Some("s")) if seconds >= 120.0 => format!("{:.1} min", seconds / 60.0),
-                (Some(time), Some(unit @ ("s" | "ms"))) => format!("{time:.2} {unit}"),
-                (Some(count), Some("count")) => count.to_string(),
-                (Some(share), _) => format!("{share:.4}"),
-            };
-            format!("{} {text}", label.escape_debug())
-        };
-        let kinds = self.figures.keys().filter_map(|key| Some((key.strip_prefix(KIND_RECALL_PREFIX)?, key.as_str())));
+        let format_figure =
+            |(label, key): &(&str, &str)| format!("{} {}", label.escape_debug(), self.format_figure(key));
         let lines: [(&str, &[(&str, &str)]); 8] = [
             (
                 "Entry recall",
@@ -77,7 +83,7 @@ impl fmt::Display for Report {
                 ],
             ),
             ("  by notice", &[("with", "announced_recall"), ("without", "unannounced_recall")]),
-            ("  by kind", &kinds.collect::<Vec<_>>()),
+            ("  by kind", &self.iter_kind_keys().collect::<Vec<_>>()),
             (
                 "Archive",
                 &[
@@ -108,6 +114,14 @@ impl fmt::Display for Report {
         self.analysis.iter().try_for_each(|analysis| analysis.fmt(formatter))?;
         self.verdicts.fmt(formatter)
     }
+}
+
+pub(crate) fn format_share(share: Option<f64>) -> String {
+    share.map_or("n/a".to_owned(), |share| format!("{share:.4}"))
+}
+
+pub(crate) fn format_hours(hours: Option<f64>) -> String {
+    hours.map_or("never".to_owned(), |hours| format!("after {hours:.1} h"))
 }
 
 /// Returns NaN if `values` is empty. `round_index` chooses between the two values that are nearest to `quantile`.

@@ -1,5 +1,6 @@
 //! Tests of scenario files, run directories and the promise validators, on histories that no node produced.
 
+mod analysis;
 mod figures;
 mod fixture;
 mod promises;

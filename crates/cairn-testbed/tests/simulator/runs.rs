@@ -3,7 +3,7 @@
 use cairn_core::config::{Defect, Policy};
 use cairn_testbed::check::Promise;
 use cairn_testbed::generate::{GenerateOptions, generate_scenario};
-use cairn_testbed::run::PutStatus;
+use cairn_testbed::run::{Cause, PutStatus};
 use cairn_testbed::scenario::{FaultKind, Notice, Visit};
 use cairn_testbed::simulator::{SimulationOptions, simulate_scenario};
 use cairn_testbed::workload::{ClientRequest, list_client_events};
@@ -27,6 +27,20 @@ fn without_named_areas_an_intent_still_brings_data() {
         |options| simulate_scenario(&build_scenario(20, 200_000), &options).unwrap().run.answers[0].observations.len();
     assert_eq!(count_answered(SimulationOptions { hides_areas: true, ..Default::default() }), 20);
     assert_eq!(count_answered(SimulationOptions { policy: Policy::ArchiveOnly, ..Default::default() }), 0);
+}
+
+#[test]
+fn causes_use_the_forecast_of_a_robot_without_an_intent() {
+    let mut scenario = build_scenario(20, 200_000);
+    scenario.visits[0].notice = None;
+    scenario.observations[0].robot = ROVER;
+    scenario.contacts[DOWNLOAD].rate_ba_bps = 200_000;
+    for (policy, expected) in [(Policy::Utility, Cause::DownlinkFull), (Policy::Rapid, Cause::DemandNotPredicted)] {
+        let run = simulate_scenario(&scenario, &SimulationOptions { policy, ..Default::default() }).unwrap().run;
+        let missed = run.analysis.unwrap().overall.unwrap().missed;
+        let causes: Vec<_> = Cause::ALL.into_iter().filter(|cause| missed[cause] > 0.0).collect();
+        assert_eq!(causes, [expected]);
+    }
 }
 
 #[test]

@@ -18,7 +18,7 @@ pub use self::usage::StoreFill;
 use super::entry::{Entry, evaluate_entries};
 use super::history::NodeRecorder;
 use super::recall::Gain;
-use super::report::compute_mean;
+use super::report::{compute_mean, format_hours, format_share};
 use super::timeline::Timeline;
 use super::{Run, Time};
 use crate::scenario::{Availability, Scenario};
@@ -143,13 +143,12 @@ impl fmt::Display for Analysis {
                 writeln!(formatter, "{:<15}{share:.4} {cause}", if index == 0 { "Missed value" } else { "" })?;
             }
         }
-        let [downlink, uplink] = [self.unused_downlink_share, self.unused_station_uplink_share]
-            .map(|share| share.map_or("n/a".to_owned(), |share| format!("{share:.4}")));
+        let [downlink, uplink] = [self.unused_downlink_share, self.unused_station_uplink_share].map(format_share);
         writeln!(formatter, "Unused bytes   downlink {downlink}, station uplink {uplink}")?;
         let fill = &self.store_fill;
         let [first, median, last] =
             [fill.first_satellite_full_hours, fill.median_satellite_full_hours, fill.last_satellite_full_hours]
-                .map(|hours| hours.map_or("never".to_owned(), |hours| format!("after {hours:.1} h")));
+                .map(format_hours);
         writeln!(formatter, "Satellite full first {first}, median {median}, last {last}")
     }
 }
