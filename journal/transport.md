@@ -46,6 +46,13 @@ the same instant, p99 is 0.78 to 0.88 s, above the 0.5 s target, and the worst l
 guess for those few is that the wait for the handshake inflates the first RTT sample, so that a lost packet is repeated
 late. With 150 robots and 4% loss, the worst was 2.3 s.
 
+## A restart in mid-pass
+
+Over 157 kills at speed 25, a restarted robot had a link again after 0.4 scenario seconds (median), but a restarted
+satellite or station after 26 s: the dialer kept its dead connection until the idle timeout. Redialing on any beacon would
+let an unauthenticated datagram replace a working link. Instead, the stateless reset key now derives from the node's
+private key, so the dialer's next packet ends the old connection. A test shows that; the 157 kills were not repeated.
+
 ## A read error inside a transfer
 
 The frame has promised bytes that the sender can no longer read. Padding would waste up to a whole payload of air time,

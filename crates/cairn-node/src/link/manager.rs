@@ -94,7 +94,7 @@ impl LinkManager {
         address_overrides: Option<BTreeMap<String, SocketAddr>>,
     ) -> io::Result<Self> {
         let (socket, beacons) = BeaconSocket::new(socket)?;
-        let mut config = EndpointConfig::default();
+        let mut config = EndpointConfig::new(tls.reset_key.clone());
         config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(CONNECTION_ID_BYTES)));
         let server_config = Some(tls.server.clone());
         let mut manager = Self {
@@ -246,7 +246,7 @@ impl LinkManager {
         }
         let (_, profile) = self.find_profile(Some(peer), address);
         let (attempt, mut answer_timeout) = (self.attempts.entry(peer).or_default(), profile.get_dial_timeout());
-        attempt.next_dial_at = Some(Instant::now() + answer_timeout);
+        attempt.next_dial_at = Some(Instant::now() + profile.get_dial_interval());
         attempt.dial_count += 1;
         // A link that is much slower than published answers only these.
         if attempt.dial_count.is_multiple_of(4) {

@@ -66,9 +66,14 @@ impl LinkProfile {
         (2 * self.propagation_delay + serialization).max(Duration::from_millis(10))
     }
 
+    /// Returns the least time between the starts of two dials.
+    pub fn get_dial_interval(&self) -> Duration {
+        self.scale_duration(1000, 150)
+    }
+
     /// Returns how long a dial waits for an answer before a fresh one replaces it.
     pub fn get_dial_timeout(&self) -> Duration {
-        self.scale_duration(1000, 150).max(4 * self.estimate_rtt())
+        self.get_dial_interval().max(4 * self.estimate_rtt())
     }
 
     /// Returns the silence after which the link counts as cut off.

@@ -11,6 +11,7 @@ use quinn::rustls::pki_types::{CertificateDer, UnixTime};
 use quinn::rustls::server::WebPkiClientVerifier;
 use quinn::rustls::time_provider::TimeProvider;
 use quinn::rustls::{self, RootCertStore};
+use ring::hmac;
 
 use crate::fleet::{Credentials, Keyring};
 
@@ -30,6 +31,8 @@ impl TimeProvider for FixedTime {
 pub struct TlsConfigs {
     pub client: quinn::ClientConfig,
     pub server: quinn::ServerConfig,
+    /// The same at every start, so that a restarted node resets its peers' old connections before they time out.
+    pub reset_key: Arc<hmac::Key>,
 }
 
 impl TlsConfigs {
@@ -40,6 +43,8 @@ impl TlsConfigs {
         let mut roots = RootCertStore::empty();
         roots.add(ca_certificate)?;
         let roots = Arc::new(roots);
+        let reset_secret = blake3::derive_key("cairn QUIC stateless reset", private_key.secret_der());
+        let reset_key = Arc::new(hmac::Key::new(hmac::HMAC_SHA256, &reset_secret));
 
         let mut client = rustls::ClientConfig::builder_with_details(provider.clone(), Arc::new(FixedTime))
             .with_protocol_versions(&[&rustls::version::TLS13])?
@@ -58,7 +63,7 @@ impl TlsConfigs {
         let mut server = quinn::ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(server)?));
         server.migration(false).validation_token.sent(0);
         server.max_incoming(4096).incoming_buffer_size_total(8 << 20);
-        Ok(Self { client: quinn::ClientConfig::new(Arc::new(QuicClientConfig::try_from(client)?)), server })
+        Ok(Self { client: quinn::ClientConfig::new(Arc::new(QuicClientConfig::try_from(client)?)), server, reset_key })
     }
 }
 

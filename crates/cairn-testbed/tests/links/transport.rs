@@ -3,6 +3,7 @@ use std::os::unix::fs::FileExt;
 use cairn_core::fleet::NodeId;
 use cairn_core::item::ByteRange;
 use cairn_core::observation::ObservationId;
+use cairn_core::plan::Contact;
 use cairn_node::Daemon;
 use cairn_node::event_log::NodeEvent;
 use cairn_node::fleet::Bundle;
@@ -182,4 +183,22 @@ async fn payload_crosses_a_link_with_heavy_loss() {
     network.start_clock(&[]);
     wait_for_payload(&satellite, put_observation(robot.handle(), 1, 2_000_000).await.unwrap().id).await;
     assert!(get_traffic(&network, ROBOT).lost_packet_count > 200);
+}
+
+#[tokio::test]
+async fn restarted_satellite_resets_the_old_connection_before_its_idle_timeout() {
+    // The published delay makes the idle timeout 160 real seconds, which is longer than the test waits.
+    let mut network = create_pair();
+    network.operator.set_plan(&[Contact { delay_ms: 100_000.0, ..build_contact(ROBOT, SATELLITE, 0..DAY_S) }]).unwrap();
+    network.start_clock(&[]);
+    let satellite = network.start_node(SATELLITE);
+    wait_until("the contact starts", async || satellite.handle().now() > START).await;
+    let robot = network.start_node(ROBOT);
+    wait_for_payload(&satellite, put_observation(robot.handle(), 1, 100_000).await.unwrap().id).await;
+
+    network.emulator.override_link(SATELLITE, ROBOT, |link| link.rate_factor = 0.0);
+    drop(satellite);
+    let satellite = network.start_node(SATELLITE);
+    network.emulator.override_link(SATELLITE, ROBOT, |link| link.rate_factor = 1.0);
+    wait_for_payload(&satellite, put_observation(robot.handle(), 2, 100_000).await.unwrap().id).await;
 }
