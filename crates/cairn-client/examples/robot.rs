@@ -1,6 +1,6 @@
 //! A robot's two jobs: log what it sees, and check an area before entering it.
 //!
-//!     CAIRN_URL=http://127.0.0.1:7400 CAIRN_TOKEN=... cargo run -p cairn-client --example robot -- AREA
+//!     CAIRN_URL=http://127.0.0.1:7700 CAIRN_TOKEN=... cargo run -p cairn-client --example robot -- AREA
 
 use std::env;
 use std::time::Duration;

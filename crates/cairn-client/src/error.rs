@@ -28,7 +28,7 @@ impl Problem {
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    #[error("url {0:?} is not an http:// or https:// address, such as http://127.0.0.1:7400")]
+    #[error("url {0:?} is not an http:// or https:// address, such as http://127.0.0.1:7700")]
     InvalidUrl(String),
     /// The node answered with an error status.
     #[error("{} (HTTP {} {})", .0.detail, .0.status, .0.title)]

@@ -124,6 +124,7 @@ export class FleetMap {
     }
     findElement("#map-areas").replaceChildren(...[...this.#areas.values()].map((area) => area.shape));
     this.drawObservations([]);
+    findElement("#map-legend").ariaBusy = "true";
     return positions.length > 0;
   }
 
@@ -132,6 +133,7 @@ export class FleetMap {
    * @param {string} now
    */
   drawCoverage(newestCapturedAt, now) {
+    findElement("#map-legend").ariaBusy = null;
     const times = new Map(Object.entries(newestCapturedAt));
     for (const [name, { shape }] of this.#areas) {
       const time = times.get(name);
