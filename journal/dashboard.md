@@ -1,0 +1,44 @@
+# The dashboard
+
+An operator needs to see 472 nodes and 1,200 areas from a station that may have no internet. Times are from a busy
+32-core VM.
+
+## No framework and no map library
+
+`cargo install` must not need Node.js, and there are no map tiles offline. So the page is plain modules that are embedded
+as they are, with types in JSDoc, and the map is one SVG with a transform. A bundled library was not tried.
+
+Against a cluster of 472 processes, the page was complete after 1.2 s (3.3 s on the station's first view), a zoom step
+took 9 ms, and sorting the node table 117 ms. The timeline is a column of that table, with one path per node and class of
+contact, so that a robot's backlog and its next pass are on one line.
+
+## Coverage age
+
+Colouring the map needs the newest observation of every area.
+
+| Option | Cost | |
+| --- | --- | --- |
+| Query each area | Reads the whole index at every refresh | Not built |
+| Keep a table of ages | A write on the ingest path, and a rebuild after each change of areas or retraction | Not built |
+| Read the last four arrivals of each index tile | 27 ms with 5,453 observations; 118–143 ms with 1,000,000 | Chosen |
+
+Arrival order is not capture order, so the result can be too old, which is the safe direction. After two hours of the
+472-node scenario with one capture in eight, it was older than the exact query in 16 of 230 covered areas, by at most 857 s.
+A long backlog will make that worse, and was not measured.
+
+The first request computes every area's cells: 1.4 s for the valleys, but about 15 s for 322 real watersheds. During that time
+every area was grey, which reads as "never observed", so the legend now says that coverage is loading.
+
+## What the screenshots showed
+
+- With the whole survey in view, a valley is about four pixels long, and a robot's marker hid exactly the valleys that had
+  fresh data. Covered areas now get a wide outline at low zoom, and a click passes through markers.
+- A label above an area's bounding box landed on the neighbour of a slanted valley. Labels are now centred, and overlapping
+  ones dropped.
+- Storage as a percentage read "0%" on every node. It now shows bytes.
+
+## The token
+
+A query parameter would reach logs, and a cookie would need protection from cross-site requests. The fragment reaches no
+server, and the page moves it to session storage. With `trusted-types 'none'` the browser refuses `innerHTML`, so a later
+edit cannot turn a name into markup unnoticed.
