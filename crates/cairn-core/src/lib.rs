@@ -34,6 +34,11 @@ mod session;
 mod timer;
 mod tuning;
 
+#[cfg(test)]
+extern crate self as cairn_core;
+#[cfg(test)]
+mod tests;
+
 pub use node::Node;
 
 /// Milliseconds since the Unix epoch, on a wall clock that may be wrong and may step in either direction.

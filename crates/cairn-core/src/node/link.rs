@@ -135,6 +135,7 @@ impl Node {
             Message::Offer(offer) => {
                 offer.entries.iter().try_for_each(OfferEntry::validate)?;
                 session.pending_offers.push_back(offer);
+                session.check_limits()?;
                 self.answer_offers(session);
             }
             Message::Reply(reply) => {

@@ -1,4 +1,4 @@
-//! A small fleet and generated observations. The store's tests and benchmark include this file too.
+//! A small fleet and generated observations. The store's tests and benchmark and the fuzz targets include this file too.
 #![allow(dead_code)]
 
 use std::sync::Arc;
@@ -6,6 +6,7 @@ use std::sync::Arc;
 use cairn_core::Timestamp;
 use cairn_core::alias::{Alias, StreamId};
 use cairn_core::chunk::ChunkHashes;
+use cairn_core::config::NodeConfig;
 use cairn_core::driver::TransferClass;
 use cairn_core::envelope::Envelope;
 use cairn_core::fleet::{Fleet, Member, NodeId, Role};
@@ -47,6 +48,22 @@ pub fn create_fleet() -> Arc<Fleet> {
         areas: Vec::new(),
         retractions: Default::default(),
     })
+}
+
+pub fn create_config(id: NodeId, fleet: Arc<Fleet>) -> NodeConfig {
+    NodeConfig {
+        id,
+        fleet,
+        plan: Arc::default(),
+        signer: Arc::new(HashSigner(id)),
+        policy: Default::default(),
+        tuning: Default::default(),
+        storage_bytes: 8 << 20,
+        seed: [1; 32],
+        speed: 1.0,
+        payload_scale: 1.0,
+        defect: None,
+    }
 }
 
 pub fn create_alias(sequence: u32) -> Alias {

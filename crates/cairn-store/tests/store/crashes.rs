@@ -1,7 +1,7 @@
 //! One workload, with a crash or an I/O error at each of its durable steps.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, mpsc};
 use std::{fs, io};
 
 use cairn_core::driver::TransferClass::Archive;
@@ -58,40 +58,6 @@ fn check_recovery(disk: &Disk) -> RestoredState {
     assert_eq!(store.scrub_payloads(u64::MAX).unwrap().verified_count, payload_count + 1);
     state.held.iter().for_each(|alias| check_sample(&store, &create_sample(alias.sequence)).unwrap());
     state
-}
-
-/// Returns the directories that a crash before each of the store's steps would leave.
-fn record_crash_images(disk: &mut Disk) -> mpsc::Receiver<(DurableStep, Disk)> {
-    const SEGMENT: &str = "segments/00000000";
-    let (node, path, (sender, images)) = (disk.config.node, disk.path().to_owned(), mpsc::channel());
-    // Copies of the directory as of the last sync of the segment and of the index.
-    let [at_segment_sync, at_index_sync] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    let was_index_synced = AtomicBool::new(true);
-    disk.config.fault_injector = Arc::new(move |step| {
-        if was_index_synced.swap(step == DurableStep::CommitIndex { is_synced: true }, Ordering::SeqCst) {
-            copy_directory(&path, at_index_sync.path());
-        }
-        let written = fs::read(path.join(SEGMENT)).unwrap_or_default();
-        let mut synced = fs::read(at_segment_sync.path().join(SEGMENT)).unwrap_or_default();
-        synced.resize(written.len(), 0);
-        let blocks = written.chunks(4096).zip(synced.chunks(4096)).enumerate();
-        let torn =
-            blocks.map(|(index, (new, old))| if index % 2 == 0 { new } else { old }).collect::<Vec<_>>().concat();
-        // A killed process keeps its unsynced writes. A power loss drops or tears those of either file.
-        for index_directory in [&path, at_index_sync.path()] {
-            for segment in [&written, &synced, &torn] {
-                let image = Disk::with_quota(node, 4 << 20);
-                copy_directory(index_directory, image.path());
-                write_sparse_file(&image.path().join(SEGMENT), segment);
-                sender.send((step, image)).unwrap();
-            }
-        }
-        if step == DurableStep::SyncSegment {
-            copy_directory(&path, at_segment_sync.path());
-        }
-        Ok(())
-    });
-    images
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Blocking wrappers around the store. The benchmark includes this file too.
+//! Blocking wrappers around the store. The benchmark and the contract suite include this file too.
 #![allow(dead_code)]
 
 #[path = "../../../cairn-core/tests/formats/fixtures.rs"]
@@ -7,6 +7,7 @@ mod fixtures;
 use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 
 use cairn_core::alias::AliasSet;
@@ -14,7 +15,7 @@ use cairn_core::driver::TransferClass;
 use cairn_core::fleet::NodeId;
 use cairn_core::item::ByteRange;
 use cairn_core::storage::{RestoredState, Transaction};
-use cairn_store::{Inspector, Notice, PutWriter, Store, StoreConfig, StoreError, StoredPayload};
+use cairn_store::{DurableStep, Inspector, Notice, PutWriter, Store, StoreConfig, StoreError, StoredPayload};
 pub use fixtures::*;
 use tempfile::TempDir;
 
@@ -85,6 +86,40 @@ pub fn copy_directory(source: &Path, target: &Path) {
             write_sparse_file(&target.join(entry.file_name()), &fs::read(entry.path()).unwrap());
         }
     }
+}
+
+/// Returns the directories that a crash before each of the store's steps would leave.
+pub fn record_crash_images(disk: &mut Disk) -> mpsc::Receiver<(DurableStep, Disk)> {
+    const SEGMENT: &str = "segments/00000000";
+    let (node, path, (sender, images)) = (disk.config.node, disk.path().to_owned(), mpsc::channel());
+    // Copies of the directory as of the last sync of the segment and of the index.
+    let [at_segment_sync, at_index_sync] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let was_index_synced = AtomicBool::new(true);
+    disk.config.fault_injector = Arc::new(move |step| {
+        if was_index_synced.swap(step == DurableStep::CommitIndex { is_synced: true }, Ordering::SeqCst) {
+            copy_directory(&path, at_index_sync.path());
+        }
+        let written = fs::read(path.join(SEGMENT)).unwrap_or_default();
+        let mut synced = fs::read(at_segment_sync.path().join(SEGMENT)).unwrap_or_default();
+        synced.resize(written.len(), 0);
+        let blocks = written.chunks(4096).zip(synced.chunks(4096)).enumerate();
+        let torn =
+            blocks.map(|(index, (new, old))| if index % 2 == 0 { new } else { old }).collect::<Vec<_>>().concat();
+        // A killed process keeps its unsynced writes. A power loss drops or tears those of either file.
+        for index_directory in [&path, at_index_sync.path()] {
+            for segment in [&written, &synced, &torn] {
+                let image = Disk::with_quota(node, 4 << 20);
+                copy_directory(index_directory, image.path());
+                write_sparse_file(&image.path().join(SEGMENT), segment);
+                sender.send((step, image)).unwrap();
+            }
+        }
+        if step == DurableStep::SyncSegment {
+            copy_directory(&path, at_segment_sync.path());
+        }
+        Ok(())
+    });
+    images
 }
 
 /// Returns the allocated bytes, as `du` counts them.

@@ -1,7 +1,9 @@
 //! Tests of the simulator, on the real state machine and small in-memory scenarios.
 
+mod contract;
 mod faults;
 mod fixture;
 mod links;
 mod runs;
+mod search;
 mod store;

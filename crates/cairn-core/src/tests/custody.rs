@@ -1,0 +1,257 @@
+//! Receipts, incarnations and leases.
+
+use super::harness::*;
+use crate::alias::{AliasSet, StreamId};
+use crate::driver::Event;
+use crate::driver::TransferClass::{Archive, Spare};
+use crate::fleet::NodeId;
+use crate::item::CHUNK_BYTES;
+use crate::message::{Message, Verdict};
+use crate::record::{Record, RecordKind};
+use crate::record_body::{Incarnations, LeaseRenewal, Receipt};
+use crate::storage::StorageClass;
+
+const YEAR_MS: i64 = 365 * 86_400_000;
+
+/// Returns a robot with observations 0 and 1 in custody, linked to the satellite, that knows incarnation 1 of both stations.
+fn create_robot() -> Harness {
+    let mut robot = Harness::new(ROBOT);
+    (0..2).for_each(|sequence| robot.store_in_custody(sequence));
+    robot.open_link(SATELLITE);
+    for station in [STATION, SECOND_STATION] {
+        robot.pass_record(SATELLITE, &sign_incarnations(station, 1, &[1], &[]));
+    }
+    robot
+}
+
+fn save_observation(robot: &mut Harness, sequence: u32) {
+    for station in [STATION, SECOND_STATION] {
+        robot.pass_record(SATELLITE, &sign_receipt(station, 1, &[sequence]));
+    }
+}
+
+#[track_caller]
+fn check_custody(records: &[Record], expected: &[u32]) {
+    let mut robot = create_robot();
+    records.iter().for_each(|record| robot.pass_record(SATELLITE, record));
+    assert_eq!(robot.list_custody(), expected);
+    robot.restart_node();
+    assert_eq!(robot.list_custody(), expected, "after a restart");
+}
+
+#[test]
+fn release_needs_receipts_of_two_distinct_stations() {
+    let first = sign_receipt(STATION, 1, &[0, 1]);
+    let restarted = sign_incarnations(STATION, 2, &[1, 2], &[]);
+    check_custody(&[first.clone(), restarted, sign_receipt(STATION, 2, &[0, 1])], &[0, 1]);
+    check_custody(&[first, sign_receipt(SECOND_STATION, 1, &[1])], &[0]);
+}
+
+#[test]
+fn forged_receipts_are_refused() {
+    let genuine = sign_receipt(SECOND_STATION, 1, &[0]);
+    let mut altered = sign_receipt(SECOND_STATION, 1, &[1]).as_bytes().to_vec();
+    let body_end = altered.len() - 64;
+    altered[..body_end].copy_from_slice(&genuine.as_bytes()[..body_end]);
+    let mut robot = create_robot();
+    robot.pass_record(SATELLITE, &sign_receipt(STATION, 1, &[0]));
+    for forged in [
+        Record::sign(genuine.key, 1, &genuine.body(), &HashSigner(SATELLITE)),
+        Record::parse(altered.into()).unwrap(),
+        sign_incarnations(SATELLITE, 1, &[1], &[]),
+        sign_receipt(SATELLITE, 1, &[0]),
+        sign_receipt(NodeId(999), 1, &[0]),
+    ] {
+        robot.pass_record(SATELLITE, &forged);
+    }
+    assert_eq!((robot.list_custody(), robot.node.get_status().counters.rejected_record_count), (vec![0, 1], 5));
+    robot.pass_record(SATELLITE, &genuine);
+    assert_eq!(robot.list_custody(), [1]);
+}
+
+#[test]
+fn receipt_counts_only_while_its_station_lists_its_incarnation() {
+    let saved = [STATION, SECOND_STATION].map(|station| sign_receipt(station, 1, &[0, 1]));
+    let check_sequel = |records: &[Record], expected| check_custody(&[&saved, records].concat(), expected);
+    let revocation = sign_incarnations(STATION, 2, &[2], &[1]);
+    check_sequel(&[sign_incarnations(STATION, 2, &[1, 2], &[])], &[]);
+    check_sequel(&[revocation.clone(), sign_receipt(STATION, 2, &[1])], &[0]);
+    // A wiped station may never learn its old incarnation.
+    check_sequel(&[sign_incarnations(STATION, 2, &[2], &[])], &[0, 1]);
+    check_sequel(&[revocation], &[0, 1]);
+}
+
+#[test]
+fn rolled_back_station_cannot_undo_a_revocation() {
+    let mut robot = create_robot();
+    robot.pass_record(SATELLITE, &sign_incarnations(STATION, 2, &[2], &[1]));
+    robot.pass_record(SATELLITE, &sign_incarnations(STATION, 3, &[1, 3], &[]));
+    save_observation(&mut robot, 0);
+    assert_eq!(robot.list_custody(), [0, 1]);
+}
+
+/// Returns a robot whose two observations the satellite has acknowledged.
+fn create_leased_robot() -> Harness {
+    let mut robot = create_robot();
+    (0..2).for_each(|sequence| robot.pass_message(SATELLITE, Message::Acknowledge(create_offer(sequence))));
+    robot
+}
+
+fn sign_renewal(version: i64) -> Record {
+    let body = LeaseRenewal { aliases: AliasSet::from_iter([create_alias(0)]).to_encoded(), lease_s: 600 };
+    sign_record(RecordKind::LEASE, StreamId::new(ROBOT, 0).0, SATELLITE, version as u64, &body)
+}
+
+#[test]
+fn lease_survives_a_restart_and_an_outage_takes_only_spare_air_time() {
+    let mut robot = create_leased_robot();
+    robot.reopen_link(SATELLITE, 1000);
+    robot.restart_node();
+    robot.open_link(SATELLITE);
+    assert_eq!(robot.list_offered(), []);
+    robot.reopen_link(SATELLITE, 10 * CYCLE_MS);
+    assert_eq!(robot.list_offered().iter().map(|(_, class)| *class).collect::<Vec<_>>(), [Spare; 2]);
+}
+
+#[test]
+fn lease_lapses_once_an_upload_after_its_expiry_is_saved() {
+    let mut robot = create_leased_robot();
+    save_observation(&mut robot, 1);
+    robot.reopen_link(SATELLITE, CYCLE_MS);
+    robot.store_in_custody(2);
+    robot.pass_message(SATELLITE, Message::Acknowledge(create_offer(2)));
+    for station in [STATION, SECOND_STATION] {
+        robot.pass_record(SATELLITE, &sign_incarnations(station, 2, &[1, 2], &[]));
+        robot.pass_record(SATELLITE, &sign_receipt(station, 2, &[1, 2]));
+    }
+    robot.reopen_link(SATELLITE, 1000);
+    assert_eq!(robot.list_offered(), [(0, Archive)]);
+}
+
+#[test]
+fn lease_renewed_while_the_clock_ran_ahead_does_not_pin_an_observation() {
+    let mut robot = create_leased_robot();
+    save_observation(&mut robot, 1);
+    robot.reopen_link(SATELLITE, YEAR_MS);
+    robot.pass_record(SATELLITE, &sign_renewal(robot.now));
+    robot.reopen_link(SATELLITE, 1000);
+    assert_eq!(robot.list_offered(), []);
+    robot.reopen_link(SATELLITE, -YEAR_MS);
+    assert_eq!(robot.list_offered(), [(0, Spare)]);
+}
+
+#[test]
+fn expired_or_postdated_renewal_is_ignored() {
+    for offset_ms in [-YEAR_MS, YEAR_MS] {
+        let mut robot = create_robot();
+        robot.pass_record(SATELLITE, &sign_renewal(robot.now + offset_ms));
+        robot.reopen_link(SATELLITE, 1000);
+        assert_eq!(robot.list_offered().len(), 2);
+    }
+}
+
+#[test]
+fn corrupt_sole_copy_is_reported_lost_until_a_station_has_it() {
+    let mut robot = create_robot();
+    robot.pass_event(Event::Corrupted { alias: create_alias(0), size_bytes: SIZE_BYTES });
+    assert_eq!(robot.node.get_status().lost, [create_alias(0)]);
+    robot.pass_record(SATELLITE, &sign_receipt(STATION, 1, &[0]));
+    assert_eq!(robot.node.get_status().lost, []);
+}
+
+#[test]
+fn robot_uploads_a_cached_copy_that_no_station_receipts_after_a_wipe() {
+    let mut robot = Harness::new(SECOND_ROBOT);
+    robot.open_link(SATELLITE);
+    (0..2).for_each(|sequence| robot.store_range(sequence, 0..SIZE_BYTES, StorageClass::Cache, Some(SATELLITE)));
+    robot.pass_record(SATELLITE, &sign_incarnations(STATION, 2, &[2], &[1]));
+    robot.pass_record(SATELLITE, &sign_receipt(STATION, 2, &[0]));
+    robot.reopen_link(SATELLITE, CYCLE_MS);
+    assert_eq!(robot.list_offered(), []);
+    robot.reopen_link(SATELLITE, 2 * CYCLE_MS);
+    assert_eq!(robot.list_offered(), [(1, Spare)]);
+}
+
+#[test]
+fn satellite_keeps_a_range_until_a_station_holds_it_and_then_forwards_the_rest() {
+    let mut satellite = Harness::new(SATELLITE);
+    satellite.store_range(0, 0..CHUNK_BYTES, StorageClass::Custody, Some(ROBOT));
+    satellite.open_link(STATION);
+    satellite.pass_verdict(STATION, Verdict::Granted);
+    assert_eq!(satellite.list_custody(), [0]);
+    satellite.reopen_link(STATION, 1000);
+    satellite.pass_verdict(STATION, Verdict::Held);
+    assert!(satellite.list_custody().is_empty());
+    satellite.sent.clear();
+    satellite.store_range(0, CHUNK_BYTES..SIZE_BYTES, StorageClass::Custody, Some(ROBOT));
+    assert_eq!(satellite.list_offered(), [(0, Archive)]);
+}
+
+#[test]
+fn satellite_repeats_a_cut_transfer_once_per_report_that_it_is_missing() {
+    let (mut satellite, mut transfers) = (Harness::new(SATELLITE), Vec::new());
+    satellite.store_in_custody(0);
+    satellite.open_link(STATION);
+    satellite.pass_verdict(STATION, Verdict::Granted);
+    satellite.node.poll_transfers(satellite.now, STATION, 1, 0, &mut transfers);
+    satellite.reopen_link(STATION, 1000);
+    (0..3).for_each(|_| satellite.pass_message(STATION, Message::Missing(satellite.held.to_encoded())));
+    assert_eq!((transfers.len(), satellite.list_offered()), (1, vec![(0, Archive)]));
+}
+
+/// Returns a station, linked to the satellite, that has receipted observation 0.
+fn create_station() -> Harness {
+    let mut station = Harness::new(STATION);
+    station.store_in_custody(0);
+    station.open_link(SATELLITE);
+    station.advance_clock(CYCLE_MS);
+    assert!(station.node.is_catching_up() && station.find_own_record::<Receipt>(RecordKind::RECEIPT).is_none());
+    station.finish_comparison(SATELLITE);
+    station
+}
+
+fn read_incarnations(station: &Harness) -> Incarnations {
+    station.find_own_record(RecordKind::INCARNATIONS).unwrap()
+}
+
+#[test]
+fn station_signs_only_after_comparing_state_and_only_what_is_synced() {
+    let mut station = create_station();
+    station.pass_message(SATELLITE, Message::Offer(create_offer(1)));
+    station.store_range(2, 0..CHUNK_BYTES, StorageClass::Custody, Some(SATELLITE));
+    station.store_in_custody(3);
+    station.advance_clock(400_000);
+    let receipt: Receipt = station.find_own_record(RecordKind::RECEIPT).unwrap();
+    assert_eq!(receipt.sequences.to_bitmap(), Ok([0, 3].into()));
+    assert!(!station.node.is_catching_up());
+}
+
+#[test]
+fn station_revokes_its_incarnation_on_any_sign_of_loss() {
+    let losses: [fn(&mut Harness, u64); 4] = [
+        |station, _| station.pass_event(Event::Corrupted { alias: create_alias(0), size_bytes: SIZE_BYTES }),
+        |station, incarnation| station.pass_record(SATELLITE, &sign_receipt(STATION, incarnation, &[0, 1])),
+        |station, incarnation| station.pass_record(SATELLITE, &sign_incarnations(STATION, 1, &[incarnation, 7], &[])),
+        |station, _| {
+            station.held = AliasSet::new();
+            station.restart_node();
+        },
+    ];
+    for (index, cause_loss) in losses.into_iter().enumerate() {
+        let mut station = create_station();
+        let incarnation = read_incarnations(&station).valid[0];
+        cause_loss(&mut station, incarnation);
+        let Incarnations { valid, revoked } = read_incarnations(&station);
+        assert!(revoked.contains(&incarnation) && valid.len() == 1 && valid[0] != incarnation, "loss {index}");
+    }
+}
+
+#[test]
+fn clean_restart_revokes_nothing_and_adds_eight_bytes() {
+    let mut station = create_station();
+    let count_bytes = |station: &Harness| station.entries.values().map(|value| value.len()).sum::<usize>();
+    let initial_bytes = count_bytes(&station);
+    (0..300).for_each(|_| station.restart_node());
+    assert!(read_incarnations(&station).revoked.is_empty());
+    assert_eq!((count_bytes(&station) - initial_bytes) / 300, 8);
+}

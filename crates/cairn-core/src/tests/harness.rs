@@ -1,0 +1,188 @@
+//! One real node, whose peers and disk the test scripts.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+pub use super::fixtures::*;
+use crate::alias::{AliasSet, EncodedStream};
+use crate::config::NodeConfig;
+use crate::driver::{Action, Event, TransferClass};
+use crate::fleet::{Member, NodeId, Role};
+use crate::item::{ByteRange, Item};
+use crate::message::{Message, Offer, OfferEntry, RecordList, Reply, Verdict};
+use crate::record::{Record, RecordKey, RecordKind};
+use crate::record_body::{Incarnations, Receipt};
+use crate::storage::{RestoredState, StorageClass};
+use crate::{Node, Timestamp};
+
+pub const SECOND_STATION: NodeId = NodeId(3);
+pub const SECOND_ROBOT: NodeId = NodeId(4);
+pub const CYCLE_MS: i64 = 6_000_000;
+pub const SIZE_BYTES: u32 = 150_000;
+
+pub fn create_item(sequence: u32) -> Arc<Item> {
+    Arc::new(Sample::new(sequence, SIZE_BYTES).envelope.to_item(&create_fleet()))
+}
+
+pub fn sign_record(kind: RecordKind, subject: u64, author: NodeId, version: u64, body: &impl prost::Message) -> Record {
+    Record::sign(RecordKey { kind, subject, author }, version, &body.encode_to_vec(), &HashSigner(author))
+}
+
+pub fn sign_incarnations(station: NodeId, version: u64, valid: &[u64], revoked: &[u64]) -> Record {
+    let body = Incarnations { valid: valid.into(), revoked: revoked.into() };
+    sign_record(RecordKind::INCARNATIONS, 0, station, version, &body)
+}
+
+/// The receipt is for the stream of [`create_alias`], and its version is its incarnation.
+pub fn sign_receipt(station: NodeId, incarnation: u64, sequences: &[u32]) -> Record {
+    let stream = create_alias(0).stream;
+    let body = Receipt { incarnation, sequences: EncodedStream::new(stream, &sequences.iter().collect()) };
+    sign_record(RecordKind::RECEIPT, stream.0, station, incarnation, &body)
+}
+
+pub fn create_offer(sequence: u32) -> Offer {
+    let entry = OfferEntry::new(create_alias(sequence), SIZE_BYTES, &(0..SIZE_BYTES), TransferClass::Archive);
+    Offer { entries: vec![entry], ..Default::default() }
+}
+
+pub struct Harness {
+    pub node: Node,
+    pub now: Timestamp,
+    /// What the node has sent since the test last cleared it, or opened a link.
+    pub sent: Vec<Message>,
+    pub close_reason: Option<String>,
+    pub entries: BTreeMap<Bytes, Bytes>,
+    pub held: AliasSet,
+    custody: AliasSet,
+    config: NodeConfig,
+}
+
+impl Harness {
+    pub fn new(id: NodeId) -> Self {
+        let mut fleet = create_fleet();
+        for (name, role) in [("station-1", Role::Station), ("robot-1", Role::Robot)] {
+            Arc::make_mut(&mut fleet).nodes.push(Member { name: name.into(), role, is_revoked: false });
+        }
+        let config = create_config(id, fleet);
+        Self {
+            node: Node::new(config.clone(), RestoredState::default(), START),
+            now: START,
+            sent: Vec::new(),
+            close_reason: None,
+            entries: BTreeMap::new(),
+            held: AliasSet::new(),
+            custody: AliasSet::new(),
+            config,
+        }
+    }
+
+    pub fn restart_node(&mut self) {
+        let items = self.held.iter().filter(|_| self.config.id != STATION).map(|alias| create_item(alias.sequence));
+        let restored = RestoredState {
+            held: self.held.clone(),
+            custody: self.custody.clone(),
+            items: items.collect(),
+            entries: self.entries.clone().into_iter().collect(),
+            ..RestoredState::default()
+        };
+        self.config.seed = blake3::hash(&self.config.seed).into();
+        self.node = Node::new(self.config.clone(), restored, self.now);
+        self.advance_clock(1000);
+    }
+
+    pub fn pass_event(&mut self, event: Event) {
+        let mut actions = Vec::new();
+        self.node.handle_event(self.now, event);
+        self.node.poll_actions(self.now, &mut actions);
+        for action in actions {
+            match action {
+                Action::Send { bytes, .. } => self.sent.extend(Message::parse(bytes).unwrap()),
+                Action::CloseLink { reason, .. } => self.close_reason = Some(reason),
+                Action::Commit(transaction) => {
+                    for (key, value) in transaction.entries {
+                        self.entries.remove(&key);
+                        self.entries.extend(value.map(|value| (key, value)));
+                    }
+                    self.custody.remove_all(&transaction.to_cache);
+                    self.custody.insert_all(&transaction.to_custody);
+                    self.pass_event(Event::Committed { is_durable: true });
+                }
+                _ => {}
+            }
+        }
+    }
+
+    pub fn advance_clock(&mut self, duration_ms: i64) {
+        self.now += duration_ms;
+        self.pass_event(Event::Tick);
+    }
+
+    pub fn open_link(&mut self, peer: NodeId) {
+        self.sent.clear();
+        self.pass_event(Event::LinkOpened { peer });
+    }
+
+    /// Closes the link to `peer`, and opens another after `gap_ms`.
+    pub fn reopen_link(&mut self, peer: NodeId, gap_ms: i64) {
+        self.pass_event(Event::LinkClosed { peer });
+        self.advance_clock(gap_ms);
+        self.open_link(peer);
+    }
+
+    pub fn pass_message(&mut self, peer: NodeId, message: Message) {
+        self.pass_event(Event::Message { peer, bytes: message.into_bytes() });
+    }
+
+    pub fn pass_record(&mut self, peer: NodeId, record: &Record) {
+        self.pass_message(peer, Message::Record(record.as_bytes().clone()));
+    }
+
+    /// Lets a station compare state with `peer`, which knows no record, then sign and persist its receipts.
+    pub fn finish_comparison(&mut self, peer: NodeId) {
+        self.pass_message(peer, Message::Announce(RecordList { entries: Vec::new(), is_last: true }));
+        self.advance_clock(400_000);
+    }
+
+    pub fn pass_verdict(&mut self, peer: NodeId, verdict: Verdict) {
+        self.pass_message(peer, Message::Reply(Reply { verdicts: vec![verdict.into()], ..Reply::default() }));
+    }
+
+    pub fn store_range(&mut self, sequence: u32, range: ByteRange, class: StorageClass, sender: Option<NodeId>) {
+        let (item, is_complete) = (create_item(sequence), range.end == SIZE_BYTES);
+        self.held.extend(is_complete.then_some(item.alias));
+        self.custody.extend((class == StorageClass::Custody).then_some(item.alias));
+        self.pass_event(Event::Stored { item, range, is_complete, class, sender });
+    }
+
+    /// Stores a put on [`ROBOT`], and an upload from it on any other node.
+    pub fn store_in_custody(&mut self, sequence: u32) {
+        self.store_range(
+            sequence,
+            0..SIZE_BYTES,
+            StorageClass::Custody,
+            Some(ROBOT).filter(|_| self.config.id != ROBOT),
+        );
+    }
+
+    /// Returns the sequence numbers in the custody class on disk.
+    pub fn list_custody(&self) -> Vec<u32> {
+        self.custody.iter().map(|alias| alias.sequence).collect()
+    }
+
+    pub fn list_offered(&self) -> Vec<(u32, TransferClass)> {
+        let entries = self.sent.iter().flat_map(|message| match message {
+            Message::Offer(offer) => &offer.entries[..],
+            _ => &[],
+        });
+        entries.map(|entry| (entry.alias().sequence, entry.get_class())).collect()
+    }
+
+    /// Decodes the node's own persisted record of `kind`.
+    pub fn find_own_record<Body: prost::Message + Default>(&self, kind: RecordKind) -> Option<Body> {
+        let mut records = self.entries.values().filter_map(|value| Record::parse(value.clone()).ok());
+        let record = records.find(|record| (record.key.kind, record.key.author) == (kind, self.config.id))?;
+        Some(Body::decode(record.body()).unwrap())
+    }
+}

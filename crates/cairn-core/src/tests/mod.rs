@@ -1,0 +1,9 @@
+//! Unit and property tests. The simulator's tests cover whole fleets.
+
+mod custody;
+mod encodings;
+#[path = "../../tests/formats/fixtures.rs"]
+mod fixtures;
+mod harness;
+mod protocol;
+mod structures;

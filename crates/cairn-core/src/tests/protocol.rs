@@ -1,0 +1,92 @@
+//! What a node does with unexpected, excessive or misattributed messages.
+
+use bytes::Bytes;
+
+use super::harness::*;
+use crate::driver::{Event, MAX_MESSAGE_BYTES, TransferClass};
+use crate::message::{Inventory, Message, Offer, OfferEntry, RecordList, RecordVersion, Reply, Verdict};
+use crate::record::{Record, RecordKind};
+use crate::record_body::Demand;
+use crate::status::Health;
+
+#[track_caller]
+fn check_link_closure(messages: impl IntoIterator<Item = Bytes>, expected_reason: &str) {
+    let mut station = Harness::new(STATION);
+    station.open_link(SATELLITE);
+    messages.into_iter().for_each(|bytes| station.pass_event(Event::Message { peer: SATELLITE, bytes }));
+    let reason = station.close_reason.unwrap_or_default();
+    assert!(reason.contains(expected_reason), "reason {reason:?}");
+    assert_eq!(station.node.get_status().open_links, []);
+}
+
+#[test]
+fn malformed_messages_close_the_link() {
+    let misaligned = OfferEntry::new(create_alias(0), SIZE_BYTES, &(5..SIZE_BYTES), TransferClass::Archive);
+    let offer = Offer { entries: vec![misaligned], ..Default::default() };
+    check_link_closure([Message::Offer(offer).into_bytes()], "range 5..150000 is not chunk-aligned");
+    check_link_closure([Message::Reply(Reply::default()).into_bytes()], "matches no outstanding offer");
+    check_link_closure([Message::Record("short".into()).into_bytes()], "record length 5");
+    check_link_closure([Bytes::from_static(&[0x12, 0x05])], "failed to decode");
+    check_link_closure([vec![0; MAX_MESSAGE_BYTES + 1].into()], "message length 2097153");
+}
+
+#[test]
+fn peer_cannot_grow_a_queue_without_bound() {
+    let offer = Offer { entries: create_offer(0).entries.repeat(2049), ..Default::default() };
+    check_link_closure([Message::Offer(offer).into_bytes()], "offer_entry_count 2049");
+
+    let to_inventory =
+        |part: u64| Inventory { custody_streams: (part << 17..(part + 1) << 17).collect(), ..Default::default() };
+    check_link_closure((0..3).map(|part| Message::Inventory(to_inventory(part)).into_bytes()), "custody_stream_count");
+
+    let record = sign_record(RecordKind(200), 0, SATELLITE, 1, &vec![0_u8; 1_000_000]);
+    let request = Message::Request(RecordList { entries: vec![RecordVersion::new(record.key, 0)], is_last: false });
+    let messages = [Message::Record(record.as_bytes().clone())].into_iter().chain(vec![request; 300]);
+    check_link_closure(messages.map(Message::into_bytes), "unsent_bulk_bytes");
+}
+
+#[test]
+fn message_type_of_a_later_release_is_ignored() {
+    let mut station = Harness::new(STATION);
+    station.open_link(SATELLITE);
+    station.pass_event(Event::Message { peer: SATELLITE, bytes: Bytes::from_static(&[0xFA, 0x07, 1, 0]) });
+    assert_eq!(station.node.get_status().open_links, [SATELLITE]);
+}
+
+#[test]
+fn robot_cannot_publish_in_the_name_of_another() {
+    let mut station = Harness::new(STATION);
+    station.open_link(SECOND_ROBOT);
+    let genuine = sign_record(RecordKind::HEALTH, 0, ROBOT, 1, &Health::default());
+    let has_health = |station: &Harness| station.node.list_fleet_health().iter().any(|(node, _)| *node == ROBOT);
+    station.pass_record(SECOND_ROBOT, &Record::sign(genuine.key, 2, &genuine.body(), &HashSigner(SECOND_ROBOT)));
+    assert!(!has_health(&station));
+    station.pass_record(SECOND_ROBOT, &genuine);
+    assert!(has_health(&station));
+}
+
+#[test]
+fn postdated_demand_travels_back_to_its_robot() {
+    let mut station = Harness::new(STATION);
+    let demand = sign_record(RecordKind::DEMAND, 0, ROBOT, (START + 9 * CYCLE_MS) as u64, &Demand::default());
+    station.advance_clock(5 * CYCLE_MS);
+    station.open_link(SATELLITE);
+    station.pass_record(SATELLITE, &demand);
+    station.reopen_link(SATELLITE, 1000);
+    let expected = RecordVersion::new(demand.key, demand.version);
+    assert!(
+        station.sent.iter().any(|sent| matches!(sent, Message::Announce(list) if list.entries.contains(&expected)))
+    );
+}
+
+#[test]
+fn second_sender_of_an_item_waits_and_then_races_if_it_has_nothing_else() {
+    let mut station = Harness::new(STATION);
+    [ROBOT, SATELLITE].into_iter().for_each(|peer| station.open_link(peer));
+    for (peer, expected) in [(ROBOT, Verdict::Granted), (SATELLITE, Verdict::Busy), (SATELLITE, Verdict::Granted)] {
+        station.advance_clock(8000);
+        station.sent.clear();
+        station.pass_message(peer, Message::Offer(create_offer(0)));
+        assert_eq!(station.sent, [Message::Reply(Reply { verdicts: vec![expected.into()], ..Reply::default() })]);
+    }
+}

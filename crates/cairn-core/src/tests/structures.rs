@@ -1,0 +1,182 @@
+//! The core's data structures, against simple models.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use proptest::collection::{btree_set, vec};
+use proptest::prelude::*;
+
+use super::harness::*;
+use crate::alias::{Alias, AliasSet, AliasSetError, EncodedStream, SEQUENCE_LIMIT, StreamId};
+use crate::driver::{Transfer, TransferClass};
+use crate::fleet::NodeId;
+use crate::holdings::Holdings;
+use crate::item::Item;
+use crate::link_budget::LinkBudget;
+use crate::message::{Reply, Verdict};
+use crate::plan::{Contact, ContactPlan};
+use crate::send_queue::{LinkLimits, SendQueue};
+use crate::storage::get_footprint_bytes;
+
+const LIMITS: LinkLimits = LinkLimits {
+    window_bytes: 300_000,
+    remaining_bytes: u64::MAX,
+    max_transfer_bytes: 400_000,
+    max_spare_bytes: 200_000,
+};
+
+fn generate_aliases() -> impl Strategy<Value = BTreeSet<Alias>> {
+    let sequences = prop_oneof![0..40_u32, 65_530..65_540_u32, SEQUENCE_LIMIT - 3..SEQUENCE_LIMIT];
+    btree_set((0..3_u64, sequences).prop_map(|(id, sequence)| Alias { stream: StreamId(id), sequence }), 0..120)
+}
+
+fn create_contact(start_at: i64, end_at: i64, node_a: NodeId, node_b: NodeId) -> Contact {
+    let (rate_ab_bps, rate_ba_bps) = (800_000, 800_000);
+    Contact {
+        start_at,
+        end_at,
+        node_a,
+        node_b,
+        rate_ab_bps,
+        rate_ba_bps,
+        is_half_duplex: false,
+        delay_ms: 0.0,
+        loss: 0.0,
+    }
+}
+
+fn create_transfer(template: &Item, sequence: u32, size_bytes: u32, class: TransferClass, score: f32) -> Transfer {
+    let item = Arc::new(Item { alias: create_alias(sequence), size_bytes, ..template.clone() });
+    Transfer { item, range: 0..size_bytes, class, score, ranked_at: 0, eligible_at: None }
+}
+
+/// Answers one offer and sends one transfer per round trip. Returns what was sent and the number of offers.
+fn drain_queue(queue: &mut SendQueue, is_held: impl Fn(Alias) -> bool) -> (Vec<Transfer>, usize) {
+    let (mut sent, mut offer_count) = (Vec::new(), 0);
+    while queue.count_waiting() > 0 || queue.has_grants() {
+        if let Some(offer) = queue.build_offer(LIMITS) {
+            let to_verdict = |alias| if is_held(alias) { Verdict::Held } else { Verdict::Granted };
+            let verdicts = offer.entries.iter().map(|entry| to_verdict(entry.alias()).into()).collect();
+            queue.apply_reply(&Reply { verdicts, ..Reply::default() }).unwrap();
+            offer_count += 1;
+        }
+        sent.extend(queue.pop_granted(10_000, u64::MAX, |_| true));
+    }
+    (sent, offer_count)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+
+    #[test]
+    fn alias_set_agrees_with_an_ordered_set(left in generate_aliases(), right in generate_aliases()) {
+        let [mut set, other] = [&left, &right].map(|aliases| aliases.iter().copied().collect::<AliasSet>());
+        prop_assert!(set.iter().eq(left.iter().copied()));
+        prop_assert_eq!(set.to_encoded().to_set(), Ok(set.clone()));
+        prop_assert_eq!(set.intersection(&other), left.intersection(&right).copied().collect());
+        prop_assert_eq!(set.difference(&other), left.difference(&right).copied().collect());
+        prop_assert!((set.len().min(10)..=13).contains(&set.select_first(10).intersection(&set).len()));
+        set.insert_all(&other);
+        prop_assert_eq!(set.len() as usize, left.union(&right).count());
+        set.remove_all(&other);
+        prop_assert_eq!(set, left.difference(&right).copied().collect());
+    }
+
+    #[test]
+    fn plan_agrees_with_exhaustive_search(rows in vec((0..100_i64, 1..40_i64, 0..5_u16, 1..5_u16), 1..30), from in 0..100_i64) {
+        let to_contact = |(start, length, node, step)| create_contact(start, start + length, NodeId(node), NodeId((node + step) % 5));
+        let plan = ContactPlan::new(rows.into_iter().map(to_contact).collect());
+        let is_expected = |contact: &&Contact| {
+            [contact.node_a, contact.node_b].contains(&ROBOT) && contact.end_at > from && contact.start_at <= from + 20
+        };
+        prop_assert!(plan.iter_contacts(ROBOT, from, from + 20).eq(plan.contacts().iter().filter(is_expected)));
+
+        let mut expected = vec![Some(from), None, None, None, None];
+        for contact in plan.contacts().repeat(5) {
+            for sender in [contact.node_a, contact.node_b] {
+                let departure = expected[sender.index()].filter(|time| *time < contact.end_at);
+                let arrival = &mut expected[contact.get_peer(sender).index()];
+                *arrival = departure.map(|time| time.max(contact.start_at)).into_iter().chain(*arrival).min();
+            }
+        }
+        let mut arrivals = plan.compute_earliest_arrivals(&[(ROBOT, from)], i64::MAX);
+        arrivals.resize(5, None);
+        prop_assert_eq!(arrivals, expected);
+    }
+
+    #[test]
+    fn queue_sends_each_needed_byte_once_in_order_of_rank(rows in vec((1..1_000_000_u32, any::<bool>(), 0.0..1.0_f32), 0..40)) {
+        let (mut queue, template) = (SendQueue::default(), create_item(0));
+        for (sequence, (size_bytes, is_spare, score)) in (0..).zip(&rows) {
+            let class = if *is_spare { TransferClass::Spare } else { TransferClass::Archive };
+            queue.push(create_transfer(&template, sequence, *size_bytes, class, *score));
+        }
+        let (sent, _) = drain_queue(&mut queue, |alias| alias.sequence % 3 == 0);
+        prop_assert!(sent.is_sorted_by_key(|transfer| (transfer.class, -transfer.score)));
+        let mut offsets = vec![0; rows.len()];
+        for Transfer { item, range, .. } in sent {
+            prop_assert_eq!(std::mem::replace(&mut offsets[item.alias.sequence as usize], range.end), range.start);
+        }
+        let expected = (0..).zip(rows).map(|(sequence, row)| if sequence % 3 == 0 { 0 } else { row.0 });
+        prop_assert!(expected.eq(offsets));
+    }
+
+    #[test]
+    fn holdings_count_each_payload_once(operations in vec((0..5_u8, 0..4_u32), 0..60)) {
+        let (mut holdings, items) = (Holdings::default(), [0, 1, 2, 3].map(create_item));
+        for (operation, sequence) in operations {
+            let (item, alias) = (&items[sequence as usize], create_alias(sequence));
+            match operation {
+                0 if !holdings.held.contains(alias) => holdings.reserve(alias, SIZE_BYTES, Some(ROBOT), 0),
+                1 if !holdings.held.contains(alias) => holdings.insert_chunks(item, [0].into(), 0),
+                2 => _ = holdings.insert_whole(item),
+                3 if holdings.contains(alias) && holdings.get_reservation(alias).is_none() => {
+                    let used_bytes = holdings.get_used_bytes();
+                    holdings.begin_deletion(item);
+                    prop_assert_eq!(holdings.get_used_bytes(), used_bytes);
+                    holdings.finish_deletion(alias);
+                }
+                _ => holdings.cancel_reservation(alias),
+            }
+            let counted = (0..4).map(create_alias).filter(|alias| holdings.contains(*alias) || holdings.get_reservation(*alias).is_some());
+            prop_assert_eq!(holdings.get_used_bytes(), counted.count() as u64 * get_footprint_bytes(SIZE_BYTES));
+        }
+    }
+}
+
+#[test]
+fn sequence_beyond_the_limit_is_refused() {
+    let stream = EncodedStream { stream: 0, runs: vec![1, SEQUENCE_LIMIT + 1] };
+    assert_eq!(stream.to_bitmap(), Err(AliasSetError::SequenceTooLarge(SEQUENCE_LIMIT.into())));
+}
+
+#[test]
+fn a_thousand_declined_ranges_give_way_within_a_few_round_trips() {
+    let (mut queue, template) = (SendQueue::default(), create_item(0));
+    queue.push(create_transfer(&template, 0, 1000 << 16, TransferClass::Delivery, 1.0));
+    queue.push(create_transfer(&template, 1, 1000, TransferClass::Delivery, 0.5));
+    let (sent, offer_count) = drain_queue(&mut queue, |alias| alias.sequence == 0);
+    assert!(sent.len() == 1 && offer_count <= 10, "offer_count {offer_count}");
+}
+
+#[test]
+fn granted_transfer_waits_for_a_higher_one_whose_offer_is_overdue() {
+    let (mut queue, template) = (SendQueue::default(), create_item(0));
+    queue.push(create_transfer(&template, 0, 1000, TransferClass::Delivery, 1.0));
+    queue.build_offer(LIMITS).unwrap();
+    queue.apply_reply(&Reply { verdicts: vec![Verdict::Granted.into()], ..Reply::default() }).unwrap();
+    queue.push(create_transfer(&template, 1, 1000, TransferClass::Archive, 0.0));
+    queue.build_offer(LIMITS).unwrap();
+    assert_eq!([100, 2000].map(|now| queue.can_send(now)), [true, false]);
+}
+
+#[test]
+fn budget_follows_the_plan_and_then_the_measured_rate() {
+    let mut config = create_config(ROBOT, create_fleet());
+    config.plan = Arc::new(ContactPlan::new(vec![create_contact(0, 100_300, ROBOT, SATELLITE)]));
+    let mut budget = LinkBudget::new(&config, SATELLITE, 0);
+    assert_eq!([0, 100_200].map(|now| budget.get_remaining_bytes(now)), [9_400_000, 0]);
+    (0..=20).for_each(|second| budget.record_poll(second * 1000, 0, 10_000, true));
+    assert_eq!(budget.get_remaining_bytes(20_000), 800_000);
+    assert_eq!([101_000, 110_000].map(|now| budget.is_outdated(&config, SATELLITE, now)), [false, true]);
+}
