@@ -10,16 +10,19 @@ use std::time::Duration;
 use cairn_core::alias::{Alias, AliasSet};
 use cairn_core::chunk::get_chunk_indexes;
 use cairn_core::envelope::Envelope;
+use cairn_core::fleet::Role;
 use cairn_core::item::{ByteRange, CHUNK_BYTES, Item};
 use cairn_core::storage::{StorageClass, Transaction};
 
 use crate::error::{Result, StoreError};
 use crate::index::row::{PayloadRow, find_row, find_whole_rows};
+use crate::index::summaries::{WINDOW_ARRIVAL_COUNT, summarize_window};
 use crate::index::write::{Durability, Index, IndexChange};
 use crate::record::Location;
 use crate::volume::{Extent, Volume};
 
-const MAX_GROUP_JOB_COUNT: usize = 4096;
+/// Only a bulk load has this many jobs waiting. A large group writes each page of the index by id once, not once per row.
+const MAX_GROUP_JOB_COUNT: usize = 1 << 18;
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A range whose bytes and head are written, but not synced.
@@ -119,6 +122,10 @@ impl Committer {
                 index.state.scrub_cursor = volume.scrub_cursor.load(Ordering::Relaxed);
                 let mut group = Group { volume, index, sync_result: &sync_result, effects: Vec::new() };
                 let results = changes.iter().map(|change| group.apply_change(change)).collect::<Result<Vec<_>>>()?;
+                if volume.directory.identity.role == Role::Station {
+                    (0..=changes.len() as i64 / WINDOW_ARRIVAL_COUNT)
+                        .try_for_each(|_| summarize_window(group.index))?;
+                }
                 Ok((results, group.effects))
             })
         })?;

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use cairn_core::alias::Alias;
-use cairn_core::fleet::{Fleet, NodeId};
+use cairn_core::fleet::{Fleet, NodeId, Role};
 use cairn_core::storage::get_capacity_bytes;
 
 #[derive(Clone)]
@@ -16,6 +16,8 @@ pub struct StoreConfig {
     pub fleet: Arc<Fleet>,
     /// Bounds the disk blocks of everything that the store writes.
     pub storage_bytes: u64,
+    /// The page cache of the index's writer.
+    pub index_cache_bytes: u64,
     /// Must return quickly. [`Notice::Corrupted`] arrives in order with the callbacks of writes and transactions.
     pub listener: Arc<dyn Fn(Notice) + Send + Sync>,
     pub fault_injector: FaultInjector,
@@ -25,7 +27,8 @@ impl StoreConfig {
     /// Returns a configuration that ignores notices and injects no faults.
     pub fn new(directory: impl Into<PathBuf>, node: NodeId, fleet: Arc<Fleet>, storage_bytes: u64) -> Self {
         let (listener, fault_injector) = (Arc::new(drop), Arc::new(|_| Ok(())));
-        Self { directory: directory.into(), node, fleet, storage_bytes, listener, fault_injector }
+        let index_cache_bytes = if fleet.nodes[node.index()].role == Role::Station { 64 << 20 } else { 4 << 20 };
+        Self { directory: directory.into(), node, fleet, storage_bytes, index_cache_bytes, listener, fault_injector }
     }
 
     /// Returns an eighth of the space that payloads may not use. The index's log gets two such shares, the ballast and

@@ -15,11 +15,9 @@ use rustc_hash::FxHashSet;
 
 use crate::error::{Result, StoreError};
 use crate::index::row::{PayloadRow, find_row, find_whole_rows, select_rows};
+use crate::index::summaries::{WINDOW_ARRIVAL_COUNT, skip_windows};
 use crate::index::tiles::{ItemDecoder, list_search_tiles};
 use crate::store::Store;
-
-/// The rows that a listing examines in one read transaction. A longer one would delay checkpoints.
-const LISTING_WINDOW_ROW_COUNT: i64 = 100_000;
 
 /// The default matches everything.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -165,13 +163,20 @@ impl Store {
         let (south_west, north_east) = filter.bounds.unwrap_or(corners.into());
         let period = filter.captured_at.clone().unwrap_or(Timestamp::MIN..=Timestamp::MAX);
         let kinds = (!filter.kinds.is_empty()).then(|| serde_json::json!(filter.kinds).to_string());
+        let source = filter.source.map(|source| source.0);
+        let filter_parameters = named_params! {
+            ":start": period.start(), ":end": period.end(), ":source": source, ":kinds": kinds,
+            ":south": south_west.lat_e7, ":north": north_east.lat_e7,
+            ":west": south_west.lon_e7, ":east": north_east.lon_e7,
+        };
         self.read_index(|connection| {
+            let cursor = skip_windows(connection, filter_parameters, i64::try_from(cursor).unwrap_or(i64::MAX))?;
             let mut statement = connection.prepare_cached(
                 "SELECT (SELECT min(arrival) FROM payloads WHERE arrival > ?), (SELECT max(arrival) FROM payloads)",
             )?;
-            let arrivals = statement.query_row([i64::try_from(cursor).unwrap_or(i64::MAX)], |row| row.try_into())?;
+            let arrivals = statement.query_row([cursor], |row| row.try_into())?;
             let (Some(first), Some(last)): (Option<i64>, Option<i64>) = arrivals else { return Ok(None) };
-            let last = last.min(first + LISTING_WINDOW_ROW_COUNT);
+            let last = last.min(first + WINDOW_ARRIVAL_COUNT);
             let rows = select_rows(
                 connection,
                 "WHERE arrival BETWEEN :first AND :last AND captured_at BETWEEN :start AND :end
@@ -182,12 +187,7 @@ impl Store {
                    AND NOT EXISTS (SELECT 1 FROM payloads AS earlier WHERE earlier.id_prefix = payloads.id_prefix
                                    AND earlier.arrival < payloads.arrival AND earlier.chunks IS NULL)
                  ORDER BY arrival LIMIT :limit",
-                named_params! {
-                    ":first": first, ":last": last, ":start": period.start(), ":end": period.end(),
-                    ":south": south_west.lat_e7, ":north": north_east.lat_e7,
-                    ":west": south_west.lon_e7, ":east": north_east.lon_e7,
-                    ":source": filter.source.map(|source| source.0), ":kinds": kinds, ":limit": limit as i64,
-                },
+                &*[filter_parameters, named_params! {":first": first, ":last": last, ":limit": limit as i64}].concat(),
             )?;
             let window_end = rows.get(limit - 1).map_or(last, |row| row.arrival);
             Ok(Some((rows, window_end)))

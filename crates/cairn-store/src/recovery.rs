@@ -39,7 +39,7 @@ pub fn recover_store(config: &StoreConfig) -> Result<(Committer, RestoredState)>
     let recover_index = |min_generation, entries: &[_]| {
         directory.retry_without_ballast(|| {
             let role = directory.identity.role;
-            let recovery = Recovery { config, role, records: &records, index: Index::open(config, role)? };
+            let recovery = Recovery { config, role, records: &records, index: Index::open(config)? };
             recovery.run_steps(min_generation, entries)
         })
     };

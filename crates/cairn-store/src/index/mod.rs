@@ -2,6 +2,7 @@
 
 pub mod read;
 pub mod row;
+pub mod summaries;
 pub mod tiles;
 pub mod write;
 

@@ -6,7 +6,6 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use cairn_core::alias::{Alias, AliasSet, StreamId};
 use cairn_core::envelope::Envelope;
-use cairn_core::fleet::Role;
 use cairn_core::item::Item;
 use cairn_core::storage::{StorageClass, get_footprint_bytes};
 use cairn_core::value::ValueModel;
@@ -14,6 +13,7 @@ use roaring::RoaringBitmap;
 use rusqlite::{Connection, OptionalExtension, Params, TransactionBehavior, params};
 
 use super::row::PayloadRow;
+use super::summaries::create_summary_table;
 use super::tiles::encode_item;
 use super::{INDEX_FILE, LOG_FILE};
 use crate::config::{DurableStep, FaultInjector, StoreConfig};
@@ -63,7 +63,7 @@ pub struct Index {
 
 impl Index {
     /// Opens the index, and creates it if it is missing or empty.
-    pub fn open(config: &StoreConfig, role: Role) -> Result<Self> {
+    pub fn open(config: &StoreConfig) -> Result<Self> {
         let connection = Connection::open(config.directory.join(INDEX_FILE))?;
         let checkpoint_bytes = config.get_reserve_share_bytes().clamp(PAGE_BYTES, MAX_CHECKPOINT_BYTES);
         let is_new = connection.pragma_query_value(None, "user_version", |row| row.get::<_, u32>(0))? == 0;
@@ -74,13 +74,14 @@ impl Index {
             "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA temp_store = MEMORY;
              PRAGMA cache_size = -{cache_kib}; PRAGMA wal_autocheckpoint = {checkpoint_pages};
              PRAGMA journal_size_limit = {kept_log_bytes};",
-            cache_kib = if role == Role::Station { 64 << 10 } else { 4 << 10 },
+            cache_kib = config.index_cache_bytes >> 10,
             checkpoint_pages = checkpoint_bytes / PAGE_BYTES,
             kept_log_bytes = checkpoint_bytes * 3 / 2,
         ))?;
         if is_new {
             connection.execute_batch(concat!("BEGIN;", include_str!("schema.sql"), "COMMIT;"))?;
         }
+        create_summary_table(&connection)?;
         connection.busy_timeout(BUSY_TIMEOUT)?;
         connection.set_prepared_statement_cache_capacity(32);
         let state = connection.query_row("SELECT * FROM state", [], |row| {

@@ -86,12 +86,13 @@ fn an_id_with_two_aliases_is_listed_once_and_survives_either() {
 #[test]
 fn the_listing_filters_and_pages_in_arrival_order() {
     let disk = Disk::new(STATION);
-    let store = disk.open_store();
     for (sequence, kind, lon) in [(5, "a", 179.0), (1, "b", -179.0), (4, "a", 0.0), (2, "c'", 10.0), (3, "a", 20.0)] {
         let metadata =
             Metadata { kind: kind.into(), position: create_position(70.0, lon), ..create_metadata(sequence) };
-        receive_sample(&store, &Sample::with_metadata(sequence, 9, metadata)).unwrap();
+        // Each opening starts a window of arrivals, so all but the last observation get a summary.
+        receive_sample(&disk.open_store(), &Sample::with_metadata(sequence, 9, metadata)).unwrap();
     }
+    let store = disk.open_store();
     let all = ListingFilter::default;
     let select_box = |south, west, east| ListingFilter {
         bounds: Some((create_position(south, west), create_position(80.0, east))),
@@ -100,6 +101,7 @@ fn the_listing_filters_and_pages_in_arrival_order() {
     for (filter, expected) in [
         (select_box(60.0, 0.0, 10.0), vec![4, 2]),
         (select_box(60.0, 170.0, -170.0), vec![5, 1]),
+        (select_box(60.0, 15.0, 179.0), vec![5, 3]),
         (select_box(71.0, -180.0, 180.0), vec![]),
         (ListingFilter { captured_at: Some(START + 2..=START + 4), ..all() }, vec![4, 2, 3]),
         (ListingFilter { kinds: vec!["b".into(), "c'".into()], ..all() }, vec![1, 2]),

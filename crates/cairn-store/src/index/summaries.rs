@@ -1,0 +1,51 @@
+//! The bounds of capture time and position per window of arrivals, source and kind, with which a filtered listing skips
+//! windows. Only stations write them. Rows never change or enter an old window, so a summary is never too narrow.
+
+use rusqlite::{Connection, ToSql};
+
+use super::write::IndexChange;
+use crate::error::Result;
+
+/// The arrival numbers in a window. A listing scans one per read transaction; a longer one would delay checkpoints.
+pub const WINDOW_ARRIVAL_COUNT: i64 = 100_000;
+
+/// The table is not in the schema, because an index of the first release lacks it.
+pub fn create_summary_table(connection: &Connection) -> Result<()> {
+    Ok(connection.execute_batch(
+        "CREATE TABLE IF NOT EXISTS summaries (
+             last_arrival, source, kind, first_arrival, min_time, max_time, min_lat, max_lat, min_lon, max_lon,
+             PRIMARY KEY (last_arrival, source, kind)
+         ) WITHOUT ROWID",
+    )?)
+}
+
+/// Summarizes the oldest window that lacks a summary, if it is complete.
+pub fn summarize_window(change: &IndexChange) -> Result<()> {
+    let sql = "SELECT min(arrival) FROM payloads WHERE arrival > (SELECT ifnull(max(last_arrival), 0) FROM summaries)";
+    let first: Option<i64> = change.connection.prepare_cached(sql)?.query_row([], |row| row.get(0))?;
+    if let Some(first) = first.filter(|first| first + WINDOW_ARRIVAL_COUNT <= change.state.generation) {
+        change.connection.execute(
+            "INSERT INTO summaries SELECT ?2, (stream >> 48) & 65535, kind, ?1, min(captured_at), max(captured_at),
+                                          min(lat_e7), max(lat_e7), min(lon_e7), max(lon_e7)
+             FROM payloads WHERE arrival BETWEEN ?1 AND ?2 GROUP BY 2, 3",
+            [first, first + WINDOW_ARRIVAL_COUNT],
+        )?;
+    }
+    Ok(())
+}
+
+/// Returns a cursor, not below `cursor`, that skips no match of the listing's named `filter_parameters`.
+pub fn skip_windows(connection: &Connection, filter_parameters: &[(&str, &dyn ToSql)], cursor: i64) -> Result<i64> {
+    let mut statement = connection.prepare_cached(
+        "SELECT max(:cursor, coalesce(
+             (SELECT first_arrival - 1 FROM summaries
+              WHERE last_arrival > :cursor AND max_time >= :start AND min_time <= :end
+                AND max_lat >= :south AND min_lat <= :north
+                AND iif(:west <= :east, max_lon >= :west AND min_lon <= :east, max_lon >= :west OR min_lon <= :east)
+                AND (:source IS NULL OR source = :source)
+                AND (:kinds IS NULL OR kind IN (SELECT value FROM json_each(:kinds)))
+              ORDER BY last_arrival LIMIT 1),
+             (SELECT max(last_arrival) FROM summaries), 0))",
+    )?;
+    Ok(statement.query_row(&*[filter_parameters, &[(":cursor", &cursor)]].concat(), |row| row.get(0))?)
+}
