@@ -58,10 +58,10 @@ impl Catalog {
     }
 }
 
-fn compute_id(scenario: &Scenario, settings: &RunSettings, observation: u32) -> Result<ObservationId> {
+pub(super) fn build_metadata(scenario: &Scenario, observation: u32) -> Result<Metadata> {
     let (row, parameters) =
         (&scenario.observations[observation as usize], build_put_parameters(scenario, observation)?);
-    let metadata = Metadata {
+    Ok(Metadata {
         source: scenario.get_name(row.robot).into(),
         captured_at: parameters.captured_at.as_millisecond(),
         kind: parameters.kind,
@@ -70,7 +70,11 @@ fn compute_id(scenario: &Scenario, settings: &RunSettings, observation: u32) -> 
         importance_e9: convert_importance(row.importance.into())?,
         media_type: DEFAULT_MEDIA_TYPE.into(),
         properties: String::new(),
-    };
+    })
+}
+
+fn compute_id(scenario: &Scenario, settings: &RunSettings, observation: u32) -> Result<ObservationId> {
+    let (row, metadata) = (&scenario.observations[observation as usize], build_metadata(scenario, observation)?);
     Ok(Header::for_payload(metadata, &generate_payload(observation, settings.scale_size(row.size_bytes)))
         .compute_id()?)
 }

@@ -9,6 +9,7 @@ mod demo;
 mod directory;
 mod faults;
 mod node;
+mod prefill;
 mod process;
 mod provision;
 mod replay;
@@ -33,6 +34,7 @@ pub use demo::build_demo_scenario;
 pub use directory::{ENDPOINTS_FILE, StateLocation};
 use directory::{StateDirectory, estimate_disk_bytes};
 pub use node::ClusterNode;
+pub use prefill::{History, PrefillTarget};
 use process::{Spawner, raise_open_file_limit};
 pub use run::ClusterOutcome;
 
@@ -60,6 +62,8 @@ pub struct ClusterOptions {
     pub payload_scale: f64,
     /// Decides which packets are lost.
     pub seed: u64,
+    /// The names of the nodes to start; `None` for all.
+    pub started_nodes: Option<Vec<String>>,
     pub is_traced: bool,
     /// The plan that nodes are given, if it differs from the scenario's contacts, which the links follow.
     pub published_contacts: Option<Vec<ContactRow>>,
@@ -76,6 +80,7 @@ impl ClusterOptions {
             speed: 1.0,
             payload_scale: 1.0,
             seed: 1,
+            started_nodes: None,
             is_traced: false,
             published_contacts: None,
             configure_node: Arc::new(|_| {}),
@@ -130,7 +135,9 @@ impl Cluster {
         let mut clock_setting = ClockSetting { scenario_start: start_at, real_start_us: None, offset_ms: 0 };
         nodes.iter().try_for_each(|node| node.write_clock(clock_setting))?;
         let concurrency = 2 * std::thread::available_parallelism()?.get();
-        stream::iter(&nodes).map(Ok).try_for_each_concurrent(concurrency, ClusterNode::start).await?;
+        let is_started = |name: &str| options.started_nodes.as_ref().is_none_or(|names| names.contains(&name.into()));
+        let started_nodes: Vec<_> = nodes.iter().filter(|node| is_started(node.get_name())).collect();
+        stream::iter(started_nodes).map(Ok).try_for_each_concurrent(concurrency, ClusterNode::start).await?;
 
         let anchor = SystemTime::now() + CLOCK_START_DELAY + CLOCK_START_DELAY_PER_NODE * node_count as u32;
         let clock = ScenarioClock { start_at, anchor, speed: options.speed };

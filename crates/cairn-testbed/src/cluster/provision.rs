@@ -79,7 +79,7 @@ pub(super) fn provision_nodes(
     nodes.collect()
 }
 
-fn open_fleet(directory: &Path, scenario: &Scenario) -> Result<Operator> {
+pub(super) fn open_fleet(directory: &Path, scenario: &Scenario) -> Result<Operator> {
     let expected = scenario.to_fleet();
     if !directory.exists() {
         // The rename makes creation atomic, so an interrupted start leaves nothing that a later one must repair.
