@@ -13,7 +13,7 @@ use crate::check::print_report;
 use crate::output::Output;
 
 /// More threads cost CPU time and gain little: see journal/simulator-scheduling.md.
-pub const MAX_DEFAULT_THREAD_COUNT: usize = 6;
+pub const MAX_DEFAULT_THREAD_COUNT: usize = 4;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -37,7 +37,7 @@ pub struct Arguments {
     /// Give the nodes no named areas; intents and queries still carry their polygons
     #[arg(long)]
     no_areas: bool,
-    /// Worker threads; 1 uses the least CPU time [default: one per core, at most 6]
+    /// Worker threads; 1 uses the least CPU time [default: one per core, at most 4]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
     #[command(flatten)]

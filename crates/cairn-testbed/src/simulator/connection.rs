@@ -8,11 +8,14 @@ use rand::RngExt;
 use crate::scenario::{Availability, ContactRow, Fault, FaultKind, Scenario};
 
 /// What each side sends to establish a connection with mutual TLS.
-pub const HANDSHAKE_BYTES: f64 = 3500.0;
+pub const HANDSHAKE_BYTES: f64 = 2200.0;
 const HANDSHAKE_PACKET_COUNT: i32 = 4;
 const DIAL_INTERVAL_S: f64 = 1.0;
-/// The silence after which a node closes a link.
-pub const IDLE_TIMEOUT_S: f64 = 5.0;
+
+/// Returns the silence after which a node closes a link: 5 s and eight round trips.
+pub fn get_idle_timeout_s(contact: &ContactRow) -> f64 {
+    5.0 + 16.0 * f64::from(contact.delay_ms) / 1000.0
+}
 
 /// Returns whether `fault` ends the node's process.
 pub fn is_crash(fault: &Fault) -> bool {
@@ -66,7 +69,7 @@ pub fn list_connections(scenario: &Scenario, random: &mut impl rand::Rng) -> Vec
         let nodes = [contact.node_a, contact.node_b];
         let survives_gap = |before: &Range<f64>, after: &Range<f64>| {
             let mut faults = nodes.iter().flat_map(|node| availability.get_faults(*node));
-            after.start - before.end < IDLE_TIMEOUT_S
+            after.start - before.end < get_idle_timeout_s(contact)
                 && !faults.any(|fault| is_crash(fault) && (before.end..=after.start).contains(&fault.start_s))
         };
         for periods in availability.list_working_periods(contact).chunk_by(survives_gap) {

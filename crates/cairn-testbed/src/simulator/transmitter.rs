@@ -7,7 +7,7 @@ use cairn_core::fleet::NodeId;
 use cairn_core::item::CHUNK_BYTES;
 use rand::RngExt;
 
-use super::connection::{Connection, HANDSHAKE_BYTES};
+use super::connection::{Connection, HANDSHAKE_BYTES, get_idle_timeout_s};
 
 const PACKET_BYTES: f64 = 1500.0;
 /// IP and UDP headers (28), and the QUIC short header, STREAM frame header and AEAD tag (29).
@@ -19,7 +19,7 @@ const PACKETS_PER_ACK: f64 = 16.0;
 const MAX_ACK_DELAY_S: f64 = 0.025;
 /// ACKs for a much faster opposite direction can exceed the rate. Those beyond this backlog are dropped.
 const MAX_ACK_BACKLOG_S: f64 = 1.5;
-const KEEP_ALIVE_INTERVAL_S: f64 = 2.0;
+const KEEP_ALIVES_PER_IDLE_TIMEOUT: f64 = 2.5;
 /// Absorbs floating-point error, so that a transfer is complete at the time computed for it.
 const ROUNDING_S: f64 = 1e-6;
 /// A batch's last transfer is delivered with the earlier ones if it takes less than this.
@@ -115,7 +115,8 @@ impl<'a> Transmitter<'a> {
                 used_bytes = budget_bytes;
             }
         }
-        let keep_alive_count = ((budget_bytes - used_bytes) / rate / KEEP_ALIVE_INTERVAL_S) as u32;
+        let idle_s = (budget_bytes - used_bytes) / rate;
+        let keep_alive_count = (KEEP_ALIVES_PER_IDLE_TIMEOUT * idle_s / get_idle_timeout_s(&connection.contact)) as u32;
         self.wire_bytes += (used_bytes + f64::from(keep_alive_count) * ACK_BYTES).min(budget_bytes);
         self.advanced_s = now_s;
     }

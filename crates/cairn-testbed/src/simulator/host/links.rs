@@ -16,7 +16,7 @@ use super::disk::DiskOperation;
 use super::{Host, Transmission};
 use crate::run::{Arrival, Departure};
 use crate::simulator::catalog::get_observation_index;
-use crate::simulator::connection::{Connection, IDLE_TIMEOUT_S};
+use crate::simulator::connection::{Connection, get_idle_timeout_s};
 use crate::simulator::scheduler::compute_delivery_s;
 use crate::simulator::transmitter::{SentTransfer, Transmitter};
 
@@ -98,7 +98,7 @@ impl<'a> Host<'a> {
             self.recorder.record_first_payload(connection.contact_index, self.id, time_s);
         }
         self.deliver_transfers(connection, sent);
-        let timeout_s = self.now_s + connection.get_delay_s() + IDLE_TIMEOUT_S;
+        let timeout_s = self.now_s + connection.get_delay_s() + get_idle_timeout_s(&connection.contact);
         self.link_inputs.push(timeout_s, (connection, LinkInput::IdleTimeout));
         if let Some(prefix) = interrupted {
             self.transmit_input(connection, timeout_s, LinkInput::InterruptedTransfer(Box::new(prefix)));
