@@ -1,4 +1,4 @@
-//! Bar charts as HTML, and line charts as inline SVG. Every value axis is a share from 0 to 1.
+//! Bar charts as HTML, and line charts as inline SVG. Every plotted value is a share from 0 to 1.
 
 use anyhow::Result;
 use maud::{Markup, PreEscaped, html};
@@ -58,12 +58,13 @@ pub(super) fn render_lines<X>(title: &str, x_label: &str, x_range: X, series: Ve
 where
     X: AsRangedCoord<Value = f64, CoordDescType: ValueFormatter<f64>>,
 {
+    let max_share = series.iter().flat_map(|series| &series.points).map(|point| point.1).fold(0.01, f64::max);
     let mut svg = String::new();
     {
         let area = SVGBackend::with_string(&mut svg, (460, 290)).into_drawing_area();
         let mut builder = ChartBuilder::on(&area);
-        builder.margin(14).x_label_area_size(42).y_label_area_size(34);
-        let mut chart = builder.build_cartesian_2d(x_range, 0.0..1.0)?;
+        builder.margin(14).x_label_area_size(42).y_label_area_size(48);
+        let mut chart = builder.build_cartesian_2d(x_range, 0.0..(1.25 * max_share).min(1.0))?;
         (chart.configure_mesh())
             .x_desc(x_label)
             .x_labels(8)

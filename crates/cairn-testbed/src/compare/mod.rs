@@ -87,8 +87,8 @@ impl Comparison<'_> {
 
 /// Returns how many simulations of `scenario` fit in the memory that is available now, and at least 1.
 pub fn estimate_job_count(scenario: &Scenario) -> usize {
-    // An upper estimate of the peaks in journal/recall-analysis.md.
-    let item_bytes = 2500 + 250 * scenario.iter_role(Role::Station).count();
+    // About twice the peak measured in journal/recall-analysis.md.
+    let item_bytes = 1500 + 100 * scenario.iter_role(Role::Station).count();
     let simulation_bytes = (1 << 30) + scenario.observations.len() * item_bytes;
     let Ok(mut system) = sysinfo::System::new() else { return 1 };
     system.refresh_memory();
