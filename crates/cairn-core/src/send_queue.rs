@@ -26,6 +26,8 @@ pub fn get_link_bytes(payload_bytes: u32) -> u64 {
 struct Ranked {
     priority: u64,
     transfer: Transfer,
+    /// Whether it was already granted at the last call of [`SendQueue::return_stale_grants`].
+    is_stale: bool,
 }
 
 impl Ranked {
@@ -34,7 +36,7 @@ impl Ranked {
     }
 
     fn with_range(&self, range: std::ops::Range<u32>) -> Self {
-        Self { priority: self.priority, transfer: Transfer { range, ..self.transfer.clone() } }
+        Self { priority: self.priority, transfer: Transfer { range, ..self.transfer.clone() }, is_stale: false }
     }
 }
 
@@ -97,7 +99,11 @@ impl SendQueue {
     pub fn push(&mut self, transfer: Transfer) {
         // The bits of a non-negative float sort like its value.
         let priority = u64::from(!(transfer.class as u8)) << 32 | u64::from(transfer.score.max(0.0).to_bits());
-        self.push_ranked(Ranked { priority: if self.is_reversed { !priority } else { priority }, transfer });
+        self.push_ranked(Ranked {
+            priority: if self.is_reversed { !priority } else { priority },
+            transfer,
+            is_stale: false,
+        });
     }
 
     /// Pushes `transfer` as ranges of about `range_bytes`.
@@ -170,6 +176,19 @@ impl SendQueue {
         for mut ranked in std::mem::take(&mut self.deferred) {
             (ranked.transfer.ranked_at, ranked.transfer.eligible_at) = (now, Some(now));
             self.push_ranked(ranked);
+        }
+    }
+
+    /// Gives up the grants that higher transfers have kept waiting since before the last call. The receiver would soon
+    /// grant their items to another sender too.
+    pub fn return_stale_grants(&mut self) {
+        for ranked in std::mem::take(&mut self.granted) {
+            if ranked.is_stale {
+                self.cancelled.insert(ranked.transfer.item.alias);
+                self.push_ranked(Ranked { is_stale: false, ..ranked });
+            } else {
+                self.granted.push(Ranked { is_stale: true, ..ranked });
+            }
         }
     }
 

@@ -21,6 +21,8 @@ use crate::timer::Timer;
 /// Summaries and records take at most this share of a link, so that payloads flow beside them.
 const BULK_SHARE: f64 = 0.5;
 const DEFERRED_RETRY_MS: i64 = 8000;
+/// A grant keeps other transfers of its item away for this long, so a stalled sender cannot block the item.
+pub const GRANT_EXCLUSION_MS: i64 = 180_000;
 const MAX_BULK_BYTES: usize = 256 << 20;
 const MAX_ANNOUNCED_COUNT: usize = 1 << 22;
 const MAX_STREAM_COUNT: usize = 1 << 18;
@@ -83,6 +85,7 @@ pub struct Session {
     bulk_credit_bytes: f64,
     bulk_credited_at: Timestamp,
     retry_timer: Timer,
+    grant_timer: Timer,
 }
 
 impl Session {
@@ -128,6 +131,7 @@ impl Session {
             bulk_credit_bytes: 0.0,
             bulk_credited_at: now - 200,
             retry_timer: Timer::started_at(now),
+            grant_timer: Timer::started_at(now),
         }
     }
 
@@ -184,6 +188,9 @@ impl Session {
         }
         if self.retry_timer.poll(now, DEFERRED_RETRY_MS) {
             self.queue.retry_deferred(now);
+        }
+        if self.grant_timer.poll(now, GRANT_EXCLUSION_MS / 3) {
+            self.queue.return_stale_grants();
         }
         self.needs_flush |= !self.bulk_messages.is_empty() || self.queue.get_waiting_bytes() > 0;
     }

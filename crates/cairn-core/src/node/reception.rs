@@ -12,12 +12,10 @@ use crate::holdings::{list_missing_ranges, to_chunk_range};
 use crate::item::{ByteRange, Item};
 use crate::message::{GrantedRange, Message, OfferEntry, Reply, Verdict};
 use crate::planner::index::iter_tiles;
-use crate::session::Session;
+use crate::session::{GRANT_EXCLUSION_MS, Session};
 use crate::storage::{StorageClass, get_footprint_bytes};
 use crate::timer::has_elapsed;
 
-/// A grant keeps other transfers of its item away for this long, so a stalled sender cannot block the item.
-const GRANT_EXCLUSION_MS: i64 = 180_000;
 const RACE_DELAY_MS: i64 = 3000;
 const GRANT_TIMEOUT_MS: i64 = 3_600_000;
 

@@ -159,15 +159,30 @@ fn a_thousand_declined_ranges_give_way_within_a_few_round_trips() {
     assert!(sent.len() == 1 && offer_count <= 10, "offer_count {offer_count}");
 }
 
-#[test]
-fn granted_transfer_waits_for_a_higher_one_whose_offer_is_overdue() {
-    let (mut queue, template) = (SendQueue::default(), create_item(0));
-    queue.push(create_transfer(&template, 0, 1000, TransferClass::Delivery, 1.0));
+fn create_granted_queue() -> SendQueue {
+    let mut queue = SendQueue::default();
+    queue.push(create_transfer(&create_item(0), 0, 1000, TransferClass::Delivery, 1.0));
     queue.build_offer(LIMITS).unwrap();
     queue.apply_reply(&Reply { verdicts: vec![Verdict::Granted.into()], ..Reply::default() }).unwrap();
-    queue.push(create_transfer(&template, 1, 1000, TransferClass::Archive, 0.0));
+    queue
+}
+
+#[test]
+fn granted_transfer_waits_for_a_higher_one_whose_offer_is_overdue() {
+    let mut queue = create_granted_queue();
+    queue.push(create_transfer(&create_item(0), 1, 1000, TransferClass::Archive, 0.0));
     queue.build_offer(LIMITS).unwrap();
     assert_eq!([100, 2000].map(|now| queue.can_send(now)), [true, false]);
+}
+
+#[test]
+fn unused_grant_is_cancelled_and_offered_again() {
+    let mut queue = create_granted_queue();
+    queue.return_stale_grants();
+    assert!(queue.has_grants() && queue.cancelled.is_empty());
+    queue.return_stale_grants();
+    assert!(!queue.has_grants() && queue.cancelled.contains(create_alias(0)));
+    assert_eq!(drain_queue(&mut queue, |_| false).0.len(), 1);
 }
 
 #[test]

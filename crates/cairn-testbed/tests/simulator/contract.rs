@@ -105,7 +105,7 @@ fn check_contract(node: NodeId, seed: u64, operation_count: usize, injects_crash
     let (mut disk, mut model) = (Disk::with_quota(node, STORAGE_BYTES), SimulatedStore::new(&catalog, STORAGE_BYTES));
     let (role, mut random) = (disk.config.fleet.nodes[node.index()].role, ChaCha8Rng::seed_from_u64(seed));
     let images = injects_crashes.then(|| record_crash_images(&mut disk));
-    let store = disk.open_store();
+    let (store, mut crash_count) = (disk.open_store(), 0);
     for index in 0..operation_count {
         let (operation, before) = (generate_operation(&model, role, &mut random), model.clone());
         let context = format!("{role:?}, seed {seed}, operation {index}: {operation:?}");
@@ -116,6 +116,7 @@ fn check_contract(node: NodeId, seed: u64, operation_count: usize, injects_crash
         );
         let expected = [&before, &model].map(|model| model.restore_state(role != Role::Station));
         for (step, image) in images.iter().flat_map(|images| images.try_iter()) {
+            crash_count += 1;
             let state = restore_real(&image, &catalog);
             assert!(
                 expected.contains(&state),
@@ -123,6 +124,7 @@ fn check_contract(node: NodeId, seed: u64, operation_count: usize, injects_crash
             );
         }
     }
+    assert_eq!(crash_count >= 6 * operation_count, injects_crashes, "crash_count {crash_count}");
     drop(store);
     assert_eq!(restore_real(&disk, &catalog), model.restore_state(role != Role::Station), "{role:?}, seed {seed}");
 }
