@@ -30,6 +30,8 @@ pub struct Counters {
     /// Records with a bad signature, or from an author who may not write them.
     pub rejected_record_count: u64,
     pub control_bytes_sent: u64,
+    /// The digests and inventories between stations, which are part of `control_bytes_sent`.
+    pub summary_bytes_sent: u64,
     pub payload_bytes_sent: u64,
     pub payload_bytes_received: u64,
 }

@@ -82,6 +82,9 @@ pub struct Counters {
     pub lapsed_lease_count: u64,
     pub rejected_record_count: u64,
     pub control_bytes_sent: u64,
+    /// The part of `control_bytes_sent` with which stations compare their holdings.
+    #[serde(default)]
+    pub summary_bytes_sent: u64,
     pub payload_bytes_sent: u64,
     pub payload_bytes_received: u64,
 }

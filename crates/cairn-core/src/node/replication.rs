@@ -105,8 +105,10 @@ impl Node {
         (Digest { item_hashes, record_hashes, needs_digest }, buckets)
     }
 
-    pub(super) fn send_digest(&self, session: &mut Session, needs_digest: bool) {
-        session.send_urgent(Message::Digest(self.compute_digest(needs_digest).0));
+    pub(super) fn send_digest(&mut self, session: &mut Session, needs_digest: bool) {
+        let digest = self.compute_digest(needs_digest).0;
+        self.counters.summary_bytes_sent += digest.encoded_len() as u64;
+        session.send_urgent(Message::Digest(digest));
     }
 
     /// States what this station holds in each bucket that differs, so that the peer can push the rest.
@@ -114,9 +116,9 @@ impl Node {
         let (own, buckets) = self.compute_digest(false);
         for (bucket, aliases) in buckets.into_iter().enumerate() {
             if digest.item_hashes.get(bucket) != Some(&own.item_hashes[bucket]) {
-                session.send_bulk(
-                    Message::Inventory(Inventory { aliases, bucket: bucket as u32, ..Default::default() }).into_bytes(),
-                );
+                let inventory = Inventory { aliases, bucket: bucket as u32, ..Default::default() };
+                self.counters.summary_bytes_sent += inventory.encoded_len() as u64;
+                session.send_bulk(Message::Inventory(inventory).into_bytes());
             }
         }
         let differs = |bucket: usize| digest.record_hashes.get(bucket) != Some(&own.record_hashes[bucket]);
@@ -129,6 +131,7 @@ impl Node {
         self.enqueue_partials(session, TransferClass::Archive, Some(self.now));
         if digest.needs_digest {
             session.reconciliation_timer = crate::timer::Timer::started_at(self.now);
+            self.counters.summary_bytes_sent += own.encoded_len() as u64;
             session.send_urgent(Message::Digest(own));
         }
     }

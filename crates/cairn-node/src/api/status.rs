@@ -73,6 +73,7 @@ pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
             lapsed_lease_count: counters.lapsed_lease_count,
             rejected_record_count: counters.rejected_record_count,
             control_bytes_sent: counters.control_bytes_sent,
+            summary_bytes_sent: counters.summary_bytes_sent,
             payload_bytes_sent: counters.payload_bytes_sent,
             payload_bytes_received: counters.payload_bytes_received,
         },

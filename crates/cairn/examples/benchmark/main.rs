@@ -1,6 +1,14 @@
 //! Benchmarks of real `cairn node` processes with large stores. docs/benchmarks.md lists the commands and results.
 
+mod answers;
+mod commands;
 mod prefill;
+mod puts;
+mod queries;
+mod stations;
+mod support;
+
+use std::path::PathBuf;
 
 use clap::Parser;
 
@@ -8,14 +16,33 @@ use clap::Parser;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[derive(Parser)]
-enum Command {
-    /// Create the full fleet, and fill the stores of station-0, the first satellite and robot-0
-    Prefill(prefill::Arguments),
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// The `cairn` program to measure
+    #[arg(long, global = true, default_value = "target/release/cairn")]
+    executable: PathBuf,
 }
 
-#[tokio::main]
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Create the full fleet, and fill the stores of station-0, satellite-0 and robot-0
+    Prefill(prefill::Arguments),
+    /// Memory, reconciliation, every endpoint and restart, on the result of `prefill --second-station`
+    Stations(stations::Arguments),
+    /// Synced puts on a robot, against raw synced writes and dtn7
+    Puts(puts::Arguments),
+    /// Queries on a robot during a pass
+    Queries,
+}
+
+#[tokio::main(flavor = "current_thread")]
 async fn main() -> anyhow::Result<()> {
-    match Command::parse() {
+    let Arguments { command, executable } = Arguments::parse();
+    match command {
         Command::Prefill(arguments) => prefill::prefill_fleet(&arguments),
+        Command::Stations(arguments) => stations::measure_stations(&arguments, &executable).await,
+        Command::Puts(arguments) => puts::measure_puts(&arguments, &executable).await,
+        Command::Queries => queries::measure_queries(&executable).await,
     }
 }

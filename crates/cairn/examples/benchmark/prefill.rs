@@ -9,7 +9,6 @@ use cairn_core::fleet::{NodeId, Role};
 use cairn_testbed::cluster::{History, PrefillTarget};
 use cairn_testbed::generate::{GenerateOptions, generate_scenario};
 use cairn_testbed::scenario::Scenario;
-use rand::prelude::*;
 use serde::{Deserialize, Serialize};
 
 pub const ARGUMENTS_FILE: &str = "prefill.json";
@@ -21,10 +20,10 @@ pub struct Arguments {
     state_directory: PathBuf,
     /// Observations on station-0, from all robots but robot-0. Each takes about 1 KB of disk
     #[arg(long, default_value_t = 10_000_000)]
-    pub station_items: usize,
-    /// Also fill station-1. The two then differ in this many random observations, half of them on each side
+    station_items: usize,
+    /// Give station-1 the same observations
     #[arg(long)]
-    pub differences: Option<usize>,
+    pub second_station: bool,
     /// Observations on the first satellite: the station's newest as cache, and a twentieth in custody that it lacks
     #[arg(long, default_value_t = 190_000)]
     satellite_items: usize,
@@ -45,17 +44,15 @@ pub struct Arguments {
 /// Which nodes hold one row of the history.
 #[derive(Clone, Copy, Default)]
 pub struct Holders {
-    pub stations: [bool; 2],
-    has_satellite: bool,
-    has_robot: bool,
+    pub is_archived: bool,
+    is_on_satellite: bool,
+    is_on_robot: bool,
 }
 
 /// The same arguments always give the same result.
 pub fn generate_history(arguments: &Arguments) -> Result<(Scenario, History, Vec<Holders>)> {
     let &Arguments { station_items, satellite_items, hours, .. } = arguments;
-    let difference_count = arguments.differences.unwrap_or(0);
-    let archived_count = station_items + difference_count / 2;
-    let uploaded_count = archived_count + satellite_items / 20;
+    let uploaded_count = station_items + satellite_items / 20;
     let mut options = GenerateOptions { hours, ..Default::default() };
     options.gb_per_day = uploaded_count as f64 / CAPTURES_PER_GIGABYTE / options.robots as f64 / (hours / 24.0);
     let mut scenario = generate_scenario(&options)?;
@@ -68,16 +65,12 @@ pub fn generate_history(arguments: &Arguments) -> Result<(Scenario, History, Vec
     let (own, uploaded): (Vec<_>, Vec<_>) = (0..rows.len()).partition(|row| rows[*row].robot == NodeId(0));
     anyhow::ensure!(uploaded.len() >= uploaded_count, "--station-items {station_items} is too small for the generator");
     let mut holders = vec![Holders::default(); rows.len()];
-    own.iter().rev().take(arguments.robot_items).for_each(|row| holders[*row].has_robot = true);
+    own.iter().rev().take(arguments.robot_items).for_each(|row| holders[*row].is_on_robot = true);
     let uploaded = &uploaded[uploaded.len() - uploaded_count..];
-    uploaded.iter().rev().take(satellite_items).for_each(|row| holders[*row].has_satellite = true);
-    uploaded[..archived_count].iter().for_each(|row| holders[*row].stations = [true; 2]);
-    for (index, row) in uploaded[..archived_count].sample(&mut StdRng::seed_from_u64(1), difference_count).enumerate() {
-        holders[*row].stations[index % 2] = false;
-    }
+    uploaded.iter().rev().take(satellite_items).for_each(|row| holders[*row].is_on_satellite = true);
+    uploaded[..station_items].iter().for_each(|row| holders[*row].is_archived = true);
     for (row, holders) in rows.iter_mut().zip(&holders) {
-        row.size_bytes =
-            if holders.stations == [false; 2] { arguments.unsaved_bytes } else { arguments.archived_bytes };
+        row.size_bytes = if holders.is_archived { arguments.archived_bytes } else { arguments.unsaved_bytes };
     }
     Ok((scenario, history, holders))
 }
@@ -87,12 +80,12 @@ pub fn prefill_fleet(arguments: &Arguments) -> Result<()> {
     let (scenario, history, holders) = generate_history(arguments)?;
     scenario.write(&directory.join("scenario"))?;
     let satellite = scenario.iter_role(Role::Satellite).next().expect("the fleet has satellites");
-    let get_class = |row: usize| if holders[row].stations == [false; 2] { Archive } else { Delivery };
+    let get_class = |row: usize| if holders[row].is_archived { Delivery } else { Archive };
     let targets: [PrefillTarget; 4] = [
-        ("robot-0", &|row| holders[row].has_robot.then_some(Archive)),
-        (scenario.get_name(satellite), &|row| holders[row].has_satellite.then(|| get_class(row))),
-        ("station-0", &|row| holders[row].stations[0].then_some(Archive)),
-        ("station-1", &|row| (holders[row].stations[1] && arguments.differences.is_some()).then_some(Archive)),
+        ("robot-0", &|row| holders[row].is_on_robot.then_some(Archive)),
+        (scenario.get_name(satellite), &|row| holders[row].is_on_satellite.then(|| get_class(row))),
+        ("station-0", &|row| holders[row].is_archived.then_some(Archive)),
+        ("station-1", &|row| (holders[row].is_archived && arguments.second_station).then_some(Archive)),
     ];
     history.prefill_stores(directory, &scenario, &targets)?;
     std::fs::write(directory.join(ARGUMENTS_FILE), serde_json::to_vec(arguments)?)?;

@@ -1,0 +1,71 @@
+//! Checks an answer against the definition of value, without the node's index or ranking.
+
+use std::collections::HashMap;
+
+use anyhow::{Context, Result, ensure};
+use cairn_client::Answer;
+use cairn_core::fleet::Area;
+use cairn_core::grid::{Cell, compute_coverage};
+use cairn_core::observation::Metadata;
+use cairn_core::value::{KindId, ValueModel};
+use cairn_testbed::cluster::History;
+use rayon::prelude::*;
+
+/// A degree of longitude is longer than this below 80 degrees of latitude.
+const MIN_DEGREE_M: f64 = 19_000.0;
+
+/// The observations that a node holds of one area, by id, with their cells in the area.
+pub struct AreaHoldings {
+    model: ValueModel,
+    pub observations: HashMap<String, (Metadata, KindId, Vec<Cell>)>,
+}
+
+impl AreaHoldings {
+    pub fn new(history: &History, area: &Area, is_held: impl Fn(usize) -> bool + Sync) -> Result<Self> {
+        let (min, max) = (area.bounds.min(), area.bounds.max());
+        let rows = history.scenario.observations.par_iter().enumerate().filter(|(index, row)| {
+            let margin = (f64::from(row.radius_m) + 100.0) / MIN_DEGREE_M;
+            (min.x - margin..max.x + margin).contains(&row.position.lon())
+                && (min.y - margin..max.y + margin).contains(&row.position.lat())
+                && is_held(*index)
+        });
+        let model = history.scenario.settings.model.clone();
+        let observations = rows.map(|(index, row)| {
+            let mut cells = compute_coverage(row.position, row.radius_m.into(), model.resolution).to_vec();
+            cells.retain(|cell| area.get_region().contains(*cell));
+            let header = history.build_observation(index)?.0;
+            Ok((header.compute_id()?.to_string(), (header.metadata, row.kind, cells)))
+        });
+        let mut observations: HashMap<_, (_, _, Vec<_>)> = observations.collect::<Result<_>>()?;
+        observations.retain(|_, (_, _, cells)| !cells.is_empty());
+        Ok(Self { model, observations })
+    }
+
+    fn compute_value<'a>(&self, ids: impl Iterator<Item = &'a String>, now: i64) -> f64 {
+        let mut maxima = HashMap::<_, f64>::new();
+        for (metadata, kind, cells) in ids.map(|id| &self.observations[id]) {
+            let age_s = (now - metadata.captured_at) as f64 / 1e3;
+            let value = self.model.kinds[usize::from(kind.0)].compute_value(metadata.importance(), age_s);
+            for cell in cells {
+                maxima.entry((*kind, *cell)).and_modify(|maximum| *maximum = maximum.max(value)).or_insert(value);
+            }
+        }
+        maxima.values().sum()
+    }
+
+    /// Fails unless `answer` lists only held observations, with their true headers, and has the value of all of them.
+    pub fn check_answer(&self, answer: &Answer) -> Result<()> {
+        for header in answer.features.iter().map(|feature| &feature.properties.header) {
+            let (expected, ..) =
+                self.observations.get(&header.id).with_context(|| format!("{header:?} is not held"))?;
+            ensure!((&header.source, header.captured_at.as_millisecond()) == (&expected.source, expected.captured_at));
+        }
+        let now = answer.answered_at.as_millisecond();
+        let expected = self.compute_value(self.observations.keys(), now);
+        let listed = self.compute_value(answer.features.iter().map(|feature| &feature.id), now);
+        for actual in [listed, answer.features.iter().map(|feature| feature.properties.value).sum()] {
+            ensure!((actual / expected - 1.0).abs() < 1e-6, "the answer has value {actual}, expected {expected}");
+        }
+        Ok(())
+    }
+}
