@@ -12,7 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Timestamp;
 use crate::fleet::Fleet;
-use crate::grid::Region;
+use crate::grid::{Region, TILE_CELL_COUNT};
 use crate::item::Item;
 use crate::value::KindId;
 
@@ -105,15 +105,21 @@ struct Candidates<'a> {
 impl<'a> Candidates<'a> {
     fn new(items: &'a [impl Borrow<Item>], region: &Region, fleet: &Fleet, query: &Query, now: Timestamp) -> Self {
         let (mut entries, mut slots) = (Vec::with_capacity(items.len()), Vec::new());
-        let mut slots_by_key = FxHashMap::with_capacity_and_hasher(items.len(), Default::default());
+        let (mut slots_by_tile, mut slot_count) = (FxHashMap::<_, Box<[u32; TILE_CELL_COUNT]>>::default(), 0_u32);
         for (index, item) in items.iter().map(Borrow::borrow).enumerate() {
             if !query.matches_item(item) || fleet.retractions.contains(item) {
                 continue;
             }
             let start = slots.len();
-            for cell in item.cells.iter().filter(|cell| region.contains(**cell)) {
-                let next_slot = slots_by_key.len() as u32;
-                slots.push(*slots_by_key.entry((*cell, item.kind)).or_insert(next_slot));
+            for cells in item.cells.chunk_by(|left, right| left.split().0 == right.split().0) {
+                let Some((tile, mask)) = region.tiles.get_key_value(&cells[0].split().0) else { continue };
+                let tile_slots = slots_by_tile.entry((*tile, item.kind)).or_insert_with(|| Box::new([u32::MAX; _]));
+                for offset in cells.iter().map(|cell| cell.split().1).filter(|offset| mask.contains(*offset)) {
+                    let slot = &mut tile_slots[usize::from(offset)];
+                    *slot = slot_count.min(*slot);
+                    slot_count += u32::from(*slot == slot_count);
+                    slots.push(*slot);
+                }
             }
             if slots.len() > start {
                 // The only observation of a cell adds value however old it is, so decay must not underflow to zero.
@@ -123,7 +129,7 @@ impl<'a> Candidates<'a> {
                 entries.push(Candidate { index, item, cell_value, slot_range: start..slots.len() });
             }
         }
-        Self { entries, slots, slot_count: slots_by_key.len() }
+        Self { entries, slots, slot_count: slot_count as usize }
     }
 
     fn iter_slots(&self, candidate: &Candidate) -> impl Iterator<Item = usize> {
