@@ -1,7 +1,7 @@
 //! The spatial part of the index: items with their cells, stored under the tiles that they cover.
 //!
 //! An item's rows must fit the index's share of its footprint. So a wide item is stored under coarse tiles, of 343 tiles
-//! each, and a very wide one also without its cells, which are then computed at every read.
+//! each, and with its cells as runs. A very wide one is stored without cells, which are then computed at every read.
 
 use std::collections::BTreeSet;
 
@@ -41,6 +41,22 @@ struct EncodedItem {
     /// The differences between successive cell indexes, from 0, without the digits that the resolution does not use.
     #[prost(uint64, repeated, tag = "10")]
     cell_deltas: Vec<u64>,
+    /// In place of `cell_deltas`, per run of successive cells: the delta of its first, and its length.
+    #[prost(uint64, repeated, tag = "11")]
+    cell_runs: Vec<u64>,
+}
+
+/// Returns the next number in base 7 with three bits per digit.
+fn increment_digits(digits: u64) -> u64 {
+    const SIXES: u64 = 0o666_666_666_666_666_666_666;
+    let carry_bit_count = (digits ^ SIXES).trailing_zeros() / 3 * 3;
+    (digits >> carry_bit_count).wrapping_add(1) << carry_bit_count
+}
+
+fn encode_runs(digits: &[u64]) -> Vec<u64> {
+    let mut previous = 0;
+    let runs = digits.chunk_by(|left, right| increment_digits(*left) == *right);
+    runs.flat_map(|run| [run[0] - std::mem::replace(&mut previous, run[run.len() - 1]), run.len() as u64]).collect()
 }
 
 fn count_unused_bits(model: &ValueModel) -> u8 {
@@ -64,15 +80,19 @@ pub fn encode_item(item: &Item, metadata: &Metadata, model: &ValueModel) -> (BTr
         size_bytes: item.size_bytes,
         position: item.position,
         radius_mm: metadata.radius_mm,
-        cell_deltas: digits.scan(0, |previous, cell| Some(cell - std::mem::replace(previous, cell))).collect(),
+        cell_runs: Vec::new(),
+        cell_deltas: digits.clone().scan(0, |previous, cell| Some(cell - std::mem::replace(previous, cell))).collect(),
     };
-    let max_row_count = MAX_BYTES_PER_ITEM / (encoded.encoded_len() + ROW_OVERHEAD_BYTES);
+    let get_max_row_count = |encoded: &EncodedItem| MAX_BYTES_PER_ITEM / (encoded.encoded_len() + ROW_OVERHEAD_BYTES);
     let mut tiles: BTreeSet<Tile> = item.cells.iter().map(|cell| cell.split().0).collect();
-    if tiles.len() > max_row_count {
+    if tiles.len() > get_max_row_count(&encoded) {
         tiles = tiles.into_iter().map(|tile| coarsen_tile(tile, model)).collect();
     }
-    if tiles.len() > max_row_count {
-        encoded.cell_deltas.clear();
+    if tiles.len() > get_max_row_count(&encoded) {
+        (encoded.cell_deltas, encoded.cell_runs) = (Vec::new(), encode_runs(&Vec::from_iter(digits)));
+    }
+    if tiles.len() > get_max_row_count(&encoded) {
+        encoded.cell_runs.clear();
     }
     (tiles, encoded.encode_to_vec())
 }
@@ -99,15 +119,25 @@ impl<'a> ItemDecoder<'a> {
         let bytes = row.get_ref(0)?.as_blob().map_err(StoreError::from_index_damage)?;
         encoded.clear();
         encoded.merge(bytes).map_err(StoreError::from_index_damage)?;
-        let cells = if encoded.cell_deltas.is_empty() {
+        let (shift, mut digits) = (count_unused_bits(model), 0_u64);
+        let build_cell = |digits: u64| Cell(digits << shift | ((1 << shift) - 1));
+        let cells = if !encoded.cell_runs.is_empty() {
+            let mut cells = Vec::new();
+            for &[delta, length] in encoded.cell_runs.as_chunks().0 {
+                for index in 0..u16::try_from(length).map_err(StoreError::from_index_damage)? {
+                    digits = if index == 0 { digits.wrapping_add(delta) } else { increment_digits(digits) };
+                    cells.push(build_cell(digits));
+                }
+            }
+            cells[..].into()
+        } else if encoded.cell_deltas.is_empty() {
             let radius_m = f64::from(encoded.radius_mm) / 1000.0;
             convert_radius(radius_m, model.resolution).map_err(StoreError::from_index_damage)?;
             compute_coverage(encoded.position, radius_m, model.resolution)
         } else {
-            let (shift, mut digits) = (count_unused_bits(model), 0_u64);
             let decode_cell = |delta: &u64| {
                 digits = digits.wrapping_add(*delta);
-                Cell(digits << shift | ((1 << shift) - 1))
+                build_cell(digits)
             };
             encoded.cell_deltas.iter().map(decode_cell).collect()
         };
