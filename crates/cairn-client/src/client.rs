@@ -15,7 +15,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug)]
 pub struct ClientOptions {
-    /// How often to repeat a request after a transport error or status 502 to 504; 0 turns retries off.
+    /// How often to repeat a request after a transport error or status 429 or 502 to 504; 0 turns retries off.
     /// Every request of the API is idempotent.
     pub retry_count: u32,
     /// The longest wait for a connection, for a response, and between two reads of its body.

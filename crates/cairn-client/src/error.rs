@@ -53,6 +53,7 @@ impl Error {
 
     /// A full node (507) is not transient: space returns only after passes.
     pub(crate) fn is_transient(&self) -> bool {
-        matches!(self, Self::Transport(error) if !error.is_builder()) || matches!(self.get_status(), Some(502..=504))
+        matches!(self, Self::Transport(error) if !error.is_builder())
+            || matches!(self.get_status(), Some(429 | 502..=504))
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::{Arc, mpsc};
 
 use arc_swap::ArcSwap;
-use cairn_core::alias::{Alias, AliasSet};
+use cairn_core::alias::Alias;
 use cairn_core::driver::{Event, Intent, RequestError, RequestId};
 use cairn_core::fleet::{Fleet, NodeId};
 use cairn_core::grid::Position;
@@ -134,8 +134,9 @@ impl NodeHandle {
         })
     }
 
-    pub fn pin_items(&self, aliases: AliasSet) {
-        self.reporter.report_event(Event::Pinned { aliases });
+    pub fn pin_items(&self, aliases: Vec<Alias>) {
+        self.reporter
+            .submit_command(|driver| driver.handle_event(Event::Pinned { aliases: aliases.into_iter().collect() }));
     }
 
     pub async fn declare_intent(&self, intent: Intent) -> Result<(), NodeError> {

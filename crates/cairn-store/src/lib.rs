@@ -26,6 +26,6 @@ pub use config::{DurableStep, FaultInjector, Notice, StoreConfig};
 pub use error::StoreError;
 pub use inspection::{InspectedPayload, Inspector};
 pub use payload::{PayloadReader, ScrubReport};
-pub use query::{ListingFilter, ListingPage};
+pub use query::{IndexedItem, ListingFilter, ListingPage};
 pub use store::Store;
 pub use writer::{PutWriter, ReceptionWriter, StoredPayload};

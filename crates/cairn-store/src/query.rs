@@ -1,11 +1,12 @@
 //! Lookups, region queries and the archive listing. They see only whole, durable payloads, on read-only connections.
 
+use std::borrow::Borrow;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use cairn_core::Timestamp;
 use cairn_core::alias::{Alias, AliasSet};
-use cairn_core::envelope::Envelope;
+use cairn_core::envelope::{EncodedHeader, Envelope};
 use cairn_core::fleet::NodeId;
 use cairn_core::grid::{Position, Region};
 use cairn_core::item::Item;
@@ -18,6 +19,9 @@ use crate::index::row::{PayloadRow, find_row, find_whole_rows, select_rows};
 use crate::index::summaries::{WINDOW_ARRIVAL_COUNT, skip_windows};
 use crate::index::tiles::{ItemDecoder, list_search_tiles};
 use crate::store::Store;
+
+/// Stepping over this many rows is faster than a new search of the table.
+const MAX_STEPPED_ROW_COUNT: i64 = 6;
 
 /// The default matches everything.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -57,32 +61,51 @@ pub struct ListingPage {
     pub has_more: bool,
 }
 
+/// An item with the key of its row.
+#[derive(Clone, Debug)]
+pub struct IndexedItem {
+    pub item: Item,
+    arrival: i64,
+}
+
+impl Borrow<Item> for IndexedItem {
+    fn borrow(&self) -> &Item {
+        &self.item
+    }
+}
+
 impl Store {
     /// Returns the items that cover a cell of `region` and pass `filter`, one per id.
     pub fn find_items(&self, region: &Region, filter: impl FnMut(&Item) -> bool) -> Result<Vec<Item>> {
-        self.find_latest_items(region, usize::MAX, filter)
+        Ok(self.find_indexed_items(region, usize::MAX, filter)?.into_iter().map(|indexed| indexed.item).collect())
     }
 
     /// As [`Self::find_items`], but returns only the latest `count_per_tile` arrivals of each index tile.
-    pub fn find_latest_items(
+    pub fn find_indexed_items(
         &self,
         region: &Region,
         count_per_tile: usize,
         mut filter: impl FnMut(&Item) -> bool,
-    ) -> Result<Vec<Item>> {
+    ) -> Result<Vec<IndexedItem>> {
         let fleet = self.volume().get_fleet();
         self.read_index(|connection| {
             let snapshot = connection.unchecked_transaction()?;
             let mut statement =
-                snapshot.prepare_cached("SELECT item FROM tiles WHERE tile = ? ORDER BY arrival DESC")?;
+                snapshot.prepare_cached("SELECT item, arrival FROM tiles WHERE tile = ? ORDER BY arrival DESC")?;
             let (mut decoder, mut ids, mut items) = (ItemDecoder::new(&fleet.model), FxHashSet::default(), Vec::new());
+            let mut arrivals = FxHashSet::default();
             for tile in list_search_tiles(region, &fleet.model) {
-                let max_count = items.len().saturating_add(count_per_tile);
-                for item in statement.query_and_then([tile.0 as i64], |row| decoder.decode_item(row))? {
-                    let item = item?;
+                let (max_count, mut rows) =
+                    (items.len().saturating_add(count_per_tile), statement.query([tile.0 as i64])?);
+                while let Some(row) = rows.next()? {
+                    let arrival = row.get(1)?;
+                    if !arrivals.insert(arrival) {
+                        continue;
+                    }
+                    let item = decoder.decode_item(row)?;
                     let is_inside = item.cells.iter().any(|cell| region.contains(*cell));
                     if is_inside && filter(&item) && ids.insert(item.id_prefix) {
-                        items.push(item);
+                        items.push(IndexedItem { item, arrival });
                     }
                     if items.len() == max_count {
                         break;
@@ -113,6 +136,38 @@ impl Store {
             }
             Ok(items)
         })
+    }
+
+    /// Returns the header of each item, in order; `None` where the whole payload is no longer held.
+    pub fn read_headers(&self, items: &[&IndexedItem]) -> Result<Vec<Option<EncodedHeader>>> {
+        let mut headers = vec![None; items.len()];
+        // In key order, consecutive reads share pages.
+        let mut keys: Vec<_> =
+            items.iter().zip(0..).map(|(indexed, index)| (indexed.arrival, indexed.item.id_prefix, index)).collect();
+        keys.sort_unstable_by_key(|(arrival, ..): &(i64, u64, usize)| *arrival);
+        self.read_index(|connection| {
+            let snapshot = connection.unchecked_transaction()?;
+            let mut statement = snapshot.prepare_cached("SELECT arrival, envelope FROM payloads WHERE arrival >= ?")?;
+            for mut run in keys.chunk_by(|left, right| right.0 - left.0 <= MAX_STEPPED_ROW_COUNT) {
+                let mut rows = statement.query([run[0].0])?;
+                while let Some(&(arrival, id_prefix, index)) = run.first()
+                    && let Some(row) = rows.next()?
+                {
+                    if row.get::<_, i64>(0)? >= arrival {
+                        headers[index] =
+                            EncodedHeader::from_envelope(row.get_ref(1)?.as_blob().unwrap_or_default(), id_prefix);
+                        run = &run[1..];
+                    }
+                }
+            }
+            Ok(())
+        })?;
+        // What remains is deleted, follows a deleted row, or has an envelope that is damaged or too long for the index.
+        for (header, IndexedItem { item, .. }) in headers.iter_mut().zip(items).filter(|(header, _)| header.is_none()) {
+            let envelope = self.read_envelopes([item.alias])?.pop().flatten();
+            *header = envelope.and_then(|envelope| EncodedHeader::from_envelope(envelope.as_bytes(), item.id_prefix));
+        }
+        Ok(headers)
     }
 
     /// Returns the envelope of each alias, in order; `None` where the whole payload is not held.

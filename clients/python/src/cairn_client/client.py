@@ -19,7 +19,7 @@ from .errors import ApiError, CairnError, NotFoundError, PayloadMismatchError, S
 
 FIRST_RETRY_DELAY_S = 0.1
 MAX_RETRY_DELAY_S = 5.0
-TRANSIENT_STATUSES = (502, 503, 504)
+TRANSIENT_STATUSES = (429, 502, 503, 504)
 ERROR_TYPES: dict[int, type[ApiError]] = {404: NotFoundError, 507: StorageFullError}
 LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
 
@@ -29,8 +29,8 @@ ModelT = TypeVar("ModelT", bound=BaseModel)
 class Client:
     """A client of one node. It is thread-safe, and a context manager that closes its connections.
 
-    Every request is idempotent, and is repeated up to `retry_count` times after a transport error or status 502 to
-    504. `ca_certificate` is a PEM file to trust for an https `url`, in place of the system's certificates.
+    Every request is idempotent, and is repeated up to `retry_count` times after a transport error or status 429 or
+    502 to 504. `ca_certificate` is a PEM file to trust for an https `url`, in place of the system's certificates.
     """
 
     def __init__(

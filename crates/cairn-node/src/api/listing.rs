@@ -52,6 +52,7 @@ pub async fn list_observations(api: Api, Parameters(parameters): Parameters<List
         });
         Ok(response.into_response())
     };
+    let _permits = api.limits.scans.admit_request().await?;
     api.node.run_on_store(read_page).await?
 }
 

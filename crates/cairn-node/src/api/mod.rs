@@ -2,9 +2,11 @@
 
 mod auth;
 mod body;
+mod concurrency;
 mod convert;
 mod dashboard;
 mod extract;
+mod features;
 mod fleet;
 mod intents;
 mod listing;
@@ -34,6 +36,7 @@ struct Context {
     node: NodeHandle,
     max_payload_bytes: u32,
     uses_tls: bool,
+    limits: concurrency::Limits,
     tokens: auth::Tokens,
     request_durations: metrics::RequestDurations,
 }
@@ -74,6 +77,7 @@ fn build_router(node: NodeHandle, config: &Config) -> Router {
         node,
         max_payload_bytes: config.max_payload_bytes,
         uses_tls: config.api.tls.is_some(),
+        limits: concurrency::Limits::default(),
         tokens: auth::Tokens::new(&config.api.tokens),
         request_durations: metrics::create_request_durations(),
     });

@@ -56,6 +56,7 @@ pub async fn put_observation(
     let warnings = Vec::from_iter(fleet.model.find_kind(&metadata.kind).is_none().then(|| {
         format!("kind {:?} is not in the manifest, so the observation is archived but has no value", metadata.kind)
     }));
+    let _permits = api.limits.puts.admit_request().await?;
     let limit = BodyLimit { name: "max_payload_bytes", max_bytes: api.max_payload_bytes };
     let (size_bytes, body) = limit.open_stream(request).await?;
     let outcome = api.node.put_observation(metadata, size_bytes, body).await?;

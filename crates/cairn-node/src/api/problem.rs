@@ -51,6 +51,7 @@ impl IntoResponse for ApiError {
         let extra_header = match status {
             StatusCode::UNAUTHORIZED => Some((WWW_AUTHENTICATE, "Bearer")),
             StatusCode::SERVICE_UNAVAILABLE => Some((RETRY_AFTER, "5")),
+            StatusCode::TOO_MANY_REQUESTS => Some((RETRY_AFTER, "1")),
             _ => None,
         };
         let problem = Json(Problem { field, value, ..Problem::new(status, detail) });

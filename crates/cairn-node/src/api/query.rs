@@ -5,28 +5,31 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::http::StatusCode;
-use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
+use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use cairn_client::{Answer, GeoJsonType, KindCoverage, QueryRequest, RankedHeader, Select};
+use cairn_client::{Answer, GeoJsonType, KindCoverage, QueryRequest, Select};
 use cairn_core::Timestamp;
 use cairn_core::alias::AliasSet;
+use cairn_core::envelope::EncodedHeader;
 use cairn_core::fleet::Fleet;
 use cairn_core::geometry::parse_region;
 use cairn_core::grid::Region;
-use cairn_core::ranking::{Query, RankedItem, Ranking, Selection, rank_items};
+use cairn_core::ranking::{Query, Ranking, Selection, rank_items};
 use serde_json::Value;
 
 use super::Api;
-use super::convert::{build_feature, compute_age_s, convert_time};
+use super::convert::{compute_age_s, convert_time};
 use super::extract::JsonBody;
+use super::features::append_feature;
 use super::problem::{ApiError, ApiResult};
 use crate::NodeHandle;
 
 /// These two bound the memory of one query on a station.
 const MAX_CANDIDATE_COUNT: usize = 2_000_000;
 const MAX_FEATURE_COUNT: usize = 200_000;
-/// Features are read, and later sent, in batches of this size, so that no buffer grows with the answer.
+/// Features are encoded in batches of this size while the client reads, so the JSON is never in memory as a whole.
 const BATCH_FEATURE_COUNT: usize = 128;
+const TYPICAL_FEATURE_BYTES: usize = 640;
 
 /// List the node's observations of an area, most useful first
 ///
@@ -34,8 +37,9 @@ const BATCH_FEATURE_COUNT: usize = 128;
 #[utoipa::path(post, path = "/v1/query", request_body = QueryRequest,
     responses((status = 200, description = "Possibly stale or empty", body = Answer)))]
 pub async fn query_area(api: Api, JsonBody(request): JsonBody<QueryRequest>) -> ApiResult<Response> {
+    let _permits = api.limits.queries.admit_request().await?;
     let node = api.node.clone();
-    // Tiling, ranking and encoding a watershed take milliseconds each, so all run on a blocking thread.
+    // Tiling and ranking a watershed take milliseconds each, so they run on a blocking thread.
     api.node.run_on_store(move |_| compute_answer(&node, &request)).await?
 }
 
@@ -77,7 +81,7 @@ fn compute_answer(node: &NodeHandle, request: &QueryRequest) -> ApiResult<Respon
     let fleet = &snapshot.fleet;
     let query = build_query(fleet, request)?;
     let region = resolve_region(fleet, request.area.as_deref(), request.geometry.as_ref())?;
-    let (ranking, features) = rank_stored_items(node, fleet, &region, &query, now)?;
+    let (ranking, headers) = rank_stored_items(node, fleet, &region, &query, now)?;
 
     let cell_count = region.count_cells();
     let coverage = ranking.coverage.iter().map(|coverage| {
@@ -103,34 +107,36 @@ fn compute_answer(node: &NodeHandle, request: &QueryRequest) -> ApiResult<Respon
         next_contact_at: contact_starts.find(|start_at| *start_at > now).map(convert_time),
         features: Vec::new(),
     };
-    Ok(build_response(&summary, features))
+    Ok(build_response(&summary, ranking, headers))
 }
 
-/// Returns the JSON of `summary`, with the encoded `features` in place of its empty array.
-fn build_response(summary: &Answer, mut features: Vec<Vec<u8>>) -> Response {
+/// Returns the JSON of `summary`, with the features of `ranking` in place of its empty array.
+fn build_response(summary: &Answer, ranking: Ranking, headers: Vec<EncodedHeader>) -> Response {
     let mut prefix = serde_json::to_vec(summary).expect("an answer is valid JSON");
     let suffix = prefix.split_off(prefix.len() - "]}".len());
     debug_assert!(prefix.ends_with(b"\"features\":["), "features must be the last member of Answer");
-    features.last_mut().map(Vec::pop);
-    let parts: Vec<_> = [prefix].into_iter().chain(features).chain([suffix]).collect();
-    let size_bytes: usize = parts.iter().map(Vec::len).sum();
-    let batches = (0..parts.len())
-        .step_by(BATCH_FEATURE_COUNT)
-        .map(move |start| Ok::<_, Infallible>(parts[start..parts.len().min(start + BATCH_FEATURE_COUNT)].concat()));
-    let headers = [(CONTENT_TYPE, "application/json".into()), (CONTENT_LENGTH, size_bytes.to_string())];
-    (headers, Body::from_stream(futures_util::stream::iter(batches))).into_response()
+    let batches = (0..headers.len()).step_by(BATCH_FEATURE_COUNT).map(move |start| {
+        let mut buffer = Vec::with_capacity(BATCH_FEATURE_COUNT * TYPICAL_FEATURE_BYTES);
+        for (rank, header) in headers.iter().enumerate().skip(start).take(BATCH_FEATURE_COUNT) {
+            buffer.extend((rank > 0).then_some(b','));
+            append_feature(&mut buffer, header.id(), &header.decode(), ranking.items[rank].value);
+        }
+        buffer
+    });
+    let parts = [prefix].into_iter().chain(batches).chain([suffix]).map(Ok::<_, Infallible>);
+    ([(CONTENT_TYPE, "application/json")], Body::from_stream(futures_util::stream::iter(parts))).into_response()
 }
 
-/// Returns the ranking, and per listed item its feature as JSON with a trailing comma. Pins those items.
+/// Returns the ranking and the header of each listed item. Pins those items.
 fn rank_stored_items(
     node: &NodeHandle,
     fleet: &Fleet,
     region: &Region,
     query: &Query,
     now: Timestamp,
-) -> ApiResult<(Ranking, Vec<Vec<u8>>)> {
+) -> ApiResult<(Ranking, Vec<EncodedHeader>)> {
     let mut candidate_count = 0;
-    let mut items = node.store().find_items(region, |item| {
+    let mut items = node.store().find_indexed_items(region, usize::MAX, |item| {
         let is_match = query.matches_item(item);
         candidate_count += usize::from(is_match);
         is_match && candidate_count <= MAX_CANDIDATE_COUNT
@@ -141,32 +147,15 @@ fn rank_stored_items(
     }
     loop {
         let ranking = rank_items(&items, region, fleet, query, now);
-        // The order of aliases follows that of the index, so consecutive reads share pages.
-        let mut ranks_by_alias: Vec<_> =
-            ranking.items.iter().map(|ranked| items[ranked.index].alias).zip(0..).collect();
-        ranks_by_alias.sort_unstable();
-        node.pin_items(ranks_by_alias.iter().map(|(alias, _)| *alias).collect());
-
-        let mut features = vec![Vec::new(); ranking.items.len()];
-        let (mut missing, mut buffer) = (AliasSet::new(), Vec::new());
-        for batch in ranks_by_alias.chunks(BATCH_FEATURE_COUNT) {
-            let envelopes = node.store().read_envelopes(batch.iter().map(|(alias, _)| *alias))?;
-            for (&(alias, rank), envelope) in batch.iter().zip(&envelopes) {
-                let Some(envelope) = envelope else {
-                    missing.insert(alias);
-                    continue;
-                };
-                let RankedItem { value, .. } = ranking.items[rank];
-                let feature = build_feature(envelope, |header| RankedHeader { header, value });
-                buffer.clear();
-                serde_json::to_writer(&mut buffer, &feature).expect("a feature is valid JSON");
-                features[rank] = [&buffer[..], b","].concat();
-            }
-        }
+        let listed: Vec<_> = ranking.items.iter().map(|ranked| &items[ranked.index]).collect();
+        node.pin_items(listed.iter().map(|indexed| indexed.item.alias).collect());
+        let headers = node.store().read_headers(&listed)?;
+        let missing = listed.iter().zip(&headers).filter(|(_, header)| header.is_none());
+        let missing: AliasSet = missing.map(|(indexed, _)| indexed.item.alias).collect();
         if missing.is_empty() {
-            return Ok((ranking, features));
+            return Ok((ranking, headers.into_iter().flatten().collect()));
         }
         // These were evicted or quarantined meanwhile, so the items that they superseded now add value.
-        items.retain(|item| !missing.contains(item.alias));
+        items.retain(|indexed| !missing.contains(indexed.item.alias));
     }
 }

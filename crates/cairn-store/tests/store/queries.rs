@@ -53,6 +53,29 @@ fn region_queries_agree_with_a_scan_for_every_radius() {
 }
 
 #[test]
+fn headers_are_missing_only_for_items_deleted_since_the_query() {
+    let disk = Disk::new(SATELLITE);
+    let store = disk.open_store();
+    let create_sample = |sequence| {
+        let properties = if sequence % 7 == 3 { format!("{{{:900}}}", "") } else { String::new() };
+        Sample::with_metadata(sequence, 9, Metadata { properties, ..create_metadata(sequence) })
+    };
+    let samples: Vec<_> = (0..40).map(create_sample).collect();
+    samples.iter().for_each(|sample| drop(receive_sample(&store, sample).unwrap()));
+    let region = create_disc(create_metadata(0).position, 0.0);
+    let items = store.find_indexed_items(&region, usize::MAX, |item| !(11..20).contains(&item.alias.sequence)).unwrap();
+    let deleted = create_set([0, 5, 6, 10, 39]);
+    delete_aliases(&store, deleted.clone()).unwrap();
+    let headers = store.read_headers(&Vec::from_iter(&items)).unwrap();
+    assert_eq!(headers.len(), 31);
+    for (alias, header) in items.iter().map(|indexed| indexed.item.alias).zip(headers) {
+        let envelope = &samples[alias.sequence as usize].envelope;
+        let expected = (!deleted.contains(alias)).then(|| (envelope.id(), envelope.header().clone()));
+        assert_eq!(header.map(|header| (header.id(), header.decode())), expected);
+    }
+}
+
+#[test]
 fn a_kind_gains_its_value_when_the_manifest_adds_it() {
     let disk = Disk::new(STATION);
     let (store, metadata) = (disk.open_store(), Metadata { kind: "gas".into(), ..create_metadata(0) });

@@ -16,7 +16,6 @@ use crate::support::*;
 /// The payload size, the number of clients, and the number of puts.
 const CASES: [(u32, usize, usize); 4] =
     [(50_000, 1, 1500), (50_000, 16, 8000), (1_000_000, 1, 400), (1_000_000, 16, 1200)];
-/// dtn7 gets fewer puts. That favours it, because it slows down as its store grows.
 const DTN7_PUT_COUNT: usize = 160;
 
 #[derive(clap::Args)]
@@ -34,7 +33,8 @@ pub async fn measure_puts(arguments: &Arguments, executable: &Path) -> Result<()
         print!("{size_bytes} B, {client_count} clients: {rate:.0}/s in {peak_mb:.0} MB, raw {raw_rate:.0}/s");
         if let Some(dtnd) = &arguments.dtnd {
             for store in ["sled", "sneakers"] {
-                print!(", dtn7 {store} {:.0}/s", measure_dtn7(dtnd, store, payload, client_count).await?);
+                let [acknowledged_rate, stored_rate] = measure_dtn7(dtnd, store, payload, client_count).await?;
+                print!(", dtn7 {store} {stored_rate:.0}/s ({acknowledged_rate:.0}/s acknowledged)");
             }
         }
         println!();
@@ -80,7 +80,8 @@ async fn measure_cairn(
     reads.await.map(|()| figures)
 }
 
-async fn measure_dtn7(dtnd: &Path, store: &str, payload: &'static [u8], client_count: usize) -> Result<f64> {
+/// Returns the rates at which bundles are acknowledged, and at which they then enter the store.
+async fn measure_dtn7(dtnd: &Path, store: &str, payload: &'static [u8], client_count: usize) -> Result<[f64; 2]> {
     let (directory, port) = (tempfile::tempdir()?, TcpListener::bind((Ipv6Addr::LOCALHOST, 0))?.local_addr()?.port());
     let mut command = tokio::process::Command::new(dtnd);
     // Only with `--ipv6` alone does it listen on loopback instead of on every address.
@@ -96,8 +97,9 @@ async fn measure_dtn7(dtnd: &Path, store: &str, payload: &'static [u8], client_c
         response.error_for_status()?.bytes().await.map(drop)
     };
     stream::iter(0..DTN7_PUT_COUNT).map(Ok).try_for_each_concurrent(client_count, send_bundle).await?;
-    let rate = DTN7_PUT_COUNT as f64 / started_at.elapsed().as_secs_f64();
+    let acknowledged_after = started_at.elapsed();
     wait_until("dtnd lists every bundle", async || Ok(list_bundles().await?.len() == DTN7_PUT_COUNT)).await?;
+    let durations = [acknowledged_after, started_at.elapsed()];
     process.kill().await?;
-    Ok(rate)
+    Ok(durations.map(|duration| DTN7_PUT_COUNT as f64 / duration.as_secs_f64()))
 }

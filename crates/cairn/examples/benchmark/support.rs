@@ -66,10 +66,10 @@ pub async fn time_request(request: &RequestBuilder, sample_count: usize, pause: 
 }
 
 pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> Result<bool>) -> Result<()> {
-    let deadline = Instant::now() + WAIT_TIMEOUT;
+    let started_at = Instant::now();
     while !condition().await? {
-        ensure!(Instant::now() < deadline, "timed out after {WAIT_TIMEOUT:?} waiting until {description}");
-        tokio::time::sleep(Duration::from_millis(100)).await;
+        ensure!(started_at.elapsed() < WAIT_TIMEOUT, "timed out after {WAIT_TIMEOUT:?} waiting until {description}");
+        tokio::time::sleep(started_at.elapsed() / 10).await;
     }
     Ok(())
 }

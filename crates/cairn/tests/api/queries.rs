@@ -3,8 +3,10 @@
 use cairn_client::{Intent, Position, PutParameters, QueryRequest, Timestamp};
 use cairn_node::config::Scope;
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
-use crate::fixture::{AREAS, TestNode, build_parameters, build_polygon};
+use crate::fixture::{AREAS, TestNode, VALID_PUT, build_parameters, build_polygon, expect_problem};
 
 #[tokio::test]
 async fn answer_is_ranked_by_marginal_value() {
@@ -53,6 +55,29 @@ async fn answer_is_ranked_by_marginal_value() {
     assert_eq!((holes.newest_age_s.unwrap() / 3600.0).round(), 48.0);
     assert_eq!((notes.covered_share, notes.newest_age_s), (0.0, None));
     assert_eq!((answer.catching_up, answer.last_contact_at), (false, None));
+}
+
+#[tokio::test]
+async fn puts_beyond_the_concurrency_limit_are_refused_while_queries_are_answered() {
+    let node = TestNode::start_robot();
+    let (client, token) = (node.build_client(Scope::Read), node.get_token(Scope::Write));
+    let mut stalled_uploads = Vec::new();
+    for _ in 0..128 {
+        let mut stream = TcpStream::connect(node.address).await.unwrap();
+        let headers = format!("Authorization: Bearer {token}\r\nExpect: 100-continue\r\nContent-Length: 1");
+        stream.write_all(format!("POST {VALID_PUT} HTTP/1.1\r\n{headers}\r\n\r\n").as_bytes()).await.unwrap();
+        let mut interim_response = [0; 25];
+        stream.read_exact(&mut interim_response).await.unwrap();
+        assert_eq!(&interim_response, b"HTTP/1.1 100 Continue\r\n\r\n");
+        stalled_uploads.push(stream);
+    }
+    let problem = expect_problem(node.build_request("POST", VALID_PUT).body("y"), 429).await;
+    assert!(problem.detail.contains("128 puts"), "{problem:?}");
+    assert_eq!(client.query_area(&QueryRequest::for_area("valley")).await.unwrap().features, []);
+
+    stalled_uploads[0].write_all(b"x").await.unwrap();
+    stalled_uploads[0].read_u8().await.unwrap();
+    assert_eq!(node.build_request("POST", VALID_PUT).body("y").send().await.unwrap().status(), 201);
 }
 
 #[tokio::test]

@@ -175,6 +175,7 @@ async fn run_search(
         let (r#type, item_count) = (GeoJsonType::FeatureCollection, features.len());
         Ok(encode_geojson(ItemCollection { r#type, item_count, features, links }))
     };
+    let _permits = api.limits.scans.admit_request().await?;
     api.node.run_on_store(read_page).await?
 }
 

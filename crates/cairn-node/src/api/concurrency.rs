@@ -1,0 +1,48 @@
+//! Limits on requests in progress. Queries, scans and puts are counted apart, so that none can starve another.
+
+use axum::http::StatusCode;
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use super::problem::{ApiError, ApiResult};
+
+pub struct Limit {
+    description: &'static str,
+    max_admitted_count: usize,
+    /// Running or waiting.
+    admitted: Semaphore,
+    running: Semaphore,
+}
+
+impl Limit {
+    fn new(description: &'static str, max_admitted_count: usize, max_running_count: usize) -> Self {
+        let [admitted, running] = [max_admitted_count, max_running_count].map(Semaphore::new);
+        Self { description, max_admitted_count, admitted, running }
+    }
+
+    /// Refuses at once, or waits until the request may run. It counts until the result is dropped.
+    pub async fn admit_request(&self) -> ApiResult<[SemaphorePermit<'_>; 2]> {
+        let Self { description, max_admitted_count, admitted, running } = self;
+        let admitted = admitted.try_acquire().map_err(|_| {
+            let detail = format!("the limit of {max_admitted_count} {description} in progress is reached; retry later");
+            ApiError::new(StatusCode::TOO_MANY_REQUESTS, detail)
+        })?;
+        Ok([admitted, running.acquire().await.expect("the semaphore is never closed")])
+    }
+}
+
+pub struct Limits {
+    pub queries: Limit,
+    pub scans: Limit,
+    pub puts: Limit,
+}
+
+impl Default for Limits {
+    /// Running queries and scans leave three of the API's eight blocking threads to puts and reads.
+    fn default() -> Self {
+        Self {
+            queries: Limit::new("queries", 64, 3),
+            scans: Limit::new("listings and searches", 32, 2),
+            puts: Limit::new("puts", 128, 128),
+        }
+    }
+}
