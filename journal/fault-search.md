@@ -1,0 +1,73 @@
+# The fault search
+
+## Design
+
+The orbital scenario generator needs dozens of satellites before anything connects, and a run of it takes seconds. The search
+draws periodic contacts directly instead: 5 to 13 nodes, a cycle of 1,000 to 2,000 s, at most 320 observations. A seed cost 0.12 CPU
+seconds at first measurement (300 seeds, 36.7 s, the test profile). Each seed uses a random subset of the fault kinds, and two thirds of
+the faults start inside a contact of their node.
+
+Convergence is read from the simulated disks, and found far more than the promise checker: on the first run 61 of the 97 reports
+were custody that was never released, which breaks no promise until the store is full.
+
+| State | Seeds | Failed |
+| --- | --- | --- |
+| First core | 300 | 64 |
+| After the review and the first fixes | 1,000 | 27 |
+| Second round | 2,500 | 16 |
+| Third round | 5,000 | 7 |
+| Fourth round | 5,000 | 0 |
+
+No seed ever showed a release before two stations had synced, or a receipt for unsynced data.
+
+## Bugs that the search found
+
+Seeds are those at the time of the finding.
+
+| Seed | Bug | Fix |
+| --- | --- | --- |
+| 8 | A granted item of low rank left while higher ones waited for a place in the offer window, for up to 68 s. | It waits for them. |
+| 51 | A station whose clock stayed in 1970 found no route in its plan, and relayed nothing. | Spare copies need no plan: [relay.md](relay.md). |
+| 108, 159 | The last copy of a saved observation was in another robot's cache, and nobody fetched it. | [custody.md](custody.md) |
+| 581 | A rolled-back station never saw the one receipt that it could not back. | The same. |
+| 31, 428 | On a small satellite, later relayed items evicted earlier ones, so the same items were dropped at every pass. | Cache cannot displace them. |
+| 107, 4940 | A range circled among satellites, entering custody at each. | Only custody goes on as custody, and a satellite does not take it back. |
+| 143 | One large item, busy on another link, took a whole delivery plan. | An item counts for at most an eighth. |
+| 8, 173 | Offering the 170 declined ranges of one item took longer than their retry period, so nothing below them was offered. | Each reply without a grant doubles the window. |
+| 1022, 1112 | A fast link idled while a slow one held the grant. | An idle link races. |
+| 1274, 1853 | A station that completed an item with a range from another station assumed that the sender would spread it. | It pushes the item itself. |
+| 2980 | A satellite that had sent the last range counted the whole item as delivered. | Only if it held all of it. |
+| 1962 | An overdue upload never fitted the spare share of a half-duplex pass, and was never saved. | It goes in ranges. |
+| 311 | Fresh partial cache kept custody out of a satellite for 33 s. | Custody displaces it at once. |
+| 741 | Caused by that fix: a cancelled grant exposed a partial payload to eviction while a range was in flight. The store refused the deletion. | The reservation stays. |
+| 2764, 3515 | A clock a year ahead for 3 s emptied a station's planner index until its next restart. | It reloads, and never trims a small index. |
+
+## Bugs that review found
+
+- Stale receipts, equal versions, endless leases and pinned ranges: [custody.md](custody.md).
+- A demand record from a clock that ran ahead hid all later ones at the stations. It now travels back to its robot.
+- With a wrong clock or an expired plan, a station chose no robots, and so no receipts, for a satellite.
+- A satellite stopped announcing a receipt three cycles after it first heard it, so a wiped station never learned old ones.
+- Decoding takes up to 24 times a message's length, which was 400 MB at the 16 MiB limit. The limit is now 2 MiB, and the measured
+  peak 50 MB. The guess that short runs expand into 8 KB bitmaps was wrong: Roaring keeps them as runs.
+- Offers, requests, announcements, inventories, repeated `Hello` and repeated `Missing` could each grow a queue without bound.
+- On backlogged links between stations, a grant outlived its exclusion and two stations sent the item. Duplicate bytes fell from
+  1.10% to 0.00% (60 robots, 8 hours, 22 Mbit/s feeders, 15 Mbit/s backbone, `archive-only`).
+
+## Checks that were wrong, or limited
+
+| Seed | Problem | Change |
+| --- | --- | --- |
+| 217, 344 | A silently corrupt copy counted as a carrier until it was detected. | It counts until the first `corrupt` fault that can explain it. |
+| 2297 | A copy that a rollback had restored counted as lost, although the final disk held it. | The final disk decides. |
+| 108, 2262 | With every station's copy destroyed, recovery was due from a cache that evicted, or a robot that was wiped, before it could know. | Those set no deadline when no copy survives. One that survives must still arrive. |
+| 3505 | Five overlapping `link_slow` faults left 300 bit/s. | The generator keeps their product at 0.04 or more. |
+| 177 | The earliest route ran through a robot. | A rule of its own, which the search leaves out: [relay.md](relay.md). |
+| 2944 | Deadlines ignore volume, and a quarter of the seeds give satellites 15 to 40 MB. | Those seeds must converge, without the two deadlines. |
+
+## Deliberate defects
+
+A test switches on each of five defects and requires the expected rule to fail within 20 seeds. The promise checker sees an early
+release, a corrupt answer and a reversed order. Signing before the sync and evicting custody leave no trace in a run's files
+unless a fault follows, so the simulator compares receipts and releases with its disks as they happen. Skipped verification
+is a defect of the simulated driver; the real store's verification has its own tests.
