@@ -46,6 +46,18 @@ impl Link {
         }
     }
 
+    /// Completes if the peer does not confirm a dialer's handshake in time. quinn repeats a lost last flight with the
+    /// back-off of the dial's earlier packets, which after a late answer exceeds the idle timeout.
+    async fn wait_for_stalled_handshake(&self) -> anyhow::Error {
+        let timeout = self.profile.get_dial_timeout().max(3 * self.connection.rtt());
+        tokio::time::sleep(timeout).await;
+        let frames = self.connection.stats().frame_rx;
+        if self.connection.side().is_server() || frames.handshake_done > 0 || frames.stream > 0 {
+            return std::future::pending().await;
+        }
+        anyhow::anyhow!("the peer did not confirm the handshake within {timeout:?}")
+    }
+
     /// Carries traffic until the connection closes or fails, and returns the link.
     async fn carry_traffic(self: Arc<Self>, handle: NodeHandle) -> Arc<Self> {
         let peer_name = handle.get_snapshot().fleet.nodes.get(self.peer.index()).map(|member| member.name.clone());
@@ -54,6 +66,7 @@ impl Link {
             let Err(error) = tokio::select! {
                 result = sender::write_bursts(&self) => result,
                 result = sender::read_transfers(&self, &handle) => result,
+                error = self.wait_for_stalled_handshake() => Err(error),
                 error = self.connection.closed() => Err(error.into()),
             };
             self.close(&error.to_string());
