@@ -1,4 +1,4 @@
-//! A fleet of daemons in this process, behind the link emulator. The link benchmark uses it too.
+//! A fleet of daemons in this process, behind the link emulator.
 
 use std::convert::Infallible;
 use std::ops::Range;
