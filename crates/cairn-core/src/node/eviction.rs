@@ -27,6 +27,8 @@ const PIN_MS: i64 = 120_000;
 const PARTIAL_IDLE_MS: i64 = 60_000;
 /// Each eviction ranks the whole cache, so it frees this fraction of the capacity beyond what is needed.
 const BATCH_DIVISOR: u64 = 32;
+/// A satellite evicts ahead of need while less than this fraction of its capacity is free.
+const HEADROOM_DIVISOR: u64 = 48;
 /// The weight of ground that no forecast names.
 const UNFORECAST_WEIGHT: f32 = 0.002;
 
@@ -49,6 +51,8 @@ pub struct EvictionState {
     staged: [AliasSet; 2],
     relayed: [AliasSet; 2],
     rotation_timer: Timer,
+    /// The value of `payload_bytes_received` from which the headroom may be restored again.
+    next_headroom_check_bytes: u64,
     /// Set while nothing has become evictable since a ranking: when it was, for which class, and what it could free.
     exhaustion: Option<(Timestamp, StorageClass, u64)>,
 }
@@ -131,6 +135,20 @@ impl Node {
             }
         }
         !self.holdings.deleting.is_empty() && !self.persistence.is_failing()
+    }
+
+    /// Evicts unreserved cache before the satellite is full, so that no offer waits for a ranking and its deletions.
+    pub(super) fn restore_headroom(&mut self) {
+        let headroom_bytes = self.holdings.capacity_bytes / HEADROOM_DIVISOR;
+        let shortfall_bytes = self.holdings.get_shortfall_bytes(headroom_bytes);
+        if shortfall_bytes == 0 || self.counters.payload_bytes_received < self.eviction.next_headroom_check_bytes {
+            return;
+        }
+        self.eviction.next_headroom_check_bytes = self.counters.payload_bytes_received + headroom_bytes;
+        self.update_custody();
+        let mut victims = self.rank_victims(StorageClass::Cache);
+        victims.retain(|item| self.eviction.get_tier(item.alias, self.now) == Tier::Unreserved);
+        self.evict_victims(victims, shortfall_bytes);
     }
 
     fn evict_victims(&mut self, mut victims: Vec<Arc<Item>>, shortfall_bytes: u64) {

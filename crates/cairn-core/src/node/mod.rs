@@ -154,6 +154,9 @@ impl Node {
         if self.role == Role::Station {
             self.issue_receipts();
         }
+        if self.role == Role::Satellite {
+            self.restore_headroom();
+        }
         self.remove_expired_intents();
         if !self.sessions.is_empty() {
             self.publish_health();
