@@ -7,7 +7,7 @@ use crate::plan::Contact;
 use crate::send_queue::LinkLimits;
 
 /// The share of the wire rate that is left after packet headers and acknowledgements.
-const PAYLOAD_EFFICIENCY: f64 = 0.94;
+const PAYLOAD_EFFICIENCY: f64 = 0.952;
 /// Assumed for a pair that the plan never joins.
 const UNPLANNED_RATE_BPS: f64 = 2e6;
 /// Time kept free at the end of a contact for the last acknowledgement.
@@ -34,6 +34,8 @@ pub struct LinkBudget {
     window_ms: f64,
     /// The start of the current period without an empty queue, and the bytes that the driver has had to send in it.
     busy_period: Option<(Timestamp, u64)>,
+    /// When the driver will have sent all that it has polled.
+    drained_at: Timestamp,
 }
 
 impl LinkBudget {
@@ -51,6 +53,7 @@ impl LinkBudget {
             window_ms: (300.0 * config.speed).max(3000.0)
                 + contact.map_or(0.0, |contact| 4.0 * f64::from(contact.delay_ms)),
             busy_period: None,
+            drained_at: now,
         }
     }
 
@@ -71,6 +74,11 @@ impl LinkBudget {
 
     pub fn get_remaining_bytes(&self, now: Timestamp) -> u64 {
         self.end_at.map_or(u64::MAX, |end_at| ((end_at - now - END_MARGIN_MS) as f64 * self.get_rate()) as u64)
+    }
+
+    /// Returns what the contact can carry after the transfers that the driver has polled.
+    pub fn get_unused_bytes(&self, now: Timestamp) -> u64 {
+        self.get_remaining_bytes(self.drained_at.max(now + END_MARGIN_MS))
     }
 
     /// Returns the volume worth planning for: what all the air time carries until the contact ends, or for 15 minutes.
@@ -98,6 +106,7 @@ impl LinkBudget {
             self.measured_rate = (rate < 0.75 * expected_rate).then_some(rate.max(expected_rate / 100.0));
             (started_at, total_bytes) = (now, unsent_bytes);
         }
+        self.drained_at = now.saturating_add(((unsent_bytes + polled_bytes) as f64 / self.get_rate()) as i64);
         self.busy_period = is_backlogged.then_some((started_at, total_bytes + polled_bytes));
     }
 }

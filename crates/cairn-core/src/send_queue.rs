@@ -198,6 +198,24 @@ impl SendQueue {
         self.retry_deferred(now);
     }
 
+    /// Once no whole transfer fits, queues as much of the best archive transfer as `unused_bytes` allow. That range has
+    /// no value until the rest follows in a later pass, so its score is zero.
+    pub fn push_tail_range(&mut self, now: Timestamp, unused_bytes: u64) {
+        let chunk_count = (unused_bytes.saturating_sub(FRAME_BYTES) / u64::from(CHUNK_BYTES)).min(1024) as u32;
+        if chunk_count == 0 || !self.waiting.is_empty() || self.iter_outstanding().next().is_some() {
+            return;
+        }
+        let range_bytes = chunk_count * CHUNK_BYTES;
+        let splittable = self.overflow.iter_mut().filter(|Ranked { transfer, .. }| {
+            transfer.class == TransferClass::Archive && transfer.range.len() > range_bytes as usize
+        });
+        let Some(Ranked { transfer, .. }) = splittable.max() else { return };
+        let range = transfer.range.start..transfer.range.start + range_bytes;
+        transfer.range.start = range.end;
+        let tail = Transfer { range, score: 0.0, ranked_at: now, eligible_at: Some(now), ..transfer.clone() };
+        self.push(tail);
+    }
+
     /// Returns the next offer. Outstanding transfers of lower rank do not count against the window, so a new item of
     /// high rank waits for one round trip at most.
     pub fn build_offer(&mut self, limits: LinkLimits) -> Option<Offer> {

@@ -79,6 +79,7 @@ pub struct Session {
     pub reconciliation_timer: Timer,
     pub needs_reconciliation: bool,
 
+    uses_tail_range: bool,
     urgent_messages: Vec<Bytes>,
     bulk_messages: VecDeque<Bytes>,
     bulk_bytes: usize,
@@ -125,6 +126,7 @@ impl Session {
             has_announcement: false,
             reconciliation_timer: Timer::started_at(now),
             needs_reconciliation: false,
+            uses_tail_range: config.tuning.use_tail_ranges && config.fleet.get_role(config.id) == Some(Role::Robot),
             urgent_messages: Vec::new(),
             bulk_messages: VecDeque::new(),
             bulk_bytes: 0,
@@ -204,6 +206,16 @@ impl Session {
         self.invalidate_plan(now);
     }
 
+    fn build_offer(&mut self, now: Timestamp) -> Option<Offer> {
+        let limits = self.budget.get_limits(now);
+        let offer = self.queue.build_offer(limits);
+        if offer.is_some() || !self.uses_tail_range {
+            return offer;
+        }
+        self.queue.push_tail_range(now, self.budget.get_unused_bytes(now));
+        self.queue.build_offer(limits)
+    }
+
     /// Appends this link's pending actions, and returns the control bytes among them.
     pub fn flush(&mut self, now: Timestamp, actions: &mut Vec<Action>) -> u64 {
         if !self.pending_acknowledgements.is_empty() {
@@ -218,7 +230,7 @@ impl Session {
         if !self.queue.cancelled.is_empty() {
             send_message(Message::Cancel(std::mem::take(&mut self.queue.cancelled).to_encoded()).into_bytes());
         }
-        while let Some(offer) = self.queue.build_offer(self.budget.get_limits(now)) {
+        while let Some(offer) = self.build_offer(now) {
             send_message(Message::Offer(offer).into_bytes());
         }
         self.urgent_messages.drain(..).for_each(&mut send_message);

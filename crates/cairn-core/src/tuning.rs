@@ -23,6 +23,10 @@ pub struct Tuning {
     pub min_staging_weight: f32,
     /// The cost of a byte that a satellite already holds, relative to one that a station must send it.
     pub carried_cost: f32,
+    /// Whether a robot ends a pass with the first chunks of an upload that no longer fits. That gains about 0.5% of a
+    /// backlogged uplink. It is off because neither satellite can then deliver that item, and its ranges may reach
+    /// different stations. Turn it on for saturated uplinks and connected stations: see journal/transport.md.
+    pub use_tail_ranges: bool,
     /// Whether staging counts what other satellites are booked to deliver.
     pub use_bookings: bool,
     /// The least time between two plans of a busy link to a satellite.
@@ -46,6 +50,7 @@ impl Default for Tuning {
             staging_horizon_cycles: 1.0,
             min_staging_weight: 0.005,
             carried_cost: 0.3,
+            use_tail_ranges: false,
             use_bookings: true,
             staging_replan_s: 150,
             delivery_replan_s: 20,
