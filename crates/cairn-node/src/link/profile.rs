@@ -95,7 +95,8 @@ impl LinkProfile {
         let mut mtu_discovery = MtuDiscoveryConfig::default();
         mtu_discovery.upper_bound(udp_payload_bytes).black_hole_cooldown(self.scale_duration(20_000, 1000));
         let mut ack_frequency = AckFrequencyConfig::default();
-        ack_frequency.ack_eliciting_threshold(VarInt::from_u32(15));
+        // quinn lowers the delay to the round-trip time.
+        ack_frequency.ack_eliciting_threshold(VarInt::from_u32(15)).max_ack_delay(Some(self.scale_duration(75, 25)));
         let receive_window = 3.0 * self.compute_window_bytes(self.receive_rate, rtt);
         let congestion_window = FixedWindow::default();
         congestion_window.set_bytes(self.compute_window_bytes(self.send_rate, rtt));
