@@ -17,7 +17,7 @@ use crate::link::Link;
 use crate::put::Admission;
 
 /// Bounds how long the actions of the first command in a batch are delayed.
-const MAX_BATCH_COMMAND_COUNT: usize = 256;
+const MAX_BATCH_DURATION: Duration = Duration::from_millis(3);
 const LINKED_TICK_INTERVAL_MS: i64 = 1000;
 const IDLE_TICK_INTERVAL_MS: i64 = 20_000;
 const MIN_REAL_TICK_INTERVAL: Duration = Duration::from_millis(10);
@@ -51,16 +51,21 @@ impl Driver {
     }
 
     pub fn run_commands(mut self, commands: &mpsc::Receiver<Command>) {
-        let mut ticked_at = Instant::now();
+        let mut ticked_at: Option<Instant> = None;
         while !self.is_stopping {
             let interval_ms = if self.links.is_empty() { IDLE_TICK_INTERVAL_MS } else { LINKED_TICK_INTERVAL_MS };
             let interval = self.handle.reporter.clock.to_real_duration(interval_ms).max(MIN_REAL_TICK_INTERVAL);
-            let first = commands.recv_timeout(interval.saturating_sub(ticked_at.elapsed()));
-            for command in first.into_iter().chain(commands.try_iter()).take(MAX_BATCH_COMMAND_COUNT) {
+            let get_tick_delay = || ticked_at.map_or(Duration::ZERO, |time| interval.saturating_sub(time.elapsed()));
+            let first = commands.recv_timeout(get_tick_delay());
+            let started_at = Instant::now();
+            for command in first.into_iter().chain(commands.try_iter()) {
                 command(&mut self);
+                if started_at.elapsed() >= MAX_BATCH_DURATION {
+                    break;
+                }
             }
-            if ticked_at.elapsed() >= interval {
-                ticked_at = Instant::now();
+            if get_tick_delay().is_zero() {
+                ticked_at = Some(Instant::now());
                 self.handle_event(Event::Tick);
             }
             self.perform_actions();

@@ -18,7 +18,7 @@ use cairn_core::plan::Contact;
 use quinn::{Connection, ConnectionError, Endpoint, EndpointConfig, Incoming, TokioRuntime, TransportErrorCode};
 use quinn_proto::RandomConnectionIdGenerator;
 use tokio::runtime;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -42,6 +42,7 @@ const MIN_REAL_INTERVAL: Duration = Duration::from_millis(100);
 /// Keeps the first packet of a dial from arriving just before the link opens.
 const START_MARGIN: Duration = Duration::from_millis(1);
 const MAX_HANDSHAKE_COUNT: usize = 4096;
+const MAX_QUEUED_PLAN_COUNT: usize = 4;
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// The latest dial or beacon to one peer.
@@ -80,6 +81,7 @@ pub struct LinkManager {
     attempts: HashMap<NodeId, Attempt>,
     handshakes: JoinSet<Result<Connection>>,
     link_tasks: JoinSet<Arc<Link>>,
+    planning_limit: Arc<Semaphore>,
     swept_at: Option<Instant>,
     was_last_link_scheduled: bool,
 }
@@ -117,6 +119,7 @@ impl LinkManager {
             attempts: HashMap::new(),
             handshakes: JoinSet::new(),
             link_tasks: JoinSet::new(),
+            planning_limit: Arc::new(Semaphore::new(MAX_QUEUED_PLAN_COUNT)),
             swept_at: None,
             was_last_link_scheduled: true,
         };
@@ -293,7 +296,8 @@ impl LinkManager {
             (contact.start_at - CONTACT_LEAD_MS..contact.end_at + CONTACT_LEAD_MS).contains(&self.handle.now())
         });
         let outbox = Outbox::new(compute_read_ahead_bytes(&profile));
-        let link = Arc::new(Link { peer, outbox, connection, contact, profile });
+        let link =
+            Arc::new(Link { peer, outbox, connection, contact, profile, planning_limit: self.planning_limit.clone() });
         self.links.insert(peer, link.clone());
         let (handle, opened_link) = (self.handle.clone(), link.clone());
         handle.reporter.submit_command(|driver| driver.open_link(opened_link));

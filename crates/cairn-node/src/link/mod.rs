@@ -21,6 +21,7 @@ use outbox::Outbox;
 use profile::LinkProfile;
 use quinn::Connection;
 pub(crate) use tls::TlsConfigs;
+use tokio::sync::Semaphore;
 
 use crate::handle::NodeHandle;
 
@@ -37,6 +38,8 @@ pub(crate) struct Link {
     /// The pair's contact that was nearest in time when the link opened.
     contact: Option<Contact>,
     profile: LinkProfile,
+    /// Shared by the node's links. It bounds the plans in the driver's queue, behind which every link's offers wait.
+    planning_limit: Arc<Semaphore>,
 }
 
 impl Link {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use cairn_core::driver::{Event, MAX_MESSAGE_BYTES};
-use cairn_core::fleet::NodeId;
+use cairn_core::fleet::{NodeId, Role};
 use cairn_core::frame::{FRAME_PREFIX_BYTES, Frame};
 use cairn_core::item::CHUNK_BYTES;
 use cairn_store::{ReceptionWriter, StoreError, StoredPayload};
@@ -25,6 +25,8 @@ const BLOCK_DURATION_S: f64 = 0.02;
 const MAX_BLOCK_BYTES: usize = 512 << 10;
 /// What the smallest message counts against a link's limit of bytes that wait for the driver.
 const MIN_MESSAGE_COST_BYTES: usize = 16 << 10;
+/// A robot's message of at least this size is probably a demand, for which the driver makes a plan.
+const MIN_DEMAND_BYTES: usize = 1024;
 
 /// Returns when the connection has closed. A protocol error closes it.
 pub async fn receive_streams(link: &Arc<Link>, handle: &NodeHandle) {
@@ -42,18 +44,23 @@ pub async fn receive_streams(link: &Arc<Link>, handle: &NodeHandle) {
 
 async fn receive_messages(link: &Arc<Link>, handle: &NodeHandle, mut stream: RecvStream) -> Result<Infallible> {
     let queue_limit = Arc::new(Semaphore::new(MAX_MESSAGE_BYTES));
+    let is_robot = handle.get_snapshot().fleet.get_role(link.peer) == Some(Role::Robot);
     loop {
         let length = stream.read_u32().await? as usize;
         ensure!(length <= MAX_MESSAGE_BYTES, "message length {length} exceeds the limit of {MAX_MESSAGE_BYTES} bytes");
         let permit = queue_limit.clone().acquire_many_owned(length.max(MIN_MESSAGE_COST_BYTES) as u32).await?;
         let mut bytes = vec![0; length];
         stream.read_exact(&mut bytes).await?;
+        let planning_permit = match is_robot && length >= MIN_DEMAND_BYTES {
+            true => Some(link.planning_limit.clone().acquire_owned().await?),
+            false => None,
+        };
         let link = link.clone();
         handle.reporter.submit_command(move |driver| {
             if driver.is_current(&link) {
                 driver.handle_event(Event::Message { peer: link.peer, bytes: bytes.into() });
             }
-            drop(permit);
+            drop((permit, planning_permit));
         });
     }
 }
