@@ -3,9 +3,9 @@
 Both sit on the store's listing in order of arrival, so that paging misses no late upload. docs/archive.md has the timings.
 
 **No further index.** A filter scans about 4.6 million rows a second, and finds a valley's 2,833 observations among a
-million in 0.3 s. An index on time and position would add writes to every reception, and was not built. That holds for a
-few months of the full survey's data: at a year's 550 million, a search without a match would take two minutes
-(extrapolated). Bounds of time and position per block of arrivals would let the scan skip blocks.
+million in 0.3 s. An index on time and position would add writes to every reception, and was not built. At a year's
+550 million, a scan without a match would take two minutes (extrapolated), so stations keep bounds of time and position
+per block of arrivals, and skip blocks.
 
 **Export speed** is 58,000 rows a second. The client uses 4 s of CPU in 17 s, and requests the next page while it writes,
 so the limit is the node's one thread per page. Its profile is flat (page reads 8%, index lookups 6%,

@@ -17,7 +17,7 @@ use crate::{EXECUTABLE, MACHINE};
 type Endpoints = BTreeMap<String, Endpoint>;
 
 const UP: &[&str] = &["up"];
-const RUN: &[&str] = &["run", "--output", "run"];
+const RUN: &[&str] = &["run", "--output", "run", "--payload-scale", "0.1"];
 
 /// A working directory with `scenario` in it, and `state` as the state directory.
 struct Workspace(TempDir);
