@@ -17,7 +17,9 @@ use crate::{EXECUTABLE, MACHINE};
 type Endpoints = BTreeMap<String, Endpoint>;
 
 const UP: &[&str] = &["up"];
-const RUN: &[&str] = &["run", "--output", "run", "--payload-scale", "0.1"];
+const RUN: &[&str] = &["run", "--output", "run"];
+/// At full scale, the launcher requires 6.9 GB of free disk.
+const SCALED_RUN: &[&str] = &["run", "--output", "run", "--payload-scale", "0.1"];
 
 /// A working directory with `scenario` in it, and `state` as the state directory.
 struct Workspace(TempDir);
@@ -87,14 +89,14 @@ fn count_live_processes(endpoints: &Endpoints) -> usize {
 async fn sigkill_leaves_no_process_and_the_next_run_removes_the_data() {
     let _machine = MACHINE.lock().await;
     let workspace = Workspace::new(&build_demo_scenario());
-    let (mut launcher, endpoints) = workspace.start_launcher(RUN).await;
+    let (mut launcher, endpoints) = workspace.start_launcher(SCALED_RUN).await;
     assert_eq!(count_live_processes(&endpoints), 12);
     send_signal(endpoints["satellite-0"].pid, Signal::STOP);
     launcher.kill().await.unwrap();
     wait_for_value("the nodes to exit", || (count_live_processes(&endpoints) == 0).then_some(())).await;
     assert_eq!(workspace.list_state().len(), 1);
 
-    let (mut launcher, endpoints) = workspace.start_launcher(RUN).await;
+    let (mut launcher, endpoints) = workspace.start_launcher(SCALED_RUN).await;
     send_signal(launcher.id(), Signal::INT);
     assert_eq!(launcher.wait().await.unwrap().code(), Some(1));
     assert_eq!((count_live_processes(&endpoints), workspace.list_state()), (0, Vec::new()));
@@ -104,7 +106,7 @@ async fn sigkill_leaves_no_process_and_the_next_run_removes_the_data() {
 async fn a_node_that_exits_by_itself_fails_the_run() {
     let _machine = MACHINE.lock().await;
     let workspace = Workspace::new(&build_demo_scenario());
-    let (mut launcher, endpoints) = workspace.start_launcher(RUN).await;
+    let (mut launcher, endpoints) = workspace.start_launcher(SCALED_RUN).await;
     send_signal(endpoints["station-1"].pid, Signal::KILL);
     assert_eq!(wait_for_value("the launcher to exit", || launcher.try_wait().unwrap()).await.code(), Some(1));
     assert_eq!((count_live_processes(&endpoints), workspace.list_state()), (0, Vec::new()));
