@@ -45,6 +45,9 @@ impl Node {
         let Some(session) = self.sessions.remove(&peer) else { return };
         self.last_contact_at = Some(self.now);
         self.holdings.cancel_reservations(|_, reservation| reservation.sender == Some(peer));
+        if (self.role, session.peer_role) == (Role::Station, Role::Satellite) {
+            self.publish_relay_booking(&session);
+        }
         match (self.role, session.peer_role) {
             (Role::Robot, Role::Satellite | Role::Station) => self.finish_uploads(&session),
             (Role::Satellite, Role::Robot) => self.publish_delivery(&session),

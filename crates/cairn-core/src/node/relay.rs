@@ -3,6 +3,8 @@
 //! The plan chooses one carrier per item and station. Plans, clocks and carriers can fail, so the oldest items that
 //! still lack a receipt also spread to every satellite, in spare air time.
 
+use prost::Message as _;
+
 use super::Node;
 use crate::Timestamp;
 use crate::alias::AliasSet;
@@ -11,7 +13,7 @@ use crate::fleet::{NodeId, Role};
 use crate::planner::bookings::encode_delivery;
 use crate::planner::score::compute_archive_score;
 use crate::record::RecordKind;
-use crate::record_body::BookedDelivery;
+use crate::record_body::{BookedDelivery, Booking};
 use crate::session::Session;
 use crate::timer::has_elapsed;
 
@@ -74,18 +76,18 @@ impl Node {
         let stations = self.list_remote_stations();
         let (mut required, mut unreceipted, mut deliveries) = (AliasSet::new(), AliasSet::new(), Vec::new());
         for &station in &stations {
-            let missing = self.holdings.held.difference(&self.records.collect_receipted(|author| author == station));
-            unreceipted.insert_all(&missing);
+            let missing = self.collect_unreceipted(station);
+            let mut unbooked = missing.difference(&session.peer_holdings);
+            unreceipted.insert_all(&unbooked);
             let Some(delivered_at) = self.find_delivery_time(satellite, station, now) else { continue };
-            let period = now - cycle_ms..=delivered_at + cycle_ms / 2;
-            let unbooked = missing.difference(&self.bookings.collect_booked(station, period, satellite, now));
-            deliveries.push(encode_delivery(station, delivered_at, &unbooked.intersection(&session.peer_holdings)));
+            deliveries.push(encode_delivery(station, delivered_at, &missing.intersection(&session.peer_holdings)));
             if self.is_presumed_alive(station) && !self.has_carrier_before(station, delivered_at - cycle_ms / 2) {
+                let period = now - cycle_ms..=delivered_at + cycle_ms / 10;
+                unbooked.remove_all(&self.bookings.collect_booked(station, period, satellite, now));
                 required.insert_all(&unbooked);
             }
         }
-        required.remove_all(&session.peer_holdings);
-        let spare = unreceipted.difference(&required).difference(&session.peer_holdings).select_first(MAX_SPARE_COUNT);
+        let spare = unreceipted.difference(&required).select_first(MAX_SPARE_COUNT);
         session.queue.remove_unoffered(|transfer| {
             !if transfer.class == TransferClass::Spare { &spare } else { &required }.contains(transfer.item.alias)
         });
@@ -95,6 +97,28 @@ impl Node {
             self.enqueue_partials(session, TransferClass::Replication, eligible_at);
         }
         deliveries
+    }
+
+    fn collect_unreceipted(&self, station: NodeId) -> AliasSet {
+        self.holdings.held.difference(&self.records.collect_receipted(|author| author == station))
+    }
+
+    /// Books all that a departing satellite carries for remote stations, so that the next one takes other items.
+    pub(super) fn publish_relay_booking(&mut self, session: &Session) {
+        let deliveries = self.list_remote_stations().into_iter().filter_map(|station| {
+            let delivered_at = self.find_delivery_time(session.peer, station, self.now)?;
+            Some(encode_delivery(
+                station,
+                delivered_at,
+                &self.collect_unreceipted(station).intersection(&session.peer_holdings),
+            ))
+        });
+        let booking = Booking { carrier: session.peer.0.into(), deliveries: deliveries.collect() };
+        if !booking.deliveries.is_empty() {
+            // Bit 48 keeps it from replacing the booking of the same pass for robots.
+            let subject = 1 << 48 | u64::from(session.peer.0) << 32 | u64::from((session.opened_at / 1000) as u32);
+            self.publish_record(RecordKind::BOOKING, subject, &booking.encode_to_vec());
+        }
     }
 
     /// Returns whether a satellite that this station meets can bring data to `station` before `deadline`.
