@@ -34,6 +34,10 @@ pub struct Config {
     pub log_format: LogFormat,
     /// Where to append the node's [`crate::event_log`].
     pub event_log: Option<PathBuf>,
+    /// Makes the event log survive a power loss, at one sync per event. Only a cluster on several hosts needs that:
+    /// see journal/multi-host-cluster.md.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_event_log_synced: bool,
     pub link: LinkConfig,
     pub api: ApiConfig,
     /// Omitted when default, so that an upgrade brings its own defaults.
@@ -127,6 +131,7 @@ impl Config {
             policy: Policy::default(),
             log_format: LogFormat::default(),
             event_log: None,
+            is_event_log_synced: false,
             link: LinkConfig { listen: (Ipv4Addr::UNSPECIFIED, 0).into() },
             api: ApiConfig { listen: DEFAULT_API_ADDRESS, tokens: tokens.into(), tls: None },
             tuning: Tuning::default(),

@@ -47,7 +47,8 @@ impl Daemon {
         let tls = TlsConfigs::new(credentials).context("the bundle's key or certificates are invalid")?;
         let clock = Arc::new(Clock::new(config.emulation.as_ref())?);
         let event_log = match &config.event_log {
-            Some(path) => EventLog::open(path).with_context(|| format!("cannot open event_log {}", path.display()))?,
+            Some(path) => EventLog::open(path, config.is_event_log_synced)
+                .with_context(|| format!("cannot open event_log {}", path.display()))?,
             None => EventLog::default(),
         };
         let (commands, command_receiver) = mpsc::channel();

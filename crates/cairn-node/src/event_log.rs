@@ -1,9 +1,10 @@
 //! The optional log of what a node sent, stored and removed: one JSON object per line, appended across restarts.
 //!
-//! Each event reaches the kernel in one `write` call, so it survives `kill -9`. The file is not synced.
+//! Each event reaches the kernel in one `write` call, so it survives `kill -9`. Only a synced log survives a power loss.
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use cairn_core::Timestamp;
@@ -11,6 +12,8 @@ use cairn_core::alias::{Alias, StreamId};
 use cairn_core::driver::TransferClass;
 use cairn_core::fleet::NodeId;
 use cairn_core::item::ByteRange;
+use rustix::fs::OFlags;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::emulation::get_real_time_us;
@@ -103,17 +106,36 @@ struct AliasFields {
 #[serde(remote = "StreamId")]
 struct StreamIdField(u64);
 
-/// Returns the events of the log at `path`, without any line that a crash or a full disk truncated.
 pub fn read_events(path: &Path) -> io::Result<Vec<LoggedEvent>> {
-    let mut events = Vec::new();
-    for line in BufReader::new(File::open(path)?).lines() {
-        match serde_json::from_str(&line?) {
-            Ok(event) => events.push(event),
-            Err(error) if error.is_eof() => {}
+    read_lines(path)
+}
+
+/// Returns the JSON lines of the log at `path`, without any that a crash or a full disk truncated.
+pub fn read_lines<T: DeserializeOwned>(path: &Path) -> io::Result<Vec<T>> {
+    let mut values = Vec::new();
+    for line in BufReader::new(File::open(path)?).split(b'\n') {
+        let line = line?;
+        match serde_json::from_slice(&line) {
+            Ok(value) => values.push(value),
+            // After a power loss, blocks that were never written read as zeros.
+            Err(error) if error.is_eof() || line.contains(&0) => {}
             Err(error) => return Err(error.into()),
         }
     }
-    Ok(events)
+    Ok(values)
+}
+
+/// Opens a log of lines for appending. If `is_synced`, each write is durable when it returns.
+pub fn open_log_file(path: &Path, is_synced: bool) -> io::Result<File> {
+    let flags = if is_synced { OFlags::DSYNC } else { OFlags::empty() };
+    let mut file = File::options().create(true).append(true).custom_flags(flags.bits() as i32).open(path)?;
+    if file.metadata()?.len() > 0 {
+        // Terminates a truncated last line.
+        file.write_all(b"\n")?;
+    } else if is_synced {
+        File::open(path.with_file_name("."))?.sync_all()?;
+    }
+    Ok(file)
 }
 
 /// The writer of the log. The default one discards events.
@@ -123,13 +145,8 @@ pub struct EventLog {
 }
 
 impl EventLog {
-    pub fn open(path: &Path) -> io::Result<Self> {
-        let mut file = File::options().create(true).append(true).open(path)?;
-        if file.metadata()?.len() > 0 {
-            // Terminates a truncated last line.
-            file.write_all(b"\n")?;
-        }
-        Ok(Self { file: Some(file) })
+    pub fn open(path: &Path, is_synced: bool) -> io::Result<Self> {
+        Ok(Self { file: Some(open_log_file(path, is_synced)?) })
     }
 
     /// Appends `events`. A failure is logged and does not stop the node.
@@ -158,10 +175,10 @@ mod tests {
         let path = directory.path().join("events.jsonl");
         let put =
             NodeEvent::PutStored { id_prefix: u64::MAX, alias: Alias { stream: StreamId(u64::MAX), sequence: 7 } };
-        EventLog::open(&path).unwrap().append(1, [put.clone(), NodeEvent::LinkOpened { peer: NodeId(3) }]);
+        EventLog::open(&path, true).unwrap().append(1, [put.clone(), NodeEvent::LinkOpened { peer: NodeId(3) }]);
         let file = File::options().write(true).open(&path).unwrap();
         file.set_len(file.metadata().unwrap().len() - 5).unwrap();
-        EventLog::open(&path).unwrap().append(2, [NodeEvent::Started]);
+        EventLog::open(&path, true).unwrap().append(2, [NodeEvent::Started]);
 
         let events: Vec<_> = read_events(&path).unwrap().into_iter().map(|line| (line.node_time, line.event)).collect();
         assert_eq!(events, [(1, put), (2, NodeEvent::Started)]);

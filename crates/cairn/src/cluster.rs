@@ -1,11 +1,13 @@
-//! `cairn cluster run` and `cairn cluster up`.
+//! `cairn cluster run`, `up`, `prepare` and `merge`.
 
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use cairn_core::config::Policy;
-use cairn_testbed::cluster::{Cluster, ClusterOptions, ClusterOutcome, ENDPOINTS_FILE, StateLocation};
+use cairn_testbed::cluster::{
+    Cluster, ClusterOptions, ClusterOutcome, ENDPOINTS_FILE, StateLocation, merge_hosts, prepare_hosts,
+};
 use cairn_testbed::run::check_output_directory;
 use cairn_testbed::scenario::Scenario;
 use indicatif::{HumanDuration, ProgressBar, ProgressStyle};
@@ -14,6 +16,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::check::print_report;
 use crate::output::{Output, format_bytes, write_stdout};
 
+const PAYLOAD_SCALE_HELP: &str = "Multiply payload sizes, link rates and quotas by this, at most 1";
 const PROGRESS_PERIOD: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
@@ -28,6 +31,10 @@ enum Command {
     Run(RunArguments),
     /// Start a scenario's nodes and links without a workload, until SIGTERM or Ctrl-C
     Up(UpArguments),
+    /// Divide a scenario's nodes among hosts, and write a directory with each host's keys
+    Prepare(PrepareArguments),
+    /// Combine the outputs of all hosts into a run directory, and check the promises
+    Merge(MergeArguments),
 }
 
 #[derive(clap::Args)]
@@ -56,11 +63,10 @@ impl CommonArguments {
 struct RunArguments {
     #[command(flatten)]
     common: CommonArguments,
-    /// The run directory to write
+    /// The run directory to write, or with --host-directory the directory of this host's logs
     #[arg(long = "output", value_name = "DIR")]
     output_directory: PathBuf,
-    /// Multiply payload sizes, link rates and quotas by this, at most 1
-    #[arg(long, value_name = "F", default_value_t = 1.0)]
+    #[arg(long, value_name = "F", default_value_t = 1.0, help = PAYLOAD_SCALE_HELP)]
     payload_scale: f64,
     /// Also write transfers.csv
     #[arg(long)]
@@ -71,6 +77,44 @@ struct RunArguments {
     /// Leave node data and logs in place after the run
     #[arg(long)]
     keep_state: bool,
+    /// Run or resume only the share in this directory, which `cluster prepare` wrote
+    #[arg(long, value_name = "DIR", requires = "start_at")]
+    #[arg(conflicts_with_all = ["policy", "speed", "seed", "payload_scale", "trace", "state_directory", "keep_state"])]
+    host_directory: Option<PathBuf>,
+    /// When the scenario starts, in RFC 3339; the same on every host
+    #[arg(long, value_name = "TIME", requires = "host_directory")]
+    start_at: Option<jiff::Timestamp>,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(clap::Args)]
+struct PrepareArguments {
+    #[command(flatten)]
+    common: CommonArguments,
+    /// The UDP address of each host, separated by commas
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', required = true)]
+    hosts: Vec<String>,
+    /// Receives host-0, host-1 and so on
+    #[arg(long = "output", value_name = "DIR")]
+    output_directory: PathBuf,
+    #[arg(long, value_name = "F", default_value_t = 1.0, help = PAYLOAD_SCALE_HELP)]
+    payload_scale: f64,
+}
+
+#[derive(clap::Args)]
+struct MergeArguments {
+    /// The scenario directory
+    scenario: PathBuf,
+    /// The output directory of each host
+    #[arg(required = true)]
+    host_outputs: Vec<PathBuf>,
+    /// The run directory to write
+    #[arg(long = "output", value_name = "DIR")]
+    output_directory: PathBuf,
+    /// Also write transfers.csv
+    #[arg(long)]
+    trace: bool,
     #[command(flatten)]
     output: Output,
 }
@@ -86,7 +130,19 @@ struct UpArguments {
 
 pub fn run_command(arguments: Arguments) -> Result<()> {
     match arguments.command {
+        Command::Run(RunArguments {
+            common,
+            output_directory,
+            host_directory: Some(directory),
+            start_at: Some(start_at),
+            ..
+        }) => {
+            let options = ClusterOptions::new(std::env::current_exe()?);
+            run_share(Scenario::load(&common.scenario)?, options.for_host(&directory, start_at, &output_directory)?)
+        }
         Command::Run(arguments) => run_scenario(arguments),
+        Command::Prepare(arguments) => write_host_directories(arguments),
+        Command::Merge(arguments) => merge_outputs(arguments),
         Command::Up(arguments) => serve_cluster(arguments),
     }
 }
@@ -120,6 +176,46 @@ async fn run_scenario(arguments: RunArguments) -> Result<()> {
         Ok(outcome)
     });
     print_outcome(&outcome.await?.context("interrupted; no run directory was written")?, &arguments.output)
+}
+
+fn write_host_directories(arguments: PrepareArguments) -> Result<()> {
+    let PrepareArguments { common, hosts, output_directory, payload_scale } = arguments;
+    let options = common.to_options(StateLocation::Persistent(output_directory.clone()))?;
+    let options = ClusterOptions { payload_scale, ..options };
+    prepare_hosts(&Scenario::load(&common.scenario)?, &options, &hosts, &output_directory)?;
+    for (index, host) in hosts.iter().enumerate() {
+        write_stdout(format!("Copy {}/host-{index} to {host}.\n", output_directory.display()).as_bytes())?;
+    }
+    Ok(())
+}
+
+#[tokio::main]
+async fn run_share(scenario: Scenario, options: ClusterOptions) -> Result<()> {
+    let result = run_until_signal(async {
+        eprintln!("Starting this host's nodes, and waiting for --start-at.");
+        let cluster = Cluster::start(scenario, options).await?;
+        eprintln!("{} nodes run from scenario second {:.0}.", cluster.get_nodes().len(), cluster.get_time_s());
+        tokio::select! {
+            result = cluster.run_share() => result,
+            never = show_progress(&cluster) => never,
+        }
+    });
+    result.await?.context("interrupted; the same command resumes this host's share")?;
+    write_stdout(b"This host has finished. Pass its output directory to `cairn cluster merge`.\n")
+}
+
+fn merge_outputs(arguments: MergeArguments) -> Result<()> {
+    let mut scenario = Scenario::load(&arguments.scenario)?;
+    check_output_directory(&arguments.output_directory)?;
+    let planned_fault_count = scenario.faults.len();
+    let outcome = merge_hosts(&mut scenario, &arguments.host_outputs, arguments.trace)?;
+    outcome.run.write(&scenario, &outcome.report, &arguments.output_directory)?;
+    if let wipe_count @ 1.. = scenario.faults.len() - planned_fault_count {
+        let directory = arguments.output_directory.join("scenario");
+        scenario.write(&directory)?;
+        eprintln!("Lost disks wiped {wipe_count} nodes. For `cairn check`, {} has those faults.", directory.display());
+    }
+    print_outcome(&outcome, &arguments.output)
 }
 
 fn print_outcome(outcome: &ClusterOutcome, output: &Output) -> Result<()> {

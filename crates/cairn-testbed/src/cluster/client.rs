@@ -7,45 +7,36 @@ use anyhow::{Context, Result};
 use cairn_client::{Error, Header, Intent, QueryRequest};
 use cairn_core::fleet::NodeId;
 use cairn_core::observation::DEFAULT_MEDIA_TYPE;
-use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
 use super::catalog::{build_put_parameters, generate_payload, to_api_time};
+use super::host_log::NodeRecord;
 use super::{Cluster, ClusterNode};
 use crate::run::{Answer, Mismatch, MismatchKind, PutStatus};
 use crate::workload::{ClientEvent, ClientRequest, format_intent_name};
 
-/// What one robot's client sent and got back.
-#[derive(Default)]
-pub(super) struct ClientLog {
-    pub puts: Vec<(u32, PutStatus)>,
-    pub answers: Vec<Answer>,
-    pub mismatches: Vec<Mismatch>,
-    /// Requests that failed although no fault had stopped the node. A full node's refusal is not among them.
-    pub failures: Vec<String>,
-    /// The most real time by which a request was sent after its scheduled time.
-    pub max_lag_ms: f64,
-}
-
 struct RobotClient {
     cluster: Arc<Cluster>,
     robot: NodeId,
-    log: Mutex<ClientLog>,
 }
 
 /// Sends each of `events` at its time, or when the previous one has its reply, so that a query sees earlier puts.
-pub(super) async fn run_client(cluster: Arc<Cluster>, robot: NodeId, events: Vec<ClientEvent>) -> Result<ClientLog> {
-    let client = Arc::new(RobotClient { cluster: cluster.clone(), robot, log: Mutex::default() });
-    let mut verifications = JoinSet::new();
+pub(super) async fn run_client(cluster: Arc<Cluster>, robot: NodeId, events: Vec<ClientEvent>) -> Result<()> {
+    let client = Arc::new(RobotClient { cluster: cluster.clone(), robot });
+    let (mut verifications, mut max_lag_ms) = (JoinSet::new(), 0.0);
     for ClientEvent { time_s, request } in events {
         cluster.sleep_until(time_s).await;
         if !client.get_node().is_running() {
             if let ClientRequest::Put { observation } = request {
-                client.log.lock().puts.push((observation, PutStatus::Down));
+                client.get_node().log_record(NodeRecord::Put(observation, PutStatus::Down));
             }
             continue;
         }
-        client.record_lag((cluster.get_time_s() - time_s) / cluster.settings.speed * 1e3);
+        let lag_ms = (cluster.get_time_s() - time_s) / cluster.settings.speed * 1e3;
+        if lag_ms > max_lag_ms {
+            max_lag_ms = lag_ms;
+            client.get_node().log_record(NodeRecord::ClientLag(lag_ms));
+        }
         match request {
             ClientRequest::Put { observation } => client.put_observation(observation).await?,
             ClientRequest::DeclareIntent { visit } => client.declare_intent(visit).await?,
@@ -62,12 +53,12 @@ pub(super) async fn run_client(cluster: Arc<Cluster>, robot: NodeId, events: Vec
         }
     }
     verifications.join_all().await;
-    Ok(std::mem::take(&mut client.log.lock()))
+    Ok(())
 }
 
 impl RobotClient {
     fn get_node(&self) -> &ClusterNode {
-        &self.cluster.nodes[self.robot.index()]
+        self.cluster.get_node_by_id(self.robot)
     }
 
     fn generate_payload(&self, observation: u32) -> Vec<u8> {
@@ -75,14 +66,9 @@ impl RobotClient {
         generate_payload(observation, self.cluster.settings.scale_size(size_bytes))
     }
 
-    fn record_lag(&self, lag_ms: f64) {
-        let mut log = self.log.lock();
-        log.max_lag_ms = log.max_lag_ms.max(lag_ms);
-    }
-
     fn record_mismatch(&self, observation: Option<u32>, kind: MismatchKind) {
         let time_s = self.cluster.get_time_s();
-        self.log.lock().mismatches.push(Mismatch { time_s, node: self.robot, observation, kind });
+        self.get_node().log_record(NodeRecord::Mismatch(Mismatch { time_s, node: self.robot, observation, kind }));
     }
 
     /// Returns `None` if a fault stops the node first: the requests that are due during a pause must find it down,
@@ -102,7 +88,8 @@ impl RobotClient {
             && self.get_node().is_running()
         {
             let (robot, time_s) = (self.get_node().get_name(), self.cluster.get_time_s());
-            self.log.lock().failures.push(format!("{name} on {robot:?} at {time_s:.0} s: {error}"));
+            let message = format!("{name} on {robot:?} at {time_s:.0} s: {error}");
+            self.get_node().log_record(NodeRecord::RequestFailure(message));
         }
         Some(result)
     }
@@ -121,7 +108,7 @@ impl RobotClient {
             Some(Err(error)) if matches!(error.get_status(), Some(400..500 | 507)) => PutStatus::Refused,
             _ => PutStatus::Unknown,
         };
-        self.log.lock().puts.push((observation, status));
+        self.get_node().log_record(NodeRecord::Put(observation, status));
         Ok(())
     }
 
@@ -141,6 +128,8 @@ impl RobotClient {
         let start = Instant::now();
         let reply = self.await_reply("query", self.get_node().get_client().query_area(&query)).await?.ok()?;
         let answer = Answer { visit, latency_ms: Some(start.elapsed().as_secs_f64() * 1e3), observations: Vec::new() };
+        // The host may fail before the payloads are verified.
+        self.get_node().log_record(NodeRecord::Answer(answer.clone()));
         let headers = reply.features.iter().map(|feature| feature.properties.header.clone()).collect();
         // This fails only when there is no subscriber.
         let _ = self.cluster.answer_sender.send((visit, Arc::new(reply)));
@@ -158,7 +147,7 @@ impl RobotClient {
                 Err(kind) => self.record_mismatch(Some(observation), kind),
             }
         }
-        self.log.lock().answers.push(answer);
+        self.get_node().log_record(NodeRecord::Answer(answer));
     }
 
     /// Returns false if the node gave a clean error in place of the payload.

@@ -8,6 +8,8 @@ use geo::CoordsIter;
 use indicatif::DecimalBytes;
 use tempfile::TempDir;
 
+use super::hosts::DISK_ID_FILE;
+use crate::emulator::HostList;
 use crate::run::RunSettings;
 use crate::scenario::{FaultKind, Scenario};
 
@@ -53,7 +55,10 @@ impl StateDirectory {
         if is_new {
             remove_stale_directories(&root);
         }
-        check_disk_space(&root, required_bytes)?;
+        // A host that resumes its share has already used a part of the space.
+        if !root.join(DISK_ID_FILE).exists() {
+            check_disk_space(&root, required_bytes)?;
+        }
         let describe_failure = || format!("cannot create the state directory in {}", root.display());
         fs::create_dir_all(&root).with_context(describe_failure)?;
         let create_directory =
@@ -111,9 +116,9 @@ fn check_disk_space(path: &Path, required_bytes: u64) -> Result<()> {
     Ok(())
 }
 
-/// Estimates the most that the nodes can store: each is bounded by its quota, by all observations, and by its own
+/// Estimates the most that this host's nodes can store: each is bounded by its quota, by all observations, and by its own
 /// captures plus the volume of its incoming links.
-pub(super) fn estimate_disk_bytes(scenario: &Scenario, settings: &RunSettings) -> u64 {
+pub(super) fn estimate_disk_bytes(scenario: &Scenario, settings: &RunSettings, hosts: &HostList) -> u64 {
     let mut input_bytes = vec![0.0; scenario.nodes.len()];
     let (mut payload_bytes, mut allocated_bytes) = (0, 0);
     for observation in &scenario.observations {
@@ -132,7 +137,8 @@ pub(super) fn estimate_disk_bytes(scenario: &Scenario, settings: &RunSettings) -
     let manifest_bytes: usize =
         scenario.areas.iter().map(|area| area.geometry.coords_count() * AREA_VERTEX_BYTES).sum();
     let snapshots = scenario.faults.iter().filter(|fault| matches!(fault.kind, FaultKind::Rollback { .. }));
-    let store_sizes = scenario.iter_nodes().chain(snapshots.map(|fault| fault.node)).map(|node| {
+    let stores = scenario.iter_nodes().chain(snapshots.map(|fault| fault.node));
+    let store_sizes = stores.filter(|node| hosts.is_local(*node)).map(|node| {
         let quota_bytes = scenario.nodes[node.index()].storage_bytes as f64 * settings.payload_scale;
         let share = (input_bytes[node.index()] / payload_bytes.max(1) as f64).min(1.0);
         let empty_bytes =

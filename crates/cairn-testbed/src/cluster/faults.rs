@@ -31,6 +31,10 @@ impl Cluster {
         let list_times =
             |fault: &Fault| [get_snapshot(fault).map(|snapshot| snapshot.0), Some(fault.start_s), fault.end_s];
         let mut times_s: Vec<f64> = faults.iter().flat_map(list_times).flatten().collect();
+        if let Some(interrupted_s) = self.interrupted_s {
+            // An earlier launcher made the changes until then, and only their lasting effects are restored.
+            times_s.iter_mut().for_each(|time_s| *time_s = time_s.max(interrupted_s));
+        }
         times_s.sort_by(f64::total_cmp);
         times_s.dedup();
 
@@ -45,8 +49,8 @@ impl Cluster {
         let update_process = async {
             for &time_s in &times_s {
                 self.sleep_until(time_s).await;
-                let (cluster, index, faults) = (self.clone(), node.get_id().index(), faults.clone());
-                let apply = move || apply_faults(&cluster.nodes[index], &faults, time_s);
+                let (cluster, id, faults) = (self.clone(), node.get_id(), faults.clone());
+                let apply = move || apply_faults(cluster.get_node_by_id(id), &faults, time_s);
                 if tokio::task::spawn_blocking(apply).await?? {
                     node.start().await?;
                 }
@@ -86,6 +90,10 @@ fn apply_faults(node: &ClusterNode, faults: &[Fault], time_s: f64) -> Result<boo
     let get_offset_s = |fault: &Fault| if let FaultKind::ClockSkew { offset_s } = fault.kind { offset_s } else { 0.0 };
     node.set_clock_offset(active_faults.clone().map(get_offset_s).sum())?;
     if active_faults.any(Fault::stops_node) {
+        if node.is_running() {
+            // The host restarted during the fault.
+            node.kill();
+        }
         return Ok(false);
     }
     if node.get_pid().is_some() { node.resume().map(|()| false) } else { Ok(true) }

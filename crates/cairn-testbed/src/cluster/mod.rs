@@ -8,6 +8,9 @@ mod client;
 mod demo;
 mod directory;
 mod faults;
+mod host_log;
+mod hosts;
+mod merge;
 mod node;
 mod prefill;
 mod process;
@@ -23,6 +26,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{Result, ensure};
 use cairn_client::Answer;
 use cairn_core::config::Policy;
+use cairn_core::fleet::NodeId;
 use cairn_node::config::Config;
 use cairn_node::emulation::ClockSetting;
 use futures_util::{StreamExt, TryStreamExt, future, stream};
@@ -33,12 +37,16 @@ pub use catalog::{Catalog, generate_payload};
 pub use demo::build_demo_scenario;
 pub use directory::{ENDPOINTS_FILE, StateLocation};
 use directory::{StateDirectory, estimate_disk_bytes};
+use host_log::{HostLog, HostRecord, ShareIdentity};
+use hosts::{BUNDLES_DIRECTORY, load_disk_id};
+pub use hosts::{HostShare, prepare_hosts};
+pub use merge::merge_hosts;
 pub use node::ClusterNode;
 pub use prefill::{History, PrefillTarget};
 use process::{Spawner, raise_open_file_limit};
 pub use run::ClusterOutcome;
 
-use crate::emulator::{Emulator, ScenarioClock};
+use crate::emulator::{Emulator, HostList, ScenarioClock};
 use crate::run::RunSettings;
 use crate::scenario::{ContactRow, Scenario};
 
@@ -69,6 +77,8 @@ pub struct ClusterOptions {
     pub published_contacts: Option<Vec<ContactRow>>,
     /// Edits each node's configuration before it is saved.
     pub configure_node: Arc<dyn Fn(&mut Config) + Send + Sync>,
+    /// Set by [`Self::for_host`] if this host runs only some of the nodes.
+    pub host: Option<HostShare>,
 }
 
 impl ClusterOptions {
@@ -84,6 +94,7 @@ impl ClusterOptions {
             is_traced: false,
             published_contacts: None,
             configure_node: Arc::new(|_| {}),
+            host: None,
         }
     }
 
@@ -93,6 +104,10 @@ impl ClusterOptions {
         ensure!(payload_scale > 0.0 && payload_scale <= 1.0, "payload_scale {payload_scale} is not in (0, 1]");
         Ok(RunSettings { policy: self.policy.to_string(), speed, payload_scale, is_traced })
     }
+}
+
+fn to_real_us(time: SystemTime) -> Result<i64> {
+    Ok(time.duration_since(UNIX_EPOCH)?.as_micros() as i64)
 }
 
 /// A value of `endpoints.json`, whose keys are node names.
@@ -106,7 +121,7 @@ pub struct Endpoint {
 
 /// Dropping a cluster kills its processes, and then deletes a temporary state directory.
 pub struct Cluster {
-    /// By node index. Declared first, so that the processes end before their directory is deleted.
+    /// This host's, by id. Declared first, so that the processes end before their directory is deleted.
     nodes: Vec<ClusterNode>,
     scenario: Scenario,
     settings: RunSettings,
@@ -114,38 +129,77 @@ pub struct Cluster {
     emulator: Emulator,
     clock: ScenarioClock,
     answer_sender: broadcast::Sender<(u32, Arc<Answer>)>,
+    log: Arc<HostLog>,
+    /// The scenario time until which an earlier launcher ran this host's share.
+    interrupted_s: Option<f64>,
+    /// The scenario time from which this launcher runs it.
+    ready_s: f64,
     directory: StateDirectory,
 }
 
 impl Cluster {
-    /// Starts every node, and then the scenario clock. Returns at scenario time zero.
+    /// Starts every node, and then the scenario clock. Returns at scenario time zero, or later on a host that is late.
     pub async fn start(scenario: Scenario, options: ClusterOptions) -> Result<Arc<Self>> {
         let (settings, node_count, start_at) =
             (options.to_run_settings()?, scenario.nodes.len(), scenario.settings.start_at);
         raise_open_file_limit(OPEN_FILES_PER_NODE * node_count as u64 + 64)?;
-        let directory = StateDirectory::open(&options.state_location, estimate_disk_bytes(&scenario, &settings))?;
+        let hosts = match &options.host {
+            Some(host) => host.settings.shared.check_scenario(&scenario).and_then(|()| host.resolve_hosts())?,
+            None => HostList::default(),
+        };
+        let directory =
+            StateDirectory::open(&options.state_location, estimate_disk_bytes(&scenario, &settings, &hosts))?;
         let catalog = Catalog::compute(&scenario, &settings)?;
         let plan = scenario.to_contact_plan();
-        let emulator = Emulator::bind(node_count, plan.contacts(), options.payload_scale, options.seed)?;
+        let emulator = Emulator::bind_host(hosts, node_count, plan.contacts(), options.payload_scale, options.seed)?;
         let spawner = Arc::new(Spawner::new()?);
-        let setups = provision::provision_nodes(&directory.path.join("fleet"), &scenario, &options, &emulator)?;
-        let create_node = |setup| ClusterNode::new(setup, options.executable.clone(), spawner.clone());
+        let (bundles_directory, log) = match &options.host {
+            Some(host) => {
+                let identity =
+                    ShareIdentity { settings: host.settings.clone(), real_start_us: to_real_us(host.anchor)? };
+                let log = HostLog::resume(&host.output_directory, identity, load_disk_id(&directory.path)?)?;
+                (directory.path.join(BUNDLES_DIRECTORY), Arc::new(log))
+            }
+            None => {
+                let bundles_directory = provision::provision_fleet(&directory.path.join("fleet"), &scenario, &options)?;
+                (bundles_directory, Arc::new(HostLog::create(&directory.path)?))
+            }
+        };
+        let setups = provision::configure_nodes(&bundles_directory, &log.directory, &scenario, &options, &emulator)?;
+        let create_node = |setup| ClusterNode::new(setup, options.executable.clone(), spawner.clone(), log.clone());
         let nodes: Vec<_> = setups.into_iter().map(create_node).collect();
 
-        let mut clock_setting = ClockSetting { scenario_start: start_at, real_start_us: None, offset_ms: 0 };
+        let real_start_us = options.host.as_ref().map(|host| to_real_us(host.anchor)).transpose()?;
+        let mut clock_setting = ClockSetting { scenario_start: start_at, real_start_us, offset_ms: 0 };
         nodes.iter().try_for_each(|node| node.write_clock(clock_setting))?;
         let concurrency = 2 * std::thread::available_parallelism()?.get();
         let is_started = |name: &str| options.started_nodes.as_ref().is_none_or(|names| names.contains(&name.into()));
         let started_nodes: Vec<_> = nodes.iter().filter(|node| is_started(node.get_name())).collect();
         stream::iter(started_nodes).map(Ok).try_for_each_concurrent(concurrency, ClusterNode::start).await?;
 
-        let anchor = SystemTime::now() + CLOCK_START_DELAY + CLOCK_START_DELAY_PER_NODE * node_count as u32;
+        let earliest_anchor = SystemTime::now() + CLOCK_START_DELAY + CLOCK_START_DELAY_PER_NODE * nodes.len() as u32;
+        let anchor = options.host.as_ref().map_or(earliest_anchor, |host| host.anchor);
         let clock = ScenarioClock { start_at, anchor, speed: options.speed };
-        clock_setting.real_start_us = Some(anchor.duration_since(UNIX_EPOCH)?.as_micros() as i64);
+        clock_setting.real_start_us = Some(to_real_us(anchor)?);
         nodes.iter().try_for_each(|node| node.write_clock(clock_setting))?;
         emulator.start_clock(clock);
+        let ready_s = clock.to_time_s(cairn_node::emulation::get_real_time_us());
+        log.append(HostRecord::Ready);
+        let interrupted_s = log.interrupted_us.map(|real_us| clock.to_time_s(real_us));
         let answer_sender = broadcast::Sender::new(64);
-        let cluster = Self { nodes, scenario, settings, catalog, emulator, clock, answer_sender, directory };
+        let cluster = Self {
+            nodes,
+            scenario,
+            settings,
+            catalog,
+            emulator,
+            clock,
+            answer_sender,
+            log,
+            interrupted_s,
+            ready_s,
+            directory,
+        };
         cluster.sleep_until(0.0).await;
         cluster.write_endpoints()?;
         Ok(Arc::new(cluster))
@@ -178,7 +232,7 @@ impl Cluster {
         &self.directory.path
     }
 
-    /// Returns the nodes by index.
+    /// Returns this host's nodes, by id.
     pub fn get_nodes(&self) -> &[ClusterNode] {
         &self.nodes
     }
@@ -188,6 +242,10 @@ impl Cluster {
     pub fn get_node(&self, name: &str) -> &ClusterNode {
         let node = self.nodes.iter().find(|node| node.get_name() == name);
         node.unwrap_or_else(|| panic!("the scenario has no node {name:?}"))
+    }
+
+    fn get_node_by_id(&self, id: NodeId) -> &ClusterNode {
+        &self.nodes[self.nodes.partition_point(|node| node.get_id() < id)]
     }
 
     /// Returns a receiver of the visit index and the node's reply for each later query of the workload.
@@ -202,8 +260,7 @@ impl Cluster {
 
     /// Converts real microseconds since the Unix epoch, as in event logs, to scenario seconds.
     pub fn to_time_s(&self, real_us: i64) -> f64 {
-        let time = self.clock.to_scenario_time(UNIX_EPOCH + Duration::from_micros(real_us as u64));
-        (time - self.clock.start_at).max(0) as f64 / 1e3
+        self.clock.to_time_s(real_us)
     }
 
     /// Returns once the scenario is `time_s` seconds old.

@@ -2,7 +2,6 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -13,7 +12,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use cairn_client::Client;
 use cairn_core::fleet::NodeId;
 use cairn_core::observation::ObservationId;
-use cairn_node::emulation::{ClockSetting, get_real_time_us};
+use cairn_node::emulation::ClockSetting;
 use cairn_node::event_log::{LoggedEvent, read_events};
 use cairn_node::fleet::initialize_data_directory;
 use cairn_store::{InspectedPayload, Inspector};
@@ -21,10 +20,10 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use rustix::process::Signal;
 
+use super::host_log::{HostLog, HostRecord, NodeRecord, get_event_log_path};
 use super::process::{Process, Spawner};
 
 pub(super) const CLOCK_FILE: &str = "clock.json";
-pub(super) const EVENT_LOG_FILE: &str = "events.jsonl";
 const LOG_FILE: &str = "node.log";
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -49,19 +48,6 @@ pub(super) struct NodeSetup {
 struct Lifecycle {
     process: Option<Process>,
     is_running: bool,
-    /// The periods in which the launcher kept the node from running. The end of an open one is `i64::MAX`.
-    downtime_us: Vec<Range<i64>>,
-    exit_times_us: Vec<i64>,
-}
-
-impl Lifecycle {
-    fn set_running(&mut self, is_running: bool) {
-        match (std::mem::replace(&mut self.is_running, is_running), is_running, self.downtime_us.last_mut()) {
-            (true, false, _) => self.downtime_us.push(get_real_time_us()..i64::MAX),
-            (false, true, Some(period)) => period.end = get_real_time_us(),
-            _ => {}
-        }
-    }
 }
 
 /// A handle of one `cairn node` process, valid across its restarts.
@@ -69,12 +55,23 @@ pub struct ClusterNode {
     setup: NodeSetup,
     executable: PathBuf,
     spawner: Arc<Spawner>,
+    log: Arc<HostLog>,
     lifecycle: Mutex<Lifecycle>,
 }
 
 impl ClusterNode {
-    pub(super) fn new(setup: NodeSetup, executable: PathBuf, spawner: Arc<Spawner>) -> Self {
-        Self { setup, executable, spawner, lifecycle: Mutex::default() }
+    pub(super) fn new(setup: NodeSetup, executable: PathBuf, spawner: Arc<Spawner>, log: Arc<HostLog>) -> Self {
+        Self { setup, executable, spawner, log, lifecycle: Mutex::default() }
+    }
+
+    pub(super) fn log_record(&self, record: NodeRecord) {
+        self.log.append(HostRecord::Node(self.setup.id, record));
+    }
+
+    fn set_running(&self, is_running: bool) {
+        if std::mem::replace(&mut self.lifecycle.lock().is_running, is_running) != is_running {
+            self.log_record(if is_running { NodeRecord::Up } else { NodeRecord::Down });
+        }
     }
 
     pub fn get_id(&self) -> NodeId {
@@ -128,7 +125,7 @@ impl ClusterNode {
     }
 
     pub fn read_events(&self) -> Result<Vec<LoggedEvent>> {
-        let path = self.setup.bundle_directory.join(EVENT_LOG_FILE);
+        let path = get_event_log_path(&self.log.directory, &self.setup.name);
         read_events(&path).with_context(|| format!("cannot read {}", path.display()))
     }
 
@@ -154,7 +151,7 @@ impl ClusterNode {
             ensure!(Instant::now() < deadline, "node {name:?} is not ready after {START_TIMEOUT:?}: {error}");
             tokio::time::sleep(POLL_PERIOD).await;
         }
-        self.lifecycle.lock().set_running(true);
+        self.set_running(true);
         Ok(())
     }
 
@@ -174,17 +171,17 @@ impl ClusterNode {
 
     /// Sends SIGKILL, and returns once the process is gone.
     pub fn kill(&self) {
-        self.lifecycle.lock().set_running(false);
+        self.set_running(false);
         let process = self.lifecycle.lock().process.take();
         if let Some(process) = process {
             drop(process);
-            self.lifecycle.lock().exit_times_us.push(get_real_time_us());
+            self.log_record(NodeRecord::Exited);
         }
     }
 
     /// Sends SIGTERM, and SIGKILL if the process is still there after five seconds.
     pub async fn stop(&self) -> Result<()> {
-        self.lifecycle.lock().set_running(false);
+        self.set_running(false);
         self.send_signal(Signal::TERM)?;
         self.send_signal(Signal::CONT)?;
         let deadline = Instant::now() + STOP_TIMEOUT;
@@ -197,14 +194,14 @@ impl ClusterNode {
 
     /// Sends SIGSTOP, and returns once every thread has stopped.
     pub fn pause(&self) -> Result<()> {
-        self.lifecycle.lock().set_running(false);
+        self.set_running(false);
         self.send_signal(Signal::STOP)
     }
 
     pub fn resume(&self) -> Result<()> {
         ensure!(self.get_pid().is_some(), "node {:?} has no process to resume", self.setup.name);
         self.send_signal(Signal::CONT)?;
-        self.lifecycle.lock().set_running(true);
+        self.set_running(true);
         Ok(())
     }
 
@@ -221,12 +218,12 @@ impl ClusterNode {
     /// Copies the node's data as a crash would leave it now. A running node is frozen during the copy, and its
     /// clients' requests wait.
     pub fn save_snapshot(&self, snapshot_name: &str) -> Result<()> {
-        let start_us = get_real_time_us();
+        self.log_record(NodeRecord::Down);
         self.send_signal(Signal::STOP)?;
         let result = copy_directory(&self.setup.data_directory, &self.get_snapshot_directory(snapshot_name));
         if self.is_running() {
             self.send_signal(Signal::CONT)?;
-            self.lifecycle.lock().downtime_us.push(start_us..get_real_time_us());
+            self.log_record(NodeRecord::Up);
         }
         result.with_context(|| format!("cannot save snapshot {snapshot_name:?} of node {:?}", self.setup.name))
     }
@@ -284,14 +281,6 @@ impl ClusterNode {
 
     pub(super) fn write_clock(&self, setting: ClockSetting) -> Result<()> {
         Ok(setting.write(&self.setup.bundle_directory.join(CLOCK_FILE))?)
-    }
-
-    pub(super) fn list_downtime_us(&self) -> Vec<Range<i64>> {
-        self.lifecycle.lock().downtime_us.clone()
-    }
-
-    pub(super) fn list_exit_times_us(&self) -> Vec<i64> {
-        self.lifecycle.lock().exit_times_us.clone()
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use cairn_client::{Client, ClientOptions};
@@ -14,46 +14,63 @@ use rayon::prelude::*;
 use tokio::net::TcpSocket;
 
 use super::ClusterOptions;
+use super::host_log::get_event_log_path;
 use super::node::{CLOCK_FILE, NodeSetup};
 use crate::emulator::Emulator;
 use crate::scenario::{ContactRow, Scenario};
 
+fn scale_value(value: u64, options: &ClusterOptions) -> u64 {
+    (value as f64 * options.payload_scale).ceil() as u64
+}
+
 /// Creates the fleet in `fleet_directory`, or updates the one that is there. Keys, tokens and data are kept.
-pub(super) fn provision_nodes(
+/// Returns the directory of its bundles.
+pub(super) fn provision_fleet(
     fleet_directory: &Path,
     scenario: &Scenario,
     options: &ClusterOptions,
-    emulator: &Emulator,
-) -> Result<Vec<NodeSetup>> {
-    let scale = |value: u64| (value as f64 * options.payload_scale).ceil() as u64;
+) -> Result<PathBuf> {
     let mut operator = open_fleet(fleet_directory, scenario)?;
     let to_contact = |row: &ContactRow| Contact {
-        rate_ab_bps: scale(row.rate_ab_bps),
-        rate_ba_bps: scale(row.rate_ba_bps),
+        rate_ab_bps: scale_value(row.rate_ab_bps, options),
+        rate_ba_bps: scale_value(row.rate_ba_bps, options),
         ..row.to_contact(scenario.settings.start_at)
     };
     let published_contacts = options.published_contacts.as_ref().unwrap_or(&scenario.contacts);
     operator.set_plan(&published_contacts.iter().map(to_contact).collect::<Vec<_>>())?;
+    Ok(operator.get_bundle_directory(""))
+}
 
+/// Points the bundles of this host's nodes at `emulator`, and gives each an API port.
+pub(super) fn configure_nodes(
+    bundles_directory: &Path,
+    log_directory: &Path,
+    scenario: &Scenario,
+    options: &ClusterOptions,
+    emulator: &Emulator,
+) -> Result<Vec<NodeSetup>> {
     let mut peers = vec![BTreeMap::new(); scenario.nodes.len()];
     for contact in scenario.contacts.iter().chain(options.published_contacts.iter().flatten()) {
         for (node, peer) in [(contact.node_a, contact.node_b), (contact.node_b, contact.node_a)] {
             peers[node.index()].insert(scenario.get_name(peer).to_owned(), emulator.get_public_address(peer));
         }
     }
-    let nodes = scenario.iter_nodes().zip(peers).collect::<Vec<_>>().into_par_iter().map(|(node, peers)| {
-        let bundle_directory = operator.get_bundle_directory(scenario.get_name(node));
+    let local_nodes: Vec<_> = scenario.iter_nodes().zip(peers).filter(|(node, _)| emulator.is_local(*node)).collect();
+    let nodes = local_nodes.into_par_iter().map(|(node, peers)| {
+        let bundle_directory = bundles_directory.join(scenario.get_name(node));
         let api_reservation = TcpSocket::new_v4()?;
         api_reservation.set_reuseaddr(true)?;
         api_reservation.bind((Ipv4Addr::LOCALHOST, 0).into())?;
 
         let config_path = bundle_directory.join(CONFIG_FILE);
-        let mut config = Config::new(scenario.get_name(node), scale(scenario.nodes[node.index()].storage_bytes));
+        let mut config =
+            Config::new(scenario.get_name(node), scale_value(scenario.nodes[node.index()].storage_bytes, options));
         config.api.tokens = Config::load(&config_path)?.api.tokens;
         config.api.listen = api_reservation.local_addr()?;
         config.link.listen = emulator.get_private_address(node);
         config.policy = options.policy;
-        config.event_log = Some(super::node::EVENT_LOG_FILE.into());
+        config.event_log = Some(get_event_log_path(log_directory, &config.name));
+        config.is_event_log_synced = options.host.is_some();
         let (speed, payload_scale) = (options.speed, options.payload_scale);
         let clock_file = bundle_directory.join(CLOCK_FILE);
         config.emulation = Some(EmulationConfig { speed, payload_scale, clock_file, peers });

@@ -3,18 +3,19 @@
 //! A node logs a change after it is durable, so a kill can fall between the two. Such a change is recorded at the
 //! time of the kill, but only if a later fact proves that it happened.
 
-use anyhow::{Context, Result};
 use cairn_core::alias::Alias;
-use cairn_core::fleet::NodeId;
+use cairn_core::fleet::{NodeId, Role};
 use cairn_core::item::ByteRange;
 use cairn_core::storage::StorageClass;
 use cairn_node::event_log::{LoggedEvent, NodeEvent};
 use rayon::prelude::*;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::client::ClientLog;
-use super::{Cluster, ClusterNode};
-use crate::run::{Arrival, Departure, History, NodeRecorder, PutStatus};
+use super::Catalog;
+use super::merge::NodeLog;
+use crate::emulator::ScenarioClock;
+use crate::run::{Arrival, Departure, History, NodeRecorder, PutStatus, RunSettings};
+use crate::scenario::Scenario;
 
 /// A transfer as its sender logged it.
 struct SentTransfer {
@@ -25,7 +26,9 @@ struct SentTransfer {
 
 /// What the replay of one node needs from the schedule and from the other nodes' logs.
 struct FleetIndex<'a> {
-    cluster: &'a Cluster,
+    scenario: &'a Scenario,
+    catalog: &'a Catalog,
+    clock: ScenarioClock,
     /// Contact indexes by start time, under both orders of each pair.
     contacts: FxHashMap<(NodeId, NodeId), Vec<u32>>,
     observations: FxHashMap<Alias, u32>,
@@ -34,20 +37,27 @@ struct FleetIndex<'a> {
 }
 
 impl<'a> FleetIndex<'a> {
-    fn new(cluster: &'a Cluster, event_logs: &[Vec<LoggedEvent>]) -> Self {
-        let transfers = event_logs.iter().map(|_| Vec::new()).collect();
-        let mut index = Self { cluster, contacts: Default::default(), observations: Default::default(), transfers };
-        for (contact, row) in (0..).zip(&cluster.scenario.contacts) {
+    fn new(scenario: &'a Scenario, catalog: &'a Catalog, clock: ScenarioClock, logs: &[NodeLog]) -> Self {
+        let transfers = logs.iter().map(|_| Vec::new()).collect();
+        let mut index = Self {
+            scenario,
+            catalog,
+            clock,
+            contacts: Default::default(),
+            observations: Default::default(),
+            transfers,
+        };
+        for (contact, row) in (0..).zip(&scenario.contacts) {
             for pair in [(row.node_a, row.node_b), (row.node_b, row.node_a)] {
                 index.contacts.entry(pair).or_default().push(contact);
             }
         }
-        for (node, events) in cluster.scenario.iter_nodes().zip(event_logs) {
-            for line in events {
+        for (node, log) in scenario.iter_nodes().zip(logs) {
+            for line in &log.events {
                 if let NodeEvent::PutStored { id_prefix, alias } | NodeEvent::TransferPolled { id_prefix, alias, .. } =
                     line.event
                 {
-                    index.observations.extend(cluster.catalog.find_by_prefix(id_prefix).map(|row| (alias, row)));
+                    index.observations.extend(catalog.find_by_prefix(id_prefix).map(|row| (alias, row)));
                 }
                 if let Some((receiver, transfer)) = index.parse_transfer(node, line) {
                     index.transfers[receiver.index()].push(transfer);
@@ -62,7 +72,7 @@ impl<'a> FleetIndex<'a> {
 
     /// Returns the pair's latest contact that had started at `time_s`: nodes notice a silent close only later.
     fn find_contact(&self, node: NodeId, peer: NodeId, time_s: f64) -> Option<u32> {
-        let (contacts, rows) = (self.contacts.get(&(node, peer))?, &self.cluster.scenario.contacts);
+        let (contacts, rows) = (self.contacts.get(&(node, peer))?, &self.scenario.contacts);
         Some(contacts[contacts.partition_point(|contact| rows[*contact as usize].start_s <= time_s).saturating_sub(1)])
     }
 
@@ -73,9 +83,9 @@ impl<'a> FleetIndex<'a> {
         else {
             return None;
         };
-        let time_s = self.cluster.to_time_s(line.real_us);
+        let time_s = self.clock.to_time_s(line.real_us);
         let (contact, observation) =
-            (self.find_contact(sender, peer, time_s)?, self.cluster.catalog.find_by_prefix(id_prefix)?);
+            (self.find_contact(sender, peer, time_s)?, self.catalog.find_by_prefix(id_prefix)?);
         let to_seconds = |time| time_s - line.node_time.saturating_sub(time).max(0) as f64 / 1e3;
         let (ranked_s, eligible_s) = (to_seconds(ranked_at), eligible_at.map(to_seconds));
         let departure = Departure { contact, observation, time_s, class, score, ranked_s, eligible_s };
@@ -94,7 +104,7 @@ struct NodeReplay<'a> {
     index: &'a FleetIndex<'a>,
     node: NodeId,
     recorder: &'a mut NodeRecorder,
-    exit_times_s: Vec<f64>,
+    exit_times_s: &'a [f64],
     /// The transfers to this node that depart after the event being replayed.
     future_transfers: &'a [SentTransfer],
     /// The latest transfer to this node of each sender and observation.
@@ -102,6 +112,8 @@ struct NodeReplay<'a> {
     pending_writes: FxHashMap<u32, PendingWrite<'a>>,
     /// When each observation that the log shows in custody entered it.
     custody_times_s: FxHashMap<u32, f64>,
+    /// On a station: every alias that was whole there.
+    archived_aliases: FxHashSet<Alias>,
 }
 
 impl NodeReplay<'_> {
@@ -115,8 +127,8 @@ impl NodeReplay<'_> {
 
     /// Returns `None` for an event that concerns no observation or contact of the scenario.
     fn replay_event(&mut self, line: &LoggedEvent) -> Option<()> {
-        let (index, node, cluster) = (self.index, self.node, self.index.cluster);
-        let time_s = cluster.to_time_s(line.real_us);
+        let (index, node, clock) = (self.index, self.node, self.index.clock);
+        let time_s = clock.to_time_s(line.real_us);
         let find_observation = |alias| index.observations.get(&alias).copied();
         self.advance_to(time_s);
         match line.event {
@@ -140,8 +152,13 @@ impl NodeReplay<'_> {
                 last_byte_real_us,
                 ..
             } => {
+                let is_archived = is_complete && index.scenario.get_role(node) == Role::Station;
+                if is_archived && !self.archived_aliases.insert(alias) && !is_duplicate {
+                    // The station lost its copy without noticing, and its recovery must not hide that.
+                    self.recorder.record_lost(time_s, find_observation(alias)?);
+                }
                 let transfer = *self.latest_transfers.get(&(peer, find_observation(alias)?))?;
-                let period_s = [first_byte_real_us, last_byte_real_us].map(|real_us| cluster.to_time_s(real_us));
+                let period_s = [first_byte_real_us, last_byte_real_us].map(|real_us| clock.to_time_s(real_us));
                 let duplicate_bytes = if is_duplicate { range.len() as u32 } else { 0 };
                 let arrival =
                     Arrival { range: range.clone(), duplicate_bytes, ..self.build_arrival(transfer, period_s) };
@@ -173,14 +190,14 @@ impl NodeReplay<'_> {
     fn build_arrival(&self, transfer: &SentTransfer, period_s: [f64; 2]) -> Arrival {
         let (Departure { contact, observation, class, score, .. }, sender) = (transfer.departure, transfer.sender);
         let contact = self.index.find_contact(self.node, sender, period_s[1]).unwrap_or(contact);
-        let row = &self.index.cluster.scenario.contacts[contact as usize];
+        let row = &self.index.scenario.contacts[contact as usize];
         let [start_s, end_s] = period_s.map(|time_s| time_s.clamp(row.start_s, row.end_s));
         let range = transfer.range.clone();
         Arrival { contact, sender, observation, start_s, end_s, range, duplicate_bytes: 0, class, score }
     }
 
     fn record_reception(&mut self, time_s: f64, arrival: Arrival, is_complete: bool) {
-        let class = arrival.class.get_storage_class(self.index.cluster.scenario.get_role(self.node));
+        let class = arrival.class.get_storage_class(self.index.scenario.get_role(self.node));
         self.record_stored(time_s, arrival.observation, is_complete, class);
         self.recorder.record_arrival(arrival);
     }
@@ -203,7 +220,7 @@ impl NodeReplay<'_> {
     fn confirm_write(&mut self, observation: u32, time_s: f64) {
         let Some(&write) = self.pending_writes.get(&observation) else { return };
         let start_s = match write {
-            PendingWrite::Put => self.index.cluster.scenario.observations[observation as usize].time_s,
+            PendingWrite::Put => self.index.scenario.observations[observation as usize].time_s,
             PendingWrite::Transfer(transfer) => transfer.departure.time_s,
         };
         let Some(&exit_s) = self.exit_times_s.iter().find(|exit_s| (start_s..=time_s).contains(exit_s)) else { return };
@@ -216,62 +233,49 @@ impl NodeReplay<'_> {
     }
 }
 
-/// Builds the history of a cluster whose nodes have all exited. `client_logs` are by node index.
-pub(super) fn build_history(cluster: &Cluster, client_logs: &[ClientLog]) -> Result<History> {
-    let event_logs = cluster.nodes.par_iter().map(ClusterNode::read_events).collect::<Result<Vec<_>>>()?;
-    let index = FleetIndex::new(cluster, &event_logs);
-    let mut history = History::new(&cluster.scenario, cluster.settings.clone());
-    (&mut history.nodes, &cluster.nodes, &event_logs, client_logs)
+/// Builds the history of a cluster whose nodes have all exited. `logs` are by node index.
+pub(super) fn build_history(
+    scenario: &Scenario,
+    settings: RunSettings,
+    catalog: &Catalog,
+    clock: ScenarioClock,
+    logs: &[NodeLog],
+) -> History {
+    let (index, mut history) = (FleetIndex::new(scenario, catalog, clock, logs), History::new(scenario, settings));
+    let nodes: Vec<_> = scenario.iter_nodes().collect();
+    (&mut history.nodes, nodes, logs)
         .into_par_iter()
-        .try_for_each(|(recorder, node, events, client_log)| replay_node(&index, recorder, node, events, client_log))?;
-    for (contact, sender, traffic) in cluster.emulator.list_traffic() {
-        history.get_recorder(sender).record_wire_bytes(contact as u32, sender, traffic.wire_bytes);
-    }
-    Ok(history)
+        .for_each(|(recorder, node, log)| replay_node(&index, recorder, node, log));
+    history
 }
 
-fn replay_node(
-    index: &FleetIndex,
-    recorder: &mut NodeRecorder,
-    node: &ClusterNode,
-    events: &[LoggedEvent],
-    client_log: &ClientLog,
-) -> Result<()> {
-    let cluster = index.cluster;
-    let sent_puts =
-        client_log.puts.iter().filter(|(_, status)| matches!(status, PutStatus::Accepted | PutStatus::Unknown));
+fn replay_node(index: &FleetIndex, recorder: &mut NodeRecorder, node: NodeId, log: &NodeLog) {
+    let sent_puts = log.puts.iter().filter(|(_, status)| matches!(status, PutStatus::Accepted | PutStatus::Unknown));
     let mut replay = NodeReplay {
         index,
-        node: node.get_id(),
+        node,
         recorder,
-        exit_times_s: node.list_exit_times_us().into_iter().map(|real_us| cluster.to_time_s(real_us)).collect(),
-        future_transfers: &index.transfers[node.get_id().index()],
+        exit_times_s: &log.exit_times_s,
+        future_transfers: &index.transfers[node.index()],
         latest_transfers: Default::default(),
         pending_writes: sent_puts.map(|(observation, _)| (*observation, PendingWrite::Put)).collect(),
         custody_times_s: Default::default(),
+        archived_aliases: Default::default(),
     };
-    for line in events {
+    for line in &log.events {
         replay.replay_event(line);
     }
     replay.advance_to(f64::INFINITY);
-    for answer in &client_log.answers {
-        let entry_s = cluster.scenario.visits[answer.visit as usize].entry_s.unwrap_or_default();
+    for answer in log.answers.values() {
+        let entry_s = index.scenario.visits[answer.visit as usize].entry_s.unwrap_or_default();
         answer.observations.iter().for_each(|observation| replay.confirm_write(*observation, entry_s));
     }
-    let ids = node.list_intact_ids().with_context(|| format!("cannot read the store of node {:?}", node.get_name()))?;
-    let contents: Vec<_> = ids.into_iter().filter_map(|id| cluster.catalog.find_by_id(id)).collect();
-    contents.iter().for_each(|observation| replay.confirm_write(*observation, f64::INFINITY));
+    log.contents.iter().for_each(|observation| replay.confirm_write(*observation, f64::INFINITY));
 
-    recorder.record_final_contents(contents);
-    client_log.puts.iter().for_each(|(observation, status)| recorder.record_put(*observation, *status));
-    client_log.answers.iter().for_each(|answer| recorder.record_answer(answer.clone()));
-    client_log.mismatches.iter().for_each(|mismatch| recorder.record_mismatch(*mismatch));
-    let duration_s = cluster.scenario.settings.duration_s;
-    for period in node.list_downtime_us() {
-        let [start_s, end_s] = [period.start, period.end].map(|real_us| cluster.to_time_s(real_us).min(duration_s));
-        if start_s < duration_s {
-            recorder.record_downtime(start_s..end_s);
-        }
-    }
-    Ok(())
+    recorder.record_final_contents(log.contents.iter().copied());
+    log.puts.iter().for_each(|(observation, status)| recorder.record_put(*observation, *status));
+    log.answers.values().for_each(|answer| recorder.record_answer(answer.clone()));
+    log.mismatches.iter().for_each(|mismatch| recorder.record_mismatch(*mismatch));
+    let periods = log.downtime_s.iter().map(|period| period.start..period.end.min(index.scenario.settings.duration_s));
+    periods.filter(|period| !period.is_empty()).for_each(|period| recorder.record_downtime(period));
 }

@@ -4,18 +4,21 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
-use serde_json::json;
+use anyhow::{Context, Result};
+use rayon::prelude::*;
 use tokio::task::JoinSet;
 
-use super::client::{ClientLog, run_client};
-use super::replay::build_history;
+use super::client::run_client;
+use super::host_log::{HostRecord, NodeRecord};
+use super::merge::FleetLog;
 use super::{Cluster, ClusterNode};
 use crate::emulator::Fidelity;
 use crate::run::{Report, Run};
 use crate::workload::list_client_events;
 
 const PROCESS_CHECK_PERIOD: Duration = Duration::from_millis(200);
+/// Bounds the link traffic that goes uncounted when a host fails.
+const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
 const SHOWN_FAILURE_COUNT: usize = 5;
 
 /// A finished run. Its `Display` form is the summary for the terminal.
@@ -63,6 +66,13 @@ impl Cluster {
     /// Plays the workload and the faults until the scenario ends, stops the nodes, and verifies their stores.
     /// Fails at once if a node exits by itself.
     pub async fn run_scenario(self: &Arc<Self>) -> Result<ClusterOutcome> {
+        self.run_share().await?;
+        let cluster = self.clone();
+        tokio::task::spawn_blocking(move || cluster.judge_run()).await?
+    }
+
+    /// As [`Self::run_scenario`] for this host's nodes, but only writes the logs from which the run is judged.
+    pub async fn run_share(self: &Arc<Self>) -> Result<()> {
         let inject_faults = async {
             tokio::select! {
                 Err(error) = self.inject_faults() => return Err(error),
@@ -70,14 +80,17 @@ impl Cluster {
             }
             Ok(())
         };
-        let (client_logs, ()) = tokio::select! {
+        let mut logged_wire_bytes = Vec::new();
+        tokio::select! {
             result = async { tokio::try_join!(self.run_clients(), inject_faults) } => result?,
             error = self.wait_for_unexpected_exit() => return Err(error),
+            Err(error) = self.log_heartbeats(&mut logged_wire_bytes), if self.log.is_synced => return Err(error),
         };
         self.nodes.iter().try_for_each(ClusterNode::check_process)?;
         self.stop().await?;
+        self.log_heartbeat(&mut logged_wire_bytes)?;
         let cluster = self.clone();
-        tokio::task::spawn_blocking(move || cluster.judge_run(client_logs)).await?
+        tokio::task::spawn_blocking(move || cluster.log_contents()).await?
     }
 
     /// Returns the error of the next node whose process exits without the launcher's doing.
@@ -90,34 +103,53 @@ impl Cluster {
         }
     }
 
-    /// Returns the logs by node index.
-    async fn run_clients(self: &Arc<Self>) -> Result<Vec<ClientLog>> {
+    async fn run_clients(self: &Arc<Self>) -> Result<()> {
         let mut tasks = JoinSet::new();
         for (node, mut events) in self.scenario.iter_nodes().zip(list_client_events(&self.scenario)) {
-            events.retain(|event| event.time_s <= self.scenario.settings.duration_s);
-            let client = run_client(self.clone(), node, events);
-            tasks.spawn(async move { (node, client.await) });
+            if self.emulator.is_local(node) {
+                events.retain(|event| {
+                    (self.ready_s..=self.scenario.settings.duration_s).contains(&event.time_s.max(0.0))
+                });
+                tasks.spawn(run_client(self.clone(), node, events));
+            }
         }
-        let mut logs = tasks.join_all().await;
-        logs.sort_by_key(|(node, _)| *node);
-        logs.into_iter().map(|(_, log)| log).collect()
+        tasks.join_all().await.into_iter().collect()
     }
 
-    fn judge_run(&self, client_logs: Vec<ClientLog>) -> Result<ClusterOutcome> {
-        let run = build_history(self, &client_logs)?.finish(&self.scenario);
-        let (mut report, fidelity) = (Report::compute(&self.scenario, &run), self.emulator.measure_fidelity()?);
-        let client_lag_max_ms = client_logs.iter().map(|log| log.max_lag_ms).fold(0.0, f64::max);
-        let request_failures: Vec<_> = client_logs.into_iter().flat_map(|log| log.failures).collect();
-        let overflow_count: u64 = self.emulator.list_traffic().iter().map(|row| row.2.overflow_packet_count).sum();
-        for (key, value) in [
-            ("emulator", json!(fidelity)),
-            ("emulator_violation", json!(fidelity.find_violation())),
-            ("queue_overflow_packet_count", json!(overflow_count)),
-            ("client_lag_max_ms", json!(client_lag_max_ms)),
-            ("failed_request_count", json!(request_failures.len())),
-        ] {
-            report.figures.insert(key.into(), value);
+    async fn log_heartbeats(&self, logged_wire_bytes: &mut Vec<u64>) -> Result<()> {
+        loop {
+            tokio::time::sleep(HEARTBEAT_PERIOD).await;
+            self.log_heartbeat(logged_wire_bytes)?;
         }
-        Ok(ClusterOutcome { run, report, fidelity, request_failures, client_lag_max_ms })
+    }
+
+    /// `logged_wire_bytes` holds the totals of the last heartbeat, in the order of the emulator's traffic list.
+    fn log_heartbeat(&self, logged_wire_bytes: &mut Vec<u64>) -> Result<()> {
+        let rows = self.emulator.list_traffic();
+        logged_wire_bytes.resize(rows.len(), 0);
+        let increases = rows.into_iter().zip(logged_wire_bytes).map(|((contact, sender, traffic), logged_bytes)| {
+            (contact as u32, sender, traffic.wire_bytes - std::mem::replace(logged_bytes, traffic.wire_bytes))
+        });
+        let wire_bytes = increases.filter(|increase| increase.2 > 0).collect();
+        self.log.append(HostRecord::Heartbeat { wire_bytes, fidelity: self.emulator.measure_fidelity()? });
+        self.log.check_writes()
+    }
+
+    fn log_contents(&self) -> Result<()> {
+        self.nodes.par_iter().try_for_each(|node| {
+            let ids = node.list_intact_ids();
+            let ids = ids.with_context(|| format!("cannot read the store of node {:?}", node.get_name()))?;
+            let observations = ids.into_iter().filter_map(|id| self.catalog.find_by_id(id));
+            node.log_record(NodeRecord::Contents(observations.collect()));
+            anyhow::Ok(())
+        })?;
+        self.log.append(HostRecord::Finished);
+        self.log.check_writes()
+    }
+
+    fn judge_run(&self) -> Result<ClusterOutcome> {
+        let mut log = FleetLog::new(&self.scenario, self.clock);
+        log.add_host(&self.scenario, &self.scenario.iter_nodes().collect::<Vec<_>>(), &self.log.directory)?;
+        Ok(log.judge_run(&self.scenario, self.settings.clone(), &self.catalog))
     }
 }

@@ -28,6 +28,12 @@ impl ScenarioClock {
         self.start_at.saturating_add((self.get_offset_s(real_time) * self.speed * 1e3).floor() as i64)
     }
 
+    /// Converts real microseconds since the Unix epoch, as in logs, to scenario seconds.
+    pub fn to_time_s(self, real_us: i64) -> f64 {
+        let time = self.to_scenario_time(UNIX_EPOCH + Duration::from_micros(real_us as u64));
+        (time - self.start_at).max(0) as f64 / 1e3
+    }
+
     /// Returns the real time that remains until the clock reads `time`; zero if it has passed.
     pub fn get_duration_until(&self, time: Timestamp) -> Duration {
         Duration::from_secs_f64((self.to_offset_s(time) - self.get_elapsed_s()).max(0.0))

@@ -68,6 +68,8 @@ pub(super) struct Link {
     contacts: Vec<ScheduledContact>,
     directions: [Direction; 2],
     payload_scale: f64,
+    /// Any of the contacts is half duplex.
+    pub is_air_time_shared: bool,
 }
 
 fn get_direction_index(sender: NodeId, receiver: NodeId) -> usize {
@@ -85,7 +87,8 @@ impl Link {
             Direction { link_override, loss_generator, queue, queued_bytes: 0, busy_until_s: f64::MIN }
         });
         let schedule = |(index, contact)| ScheduledContact { index, contact, traffic: Default::default() };
-        Self { contacts: contacts.into_iter().map(schedule).collect(), directions, payload_scale }
+        let is_air_time_shared = contacts.iter().any(|(_, contact)| contact.is_half_duplex);
+        Self { contacts: contacts.into_iter().map(schedule).collect(), directions, payload_scale, is_air_time_shared }
     }
 
     pub fn get_override_mut(&mut self, sender: NodeId, receiver: NodeId) -> &mut LinkOverride {

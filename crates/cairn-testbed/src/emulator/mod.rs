@@ -3,6 +3,9 @@
 //! Each node listens on a private loopback address, and its peers know it only by a public one, which the emulator
 //! owns. A datagram from A's private address to B's public address crosses the model of their link, and reaches B's
 //! private address from A's public one. Nodes see an ordinary network that is silent outside contacts.
+//!
+//! On several hosts, each has an emulator, and a datagram for another host's node goes through that host's emulator.
+//! The sender's host applies the link model, except that one host does so for both directions of a half-duplex link.
 
 mod clock;
 mod fidelity;
@@ -11,9 +14,10 @@ mod port;
 mod relay;
 #[cfg(test)]
 mod tests;
+mod tunnel;
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
@@ -30,12 +34,15 @@ pub use fidelity::{Fidelity, MAX_LAG_MS, MAX_LATE_SHARE, MAX_UNPLANNED_DROP_SHAR
 use link::Link;
 pub use link::{HEADER_BYTES, LinkOverride, MTU_BYTES, Traffic};
 use port::Port;
+pub use tunnel::{HostList, get_host_index};
 
 const MAX_SHARD_COUNT: usize = 8;
 
 struct Shared {
-    /// By node index.
+    /// By node index, followed by the tunnel's if there are several hosts.
     ports: Vec<Port>,
+    node_count: usize,
+    hosts: HostList,
     senders: FxHashMap<SocketAddr, NodeId>,
     links: FxHashMap<(NodeId, NodeId), Mutex<Link>>,
     clock: OnceLock<ScenarioClock>,
@@ -63,15 +70,30 @@ impl Emulator {
     /// Binds one socket per node. Every link is closed until [`Self::start_clock`]. `contacts` have their published
     /// rates, which the emulator multiplies by `payload_scale` and the clock's speed; `seed` decides random loss.
     pub fn bind(node_count: usize, contacts: &[Contact], payload_scale: f64, seed: u64) -> io::Result<Self> {
-        let ports = (0..node_count).map(|_| Port::bind()).collect::<io::Result<Vec<_>>>()?;
+        Self::bind_host(HostList::default(), node_count, contacts, payload_scale, seed)
+    }
+
+    /// As [`Self::bind`], for one of `hosts`.
+    pub fn bind_host(
+        hosts: HostList,
+        node_count: usize,
+        contacts: &[Contact],
+        payload_scale: f64,
+        seed: u64,
+    ) -> io::Result<Self> {
+        let addresses = std::iter::repeat_n((Ipv4Addr::LOCALHOST, 0).into(), node_count);
+        let ports = addresses.chain(hosts.get_listen_address()).map(Port::bind).collect::<io::Result<Vec<_>>>()?;
         let mut schedules = FxHashMap::<_, Vec<_>>::default();
         for (index, contact) in contacts.iter().enumerate() {
             schedules.entry(get_pair_key(contact.node_a, contact.node_b)).or_default().push((index, *contact));
         }
         let create_link = |(pair, schedule)| (pair, Mutex::new(Link::new(schedule, payload_scale, seed)));
+        let local_nodes = (0..node_count as u16).map(NodeId).filter(|node| hosts.is_local(*node));
         let shared = Arc::new(Shared {
-            senders: ports.iter().zip(0..).map(|(port, index)| (port.private_address, NodeId(index))).collect(),
+            senders: local_nodes.map(|node| (ports[node.index()].private_address, node)).collect(),
             ports,
+            node_count,
+            hosts,
             links: schedules.into_iter().map(create_link).collect(),
             clock: OnceLock::new(),
             fidelity: Mutex::default(),
@@ -103,6 +125,11 @@ impl Emulator {
     /// Starts opening and closing links by `clock`. Only the first call has an effect.
     pub fn start_clock(&self, clock: ScenarioClock) {
         self.shared.clock.get_or_init(|| clock);
+    }
+
+    /// Returns whether `node` runs on this emulator's host.
+    pub fn is_local(&self, node: NodeId) -> bool {
+        self.shared.hosts.is_local(node)
     }
 
     /// Returns the address by which the peers of `node` know it.
@@ -142,6 +169,7 @@ impl Emulator {
         let mut fidelity = *self.shared.fidelity.lock();
         fidelity.unplanned_drop_count +=
             self.shared.ports.iter().map(Port::read_drop_count).sum::<io::Result<u64>>()?;
+        fidelity.overflow_packet_count = self.list_traffic().iter().map(|row| row.2.overflow_packet_count).sum();
         Ok(fidelity)
     }
 }

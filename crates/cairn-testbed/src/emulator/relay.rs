@@ -14,6 +14,7 @@ use bytes::Bytes;
 use cairn_core::fleet::NodeId;
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit};
 
+use super::tunnel::{decode_datagram, encode_header};
 use super::{Fidelity, ScenarioClock, Shared};
 
 /// The egress threads' period while packets are in flight, which bounds the lag on an idle machine.
@@ -35,19 +36,19 @@ pub(super) fn run_ingress(shared: &Shared, mut poll: mio::Poll, egress_queues: &
     let mut metadata = [RecvMeta::default(); BATCH_SIZE];
     let mut batches: Vec<Vec<Packet>> = egress_queues.iter().map(|_| Vec::new()).collect();
     // Events are edge-triggered, so a socket stays here until it is drained. One read each per round is fair.
-    let mut readable: Vec<NodeId> = Vec::new();
+    let mut readable: Vec<usize> = Vec::new();
     while !shared.is_stopping.load(Ordering::Relaxed) {
         let timeout = if readable.is_empty() { STOP_POLL_PERIOD } else { Duration::ZERO };
         if poll.poll(&mut events, Some(timeout)).is_ok() {
-            readable.extend(events.iter().map(|event| NodeId(event.token().0 as u16)));
+            readable.extend(events.iter().map(|event| event.token().0));
             readable.sort_unstable();
             readable.dedup();
         }
-        readable.retain(|&receiver| {
-            let port = &shared.ports[receiver.index()];
+        readable.retain(|&port_index| {
+            let port = &shared.ports[port_index];
             let message_count = port.state.recv((&port.socket).into(), &mut buffers, &mut metadata).unwrap_or(0);
             for (buffer, message) in buffers.iter().zip(&metadata).take(message_count) {
-                shape_message(shared, receiver, message, &buffer[..message.len], &mut batches);
+                shape_message(shared, port_index, message, &buffer[..message.len], &mut batches);
             }
             message_count == BATCH_SIZE
         });
@@ -59,18 +60,42 @@ pub(super) fn run_ingress(shared: &Shared, mut poll: mio::Poll, egress_queues: &
 }
 
 /// Passes the datagrams of one coalesced message through the link model, and adds those that arrive to `batches`.
-fn shape_message(shared: &Shared, receiver: NodeId, message: &RecvMeta, bytes: &[u8], batches: &mut [Vec<Packet>]) {
-    let (Some(clock), Some(&sender)) = (shared.clock.get(), shared.senders.get(&message.addr)) else { return };
-    let Some(mut link) = shared.lock_link(sender, receiver) else { return };
+fn shape_message(shared: &Shared, port_index: usize, message: &RecvMeta, bytes: &[u8], batches: &mut [Vec<Packet>]) {
+    let Some(clock) = shared.clock.get() else { return };
     // With the kernel's timestamp, a delay of this thread shows as lag and not as a burst that overflows the queue.
     let now_s = message.timestamp.map_or_else(|| clock.get_elapsed_s(), |timestamp| clock.get_arrival_s(timestamp));
     let bytes = Bytes::copy_from_slice(bytes);
-    let batch = &mut batches[(sender.index() + receiver.index() + usize::from(sender > receiver)) % batches.len()];
     for datagram in bytes.chunks(message.stride.max(1)) {
-        if let Some(arrival_s) = link.transmit_packet(clock, now_s, sender, datagram.len()) {
-            batch.push(Packet { arrival_s, sender, receiver, bytes: bytes.slice_ref(datagram) });
-        }
+        let Some((sender, receiver, datagram)) = parse_datagram(shared, port_index, message, datagram) else {
+            continue;
+        };
+        let Some(mut link) = shared.lock_link(sender, receiver) else { continue };
+        let is_shaped_here = shared.hosts.is_local(if link.is_air_time_shared { sender.min(receiver) } else { sender });
+        let arrival_s =
+            if is_shaped_here { link.transmit_packet(clock, now_s, sender, datagram.len()) } else { Some(now_s) };
+        let batch = &mut batches[(sender.index() + receiver.index() + usize::from(sender > receiver)) % batches.len()];
+        batch.extend(arrival_s.map(|arrival_s| Packet {
+            arrival_s,
+            sender,
+            receiver,
+            bytes: bytes.slice_ref(datagram),
+        }));
     }
+}
+
+/// Returns the sender, the receiver and the content, unless the datagram comes from an address that may not send it.
+fn parse_datagram<'a>(
+    shared: &Shared,
+    port_index: usize,
+    message: &RecvMeta,
+    datagram: &'a [u8],
+) -> Option<(NodeId, NodeId, &'a [u8])> {
+    if port_index < shared.node_count {
+        return Some((*shared.senders.get(&message.addr)?, NodeId(port_index as u16), datagram));
+    }
+    decode_datagram(datagram).filter(|(sender, receiver, _)| {
+        shared.hosts.get_address(*sender) == message.addr && shared.hosts.is_local(*receiver)
+    })
 }
 
 pub(super) fn run_egress(shared: &Shared, queue: &Receiver<Vec<Packet>>) {
@@ -108,11 +133,19 @@ fn send_packets(shared: &Shared, clock: &ScenarioClock, packets: &mut [Packet], 
     packets.sort_by_key(|packet| (packet.sender, packet.receiver));
     let get_run_key = |packet: &Packet| (packet.sender, packet.receiver, packet.bytes.len());
     for run in packets.chunk_by(|left, right| get_run_key(left) == get_run_key(right)) {
-        let (sender, receiver, segment_bytes) = get_run_key(&run[0]);
-        let (port, destination) = (&shared.ports[sender.index()], shared.ports[receiver.index()].private_address);
+        let (sender, receiver, datagram_bytes) = get_run_key(&run[0]);
+        let (port, destination, header) = if shared.hosts.is_local(receiver) {
+            (&shared.ports[sender.index()], shared.ports[receiver.index()].private_address, &[][..])
+        } else {
+            (&shared.ports[shared.node_count], shared.hosts.get_address(receiver), &encode_header(sender, receiver)[..])
+        };
+        let segment_bytes = header.len() + datagram_bytes;
         for segments in run.chunks(port.state.max_gso_segments().min(MAX_DATAGRAM_BYTES / segment_bytes)) {
             contents.clear();
-            segments.iter().for_each(|packet| contents.extend_from_slice(&packet.bytes));
+            segments
+                .iter()
+                .flat_map(|packet| [header, &packet.bytes])
+                .for_each(|part| contents.extend_from_slice(part));
             let transmit =
                 Transmit { destination, ecn: None, contents, segment_size: Some(segment_bytes), src_ip: None };
             if port.state.try_send((&port.socket).into(), &transmit).is_err() {

@@ -187,7 +187,8 @@ impl RunSettings {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum PutStatus {
     Accepted,
     Refused,
@@ -206,7 +207,7 @@ pub struct Answer {
 }
 
 /// A difference between what `node` returned to the client and what was put.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Mismatch {
     pub time_s: f64,
     pub node: NodeId,
@@ -215,7 +216,8 @@ pub struct Mismatch {
     pub kind: MismatchKind,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum MismatchKind {
     /// The payload was altered or incomplete.
     Payload,
