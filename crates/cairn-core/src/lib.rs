@@ -27,7 +27,7 @@ mod holdings;
 mod link_budget;
 mod node;
 mod planner;
-mod record_body;
+pub mod record_body;
 mod record_table;
 mod send_queue;
 mod session;

@@ -56,7 +56,8 @@ pub struct Status {
     pub open_links: Vec<NodeId>,
     pub last_contact_at: Option<Timestamp>,
     /// This node's own unsaved observations whose copy here was corrupt, and of which no other copy is known.
-    pub lost: Vec<Alias>,
+    /// Each has its id prefix, unless an earlier release recorded the loss.
+    pub lost: Vec<(Alias, Option<u64>)>,
     pub counters: Counters,
 }
 

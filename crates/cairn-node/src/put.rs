@@ -2,12 +2,14 @@
 
 use std::fmt::Display;
 use std::pin::pin;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cairn_core::alias::Alias;
 use cairn_core::driver::{Event, RequestError};
 use cairn_core::grid::{Cell, Region};
 use cairn_core::observation::{Metadata, ObservationId, validate_size};
+use cairn_core::status::CustodyState;
 use cairn_store::{Store, StoreError, StoredPayload};
 use futures_util::{Stream, TryStreamExt};
 use tokio::sync::oneshot;
@@ -17,6 +19,8 @@ use crate::handle::{NodeError, NodeHandle, Reporter};
 
 /// The body goes to a blocking thread in batches of about this size.
 const BATCH_BYTES: usize = 256 << 10;
+const CUSTODY_TIMEOUT: Duration = Duration::from_secs(2);
+const CUSTODY_POLL_PERIOD: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PutOutcome {
@@ -65,7 +69,7 @@ impl NodeHandle {
             Err(refusal @ NodeError::Refused(RequestError::StorageFull { .. })) => {
                 let cell = Cell::from_position(metadata.position, resolution);
                 let id = self.find_repeat(cell, metadata, size_bytes, body).await?.ok_or(refusal)?;
-                Ok(PutOutcome { id, is_repeat: true })
+                self.confirm_repeat(id).await
             }
             Err(error) => Err(error),
         }
@@ -104,9 +108,27 @@ impl NodeHandle {
         self.run_on_store(finish).await??;
         match receiver.await.map_err(|_| NodeError::Stopping)? {
             Ok(id) => Ok(PutOutcome { id, is_repeat: false }),
-            Err(StoreError::RepeatedPut(id)) => Ok(PutOutcome { id, is_repeat: true }),
+            Err(StoreError::RepeatedPut(id)) => self.confirm_repeat(id).await,
             Err(error) => Err(error.into()),
         }
+    }
+
+    /// Acknowledges a repeat only if eviction cannot take an unsaved copy. After a wipe or rollback, a peer may deliver
+    /// the robot's own observation as cache, and the state machine moves it to custody a moment later.
+    async fn confirm_repeat(&self, id: ObservationId) -> Result<PutOutcome, NodeError> {
+        let deadline = Instant::now() + CUSTODY_TIMEOUT;
+        while Instant::now() < deadline {
+            for envelope in self.run_on_store(move |store| store.find_envelopes(id)).await?? {
+                let alias = envelope.alias();
+                if self.run_on_store(move |store| store.is_in_custody(alias)).await??
+                    || self.get_custody_state(alias).await? == CustodyState::Saved
+                {
+                    return Ok(PutOutcome { id, is_repeat: true });
+                }
+            }
+            tokio::time::sleep(CUSTODY_POLL_PERIOD).await;
+        }
+        Err(RequestError::SyncFailed.into())
     }
 
     /// Returns the id of the put if the node already holds it, without using any space. A client that retries after a

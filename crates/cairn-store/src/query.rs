@@ -18,6 +18,7 @@ use crate::error::{Result, StoreError};
 use crate::index::row::{PayloadRow, find_row, find_whole_rows, select_rows};
 use crate::index::summaries::{WINDOW_ARRIVAL_COUNT, skip_windows};
 use crate::index::tiles::{ItemDecoder, list_search_tiles};
+use crate::index::write::locate_bit;
 use crate::store::Store;
 
 /// Stepping over this many rows is faster than a new search of the table.
@@ -187,6 +188,29 @@ impl Store {
             envelopes.extend(self.read_row_envelope(&row)?.filter(|envelope| envelope.id() == id));
         }
         Ok(envelopes)
+    }
+
+    /// Returns whether `alias` is durably in the custody class.
+    pub fn is_in_custody(&self, alias: Alias) -> Result<bool> {
+        let sql = "SELECT 1 FROM alias_words WHERE stream = ? AND word = ? AND custody & ?";
+        self.read_index(|connection| Ok(connection.prepare_cached(sql)?.exists(locate_bit(alias))?))
+    }
+
+    /// Returns the random id of this opening of the store. A client's cursor carries it.
+    pub fn read_epoch(&self) -> Result<u64> {
+        let sql = "SELECT id FROM epochs ORDER BY first_arrival DESC LIMIT 1";
+        self.read_index(|connection| {
+            Ok(connection.prepare_cached(sql)?.query_row([], |row| row.get::<_, i64>(0))? as u64)
+        })
+    }
+
+    /// Returns whether every arrival since `cursor` was issued in `epoch` has a higher number. That is unknown after a
+    /// wipe or an index rebuild, and after a rollback to before `epoch`.
+    pub fn is_cursor_valid(&self, epoch: u64, cursor: u64) -> Result<bool> {
+        let sql = "SELECT 1 FROM epochs WHERE id = ? AND NOT EXISTS (SELECT 1 FROM epochs AS later
+                   WHERE later.first_arrival > epochs.first_arrival AND later.first_arrival <= ?)";
+        let parameters = [epoch as i64, i64::try_from(cursor).unwrap_or(i64::MAX)];
+        self.read_index(|connection| Ok(connection.prepare_cached(sql)?.exists(parameters)?))
     }
 
     /// Returns up to `limit` matches that arrived after `cursor`, which is 0 for the first page.

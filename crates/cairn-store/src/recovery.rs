@@ -95,6 +95,7 @@ impl Recovery<'_> {
         self.index.advance_generation_to_clock();
         // This commit also syncs any that a killed process left in the page cache, before space is freed on its word.
         let partials = self.index.commit_change(Durability::Synced, |change| {
+            change.start_epoch()?;
             entries.iter().try_for_each(|(key, value)| change.set_entry(key, Some(value)))?;
             let mut partials = Vec::new();
             for row in select_rows(change.connection, "INDEXED BY partial_payloads WHERE chunks IS NOT NULL", [])? {

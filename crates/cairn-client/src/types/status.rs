@@ -31,7 +31,7 @@ pub struct Status {
     pub storage: Storage,
     pub removals: Removals,
     pub counters: Counters,
-    /// Aliases of this node's unsaved observations whose only known copy was corrupt.
+    /// The first 16 digits of the ids of this node's unsaved observations whose only known copy was corrupt.
     pub lost: Vec<String>,
     /// The peers that are connected now.
     pub open_links: Vec<String>,

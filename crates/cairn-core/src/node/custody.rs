@@ -1,6 +1,6 @@
 //! Moving payloads between custody and cache as receipts arrive and are revoked (invariants I3, I4, I6 and I8).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use prost::Message as _;
 
@@ -27,6 +27,8 @@ pub struct CustodyTracker {
     saved: AliasSet,
     /// On a robot: own observations whose copy here was corrupt before any station had receipted them.
     pub lost: AliasSet,
+    /// Clients know ids and no aliases, so the status names `lost` by these.
+    pub lost_id_prefixes: BTreeMap<Alias, u64>,
     /// On a robot: others' observations in its cache, for which it has seen no valid receipt since a station restarted.
     unreceipted: AliasSet,
     station_restarted_at: Option<Timestamp>,
@@ -123,6 +125,10 @@ impl Node {
         }
         if !found.is_empty() {
             self.custody.lost.remove_all(&found);
+            for alias in found.iter() {
+                self.custody.lost_id_prefixes.remove(&alias);
+                self.persistence.write_entry(EntryKey::LostId(alias));
+            }
             self.persistence.write_entry(EntryKey::Lost);
         }
         self.counters.released_count += released.len();
@@ -164,6 +170,7 @@ impl Node {
         }
         self.counters.quarantined_count += 1;
         let (was_whole, was_custody) = (self.holdings.held.contains(alias), self.holdings.custody.contains(alias));
+        let id_prefix = self.holdings.items.get(&alias).map(|item| item.id_prefix);
         match self.holdings.items.get(&alias) {
             Some(item) => self.index.remove(std::slice::from_ref(item)),
             None => self.index.retain(|candidate| candidate.alias() != alias),
@@ -178,6 +185,8 @@ impl Node {
         match self.role {
             Role::Robot if was_custody => {
                 self.custody.lost.insert(alias);
+                self.custody.lost_id_prefixes.extend(id_prefix.map(|id_prefix| (alias, id_prefix)));
+                self.persistence.write_entry(EntryKey::LostId(alias));
                 self.persistence.write_entry(EntryKey::Lost);
                 self.review_custody(alias.stream);
             }

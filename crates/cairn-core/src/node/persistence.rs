@@ -9,7 +9,7 @@ use prost::Message as _;
 use super::Node;
 use super::leases::Lease;
 use crate::Timestamp;
-use crate::alias::{Alias, AliasSet, EncodedAliasSet};
+use crate::alias::{Alias, AliasSet, EncodedAliasSet, StreamId};
 use crate::driver::{Action, Intent, RequestError, RequestId};
 use crate::fleet::Role;
 use crate::grid::Region;
@@ -31,6 +31,7 @@ pub enum EntryKey {
     Lease(u64),
     Position,
     Lost,
+    LostId(Alias),
 }
 
 impl EntryKey {
@@ -43,6 +44,7 @@ impl EntryKey {
             Self::Lease(lease_id) => [&b"l"[..], &lease_id.to_be_bytes()].concat(),
             Self::Position => b"p".to_vec(),
             Self::Lost => b"x".to_vec(),
+            Self::LostId(alias) => [&b"y"[..], &alias.stream.0.to_be_bytes(), &alias.sequence.to_be_bytes()].concat(),
         }
         .into()
     }
@@ -170,6 +172,7 @@ impl Node {
                 let (reported_at, position) = self.intents.position?;
                 StoredPosition { reported_at, position }.encode_to_vec()
             }
+            EntryKey::LostId(alias) => self.custody.lost_id_prefixes.get(alias)?.to_be_bytes().to_vec(),
             EntryKey::Lost => self.custody.lost.to_encoded().encode_to_vec(),
         };
         Some(bytes.into())
@@ -199,6 +202,14 @@ impl Node {
                 if self.intents.position.is_none_or(|(time, _)| time <= stored.reported_at) {
                     self.intents.record_position(stored.reported_at, stored.position);
                 }
+            }
+            (b'y', alias) => {
+                let (stream, sequence) = alias.split_first_chunk()?;
+                let (stream, sequence) =
+                    (StreamId(u64::from_be_bytes(*stream)), u32::from_be_bytes(sequence.try_into().ok()?));
+                self.custody
+                    .lost_id_prefixes
+                    .insert(Alias { stream, sequence }, u64::from_be_bytes(*value.first_chunk()?));
             }
             (b'x', _) => self.custody.lost = EncodedAliasSet::decode(value).ok()?.to_set().ok()?,
             _ => return None,

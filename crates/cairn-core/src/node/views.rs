@@ -34,7 +34,9 @@ impl Node {
             position: self.intents.position.map(|(_, position)| position),
             open_links: self.sessions.keys().copied().collect(),
             last_contact_at: if self.sessions.is_empty() { self.last_contact_at } else { Some(self.now) },
-            lost: self.custody.lost.difference(&holdings.held).iter().collect(),
+            lost: (self.custody.lost.difference(&holdings.held).iter())
+                .map(|alias| (alias, self.custody.lost_id_prefixes.get(&alias).copied()))
+                .collect(),
             counters: self.counters.clone(),
             ..Status::default()
         };

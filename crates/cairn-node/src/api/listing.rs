@@ -23,7 +23,7 @@ pub const MAX_PAGE_SIZE: usize = 10_000;
 
 /// List the node's observations in order of arrival
 ///
-/// Status 503 while a station is catching up.
+/// Status 503 while a station is catching up. Status 410: `cursor` is no longer valid.
 #[utoipa::path(get, path = "/v1/observations", params(ListParameters),
     responses((status = 200, description = "One page", body = Page)))]
 pub async fn list_observations(api: Api, Parameters(parameters): Parameters<ListParameters>) -> ApiResult<Response> {
@@ -34,21 +34,29 @@ pub async fn list_observations(api: Api, Parameters(parameters): Parameters<List
         kinds: Vec::from_iter(parameters.kind),
         source: parse_parameter("source", parameters.source, |name| find_node(&snapshot.fleet, name))?,
     };
-    let cursor = parse_parameter("cursor", parameters.cursor, |text| Ok(text.parse()?))?.unwrap_or(0);
+    let cursor = parse_parameter("cursor", parameters.cursor.clone(), parse_cursor)?;
     let limit = parameters.limit.unwrap_or(DEFAULT_PAGE_SIZE);
     if !(1..=MAX_PAGE_SIZE).contains(&limit) {
         return Err(ApiError::for_field("limit", limit, format!("expected 1 to {MAX_PAGE_SIZE}")));
     }
     check_caught_up(&snapshot)?;
     let read_page = move |store: &Store| {
-        let page = store.list_observations(&filter, cursor, limit)?;
+        if let Some((epoch, arrival)) = cursor
+            && !store.is_cursor_valid(epoch, arrival)?
+        {
+            let detail = "cursor is from another node, or from before this node's data was replaced or its index \
+                          rebuilt; list again without it";
+            return Err(ApiError::new(StatusCode::GONE, detail).with_field("cursor", parameters.cursor));
+        }
+        let page = store.list_observations(&filter, cursor.map_or(0, |(_, arrival)| arrival), limit)?;
+        let resume_cursor = format!("{:x}-{:x}", store.read_epoch()?, page.next_cursor);
         let retracted = page.envelopes.iter().filter(|envelope| is_retracted(&snapshot.fleet, envelope));
         let response = Json(Page {
             r#type: GeoJsonType::FeatureCollection,
             features: page.envelopes.iter().map(|envelope| build_feature(envelope, |header| header)).collect(),
             retracted_ids: retracted.map(|envelope| envelope.id().to_string()).collect(),
-            next_cursor: page.has_more.then(|| page.next_cursor.to_string()),
-            resume_cursor: page.next_cursor.to_string(),
+            next_cursor: page.has_more.then(|| resume_cursor.clone()),
+            resume_cursor,
         });
         Ok(response.into_response())
     };
@@ -74,6 +82,13 @@ pub fn parse_parameter<T>(
     parse: impl FnOnce(&str) -> anyhow::Result<T>,
 ) -> ApiResult<Option<T>> {
     text.map(|text| parse(&text).map_err(|reason| ApiError::for_field(field, &text, reason))).transpose()
+}
+
+/// Returns the store's epoch and an arrival number.
+fn parse_cursor(text: &str) -> anyhow::Result<(u64, u64)> {
+    let parse_number = |text| u64::from_str_radix(text, 16).ok();
+    let numbers = text.split_once('-').and_then(|(epoch, arrival)| parse_number(epoch).zip(parse_number(arrival)));
+    numbers.ok_or(anyhow::anyhow!("expected the next_cursor or resume_cursor of an earlier page"))
 }
 
 fn find_node(fleet: &Fleet, name: &str) -> anyhow::Result<NodeId> {

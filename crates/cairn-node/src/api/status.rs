@@ -77,7 +77,9 @@ pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
             payload_bytes_sent: counters.payload_bytes_sent,
             payload_bytes_received: counters.payload_bytes_received,
         },
-        lost: status.lost.iter().map(ToString::to_string).collect(),
+        lost: (status.lost.iter())
+            .map(|(alias, id_prefix)| id_prefix.map_or_else(|| alias.to_string(), |prefix| format!("{prefix:016x}")))
+            .collect(),
         open_links: list_node_names(fleet, &status.open_links),
         last_contact_at: status.last_contact_at.map(convert_time),
         manifest_number: snapshot.manifest_number,

@@ -100,8 +100,7 @@ impl Index {
         })
     }
 
-    /// Raises arrival numbers to the wall clock in microseconds. After a wipe, rollback or rebuild, a client's old
-    /// listing cursor then repeats observations instead of skipping them.
+    /// Raises arrival numbers to the wall clock in microseconds, so that listing cursors stay valid after a rollback.
     pub fn advance_generation_to_clock(&mut self) {
         let now_us = UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_micros() as i64);
         self.state.generation = (self.state.generation + GENERATION_GAP).max(now_us);
@@ -157,7 +156,7 @@ pub struct IndexChange<'a> {
 }
 
 /// Returns the key in `alias_words` of `alias`, and its bit there.
-fn locate_bit(alias: Alias) -> (i64, u32, i64) {
+pub fn locate_bit(alias: Alias) -> (i64, u32, i64) {
     (alias.stream.0 as i64, alias.sequence / 64, 1 << (alias.sequence % 64))
 }
 
@@ -250,6 +249,12 @@ impl IndexChange<'_> {
         self.execute("DELETE FROM alias_words WHERE stream = ? AND word = ? AND stored = 0", (stream, word))?;
         let addresses = [row.location.address, row.location.get_end_address()];
         self.execute("INSERT OR REPLACE INTO tombstones VALUES (?, ?)", addresses.map(u64::cast_signed))
+    }
+
+    /// Notes that the store was opened, for the listing cursors that it issues from now on.
+    pub fn start_epoch(&self) -> Result<()> {
+        self.execute("CREATE TABLE IF NOT EXISTS epochs (first_arrival INTEGER PRIMARY KEY, id INTEGER NOT NULL)", [])?;
+        self.execute("INSERT INTO epochs VALUES (?, ?)", [self.state.generation + 1, rand::random()])
     }
 
     /// To be called when all earlier holes are synced.

@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use cairn_core::config::Policy;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::provision::provision_fleet;
@@ -127,8 +128,15 @@ pub(super) fn load_disk_id(host_directory: &Path) -> Result<u64> {
     }
     let disk_id: u64 = rand::random();
     fs::write(&path, disk_id.to_string())?;
-    rustix::fs::syncfs(File::open(path)?)?;
+    sync_tree(host_directory).with_context(|| format!("cannot sync {}", host_directory.display()))?;
     Ok(disk_id)
+}
+
+fn sync_tree(path: &Path) -> std::io::Result<()> {
+    if path.is_dir() {
+        fs::read_dir(path)?.par_bridge().try_for_each(|entry| sync_tree(&entry?.path()))?;
+    }
+    File::open(path)?.sync_all()
 }
 
 /// Hashes the parsed rows, so that the spelling and compression of the files do not matter.

@@ -99,6 +99,7 @@ impl FleetLog {
             }
             last_line_s = time_s.max(last_line_s);
         }
+        self.fidelity += last_fidelity;
         Ok(())
     }
 

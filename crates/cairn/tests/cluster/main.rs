@@ -1,5 +1,6 @@
 //! The launcher, on real processes.
 
+mod hosts;
 mod lifecycle;
 mod runs;
 

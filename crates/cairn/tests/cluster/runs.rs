@@ -22,6 +22,7 @@ async fn simulator_and_cluster_agree() {
     let outcome = Cluster::start(scenario, build_options()).await.unwrap().run_scenario().await.unwrap();
     println!("Simulator:\n{simulated}\nCluster:\n{outcome}");
     assert!(simulated.is_valid() && outcome.is_valid() && outcome.request_failures.is_empty());
+    assert!(outcome.fidelity.packet_count > 100_000);
 
     let get_figures = |key| [&simulated, &outcome.report].map(|report| report.get_figure(key).unwrap());
     for (key, tolerance) in [("entry_recall", 0.03), ("saved_share", 0.02)] {

@@ -1,0 +1,158 @@
+//! Full disks, failed syncs and restarts.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
+
+use cairn_client::State;
+use cairn_core::fleet::Role;
+use cairn_node::event_log::NodeEvent;
+use futures_util::future::join_all;
+use rustix::process::{Resource, Rlimit, setrlimit};
+
+use crate::fleet::{Capture, EXECUTABLE, Fleet, Node, build_scenario, sort_ids, wait_until};
+
+/// Checks a robot whose disk fails from `start_fault` to `end_fault`, while receipts for earlier puts arrive.
+async fn check_disk_fault(
+    fleet: &Fleet,
+    expected_status: u16,
+    can_commit: bool,
+    start_fault: impl FnOnce(),
+    end_fault: impl FnOnce(),
+) -> Vec<String> {
+    let [robot, satellite, station] = fleet.get_nodes();
+    let count_releases = || robot.count_events(|event| matches!(event, NodeEvent::Released { .. }));
+    fleet.isolate_node(satellite);
+    let old_ids = robot.put_captures(0..5).await;
+    start_fault();
+    for seed in 5..8 {
+        assert_eq!(robot.put_capture(Capture::from_seed(seed)).await.unwrap_err().get_status(), Some(expected_status));
+    }
+    assert_eq!(robot.query_ids().await, old_ids.iter().cloned().collect());
+    let header = robot.get_client().get_observation(&old_ids[0]).await.unwrap().header;
+    assert_eq!(robot.get_client().get_payload(&header).await.unwrap(), Capture::from_seed(0).payload);
+
+    fleet.connect_all();
+    robot.wait_for_state(&old_ids, State::Saved).await;
+    if can_commit {
+        wait_until("the releases are durable", async || count_releases() == old_ids.len()).await;
+    } else {
+        robot.wait_for_pass().await;
+        assert_eq!(count_releases(), 0);
+    }
+
+    end_fault();
+    let new_ids = robot.put_captures(7..10).await;
+    fleet.wait_until_saved(robot, &new_ids).await;
+    let ids = sort_ids([old_ids, new_ids].concat());
+    wait_until("all releases are durable", async || count_releases() == ids.len()).await;
+    assert_eq!(station.list_ids().await.unwrap(), ids);
+    ids
+}
+
+/// The node runs in a mount namespace of its own, with a 16 MiB tmpfs as its data directory.
+#[tokio::test]
+async fn full_disk_refuses_puts_takes_receipts_and_recovers() {
+    let build_command = || {
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--mount"]).stdout(Stdio::null()).stderr(Stdio::null());
+        command
+    };
+    if !build_command().arg("true").status().is_ok_and(|status| status.success()) {
+        assert!(std::env::var_os("CI").is_none(), "CI must allow `unshare --map-root-user --mount`");
+        return eprintln!("Skipped: this system allows no user namespaces.");
+    }
+    let fleet = Fleet::start(build_scenario(1, 1, 2)).await;
+    let [robot] = fleet.get_nodes();
+    robot.kill();
+    let run_on_tmpfs = |command: &mut Command| {
+        let script = r#"mount -t tmpfs -o size=16m none "$2" && "$0" fleet init-disk "$1" && exec "$0" node "$1""#;
+        *command = build_command();
+        command.args(["sh", "-c", script, EXECUTABLE]).args([robot.get_bundle_directory(), robot.get_data_directory()]);
+    };
+    robot.start_with(run_on_tmpfs).await.unwrap();
+    let filler_path = format!("/proc/{}/root{}/filler", robot.get_pid().unwrap(), robot.get_data_directory().display());
+    let fill_disk = || {
+        let result = io::copy(&mut io::repeat(1).take(17 << 20), &mut File::create(&filler_path).unwrap());
+        assert_eq!(result.unwrap_err().kind(), io::ErrorKind::StorageFull);
+    };
+    check_disk_fault(&fleet, 507, true, fill_disk, || fs::remove_file(&filler_path).unwrap()).await;
+}
+
+/// Syncs fail for the files in the data directory whose names start with `prefix`.
+async fn check_failed_sync(prefix: &str, can_commit: bool) {
+    let fleet = Fleet::start(build_scenario(1, 1, 2)).await;
+    let [robot] = fleet.get_nodes();
+    let [library_path, link_path] =
+        ["fail_sync.so", "failing-prefix"].map(|name| robot.get_bundle_directory().join(name));
+    let source_path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/faults/fail_sync.c");
+    assert!(
+        Command::new("cc").args(["-shared", "-fPIC", source_path, "-o"]).arg(&library_path).status().unwrap().success()
+    );
+    robot.kill();
+    let variables = [("LD_PRELOAD", &library_path), ("FAILING_PREFIX_LINK", &link_path)];
+    robot.start_with(|command| _ = command.envs(variables)).await.unwrap();
+    let target = robot.get_data_directory().canonicalize().unwrap().join(prefix);
+    let start_fault = || std::os::unix::fs::symlink(target, &link_path).unwrap();
+    let ids = check_disk_fault(&fleet, 500, can_commit, start_fault, || fs::remove_file(&link_path).unwrap()).await;
+    robot.kill();
+    robot.start().await.unwrap();
+    assert_eq!(robot.read_stored_ids(), ids.into_iter().collect());
+}
+
+#[tokio::test]
+async fn failed_payload_sync_refuses_puts_takes_receipts_and_recovers() {
+    check_failed_sync("segments", true).await;
+}
+
+#[tokio::test]
+async fn failure_of_every_sync_refuses_puts_releases_nothing_and_recovers() {
+    check_failed_sync("", false).await;
+}
+
+/// Kills `node`, and overwrites its index and the index's log.
+pub fn damage_index(node: Node) {
+    node.kill();
+    let entries = fs::read_dir(node.get_data_directory()).unwrap().map(Result::unwrap);
+    let entries: Vec<_> = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("index")).collect();
+    assert!(!entries.is_empty());
+    for entry in entries {
+        fs::write(entry.path(), vec![0x5a; entry.metadata().unwrap().len() as usize]).unwrap();
+    }
+}
+
+/// The robot and the satellite each restart with more observations than they may open files, and get no new put.
+async fn check_restart_with_backlog(stop_node: fn(Node)) {
+    let fleet = Fleet::start(build_scenario(1, 1, 2)).await;
+    let [robot, satellite] = fleet.get_nodes();
+    let put_captures = async |seeds: std::ops::Range<u32>| {
+        join_all(seeds.map(async |seed| robot.put_capture(Capture::new(seed, 1000, 0.5)).await.unwrap().id)).await
+    };
+    fleet.disconnect_peers(satellite, fleet.iter_role(Role::Station));
+    let mut ids = put_captures(0..300).await;
+    satellite.wait_until_stored(&ids).await;
+    stop_node(satellite);
+    ids.extend(put_captures(300..600).await);
+    stop_node(robot);
+
+    let set_limit = || Ok(setrlimit(Resource::Nofile, Rlimit { current: Some(256), maximum: Some(256) })?);
+    for (node, backlog_count) in [(robot, 600), (satellite, 300)] {
+        // SAFETY: `set_limit` makes one async-signal-safe system call and does not allocate.
+        node.start_with(|command| _ = unsafe { command.pre_exec(set_limit) }).await.unwrap();
+        assert!(node.get_status().await.backlog.count >= backlog_count);
+    }
+    fleet.connect_all();
+    fleet.wait_until_drained().await;
+    fleet.wait_until_saved(robot, &ids).await;
+}
+
+#[tokio::test]
+async fn backlog_drains_after_a_restart_with_256_open_files() {
+    check_restart_with_backlog(|node| node.kill()).await;
+}
+
+#[tokio::test]
+async fn backlog_drains_after_an_index_rebuild_with_256_open_files() {
+    check_restart_with_backlog(damage_index).await;
+}

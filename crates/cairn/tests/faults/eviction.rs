@@ -1,0 +1,133 @@
+//! Full stores.
+
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
+
+use cairn_core::fleet::Role;
+use cairn_testbed::cluster::generate_payload;
+
+use crate::fleet::{Capture, Fleet, Node, build_scenario, get_id_prefix, wait_until};
+
+const SIZE_BYTES: u32 = 50_000;
+
+/// Puts captures until `robot` refuses one, and returns the ids of the others.
+async fn fill_robot(robot: Node<'_>, first_seed: u32) -> Vec<String> {
+    let mut ids = Vec::new();
+    while let Some(id) = robot.put_unless_full(Capture::new(first_seed + ids.len() as u32, SIZE_BYTES, 0.5)).await {
+        ids.push(id);
+    }
+    ids
+}
+
+#[tokio::test]
+async fn full_stores_archive_the_most_valuable_observation_first_and_the_least_valuable_too() {
+    let mut scenario = build_scenario(2, 1, 2);
+    scenario.nodes[..3].iter_mut().for_each(|node| node.storage_bytes = 1 << 20);
+    let fleet = Fleet::start(scenario).await;
+    let [robot, other_robot, satellite] = fleet.get_nodes();
+    fleet.disconnect_peers(satellite, fleet.iter_role(Role::Station).chain([robot]));
+    let other_ids = fill_robot(other_robot, 100).await;
+    satellite.wait_until_stored(&other_ids).await;
+    let mut ids = Vec::new();
+    for (seed, importance) in [(0, 0.001), (1, 0.5), (2, 1.0)] {
+        ids.push(robot.put_capture(Capture::new(seed, SIZE_BYTES, importance)).await.unwrap().id);
+    }
+    ids.extend(fill_robot(robot, 3).await);
+    let rare_score = robot.get_explanation(&ids[0]).await.unwrap().score;
+    for id in &ids[1..] {
+        assert!(robot.get_explanation(id).await.unwrap().score > rare_score);
+    }
+    fleet.connect_peers(satellite, [robot]);
+    satellite.wait_for_status("refuses uploads", |status| status.full).await;
+
+    // Both robots stay full: whatever is released is evicted for a new capture.
+    fleet.connect_all();
+    let keep_full = async {
+        for round in 2.. {
+            tokio::join!(fill_robot(robot, 100 * round), fill_robot(other_robot, 100 * round + 50));
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let wait_for_archive = async {
+        fleet.wait_until_saved(robot, &ids).await;
+        fleet.wait_until_saved(other_robot, &other_ids).await;
+        for node in [robot, other_robot, satellite] {
+            node.wait_for_status("evicts", |status| status.removals.evicted > 0).await;
+        }
+    };
+    tokio::select! {
+        () = keep_full => unreachable!(),
+        () = wait_for_archive => {}
+    }
+    let prefixes: Vec<_> = ids.iter().map(|id| get_id_prefix(id)).collect();
+    for node in [robot, satellite] {
+        let first_prefix = node.list_sent_prefixes().into_iter().find(|prefix| prefixes.contains(prefix));
+        assert_eq!(first_prefix, Some(prefixes[2]), "on {}", node.get_name());
+    }
+}
+
+/// Returns `None` if `node` does not hold `id`.
+async fn request_payload(http: &reqwest::Client, node: Node<'_>, id: &str) -> Option<reqwest::Response> {
+    let request = http.get(format!("{}/v1/observations/{id}/payload", node.get_url())).bearer_auth(node.get_token());
+    let response = request.send().await.unwrap();
+    (response.status() != 404).then(|| response.error_for_status().unwrap())
+}
+
+#[tokio::test]
+async fn payload_is_whole_or_a_clean_error_while_eviction_races_puts_and_receptions() {
+    // The API streams a payload of this size, and socket buffers hold only a part of it.
+    const STREAMED_BYTES: u32 = 16 << 20;
+    const SMALL_BYTES: u32 = 300_000;
+    let mut scenario = build_scenario(2, 1, 2);
+    scenario.nodes[0].storage_bytes = 22 << 20;
+    for contact in &mut scenario.contacts {
+        (contact.rate_ab_bps, contact.rate_ba_bps) = (8 * contact.rate_ab_bps, 8 * contact.rate_ba_bps);
+    }
+    let fleet = Fleet::start(scenario).await;
+    let [robot, other_robot] = fleet.get_nodes();
+    let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    let streamed_capture = Capture::new(0, STREAMED_BYTES, 0.01);
+    let streamed_ids = [robot.put_capture(streamed_capture.clone()).await.unwrap().id];
+    fleet.wait_until_saved(robot, &streamed_ids).await;
+    let mut slow_response = request_payload(&http, robot, &streamed_ids[0]).await.unwrap();
+    robot.declare_intent().await;
+
+    let (seeds_and_ids, whole_read_count) = (RefCell::new(Vec::new()), Cell::new(0));
+    let put_captures = async {
+        for seed in 1.. {
+            let node = [robot, other_robot][seed as usize % 2];
+            let id = node.put_unless_full(Capture::new(seed, SMALL_BYTES, 0.5)).await;
+            seeds_and_ids.borrow_mut().extend(id.map(|id| (seed, id)));
+            tokio::time::sleep(Duration::from_millis(30)).await;
+        }
+    };
+    let read_payloads = async {
+        loop {
+            let known = seeds_and_ids.borrow().clone();
+            for (seed, id) in known {
+                let Some(response) = request_payload(&http, robot, &id).await else { continue };
+                assert!(response.bytes().await.unwrap() == generate_payload(seed, SMALL_BYTES), "wrong bytes of {id}");
+                whole_read_count.update(|count| count + 1);
+            }
+            tokio::time::sleep(Duration::from_millis(30)).await;
+        }
+    };
+    let wait_for_evictions = async {
+        wait_until("the streamed payload is evicted", async || robot.get_explanation(&streamed_ids[0]).await.is_none())
+            .await;
+        robot.wait_for_status("evicts 30 payloads", |status| status.removals.evicted >= 30).await;
+    };
+    tokio::select! {
+        () = put_captures => unreachable!(),
+        () = read_payloads => unreachable!(),
+        () = wait_for_evictions => {}
+    }
+    assert!(whole_read_count.get() > 30);
+    assert!(robot.get_status().await.counters.payload_bytes_received > 10 * u64::from(SMALL_BYTES));
+
+    let mut received = Vec::new();
+    while let Ok(chunk) = slow_response.chunk().await {
+        received.extend(chunk.expect("the response of an evicted payload must end with an error"));
+    }
+    assert!(streamed_capture.payload.starts_with(&received));
+}

@@ -1,0 +1,11 @@
+//! One failure at a time, on small fleets of real processes. Tests wait for conditions, never for a fixed time, so a
+//! slow machine only makes them longer.
+
+mod disks;
+mod eviction;
+mod fleet;
+mod forgery;
+mod links;
+mod robots;
+mod satellites;
+mod stations;
