@@ -26,6 +26,18 @@ impl Cluster {
         try_join_all(self.nodes.iter().map(|node| self.inject_node_faults(node, &availability))).await.map(drop)
     }
 
+    /// Kills the nodes that a fault had stopped when their host failed, before any client can reach them.
+    pub(super) fn kill_faulted_nodes(&self) {
+        let Some(interrupted_s) = self.interrupted_s else { return };
+        for fault in
+            self.scenario.faults.iter().filter(|fault| fault.stops_node() && self.emulator.is_local(fault.node))
+        {
+            if fault.get_period().contains(&interrupted_s) {
+                self.get_node_by_id(fault.node).kill();
+            }
+        }
+    }
+
     async fn inject_node_faults(self: &Arc<Self>, node: &ClusterNode, availability: &Availability<'_>) -> Result<()> {
         let faults: Arc<[Fault]> = availability.get_faults(node.get_id()).iter().map(|fault| **fault).collect();
         let list_times =
@@ -90,10 +102,6 @@ fn apply_faults(node: &ClusterNode, faults: &[Fault], time_s: f64) -> Result<boo
     let get_offset_s = |fault: &Fault| if let FaultKind::ClockSkew { offset_s } = fault.kind { offset_s } else { 0.0 };
     node.set_clock_offset(active_faults.clone().map(get_offset_s).sum())?;
     if active_faults.any(Fault::stops_node) {
-        if node.is_running() {
-            // The host restarted during the fault.
-            node.kill();
-        }
         return Ok(false);
     }
     if node.get_pid().is_some() { node.resume().map(|()| false) } else { Ok(true) }

@@ -200,6 +200,7 @@ impl Cluster {
             ready_s,
             directory,
         };
+        cluster.kill_faulted_nodes();
         cluster.sleep_until(0.0).await;
         cluster.write_endpoints()?;
         Ok(Arc::new(cluster))

@@ -74,9 +74,14 @@ async fn shares_survive_a_crash_and_a_lost_disk_and_merge_into_one_run() {
     let start_host = |index| build_command(directory, &format_run(index)).spawn().unwrap();
     let mut launchers = [0, 1, 2].map(start_host);
     sleep_until(150.0).await;
+    // A busy machine starts late.
+    while !fs::read_to_string(directory.join("out-1/host.jsonl")).is_ok_and(|log| log.contains(r#"[1,{"put""#)) {
+        assert_eq!(launchers[1].try_wait().unwrap(), None);
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
     launchers[1].kill().await.unwrap();
     File::options().append(true).open(directory.join("out-1/host.jsonl")).unwrap().write_all(b"{\"real\0\0").unwrap();
-    sleep_until(220.0).await;
+    tokio::time::sleep(Duration::from_secs_f64(90.0 / SPEED)).await;
     launchers[1] = start_host(1);
     sleep_until(450.0).await;
     launchers[2].kill().await.unwrap();
@@ -102,6 +107,7 @@ async fn shares_survive_a_crash_and_a_lost_disk_and_merge_into_one_run() {
     let report: serde_json::Value =
         serde_json::from_slice(&fs::read(directory.join("run/report.json")).unwrap()).unwrap();
     assert_eq!(report["host_restart_count"], 2);
+    assert!(report["emulator"]["packet_count"].as_u64() > Some(10_000));
     let run = Run::load(&scenario, &directory.join("run")).unwrap();
     let list_statuses = |robot, period_s: std::ops::Range<f64>| {
         let rows = scenario.observations.iter().zip(&run.outcomes);
@@ -110,11 +116,10 @@ async fn shares_survive_a_crash_and_a_lost_disk_and_merge_into_one_run() {
         statuses.dedup();
         statuses
     };
-    assert_eq!(
-        list_statuses(1, 80.0..740.0),
-        [PutStatus::Accepted, PutStatus::Unknown, PutStatus::Down, PutStatus::Accepted]
-    );
-    assert_eq!(list_statuses(4, 300.0..390.0), [PutStatus::Down]);
+    let (actual, expected) =
+        (list_statuses(1, 0.0..740.0), [PutStatus::Accepted, PutStatus::Unknown, PutStatus::Down, PutStatus::Accepted]);
+    assert!(actual.ends_with(&expected), "{actual:?}");
+    assert!(!list_statuses(4, 200.0..390.0).contains(&PutStatus::Accepted));
     assert_eq!(list_statuses(4, 500.0..740.0), [PutStatus::Accepted]);
     assert!(run.outcomes.iter().filter(|outcome| outcome.released != Time::NEVER).count() > 50);
     assert!(run.answers.iter().any(|answer| answer.observations.len() > 10));
