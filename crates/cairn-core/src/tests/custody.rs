@@ -154,7 +154,7 @@ fn expired_or_postdated_renewal_is_ignored() {
 fn corrupt_sole_copy_is_reported_lost_until_a_station_has_it() {
     let mut robot = create_robot();
     robot.pass_event(Event::Corrupted { alias: create_alias(0), size_bytes: SIZE_BYTES });
-    assert_eq!(robot.node.get_status().lost, [create_alias(0)]);
+    assert!(matches!(robot.node.get_status().lost[..], [(alias, Some(_))] if alias == create_alias(0)));
     robot.pass_record(SATELLITE, &sign_receipt(STATION, 1, &[0]));
     assert_eq!(robot.node.get_status().lost, []);
 }

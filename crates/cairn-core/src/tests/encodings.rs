@@ -58,7 +58,10 @@ fn persisted_entries_of_the_first_release_restore() {
     let states = [0, 1, 2].map(|sequence| robot.node.get_custody_state(create_alias(sequence)));
     assert_eq!(states, [CustodyState::InTransit, CustodyState::InTransit, CustodyState::Local]);
     let (status, intent) = (robot.node.get_status(), robot.node.list_intents().remove(0));
-    assert_eq!((status.lost, status.position), (vec![create_alias(4)], Some(Position { lat_e7: 1, lon_e7: 2 })));
+    assert_eq!(
+        (status.lost, status.position),
+        (vec![(create_alias(4), None)], Some(Position { lat_e7: 1, lon_e7: 2 }))
+    );
     assert_eq!((&intent.name[..], intent.expected_at, &intent.document[..]), ("a", 5, &b"{}"[..]));
 
     // A newer record replaces the entry under the same key, and the others stay.

@@ -24,11 +24,19 @@ struct SentTransfer {
     departure: Departure,
 }
 
+impl SentTransfer {
+    fn get_key(&self) -> (NodeId, u32) {
+        (self.sender, self.departure.observation)
+    }
+}
+
 /// What the replay of one node needs from the schedule and from the other nodes' logs.
 struct FleetIndex<'a> {
     scenario: &'a Scenario,
     catalog: &'a Catalog,
     clock: ScenarioClock,
+    /// Bounds the difference between two hosts' clocks.
+    tolerance_s: f64,
     /// Contact indexes by start time, under both orders of each pair.
     contacts: FxHashMap<(NodeId, NodeId), Vec<u32>>,
     observations: FxHashMap<Alias, u32>,
@@ -37,12 +45,19 @@ struct FleetIndex<'a> {
 }
 
 impl<'a> FleetIndex<'a> {
-    fn new(scenario: &'a Scenario, catalog: &'a Catalog, clock: ScenarioClock, logs: &[NodeLog]) -> Self {
+    fn new(
+        scenario: &'a Scenario,
+        catalog: &'a Catalog,
+        clock: ScenarioClock,
+        tolerance_s: f64,
+        logs: &[NodeLog],
+    ) -> Self {
         let transfers = logs.iter().map(|_| Vec::new()).collect();
         let mut index = Self {
             scenario,
             catalog,
             clock,
+            tolerance_s,
             contacts: Default::default(),
             observations: Default::default(),
             transfers,
@@ -73,7 +88,12 @@ impl<'a> FleetIndex<'a> {
     /// Returns the pair's latest contact that had started at `time_s`: nodes notice a silent close only later.
     fn find_contact(&self, node: NodeId, peer: NodeId, time_s: f64) -> Option<u32> {
         let (contacts, rows) = (self.contacts.get(&(node, peer))?, &self.scenario.contacts);
-        Some(contacts[contacts.partition_point(|contact| rows[*contact as usize].start_s <= time_s).saturating_sub(1)])
+        let get_row = |index: usize| &rows[contacts[index] as usize];
+        let index = contacts.partition_point(|contact| rows[*contact as usize].start_s <= time_s).saturating_sub(1);
+        // A host whose clock is behind sees a contact open early.
+        let is_next = index + 1 < contacts.len()
+            && get_row(index + 1).start_s - time_s < self.tolerance_s.min(time_s - get_row(index).end_s);
+        Some(contacts[index + usize::from(is_next)])
     }
 
     /// Returns the receiver and the transfer if `line` is the departure of one of the scenario's observations.
@@ -109,6 +129,8 @@ struct NodeReplay<'a> {
     future_transfers: &'a [SentTransfer],
     /// The latest transfer to this node of each sender and observation.
     latest_transfers: FxHashMap<(NodeId, u32), &'a SentTransfer>,
+    /// The sender and observation of each of `future_transfers` that has already arrived.
+    early_arrivals: FxHashSet<(NodeId, u32)>,
     pending_writes: FxHashMap<u32, PendingWrite<'a>>,
     /// When each observation that the log shows in custody entered it.
     custody_times_s: FxHashMap<u32, f64>,
@@ -116,13 +138,27 @@ struct NodeReplay<'a> {
     archived_aliases: FxHashSet<Alias>,
 }
 
-impl NodeReplay<'_> {
+impl<'a> NodeReplay<'a> {
     fn advance_to(&mut self, time_s: f64) {
         let due_count = self.future_transfers.partition_point(|transfer| transfer.departure.time_s <= time_s);
         for transfer in self.future_transfers.split_off(..due_count).unwrap_or_default() {
-            self.latest_transfers.insert((transfer.sender, transfer.departure.observation), transfer);
-            self.pending_writes.insert(transfer.departure.observation, PendingWrite::Transfer(transfer));
+            self.latest_transfers.insert(transfer.get_key(), transfer);
+            if !self.early_arrivals.remove(&transfer.get_key()) {
+                self.pending_writes.insert(transfer.departure.observation, PendingWrite::Transfer(transfer));
+            }
         }
+    }
+
+    /// If the sender's host has a clock that is ahead, its log shows the departure after the arrival at `time_s`.
+    fn match_transfer(&mut self, key: (NodeId, u32), offset: u32, time_s: f64) -> Option<&'a SentTransfer> {
+        let (latest, latest_s) = (self.latest_transfers.get(&key).copied(), time_s + self.index.tolerance_s);
+        if latest.is_some() && self.pending_writes.contains_key(&key.1) {
+            return latest;
+        }
+        let mut imminent = self.future_transfers.iter().take_while(|transfer| transfer.departure.time_s <= latest_s);
+        let early = imminent.find(|transfer| transfer.get_key() == key && transfer.range.start == offset);
+        self.early_arrivals.extend(early.map(SentTransfer::get_key));
+        early.or(latest)
     }
 
     /// Returns `None` for an event that concerns no observation or contact of the scenario.
@@ -157,7 +193,7 @@ impl NodeReplay<'_> {
                     // The station lost its copy without noticing, and its recovery must not hide that.
                     self.recorder.record_lost(time_s, find_observation(alias)?);
                 }
-                let transfer = *self.latest_transfers.get(&(peer, find_observation(alias)?))?;
+                let transfer = self.match_transfer((peer, find_observation(alias)?), range.start, time_s)?;
                 let period_s = [first_byte_real_us, last_byte_real_us].map(|real_us| clock.to_time_s(real_us));
                 let duplicate_bytes = if is_duplicate { range.len() as u32 } else { 0 };
                 let arrival =
@@ -241,7 +277,8 @@ pub(super) fn build_history(
     clock: ScenarioClock,
     logs: &[NodeLog],
 ) -> History {
-    let (index, mut history) = (FleetIndex::new(scenario, catalog, clock, logs), History::new(scenario, settings));
+    let (index, mut history) =
+        (FleetIndex::new(scenario, catalog, clock, settings.get_tolerance_s(), logs), History::new(scenario, settings));
     let nodes: Vec<_> = scenario.iter_nodes().collect();
     (&mut history.nodes, nodes, logs)
         .into_par_iter()
@@ -258,6 +295,7 @@ fn replay_node(index: &FleetIndex, recorder: &mut NodeRecorder, node: NodeId, lo
         exit_times_s: &log.exit_times_s,
         future_transfers: &index.transfers[node.index()],
         latest_transfers: Default::default(),
+        early_arrivals: Default::default(),
         pending_writes: sent_puts.map(|(observation, _)| (*observation, PendingWrite::Put)).collect(),
         custody_times_s: Default::default(),
         archived_aliases: Default::default(),

@@ -6,6 +6,7 @@ use std::net::UdpSocket;
 use std::path::Path;
 use std::time::Duration;
 
+use cairn_node::event_log::{LoggedEvent, read_events};
 use cairn_testbed::cluster::build_demo_scenario;
 use cairn_testbed::run::{PutStatus, Run, Time};
 use cairn_testbed::scenario::{Fault, FaultKind, Scenario};
@@ -31,6 +32,14 @@ async fn check_refusal(directory: &Path, arguments: &str, expected: &str) {
     let output = build_command(directory, arguments).output().await.unwrap();
     let message = String::from_utf8_lossy(&output.stderr);
     assert!(!output.status.success() && message.contains(expected), "{arguments}: {message}");
+}
+
+/// Rewrites an event log as if its host's clock had been 40 ms ahead, which exceeds the time that a transfer takes.
+fn advance_event_times(path: &Path) {
+    let format_line = |line: LoggedEvent| {
+        serde_json::to_string(&LoggedEvent { real_us: line.real_us + 40_000, ..line }).unwrap() + "\n"
+    };
+    fs::write(path, read_events(path).unwrap().into_iter().map(format_line).collect::<String>()).unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -98,6 +107,7 @@ async fn shares_survive_a_crash_and_a_lost_disk_and_merge_into_one_run() {
     check_refusal(directory, &format_run(0).replace("scenario", "other"), "the scenario differs").await;
     check_refusal(directory, &format_run(0).replace("out-0", "out-1"), "another host or start time").await;
     check_refusal(directory, merge, "expected one output of host 2").await;
+    advance_event_times(&directory.join("out-0/events/station-0.jsonl"));
     run_command(directory, &format!("{merge} out-2")).await;
     run_command(directory, "check run/scenario run").await;
     check_refusal(directory, "check scenario run", "lost at a station without a disk fault").await;
