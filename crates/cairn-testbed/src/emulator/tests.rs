@@ -77,7 +77,7 @@ fn closed_links_and_unknown_senders_get_silence() {
 
 #[test]
 fn a_full_receive_buffer_is_counted() {
-    let port = Port::bind().unwrap();
+    let port = Port::bind(([127, 0, 0, 1], 0).into()).unwrap();
     port.state.set_recv_buffer_size((&port.socket).into(), 4096).unwrap();
     let sender = UdpSocket::bind(port.private_address).unwrap();
     assert_eq!(port.read_drop_count().unwrap(), 0);

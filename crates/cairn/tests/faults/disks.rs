@@ -8,7 +8,7 @@ use std::process::{Command, Stdio};
 use cairn_client::State;
 use cairn_core::fleet::Role;
 use cairn_node::event_log::NodeEvent;
-use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
 use rustix::process::{Resource, Rlimit, setrlimit};
 
 use crate::fleet::{Capture, EXECUTABLE, Fleet, Node, build_scenario, sort_ids, wait_until};
@@ -127,7 +127,8 @@ async fn check_restart_with_backlog(stop_node: fn(Node)) {
     let fleet = Fleet::start(build_scenario(1, 1, 2)).await;
     let [robot, satellite] = fleet.get_nodes();
     let put_captures = async |seeds: std::ops::Range<u32>| {
-        join_all(seeds.map(async |seed| robot.put_capture(Capture::new(seed, 1000, 0.5)).await.unwrap().id)).await
+        let puts = seeds.map(async |seed| robot.put_capture(Capture::new(seed, 1000, 0.5)).await.unwrap().id);
+        stream::iter(puts).buffered(16).collect::<Vec<_>>().await
     };
     fleet.disconnect_peers(satellite, fleet.iter_role(Role::Station));
     let mut ids = put_captures(0..300).await;

@@ -6,18 +6,7 @@ use std::time::Duration;
 use cairn_core::fleet::Role;
 use cairn_testbed::cluster::generate_payload;
 
-use crate::fleet::{Capture, Fleet, Node, build_scenario, get_id_prefix, wait_until};
-
-const SIZE_BYTES: u32 = 50_000;
-
-/// Puts captures until `robot` refuses one, and returns the ids of the others.
-async fn fill_robot(robot: Node<'_>, first_seed: u32) -> Vec<String> {
-    let mut ids = Vec::new();
-    while let Some(id) = robot.put_unless_full(Capture::new(first_seed + ids.len() as u32, SIZE_BYTES, 0.5)).await {
-        ids.push(id);
-    }
-    ids
-}
+use crate::fleet::{Capture, FILLER_BYTES, Fleet, Node, build_scenario, get_id_prefix, wait_until};
 
 #[tokio::test]
 async fn full_stores_archive_the_most_valuable_observation_first_and_the_least_valuable_too() {
@@ -26,13 +15,13 @@ async fn full_stores_archive_the_most_valuable_observation_first_and_the_least_v
     let fleet = Fleet::start(scenario).await;
     let [robot, other_robot, satellite] = fleet.get_nodes();
     fleet.disconnect_peers(satellite, fleet.iter_role(Role::Station).chain([robot]));
-    let other_ids = fill_robot(other_robot, 100).await;
+    let other_ids = other_robot.fill_store(100).await;
     satellite.wait_until_stored(&other_ids).await;
     let mut ids = Vec::new();
     for (seed, importance) in [(0, 0.001), (1, 0.5), (2, 1.0)] {
-        ids.push(robot.put_capture(Capture::new(seed, SIZE_BYTES, importance)).await.unwrap().id);
+        ids.push(robot.put_capture(Capture::new(seed, FILLER_BYTES, importance)).await.unwrap().id);
     }
-    ids.extend(fill_robot(robot, 3).await);
+    ids.extend(robot.fill_store(3).await);
     let rare_score = robot.get_explanation(&ids[0]).await.unwrap().score;
     for id in &ids[1..] {
         assert!(robot.get_explanation(id).await.unwrap().score > rare_score);
@@ -44,7 +33,7 @@ async fn full_stores_archive_the_most_valuable_observation_first_and_the_least_v
     fleet.connect_all();
     let keep_full = async {
         for round in 2.. {
-            tokio::join!(fill_robot(robot, 100 * round), fill_robot(other_robot, 100 * round + 50));
+            tokio::join!(robot.fill_store(400 * round), other_robot.fill_store(400 * round + 200));
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
     };

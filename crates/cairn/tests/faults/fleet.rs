@@ -24,6 +24,7 @@ pub const CYCLE_S: f64 = 120.0;
 pub const AREA: &str = "valley";
 pub const KIND: &str = "scan";
 pub const PAYLOAD_BYTES: u32 = 20_000;
+pub const FILLER_BYTES: u32 = 50_000;
 /// What a robot's link carries in one pass.
 pub const PASS_BYTES: u32 = 1_500_000;
 const CYCLE_COUNT: u32 = 300;
@@ -234,6 +235,16 @@ impl Node<'_> {
             Err(error) if error.get_status() == Some(507) => None,
             result => Some(result.unwrap().id),
         }
+    }
+
+    /// Puts up to 200 captures, until the robot refuses one. Returns the ids of the others.
+    pub async fn fill_store(self, first_seed: u32) -> Vec<String> {
+        let mut ids = Vec::new();
+        for seed in first_seed..first_seed + 200 {
+            let Some(id) = self.put_unless_full(Capture::new(seed, FILLER_BYTES, 0.5)).await else { return ids };
+            ids.push(id);
+        }
+        panic!("{} accepted {} puts without becoming full", self.get_name(), ids.len());
     }
 
     pub async fn declare_intent(self) {

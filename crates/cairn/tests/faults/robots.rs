@@ -60,8 +60,7 @@ async fn repeated_put_of_an_own_observation_that_a_peer_returned_is_in_custody()
         assert!(store.is_in_custody(robot.find_alias(&ids[0])).unwrap());
         drop(store);
         robot.start().await.unwrap();
-        let mut seeds = 1..;
-        while robot.put_unless_full(Capture::new(seeds.next().unwrap(), 50_000, 1.0)).await.is_some() {}
+        robot.fill_store(1).await;
         satellite.start().await.unwrap();
         fleet.connect_all();
         fleet.wait_until_saved(robot, &ids).await;
