@@ -47,7 +47,7 @@ enum Step {
     Record { kind: u8, author: u8, subject: Option<u64>, version: Option<u64>, body: Vec<(u8, Field)> },
     OpenLink,
     CloseLink,
-    StepClock(i32),
+    ShiftClock(i32),
     Store { index: u8, is_custody: bool },
     PollTransfers,
 }
@@ -130,7 +130,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, Vec<(u8, Step)>)| {
             }
             Step::OpenLink => Event::LinkOpened { peer },
             Step::CloseLink => Event::LinkClosed { peer },
-            Step::StepClock(step_ms) => {
+            Step::ShiftClock(step_ms) => {
                 now += i64::from(step_ms);
                 Event::Tick
             }
