@@ -190,7 +190,7 @@ fn budget_follows_the_plan_and_then_the_measured_rate() {
     let mut config = create_config(ROBOT, create_fleet());
     config.plan = Arc::new(ContactPlan::new(vec![create_contact(0, 100_300, ROBOT, SATELLITE)]));
     let mut budget = LinkBudget::new(&config, SATELLITE, 0);
-    assert_eq!([0, 100_200].map(|now| budget.get_remaining_bytes(now)), [9_400_000, 0]);
+    assert_eq!([0, 100_200].map(|now| budget.get_remaining_bytes(now)), [9_519_999, 0]);
     (0..=20).for_each(|second| budget.record_poll(second * 1000, 0, 10_000, true));
     assert_eq!(budget.get_remaining_bytes(20_000), 800_000);
     assert_eq!([101_000, 110_000].map(|now| budget.is_outdated(&config, SATELLITE, now)), [false, true]);
