@@ -54,8 +54,8 @@ pub struct Link<'a> {
     /// From `TransfersReady` until `poll_transfers` returns nothing.
     has_transfers: bool,
     next_poll_s: f64,
-    /// Whether a [`LinkInput::BatchEnded`] is pending.
-    has_timer: bool,
+    /// When the pending [`LinkInput::BatchEnded`] is due. Earlier ones have been superseded by a change of rate.
+    timer_s: Option<f64>,
     own_share: f64,
     peer_share: f64,
 }
@@ -75,7 +75,7 @@ impl<'a> Host<'a> {
             transmitter,
             has_transfers: false,
             next_poll_s: 0.0,
-            has_timer: false,
+            timer_s: None,
             own_share: 0.5,
             peer_share: 0.5,
         };
@@ -135,10 +135,12 @@ impl<'a> Host<'a> {
             (LinkInput::PeerShare(share), Some(link)) => {
                 link.peer_share = share;
                 link.apply_shares(now_s);
+                self.service_link(peer)?;
             }
             (LinkInput::BatchEnded, Some(link)) => {
-                link.has_timer = false;
-                self.service_link(peer)?;
+                if link.timer_s.take_if(|timer_s| *timer_s <= now_s).is_some() {
+                    self.service_link(peer)?;
+                }
             }
             (LinkInput::IdleTimeout, Some(_)) => {
                 self.links.remove(&peer);
@@ -186,10 +188,10 @@ impl<'a> Host<'a> {
     pub(super) fn resume_transfers(&mut self, peer: NodeId) -> Result<()> {
         let Some(link) = self.find_working_link(peer) else { return Ok(()) };
         link.has_transfers = true;
-        if link.has_timer { Ok(()) } else { self.service_link(peer) }
+        if link.timer_s.is_some() { Ok(()) } else { self.service_link(peer) }
     }
 
-    pub(super) fn set_air_time_share(&mut self, peer: NodeId, share: f64) {
+    pub(super) fn set_air_time_share(&mut self, peer: NodeId, share: f64) -> Result<()> {
         let (now_s, share) = (self.now_s, share.clamp(MIN_AIR_TIME_SHARE, 1.0 - MIN_AIR_TIME_SHARE));
         if let Some(link) = self.find_working_link(peer)
             && link.transmitter.connection.contact.is_half_duplex
@@ -199,6 +201,7 @@ impl<'a> Host<'a> {
             let connection = link.transmitter.connection;
             self.transmit_input(connection, now_s, LinkInput::PeerShare(share));
         }
+        self.service_link(peer)
     }
 
     /// Delivers the completed transfers, refills an empty queue, and sets the link's timer.
@@ -209,6 +212,7 @@ impl<'a> Host<'a> {
         let (connection, sent) = (transmitter.connection, std::mem::take(&mut transmitter.sent));
         self.deliver_transfers(connection, sent);
         while let Some(link) = self.links.get_mut(&peer) {
+            link.timer_s = None;
             let timer_s = match (link.transmitter.has_payload(), link.has_transfers) {
                 (true, _) => link.transmitter.compute_batch_end_s(),
                 (false, false) => break,
@@ -218,7 +222,7 @@ impl<'a> Host<'a> {
                     continue;
                 }
             };
-            link.has_timer = true;
+            link.timer_s = Some(timer_s);
             self.link_inputs.push(timer_s, (connection, LinkInput::BatchEnded));
             break;
         }

@@ -225,7 +225,7 @@ impl<'a> Host<'a> {
         match action {
             Action::Send { peer, bytes } => self.send_message(peer, bytes)?,
             Action::TransfersReady { peer } => self.resume_transfers(peer)?,
-            Action::SetAirTimeShare { peer, share } => self.set_air_time_share(peer, share),
+            Action::SetAirTimeShare { peer, share } => self.set_air_time_share(peer, share)?,
             // Every simulated peer runs the same core, so a protocol error is a bug.
             Action::CloseLink { peer, reason } => {
                 bail!("peer {} broke the protocol: {reason}", self.environment.scenario.get_name(peer))
