@@ -142,6 +142,11 @@ impl AliasSet {
         result
     }
 
+    /// Switches the bitmap of `stream` to runs where they are smaller, which also speeds up every later operation on it.
+    pub fn compact_stream(&mut self, stream: StreamId) {
+        self.0.get_mut(&stream).map(RoaringBitmap::optimize);
+    }
+
     pub fn to_encoded(&self) -> EncodedAliasSet {
         EncodedAliasSet { streams: self.iter_streams().map(|(stream, set)| EncodedStream::new(stream, set)).collect() }
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use geo::{BoundingRect, MultiPolygon, Rect};
+use geo::{BoundingRect, Intersects, MultiPolygon, Rect};
 use serde::{Deserialize, Serialize};
 
 use crate::Timestamp;
@@ -62,6 +62,10 @@ impl Area {
         Self { name, geometry, bounds, resolution, region: OnceLock::new() }
     }
 
+    pub fn has_region(&self) -> bool {
+        self.region.get().is_some()
+    }
+
     pub fn get_region(&self) -> &Arc<Region> {
         self.region.get_or_init(|| Arc::new(Region::from_geometry(&self.geometry, self.resolution).unwrap_or_default()))
     }
@@ -106,6 +110,16 @@ impl Fleet {
 
     pub fn iter_role(&self, role: Role) -> impl Iterator<Item = NodeId> + '_ {
         (0..self.nodes.len() as u16).map(NodeId).filter(move |node| self.get_role(*node) == Some(role))
+    }
+
+    /// Returns the index of the named area that consists of exactly the cells of `region`.
+    pub fn find_area(&self, region: &Region) -> Option<u32> {
+        let (tile, mask) = region.tiles.first_key_value()?;
+        let centre = tile.join(mask.iter().next()?).get_centre()?;
+        let is_match = |area: &Area| {
+            area.bounds.intersects(&centre) && area.geometry.intersects(&centre) && **area.get_region() == *region
+        };
+        self.areas.iter().position(is_match).map(|index| index as u32)
     }
 
     /// Returns the earlier of the capture time and the first custodian's stamp, ignoring a stamp before `created_at`.

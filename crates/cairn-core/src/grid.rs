@@ -63,14 +63,33 @@ pub struct Cell(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Tile(pub u64);
 
+/// Returns the shift and mask of the digits of an index that make up the offset within a tile.
+fn locate_offset_digits(index: u64) -> (u64, u64) {
+    let resolution = (index >> 52) & 15;
+    ((15 - resolution) * 3, (1 << (3 * resolution.min(3))) - 1)
+}
+
+impl Tile {
+    /// The inverse of [`Cell::split`].
+    pub fn join(self, offset: u16) -> Cell {
+        let (shift, mask) = locate_offset_digits(self.0);
+        let digits = u64::from(((offset / 49) << 6) | ((offset / 7 % 7) << 3) | (offset % 7));
+        Cell(self.0 & !(mask << shift) | (digits & mask) << shift)
+    }
+}
+
 impl Cell {
     /// Returns the cell's tile, and its offset there, which is below [`TILE_CELL_COUNT`].
     pub fn split(self) -> (Tile, u16) {
-        let resolution = (self.0 >> 52) & 15;
-        let shift = (15 - resolution) * 3;
-        let mask = (1 << (3 * resolution.min(3))) - 1;
+        let (shift, mask) = locate_offset_digits(self.0);
         let digits = (self.0 >> shift) & mask;
         (Tile(self.0 | mask << shift), ((digits >> 6) * 49 + (digits >> 3 & 7) * 7 + (digits & 7)) as u16)
+    }
+
+    /// Returns the longitude and latitude of the cell's centre, or `None` for an invalid index.
+    pub fn get_centre(self) -> Option<geo::Coord> {
+        let centre = LatLng::from(CellIndex::try_from(self.0).ok()?);
+        Some(geo::Coord { x: centre.lng(), y: centre.lat() })
     }
 
     pub fn from_position(position: Position, resolution: Resolution) -> Self {

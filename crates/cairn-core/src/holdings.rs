@@ -98,6 +98,10 @@ impl Holdings {
         if self.custody.contains(alias) { StorageClass::Custody } else { StorageClass::Cache }
     }
 
+    pub fn has_reservations(&self, sender: NodeId) -> bool {
+        self.reservations.values().any(|reservation| reservation.sender == Some(sender))
+    }
+
     pub fn get_reservation(&self, alias: Alias) -> Option<&Reservation> {
         self.reservations.get(&alias)
     }

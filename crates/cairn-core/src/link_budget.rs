@@ -68,12 +68,19 @@ impl LinkBudget {
         self.measured_rate.unwrap_or(self.published_rate * self.air_time_share)
     }
 
+    /// Returns the payload bytes per millisecond that all the air time would carry.
+    pub fn get_published_rate(&self) -> f64 {
+        self.published_rate
+    }
+
     pub fn set_air_time_share(&mut self, share: f64) {
         (self.air_time_share, self.measured_rate, self.busy_period) = (share, None, None);
     }
 
     pub fn get_remaining_bytes(&self, now: Timestamp) -> u64 {
-        self.end_at.map_or(u64::MAX, |end_at| ((end_at - now - END_MARGIN_MS) as f64 * self.get_rate()) as u64)
+        // A robot raises the share of a half-duplex direction that has something to send.
+        let rate = self.get_rate() / self.air_time_share * self.air_time_share.max(0.95);
+        self.end_at.map_or(u64::MAX, |end_at| ((end_at - now - END_MARGIN_MS) as f64 * rate) as u64)
     }
 
     /// Returns what the contact can carry after the transfers that the driver has polled.

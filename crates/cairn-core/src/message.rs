@@ -97,6 +97,9 @@ pub struct Hello {
 pub struct Offer {
     #[prost(message, repeated, tag = "1")]
     pub entries: Vec<OfferEntry>,
+    /// The score of the first entry, by which a robot divides a half-duplex link.
+    #[prost(float, tag = "2")]
+    pub top_score: f32,
 }
 
 #[derive(Clone, Copy, PartialEq, prost::Message)]

@@ -66,6 +66,51 @@ pub struct Demand {
     /// A [`Forecast`], decoded only when a plan needs it.
     #[prost(bytes = "bytes", tag = "3")]
     pub forecast: Bytes,
+    #[prost(message, optional, tag = "4")]
+    pub position: Option<Position>,
+    /// The indexes of the areas that it last worked in, oldest first.
+    #[prost(uint32, repeated, tag = "5")]
+    pub visited_areas: Vec<u32>,
+    /// A full robot has no use for deliveries that score no higher than what it evicts.
+    #[prost(float, tag = "6")]
+    pub min_score: f32,
+}
+
+impl Demand {
+    pub fn decode_forecast(&self) -> Forecast {
+        prost::Message::decode(self.forecast.clone()).unwrap_or_default()
+    }
+}
+
+/// What the fleet does in the areas near one robot. The subject is the robot's lowest stream id.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Activity {
+    #[prost(message, repeated, tag = "1")]
+    pub areas: Vec<AreaActivity>,
+}
+
+impl Activity {
+    pub fn find_area(&self, index: u32) -> Option<&AreaActivity> {
+        self.areas.iter().find(|area| area.index == index)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct AreaActivity {
+    #[prost(uint32, tag = "1")]
+    pub index: u32,
+    /// Recent visits by any robot.
+    #[prost(uint32, tag = "2")]
+    pub visit_count: u32,
+    /// Those among them that followed a visit to the area that this robot visited last.
+    #[prost(uint32, tag = "3")]
+    pub transition_count: u32,
+    /// The summed weight of the other robots' forecasts.
+    #[prost(float, tag = "4")]
+    pub demand: f32,
+    /// The value of everything that the station holds of the area.
+    #[prost(float, optional, tag = "5")]
+    pub value: Option<f32>,
 }
 
 /// The regions that a robot may enter, and what it holds of them.
@@ -79,6 +124,7 @@ pub struct Forecast {
 
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct EncodedTarget {
+    /// The chance of the entry, scaled down for a region of much value: recall counts the share of it on board.
     #[prost(float, tag = "1")]
     pub probability: f32,
     /// Expected time from [`Demand::issued_at`] to the entry.
@@ -86,6 +132,9 @@ pub struct EncodedTarget {
     pub delay_s: u32,
     #[prost(message, repeated, tag = "3")]
     pub tiles: Vec<EncodedTile>,
+    /// The index of the named area, if the target is one.
+    #[prost(uint32, optional, tag = "4")]
+    pub area: Option<u32>,
 }
 
 /// The best level held of one kind in each cell of `cells`, in order of offset.

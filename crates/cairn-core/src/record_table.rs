@@ -79,6 +79,10 @@ impl RecordTable {
         self.iter_subjects(kind, 0..=u64::MAX)
     }
 
+    pub fn find_activity(&self, robot: NodeId) -> Option<&Record> {
+        self.iter_subjects(RecordKind::ACTIVITY, get_robot_subjects(robot)).max_by_key(|record| record.version)
+    }
+
     pub fn insert(&mut self, heard: HeardRecord) {
         let key = heard.record.key;
         if key.kind == RecordKind::RECEIPT {

@@ -130,6 +130,11 @@ impl SendQueue {
         self.waiting_bytes
     }
 
+    /// Returns whether the best waiting transfer, or an outstanding one, is of `class`.
+    pub fn has_class(&self, class: TransferClass) -> bool {
+        self.waiting.peek().into_iter().chain(self.iter_outstanding()).any(|ranked| ranked.transfer.class == class)
+    }
+
     pub fn has_grants(&self) -> bool {
         !self.granted.is_empty()
     }
@@ -258,8 +263,9 @@ impl SendQueue {
                 OfferEntry::new(transfer.item.alias, transfer.item.size_bytes, &transfer.range, transfer.class)
             })
             .collect();
+        let top_score = batch[0].transfer.score;
         self.offered.push_back(batch);
-        Some(Offer { entries })
+        Some(Offer { entries, top_score })
     }
 
     /// Applies the reply to the oldest offer, and returns the transfers whose bytes the receiver already holds.

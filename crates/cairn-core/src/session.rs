@@ -6,15 +6,16 @@ use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Timestamp;
-use crate::alias::{AliasSet, StreamId};
+use crate::alias::{Alias, AliasSet, StreamId};
 use crate::config::{Defect, NodeConfig};
 use crate::driver::{Action, TransferClass};
 use crate::fleet::{NodeId, Role};
 use crate::grid::Tile;
 use crate::link_budget::LinkBudget;
 use crate::message::{Hello, Message, Offer, OfferEntry, ProtocolError};
+use crate::planner::index::TileIndex;
 use crate::record::RecordKey;
-use crate::record_body::Demand;
+use crate::record_body::{Demand, Forecast};
 use crate::send_queue::{MAX_OFFER_ENTRY_COUNT, MAX_OUTSTANDING_OFFER_COUNT, SendQueue};
 use crate::timer::Timer;
 
@@ -39,6 +40,11 @@ pub struct Session {
     /// Whether the driver waits for `TransfersReady`.
     pub is_driver_waiting: bool,
     pub has_sent_payload: bool,
+    /// The last transfer polled, until the peer acknowledges it.
+    pub unacknowledged: Option<Alias>,
+    /// The top score of the peer's latest offer.
+    pub offered_score: f32,
+    pub first_download_at: Option<Timestamp>,
 
     /// The peer's offers that wait for an eviction to become durable.
     pub pending_offers: VecDeque<Offer>,
@@ -62,7 +68,10 @@ pub struct Session {
 
     /// A robot peer's latest demand, and when it arrived.
     pub demand: Option<(Demand, Timestamp)>,
+    pub forecast: Forecast,
     pub demanded_tiles: FxHashSet<Tile>,
+    /// Items in `demanded_tiles` that are newer than the plan, and when the first of them arrived.
+    pub arrivals: Option<(Timestamp, TileIndex)>,
     /// When an input of the plan first changed after it was made.
     pub plan_outdated_at: Option<Timestamp>,
     pub planned_at: Option<Timestamp>,
@@ -103,6 +112,9 @@ impl Session {
             needs_flush: true,
             is_driver_waiting: true,
             has_sent_payload: false,
+            unacknowledged: None,
+            offered_score: 0.0,
+            first_download_at: None,
             pending_offers: VecDeque::new(),
             pending_acknowledgements: Vec::new(),
             has_granted: false,
@@ -115,6 +127,8 @@ impl Session {
             unloaded: AliasSet::new(),
             unloaded_spare: AliasSet::new(),
             demand: None,
+            forecast: Forecast::default(),
+            arrivals: None,
             demanded_tiles: FxHashSet::default(),
             plan_outdated_at: None,
             planned_at: None,
@@ -220,7 +234,7 @@ impl Session {
     pub fn flush(&mut self, now: Timestamp, actions: &mut Vec<Action>) -> u64 {
         if !self.pending_acknowledgements.is_empty() {
             let entries = std::mem::take(&mut self.pending_acknowledgements);
-            self.send_urgent(Message::Acknowledge(Offer { entries }));
+            self.send_urgent(Message::Acknowledge(Offer { entries, top_score: 0.0 }));
         }
         let (peer, mut sent_bytes) = (self.peer, 0);
         let mut send_message = |bytes: Bytes| {

@@ -1,22 +1,44 @@
-//! Planner parameters and switches. None of them affects custody.
+//! Planner parameters and switches. None of them affects custody. journal/planner.md has what each gains.
 
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// How many of its nearest areas a robot considers.
+    /// How many areas a robot's forecast names besides its intents.
     pub predicted_area_count: usize,
     /// The chance that a declared intent ends in an entry.
     pub intent_probability: f32,
-    /// The demand for ground outside every named area, relative to ground inside one.
-    pub background_demand: f32,
-    /// The size of the archive term, in units of the smallest kind weight.
-    pub archive_weight: f32,
+    /// The least share of their probability that predicted areas keep while an intent is declared.
+    pub undeclared_share: f32,
+    /// An area's prior falls by a factor of e over this multiple of the distance to the eighth nearest area.
+    pub distance_scale: f64,
+    /// The share of the prediction that follows the heading of a robot that travels straight.
+    pub heading_confidence: f64,
+    /// Whether the prediction uses the area that the robot is in, and those that it has just visited.
+    pub use_visits: bool,
+    /// How much each recent visit by any robot adds to an area's prior.
+    pub popularity_weight: f64,
+    /// How much each observed move from the robot's last area adds to an area's prior.
+    pub transition_weight: f64,
+    /// Value counts half in an area that has as much of it as this many cells can hold.
+    pub typical_cell_count: f32,
     /// A delivery this long before the entry counts half, because later passes could make it too.
     pub urgency_s: f32,
     /// The error of an expected entry time, as a share of the time until then.
     pub arrival_spread: f32,
+
+    /// The demand for ground outside every named area, relative to ground inside one.
+    pub background_demand: f32,
+    /// How much the other robots' demand for an area raises the score of uploads from it.
+    pub upload_demand_weight: f32,
+    /// The size of the archive term, in units of the smallest kind weight.
+    pub archive_weight: f32,
+    /// Whether spare air time repeats valuable uploads on a satellite that reaches a station sooner.
+    pub use_second_copies: bool,
+    /// Whether spare air time hands a satellite what the robot's neighbours may need.
+    pub use_reseeding: bool,
+
     /// How many cycles ahead a station stages for a satellite's passes.
     pub staging_horizon_cycles: f32,
     /// Staging ignores targets of lower weight.
@@ -29,13 +51,32 @@ pub struct Tuning {
     pub use_tail_ranges: bool,
     /// Whether staging counts what other satellites are booked to deliver.
     pub use_bookings: bool,
+    /// Whether items that arrive during a pass can leave in it.
+    pub use_replanning: bool,
     /// The least time between two plans of a busy link to a satellite.
     pub staging_replan_s: u32,
-    /// The least time between two plans of a busy link to a robot.
-    pub delivery_replan_s: u32,
-    /// Bounds of the uploads' share of a half-duplex link.
+    /// Whether the station uplink that staging leaves idle carries stock for later passes.
+    pub use_stocking: bool,
+    /// Stock treats all targets above this weight alike.
+    pub max_stock_weight: f32,
+    /// About how many satellites a robot meets while it approaches an area. Higher values spread the stock wider.
+    pub stock_diversity: f32,
+    /// How often a station ranks its stock.
+    pub stock_period_s: u32,
+    /// Whether eviction uses the full score, and not each item's own value per byte.
+    pub use_scored_eviction: bool,
+
+    /// Bounds of the uploads' share of a half-duplex link at any moment.
     pub min_upload_share: f64,
     pub max_upload_share: f64,
+    /// On half-duplex links, the share of its uploads that a robot may postpone for downloads.
+    pub download_allowance: f64,
+    /// The score, in smallest kind weights per megabyte, that a download needs once the allowance is used up.
+    pub download_threshold: f64,
+    /// That threshold falls by a factor of e for each this much air time that is left of the allowance.
+    pub download_credit_s: f64,
+    /// The share of a half-duplex pass that staging expects downloads to get.
+    pub half_duplex_staging_share: f64,
 }
 
 impl Default for Tuning {
@@ -43,19 +84,38 @@ impl Default for Tuning {
         Self {
             predicted_area_count: 16,
             intent_probability: 0.9,
-            background_demand: 0.01,
-            archive_weight: 0.02,
+            undeclared_share: 0.1,
+            distance_scale: 0.5,
+            heading_confidence: 0.9,
+            use_visits: true,
+            popularity_weight: 1.0,
+            transition_weight: 0.0,
+            typical_cell_count: 20.0,
             urgency_s: 3600.0,
             arrival_spread: 0.25,
+            background_demand: 0.01,
+            upload_demand_weight: 20.0,
+            archive_weight: 0.02,
+            use_second_copies: false,
+            use_reseeding: true,
             staging_horizon_cycles: 1.0,
-            min_staging_weight: 0.005,
+            min_staging_weight: 0.0005,
             carried_cost: 0.3,
             use_tail_ranges: false,
             use_bookings: true,
-            staging_replan_s: 150,
-            delivery_replan_s: 20,
-            min_upload_share: 0.1,
-            max_upload_share: 0.85,
+            use_replanning: true,
+            staging_replan_s: 240,
+            use_stocking: true,
+            max_stock_weight: 0.01,
+            stock_diversity: 16.0,
+            stock_period_s: 7200,
+            use_scored_eviction: true,
+            min_upload_share: 0.05,
+            max_upload_share: 0.98,
+            download_allowance: 0.09,
+            download_threshold: 0.3,
+            download_credit_s: 400.0,
+            half_duplex_staging_share: 0.5,
         }
     }
 }

@@ -75,6 +75,9 @@ impl Node {
 
     pub(super) fn receive_hello(&mut self, session: &mut Session, hello: Hello) {
         session.hello = hello;
+        if self.role == Role::Robot {
+            self.plan_spare_copies(session);
+        }
         if self.role == Role::Satellite && session.peer_role == Role::Satellite {
             let get_delay_s = |hello: Hello| hello.station_delay_s.unwrap_or(u32::MAX);
             if !session.is_nearer_ground && get_delay_s(hello) <= get_delay_s(self.build_hello()) {

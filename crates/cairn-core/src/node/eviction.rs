@@ -14,11 +14,11 @@ use crate::driver::TransferClass;
 use crate::fleet::Role;
 use crate::grid::{CellMask, Tile};
 use crate::item::Item;
-use crate::planner::demand::iter_weights;
+use crate::planner::demand::{compute_weight, iter_weights};
 use crate::planner::score::{compute_archive_term, compute_baseline_score, to_score};
 use crate::planner::selection::Selection;
 use crate::record::RecordKind;
-use crate::record_body::{Demand, Forecast};
+use crate::record_body::{Activity, Demand};
 use crate::storage::{StorageClass, get_footprint_bytes};
 use crate::timer::{Timer, has_elapsed};
 
@@ -26,11 +26,11 @@ const PIN_MS: i64 = 120_000;
 /// A partial payload written this recently may get further ranges, so only custody displaces it.
 const PARTIAL_IDLE_MS: i64 = 60_000;
 /// Each eviction ranks the whole cache, so it frees this fraction of the capacity beyond what is needed.
-const BATCH_DIVISOR: u64 = 32;
+const BATCH_DIVISOR: u64 = 16;
 /// A satellite evicts ahead of need while less than this fraction of its capacity is free.
 const HEADROOM_DIVISOR: u64 = 48;
 /// The weight of ground that no forecast names.
-const UNFORECAST_WEIGHT: f32 = 0.002;
+const UNFORECAST_WEIGHT: f32 = 0.0001;
 
 /// Eviction takes lower tiers first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,6 +53,8 @@ pub struct EvictionState {
     rotation_timer: Timer,
     /// The value of `payload_bytes_received` from which the headroom may be restored again.
     next_headroom_check_bytes: u64,
+    /// The time of the last ranking, and the score up to which one batch evicts.
+    marginal_score: Option<(Timestamp, f32)>,
     /// Set while nothing has become evictable since a ranking: when it was, for which class, and what it could free.
     exhaustion: Option<(Timestamp, StorageClass, u64)>,
 }
@@ -151,6 +153,18 @@ impl Node {
         self.evict_victims(victims, shortfall_bytes);
     }
 
+    /// Returns the score that a delivery must exceed to be worth what it would evict. It is zero while an intent is declared.
+    pub(super) fn get_admission_score(&self) -> f32 {
+        if self.holdings.get_free_bytes() > 2 * self.holdings.capacity_bytes / BATCH_DIVISOR
+            || !self.list_intents().is_empty()
+        {
+            return 0.0;
+        }
+        let is_current =
+            |(ranked_at, _): &(Timestamp, f32)| !has_elapsed(self.now, *ranked_at, 2 * self.get_cycle_ms());
+        self.eviction.marginal_score.filter(is_current).map_or(0.0, |(_, score)| score)
+    }
+
     fn evict_victims(&mut self, mut victims: Vec<Arc<Item>>, shortfall_bytes: u64) {
         let (batch_bytes, mut freed_bytes) = (self.holdings.capacity_bytes / BATCH_DIVISOR, 0);
         let is_needed = |item: &&Arc<Item>| {
@@ -201,7 +215,7 @@ impl Node {
         } else {
             self.holdings.held.difference(&self.holdings.custody)
         };
-        let is_utility = self.config.policy == Policy::Utility;
+        let is_utility = self.config.policy == Policy::Utility && self.config.tuning.use_scored_eviction;
         let gains = if is_utility && !cache.is_empty() {
             self.compute_retention_gains(self.index.list_tiles())
         } else {
@@ -244,6 +258,13 @@ impl Node {
         // If relayed items displaced each other, the first ones of every load would never arrive.
         ranked.retain(|((tier, ..), _)| class == StorageClass::Custody || *tier < Tier::Relayed);
         ranked.sort_by_key(|(rank, _)| *rank);
+        let mut batch_bytes = self.holdings.capacity_bytes / BATCH_DIVISOR;
+        let marginal = ranked.iter().find(|(_, item)| {
+            batch_bytes = batch_bytes.saturating_sub(item.size_bytes.into());
+            batch_bytes == 0
+        });
+        self.eviction.marginal_score =
+            marginal.filter(|_| is_utility).map(|((_, score_bits, _), _)| (self.now, f32::from_bits(*score_bits)));
         ranked.into_iter().map(|(_, item)| item.clone()).collect()
     }
 
@@ -252,17 +273,15 @@ impl Node {
         let mut weights: BTreeMap<Tile, Vec<(CellMask, f32)>> = BTreeMap::new();
         if self.role == Role::Robot {
             for target in self.list_targets() {
+                let weight = compute_weight(&self.config.tuning, target.probability, target.delay_s, 0.0);
                 target
-                    .region
-                    .tiles
-                    .iter()
-                    .for_each(|(tile, mask)| weights.entry(*tile).or_default().push((*mask, target.probability)));
+                    .iter_tiles(&self.config.fleet)
+                    .for_each(|(tile, mask)| weights.entry(*tile).or_default().push((*mask, weight)));
             }
             return weights;
         }
         for record in self.records.iter_kind(RecordKind::DEMAND) {
-            let forecast =
-                Demand::decode(record.body()).and_then(|demand| Forecast::decode(demand.forecast)).unwrap_or_default();
+            let forecast = Demand::decode(record.body()).unwrap_or_default().decode_forecast();
             iter_weights(&forecast, &self.config.tuning, 0.0)
                 .for_each(|(tile, mask, weight)| weights.entry(tile).or_default().push((mask, weight)));
         }
@@ -277,16 +296,21 @@ impl Node {
             let mut selection = Selection::new(&self.config, self.now);
             let receiver = selection.add_receiver(u64::MAX);
             match self.role {
-                Role::Robot => {
-                    self.add_prior_demand(&mut selection, receiver, tile, first.item.position, UNFORECAST_WEIGHT)
-                }
+                Role::Robot => self.add_prior_demand(
+                    &mut selection,
+                    receiver,
+                    tile,
+                    first.item.position,
+                    UNFORECAST_WEIGHT,
+                    &Activity::default(),
+                ),
                 _ => selection.add_demand(receiver, tile, &CellMask::FULL, UNFORECAST_WEIGHT),
             }
             for (mask, weight) in demand.get(&tile).into_iter().flatten() {
                 selection.add_demand(receiver, tile, mask, *weight);
             }
             selection.add_indexed_candidates(&self.index, |_| false);
-            selection.for_each(|selected| *gains.entry(selected.item.alias).or_default() += selected.gain);
+            selection.for_each(|selected| *gains.entry(selected.alias).or_default() += selected.gain);
         }
         gains
     }

@@ -278,6 +278,7 @@ impl Node {
     /// Adds the leases of `robot`, and receipts for the streams that it may still have in custody.
     fn add_robot_records(&mut self, robot: NodeId, demand: Option<&Demand>, entries: &mut Vec<RecordVersion>) {
         entries.extend(self.records.iter_subjects(RecordKind::LEASE, get_robot_subjects(robot)).map(to_version));
+        entries.extend(self.records.find_activity(robot).map(to_version));
         // A record from a clock that ran ahead hides its successors until the robot hears it and republishes above it.
         let own = [RecordKind::DEMAND, RecordKind::HEALTH].map(|kind| self.records.get_singleton(kind, robot));
         let is_postdated = |entry: &RecordVersion| entry.version as Timestamp > self.now + self.get_cycle_ms() / 2;
@@ -346,7 +347,7 @@ impl Node {
     pub(super) fn remove_expired_records(&mut self) {
         let lifetime_ms = RECENT_CYCLES * self.get_cycle_ms();
         let expired = self.list_versions(|heard| match heard.record.key.kind {
-            RecordKind::DEMAND => {
+            RecordKind::DEMAND | RecordKind::ACTIVITY => {
                 self.role == Role::Satellite && has_elapsed(self.now, heard.heard_at, 8 * lifetime_ms)
             }
             RecordKind::RECEIPT if self.role != Role::Station => {

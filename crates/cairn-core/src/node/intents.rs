@@ -13,7 +13,7 @@ use crate::fleet::Role;
 use crate::grid::Position;
 use crate::message::Message;
 use crate::planner::demand::{Target, build_forecast, compute_weight};
-use crate::planner::prediction::predict_targets;
+use crate::planner::prediction::Predictor;
 use crate::record::RecordKind;
 use crate::record_body::Demand;
 use crate::session::Session;
@@ -25,13 +25,7 @@ const FORECAST_BUDGET_BYTES: f64 = 32_768.0;
 #[derive(Default)]
 pub struct Intents {
     pub by_name: BTreeMap<String, Intent>,
-    pub position: Option<(Timestamp, Position)>,
-}
-
-impl Intents {
-    pub fn record_position(&mut self, time: Timestamp, position: Position) {
-        self.position = Some((time, position));
-    }
+    pub predictor: Predictor,
 }
 
 impl Node {
@@ -68,7 +62,7 @@ impl Node {
     }
 
     pub(super) fn report_position(&mut self, request: RequestId, position: Position) {
-        self.intents.record_position(self.now, position);
+        self.intents.predictor.record_position(&self.config.fleet, self.now, position);
         self.persistence.write_for_request(request, [EntryKey::Position]);
     }
 
@@ -87,17 +81,34 @@ impl Node {
 
     /// Returns the regions that this robot may enter, weightiest first.
     pub(super) fn list_targets(&self) -> Vec<Target> {
-        let tuning = &self.config.tuning;
+        let (tuning, fleet) = (&self.config.tuning, &self.config.fleet);
         let to_target = |intent: Intent| Target {
-            region: intent.region,
+            area: fleet.find_area(&intent.region),
+            region: Some(intent.region),
             probability: tuning.intent_probability,
             delay_s: intent.expected_at.saturating_sub(self.now).clamp(0, 86_400_000) as f32 / 1000.0,
         };
         let mut targets: Vec<_> = self.list_intents().into_iter().map(to_target).collect();
-        if let (Policy::Utility, Some((_, position))) = (self.config.policy, self.intents.position) {
-            let share = if targets.is_empty() { 1.0 } else { 0.3 };
-            let predicted = predict_targets(&self.config, position).into_iter();
-            targets.extend(predicted.map(|target| Target { probability: target.probability * share, ..target }));
+        if self.config.policy == Policy::Utility {
+            let activity = self.read_activity();
+            let mut predicted = self.intents.predictor.predict_targets(&self.config, &activity, self.now);
+            // The better an intent agrees with the prediction, the less likely any other area is.
+            let is_declared = |target: &mut Target| {
+                target.area.is_some() && targets.iter().any(|declared| declared.area == target.area)
+            };
+            let agreement: f32 = predicted.extract_if(.., is_declared).map(|target| target.probability).sum();
+            let share =
+                if targets.is_empty() { 1.0 } else { (0.7 / (1.0 + 20.0 * agreement)).max(tuning.undeclared_share) };
+            targets.extend(
+                predicted.into_iter().map(|target| Target { probability: target.probability * share, ..target }),
+            );
+            // Recall is a share, so a unit of value counts for less in a region that has much of it.
+            let typical_value =
+                tuning.typical_cell_count * fleet.model.kinds.iter().map(|kind| kind.weight as f32).sum::<f32>();
+            for target in &mut targets {
+                let value = target.area.and_then(|index| activity.find_area(index)?.value).unwrap_or(typical_value);
+                target.probability /= 1.0 + (value / typical_value).max(0.0);
+            }
         }
         let get_weight = |target: &Target| compute_weight(tuning, target.probability, target.delay_s, 0.0);
         targets.sort_by(|left, right| get_weight(right).total_cmp(&get_weight(left)));
@@ -106,9 +117,13 @@ impl Node {
 
     pub(super) fn send_demand(&mut self, session: &mut Session) {
         let targets = if self.config.policy == Policy::ArchiveOnly { Vec::new() } else { self.list_targets() };
-        let budget_bytes = (session.budget.get_rate() * FORECAST_BUDGET_MS).min(FORECAST_BUDGET_BYTES) as usize;
+        let budget_bytes =
+            (session.budget.get_published_rate() * FORECAST_BUDGET_MS).min(FORECAST_BUDGET_BYTES) as usize;
         let demand = Demand {
             issued_at: self.now,
+            min_score: self.get_admission_score(),
+            position: self.intents.predictor.track.latest.map(|(_, position)| position),
+            visited_areas: self.intents.predictor.visits.iter().map(|(area, _)| *area).collect(),
             open_streams: self.list_open_streams(),
             forecast: build_forecast(&targets, &self.index, &self.config.fleet, budget_bytes, self.now)
                 .encode_to_vec()

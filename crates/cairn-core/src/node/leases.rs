@@ -22,6 +22,8 @@ pub struct Lease {
     pub holder: NodeId,
     pub granted_at: Timestamp,
     pub expires_at: Timestamp,
+    /// When the holder planned to meet a station. Not persisted.
+    pub delivered_at: Timestamp,
     /// Those still unsaved.
     pub aliases: AliasSet,
 }
@@ -47,6 +49,7 @@ impl Lease {
             holder: NodeId(stored.holder as u16),
             granted_at,
             expires_at,
+            delivered_at: granted_at,
             aliases: stored.aliases.to_set().unwrap_or_default(),
         }
     }
@@ -93,15 +96,24 @@ impl Node {
         self.leases.handed_chunks.remove(&alias);
         let lease_id = *session.lease_id.get_or_insert_with(|| self.generate_nonce());
         let duration_ms = i64::from(session.hello.lease_s) * 1000 + self.get_cycle_ms() / 2;
-        self.extend_lease(lease_id, session.peer, duration_ms).insert(alias);
+        let lease = self.extend_lease(lease_id, session.peer, duration_ms);
+        lease.delivered_at = session.opened_at + i64::from(session.hello.station_delay_s.unwrap_or(0)) * 1000;
+        lease.aliases.insert(alias);
+        self.air_time.uploaded_bytes += u64::from(whole.end);
     }
 
-    fn extend_lease(&mut self, lease_id: u64, holder: NodeId, duration_ms: i64) -> &mut AliasSet {
+    fn extend_lease(&mut self, lease_id: u64, holder: NodeId, duration_ms: i64) -> &mut Lease {
         self.persistence.write_entry_later(EntryKey::Lease(lease_id));
-        let new_lease = Lease { holder, granted_at: self.now, expires_at: self.now, aliases: AliasSet::new() };
+        let new_lease = Lease {
+            holder,
+            granted_at: self.now,
+            expires_at: self.now,
+            delivered_at: self.now,
+            aliases: AliasSet::new(),
+        };
         let lease = self.leases.by_id.entry(lease_id).or_insert(new_lease);
         lease.expires_at = self.now + duration_ms;
-        &mut lease.aliases
+        lease
     }
 
     /// Moves what `holder` still carries into one new lease.
@@ -124,7 +136,9 @@ impl Node {
         self.sessions
             .values_mut()
             .for_each(|session| session.queue.remove_unoffered(|transfer| renewed.contains(transfer.item.alias)));
-        self.leases.by_id.insert(lease_id, Lease { holder, granted_at, expires_at, aliases: renewed });
+        self.leases
+            .by_id
+            .insert(lease_id, Lease { holder, granted_at, expires_at, delivered_at: self.now, aliases: renewed });
         self.persistence.write_entry_later(EntryKey::Lease(lease_id));
     }
 
@@ -166,7 +180,7 @@ impl Node {
         if !returned.is_empty() {
             // The remaining station probably repairs the loss, so wait for its receipts before sending again.
             let lease_id = self.generate_nonce();
-            self.extend_lease(lease_id, self.config.id, cycle_ms / 2).insert_all(returned);
+            self.extend_lease(lease_id, self.config.id, cycle_ms / 2).aliases.insert_all(returned);
         }
     }
 }

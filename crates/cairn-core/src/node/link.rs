@@ -86,10 +86,12 @@ impl Node {
             Role::Satellite => self.refresh_satellite_pass(session),
             Role::Station => {}
         }
-        let tuning = &self.config.tuning;
-        let period_s =
-            if session.peer_role == Role::Robot { tuning.delivery_replan_s } else { tuning.staging_replan_s };
-        let period_ms = if session.has_sent_payload { i64::from(period_s) * 1000 } else { IDLE_REPLAN_MS };
+        self.deliver_arrivals(session);
+        let period_ms = if session.has_sent_payload {
+            i64::from(self.config.tuning.staging_replan_s) * 1000
+        } else {
+            IDLE_REPLAN_MS
+        };
         if session.plan_outdated_at.is_some()
             && session.planned_at.is_some_and(|time| has_elapsed(self.now, time, period_ms))
         {
@@ -137,6 +139,7 @@ impl Node {
             Message::Hello(hello) => self.receive_hello(session, hello),
             Message::Offer(offer) => {
                 offer.entries.iter().try_for_each(OfferEntry::validate)?;
+                session.offered_score = offer.top_score;
                 session.pending_offers.push_back(offer);
                 session.check_limits()?;
                 self.answer_offers(session);
@@ -153,6 +156,7 @@ impl Node {
             Message::Acknowledge(acknowledged) => {
                 for entry in acknowledged.entries {
                     entry.validate()?;
+                    session.unacknowledged.take_if(|alias| *alias == entry.alias());
                     self.record_handover(session, entry.alias(), &entry.range());
                 }
             }
@@ -227,6 +231,7 @@ impl Node {
                 link_bytes += get_link_bytes(transfer.range.end - transfer.range.start);
                 payload_bytes += transfer.range.len() as u64;
                 node.record_peer_copy(session, &transfer);
+                session.unacknowledged = Some(transfer.item.alias);
                 transfers.push(transfer);
             }
             session.budget.record_poll(now, unsent_bytes, link_bytes, session.queue.has_grants());

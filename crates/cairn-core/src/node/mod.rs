@@ -1,5 +1,7 @@
 //! The state machine's entry points. Each submodule implements one of its concerns.
 
+mod activity;
+mod air_time;
 mod carrier;
 mod custody;
 mod delivery;
@@ -15,6 +17,7 @@ mod reception;
 mod relay;
 mod replication;
 mod staging;
+mod stocking;
 mod upload;
 mod views;
 
@@ -28,7 +31,7 @@ use crate::fleet::{Fleet, NodeId, Role};
 use crate::holdings::Holdings;
 use crate::planner::bookings::Bookings;
 use crate::planner::flood::FloodOrder;
-use crate::planner::index::{Candidate, TileIndex};
+use crate::planner::index::TileIndex;
 use crate::record_table::RecordTable;
 use crate::session::Session;
 use crate::status::Counters;
@@ -54,6 +57,8 @@ pub struct Node {
     /// Counts changes to `records`.
     record_generation: u64,
     bookings: Bookings,
+    air_time: air_time::AirTime,
+    stock: stocking::Stock,
     carrier: carrier::Carrier,
     custody: custody::CustodyTracker,
     eviction: eviction::EvictionState,
@@ -67,6 +72,8 @@ pub struct Node {
     last_contact_at: Option<Timestamp>,
     maintenance_timer: Timer,
     health_timer: Timer,
+    reported_backlog_count: u64,
+    activity_timer: Timer,
 }
 
 impl Node {
@@ -86,6 +93,8 @@ impl Node {
             records: RecordTable::default(),
             record_generation: 0,
             bookings: Bookings::default(),
+            air_time: Default::default(),
+            stock: Default::default(),
             carrier: Default::default(),
             custody: Default::default(),
             eviction: Default::default(),
@@ -99,6 +108,8 @@ impl Node {
             last_contact_at: None,
             maintenance_timer: Timer::started_at(now),
             health_timer: Timer::default(),
+            reported_backlog_count: 0,
+            activity_timer: Timer::started_at(now),
             config,
         };
         node.restore_state(restored);
@@ -153,6 +164,7 @@ impl Node {
         }
         if self.role == Role::Station {
             self.issue_receipts();
+            self.publish_activity();
         }
         if self.role == Role::Satellite {
             self.restore_headroom();
@@ -177,8 +189,7 @@ impl Node {
     fn change_fleet(&mut self, fleet: Arc<Fleet>) {
         let previous = std::mem::replace(&mut self.config.fleet, fleet.clone());
         if previous.model != fleet.model || previous.retractions != fleet.retractions {
-            self.index
-                .retain(|candidate| Candidate::new(&candidate.item, &fleet).map(|new| *candidate = new).is_some());
+            self.index = self.index.rebuild(&fleet);
         }
         let revoked: Vec<_> = self.sessions.keys().copied().filter(|peer| fleet.get_role(*peer).is_none()).collect();
         for peer in revoked {

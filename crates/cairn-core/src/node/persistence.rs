@@ -169,7 +169,7 @@ impl Node {
             }
             EntryKey::Lease(lease_id) => self.leases.by_id.get(lease_id)?.to_stored().encode_to_vec(),
             EntryKey::Position => {
-                let (reported_at, position) = self.intents.position?;
+                let (reported_at, position) = self.intents.predictor.track.latest?;
                 StoredPosition { reported_at, position }.encode_to_vec()
             }
             EntryKey::LostId(alias) => self.custody.lost_id_prefixes.get(alias)?.to_be_bytes().to_vec(),
@@ -199,8 +199,8 @@ impl Node {
             }
             (b'p', _) => {
                 let stored = StoredPosition::decode(value).ok()?;
-                if self.intents.position.is_none_or(|(time, _)| time <= stored.reported_at) {
-                    self.intents.record_position(stored.reported_at, stored.position);
+                if self.intents.predictor.track.latest.is_none_or(|(time, _)| time <= stored.reported_at) {
+                    self.intents.predictor.record_position(&self.config.fleet, stored.reported_at, stored.position);
                 }
             }
             (b'y', alias) => {
@@ -226,7 +226,9 @@ impl Node {
         let mut captures: Vec<_> =
             restored.items.iter().filter(|item| item.alias.stream.source() == self.config.id).collect();
         captures.sort_by_key(|item| item.effective_at);
-        captures.into_iter().for_each(|item| self.intents.record_position(item.effective_at, item.position));
+        captures.into_iter().for_each(|item| {
+            self.intents.predictor.record_position(&self.config.fleet, item.effective_at, item.position)
+        });
         for item in restored.items {
             self.index.insert(&item, &self.config.fleet);
             self.holdings.items.insert(item.alias, item);
@@ -235,7 +237,10 @@ impl Node {
             self.restore_entry(&key, value);
         }
         match self.role {
-            Role::Robot => {}
+            Role::Robot => {
+                let unsent = self.holdings.custody.difference(&self.leases.collect_aliases(|_| true));
+                self.holdings.iter_items(&unsent).for_each(|item| self.air_time.add_capture(item.size_bytes));
+            }
             Role::Satellite => self.carrier.undelivered = self.holdings.custody.intersection(&self.holdings.held),
             Role::Station => {
                 self.holdings.custody.remove_all(&self.holdings.held);

@@ -165,18 +165,21 @@ impl Node {
         let streams = std::mem::take(&mut self.receipts.outdated_streams);
         // Every station sends every receipt to every other, so the period grows with that traffic.
         let station_count = self.config.fleet.iter_role(Role::Station).count();
-        self.receipts.signing_period_ms =
-            ((streams.len() * station_count.pow(2)) as i64 * 40).min(MAX_SIGNING_PERIOD_MS);
+        let mut signed_bytes = 0;
         for stream in streams {
+            self.holdings.held.compact_stream(stream);
             if let Some(sequences) = self.holdings.held.get_stream(stream).cloned() {
-                self.publish_receipt(stream, &sequences);
+                signed_bytes += self.publish_receipt(stream, &sequences);
             }
         }
+        self.receipts.signing_period_ms = ((signed_bytes * station_count.pow(2)) as i64 / 2).min(MAX_SIGNING_PERIOD_MS);
     }
 
-    pub(super) fn publish_receipt(&mut self, stream: StreamId, sequences: &RoaringBitmap) {
+    /// Returns the size of the signed record.
+    pub(super) fn publish_receipt(&mut self, stream: StreamId, sequences: &RoaringBitmap) -> usize {
         let incarnation = *self.receipts.incarnations.valid.last().expect("a station starts with an incarnation");
         let receipt = Receipt { incarnation, sequences: EncodedStream::new(stream, sequences) };
-        self.publish_record(RecordKind::RECEIPT, stream.0, &receipt.encode_to_vec());
+        self.publish_record(RecordKind::RECEIPT, stream.0, &receipt.encode_to_vec())
+            .map_or(0, |record| record.as_bytes().len())
     }
 }

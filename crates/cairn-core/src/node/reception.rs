@@ -238,12 +238,18 @@ impl Node {
         for session in self
             .sessions
             .values_mut()
-            .filter(|session| session.plan_outdated_at.is_none() && Some(session.peer) != sender)
+            .filter(|session| Some(session.peer) != sender && self.config.tuning.use_replanning)
         {
-            if iter_tiles(item)
-                .any(|tile| session.peer_role == Role::Satellite || session.demanded_tiles.contains(&tile))
-            {
+            if session.peer_role == Role::Satellite {
                 session.invalidate_plan(self.now);
+            } else if session.peer_role == Role::Robot
+                && iter_tiles(item).any(|tile| session.demanded_tiles.contains(&tile))
+            {
+                session
+                    .arrivals
+                    .get_or_insert_with(|| (self.now, Default::default()))
+                    .1
+                    .insert(item, &self.config.fleet);
             }
         }
     }

@@ -57,7 +57,7 @@ impl Node {
             .budget
             .get_planning_bytes(self.now)
             .saturating_sub(session.queue.compute_bytes_ahead(TransferClass::Delivery));
-        let carried = session.collect_expected_holdings();
+        let mut carried = session.collect_expected_holdings();
         match self.config.policy {
             Policy::Utility | Policy::Cgr => {
                 deliveries.extend(self.stage_for_passes(session, &carried, budget_bytes, eligible_at))
@@ -69,6 +69,19 @@ impl Node {
                 }
             }
             Policy::ArchiveOnly => {}
+        }
+        let idle_bytes = session
+            .budget
+            .get_planning_bytes(self.now)
+            .saturating_sub(session.queue.compute_bytes_ahead(TransferClass::Spare));
+        if self.config.policy == Policy::Utility
+            && self.config.tuning.use_stocking
+            && self.role == Role::Station
+            && idle_bytes > 0
+            && self.list_remote_stations().is_empty()
+        {
+            carried.insert_all(&session.queue.collect_aliases());
+            self.enqueue_stock(session, &carried, idle_bytes, eligible_at);
         }
         if self.role == Role::Station && !deliveries.is_empty() {
             let subject = u64::from(session.peer.0) << 32 | u64::from((session.opened_at / 1000) as u32);
@@ -98,14 +111,25 @@ impl Node {
                 continue;
             }
             let start_at = contact.start_at.max(self.now);
-            let share = if contact.is_half_duplex { 1.0 - tuning.max_upload_share } else { 1.0 };
+            let share = if contact.is_half_duplex { tuning.half_duplex_staging_share } else { 1.0 };
             let receiver = selection.add_receiver(
                 ((contact.end_at - start_at) as f64 * get_payload_rate(contact, satellite) * share) as u64,
             );
             let elapsed_s = start_at.saturating_sub(demand.issued_at).clamp(0, 4 * self.get_cycle_ms()) as f32 / 1000.0;
-            add_robot_demand(&mut selection, receiver, &demand, elapsed_s, |tile, weight| {
-                weight >= tuning.min_staging_weight && !self.index.get_candidates(tile).is_empty()
-            });
+            add_robot_demand(
+                &mut selection,
+                receiver,
+                &demand.decode_forecast(),
+                demand.issued_at,
+                elapsed_s,
+                |tile, weight| {
+                    if weight < tuning.min_staging_weight || self.index.get_candidates(tile).is_empty() {
+                        0.0
+                    } else {
+                        weight
+                    }
+                },
+            );
             let mut booked = FxHashSet::default();
             if tuning.use_bookings {
                 let period = demand.issued_at.saturating_add(1)..=contact.end_at;
@@ -120,7 +144,7 @@ impl Node {
         selection.add_indexed_candidates(&self.index, |alias| carried.contains(alias));
         for selected in selection {
             for receiver in selected.receivers {
-                passes[receiver as usize].selected.insert(selected.item.alias);
+                passes[receiver as usize].selected.insert(selected.alias);
             }
             if selected.needs_transfer {
                 session.queue.push(self.create_transfer(

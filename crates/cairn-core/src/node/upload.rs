@@ -1,6 +1,5 @@
 //! A robot's side of a pass: which observations go up, and in which order.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
@@ -14,11 +13,11 @@ use crate::fleet::Role;
 use crate::grid::{CellMask, Position, Tile};
 use crate::holdings::list_missing_ranges;
 use crate::item::Item;
-use crate::message::Message;
-use crate::planner::index::{Candidate, iter_tiles};
-use crate::planner::prediction::compute_bounds_distance_m;
+use crate::planner::index::TileIndex;
 use crate::planner::score::compute_archive_score;
 use crate::planner::selection::Selection;
+use crate::planner::track::LocalFrame;
+use crate::record_body::Activity;
 use crate::session::Session;
 
 /// On a link that outlasts a pass, the robot repeats its demand and reviews its leases this often.
@@ -39,24 +38,6 @@ impl Node {
             self.send_demand(session);
         }
         self.divide_air_time(session);
-    }
-
-    /// Gives uploads the share of a half-duplex link that the backlog needs, within the configured bounds.
-    fn divide_air_time(&mut self, session: &mut Session) {
-        if !session.budget.is_half_duplex || session.peer_role == Role::Robot {
-            return;
-        }
-        let tuning = &self.config.tuning;
-        let has_backlog = session.queue.compute_bytes_ahead(TransferClass::Delivery) > 0 || !session.is_driver_waiting;
-        let share = match self.config.policy {
-            Policy::ArchiveOnly => 0.98,
-            _ if has_backlog => tuning.max_upload_share,
-            _ => tuning.min_upload_share,
-        };
-        if (share - session.budget.air_time_share).abs() > 0.02 {
-            self.set_air_time_share(session, share);
-            session.send_urgent(Message::AirTime(1.0 - share as f32));
-        }
     }
 
     fn plan_uploads(&mut self, session: &mut Session, eligible_at: Option<Timestamp>) {
@@ -120,24 +101,22 @@ impl Node {
 
     /// Returns what each of `aliases` adds to the fleet's knowledge, for which the rest of this robot's store stands.
     pub(super) fn compute_upload_gains(&self, aliases: &AliasSet) -> FxHashMap<Alias, f32> {
-        let candidates: Vec<_> =
-            self.holdings.iter_items(aliases).filter_map(|item| Candidate::new(item, &self.config.fleet)).collect();
-        let mut tiles = BTreeMap::new();
-        for candidate in &candidates {
-            tiles.extend(iter_tiles(&candidate.item).map(|tile| (tile, candidate.item.position)));
-        }
+        let mut candidates = TileIndex::default();
+        self.holdings.iter_items(aliases).for_each(|item| candidates.insert(item, &self.config.fleet));
         let mut selection = Selection::new(&self.config, self.now);
         let receiver = selection.add_receiver(u64::MAX);
-        for (tile, position) in tiles {
-            self.add_prior_demand(&mut selection, receiver, tile, position, 1.0);
+        let activity = self.read_activity();
+        for tile in candidates.list_tiles() {
+            let position = candidates.get_candidates(tile)[0].item.position;
+            self.add_prior_demand(&mut selection, receiver, tile, position, 1.0, &activity);
         }
         selection.add_held_items(&self.index, |_, alias| !aliases.contains(alias));
-        candidates.iter().for_each(|candidate| selection.add_candidate(candidate));
-        selection.map(|selected| (selected.item.alias, selected.gain)).collect()
+        selection.add_indexed_candidates(&candidates, |_| false);
+        selection.map(|selected| (selected.alias, selected.gain)).collect()
     }
 
-    /// Adds the demand for `tile`, which is near `position`, that needs no forecast: `weight` inside named areas, and
-    /// the background share of it elsewhere.
+    /// Adds the rest of the fleet's demand for `tile`, which is near `position`: `weight` inside named areas, more where
+    /// `activity` says that robots are heading, and the background share elsewhere.
     pub(super) fn add_prior_demand(
         &self,
         selection: &mut Selection,
@@ -145,20 +124,68 @@ impl Node {
         tile: Tile,
         position: Position,
         weight: f32,
+        activity: &Activity,
     ) {
         let fleet = &self.config.fleet;
         let background = if fleet.areas.is_empty() { 1.0 } else { self.config.tuning.background_demand };
         selection.add_demand(receiver, tile, &CellMask::FULL, weight * background);
         let tile_width_m = 50.0 * fleet.model.resolution.edge_length_m();
-        for area in fleet.areas.iter().filter(|area| compute_bounds_distance_m(area, position) <= tile_width_m) {
+        let frame = LocalFrame::new(position);
+        for (index, area) in
+            (0..).zip(&fleet.areas).filter(|(_, area)| frame.compute_bounds_distance_m(area) <= tile_width_m)
+        {
             if let Some(mask) = area.get_region().tiles.get(&tile) {
-                selection.add_demand(receiver, tile, mask, weight);
+                let demand = activity.find_area(index).map_or(0.0, |area| area.demand.max(0.0));
+                selection.add_demand(
+                    receiver,
+                    tile,
+                    mask,
+                    weight * (1.0 + self.config.tuning.upload_demand_weight * demand),
+                );
             }
         }
     }
 
+    /// Fills spare air time to a satellite with the best of what this robot holds of the areas near it: its uploads
+    /// that this satellite brings to a station sooner than their holder, and others' observations for its neighbours.
+    pub(super) fn plan_spare_copies(&self, session: &mut Session) {
+        let tuning = &self.config.tuning;
+        let budget_bytes = session
+            .budget
+            .get_planning_bytes(self.now)
+            .saturating_sub(session.queue.compute_bytes_ahead(TransferClass::Spare));
+        if self.config.policy != Policy::Utility || session.budget.is_half_duplex || budget_bytes == 0 {
+            return;
+        }
+        if let (true, Some(delay_s)) = (tuning.use_second_copies, session.hello.station_delay_s) {
+            let delivered_at = self.now + i64::from(delay_s) * 1000 + 300_000;
+            let slower = self.leases.collect_aliases(|lease| lease.delivered_at > delivered_at);
+            let slower = slower.difference(&self.leases.collect_aliases(|lease| lease.delivered_at <= delivered_at));
+            self.enqueue_uploads(session, &slower, TransferClass::Spare, None);
+        }
+        if tuning.use_reseeding {
+            let mut selection = Selection::new(&self.config, self.now);
+            let receiver = selection.add_receiver(budget_bytes);
+            let activity = self.read_activity();
+            for target in self.list_targets() {
+                let Some(area) = target.area.and_then(|index| activity.find_area(index)) else { continue };
+                target
+                    .iter_tiles(&self.config.fleet)
+                    .for_each(|(tile, mask)| selection.add_demand(receiver, *tile, mask, area.demand));
+            }
+            selection.add_held_items(&self.index, |_, alias| self.holdings.custody.contains(alias));
+            selection.add_indexed_candidates(&self.index, |_| false);
+            // A range of a reseeded item would only take space on the satellite.
+            let max_bytes = session.budget.get_limits(self.now).max_transfer_bytes / 2;
+            selection.filter(|selected| u64::from(selected.item.size_bytes) < max_bytes).for_each(|selected| {
+                session.queue.push(self.create_transfer(selected.item, TransferClass::Spare, selected.score, None))
+            });
+        }
+    }
+
     pub(super) fn add_capture(&mut self, item: &Arc<Item>) {
-        self.intents.record_position(item.effective_at.min(self.now), item.position);
+        self.air_time.add_capture(item.size_bytes);
+        self.intents.predictor.record_position(&self.config.fleet, item.effective_at.min(self.now), item.position);
         let aliases = AliasSet::from_iter([item.alias]);
         self.for_each_session(|node, session| {
             if session.peer_role != Role::Robot {

@@ -31,7 +31,7 @@ impl Node {
             custody_bytes,
             cache_bytes: holdings.held_bytes.saturating_sub(custody_bytes),
             partial_bytes: holdings.get_incomplete_bytes(),
-            position: self.intents.position.map(|(_, position)| position),
+            position: self.intents.predictor.track.latest.map(|(_, position)| position),
             open_links: self.sessions.keys().copied().collect(),
             last_contact_at: if self.sessions.is_empty() { self.last_contact_at } else { Some(self.now) },
             lost: (self.custody.lost.difference(&holdings.held).iter())
@@ -50,10 +50,13 @@ impl Node {
     }
 
     pub(super) fn publish_health(&mut self) {
-        if !self.health_timer.poll(self.now, HEALTH_PERIOD_MS) {
+        // A status reads the whole backlog, so a node with a large one reports less often.
+        let period_ms = HEALTH_PERIOD_MS.max(self.reported_backlog_count as i64 * 100).min(12 * HEALTH_PERIOD_MS);
+        if !self.health_timer.poll(self.now, period_ms) {
             return;
         }
         let status = self.get_status();
+        self.reported_backlog_count = status.backlog_count;
         let health = Health {
             reported_at: self.now,
             item_count: status.item_count,

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use prost::Message;
 
 use super::index::TileIndex;
-use super::level::LevelScale;
+use super::level::{LevelScale, get_level_values};
 use super::selection::Selection;
 use crate::Timestamp;
 use crate::config::Tuning;
 use crate::fleet::Fleet;
 use crate::grid::{CellMask, Region, TILE_CELL_COUNT, Tile};
-use crate::record_body::{Demand, EncodedTarget, EncodedTile, Forecast, HeldLevels};
+use crate::record_body::{EncodedTarget, EncodedTile, Forecast, HeldLevels};
 
 /// Bounds the planning work and memory that one robot can cause: 20,000 km² at resolution 10.
 const MAX_TILE_COUNT: usize = 4096;
@@ -21,9 +21,19 @@ const MAX_FORECAST_BYTES: usize = 512 * 1024;
 /// A region that a robot may enter.
 #[derive(Clone)]
 pub struct Target {
-    pub region: Arc<Region>,
+    /// The index of a named area.
+    pub area: Option<u32>,
+    /// `None` for the cells of `area`, which are computed only if the target is used.
+    pub region: Option<Arc<Region>>,
     pub probability: f32,
     pub delay_s: f32,
+}
+
+impl Target {
+    pub fn iter_tiles<'a>(&'a self, fleet: &'a Fleet) -> impl Iterator<Item = (&'a Tile, &'a CellMask)> {
+        let region = self.region.as_ref().or_else(|| Some(fleet.areas.get(self.area? as usize)?.get_region()));
+        region.into_iter().flat_map(|region| &region.tiles).take(MAX_TILE_COUNT)
+    }
 }
 
 /// Returns the chance that a copy which arrives `elapsed_s` after a forecast is the one that counts for a target: the
@@ -47,10 +57,14 @@ pub fn build_forecast(
     let (mut forecast, mut total_bytes) = (Forecast::default(), 0);
     let mut described: BTreeMap<Tile, CellMask> = BTreeMap::new();
     for target in targets {
-        let mut encoded =
-            EncodedTarget { probability: target.probability, delay_s: target.delay_s as u32, tiles: Vec::new() };
+        let mut encoded = EncodedTarget {
+            probability: target.probability,
+            delay_s: target.delay_s as u32,
+            tiles: Vec::new(),
+            area: target.area,
+        };
         let mut holdings = Vec::new();
-        for (tile, mask) in target.region.tiles.iter().take(MAX_TILE_COUNT) {
+        for (tile, mask) in target.iter_tiles(fleet) {
             let known = described.entry(*tile).or_default();
             let new_cells = CellMask(std::array::from_fn(|word| mask.0[word] & !known.0[word]));
             *known = CellMask(std::array::from_fn(|word| mask.0[word] | known.0[word]));
@@ -72,6 +86,23 @@ pub fn build_forecast(
     forecast
 }
 
+/// Returns the value of everything that `index` has in a region.
+pub fn compute_region_value(
+    tiles: impl Iterator<Item = (Tile, CellMask)>,
+    index: &TileIndex,
+    fleet: &Fleet,
+    now: Timestamp,
+) -> f32 {
+    let (scale, values) = (LevelScale::new(fleet, now), get_level_values());
+    tiles
+        .flat_map(|(tile, mask)| encode_levels(tile, &mask, index, fleet, &scale))
+        .map(|held| {
+            fleet.model.kinds[held.kind as usize].weight as f32
+                * held.levels.iter().map(|level| values[usize::from(*level)]).sum::<f32>()
+        })
+        .sum()
+}
+
 fn encode_levels(tile: Tile, mask: &CellMask, index: &TileIndex, fleet: &Fleet, scale: &LevelScale) -> Vec<HeldLevels> {
     let candidates = index.get_candidates(tile);
     if candidates.is_empty() {
@@ -81,7 +112,7 @@ fn encode_levels(tile: Tile, mask: &CellMask, index: &TileIndex, fleet: &Fleet, 
     for candidate in candidates {
         let (cells, levels) = &mut levels_by_kind[candidate.kind_index()];
         let level = scale.to_level(candidate.kind_index(), candidate.key);
-        for offset in candidate.list_offsets(tile).into_iter().filter(|offset| mask.contains(*offset)) {
+        for offset in candidate.get_offsets(tile).iter().copied().filter(|offset| mask.contains(*offset)) {
             cells.insert(offset);
             levels[usize::from(offset)] = level.max(levels[usize::from(offset)]);
         }
@@ -113,21 +144,23 @@ pub fn iter_weights(
 }
 
 /// Adds a robot's weights and levels to `selection`, for a delivery `elapsed_s` after its demand. Tiles for which
-/// `is_needed(tile, weight)` is false are left out.
+/// `adjust_weight(tile, weight)` is zero are left out.
 pub fn add_robot_demand(
     selection: &mut Selection,
     receiver: u32,
-    demand: &Demand,
+    forecast: &Forecast,
+    issued_at: Timestamp,
     elapsed_s: f32,
-    is_needed: impl Fn(Tile, f32) -> bool,
+    adjust_weight: impl Fn(Tile, f32) -> f32,
 ) {
-    let (config, forecast) = (selection.config(), Forecast::decode(demand.forecast.clone()).unwrap_or_default());
-    for (tile, mask, weight) in iter_weights(&forecast, &config.tuning, elapsed_s) {
-        if is_needed(tile, weight) {
+    let config = selection.config();
+    for (tile, mask, weight) in iter_weights(forecast, &config.tuning, elapsed_s) {
+        let weight = adjust_weight(tile, weight);
+        if weight > 0.0 {
             selection.add_demand(receiver, tile, &mask, weight);
         }
     }
-    let scale = LevelScale::new(&config.fleet, demand.issued_at);
+    let scale = LevelScale::new(&config.fleet, issued_at);
     for held in forecast.holdings.iter().filter(|held| (held.kind as usize) < config.fleet.model.kinds.len()) {
         let ((tile, mask), kind_index) = (held.cells.to_mask(), held.kind as usize);
         let keys = held.levels.iter().map(|level| scale.to_key(kind_index, *level));

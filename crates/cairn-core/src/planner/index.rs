@@ -1,5 +1,6 @@
 //! The planner's candidates, by tile.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -13,9 +14,11 @@ use crate::grid::{TILE_CELL_COUNT, Tile};
 use crate::item::Item;
 
 const INLINE_CELL_COUNT: usize = 9;
+const SPANS_TILES: u8 = 0x80;
+const COUNT_MASK: u8 = 0x7F;
 const MIN_PRUNED_LENGTH: usize = 128;
 
-/// An item with what scoring needs inline, so that a scan of a tile reads contiguous memory.
+/// An item in one tile, with what scoring needs inline, so that a scan of a tile reads contiguous memory.
 #[derive(Clone)]
 pub struct Candidate {
     pub item: Arc<Item>,
@@ -24,18 +27,18 @@ pub struct Candidate {
     pub key: i32,
     pub size_bytes: u32,
     kind: u8,
-    /// Zero if the item spans tiles or has more than [`INLINE_CELL_COUNT`] cells.
+    /// The item's cells in this tile, up to [`COUNT_MASK`], plus [`SPANS_TILES`] if it has cells in others too.
     offset_count: u8,
     offsets: [u16; INLINE_CELL_COUNT],
 }
 
 impl Candidate {
     /// Returns `None` for an item without value: retracted, or of an unknown kind.
-    pub fn new(item: &Arc<Item>, fleet: &Fleet) -> Option<Self> {
+    fn new(item: &Arc<Item>, tile: Tile, fleet: &Fleet) -> Option<Self> {
         let kind = fleet.model.get_kind(item.kind).filter(|_| !fleet.retractions.contains(item))?;
-        let is_inline = item.cells.len() <= INLINE_CELL_COUNT && iter_tiles(item).count() == 1;
-        let mut offsets = [0; INLINE_CELL_COUNT];
-        offsets.iter_mut().zip(&item.cells).for_each(|(offset, cell)| *offset = cell.split().1);
+        let (all_offsets, mut offsets) = (compute_offsets(item, tile), [0; INLINE_CELL_COUNT]);
+        offsets.iter_mut().zip(&all_offsets).for_each(|(target, offset)| *target = *offset);
+        let span_flag = if all_offsets.len() < item.cells.len() { SPANS_TILES } else { 0 };
         Some(Self {
             item: item.clone(),
             stream: item.alias.stream,
@@ -43,7 +46,7 @@ impl Candidate {
             key: compute_key(fleet, kind, item.importance, item.effective_at),
             size_bytes: item.size_bytes,
             kind: item.kind?.0,
-            offset_count: if is_inline { item.cells.len() as u8 } else { 0 },
+            offset_count: all_offsets.len().min(COUNT_MASK.into()) as u8 | span_flag,
             offsets,
         })
     }
@@ -56,25 +59,19 @@ impl Candidate {
         usize::from(self.kind)
     }
 
-    /// Returns the offsets of all the item's cells, if they are few and lie in one tile.
-    pub fn get_inline_offsets(&self) -> Option<&[u16]> {
-        (self.offset_count > 0).then(|| &self.offsets[..usize::from(self.offset_count)])
+    pub fn spans_tiles(&self) -> bool {
+        self.offset_count & SPANS_TILES != 0
     }
 
-    /// Returns the offsets of the item's cells in `tile`, which is one of its tiles.
-    pub fn list_offsets(&self, tile: Tile) -> SmallVec<[u16; 16]> {
-        match self.get_inline_offsets() {
-            Some(offsets) => SmallVec::from_slice(offsets),
-            None => self
-                .item
-                .cells
-                .iter()
-                .map(|cell| cell.split())
-                .filter(|cell| cell.0 == tile)
-                .map(|cell| cell.1)
-                .collect(),
-        }
+    /// Returns the offsets of the item's cells in `tile`, which is the candidate's tile.
+    pub fn get_offsets(&self, tile: Tile) -> Cow<'_, [u16]> {
+        let inline = self.offsets.get(..usize::from(self.offset_count & COUNT_MASK));
+        inline.map_or_else(|| compute_offsets(&self.item, tile).into_vec().into(), Cow::Borrowed)
     }
+}
+
+fn compute_offsets(item: &Item, tile: Tile) -> SmallVec<[u16; 16]> {
+    item.cells.iter().map(|cell| cell.split()).filter(|cell| cell.0 == tile).map(|cell| cell.1).collect()
 }
 
 /// Returns the distinct tiles that `item` covers.
@@ -109,7 +106,7 @@ impl TileIndex {
 
     pub fn insert(&mut self, item: &Arc<Item>, fleet: &Fleet) {
         for tile in iter_tiles(item) {
-            let Some(candidate) = Candidate::new(item, fleet) else { return };
+            let Some(candidate) = Candidate::new(item, tile, fleet) else { return };
             let entry = self.tiles.entry(tile).or_default();
             let length = entry.candidates.len();
             if length == entry.candidates.capacity() {
@@ -137,7 +134,20 @@ impl TileIndex {
         }
     }
 
-    pub fn retain(&mut self, mut is_retained: impl FnMut(&mut Candidate) -> bool) {
+    /// Returns the index of the same items under a changed value model or changed retractions.
+    pub fn rebuild(&self, fleet: &Fleet) -> Self {
+        let (mut rebuilt, mut spanning) = (Self::default(), AliasSet::new());
+        for tile in self.list_tiles() {
+            let is_new = |candidate: &&Candidate| !candidate.spans_tiles() || spanning.insert(candidate.alias());
+            self.get_candidates(tile)
+                .iter()
+                .filter(is_new)
+                .for_each(|candidate| rebuilt.insert(&candidate.item, fleet));
+        }
+        rebuilt
+    }
+
+    pub fn retain(&mut self, is_retained: impl Fn(&Candidate) -> bool) {
         self.tiles.retain(|_, entry| {
             self.candidate_count -= entry.candidates.extract_if(.., |candidate| !is_retained(candidate)).count();
             entry.candidates.shrink_to(entry.candidates.len() * 3 / 2);
@@ -165,9 +175,9 @@ fn remove_dominated(tile: Tile, candidates: &mut Vec<Candidate>) {
         if candidate.kind != kind {
             (kind, lowest_costs) = (candidate.kind, [u32::MAX; TILE_CELL_COUNT]);
         }
-        let cell_count = candidate.get_inline_offsets().map_or_else(|| candidate.item.cells.len(), <[u16]>::len);
-        let (cost, mut is_retained) = (candidate.size_bytes / cell_count as u32, false);
-        for offset in candidate.list_offsets(tile) {
+        let offsets = candidate.get_offsets(tile);
+        let (cost, mut is_retained) = (candidate.size_bytes / offsets.len() as u32, false);
+        for &offset in offsets.iter() {
             let lowest_cost = &mut lowest_costs[usize::from(offset)];
             is_retained |= cost < *lowest_cost;
             *lowest_cost = cost.min(*lowest_cost);

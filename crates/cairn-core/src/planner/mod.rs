@@ -8,3 +8,4 @@ pub mod level;
 pub mod prediction;
 pub mod score;
 pub mod selection;
+pub mod track;

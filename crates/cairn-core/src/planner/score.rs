@@ -13,15 +13,25 @@ pub fn compute_own_value(config: &NodeConfig, item: &Item, now: Timestamp) -> f3
     config.fleet.model.compute_value(item, now) as f32 * item.cells.len() as f32
 }
 
+/// Returns the smallest kind weight. Tuning parameters are multiples of it, so scaling all weights changes nothing.
+pub fn get_value_unit(config: &NodeConfig) -> f32 {
+    config
+        .fleet
+        .model
+        .kinds
+        .iter()
+        .map(|kind| kind.weight as f32)
+        .filter(|weight| *weight > 0.0)
+        .reduce(f32::min)
+        .unwrap_or(1.0)
+}
+
 /// Returns what archiving `item` is worth. The constant part favours small items. The part that is proportional to
 /// size grows with age without bound, so items that add no value leave oldest first and none starves.
 pub fn compute_archive_term(config: &NodeConfig, item: &Item, now: Timestamp) -> f32 {
-    let kinds = &config.fleet.model.kinds;
-    let unit =
-        kinds.iter().map(|kind| kind.weight as f32).filter(|weight| *weight > 0.0).reduce(f32::min).unwrap_or(1.0);
     let age_hours = now.saturating_sub(item.effective_at).max(0) as f32 / 3.6e6;
     let megabytes = get_link_bytes(item.size_bytes) as f32 / 1e6 / config.payload_scale as f32;
-    unit * config.tuning.archive_weight * (0.5 + megabytes * (1.0 + age_hours).log2())
+    get_value_unit(config) * config.tuning.archive_weight * (0.5 + megabytes * (1.0 + age_hours).log2())
 }
 
 pub fn to_score(gain: f32, size_bytes: u32) -> f32 {

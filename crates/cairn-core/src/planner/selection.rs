@@ -8,7 +8,6 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::sync::Arc;
 
-use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
 use super::index::{Candidate, TileIndex};
@@ -48,6 +47,7 @@ struct Choice<'a> {
 /// One step of the greedy order.
 pub struct Selected<'a> {
     pub item: &'a Arc<Item>,
+    pub alias: Alias,
     pub gain: f32,
     pub score: f32,
     /// Whether the item uses the shared link, not being on the carrier yet.
@@ -100,10 +100,6 @@ impl<'a> Selection<'a> {
         self.receiver_budgets.len() as u32 - 1
     }
 
-    pub fn iter_tiles(&self) -> impl Iterator<Item = Tile> {
-        self.views.keys().copied()
-    }
-
     fn find_view(&self, receiver: u32, tile: Tile) -> Option<View> {
         self.views.get(&tile)?.iter().rfind(|view| view.receiver == receiver).copied()
     }
@@ -145,7 +141,7 @@ impl<'a> Selection<'a> {
             for candidate in index.get_candidates(*tile) {
                 for view in views.iter().filter(|view| is_held(view.receiver, candidate.alias())) {
                     let base = self.get_level_base(*view, candidate.kind_index());
-                    for offset in candidate.list_offsets(*tile) {
+                    for &offset in candidate.get_offsets(*tile).iter() {
                         let level = &mut self.levels[base + usize::from(offset)];
                         *level = self.scale.to_level(candidate.kind_index(), candidate.key).max(*level);
                     }
@@ -156,25 +152,25 @@ impl<'a> Selection<'a> {
 
     /// Makes every indexed item in the demanded tiles selectable. Call it after all demand and holdings are added.
     pub fn add_indexed_candidates(&mut self, index: &'a TileIndex, is_on_carrier: impl Fn(Alias) -> bool) {
-        let mut added = FxHashSet::default();
-        for (tile, views) in self.views.clone() {
-            for candidate in index.get_candidates(tile) {
-                let first_slot = self.slots.len();
-                match candidate.get_inline_offsets() {
-                    Some(offsets) => views.iter().for_each(|view| self.push_slots(candidate, *view, offsets)),
-                    None if added.insert(candidate.alias()) => self.push_all_slots(candidate),
-                    None => {}
+        let mut spanning = Vec::new();
+        let all_views = std::mem::take(&mut self.views);
+        for (tile, views) in &all_views {
+            for candidate in index.get_candidates(*tile) {
+                let (first_slot, offsets) = (self.slots.len(), candidate.get_offsets(*tile));
+                views.iter().for_each(|view| self.push_slots(candidate, *view, &offsets));
+                if candidate.spans_tiles() {
+                    spanning.extend(self.slots.drain(first_slot..).map(|slot| (candidate.alias(), candidate, slot)));
                 }
                 self.push_choice(candidate, first_slot, &is_on_carrier);
             }
         }
-    }
-
-    /// Makes one item selectable. Call it after all demand and holdings are added.
-    pub fn add_candidate(&mut self, candidate: &'a Candidate) {
-        let first_slot = self.slots.len();
-        self.push_all_slots(candidate);
-        self.push_choice(candidate, first_slot, |_| false);
+        self.views = all_views;
+        spanning.sort_by_key(|(alias, _, slot)| (*alias, slot.receiver));
+        for parts in spanning.chunk_by(|left, right| left.0 == right.0) {
+            let first_slot = self.slots.len();
+            self.slots.extend(parts.iter().map(|(_, _, slot)| slot));
+            self.push_choice(parts[0].1, first_slot, &is_on_carrier);
+        }
     }
 
     fn push_slots(&mut self, candidate: &Candidate, view: View, offsets: &[u16]) {
@@ -188,17 +184,6 @@ impl<'a> Selection<'a> {
                 self.slots.push(Slot { receiver: view.receiver, level_index: (level_base + offset) as u32, weight });
             }
         }
-    }
-
-    fn push_all_slots(&mut self, candidate: &Candidate) {
-        let first_slot = self.slots.len();
-        for tile in super::index::iter_tiles(&candidate.item) {
-            let offsets = candidate.list_offsets(tile);
-            for view in self.views.get(&tile).cloned().unwrap_or_default() {
-                self.push_slots(candidate, view, &offsets);
-            }
-        }
-        self.slots[first_slot..].sort_by_key(|slot| slot.receiver);
     }
 
     fn push_choice(&mut self, candidate: &'a Candidate, first_slot: usize, is_on_carrier: impl Fn(Alias) -> bool) {
@@ -261,6 +246,7 @@ impl<'a> Iterator for Selection<'a> {
         loop {
             let (_, Reverse(index)) = self.heap.pop()?;
             let choice = &self.choices[index as usize];
+            let alias = choice.candidate.alias();
             let (size_bytes, needs_transfer, item) = (choice.size_bytes, !choice.is_on_carrier, &choice.candidate.item);
             if needs_transfer && get_link_bytes(size_bytes) > self.shared_budget_bytes {
                 continue;
@@ -285,7 +271,7 @@ impl<'a> Iterator for Selection<'a> {
             if receivers.len() < gains.len() {
                 self.heap.push((score.to_bits(), Reverse(index)));
             }
-            return Some(Selected { item, gain, score, needs_transfer, receivers });
+            return Some(Selected { item, alias, gain, score, needs_transfer, receivers });
         }
     }
 }

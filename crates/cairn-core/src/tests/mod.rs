@@ -5,5 +5,6 @@ mod encodings;
 #[path = "../../tests/formats/fixtures.rs"]
 mod fixtures;
 mod harness;
+mod planner;
 mod protocol;
 mod structures;

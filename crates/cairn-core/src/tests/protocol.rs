@@ -22,7 +22,7 @@ fn check_link_closure(messages: impl IntoIterator<Item = Bytes>, expected_reason
 #[test]
 fn malformed_messages_close_the_link() {
     let misaligned = OfferEntry::new(create_alias(0), SIZE_BYTES, &(5..SIZE_BYTES), TransferClass::Archive);
-    let offer = Offer { entries: vec![misaligned] };
+    let offer = Offer { entries: vec![misaligned], top_score: 0.0 };
     check_link_closure([Message::Offer(offer).into_bytes()], "range 5..150000 is not chunk-aligned");
     check_link_closure([Message::Reply(Reply::default()).into_bytes()], "matches no outstanding offer");
     check_link_closure([Message::Record("short".into()).into_bytes()], "record length 5");
@@ -32,7 +32,7 @@ fn malformed_messages_close_the_link() {
 
 #[test]
 fn peer_cannot_grow_a_queue_without_bound() {
-    let offer = Offer { entries: create_offer(0).entries.repeat(2049) };
+    let offer = Offer { entries: create_offer(0).entries.repeat(2049), top_score: 0.0 };
     check_link_closure([Message::Offer(offer).into_bytes()], "offer_entry_count 2049");
 
     let to_inventory =

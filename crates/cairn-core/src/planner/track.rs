@@ -1,0 +1,118 @@
+//! A robot's recent path, and the course that it implies.
+
+use std::collections::VecDeque;
+
+use geo::{Coord, Vector2DOps};
+
+use crate::Timestamp;
+use crate::fleet::Area;
+use crate::grid::{EARTH_RADIUS_M, Position};
+
+const METRES_PER_DEGREE: f64 = EARTH_RADIUS_M * std::f64::consts::PI / 180.0;
+/// Waypoints are this far apart, which is well above the scatter of capture positions.
+const WAYPOINT_SPACING_M: f64 = 200.0;
+const MAX_WAYPOINT_COUNT: usize = 64;
+/// A waypoint further than this from the line to the present position ends the straight run.
+const STRAIGHT_TOLERANCE_M: f64 = 120.0;
+
+/// East and north metres around a point, accurate enough within some tens of kilometres.
+#[derive(Clone, Copy)]
+pub struct LocalFrame {
+    origin: Coord,
+    metres_per_degree_east: f64,
+}
+
+pub fn to_coord(position: Position) -> Coord {
+    Coord { x: position.lon(), y: position.lat() }
+}
+
+impl LocalFrame {
+    pub fn new(origin: Position) -> Self {
+        Self { origin: to_coord(origin), metres_per_degree_east: METRES_PER_DEGREE * origin.lat().to_radians().cos() }
+    }
+
+    pub fn project(&self, point: Coord) -> Coord {
+        let east = point.x - self.origin.x;
+        let east = if east.abs() > 180.0 { east - 360.0_f64.copysign(east) } else { east };
+        Coord { x: east * self.metres_per_degree_east, y: (point.y - self.origin.y) * METRES_PER_DEGREE }
+    }
+
+    pub fn unproject(&self, offset: Coord) -> Option<Position> {
+        let lon = (self.origin.x + offset.x / self.metres_per_degree_east + 180.0).rem_euclid(360.0) - 180.0;
+        Position::from_degrees(self.origin.y + offset.y / METRES_PER_DEGREE, lon).ok()
+    }
+
+    pub fn compute_bounds_distance_m(&self, area: &Area) -> f64 {
+        let centre = self.project(area.bounds.center());
+        let east = (centre.x.abs() - area.bounds.width() / 2.0 * self.metres_per_degree_east).max(0.0);
+        let north = (centre.y.abs() - area.bounds.height() / 2.0 * METRES_PER_DEGREE).max(0.0);
+        (east * east + north * north).sqrt()
+    }
+
+    /// Returns the indexes of the `count` nearest areas, in ascending order of index.
+    pub fn find_nearest_areas(&self, areas: &[Area], count: usize) -> Vec<u32> {
+        let mut nearest: Vec<_> =
+            areas.iter().map(|area| self.compute_bounds_distance_m(area) as u64).zip(0..).collect();
+        if count < nearest.len() {
+            nearest.select_nth_unstable(count);
+        }
+        let mut indexes: Vec<u32> = nearest.into_iter().take(count).map(|(_, index)| index).collect();
+        indexes.sort_unstable();
+        indexes
+    }
+}
+
+pub struct Course {
+    /// A unit vector.
+    pub heading: Coord,
+    /// How far the robot has kept this heading.
+    pub straight_m: f64,
+    pub speed_m_per_s: f64,
+}
+
+#[derive(Default)]
+pub struct Track {
+    pub latest: Option<(Timestamp, Position)>,
+    waypoints: VecDeque<(Timestamp, Position)>,
+}
+
+impl Track {
+    /// Records a position. If it makes a new waypoint, returns the distance from the previous one.
+    pub fn record_position(&mut self, time: Timestamp, position: Position) -> Option<f64> {
+        self.latest = Some((time, position));
+        let step_m = self
+            .waypoints
+            .back()
+            .map_or(WAYPOINT_SPACING_M, |(_, last)| LocalFrame::new(position).project(to_coord(*last)).magnitude());
+        if step_m < WAYPOINT_SPACING_M {
+            return None;
+        }
+        if self.waypoints.len() == MAX_WAYPOINT_COUNT {
+            self.waypoints.pop_front();
+        }
+        self.waypoints.push_back((time, position));
+        Some(step_m)
+    }
+
+    /// Takes the heading from the longest straight run that ends here, and the speed from the whole track.
+    pub fn estimate_course(&self) -> Option<Course> {
+        let frame = LocalFrame::new(self.latest?.1);
+        let behind: Vec<_> =
+            self.waypoints.iter().rev().map(|(_, position)| frame.project(to_coord(*position))).collect();
+        let is_straight = |count: &usize| {
+            let chord = behind[*count];
+            behind[..*count].iter().all(|point| {
+                point.wedge_product(chord).abs() <= STRAIGHT_TOLERANCE_M * chord.magnitude()
+                    && point.magnitude() <= chord.magnitude()
+            })
+        };
+        let start = *behind.get((2..behind.len()).take_while(is_straight).last().unwrap_or(1))?;
+        let path_m: f64 = behind.windows(2).map(|pair| (pair[1] - pair[0]).magnitude()).sum();
+        let duration_s = (self.waypoints.back()?.0 - self.waypoints.front()?.0).max(1000) as f64 / 1000.0;
+        Some(Course {
+            heading: -start.try_normalize()?,
+            straight_m: start.magnitude(),
+            speed_m_per_s: (path_m / duration_s).clamp(0.2, 50.0),
+        })
+    }
+}
