@@ -77,7 +77,8 @@ fn selection_skips_what_exceeds_the_budget() {
 
 #[test]
 fn forecast_excludes_held_and_beaten_items_across_tiles() {
-    let scans = [(0.0, 3000.0, 0.6, 100), (500.0, 100.0, 0.5, 10), (2500.0, 100.0, 0.9, 10), (0.0, 4000.0, 0.3, 9000)];
+    let scans =
+        [(0.0, 3000.0, 0.6, 100), (500.0, 100.0, 0.5, 10), (2500.0, 100.0, 0.9, 10), (0.0, 4000.0, 0.3, 60_000)];
     assert_eq!(select_sequences(&scans, &[0], u64::MAX), [2, 3]);
     assert_eq!(select_sequences(&scans, &[0, 2, 3], u64::MAX), [0_u32; 0]);
 }
