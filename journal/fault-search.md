@@ -17,6 +17,7 @@ were custody that was never released, which breaks no promise until the store is
 | Second round | 2,500 | 16 |
 | Third round | 5,000 | 7 |
 | Fourth round | 5,000 | 0 |
+| The same, on new seeds | 5,000 | 7 |
 
 No seed ever showed a release before two stations had synced, or a receipt for unsynced data.
 
@@ -41,6 +42,9 @@ Seeds are those at the time of the finding.
 | 311 | Fresh partial cache kept custody out of a satellite for 33 s. | Custody displaces it at once. |
 | 741 | Caused by that fix: a cancelled grant exposed a partial payload to eviction while a range was in flight. The store refused the deletion. | The reservation stays. |
 | 2764, 3515 | A clock a year ahead for 3 s emptied a station's planner index until its next restart. | It reloads, and never trims a small index. |
+| 5978, 7662 | A clock step during a pass made the robot's demand seem years old, and delivery stopped. | Its age is capped. |
+| 8573 | A wrong clock put a pass near its planned end, so nothing fitted. | A link that opens late has no planned end. |
+| 8071 | A spare copy was booked, evicted, and sent as spare again because it was booked, for ever. | Spare copies are not booked. |
 
 ## Bugs that review found
 
@@ -58,8 +62,9 @@ Seeds are those at the time of the finding.
 
 | Seed | Problem | Change |
 | --- | --- | --- |
-| 217, 344 | A silently corrupt copy counted as a carrier until it was detected. | It counts until the first `corrupt` fault that can explain it. |
-| 2297 | A copy that a rollback had restored counted as lost, although the final disk held it. | The final disk decides. |
+| 217, 344 | Silent corruption of a carrier never extended a deadline. | Its detection counts as a fault. Removing the copy at the `corrupt` fault was tried first, and demanded a repair before anybody could know (seed 9520). |
+| 2297, 6557 | A copy that a rollback had restored counted as lost, although the final disk held it. | The final disk decides, and the simulator records what a station regains. |
+| 9087 | Every refused deletion counted against the node, also when the write that caused it was still unreported. | The transaction is judged when it is issued. |
 | 108, 2262 | With every station's copy destroyed, recovery was due from a cache that evicted, or a robot that was wiped, before it could know. | Those set no deadline when no copy survives. One that survives must still arrive. |
 | 3505 | Five overlapping `link_slow` faults left 300 bit/s. | The generator keeps their product at 0.04 or more. |
 | 177 | The earliest route ran through a robot. | A rule of its own, which the search leaves out: [relay.md](relay.md). |

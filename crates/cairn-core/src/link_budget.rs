@@ -43,8 +43,10 @@ impl LinkBudget {
         let contact = config.plan.find_nearest_contact(config.id, peer, now);
         let is_half_duplex = contact.is_some_and(|contact| contact.is_half_duplex);
         let unplanned_rate = UNPLANNED_RATE_BPS / 8000.0 * config.payload_scale;
+        // A link that opens late in its contact suggests a wrong clock, by which little would seem to fit.
+        let is_on_time = |contact: &&Contact| now - contact.start_at < (contact.end_at - contact.start_at) / 4;
         Self {
-            end_at: contact.map(|contact| contact.end_at).filter(|end_at| *end_at > now),
+            end_at: contact.filter(is_on_time).map(|contact| contact.end_at),
             is_half_duplex,
             air_time_share: if is_half_duplex { 0.5 } else { 1.0 },
             published_rate: contact.map_or(unplanned_rate, |contact| get_payload_rate(contact, config.id)),

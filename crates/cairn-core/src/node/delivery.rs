@@ -3,6 +3,7 @@
 use prost::Message as _;
 
 use super::Node;
+use super::upload::LONG_LINK_PERIOD_MS;
 use crate::Timestamp;
 use crate::config::Policy;
 use crate::driver::TransferClass;
@@ -41,7 +42,7 @@ impl Node {
         let Some((demand, received_at)) = &session.demand else { return };
         let mut selection = Selection::new(&self.config, self.now);
         let receiver = selection.add_receiver(u64::MAX);
-        let elapsed_s = (self.now - received_at).max(0) as f32 / 1000.0;
+        let elapsed_s = (self.now - received_at).clamp(0, LONG_LINK_PERIOD_MS) as f32 / 1000.0;
         let adjust_weight = |tile, weight| if candidates.get_candidates(tile).is_empty() { 0.0 } else { weight };
         add_robot_demand(&mut selection, receiver, &session.forecast, demand.issued_at, elapsed_s, adjust_weight);
         let expected = session.collect_expected_holdings();

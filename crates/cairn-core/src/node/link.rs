@@ -201,6 +201,7 @@ impl Node {
             && (transfer.range.start == 0 || self.holdings.held.contains(transfer.item.alias));
         if !self.is_backbone(session.peer_role) && is_last {
             session.peer_holdings.insert(transfer.item.alias);
+            session.peer_spares.extend((transfer.class == TransferClass::Spare).then_some(transfer.item.alias));
             if session.peer_role == Role::Station {
                 self.carrier.undelivered.remove(transfer.item.alias);
             }

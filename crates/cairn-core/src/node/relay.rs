@@ -23,6 +23,15 @@ const LIVENESS_CYCLES: i64 = 4;
 /// Bounds the spare copies that one plan of a link adds. See journal/relay.md.
 const MAX_SPARE_COUNT: u64 = 1024;
 
+/// Spare copies are not booked: an item that is evicted each time would otherwise never travel in a protected class.
+fn book_delivery(session: &Session, station: NodeId, delivered_at: Timestamp, missing: &AliasSet) -> BookedDelivery {
+    encode_delivery(
+        station,
+        delivered_at,
+        &missing.intersection(&session.peer_holdings).difference(&session.peer_spares),
+    )
+}
+
 impl Node {
     /// Returns whether the latest health record of `station` came from a peer of `sender_role` within `period_ms`.
     fn has_heard_through(&self, station: NodeId, sender_role: Role, period_ms: i64) -> bool {
@@ -80,7 +89,7 @@ impl Node {
             let mut unbooked = missing.difference(&session.peer_holdings);
             unreceipted.insert_all(&unbooked);
             let Some(delivered_at) = self.find_delivery_time(satellite, station, now) else { continue };
-            deliveries.push(encode_delivery(station, delivered_at, &missing.intersection(&session.peer_holdings)));
+            deliveries.push(book_delivery(session, station, delivered_at, &missing));
             if self.is_presumed_alive(station) && !self.has_carrier_before(station, delivered_at - cycle_ms / 2) {
                 let period = now - cycle_ms..=delivered_at + cycle_ms / 10;
                 unbooked.remove_all(&self.bookings.collect_booked(station, period, satellite, now));
@@ -107,11 +116,7 @@ impl Node {
     pub(super) fn publish_relay_booking(&mut self, session: &Session) {
         let deliveries = self.list_remote_stations().into_iter().filter_map(|station| {
             let delivered_at = self.find_delivery_time(session.peer, station, self.now)?;
-            Some(encode_delivery(
-                station,
-                delivered_at,
-                &self.collect_unreceipted(station).intersection(&session.peer_holdings),
-            ))
+            Some(book_delivery(session, station, delivered_at, &self.collect_unreceipted(station)))
         });
         let booking = Booking { carrier: session.peer.0.into(), deliveries: deliveries.collect() };
         if !booking.deliveries.is_empty() {

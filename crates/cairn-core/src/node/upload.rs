@@ -21,7 +21,7 @@ use crate::record_body::Activity;
 use crate::session::Session;
 
 /// On a link that outlasts a pass, the robot repeats its demand and reviews its leases this often.
-const LONG_LINK_PERIOD_MS: i64 = 600_000;
+pub const LONG_LINK_PERIOD_MS: i64 = 600_000;
 
 impl Node {
     pub(super) fn start_robot_pass(&mut self, session: &mut Session) {

@@ -1,16 +1,17 @@
 //! When an observation is due at a station.
 
+use std::collections::BTreeSet;
+
 use cairn_core::fleet::NodeId;
 use cairn_core::plan::{Contact, ContactPlan};
 
-use crate::run::{StoredCopy, Time};
+use crate::run::{CopyState, StoredCopy, Time};
 use crate::scenario::{Availability, Scenario};
 
 /// Plain times here are milliseconds from the scenario's start.
 pub(super) struct Deadlines {
     published_plan: ContactPlan,
     working_plan: ContactPlan,
-    /// Sorted.
     fault_starts: Vec<Time>,
     /// Two cycles.
     limit_ms: i64,
@@ -20,9 +21,7 @@ impl Deadlines {
     /// Routes use only the nodes for which `is_relay` holds.
     pub fn new(scenario: &Scenario, availability: &Availability<'_>, is_relay: impl Fn(NodeId) -> bool) -> Self {
         let is_usable = |contact: &Contact| is_relay(contact.node_a) && is_relay(contact.node_b);
-        let mut fault_starts: Vec<_> = scenario.faults.iter().map(|fault| Time::from_seconds(fault.start_s)).collect();
-        fault_starts.sort_unstable();
-        fault_starts.dedup();
+        let fault_starts: Vec<_> = scenario.faults.iter().map(|fault| Time::from_seconds(fault.start_s)).collect();
         Self {
             published_plan: ContactPlan::new(
                 scenario.contacts.iter().map(|contact| contact.to_contact(0)).filter(is_usable).collect(),
@@ -64,7 +63,9 @@ impl Deadlines {
         };
         let mut excused_until_ms = compute_arrival(&self.working_plan, from, actual_ms - self.limit_ms)?;
         let mut deadline_ms = excused_until_ms + self.limit_ms;
-        for start in self.fault_starts.iter().filter(|start| **start > from) {
+        // Corruption is silent, so it takes effect as a fault when the copy is found to be lost.
+        let losses = copies.iter().filter(|copy| copy.state == CopyState::Lost).map(|copy| &copy.removed);
+        for start in self.fault_starts.iter().chain(losses).filter(|start| **start > from).collect::<BTreeSet<_>>() {
             if deadline_ms >= actual_ms || i64::from(start.0) >= deadline_ms {
                 break;
             }

@@ -18,7 +18,7 @@ pub use twenty_seconds::FIRST_PAYLOAD_LIMIT_S;
 pub use two_cycles::{REPLICATION_DEADLINE_RULE, ROBOT_ROUTE_DEADLINE_RULE};
 pub use verdict::{Promise, Verdict, Verdicts, Violations};
 
-use crate::run::{CopyState, Evidence, Mismatch, Run, StoredCopy, Time, find_rows};
+use crate::run::{Evidence, Mismatch, Run, StoredCopy, find_rows};
 use crate::scenario::{Availability, Fault, Scenario};
 use cairn_core::fleet::{NodeId, Role};
 use deadline::Deadlines;
@@ -78,18 +78,6 @@ impl<'a> Input<'a> {
 
     fn find_copies(&self, observation: u32) -> &[StoredCopy] {
         find_rows(&self.evidence.copies, observation, |copy| copy.observation)
-    }
-
-    /// Returns the copies of an observation, each until it could no longer be sent. A corrupt copy is removed when its
-    /// node detects the damage, but was unusable from the fault on.
-    fn list_usable_copies(&self, observation: u32) -> Vec<StoredCopy> {
-        let to_usable = |copy: &StoredCopy| {
-            let causes: Vec<_> = self.iter_loss_causes(copy).collect();
-            let is_corrupt = copy.state == CopyState::Lost && causes.iter().all(|fault| !fault.stops_node());
-            let damaged = causes.iter().filter(|_| is_corrupt).map(|fault| Time::from_seconds(fault.start_s));
-            StoredCopy { removed: damaged.fold(copy.removed, Time::min), ..*copy }
-        };
-        self.find_copies(observation).iter().map(to_usable).collect()
     }
 
     /// Returns the faults that can account for the loss of `copy`.

@@ -25,7 +25,7 @@ pub(super) fn validate_run(input: &Input<'_>) -> Verdict {
     };
     verdict.checked_count = outcomes.iter().filter(|outcome| outcome.saved != Time::NEVER).count();
     let find_late_station = |deadlines: &Deadlines, (observation, outcome): &(u32, &Outcome)| {
-        let (copies, saved_s) = (input.list_usable_copies(*observation), outcome.saved.to_seconds());
+        let (copies, saved_s) = (input.find_copies(*observation), outcome.saved.to_seconds());
         if copies.is_empty() {
             let replicated_s = outcome.replicated.to_seconds();
             return is_late_for_any_holders(input, deadlines, &stations, *observation, outcome.replicated.min(end))
@@ -33,7 +33,7 @@ pub(super) fn validate_run(input: &Input<'_>) -> Verdict {
         }
         stations.iter().find_map(|station| {
             let stored = copies.iter().find(|copy| copy.node == *station).map_or(Time::NEVER, |copy| copy.stored);
-            let deadline = deadlines.find_missed_deadline(&copies, *station, outcome.saved, stored.min(end))?;
+            let deadline = deadlines.find_missed_deadline(copies, *station, outcome.saved, stored.min(end))?;
             let (name, due_s, stored_s) = (scenario.get_name(*station), deadline.to_seconds(), stored.to_seconds());
             Some(format!("observation {observation} at {name}: saved_s {saved_s}, due at {due_s}, stored_s {stored_s}"))
         })

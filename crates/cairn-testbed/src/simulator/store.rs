@@ -93,6 +93,19 @@ impl<'a> SimulatedStore<'a> {
         Some(WriteOutcome { is_complete, duplicate_bytes })
     }
 
+    pub fn deletes_custody(&self, transaction: &Transaction) -> bool {
+        let ends_in_custody = |index: u32| {
+            let alias = self.get_item(index).alias;
+            transaction.to_custody.contains(alias)
+                || (self.custody.contains(index) && !transaction.to_cache.contains(alias))
+        };
+        self.catalog
+            .resolve_aliases(&transaction.deletions)
+            .into_iter()
+            .filter(|index| self.contains(*index))
+            .any(ends_in_custody)
+    }
+
     /// Applies `transaction`. Returns `None`, and changes nothing, if it would delete a payload in custody.
     pub fn commit_transaction(&mut self, transaction: Transaction) -> Option<CommitOutcome> {
         let [mut moved_to_cache, mut moved_to_custody, deleted] =
@@ -101,12 +114,7 @@ impl<'a> SimulatedStore<'a> {
                 indexes.retain(|index| self.contains(*index));
                 indexes
             });
-        let ends_in_custody = |index: &u32| {
-            let alias = self.get_item(*index).alias;
-            transaction.to_custody.contains(alias)
-                || (self.custody.contains(*index) && !transaction.to_cache.contains(alias))
-        };
-        if deleted.iter().any(ends_in_custody) {
+        if self.deletes_custody(&transaction) {
             return None;
         }
         for (key, value) in transaction.entries {

@@ -30,6 +30,10 @@ pub enum DiskOperation {
 
 impl Host<'_> {
     pub(super) fn start_disk_operation(&mut self, operation: DiskOperation) {
+        // Checked at issue. A write that is still in progress may yet make the store refuse it, as the contract allows.
+        if matches!(&operation, DiskOperation::Commit(transaction) if self.store.deletes_custody(transaction)) {
+            self.record_violation("I4: a transaction would delete a payload in custody");
+        }
         self.disk_operations.push(((self.now_s / SYNC_DURATION_S).floor() + 2.0) * SYNC_DURATION_S, operation);
     }
 
@@ -122,7 +126,6 @@ impl Host<'_> {
             transaction.entries.clear();
         }
         let Some(outcome) = self.store.commit_transaction(transaction) else {
-            self.record_violation("I4: a transaction would delete a payload in custody");
             return false;
         };
         for observation in outcome.moved_to_cache {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use cairn_core::Node;
 use cairn_core::fleet::{NodeId, Role};
+use cairn_core::storage::StorageClass;
 use rand::RngExt;
 
 use super::Host;
@@ -65,7 +66,12 @@ impl Host<'_> {
         match fault.kind {
             FaultKind::Wipe => self.store = self.environment.create_store(self.id),
             FaultKind::Rollback { .. } => {
+                let previous = self.store.list_intact();
                 self.store = self.faults.snapshots.remove(&fault_index).expect("a snapshot precedes its rollback");
+                // It can undo an earlier loss. The record is dated after the fault, which would otherwise erase it.
+                for index in (self.store.list_intact() - previous).iter().filter(|_| self.role == Role::Station) {
+                    self.recorder.record_stored(self.now_s + 0.002, index, true, StorageClass::Custody);
+                }
             }
             FaultKind::Corrupt { payload_count } => self.store.corrupt_payloads(payload_count, &mut self.random),
             _ => {}
