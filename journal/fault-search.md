@@ -44,6 +44,7 @@ Seeds are those at the time of the finding.
 | 2764, 3515 | A clock a year ahead for 3 s emptied a station's planner index until its next restart. | It reloads, and never trims a small index. |
 | 5978, 7662 | A clock step during a pass made the robot's demand seem years old, and delivery stopped. | Its age is capped. |
 | 8573 | A wrong clock put a pass near its planned end, so nothing fitted. | A link that opens late has no planned end. |
+| 9087 | A satellite evicted a cached copy while the same item was arriving for custody. | A custody grant protects it. |
 | 8071 | A spare copy was booked, evicted, and sent as spare again because it was booked, for ever. | Spare copies are not booked. |
 
 ## Bugs that review found

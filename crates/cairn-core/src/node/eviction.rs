@@ -247,6 +247,7 @@ impl Node {
                 victims.push((0.0, &partial.item));
             }
         }
+        victims.retain(|(_, item)| !self.reception.expects_custody(item.alias, self.now));
         let mut ranked: Vec<_> = victims
             .into_iter()
             .map(|(score, item)| {

@@ -3,7 +3,10 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use rustc_hash::FxHashMap;
+
 use super::Node;
+use crate::Timestamp;
 use crate::alias::{Alias, SEQUENCE_LIMIT, StreamId};
 use crate::config::Defect;
 use crate::driver::{Action, RequestError, RequestId, TransferClass};
@@ -25,6 +28,15 @@ pub struct Reception {
     pending_puts: VecDeque<(RequestId, u32)>,
     next_alias: Option<Alias>,
     pub is_full: bool,
+    /// When each custody transfer that has not yet arrived was granted.
+    custody_grants: FxHashMap<Alias, Timestamp>,
+}
+
+impl Reception {
+    /// Returns whether a transfer in flight may put a cached payload in custody.
+    pub fn expects_custody(&self, alias: Alias, now: Timestamp) -> bool {
+        self.custody_grants.get(&alias).is_some_and(|granted_at| !has_elapsed(now, *granted_at, GRANT_EXCLUSION_MS))
+    }
 }
 
 impl Node {
@@ -159,6 +171,9 @@ impl Node {
         if self.role == Role::Station && self.config.defect == Some(Defect::SignBeforeSync) {
             self.publish_receipt(alias.stream, &[alias.sequence].into());
         }
+        if self.role == Role::Satellite && is_custody {
+            self.reception.custody_grants.insert(alias, self.now);
+        }
         session.has_granted = true;
         let Some(missing) = missing else {
             self.holdings.reserve(alias, entry.size_bytes, Some(peer), self.now);
@@ -211,6 +226,7 @@ impl Node {
             self.holdings.custody.remove(alias);
         } else if class == StorageClass::Custody {
             self.holdings.custody.insert(alias);
+            self.reception.custody_grants.remove(&alias);
         }
         self.eviction.invalidate_exhaustion(class);
         if is_new {
@@ -264,6 +280,7 @@ impl Node {
     }
 
     pub(super) fn cancel_stale_reservations(&mut self) {
+        self.reception.custody_grants.retain(|_, granted_at| !has_elapsed(self.now, *granted_at, GRANT_EXCLUSION_MS));
         self.holdings.cancel_reservations(|_, reservation| {
             reservation.sender.is_some() && has_elapsed(self.now, reservation.granted_at, GRANT_TIMEOUT_MS)
         });

@@ -66,10 +66,9 @@ impl Host<'_> {
         match fault.kind {
             FaultKind::Wipe => self.store = self.environment.create_store(self.id),
             FaultKind::Rollback { .. } => {
-                let previous = self.store.list_intact();
                 self.store = self.faults.snapshots.remove(&fault_index).expect("a snapshot precedes its rollback");
                 // It can undo an earlier loss. The record is dated after the fault, which would otherwise erase it.
-                for index in (self.store.list_intact() - previous).iter().filter(|_| self.role == Role::Station) {
+                for index in self.store.list_intact().iter().filter(|_| self.role == Role::Station) {
                     self.recorder.record_stored(self.now_s + 0.002, index, true, StorageClass::Custody);
                 }
             }
