@@ -16,6 +16,14 @@ fn three_hundred_seeds_have_no_violation() {
     assert_eq!(search_faults(0..300, thread_count, || {}).unwrap(), []);
 }
 
+/// journal/fault-search.md says what each found.
+#[test]
+fn seeds_that_once_failed_pass() {
+    for seed in [311, 428, 581, 741, 1112, 1274, 1962, 2297, 2764, 2980, 4940, 6557, 7662, 8071, 8573, 9087, 9520] {
+        assert_eq!(generate_trial(seed).find_violations(None), []);
+    }
+}
+
 #[test]
 fn trials_include_all_eight_faults() {
     let faults = (0..10).flat_map(|seed| generate_trial(seed).scenario.faults);
