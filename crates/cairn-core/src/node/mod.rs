@@ -165,6 +165,7 @@ impl Node {
         if self.role == Role::Station {
             self.issue_receipts();
             self.publish_activity();
+            self.rank_stock();
         }
         if self.role == Role::Satellite {
             self.restore_headroom();

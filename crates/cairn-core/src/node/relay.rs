@@ -64,9 +64,13 @@ impl Node {
                     || self.has_heard_through(station, Role::Station, period_ms)))
     }
 
+    pub(super) fn has_live_remote_station(&self) -> bool {
+        self.list_remote_stations().into_iter().any(|station| self.is_presumed_alive(station))
+    }
+
     /// Returns whether `satellite` should carry all records: for remote stations, or for other satellites.
     pub(super) fn has_relay_audience(&self, satellite: NodeId) -> bool {
-        self.list_remote_stations().into_iter().any(|station| self.is_presumed_alive(station))
+        self.has_live_remote_station()
             || self.iter_coming_contacts(satellite, Role::Satellite, self.get_cycle_ms()).next().is_some()
     }
 

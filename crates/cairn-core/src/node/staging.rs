@@ -74,12 +74,7 @@ impl Node {
             .budget
             .get_planning_bytes(self.now)
             .saturating_sub(session.queue.compute_bytes_ahead(TransferClass::Spare));
-        if self.config.policy == Policy::Utility
-            && self.config.tuning.use_stocking
-            && self.role == Role::Station
-            && idle_bytes > 0
-            && self.list_remote_stations().is_empty()
-        {
+        if idle_bytes > 0 && self.is_stocking() {
             carried.insert_all(&session.queue.collect_aliases());
             self.enqueue_stock(session, &carried, idle_bytes, eligible_at);
         }

@@ -4,16 +4,18 @@
 //! of the areas near its robots. A robot meets several satellites before an entry, so each satellite prefers a
 //! different pseudo-random part of that stock, which needs no coordination between stations.
 
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
 
-use prost::Message as _;
-use rustc_hash::FxBuildHasher;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::Node;
 use crate::Timestamp;
 use crate::alias::{Alias, AliasSet};
+use crate::config::Policy;
 use crate::driver::TransferClass;
+use crate::fleet::{NodeId, Role};
+use crate::grid::Tile;
 use crate::item::Item;
 use crate::planner::demand::add_robot_demand;
 use crate::planner::selection::Selection;
@@ -26,50 +28,90 @@ use crate::timer::Timer;
 /// Stock is for passes beyond the staging horizon, so it leaves after nearly everything that is staged.
 const STOCK_DISCOUNT: f32 = 1e-4;
 
+/// Of the robots that demand a tile, about this many stand for all, so that a busy tile costs no more than others.
+const SAMPLED_ROBOT_COUNT: u32 = 2;
+
 #[derive(Default)]
 pub struct Stock {
     /// By descending score.
     items: Vec<(f32, Alias, Arc<Item>)>,
+    /// How many robots demanded each tile in the last ranking.
+    robot_counts: FxHashMap<Tile, u32>,
+    ranking: Option<Ranking>,
     ranking_timer: Timer,
 }
 
+/// A ranking in progress. It takes one robot per tick, so that no link ever waits for it.
+#[derive(Default)]
+struct Ranking {
+    remaining_robots: Vec<NodeId>,
+    scores: FxHashMap<Alias, (f32, Arc<Item>)>,
+    robot_counts: FxHashMap<Tile, u32>,
+}
+
+fn compute_hash(value: impl Hash) -> u64 {
+    FxBuildHasher.hash_one(FxBuildHasher.hash_one(value))
+}
+
 impl Node {
-    /// Ranks items by their gain summed over every robot that lacks them.
-    fn rank_stock(&mut self) {
-        let tuning = &self.config.tuning;
-        let mut scores = rustc_hash::FxHashMap::<Alias, (f32, &Arc<Item>)>::default();
-        for record in self.records.iter_kind(RecordKind::DEMAND) {
-            let demand = Demand::decode(record.body()).unwrap_or_default();
-            let mut selection = Selection::new(&self.config, self.now);
-            let receiver = selection.add_receiver(u64::MAX);
-            // By the time of the delivery, the robot has been through its likeliest area.
-            let get_weight = |_, weight: f32| weight.min(tuning.max_stock_weight).sqrt();
-            add_robot_demand(&mut selection, receiver, &demand.decode_forecast(), demand.issued_at, 0.0, get_weight);
-            selection.add_indexed_candidates(&self.index, |_| false);
-            selection
-                .for_each(|selected| scores.entry(selected.alias).or_insert((0.0, selected.item)).0 += selected.score);
+    /// Relaying between stations uses all idle uplink itself.
+    pub(super) fn is_stocking(&self) -> bool {
+        self.config.policy == Policy::Utility
+            && self.config.tuning.use_stocking
+            && self.role == Role::Station
+            && !self.has_live_remote_station()
+    }
+
+    /// Advances the ranking of items by their gain summed over every robot that lacks them.
+    pub(super) fn rank_stock(&mut self) {
+        let period_ms =
+            (i64::from(self.config.tuning.stock_period_s) * 1000).min(60_000 + (self.now - self.started_at).abs() / 2);
+        if self.stock.ranking.is_none() && self.stock.ranking_timer.poll(self.now, period_ms) && self.is_stocking() {
+            let remaining_robots = self.records.iter_kind(RecordKind::DEMAND).map(|record| record.key.author).collect();
+            self.stock.ranking = Some(Ranking { remaining_robots, ..Ranking::default() });
         }
-        self.stock.items = scores.into_iter().map(|(alias, (score, item))| (score, alias, item.clone())).collect();
+        let Some(mut ranking) = self.stock.ranking.take() else { return };
+        if let Some(robot) = ranking.remaining_robots.pop() {
+            self.add_stock_scores(&mut ranking, robot);
+            self.stock.ranking = Some(ranking);
+            return;
+        }
+        self.stock.robot_counts = ranking.robot_counts;
+        self.stock.items = ranking.scores.into_iter().map(|(alias, (score, item))| (score, alias, item)).collect();
         self.stock.items.sort_unstable_by_key(|(score, alias, _)| (std::cmp::Reverse(score.to_bits()), *alias));
+        self.sessions.values_mut().for_each(|session| session.invalidate_plan(self.now));
+    }
+
+    fn add_stock_scores(&self, ranking: &mut Ranking, robot: NodeId) {
+        let demand: Demand = self.records.decode_singleton(RecordKind::DEMAND, robot).unwrap_or_default();
+        let mut selection = Selection::new(&self.config, self.now);
+        let receiver = selection.add_receiver(u64::MAX);
+        let adjust_weight = |tile, weight: f32| {
+            *ranking.robot_counts.entry(tile).or_default() += 1;
+            let stride = self.stock.robot_counts.get(&tile).map_or(1, |count| count.div_ceil(SAMPLED_ROBOT_COUNT));
+            let is_sampled = compute_hash((robot, demand.issued_at)).is_multiple_of(stride.into());
+            // By the time of the delivery, the robot has been through its likeliest area.
+            if is_sampled { weight.min(self.config.tuning.max_stock_weight).sqrt() * stride as f32 } else { 0.0 }
+        };
+        add_robot_demand(&mut selection, receiver, &demand.decode_forecast(), demand.issued_at, 0.0, adjust_weight);
+        selection.add_indexed_candidates(&self.index, |_| false);
+        for selected in selection {
+            ranking.scores.entry(selected.alias).or_insert_with(|| (0.0, selected.item.clone())).0 += selected.score;
+        }
     }
 
     /// Queues up to `budget_bytes` of stock outside `excluded`.
     pub(super) fn enqueue_stock(
-        &mut self,
+        &self,
         session: &mut Session,
         excluded: &AliasSet,
         mut budget_bytes: u64,
         eligible_at: Option<Timestamp>,
     ) {
-        if self.stock.ranking_timer.poll(self.now, i64::from(self.config.tuning.stock_period_s) * 1000) {
-            self.rank_stock();
-        }
         // A satellite that comes late in an item's order of satellites is unlikely to be the first to deliver it.
         let preferences: [f32; 64] =
             std::array::from_fn(|rank| (-self.config.tuning.stock_diversity * rank as f32 / 64.0).exp());
-        let get_preference = |alias: Alias| {
-            preferences[FxBuildHasher.hash_one(FxBuildHasher.hash_one((session.peer, alias))) as usize % 64]
-        };
+        let get_preference = |alias: Alias| preferences[compute_hash((session.peer, alias)) as usize % 64];
         let mut unranked = self.stock.items.iter().enumerate().peekable();
         let mut ranked = std::collections::BinaryHeap::<(u32, usize)>::new();
         while budget_bytes > 0 {

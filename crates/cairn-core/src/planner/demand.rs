@@ -151,7 +151,7 @@ pub fn add_robot_demand(
     forecast: &Forecast,
     issued_at: Timestamp,
     elapsed_s: f32,
-    adjust_weight: impl Fn(Tile, f32) -> f32,
+    mut adjust_weight: impl FnMut(Tile, f32) -> f32,
 ) {
     let config = selection.config();
     for (tile, mask, weight) in iter_weights(forecast, &config.tuning, elapsed_s) {
