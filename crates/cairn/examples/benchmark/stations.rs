@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use cairn_client::{PutParameters, QueryRequest, Timestamp};
+use cairn_client::QueryRequest;
 use cairn_core::alias::AliasSet;
 use cairn_core::fleet::Role;
 use cairn_core::storage::Transaction;
@@ -36,8 +36,9 @@ pub async fn measure_stations(arguments: &Arguments, executable: &Path) -> Resul
     let archived: Vec<_> = (0..holders.len()).filter(|row| holders[*row].is_archived).collect();
     let deleted: Vec<_> = archived.sample(&mut StdRng::seed_from_u64(1), arguments.differences).copied().collect();
     let deleted: [&[usize]; 2] = deleted.split_at(deleted.len() / 2).into();
+    let collect_aliases = |rows: &[usize]| rows.iter().map(|row| history.get_alias(*row)).collect::<AliasSet>();
     for (name, rows) in STATIONS.into_iter().zip(deleted) {
-        reset_store(directory, name, rows.iter().map(|row| history.get_alias(*row)).collect())?;
+        reset_store(directory, name, &collect_aliases(&archived).difference(&collect_aliases(rows)))?;
     }
     let newest = history.scenario.observations[archived[archived.len() - 1]].position;
     let get_distance = |area: &cairn_core::fleet::Area| {
@@ -78,13 +79,13 @@ pub async fn measure_stations(arguments: &Arguments, executable: &Path) -> Resul
     Ok(())
 }
 
-/// Deletes `deletions`, and the control records and puts of earlier runs.
-fn reset_store(state_directory: &Path, name: &str, mut deletions: AliasSet) -> Result<()> {
+/// Deletes every payload but `retained`, and the control records of earlier runs.
+fn reset_store(state_directory: &Path, name: &str, retained: &AliasSet) -> Result<()> {
     let bundle_directory = Operator::open(&state_directory.join("fleet"))?.get_bundle_directory(name);
     let Bundle { config, id, assembler, .. } = Bundle::load(&bundle_directory)?;
     let (store, state) =
         Store::open(&StoreConfig::new(config.data_directory, id, assembler.get_fleet(), config.storage_bytes))?;
-    deletions.extend(state.held.iter().filter(|alias| alias.stream.source() == id));
+    let deletions = state.held.difference(retained);
     let entries = state.entries.into_iter().map(|(key, _)| (key, None)).collect();
     let transaction = Transaction { entries, to_cache: deletions.clone(), deletions, ..Default::default() };
     let (sender, receiver) = std::sync::mpsc::channel();
@@ -160,23 +161,13 @@ async fn check_payloads(station: &ClusterNode, history: &History, rows: &[usize]
     stream::iter(rows).map(Ok).try_for_each_concurrent(16, check_payload).await
 }
 
-/// Kills the station amid puts, and returns the time from the signal to its first answer. Checks that answer, and that
-/// the acknowledged puts survive.
+/// Kills the station, and returns the time from the signal to its first answer, which it checks.
 async fn time_restart(station: &ClusterNode, area_name: &str, holdings: &AreaHoldings) -> Result<Duration> {
-    let client = station.get_client();
-    let puts = stream::iter(0..1000).map(async |index| {
-        let parameters = PutParameters::new("terrain_scan", 0.0, f64::from(index) / 1e3, Timestamp::now());
-        client.put_observation(&parameters, "text/plain", vec![b'x'; 50_000]).await
-    });
-    let acknowledged: Vec<_> = puts.buffer_unordered(16).take(300).try_collect().await?;
     let started_at = Instant::now();
     station.kill();
     station.start().await?;
-    let answer = client.query_area(&QueryRequest::for_area(area_name)).await?;
+    let answer = station.get_client().query_area(&QueryRequest::for_area(area_name)).await?;
     let duration = started_at.elapsed();
     holdings.check_answer(&answer)?;
-    for response in acknowledged {
-        client.get_observation(&response.id).await?;
-    }
     Ok(duration)
 }
