@@ -60,6 +60,11 @@ impl Store {
         *self.0.volume.fleet.write() = fleet;
     }
 
+    /// Returns the footprint of all payloads and writes in progress.
+    pub fn get_used_bytes(&self) -> u64 {
+        self.0.volume.space.lock().used_bytes
+    }
+
     /// Returns at once. `callback` runs once, when `transaction` is durable or has failed as a whole.
     pub fn commit_transaction(&self, transaction: Transaction, callback: impl FnOnce(Result<()>) + Send + 'static) {
         self.submit_change(Change::Transaction(transaction), |result| callback(result.map(drop)));
