@@ -2,6 +2,7 @@
 
 mod custody;
 mod encodings;
+mod eviction;
 #[path = "../../tests/formats/fixtures.rs"]
 mod fixtures;
 mod harness;

@@ -202,3 +202,20 @@ async fn restarted_satellite_resets_the_old_connection_before_its_idle_timeout()
     network.emulator.override_link(SATELLITE, ROBOT, |link| link.rate_factor = 1.0);
     wait_for_payload(&satellite, put_observation(robot.handle(), 2, 100_000).await.unwrap().id).await;
 }
+
+#[tokio::test]
+async fn dialer_abandons_an_unconfirmed_handshake_before_the_idle_timeout() {
+    // With a round trip of 10 s, the dial timeout is 40 s and the idle timeout 95 s.
+    let contact = Contact { delay_ms: 5000.0, ..build_contact(ROBOT, SATELLITE, 1..DAY_S) };
+    let mut network = Network::create(&NODES[..4], &[contact], SPEED);
+    let _daemons = start_pair(&network);
+    network.start_clock(&[]);
+    let has_dialed = async || network.emulator.list_traffic().iter().any(|row| row.2.wire_bytes >= 1200);
+    wait_until("the robot dials", has_dialed).await;
+    network.emulator.override_link(ROBOT, SATELLITE, |link| link.loss = Some(1.0));
+    wait_for_link_close(&network, ROBOT).await;
+    let events = network.read_events(ROBOT);
+    let [opened_s, closed_s] = [NodeEvent::LinkOpened { peer: SATELLITE }, NodeEvent::LinkClosed { peer: SATELLITE }]
+        .map(|expected| events.iter().find(|(_, event)| *event == expected).unwrap().0);
+    assert!(closed_s - opened_s < 90.0, "opened_s {opened_s}, closed_s {closed_s}");
+}

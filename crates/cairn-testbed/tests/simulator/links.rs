@@ -1,7 +1,8 @@
 //! What links charge. The first pass of the fixture carries 12,500,000 wire bytes in each direction.
 
+use cairn_testbed::run::Time;
 use cairn_testbed::scenario::{ContactRow, Observation};
-use cairn_testbed::simulator::Simulation;
+use cairn_testbed::simulator::{Simulation, SimulationOptions, simulate_scenario};
 
 use crate::fixture::*;
 
@@ -72,4 +73,16 @@ fn idle_link_carries_keep_alives() {
     let backbone = get_link(&simulate_valid(&build_scenario(0, 1)), BACKBONE, SOUTH);
     assert_eq!(backbone.first_payload_s, None);
     assert_within(backbone.wire_bytes as f64 / 8000.0, 25.0..40.0);
+}
+
+#[test]
+fn tail_range_fills_the_end_of_a_pass_and_its_item_is_saved() {
+    for (use_tail_ranges, expected_share) in [(false, 0.86..0.87), (true, 0.94..0.962)] {
+        let mut options = SimulationOptions { is_traced: true, ..Default::default() };
+        options.tuning.use_tail_ranges = use_tail_ranges;
+        let simulation = simulate_scenario(&build_scenario(20, 1_350_000), &options).unwrap();
+        assert!(simulation.report.is_valid(), "{}", simulation.report);
+        assert_within(get_link(&simulation, UPLOAD, SCOUT).new_payload_bytes as f64 / PASS_BYTES, expected_share);
+        assert!(simulation.run.outcomes.iter().all(|outcome| outcome.released != Time::NEVER));
+    }
 }
