@@ -16,7 +16,7 @@ use rustc_hash::FxHashSet;
 
 use crate::error::{Result, StoreError};
 use crate::index::row::{PayloadRow, find_row, find_whole_rows, select_rows};
-use crate::index::summaries::{WINDOW_ARRIVAL_COUNT, skip_windows};
+use crate::index::summaries::{WINDOW_ARRIVAL_COUNT, build_window_condition, skip_windows};
 use crate::index::tiles::{ItemDecoder, list_search_tiles};
 use crate::index::write::locate_bit;
 use crate::store::Store;
@@ -256,16 +256,19 @@ impl Store {
             let arrivals = statement.query_row([cursor], |row| row.try_into())?;
             let (Some(first), Some(last)): (Option<i64>, Option<i64>) = arrivals else { return Ok(None) };
             let last = last.min(first + WINDOW_ARRIVAL_COUNT);
+            let window = build_window_condition(connection, source.is_some(), last)?;
             let rows = select_rows(
                 connection,
-                "WHERE arrival BETWEEN :first AND :last AND captured_at BETWEEN :start AND :end
+                &format!(
+                    "WHERE {window} AND captured_at BETWEEN :start AND :end
                    AND lat_e7 BETWEEN :south AND :north
                    AND iif(:west <= :east, lon_e7 BETWEEN :west AND :east, lon_e7 >= :west OR lon_e7 <= :east)
                    AND (:source IS NULL OR (stream >> 48) & 65535 = :source)
                    AND (:kinds IS NULL OR kind IN (SELECT value FROM json_each(:kinds))) AND chunks IS NULL
                    AND NOT EXISTS (SELECT 1 FROM payloads AS earlier WHERE earlier.id_prefix = payloads.id_prefix
                                    AND earlier.arrival < payloads.arrival AND earlier.chunks IS NULL)
-                 ORDER BY arrival LIMIT :limit",
+                 ORDER BY arrival LIMIT :limit"
+                ),
                 &*[filter_parameters, named_params! {":first": first, ":last": last, ":limit": limit as i64}].concat(),
             )?;
             let window_end = rows.get(limit - 1).map_or(last, |row| row.arrival);

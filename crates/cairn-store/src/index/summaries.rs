@@ -1,5 +1,5 @@
-//! The bounds of capture time and position per window of arrivals, source and kind, with which a filtered listing skips
-//! windows. Only stations write them. Rows never change or enter an old window, so a summary is never too narrow.
+//! The bounds of time, position and sequence per window of arrivals, stream and kind, with which a filtered listing skips
+//! rows. Only stations write them. Rows never change or enter an old window, so a summary is never too narrow.
 
 use rusqlite::{Connection, ToSql};
 
@@ -13,8 +13,8 @@ pub const WINDOW_ARRIVAL_COUNT: i64 = 100_000;
 pub fn create_summary_table(connection: &Connection) -> Result<()> {
     Ok(connection.execute_batch(
         "CREATE TABLE IF NOT EXISTS summaries (
-             last_arrival, source, kind, first_arrival, min_time, max_time, min_lat, max_lat, min_lon, max_lon,
-             PRIMARY KEY (last_arrival, source, kind)
+             last_arrival, stream, kind, first_arrival, min_time, max_time, min_lat, max_lat, min_lon, max_lon,
+             min_sequence, max_sequence, PRIMARY KEY (last_arrival, stream, kind)
          ) WITHOUT ROWID",
     )?)
 }
@@ -25,8 +25,9 @@ pub fn summarize_window(change: &IndexChange) -> Result<()> {
     let first: Option<i64> = change.connection.prepare_cached(sql)?.query_row([], |row| row.get(0))?;
     if let Some(first) = first.filter(|first| first + WINDOW_ARRIVAL_COUNT <= change.state.generation) {
         change.connection.execute(
-            "INSERT INTO summaries SELECT ?2, (stream >> 48) & 65535, kind, ?1, min(captured_at), max(captured_at),
-                                          min(lat_e7), max(lat_e7), min(lon_e7), max(lon_e7)
+            "INSERT INTO summaries SELECT ?2, stream, kind, ?1, min(captured_at), max(captured_at),
+                                          min(lat_e7), max(lat_e7), min(lon_e7), max(lon_e7),
+                                          min(sequence), max(sequence)
              FROM payloads WHERE arrival BETWEEN ?1 AND ?2 GROUP BY 2, 3",
             [first, first + WINDOW_ARRIVAL_COUNT],
         )?;
@@ -42,10 +43,24 @@ pub fn skip_windows(connection: &Connection, filter_parameters: &[(&str, &dyn To
               WHERE last_arrival > :cursor AND max_time >= :start AND min_time <= :end
                 AND max_lat >= :south AND min_lat <= :north
                 AND iif(:west <= :east, max_lon >= :west AND min_lon <= :east, max_lon >= :west OR min_lon <= :east)
-                AND (:source IS NULL OR source = :source)
+                AND (:source IS NULL OR (stream >> 48) & 65535 = :source)
                 AND (:kinds IS NULL OR kind IN (SELECT value FROM json_each(:kinds)))
               ORDER BY last_arrival LIMIT 1),
              (SELECT max(last_arrival) FROM summaries), 0))",
     )?;
     Ok(statement.query_row(&*[filter_parameters, &[(":cursor", &cursor)]].concat(), |row| row.get(0))?)
+}
+
+/// Returns the SQL condition for the arrivals from `:first` to `:last`. Where summaries reach `last`, it finds those of
+/// `:source` through the index by alias instead of scanning them all.
+pub fn build_window_condition(connection: &Connection, has_source: bool, last: i64) -> Result<String> {
+    if !has_source || !connection.prepare_cached("SELECT 1 FROM summaries WHERE last_arrival >= ?")?.exists([last])? {
+        return Ok("arrival BETWEEN :first AND :last".into());
+    }
+    Ok(format!(
+        "arrival IN (SELECT own.arrival FROM summaries CROSS JOIN payloads AS own USING (stream)
+                     WHERE last_arrival BETWEEN :first AND :last + {WINDOW_ARRIVAL_COUNT}
+                       AND (summaries.stream >> 48) & 65535 = :source
+                       AND own.sequence BETWEEN min_sequence AND max_sequence AND +own.arrival BETWEEN :first AND :last)"
+    ))
 }
