@@ -50,3 +50,27 @@ The valley target is not met in these runs: p99 was at least 7 ms with 283 liste
 even the median passes 5 ms near 1,200 listed, and 100 ms near 20,000. After page zeroing and copying, SQLite's
 lookups led the profile. A cache of encoded features was rejected untried: it would speed up the benchmark's
 repeated query, but a robot asks once per entry.
+
+## Compact headers and runs of cells
+
+A benchmark on a real process during a pass, with rows in random order, was slower than the one above: 6 to 10 µs per
+listed observation on an idle machine. Three changes followed. Medians of three alternating runs, p50 in ms:
+
+| Listed | Before | After |
+| --- | --- | --- |
+| 290 | 2.85 | 1.76 |
+| 1,783 | 13.9 | 10.0 |
+| 26,689 | 168 | 91 |
+| 156 wide ones | 205 | 27 |
+
+- Headers are read by row key instead of by alias, checked by one hash, kept in their binary form, and written as JSON
+  without serde while the client reads.
+- Ranking numbers its slots through one table per tile and kind, instead of a hash lookup per cell.
+- Cells that do not fit an index row as deltas are stored as runs, and a row under several tiles is decoded once.
+
+They were measured only together. Runs apply only to the last row, and that row lists too few for headers to matter.
+
+We expected about 1.5 µs per observation and got 3.4 to 6, so the targets hold up to roughly 550 listed in a valley and
+20,000 in a watershed. The profile is now flat: ranking, the kernel's copy of one 4 KB page per header, SQLite's
+interpreter, BLAKE3 and float formatting each take 3 to 7% of the samples of the query's threads. Clustering headers by tile
+would remove the page reads, but needs a new index layout. Mapping the index would count against a robot's 64 MB. Neither was built.
