@@ -28,8 +28,8 @@ pub fn open_store(node: Node) -> (Store, RestoredState, Bundle) {
 
 #[tokio::test]
 async fn certificate_of_another_fleet_opens_no_link() {
-    let (fleet, other_fleet) =
-        tokio::join!(Fleet::start(build_scenario(2, 1, 2)), Fleet::start(build_scenario(1, 0, 2)));
+    let other_fleet = Fleet::start(build_scenario(1, 0, 2)).await;
+    let fleet = Fleet::start(build_scenario(2, 1, 2)).await;
     let ([foreigner, member], [donor]) = (fleet.get_nodes(), other_fleet.get_nodes());
     foreigner.kill();
     // The foreigner still trusts this fleet's CA, so only the satellite's check can refuse the link.
