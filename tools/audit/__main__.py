@@ -1,0 +1,78 @@
+"""Runs the audit, or checks the record of an earlier run. See docs/guarantees.md."""
+
+import argparse
+import subprocess
+import sys
+from collections import Counter
+from dataclasses import replace
+from pathlib import Path
+from random import Random
+
+from .clients import Clients
+from .history import History
+from .mutations import MUTATIONS
+from .record import Record, load_record
+from .scenario import BACKBONES, SPEED, build_contacts, draw_faults, write_scenario
+
+
+def record_run(executable: Path, output_directory: Path, seed: int, backbone: str) -> Record:
+    record = Record(backbone != "none", build_contacts(backbone), draw_faults(Random(seed)))
+    scenario_directory, state_directory = output_directory / "scenario", output_directory / "state"
+    write_scenario(scenario_directory, record)
+    command = [
+        str(executable),
+        "cluster",
+        "up",
+        str(scenario_directory),
+        f"--state-directory={state_directory}",
+        f"--speed={SPEED}",
+    ]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as launcher:
+        try:
+            if launcher.stdout is None or "nodes are ready" not in launcher.stdout.readline():
+                sys.exit("error: `cairn cluster up` did not start")
+            Clients(state_directory, record).run_workload(seed)
+        finally:
+            launcher.terminate()
+    return record
+
+
+def report_verdicts(record: Record) -> bool:
+    """Returns whether every check examined cases, found no violation, and detected its mutation of the record."""
+    print("faults:", dict(Counter(fault.kind for fault in record.faults)))
+    print("responses by status:", dict(Counter(exchange.status for exchange in record.exchanges)))
+    print(f"{'check':28}{'cases':>8}{'violations':>12}{'if mutated':>12}")
+    history, has_passed = History(record), True
+    for check, mutate_exchange in MUTATIONS.items():
+        verdicts = list(check(history))
+        violations = [evidence for is_kept, evidence in verdicts if not is_kept]
+        mutated_history = History(replace(record, exchanges=list(map(mutate_exchange, record.exchanges))))
+        detected_count = sum(not is_kept for is_kept, _ in check(mutated_history))
+        print(f"{check.__name__:28}{len(verdicts):8}{len(violations):12}{detected_count:12}")
+        for evidence in violations[:3]:
+            print(f"    {evidence!s:.900}")
+        has_passed &= bool(verdicts) and not violations and detected_count > 0
+    print("PASSED" if has_passed else "FAILED")
+    return has_passed
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(prog="python -m tools.audit", description=__doc__)
+    parser.add_argument("output_directory", type=Path, help="receives the scenario, the nodes' data and record.json")
+    parser.add_argument("--executable", type=Path, default=Path("target/release/cairn"))
+    parser.add_argument("--seed", type=int, default=1, help="determines the faults and the payloads")
+    parser.add_argument("--backbone", choices=BACKBONES, default="full", help="the links between stations")
+    parser.add_argument("--check-only", action="store_true", help="check the existing record.json")
+    arguments = parser.parse_args()
+    record_path = arguments.output_directory / "record.json"
+    if not arguments.check_only:
+        if arguments.output_directory.exists():
+            parser.error(f"output_directory {arguments.output_directory} already exists")
+        record_run(arguments.executable, arguments.output_directory, arguments.seed, arguments.backbone).save_json(
+            record_path
+        )
+    sys.exit(0 if report_verdicts(load_record(record_path)) else 1)
+
+
+if __name__ == "__main__":
+    main()

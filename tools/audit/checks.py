@@ -1,0 +1,222 @@
+"""One check per promise. A check yields a verdict for each case that it examined, so an idle check is visible."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from datetime import datetime
+
+from .history import History
+from .record import LINK_FAULTS, NO_RESPONSE, STOP_FAULTS, Exchange, Json
+from .scenario import CYCLE_S, INTENT_EXPIRY_S, ROBOTS, SATELLITES, SPEED, STATIONS
+
+Verdicts = Iterator[tuple[bool, object]]
+"""Whether the promise was kept, and the evidence to print if it was not."""
+Check = Callable[[History], Verdicts]
+
+QUERY_TIMEOUT_S = 5 * SPEED
+FIRST_PAYLOAD_TIMEOUT_S = 20
+FETCHES = ("fetch_released", "fetch_listed", "fetch_sample", "fetch_final")
+
+
+def check_two_copies(history: History) -> Verdicts:
+    """Once an origin says `saved` or drops an observation, two stations serve it, or a fault explains why not."""
+    fetches = defaultdict(list)
+    for fetch in history.record.select_exchanges("fetch_released"):
+        fetches[fetch.subject].append(fetch)
+
+    def could_have_signed(fetch: Exchange) -> bool:
+        put_s, released_s = history.puts[fetch.subject].start_s, history.releases[fetch.subject].end_s
+        stops = history.list_faults(fetch.node, put_s, fetch.end_s, STOP_FAULTS)
+        if any(fault.start_s < put_s and released_s < fault.end_s for fault in stops):
+            return False
+        return (
+            fetch.status == 200
+            or (fetch.status == NO_RESPONSE and history.was_stopped(fetch))
+            or any(fault.kind == "rollback" for fault in stops)
+            or bool(history.list_losses(fetch.node, fetch.subject, put_s, fetch.end_s))
+        )
+
+    for observation_id, release in history.releases.items():
+        yield sum(map(could_have_signed, fetches[observation_id])) >= 2, (release, fetches[observation_id])
+
+
+def check_final_archive(history: History) -> Verdicts:
+    """In the end each station has all that was accepted or archived, unless its origin lost it while unsaved."""
+    fetches = history.record.select_exchanges("fetch_final")
+    archived_ids = {fetch.subject for fetch in fetches if fetch.status == 200} | history.releases.keys()
+    for fetch in fetches:
+        put = history.puts[fetch.subject]
+        if fetch.subject in archived_ids or (
+            fetch.subject in history.accepted_ids
+            and not history.list_losses(put.node, put.subject, put.end_s, fetch.end_s)
+        ):
+            yield fetch.status == 200, fetch
+
+
+def check_stations_retain(history: History) -> Verdicts:
+    """A station that served a payload serves it from then on, through kills and pauses."""
+    served_s: dict[tuple[str, str], float] = {}
+    for fetch in history.record.select_exchanges(*FETCHES):
+        key = (fetch.node, fetch.subject)
+        held_s = served_s.get(key, fetch.end_s)
+        if (
+            held_s < fetch.start_s
+            and not history.was_stopped(fetch)
+            and not history.list_losses(*key, held_s, fetch.end_s)
+        ):
+            yield fetch.status == 200, fetch
+        if fetch.status == 200 and fetch.node in STATIONS:
+            served_s[key] = fetch.end_s
+
+
+def check_payload_bytes(history: History) -> Verdicts:
+    """Every returned payload is whole and unaltered."""
+    for fetch in history.record.select_exchanges(*FETCHES):
+        if fetch.status == 200:
+            yield fetch.response.items() <= history.puts[fetch.subject].request.items(), fetch
+
+
+def check_headers(history: History) -> Verdicts:
+    """Every listed observation was put, with that capture time, source and remaining header."""
+
+    def parse_header(header: Json) -> Json:
+        return header | {"captured_at": datetime.fromisoformat(header["captured_at"])}
+
+    for reply in history.record.select_exchanges("query", "list"):
+        for header in reply.response.get("headers", []):
+            put = history.puts.get(header["id"])
+            yield put is not None and parse_header(header) == parse_header(put.request | {"id": put.subject}), header
+
+
+def check_put_responses(history: History) -> Verdicts:
+    """A running robot answers 201 with the content hash, 200 for a repeat, or 507."""
+    stored_ids = set()
+    for put in history.record.select_exchanges("put"):
+        if not history.was_stopped(put) and not history.was_stopped(history.puts[put.subject]):
+            expected_status = 200 if put.subject in stored_ids else 201
+            is_stored = put.status == expected_status and put.response["id"] == put.subject
+            yield is_stored or (put.status == 507 and put.subject not in stored_ids), put
+        if put.status == 201:
+            stored_ids.add(put.subject)
+
+
+def check_queries_answer(history: History) -> Verdicts:
+    """A running node answers every query within five real seconds."""
+    for query in history.record.select_exchanges("query"):
+        if not history.was_stopped(query):
+            yield query.status == 200 and query.end_s - query.start_s <= QUERY_TIMEOUT_S, query
+
+
+def check_listed_payloads(history: History) -> Verdicts:
+    """What a query has just listed can be fetched."""
+    for fetch in history.record.select_exchanges("fetch_listed"):
+        if not history.was_stopped(fetch) and not history.list_losses(
+            fetch.node, fetch.subject, fetch.start_s, fetch.end_s
+        ):
+            yield fetch.status == 200, fetch
+
+
+def check_first_payload(history: History) -> Verdicts:
+    """If a robot captured something after its previous pass, the satellite lists one of its uploads within 20 s."""
+    pages = history.record.select_exchanges("list")
+    previous_end_s: dict[str, float] = defaultdict(float)
+    for contact in history.record.contacts:
+        satellite, robot, deadline_s = contact.node_a, contact.node_b, contact.start_s + FIRST_PAYLOAD_TIMEOUT_S
+        gap_start_s, previous_end_s[robot] = previous_end_s[robot], contact.end_s
+        if not any(
+            put.node == robot and put.status == 201 and gap_start_s < put.start_s and put.end_s < contact.start_s
+            for put in history.puts.values()
+        ):
+            continue
+        if any(
+            history.list_faults(node, gap_start_s, deadline_s, STOP_FAULTS + LINK_FAULTS) for node in (satellite, robot)
+        ):
+            continue
+        for page in pages:
+            if page.node == satellite and page.status == 200 and page.end_s > contact.start_s:
+                has_upload = any(header["source"] == robot for header in page.response["headers"])
+                if has_upload or page.start_s > deadline_s:
+                    yield has_upload, contact
+                    break
+
+
+def check_two_cycles(history: History) -> Verdicts:
+    """A station serves an observation two cycles after it was saved, or after the station lost it.
+
+    Time during which a fault affects a station does not count. Without a backbone, neither does time during which one
+    affects a satellite, and the earliest arrival takes up to 4/3 cycles.
+    """
+    has_backbone = history.record.has_backbone
+    for fetch in history.record.select_exchanges("fetch_sample"):
+        if fetch.node not in STATIONS or fetch.subject not in history.releases or history.was_stopped(fetch):
+            continue
+        saved_s = history.releases[fetch.subject].end_s
+        losses = history.list_losses(fetch.node, fetch.subject, saved_s, fetch.end_s)
+        losses += history.list_faults(fetch.node, saved_s, fetch.end_s, ("rollback",))
+        time_s = max([saved_s] + [fault.end_s for fault in losses])
+        remaining_s = CYCLE_S * (2 if has_backbone else 2 + 4 / 3)
+        faults = [
+            fault
+            for node in (STATIONS if has_backbone else STATIONS + SATELLITES)
+            for fault in history.list_faults(node, time_s, fetch.start_s, STOP_FAULTS + LINK_FAULTS)
+        ]
+        for fault in sorted(faults, key=lambda fault: fault.start_s):
+            remaining_s -= max(0, fault.start_s - time_s)
+            time_s = max(time_s, fault.end_s)
+        if remaining_s < 0 or fetch.start_s > time_s + remaining_s:
+            yield fetch.status == 200, fetch
+
+
+def check_complete_listings(history: History) -> Verdicts:
+    """A station answers 503 until its listing again has every saved observation that it listed before a loss."""
+    listed_ids: dict[str, set[str]] = defaultdict(set)
+    expected_ids: dict[str, set[str]] = defaultdict(set)
+    for page in history.record.select_exchanges("list"):
+        if page.node in STATIONS and page.status == 410:
+            losses = history.list_faults(page.node, 0, page.end_s, ("wipe", "rollback"))
+            lost_s = max((fault.start_s for fault in losses), default=page.start_s)
+            saved_ids = {key for key, release in history.releases.items() if release.end_s < lost_s}
+            expected_ids[page.node] |= listed_ids.pop(page.node, set()) & saved_ids
+        elif page.node in STATIONS and page.status == 200:
+            listed_ids[page.node].update(header["id"] for header in page.response["headers"])
+            if expected_ids[page.node] and page.response["next_cursor"] is None:
+                missing_count = len(expected_ids[page.node] - listed_ids[page.node])
+                yield (
+                    missing_count == 0,
+                    f"{page.node} at {page.start_s:.0f} s omits {missing_count} saved observations",
+                )
+
+
+def check_intents_persist(history: History) -> Verdicts:
+    """An acknowledged intent is listed until it is deleted, except while the robot's clock is past its expiry."""
+    declared_s: dict[str, dict[str, float]] = defaultdict(dict)
+    for exchange in history.record.select_exchanges("put_intent", "delete_intent", "list_intents"):
+        if exchange.operation == "delete_intent":
+            declared_s[exchange.node].pop(exchange.subject, None)
+        elif exchange.status == 200 and exchange.operation == "put_intent":
+            declared_s[exchange.node][exchange.subject] = exchange.end_s
+        elif exchange.status == 200:
+            skews = history.list_faults(exchange.node, exchange.start_s - SPEED, exchange.end_s, ("clock_skew",))
+            if any(exchange.end_s + (fault.value or 0) >= INTENT_EXPIRY_S for fault in skews):
+                continue
+            for name, time_s in declared_s[exchange.node].items():
+                if not history.list_losses(exchange.node, name, time_s, exchange.end_s):
+                    yield any(intent["name"] == name for intent in exchange.response["intents"]), (name, exchange)
+
+
+def check_full_robots_recover(history: History) -> Verdicts:
+    """A robot that refused a put for lack of space accepts another, if the load lasts three more cycles."""
+    for robot in ROBOTS:
+        puts = [put for put in history.puts.values() if put.node == robot]
+        last_put_s = max(put.start_s for put in puts)
+        last_accepted_s = max((put.start_s for put in puts if put.status == 201), default=0)
+        for put in puts:
+            if put.status == 507 and put.end_s + 3 * CYCLE_S < last_put_s:
+                yield last_accepted_s > put.end_s, put
+
+
+def check_final_status(history: History) -> Verdicts:
+    """In the end every node runs, none is catching up, and no robot or satellite holds custody."""
+    for reply in history.record.select_exchanges("final_status"):
+        status = reply.response
+        is_settled = reply.status == 200 and not status["catching_up"]
+        yield is_settled and (reply.node in STATIONS or status["storage"]["custody_bytes"] == 0), reply

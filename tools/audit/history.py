@@ -1,0 +1,57 @@
+"""Facts that several checks derive from a record."""
+
+from collections import defaultdict
+from dataclasses import replace
+
+from .record import NO_RESPONSE, STOP_FAULTS, Exchange, Fault, Record
+from .scenario import SPEED
+
+RESTART_TIMEOUT_S = 10 * SPEED
+
+
+class History:
+    def __init__(self, record: Record) -> None:
+        self.record = record
+        puts = record.select_exchanges("put")
+        self.puts = {put.subject: put for put in reversed(puts)}
+        self.accepted_ids = {put.subject for put in puts if put.status in (200, 201)}
+        self.faults: dict[str, list[Fault]] = defaultdict(list)
+        for fault in record.faults:
+            self.faults[fault.node].append(self.extend_to_restart(fault) if fault.kind in STOP_FAULTS else fault)
+        # The response in which an origin said `saved`, or that it no longer has the observation.
+        self.releases = {
+            reply.subject: reply
+            for reply in record.select_exchanges("state")
+            if reply.response.get("state") == "saved"
+            or (
+                reply.status == 404
+                and not self.list_losses(reply.node, reply.subject, self.puts[reply.subject].end_s, reply.end_s)
+            )
+        }
+
+    def extend_to_restart(self, fault: Fault) -> Fault:
+        """A stopped node counts as running from its first response, and at the latest after RESTART_TIMEOUT_S."""
+        response_times_s = (
+            exchange.end_s
+            for exchange in self.record.exchanges
+            if exchange.node == fault.node and exchange.start_s > fault.end_s and exchange.status != NO_RESPONSE
+        )
+        timeout_s = fault.end_s + RESTART_TIMEOUT_S
+        return replace(fault, end_s=min(min(response_times_s, default=timeout_s), timeout_s))
+
+    def list_faults(self, node: str, start_s: float, end_s: float, kinds: tuple[str, ...]) -> list[Fault]:
+        return [
+            fault
+            for fault in self.faults[node]
+            if fault.kind in kinds and fault.start_s <= end_s and fault.end_s >= start_s
+        ]
+
+    def was_stopped(self, exchange: Exchange) -> bool:
+        return bool(self.list_faults(exchange.node, exchange.start_s, exchange.end_s, STOP_FAULTS))
+
+    def list_losses(self, node: str, subject: str, held_s: float, end_s: float) -> list[Fault]:
+        """Returns the faults up to `end_s` that could destroy the copy of `subject` that `node` held at `held_s`."""
+        disk_faults = self.list_faults(node, held_s, end_s, ("wipe", "rollback"))
+        return [fault for fault in disk_faults if fault.value is None or fault.start_s - fault.value <= held_s] + [
+            fault for fault in self.list_faults(node, 0, end_s, ("corrupt",)) if fault.corrupted_id == subject
+        ]

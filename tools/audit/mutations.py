@@ -1,0 +1,53 @@
+"""For each check, an edit of the record that a defective product could have caused, and that the check must detect."""
+
+from collections.abc import Callable
+from dataclasses import replace
+
+from . import checks
+from .record import NO_RESPONSE, Exchange, Json
+from .scenario import LOAD_END_S, SATELLITES, STATIONS
+
+Mutation = Callable[[Exchange], Exchange]
+
+
+def replace_status(operation: str, status: int, condition: Callable[[Exchange], bool] = lambda _: True) -> Mutation:
+    return lambda item: replace(item, status=status) if item.operation == operation and condition(item) else item
+
+
+def update_response(operation: str, compute_update: Callable[[Exchange], Json]) -> Mutation:
+    return lambda item: (
+        replace(item, response=item.response | compute_update(item))
+        if item.operation == operation and item.status in (200, 201)
+        else item
+    )
+
+
+def is_sampled(observation_id: str) -> bool:
+    """Selects one id in 16."""
+    return observation_id.startswith("0")
+
+
+MUTATIONS: dict[checks.Check, Mutation] = {
+    checks.check_two_copies: replace_status("fetch_released", 404, lambda item: item.node != STATIONS[0]),
+    checks.check_final_archive: replace_status("fetch_final", 404, lambda item: is_sampled(item.subject)),
+    checks.check_stations_retain: replace_status("fetch_final", 404, lambda item: is_sampled(item.subject)),
+    checks.check_payload_bytes: update_response("fetch_listed", lambda _: {"payload_hash": "0" * 64}),
+    checks.check_headers: update_response(
+        "query", lambda item: {"headers": [header | {"source": item.node} for header in item.response["headers"]]}
+    ),
+    checks.check_put_responses: update_response("put", lambda item: {"id": item.request["payload_hash"]}),
+    checks.check_queries_answer: replace_status("query", NO_RESPONSE, lambda item: item.start_s > LOAD_END_S),
+    checks.check_listed_payloads: replace_status("fetch_listed", 404, lambda item: is_sampled(item.subject)),
+    checks.check_first_payload: lambda item: (
+        replace(item, start_s=item.start_s + 25, end_s=item.end_s + 25)
+        if item.operation == "list" and item.node in SATELLITES
+        else item
+    ),
+    checks.check_two_cycles: replace_status("fetch_sample", 404, lambda item: is_sampled(item.subject)),
+    checks.check_complete_listings: update_response("list", lambda item: {"headers": item.response["headers"][:100]}),
+    checks.check_intents_persist: update_response(
+        "list_intents", lambda item: {"intents": item.response["intents"][1:]}
+    ),
+    checks.check_full_robots_recover: replace_status("put", 507, lambda item: item.start_s > LOAD_END_S / 2),
+    checks.check_final_status: update_response("final_status", lambda _: {"catching_up": True}),
+}

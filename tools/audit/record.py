@@ -1,0 +1,70 @@
+"""The record of a run: the schedule, the faults and every HTTP exchange. Times are scenario seconds."""
+
+import json
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+
+STOP_FAULTS = ("kill", "pause", "wipe", "rollback")
+LINK_FAULTS = ("link_down", "link_slow")
+NO_RESPONSE = 0
+
+
+@dataclass(frozen=True)
+class Contact:
+    start_s: float
+    end_s: float
+    node_a: str
+    node_b: str
+    rate_bps: int
+
+
+@dataclass(frozen=True)
+class Fault:
+    start_s: float
+    end_s: float
+    kind: str
+    node: str
+    value: float | None = None
+    corrupted_id: str = ""
+
+
+@dataclass(frozen=True)
+class Exchange:
+    node: str
+    operation: str
+    subject: str
+    """An observation id, an intent name, or empty."""
+    start_s: float
+    end_s: float
+    status: int
+    request: Json
+    response: Json
+    """The JSON body, with `features` reduced to `headers`. For a payload, its hash and size."""
+
+
+@dataclass
+class Record:
+    has_backbone: bool
+    contacts: list[Contact]
+    faults: list[Fault]
+    exchanges: list[Exchange] = field(default_factory=list)
+
+    def select_exchanges(self, *operations: str) -> list[Exchange]:
+        """Returns the exchanges of `operations` in order of completion."""
+        return sorted((item for item in self.exchanges if item.operation in operations), key=lambda item: item.end_s)
+
+    def save_json(self, path: Path) -> None:
+        path.write_text(json.dumps(self, default=vars))
+
+
+def load_record(path: Path) -> Record:
+    data = json.loads(path.read_text())
+    return Record(
+        data["has_backbone"],
+        [Contact(**row) for row in data["contacts"]],
+        [Fault(**row) for row in data["faults"]],
+        [Exchange(**row) for row in data["exchanges"]],
+    )

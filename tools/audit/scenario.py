@@ -1,0 +1,108 @@
+"""The audited fleet, its contacts and its seeded faults."""
+
+import json
+from datetime import UTC, datetime
+from itertools import combinations, pairwise
+from pathlib import Path
+from random import Random
+
+from .record import Contact, Fault, Record
+
+START = datetime(2027, 7, 1, tzinfo=UTC)
+SPEED = 15
+CYCLE_S = 240
+LOAD_END_S = 9 * CYCLE_S
+END_S = 14 * CYCLE_S
+INTENT_EXPIRY_S = 10 * END_S
+ROBOTS = [f"robot-{index}" for index in range(4)]
+SATELLITES = [f"satellite-{index}" for index in range(3)]
+STATIONS = [f"station-{index}" for index in range(3)]
+NODES = ROBOTS + SATELLITES + STATIONS
+KINDS = {"terrain_scan": 1.0, "thaw_hole": 8.0}
+AREA_WEST_EDGES = {f"valley-{index}": -150 + 0.04 * index for index in range(4)}
+AREA_SOUTH_EDGE = 68.5
+AREA_DEGREES = 0.02
+BACKBONES = {"full": list(combinations(STATIONS, 2)), "chain": list(pairwise(STATIONS)), "none": []}
+# Robots and satellites must evict, and robot-0 fills with unsaved data during an outage.
+QUOTA_MB = {**dict.fromkeys(ROBOTS, 20), ROBOTS[0]: 7, **dict.fromkeys(SATELLITES, 80), **dict.fromkeys(STATIONS, 600)}
+
+
+def build_contacts(backbone: str) -> list[Contact]:
+    """No satellite meets robots and stations at once, so what it receives in a robot's pass is an upload."""
+    contacts = [Contact(0, END_S + 4 * CYCLE_S, *pair, 10_000_000) for pair in BACKBONES[backbone]]
+    for pass_index, start_s in enumerate(range(0, END_S + 3 * CYCLE_S, CYCLE_S // len(SATELLITES))):
+        satellite = SATELLITES[pass_index % len(SATELLITES)]
+        for index, robot in enumerate(ROBOTS):
+            contacts.append(Contact(start_s + 5 * index, start_s + 5 * index + 55, satellite, robot, 400_000))
+        for index, station in enumerate(STATIONS):
+            contacts.append(
+                Contact(start_s + 80 + 52 * index, start_s + 128 + 52 * index, satellite, station, 6_000_000)
+            )
+    return sorted(contacts, key=lambda contact: contact.start_s)
+
+
+def draw_faults(random: Random) -> list[Fault]:
+    """Stations lose disks four cycles apart, so no saved observation can lose every copy."""
+    faults = []
+
+    def add_fault(kind: str, node: str, start_cycles: float, length_cycles: float, value: float | None = None) -> None:
+        faults.append(
+            Fault(round(start_cycles * CYCLE_S), round((start_cycles + length_cycles) * CYCLE_S), kind, node, value)
+        )
+
+    wiped_station, wipe_cycles = random.choice(STATIONS), random.uniform(2, 2.5)
+    add_fault("wipe", wiped_station, wipe_cycles, 0.1)
+    # Its clock steps twice while it recovers.
+    add_fault("clock_skew", wiped_station, wipe_cycles + 0.15, 0.2, 3600)
+    add_fault("rollback", random.choice(STATIONS), random.uniform(7, 8), 0.1, 1.5 * CYCLE_S)
+    # Nothing captured while only one station runs may be saved.
+    for kind, station in zip(("kill", "pause"), random.sample(STATIONS, 2), strict=True):
+        add_fault(kind, station, 4, 1.4)
+    add_fault("link_down", ROBOTS[0], random.uniform(0.5, 1.5), 1.5)
+    for nodes in (ROBOTS[1:], SATELLITES):
+        add_fault("wipe", random.choice(nodes), random.uniform(1, 8.5), 0.1)
+        add_fault("rollback", random.choice(nodes), random.uniform(2, 8.5), 0.1, random.randint(30, 400))
+    for nodes in (ROBOTS, SATELLITES, STATIONS):
+        for kind in ("kill", "kill", "kill", "pause", "link_down"):
+            add_fault(kind, random.choice(nodes), random.uniform(0.5, 8.5), random.uniform(0.05, 0.3))
+        add_fault("link_slow", random.choice(nodes), random.uniform(0.5, 8.5), 0.3, 0.2)
+        for offset_s in (random.choice((90, 3600, 400 * 86400)), -random.choice((90, 3600, 400 * 86400))):
+            add_fault("clock_skew", random.choice(nodes), random.uniform(0.5, 7.5), random.uniform(0.5, 1.5), offset_s)
+    return sorted(faults, key=lambda fault: fault.start_s)
+
+
+def write_scenario(directory: Path, record: Record) -> None:
+    def build_area(name: str, west: float) -> object:
+        south, east, north = AREA_SOUTH_EDGE, west + AREA_DEGREES, AREA_SOUTH_EDGE + AREA_DEGREES
+        ring = [[west, south], [east, south], [east, north], [west, north], [west, south]]
+        return {"type": "Feature", "properties": {"name": name}, "geometry": {"type": "Polygon", "coordinates": [ring]}}
+
+    areas = [build_area(name, west) for name, west in AREA_WEST_EDGES.items()]
+    files = {
+        "scenario.toml": [
+            f'name = "audit"\nstart = "{START.isoformat()}"\nduration_s = {END_S + 4 * CYCLE_S}',
+            f"warmup_s = 0\ncell_resolution = 10\ncycle_s = {CYCLE_S}",
+            *(f"[kinds.{kind}]\nweight = {weight}\nhalf_life_s = 43200" for kind, weight in KINDS.items()),
+        ],
+        "areas.geojson": [json.dumps({"type": "FeatureCollection", "features": areas})],
+        "nodes.csv": [
+            "node,role,storage_bytes",
+            *(f"{node},{node.split('-')[0]},{QUOTA_MB[node] * 10**6}" for node in NODES),
+        ],
+        "contacts.csv": [
+            "start_s,end_s,node_a,node_b,rate_ab_bps,rate_ba_bps,duplex,delay_ms,loss",
+            *(
+                f"{row.start_s},{row.end_s},{row.node_a},{row.node_b},{row.rate_bps},{row.rate_bps},full,10,0.005"
+                for row in record.contacts
+            ),
+        ],
+        "faults.csv": [
+            "start_s,end_s,fault,node,peer,value",
+            *(f"{row.start_s},{row.end_s},{row.kind},{row.node},,{row.value or ''}" for row in record.faults),
+        ],
+        "observations.csv": ["time_s,robot,kind,lat,lon,radius_m,importance,size_bytes"],
+        "visits.csv": ["robot,area,declared_s,expected_s,entry_s"],
+    }
+    directory.mkdir(parents=True)
+    for name, lines in files.items():
+        (directory / name).write_text("\n".join(lines) + "\n")
