@@ -55,8 +55,10 @@ pub struct Session {
 
     /// What the peer is known to hold or has been sent. Not kept between stations.
     pub peer_holdings: AliasSet,
-    /// The members of `peer_holdings` that went as spare copies, which the peer may evict at any time.
+    /// The members of `peer_holdings` that went as deliveries or spare copies, which the peer may evict at any time.
     pub peer_spares: AliasSet,
+    /// Whether the last plan found a running station that only satellites reach.
+    pub is_relaying: bool,
     pub inventory_sent_at: Timestamp,
     /// Whether a satellite peer reaches a station no later than this satellite does.
     pub is_nearer_ground: bool,
@@ -123,6 +125,7 @@ impl Session {
             first_busy_at: None,
             peer_holdings: AliasSet::new(),
             peer_spares: AliasSet::new(),
+            is_relaying: false,
             inventory_sent_at: now,
             is_nearer_ground: false,
             peer_custody_streams: BTreeSet::new(),

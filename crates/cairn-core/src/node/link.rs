@@ -44,7 +44,7 @@ impl Node {
     pub(super) fn close_link(&mut self, peer: NodeId) {
         let Some(session) = self.sessions.remove(&peer) else { return };
         self.last_contact_at = Some(self.now);
-        self.holdings.cancel_reservations(|_, reservation| reservation.sender == Some(peer));
+        self.cancel_link_reservations(peer);
         if (self.role, session.peer_role) == (Role::Station, Role::Satellite) {
             self.publish_relay_booking(&session);
         }
@@ -201,7 +201,7 @@ impl Node {
             && (transfer.range.start == 0 || self.holdings.held.contains(transfer.item.alias));
         if !self.is_backbone(session.peer_role) && is_last {
             session.peer_holdings.insert(transfer.item.alias);
-            session.peer_spares.extend((transfer.class == TransferClass::Spare).then_some(transfer.item.alias));
+            session.peer_spares.extend((transfer.class > TransferClass::Replication).then_some(transfer.item.alias));
             if session.peer_role == Role::Station {
                 self.carrier.undelivered.remove(transfer.item.alias);
             }

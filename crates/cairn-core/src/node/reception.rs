@@ -20,6 +20,7 @@ use crate::storage::{StorageClass, get_footprint_bytes};
 use crate::timer::has_elapsed;
 
 const RACE_DELAY_MS: i64 = 3000;
+const WRITE_DURATION_MS: i64 = 2000;
 const GRANT_TIMEOUT_MS: i64 = 3_600_000;
 
 #[derive(Default)]
@@ -28,14 +29,16 @@ pub struct Reception {
     pending_puts: VecDeque<(RequestId, u32)>,
     next_alias: Option<Alias>,
     pub is_full: bool,
-    /// When each custody transfer that has not yet arrived was granted.
-    custody_grants: FxHashMap<Alias, Timestamp>,
+    /// To whom and when each custody transfer that has not yet arrived was granted.
+    custody_grants: FxHashMap<Alias, (NodeId, Timestamp)>,
 }
 
 impl Reception {
     /// Returns whether a transfer in flight may put a cached payload in custody.
     pub fn expects_custody(&self, alias: Alias, now: Timestamp) -> bool {
-        self.custody_grants.get(&alias).is_some_and(|granted_at| !has_elapsed(now, *granted_at, GRANT_EXCLUSION_MS))
+        self.custody_grants
+            .get(&alias)
+            .is_some_and(|(_, granted_at)| !has_elapsed(now, *granted_at, GRANT_EXCLUSION_MS))
     }
 }
 
@@ -138,6 +141,11 @@ impl Node {
     ) -> Verdict {
         let (peer, alias) = (session.peer, entry.alias());
         let is_custody = entry.get_class().get_storage_class(self.role) == StorageClass::Custody;
+        // Cache on its way to a station is protected however its bytes get here: now, earlier, or as a delivery.
+        let is_spare_range = !is_custody && !entry.is_whole() && alias.stream.source() == peer;
+        if self.role == Role::Satellite && (is_spare_range || entry.get_class() == TransferClass::Replication) {
+            self.eviction.protect(alias, TransferClass::Replication, self.now, self.config.fleet.cycle_ms);
+        }
         let missing =
             self.holdings.partials.get(&alias).map(|partial| list_missing_ranges(&entry.range(), &partial.chunks));
         if self.holdings.held.contains(alias) || missing.as_ref().is_some_and(Vec::is_empty) {
@@ -172,7 +180,7 @@ impl Node {
             self.publish_receipt(alias.stream, &[alias.sequence].into());
         }
         if self.role == Role::Satellite && is_custody {
-            self.reception.custody_grants.insert(alias, self.now);
+            self.reception.custody_grants.insert(alias, (peer, self.now));
         }
         session.has_granted = true;
         let Some(missing) = missing else {
@@ -279,8 +287,18 @@ impl Node {
         }
     }
 
+    pub(super) fn cancel_link_reservations(&mut self, peer: NodeId) {
+        self.holdings.cancel_reservations(|_, reservation| reservation.sender == Some(peer));
+        // Only the writes of what has already arrived remain in flight.
+        for (_, granted_at) in self.reception.custody_grants.values_mut().filter(|(sender, _)| *sender == peer) {
+            *granted_at = self.now - GRANT_EXCLUSION_MS + WRITE_DURATION_MS;
+        }
+    }
+
     pub(super) fn cancel_stale_reservations(&mut self) {
-        self.reception.custody_grants.retain(|_, granted_at| !has_elapsed(self.now, *granted_at, GRANT_EXCLUSION_MS));
+        self.reception
+            .custody_grants
+            .retain(|_, (_, granted_at)| !has_elapsed(self.now, *granted_at, GRANT_EXCLUSION_MS));
         self.holdings.cancel_reservations(|_, reservation| {
             reservation.sender.is_some() && has_elapsed(self.now, reservation.granted_at, GRANT_TIMEOUT_MS)
         });

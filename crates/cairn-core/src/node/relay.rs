@@ -23,7 +23,7 @@ const LIVENESS_CYCLES: i64 = 4;
 /// Bounds the spare copies that one plan of a link adds. See journal/relay.md.
 const MAX_SPARE_COUNT: u64 = 1024;
 
-/// Spare copies are not booked: an item that is evicted each time would otherwise never travel in a protected class.
+/// Evictable copies are not booked: an item that is evicted each time would otherwise never travel in a protected class.
 fn book_delivery(session: &Session, station: NodeId, delivered_at: Timestamp, missing: &AliasSet) -> BookedDelivery {
     encode_delivery(
         station,
@@ -106,6 +106,7 @@ impl Node {
         });
         required.insert_all(&spare);
         (session.unloaded, session.unloaded_spare) = (required, spare);
+        session.is_relaying = stations.iter().any(|station| self.is_presumed_alive(*station));
         if !stations.is_empty() {
             self.enqueue_partials(session, TransferClass::Replication, eligible_at);
         }

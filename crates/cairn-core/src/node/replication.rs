@@ -43,6 +43,12 @@ pub fn poll_reconciliation(session: &mut Session, config: &NodeConfig, now: Time
 impl Node {
     /// Queues a new item for the linked stations that `sender` does not reach itself.
     pub(super) fn forward_to_stations(&mut self, item: &Arc<Item>, sender: Option<NodeId>) {
+        // A pass may end before its next plan.
+        for session in self.sessions.values_mut().filter(|session| session.is_relaying && Some(session.peer) != sender)
+        {
+            session.unloaded.insert(item.alias);
+            session.unloaded_spare.insert(item.alias);
+        }
         let served =
             sender.and_then(|sender| self.sessions.get(&sender)).map_or(&[][..], |session| &session.peer_neighbors);
         let is_unserved = |peer: &NodeId| {

@@ -144,7 +144,9 @@ impl Replay<'_> {
 
     /// Returns the start of the first wipe or rollback that erases a write made at `time`.
     fn find_erasure(&self, time: Time) -> Time {
-        let erasure = self.faults.iter().find(|fault| fault.stops_node() && fault.can_destroy(time.to_seconds(), 0.0));
+        // `time` is rounded to milliseconds, so a write that lands during the crash may seem to follow it.
+        let erasure =
+            self.faults.iter().find(|fault| fault.stops_node() && fault.can_destroy(time.to_seconds(), 0.0005));
         erasure.map_or(Time::NEVER, |fault| Time::from_seconds(fault.start_s))
     }
 

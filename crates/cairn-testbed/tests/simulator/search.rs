@@ -19,7 +19,10 @@ fn three_hundred_seeds_have_no_violation() {
 /// journal/fault-search.md says what each found.
 #[test]
 fn seeds_that_once_failed_pass() {
-    for seed in [311, 428, 581, 741, 1112, 1274, 1962, 2297, 2764, 2980, 4940, 6557, 7662, 8071, 8573, 9087, 9520] {
+    for seed in [
+        311, 428, 581, 741, 1112, 1134, 1274, 1962, 2297, 2764, 2980, 4940, 5583, 5629, 6557, 7662, 8071, 8573, 9087,
+        9122, 9228, 9520,
+    ] {
         assert_eq!(generate_trial(seed).find_violations(None), []);
     }
 }
