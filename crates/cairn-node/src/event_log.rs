@@ -12,6 +12,7 @@ use cairn_core::alias::{Alias, StreamId};
 use cairn_core::driver::TransferClass;
 use cairn_core::fleet::NodeId;
 use cairn_core::item::ByteRange;
+use parking_lot::Mutex;
 use rustix::fs::OFlags;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -142,11 +143,13 @@ pub fn open_log_file(path: &Path, is_synced: bool) -> io::Result<File> {
 #[derive(Default)]
 pub struct EventLog {
     file: Option<File>,
+    /// The latest write failed, and may have left a part of a line.
+    is_truncated: Mutex<bool>,
 }
 
 impl EventLog {
     pub fn open(path: &Path, is_synced: bool) -> io::Result<Self> {
-        Ok(Self { file: Some(open_log_file(path, is_synced)?) })
+        Ok(Self { file: Some(open_log_file(path, is_synced)?), ..Self::default() })
     }
 
     /// Appends `events`. A failure is logged and does not stop the node.
@@ -159,7 +162,15 @@ impl EventLog {
                 .expect("events have only string keys");
             lines.push(b'\n');
         }
+        if lines.is_empty() {
+            return;
+        }
+        let mut is_truncated = self.is_truncated.lock();
+        if std::mem::take(&mut *is_truncated) {
+            lines.insert(0, b'\n');
+        }
         if let Err(error) = file.write_all(&lines) {
+            *is_truncated = true;
             tracing::warn!(%error, "cannot append to the event log");
         }
     }
