@@ -54,7 +54,7 @@ impl Verdict {
     }
 
     /// Adds a violation of `rule` if `is_violated`. `describe` is called only for the first few.
-    pub(super) fn reject_if(&mut self, is_violated: bool, rule: &'static str, describe: impl FnOnce() -> String) {
+    pub(crate) fn reject_if(&mut self, is_violated: bool, rule: &'static str, describe: impl FnOnce() -> String) {
         if is_violated {
             let violations = self.violations.entry(rule).or_default();
             violations.count += 1;

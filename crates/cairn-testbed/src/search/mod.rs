@@ -35,10 +35,6 @@ impl Trial {
 
     fn check_simulation(&self, simulation: Simulation) -> Vec<(&'static str, String)> {
         let mut found = convergence::list_divergences(&self.scenario, &simulation);
-        for (row, summary) in self.scenario.nodes.iter().zip(&simulation.nodes) {
-            let first = summary.invariant_violations.first();
-            found.extend(first.map(|(time_s, rule)| (*rule, format!("{} at time_s {time_s:.3}", row.name))));
-        }
         let Verdicts { promises, consistency } = simulation.report.verdicts;
         let rules = promises.into_values().chain([consistency]).flat_map(|verdict| verdict.violations);
         found.extend(rules.map(|(rule, mut violations)| (rule, violations.examples.remove(0))));

@@ -78,6 +78,11 @@ pub fn simulate_with_progress(
     })?;
     let run = history.finish(scenario);
     let mut report = Report::compute(scenario, &run);
+    for (row, summary) in scenario.nodes.iter().zip(&nodes) {
+        for (time_s, rule) in &summary.invariant_violations {
+            report.verdicts.consistency.reject_if(true, rule, || format!("{} at time_s {time_s:.3}", row.name));
+        }
+    }
     report.figures.insert("simulation".to_owned(), summary::summarize_simulation(scenario, options, &nodes));
     Ok(Simulation { run, report, nodes })
 }
