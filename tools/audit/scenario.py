@@ -52,8 +52,9 @@ def draw_faults(random: Random) -> list[Fault]:
 
     wiped_station, wipe_cycles = random.choice(STATIONS), random.uniform(2, 2.5)
     add_fault("wipe", wiped_station, wipe_cycles, 0.1)
-    # Its clock steps twice while it recovers.
-    add_fault("clock_skew", wiped_station, wipe_cycles + 0.15, 0.2, 3600)
+    # It recovers slowly, and its clock steps twice meanwhile.
+    add_fault("link_slow", wiped_station, wipe_cycles, 0.7, 0.05)
+    add_fault("clock_skew", wiped_station, wipe_cycles + 0.4, 0.2, 3600)
     add_fault("rollback", random.choice(STATIONS), random.uniform(7, 8), 0.1, 1.5 * CYCLE_S)
     # Nothing captured while only one station runs may be saved.
     for kind, station in zip(("kill", "pause"), random.sample(STATIONS, 2), strict=True):
