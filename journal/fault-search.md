@@ -18,6 +18,10 @@ were custody that was never released, which breaks no promise until the store is
 | Third round | 5,000 | 7 |
 | Fourth round | 5,000 | 0 |
 | The same, on new seeds | 5,000 | 7 |
+| Fifth round, with a planner that fills idle links | 10,000 | 6 |
+| Sixth round (0.21 CPU seconds a seed on a loaded machine) | 10,000 | 0 |
+
+The fixes were made against seeds 0 to 9,999, so new seeds, or a change that shifts timing, will probably find a few more.
 
 No seed ever showed a release before two stations had synced, or a receipt for unsynced data.
 
@@ -45,6 +49,10 @@ Seeds are those at the time of the finding.
 | 5978, 7662 | A clock step during a pass made the robot's demand seem years old, and delivery stopped. | Its age is capped. |
 | 8573 | A wrong clock put a pass near its planned end, so nothing fitted. | A link that opens late has no planned end. |
 | 9087 | A satellite evicted a cached copy while the same item was arriving for custody. | A custody grant protects it. |
+| 5583 | Caused by that fix: the protection outlived its link, and kept custody out for 41 s. | It ends 2 s after the link. |
+| 1134, 4928 | Ranges of an overdue upload, sent as spare, were evicted before every contact with a station. | They are protected like relayed items. |
+| 5629 | A relay item reached the satellite as a delivery first, and so without protection. | The relay offer protects it, whatever the verdict. |
+| 9122 | An item that reached a station during a pass missed that satellite. | It is offered at once. |
 | 8071 | A spare copy was booked, evicted, and sent as spare again because it was booked, for ever. | Spare copies are not booked. |
 
 ## Bugs that review found
@@ -67,9 +75,21 @@ Seeds are those at the time of the finding.
 | 2297, 6557 | A copy that a rollback had restored counted as lost, although the final disk held it. | The final disk decides, and the simulator records what a station regains. |
 | 9087 | Every refused deletion counted against the node, also when the write that caused it was still unreported. | The transaction is judged when it is issued. |
 | 108, 2262 | With every station's copy destroyed, recovery was due from a cache that evicted, or a robot that was wiped, before it could know. | Those set no deadline when no copy survives. One that survives must still arrive. |
+| 9228 | A write that landed during a rollback was rounded to after it, and counted as surviving. | The comparison allows for the rounding. |
 | 3505 | Five overlapping `link_slow` faults left 300 bit/s. | The generator keeps their product at 0.04 or more. |
 | 177 | The earliest route ran through a robot. | A rule of its own, which the search leaves out: [relay.md](relay.md). |
 | 2944 | Deadlines ignore volume, and a quarter of the seeds give satellites 15 to 40 MB. | Those seeds must converge, without the two deadlines. |
+
+## Losing part of the fleet
+
+The two stations with most contact time and 6 of 60 satellites die for good at the end of the warm-up; the capture rate is flat, so any time is
+the peak. Simulator, seed 1. Every promise held in each run.
+
+| Workload | Planner | Recall without faults | With |
+| --- | --- | --- | --- |
+| `reference` | first | 0.9309 (an earlier build) | 0.8841 |
+| A quarter of its robots and station rates, 24 hours | first | 0.8944 | 0.8693 |
+| The same | with heading and activity | 0.9214 | 0.9016 |
 
 ## Deliberate defects
 

@@ -31,13 +31,14 @@ spare limit: 3,521 saved observations. "Late" counts routes among stations and s
 | **That, deferring only up to a tenth of a cycle** | **6** |
 | That, with priority for stations whose route is about to close | 7 |
 | Chosen: the two bold rows, and spare copies are not booked, which ended a livelock | 10 |
+| That, offering new items at once, with the later planner | 7 |
 
 The guess was that single-hop booking was the fault. It was bookkeeping: the last 150 s of each pass were never booked, so
 the next satellite took the same items again.
 
 The rest looks like capacity. In the one case traced, the deadline came from a pass that carried 135 MB in 142 MB of wire time, all
 of it new to the late station. The deadline ignores volume, and no order of sending fixes that. Promise 5 is therefore still missed
-for about 0.3% of observations on this schedule.
+for about 0.2% of observations on this schedule.
 
 ## Routes through robots
 
