@@ -2,8 +2,8 @@
 
 A satellite must serve 400 links on 4 cores in 512 MB, a robot must stay under 64 MB, and no query may wait for a link or
 the planner. So the state machine has its own thread, the API and the links have separate runtimes with separate pools
-for disk access, and queries read an atomically swapped snapshot. The figures come from `link_goodput`
-(docs/transport.md).
+for disk access, and queries read an atomically swapped snapshot. The figures come from the benchmark that
+preceded `passes`.
 
 ## The socket's reader starved
 

@@ -1,7 +1,8 @@
 # Transport: pacing, back-off and dialing
 
 A robot can upload each byte about once, so the link must run at its published rate from the first moment of a pass, and
-random loss must not slow it. The figures come from `link_goodput` (docs/transport.md). Unless stated, they are single
+random loss must not slow it. The figures come from `passes` (docs/benchmarks.md) in the last five sections, and
+before them from its predecessor, which had an empty satellite and observations of equal value. Unless stated, they are single
 runs on 32 cores with a load average of 40 to 100.
 
 ## Roofline
@@ -10,8 +11,8 @@ A 1,500-byte packet spends 28 bytes on IP and UDP, and about 29 on QUIC with fou
 and frames take a little more. Without loss, payload over wire bytes measured 96.1% (94.62 of 98.48, and 90.79 of 94.50).
 ACKs take 0.8% of the opposite direction. So the packets are at the roofline, and the remaining loss is idle air time:
 4.6 s of a 300 s pass, and 9.9 s of a 180 s pass. Only 0.08 s of that is at the start. The likely cause is the end of the
-pass: the benchmark's observations have equal value, so the smallest leave first, and nothing that is left fits. The 95%
-target is missed until the planner fills that gap.
+pass: the benchmark's observations have equal value, so the smallest leave first, and nothing that is left fits. See
+"The last percent of a pass".
 
 ## Back-off on a slow link
 
@@ -44,7 +45,7 @@ A test covers either clock at 1970, both wrong, and an expired plan.
 With a dial exactly at the scheduled start, the first payload arrives after 0.08 s. When 400 robots dial one satellite at
 the same instant, p99 is 0.78 to 0.88 s, above the 0.5 s target, and the worst link takes 5.3 to 6.8 s. Our unconfirmed
 guess for those few is that the wait for the handshake inflates the first RTT sample, so that a lost packet is repeated
-late. With 150 robots and 4% loss, the worst was 2.3 s.
+late. With 150 robots and 4% loss, the worst was 2.3 s. "A lost last flight" has the cause.
 
 ## A restart in mid-pass
 
@@ -70,3 +71,74 @@ Three robots, 1% loss, a 300 s pass, before the last two back-off changes:
 
 At scale 0.01 a full packet takes 0.6 scenario seconds, and the handshake is not scaled. The initial RTT, the dial timeout
 and the idle timeout therefore include the time to serialize packets.
+
+## The last percent of a pass
+
+The first benchmark misled us. Its downlink figures (72 to 84%) measured an empty satellite, and its equal values left
+only the largest items for the end. On generated captures and a filled satellite, commit 95db913 already gave 94.65 to
+94.77% up without loss, and 93.7% up and 94.0 to 94.2% down at 1% loss (three seeds, passes of 3 to 8 minutes).
+
+Eight lossless passes of 3 to 4 minutes, full both ways, each change on top of the last:
+
+| Change | Up | Down |
+| --- | --- | --- |
+| 95db913 | 94.46% | 94.89% |
+| The planner's payload efficiency 0.952 instead of 0.94 | 94.46% | 94.90% |
+| One ACK per round trip instead of every 25 ms | 94.79% | 95.37% |
+| End with a range (`use_tail_ranges`) | 94.79% complete, 95.60% with the range | 95.37% |
+
+We expected the efficiency to matter, but the budget is recomputed at every poll, so its error applies only to the last item.
+
+A tail range fills the last two seconds or so. In the simulator, with 30 robots at 5.5 GB a day for 16 hours, it raised
+the saved share only from 0.8282 to 0.8288, and recall went from 0.8609 to 0.8607. Neither satellite can deliver a split
+item to a robot, and its ranges must meet at a station, so it is off. Choosing the last items as a knapsack was not
+built: it would skip an item that fits, which promise 4 forbids.
+
+## A lost last flight
+
+With 300 dials at 5% loss on an overloaded machine, seven robots logged an open link, sent about 19 packets, and were
+timed out or reset 7 to 10 s into the pass. quinn does not reset a client's probe back-off until a Handshake packet is
+acknowledged. A late first answer thus both inflates the RTT (to 300 ms) and leaves the timer doubled several times, so
+a lost Finished is repeated after the idle timeout. A larger initial RTT would slow every lost first packet. Instead the
+dialer closes a connection that stays unconfirmed for a second and three RTTs, and dials again. The worst of 400 starts
+up was then 1.6 and 1.9 s, against 5.3 to 6.8 s in three earlier runs; but one run of the old code also stayed at 1.5 s.
+
+## A full satellite at the peak
+
+A satellite evicted only when an offer did not fit, and then every offer waited for a ranking of the whole store and
+for the synced deletions. It now evicts unreserved cache ahead of need, once less than a 48th is free. That leaves about
+2% more of the store empty. Also, at most four robots' demands wait in the driver's queue, so that offers pass them.
+These two and the ACK change were measured only together: 400 robots for 45 s, 190,000 observations, one run each on an
+otherwise idle machine. A pass this short splits large items, so the figures include ranges.
+
+| Code | Up | Down | First payload up: median, p99 | Down | Cores | Cores' wait for the host |
+| --- | --- | --- | --- | --- | --- | --- |
+| 95db913 | 90.3% | 88.9% | 1.22, 1.38 s | 0.99, 1.16 s | 2.77 | 196 s |
+| 8bfbb1e | 92.1% | 91.6% | 0.71, 1.14 s | 1.03, 1.27 s | 2.57 | 27 s |
+
+The host favoured the second run, so part of the gain may be noise. In about 40 s of the pass, connections and payload
+I/O took 75 s of CPU, the socket 15 s, the store 8 s and the state machine under 4 s. So the ranking stayed in the state
+machine, where it is the largest part. What takes the remaining 0.6 s of 400 simultaneous starts was not isolated.
+
+## Starting with large stores
+
+At commit 8bfbb1e, the slowest case, 0.9 to 1.0 s, is a restarted satellite on a 2 Mbit/s station
+link. It has forgotten what it delivered, so the likely cause is the offers that the station declines first.
+
+With demand predicted from heading, one run on a busy machine had downloads start after 0.8, 1.2, 2.1 and 2.1 s, each
+after a restart. We have not found whether the satellite was slow, or had nothing for the robot until the station sent it;
+the benchmark counts both.
+
+## The whole fleet at a hundredth of the payload
+
+`cluster-1000` broke promise 4 on three links, by at most 0.8 s, with no emulator violation. Their uplinks took 16 to 18 s
+too, which is over 3 real seconds. The first coincides with a 400-robot benchmark on the same machine, and the other two
+came 90 s later at a load average of 150. The logs were not kept, so load and a slow handshake at 2.5 KB/s both remain
+possible causes. The run was not repeated.
+
+`cluster-472` at speed 10 broke it on 13 downlinks, all between 9,700 and 10,500 s. The median start is already 5.8 s up
+and 8.3 s down, against 0.1 s simulated at full scale, so little slack is left. Payload was 90% of the uplinks' wire bytes
+against 95%, which explains part of the lower saved share: 0.817 against 0.877.
+
+Runs on several hosts suggested that the redial of "A lost last flight" fires on a merely busy peer, because at speed 10
+its timeout was half a real second. It now has a floor of one real second. Neither cluster was run again with that.
