@@ -13,6 +13,7 @@ mod socket;
 mod tls;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use cairn_core::fleet::NodeId;
 use cairn_core::plan::Contact;
@@ -29,6 +30,8 @@ use crate::handle::NodeHandle;
 const CHUNK_FOLLOWS: u8 = 1;
 /// The sender could not read the rest of the range. The next frame follows.
 const TRANSFER_ABORTED: u8 = 0;
+/// In real time, because an accelerated clock does not make a busy peer confirm a handshake sooner.
+const MIN_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// An established, authenticated connection.
 pub(crate) struct Link {
@@ -52,7 +55,7 @@ impl Link {
     /// Completes if the peer does not confirm a dialer's handshake in time. quinn repeats a lost last flight with the
     /// back-off of the dial's earlier packets, which after a late answer exceeds the idle timeout.
     async fn wait_for_stalled_handshake(&self) -> anyhow::Error {
-        let timeout = self.profile.get_dial_timeout().max(3 * self.connection.rtt());
+        let timeout = self.profile.get_dial_timeout().max(3 * self.connection.rtt()).max(MIN_CONFIRMATION_TIMEOUT);
         tokio::time::sleep(timeout).await;
         let frames = self.connection.stats().frame_rx;
         if self.connection.side().is_server() || frames.handshake_done > 0 || frames.stream > 0 {
