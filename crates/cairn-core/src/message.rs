@@ -219,6 +219,9 @@ pub struct Inventory {
     /// From a satellite: streams whose receipts it needs.
     #[prost(fixed64, repeated, tag = "4")]
     pub custody_streams: Vec<u64>,
+    /// From a satellite: what it can take without evicting.
+    #[prost(uint64, tag = "5")]
+    pub free_bytes: u64,
 }
 
 /// Hashes of a station's aliases and record versions, by bucket.

@@ -59,6 +59,8 @@ pub struct Session {
     pub peer_spares: AliasSet,
     /// Whether the last plan found a running station that only satellites reach.
     pub is_relaying: bool,
+    /// The free space that a satellite peer stated, less what it has been sent since.
+    pub peer_free_bytes: u64,
     pub inventory_sent_at: Timestamp,
     /// Whether a satellite peer reaches a station no later than this satellite does.
     pub is_nearer_ground: bool,
@@ -126,6 +128,7 @@ impl Session {
             peer_holdings: AliasSet::new(),
             peer_spares: AliasSet::new(),
             is_relaying: false,
+            peer_free_bytes: 0,
             inventory_sent_at: now,
             is_nearer_ground: false,
             peer_custody_streams: BTreeSet::new(),

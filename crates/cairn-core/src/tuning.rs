@@ -19,7 +19,8 @@ pub struct Tuning {
     pub use_visits: bool,
     /// How much each recent visit by any robot adds to an area's prior.
     pub popularity_weight: f64,
-    /// How much each observed move from the robot's last area adds to an area's prior.
+    /// How much each observed move from the robot's last area adds to an area's prior. Off: it changed recall by
+    /// -0.0002 (journal/planner.md). Try 3 for a fleet that follows fixed routes.
     pub transition_weight: f64,
     /// Value counts half in an area that has as much of it as this many cells can hold.
     pub typical_cell_count: f32,
@@ -34,7 +35,9 @@ pub struct Tuning {
     pub upload_demand_weight: f32,
     /// The size of the archive term, in units of the smallest kind weight.
     pub archive_weight: f32,
-    /// Whether spare air time repeats valuable uploads on a satellite that reaches a station sooner.
+    /// Whether spare air time repeats valuable uploads on a satellite that reaches a station sooner. Off: it gained
+    /// only 0.0006 of recall (journal/planner.md), and reseeding uses the same air time. Turn it on where satellites
+    /// differ by hours in reaching a station.
     pub use_second_copies: bool,
     /// Whether spare air time hands a satellite what the robot's neighbours may need.
     pub use_reseeding: bool,

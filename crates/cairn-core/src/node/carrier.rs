@@ -92,6 +92,7 @@ impl Node {
             return;
         }
         session.inventory_sent_at = self.now;
+        let free_bytes = self.holdings.get_free_bytes();
         let mut custody_streams = self.holdings.custody.iter_streams().map(|(stream, _)| stream.0).collect();
         let mut streams = self.holdings.held.to_encoded().streams.into_iter();
         loop {
@@ -103,8 +104,9 @@ impl Node {
                 aliases.streams.push(stream);
             }
             let (is_last, custody_streams) = (streams.len() == 0, std::mem::take(&mut custody_streams));
-            session
-                .send_bulk(Message::Inventory(Inventory { aliases, bucket: 0, is_last, custody_streams }).into_bytes());
+            session.send_bulk(
+                Message::Inventory(Inventory { aliases, bucket: 0, is_last, custody_streams, free_bytes }).into_bytes(),
+            );
             if is_last {
                 return;
             }

@@ -236,6 +236,7 @@ impl Node {
                 transfers.push(transfer);
             }
             session.budget.record_poll(now, unsent_bytes, link_bytes, session.queue.has_grants());
+            session.peer_free_bytes = session.peer_free_bytes.saturating_sub(link_bytes);
             session.has_sent_payload |= link_bytes > 0;
             session.is_driver_waiting |= link_bytes == 0;
             node.counters.payload_bytes_sent += payload_bytes;

@@ -42,6 +42,7 @@ impl Node {
             }
         }
         session.peer_holdings.insert_all(&aliases);
+        session.peer_free_bytes = inventory.free_bytes;
         session.peer_custody_streams.extend(inventory.custody_streams.iter().copied().map(StreamId));
         if inventory.is_last && self.role != Role::Robot {
             self.plan_link(session);
@@ -70,9 +71,11 @@ impl Node {
             }
             Policy::ArchiveOnly => {}
         }
+        // Stock is worth less than what it would evict.
         let idle_bytes = session
             .budget
             .get_planning_bytes(self.now)
+            .min(session.peer_free_bytes)
             .saturating_sub(session.queue.compute_bytes_ahead(TransferClass::Spare));
         if idle_bytes > 0 && self.is_stocking() {
             carried.insert_all(&session.queue.collect_aliases());
