@@ -6,7 +6,6 @@ use prost::Message as _;
 use roaring::RoaringBitmap;
 
 use super::Node;
-use crate::Timestamp;
 use crate::alias::{Alias, AliasSet, EncodedStream, StreamId};
 use crate::fleet::{NodeId, Role};
 use crate::record::{Record, RecordKind};
@@ -15,6 +14,7 @@ use crate::timer::{Timer, has_elapsed};
 
 /// After a start, a station with a planned terrestrial link waits this long for it before it compares with other peers.
 const STATION_PEER_TIMEOUT_MS: i64 = 120_000;
+const MAX_STALLED_PERIOD_COUNT: u32 = 4;
 const MAX_SIGNING_PERIOD_MS: i64 = 120_000;
 /// For this long after a station restarts, the fleet looks for receipts that its disk cannot back.
 pub const AUDIT_CYCLES: i64 = 16;
@@ -29,14 +29,16 @@ pub struct ReceiptIssuer {
     signing_period_ms: i64,
     /// What other stations had receipted at the comparison, and this one still lacks.
     unrecovered: AliasSet,
-    last_recovery_at: Timestamp,
+    stall_timer: Timer,
+    /// The half cycles since the last recovered item in which a link was open. A clock step counts as one.
+    stalled_period_count: u32,
 }
 
 impl ReceiptIssuer {
-    pub fn add_item(&mut self, alias: Alias, now: Timestamp) {
+    pub fn add_item(&mut self, alias: Alias) {
         self.outdated_streams.insert(alias.stream);
         if self.unrecovered.remove(alias) {
-            self.last_recovery_at = now;
+            self.stalled_period_count = 0;
         }
     }
 }
@@ -136,7 +138,6 @@ impl Node {
             let is_other_station = |author| author != self.config.id && self.config.fleet.get_role(author).is_some();
             self.receipts.unrecovered =
                 self.records.collect_receipted(is_other_station).difference(&self.holdings.held);
-            self.receipts.last_recovery_at = self.now;
         }
     }
 
@@ -151,9 +152,11 @@ impl Node {
                 .into_iter()
                 .for_each(|peer| self.check_comparison(peer));
         }
-        if !self.receipts.unrecovered.is_empty()
-            && has_elapsed(self.now, self.receipts.last_recovery_at, 2 * self.get_cycle_ms())
-        {
+        let (can_recover, period_ms) = (self.is_catching_up() && !self.sessions.is_empty(), self.get_cycle_ms() / 2);
+        if can_recover && self.receipts.stall_timer.poll(self.now, period_ms) {
+            self.receipts.stalled_period_count += 1;
+        }
+        if self.receipts.stalled_period_count > MAX_STALLED_PERIOD_COUNT {
             // The holders of the rest are gone or out of reach, and a miss only ever means "not held here".
             self.receipts.unrecovered = AliasSet::new();
         }

@@ -255,7 +255,7 @@ impl Node {
             Role::Satellite => self.add_carried_item(item, sender),
             Role::Station => {
                 self.flood_order.insert(&self.config, item);
-                self.receipts.add_item(item.alias, self.now);
+                self.receipts.add_item(item.alias);
                 self.forward_to_stations(item, sender);
             }
         }
