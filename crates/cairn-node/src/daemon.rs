@@ -71,6 +71,7 @@ impl Daemon {
             manifest_number: assembler.get_manifest_number(),
             plan_number: assembler.get_plan_number(),
             is_catching_up: true,
+            pending_deletions: Arc::default(),
             recent_passes: Vec::new(),
             last_closed_at: None,
         }));

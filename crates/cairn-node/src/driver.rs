@@ -147,6 +147,10 @@ impl Driver {
             if is_catching_up != self.handle.snapshot.load().is_catching_up {
                 self.update_snapshot(|snapshot, _| snapshot.is_catching_up = is_catching_up);
             }
+            let pending_deletions = self.node.list_pending_deletions();
+            if pending_deletions != *self.handle.snapshot.load().pending_deletions {
+                self.update_snapshot(|snapshot, _| snapshot.pending_deletions = Arc::new(pending_deletions));
+            }
             if actions.is_empty() {
                 return;
             }

@@ -3,7 +3,7 @@
 use std::sync::{Arc, mpsc};
 
 use arc_swap::ArcSwap;
-use cairn_core::alias::Alias;
+use cairn_core::alias::{Alias, AliasSet};
 use cairn_core::driver::{Event, Intent, RequestError, RequestId};
 use cairn_core::fleet::{Fleet, NodeId};
 use cairn_core::grid::Position;
@@ -50,6 +50,8 @@ pub struct Snapshot {
     pub manifest_number: u64,
     pub plan_number: u64,
     pub is_catching_up: bool,
+    /// Evicted payloads that the store may still list.
+    pub pending_deletions: Arc<AliasSet>,
     /// The open links and the latest closed ones, in the order in which they opened.
     pub recent_passes: Vec<Pass>,
     pub(crate) last_closed_at: Option<Timestamp>,

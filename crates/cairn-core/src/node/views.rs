@@ -19,6 +19,11 @@ use crate::storage::StorageClass;
 const HEALTH_PERIOD_MS: i64 = 600_000;
 
 impl Node {
+    /// Returns the payloads whose eviction is decided but not yet durable. No pin can keep them.
+    pub fn list_pending_deletions(&self) -> AliasSet {
+        self.holdings.deleting.keys().copied().collect()
+    }
+
     pub fn get_status(&mut self) -> Status {
         let holdings = &self.holdings;
         let custody_bytes =

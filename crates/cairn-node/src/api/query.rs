@@ -149,8 +149,11 @@ fn rank_stored_items(
         let ranking = rank_items(&items, region, fleet, query, now);
         let listed: Vec<_> = ranking.items.iter().map(|ranked| &items[ranked.index]).collect();
         node.pin_items(listed.iter().map(|indexed| indexed.item.alias).collect());
+        // Read before the headers: an alias leaves this set only after the store has deleted it.
+        let pending_deletions = node.get_snapshot().pending_deletions.clone();
         let headers = node.store().read_headers(&listed)?;
-        let missing = listed.iter().zip(&headers).filter(|(_, header)| header.is_none());
+        let missing = (listed.iter().zip(&headers))
+            .filter(|(indexed, header)| header.is_none() || pending_deletions.contains(indexed.item.alias));
         let missing: AliasSet = missing.map(|(indexed, _)| indexed.item.alias).collect();
         if missing.is_empty() {
             return Ok((ranking, headers.into_iter().flatten().collect()));
