@@ -1,0 +1,86 @@
+# The independent audit
+
+The simulator, the launcher and the promise checker share types and assumptions with the product. `tools/audit` sees only
+what clients see. It was written from the mission and the manual, and computes ids from `docs/formats.md`.
+
+## Promises
+
+| Promise | Check |
+| --- | --- |
+| Saved means two stations, and the origin keeps it until then | `two_copies`: every station is asked as soon as the origin says `saved` or 404. One that was down since the put does not count. |
+| Nothing acknowledged or saved is lost; stations never delete | `final_archive`, `stations_retain` |
+| Payloads are whole, unaltered and named by their hash; a put can be repeated | `payload_bytes`, `put_responses` |
+| Answers have the true capture time and source, and never wait for a link | `headers`, `queries_answer` |
+| Transfer begins within 20 s | `first_payload`, for uploads only: the satellite lists a whole one by then |
+| Every station has it within two cycles, also after losing it | `two_cycles`. Any fault at a station stops its clock, so it is looser than `cairn check`. |
+| A station that is catching up answers 503, and cursors skip nothing | `complete_listings` |
+| Listed observations are pinned; intents are durable | `listed_payloads`, `intents_persist` |
+| A full robot answers 507 and later recovers; all custody ends | `put_responses`, `full_robots_recover`, `final_status` |
+
+Not audited: send order, the start of transfers other than uploads, syncs under power loss, full stations, half duplex,
+quotas on disk, authentication, operator records and recall.
+
+## Method
+
+Four robots, three satellites and three stations run for 14 cycles at speed 15, with all, two or no terrestrial links. A run
+has about 1,850 puts, 80,000 requests, 35 scheduled faults and 55 flipped bytes. The launcher applies the scheduled faults.
+Each check must also detect a defect planted in a copy of the record.
+
+## First audit
+
+Commit b0439a2, seeds 1 to 3, at a load average of 150 to 190. The five promises held. The host's disk also filled for
+about 13 s, unplanned, and no observation was lost.
+
+| Finding | Evidence | After the fix |
+| --- | --- | --- |
+| **A wiped station served an incomplete listing with status 200.** Two cycles on its clock without progress ended `catching_up`, so a clock step or an outage sufficed. | Found by reading. A step during a fast recovery missed it (seeds 4, 5). With a slow link, 152 saved observations were omitted (seed 6); with an outage, 189. | None in either. Only half cycles with an open link count, and a step counts as one. |
+| **A query listed payloads whose eviction was being committed,** so the fetch got 404. | 1 of 14,503 fetches. With syncs delayed by 400 ms, 54 of 339. | 0 of 285. Queries skip pending deletions. |
+| **A full disk joined two lines of the event log,** which its reader refuses. | The unplanned fault; repeated with a file size limit. | The truncated line is terminated. |
+| `cluster up` restarts a node killed by hand at its next scheduled fault. | Tried by hand. | The manual now says so. |
+
+Two of the audit's own parts were wrong. It expected intents to be listed while the robot's clock was past their expiry; it
+now skips that time and requires them afterwards. And the first planted defect for listings removed the same ids before and
+after the wipe, so nothing could detect it.
+
+Still open:
+
+- A put may displace a listed observation, because refusing a capture would be worse. That gave one 404 after the fix (seed
+  6). `listed_payloads` still fails on it: excusing a concurrent put would also have excused the bug.
+- A station whose links bring none of the missing data for two cycles still stops catching up, and lists what it has.
+- The catching-up fix changes the course of the fault search's seed 888, which now fails: an upload to a 16 MB satellite
+  starts after 25.2 s. The cause is not known. At 521b97d it is the only failure of seeds 0 to 4,999.
+
+## Second audit
+
+Commit 521b97d, with new seeds. All 14 checks passed in each run, and each detected its planted defect.
+
+| Seed | Terrestrial links | Puts accepted, refused | Releases checked | Queries | Payloads verified | Pass starts |
+| --- | --- | --- | --- | --- | --- | --- |
+| 101 | All | 1,965, 53 | 1,826 | 5,259 | 30,518 | 89 |
+| 102 | Two | 1,883, 130 | 1,800 | 5,284 | 31,012 | 83 |
+| 103 | None | 1,887, 122 | 1,773 | 5,264 | 30,050 | 87 |
+
+Between the two audits, with the fixes, seeds 4, 5, 8, 9 and 10 passed, and seed 6 failed as described above.
+
+## Tests and checks that changed after failing
+
+Judged from the diffs and the journal. A change made before a test's first commit is visible only if the journal records it.
+
+| Commit | Change | As strict? |
+| --- | --- | --- |
+| 46293fd | Custody invariants were counted, and no longer ended a simulation. | **No.** Only the search read the count, so `cairn simulate` passed such runs. Restored. |
+| 46293fd, bfa78ed | The search ignores deadlines over routes through robots. | **No.** It hides a real miss of promise 5, which `cairn check` still reports and the manual states. |
+| bfa78ed | Seeds with small satellites, a quarter, skip the recovery deadline as well as the replication deadline. | **No.** Only convergence remains. Documented. |
+| bfa78ed | Overlapping `link_slow` factors stay at 0.04 or more. | **No:** the workload changed. At 300 bit/s no handshake fits in 20 s, but exempting only that rule would have kept the other checks. |
+| bbd9fbd | When no copy survives, evicted and robots' copies set no recovery deadline. | **No.** A saved observation can be lost although a cache outlived every station's copy. Documented. |
+| 512c868 | A station with a replication backlog counts as having no room. | Looser there, as its admission rule requires; stricter for deliveries. |
+| bbd9fbd, 216157a | Corruption extends a deadline from its detection. | Looser, and right: nothing can react earlier. The deadline does not bound detection. |
+| 216157a | A deletion of custody is judged when issued. | Slightly looser: a race with a write in flight is no longer reported. The store still refuses it. |
+| bbd9fbd, 216157a, c3ead0d | Copies restored by a rollback count; rounding of 0.5 ms is allowed. | Yes. The record was wrong. |
+| 937cd94 | The multi-host test waits for a first put before the kill, and matches the end of the status sequence. | Nearly. It still catches a killed node that accepts puts, over a longer window, but no longer requires `down` rather than `unknown` for it. |
+| 67c9f86 | A cancelled put's space is awaited, not asserted at once. | Yes for a leak; it no longer bounds the delay tightly. |
+| 31431d6 | The backlog tests send 16 puts at a time, not 300; filling stops at 200 puts. | Same assertions, with less concurrency. |
+| 3c999e9 | The volume ceiling's mean gap may be 0.08, not 0.06. | Looser than a guess that the relaxation cannot meet (0.066). Validity is asserted per case, and 0.103 without the descent fails. |
+| b0439a2 | An item in the forecast test grew from 9 to 60 MB. | Yes for exclusion, its subject. The expectation was wrong: 1,474 cells in 9 MB beat 1 cell in 10 KB. Keeping 9 MB and expecting the other order would have bounded the scores within 1.6 times, not 4. |
+| 6185663, 1ae87fb, 285f327, 0503179, de16559 | A measured constant, the scope of a read-only POST, a type, a payload scale, the order of two starts. | Yes. |
+| e42953a | Crash images also lose the index's unsynced writes. | Stricter. |
