@@ -90,6 +90,7 @@ the peak. Simulator, seed 1. Every promise held in each run.
 | `reference` | first | 0.9309 (an earlier build) | 0.8841 |
 | A quarter of its robots and station rates, 24 hours | first | 0.8944 | 0.8693 |
 | The same | with heading and activity | 0.9214 | 0.9016 |
+| `reference`, seed 11, one build | with heading and activity | 0.9579 | 0.9265 |
 
 ## Deliberate defects
 
@@ -97,3 +98,13 @@ A test switches on each of five defects and requires the expected rule to fail w
 release, a corrupt answer and a reversed order. Signing before the sync and evicting custody leave no trace in a run's files
 unless a fault follows, so the simulator compares receipts and releases with its disks as they happen. Skipped verification
 is a defect of the simulated driver; the real store's verification has its own tests.
+
+## Unfixed findings
+
+At 521b97d, 9,999 of seeds 0 to 9,999 pass, and 2,997 of the 3,000 new seeds after them. None loses data.
+
+| Seed | Finding |
+| --- | --- |
+| 888 | An upload to a 16 MB satellite starts after 25 s, while another robot's pass is open. Cause unknown. |
+| 10891, 12856 | First payload after 20.1 and 41.3 s. Not examined. |
+| 12756 | Two stations hold an 11 MB observation. It is loaded onto a 39 MB satellite over 20 times, evicted each time but the last, and never reaches the third. |
