@@ -1,9 +1,11 @@
 //! Dense names of observations, and compressed sets of them.
 
-use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 
 use roaring::RoaringBitmap;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use crate::fleet::NodeId;
 
@@ -13,6 +15,8 @@ pub const SEQUENCE_LIMIT: u32 = 1 << 24;
 const MAX_DECODED_BYTES: usize = 32 << 20;
 /// The memory of a Roaring container of 65,536 sequence numbers, apart from its content.
 const CONTAINER_BYTES: usize = 128;
+/// Set operations on a run container search once per run, so a container with more runs is an array or a bitmap.
+const MAX_CONTAINER_RUN_COUNT: usize = 128;
 const NONCE_BITS: u32 = 48;
 
 /// One run of one origin: the origin's [`NodeId`] in the top 16 bits, and 48 bits that are random at every start.
@@ -44,7 +48,7 @@ impl fmt::Display for Alias {
 
 /// A set of aliases: one non-empty bitmap per stream.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct AliasSet(BTreeMap<StreamId, RoaringBitmap>);
+pub struct AliasSet(FxHashMap<StreamId, RoaringBitmap>);
 
 impl AliasSet {
     pub fn new() -> Self {
@@ -81,8 +85,15 @@ impl AliasSet {
             .flat_map(|(stream, sequences)| sequences.iter().map(move |sequence| Alias { stream, sequence }))
     }
 
+    /// Returns the streams in ascending order.
     pub fn iter_streams(&self) -> impl ExactSizeIterator<Item = (StreamId, &RoaringBitmap)> {
-        self.0.iter().map(|(stream, sequences)| (*stream, sequences))
+        let mut streams: SmallVec<[_; 4]> = self.0.iter().map(|(stream, sequences)| (*stream, sequences)).collect();
+        streams.sort_unstable_by_key(|(stream, _)| *stream);
+        streams.into_iter()
+    }
+
+    pub fn count_streams(&self) -> usize {
+        self.0.len()
     }
 
     pub fn get_stream(&self, stream: StreamId) -> Option<&RoaringBitmap> {
@@ -92,7 +103,8 @@ impl AliasSet {
     /// Adds `sequences` to those that the set has of `stream`.
     pub fn insert_stream(&mut self, stream: StreamId, sequences: RoaringBitmap) {
         if !sequences.is_empty() {
-            *self.0.entry(stream).or_default() |= sequences;
+            let own = self.0.entry(stream).or_default();
+            if own.is_empty() { *own = sequences } else { *own |= sequences }
         }
     }
 
@@ -101,13 +113,13 @@ impl AliasSet {
     }
 
     pub fn insert_all(&mut self, other: &Self) {
-        for (stream, sequences) in other.iter_streams() {
+        for (&stream, sequences) in &other.0 {
             *self.0.entry(stream).or_default() |= sequences;
         }
     }
 
     pub fn remove_all(&mut self, other: &Self) {
-        for (stream, removed) in other.iter_streams() {
+        for (&stream, removed) in &other.0 {
             let Some(sequences) = self.0.get_mut(&stream) else { continue };
             *sequences -= removed;
             if sequences.is_empty() {
@@ -118,7 +130,7 @@ impl AliasSet {
 
     pub fn difference(&self, other: &Self) -> Self {
         let mut result = Self::new();
-        for (stream, own) in self.iter_streams() {
+        for (&stream, own) in &self.0 {
             result.insert_stream(stream, other.get_stream(stream).map_or_else(|| own.clone(), |removed| own - removed));
         }
         result
@@ -126,7 +138,7 @@ impl AliasSet {
 
     pub fn intersection(&self, other: &Self) -> Self {
         let mut result = Self::new();
-        for (stream, own) in self.iter_streams() {
+        for (&stream, own) in &self.0 {
             result.insert_stream(stream, other.get_stream(stream).map(|shared| own & shared).unwrap_or_default());
         }
         result
@@ -142,14 +154,44 @@ impl AliasSet {
         result
     }
 
-    /// Switches the bitmap of `stream` to runs where they are smaller, which also speeds up every later operation on it.
+    /// Switches the bitmap of `stream` to runs where there are few, which speeds up every later operation on it.
     pub fn compact_stream(&mut self, stream: StreamId) {
-        self.0.get_mut(&stream).map(RoaringBitmap::optimize);
+        if let Some(sequences) = self.0.get_mut(&stream) {
+            *sequences = build_bitmap(&iter_runs(sequences).collect::<Vec<_>>());
+        }
     }
 
     pub fn to_encoded(&self) -> EncodedAliasSet {
         EncodedAliasSet { streams: self.iter_streams().map(|(stream, set)| EncodedStream::new(stream, set)).collect() }
     }
+}
+
+fn iter_runs(sequences: &RoaringBitmap) -> impl Iterator<Item = Range<u32>> {
+    let mut iterator = sequences.iter();
+    std::iter::from_fn(move || iterator.next_range()).map(|run| *run.start()..run.end() + 1)
+}
+
+/// `runs` are ascending and not empty.
+fn build_bitmap(runs: &[Range<u32>]) -> RoaringBitmap {
+    let mut sequences = RoaringBitmap::new();
+    for runs in runs.chunk_by(|left, right| left.start >> 16 == (right.end - 1) >> 16) {
+        if runs.len() <= MAX_CONTAINER_RUN_COUNT {
+            runs.iter().for_each(|run| _ = sequences.insert_range(run.clone()));
+            continue;
+        }
+        let first_word = runs[0].start / 64;
+        let mut words = vec![0_u64; (runs[runs.len() - 1].end.div_ceil(64) - first_word) as usize];
+        for run in runs {
+            for word in run.start / 64..run.end.div_ceil(64) {
+                let bits: u64 =
+                    !0 << run.start.saturating_sub(word * 64) & !0 >> (word * 64 + 64).saturating_sub(run.end);
+                words[(word - first_word) as usize] |= bits;
+            }
+        }
+        let bytes: Vec<_> = words.into_iter().map(u64::to_le_bytes).collect();
+        sequences |= RoaringBitmap::from_lsb0_bytes(first_word * 64, bytes.as_flattened());
+    }
+    sequences
 }
 
 impl Extend<Alias> for AliasSet {
@@ -212,28 +254,28 @@ pub struct EncodedStream {
 
 impl EncodedStream {
     pub fn new(stream: StreamId, sequences: &RoaringBitmap) -> Self {
-        let (mut runs, mut previous_end, mut iterator) = (Vec::new(), 0, sequences.iter());
-        while let Some(run) = iterator.next_range() {
-            let length = run.end() - run.start() + 1;
-            runs.push((run.start() - previous_end) << 1 | u32::from(length > 1));
+        let (mut runs, mut previous_end) = (Vec::new(), 0);
+        for run in iter_runs(sequences) {
+            let length = run.end - run.start;
+            runs.push((run.start - previous_end) << 1 | u32::from(length > 1));
             if length > 1 {
                 runs.push(length);
             }
-            previous_end = run.end() + 1;
+            previous_end = run.end;
         }
         Self { stream: stream.0, runs }
     }
 
     pub fn to_bitmap(&self) -> Result<RoaringBitmap, AliasSetError> {
-        let (mut sequences, mut end, mut words) = (RoaringBitmap::new(), 0, self.runs.iter().copied());
+        let (mut runs, mut end, mut words) = (Vec::with_capacity(self.runs.len()), 0, self.runs.iter().copied());
         while let Some(word) = words.next() {
             let start = end + u64::from(word >> 1);
             end = start + u64::from(if word & 1 == 1 { words.next().unwrap_or(0) } else { 1 });
             if end > u64::from(SEQUENCE_LIMIT) {
                 return Err(AliasSetError::SequenceTooLarge(end - 1));
             }
-            sequences.insert_range(start as u32..end as u32);
+            runs.extend((start < end).then_some(start as u32..end as u32));
         }
-        Ok(sequences)
+        Ok(build_bitmap(&runs))
     }
 }

@@ -184,7 +184,7 @@ impl Session {
             ),
             ("unsent_bulk_bytes", self.bulk_bytes, MAX_BULK_BYTES),
             ("announced_record_count", self.known_versions.len().max(self.awaited_records.len()), MAX_ANNOUNCED_COUNT),
-            ("inventory_stream_count", self.peer_holdings.iter_streams().len(), MAX_STREAM_COUNT),
+            ("inventory_stream_count", self.peer_holdings.count_streams(), MAX_STREAM_COUNT),
             ("custody_stream_count", self.peer_custody_streams.len(), MAX_STREAM_COUNT),
         ];
         let excess = sizes.into_iter().find(|(_, value, limit)| value > limit);
