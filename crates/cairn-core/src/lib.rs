@@ -31,6 +31,7 @@ pub mod record_body;
 mod record_table;
 mod send_queue;
 mod session;
+mod session_table;
 mod timer;
 mod tuning;
 

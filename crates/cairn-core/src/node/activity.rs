@@ -18,7 +18,7 @@ const ACTIVITY_PERIOD_MS: i64 = 1_800_000;
 impl Node {
     /// Of the stations that are linked to each other, only the first publishes.
     pub(super) fn publish_activity(&mut self) {
-        let is_first = || self.sessions.range(..self.config.id).all(|(_, session)| session.peer_role != Role::Station);
+        let is_first = || self.sessions.iter_peers(Role::Station).all(|peer| peer > self.config.id);
         if self.config.policy != Policy::Utility
             || !self.activity_timer.poll(self.now, ACTIVITY_PERIOD_MS)
             || !is_first()

@@ -188,7 +188,7 @@ impl Node {
     pub(super) fn forward_to_ground(&mut self, item: &Arc<Item>) {
         let (transfer, is_undelivered) =
             (self.create_ground_transfer(item, Some(self.now)), self.carrier.undelivered.contains(item.alias));
-        for session in self.sessions.values_mut() {
+        for session in self.sessions.select_mut(|_, role| role != Role::Robot) {
             let leads_to_ground = session.peer_role == Role::Station || (session.is_nearer_ground && is_undelivered);
             if leads_to_ground && !session.peer_holdings.contains(item.alias) {
                 session.queue.push(transfer.clone());

@@ -151,7 +151,9 @@ impl Node {
         let served: smallvec::SmallVec<[NodeId; 16]> =
             source.iter().flat_map(|session| &session.peer_neighbors).copied().chain(sender).collect();
         let mut message = None;
-        for (_, session) in self.sessions.iter_mut().filter(|(peer, _)| !served.contains(peer)) {
+        for session in
+            self.sessions.select_mut(|peer, role| (is_urgent || role != Role::Robot) && !served.contains(&peer))
+        {
             if self.role == Role::Station && session.peer_role == Role::Station {
                 session.send_bulk(
                     message.get_or_insert_with(|| Message::Record(record.as_bytes().clone()).into_bytes()).clone(),

@@ -26,7 +26,7 @@ impl Node {
         };
         self.last_contact_at = Some(self.now);
         self.publish_health();
-        self.sessions.insert(peer, Box::new(Session::new(&self.config, peer, peer_role, self.now)));
+        self.sessions.insert(Box::new(Session::new(&self.config, peer, peer_role, self.now)));
         self.with_session(peer, |node, session| {
             match node.role {
                 Role::Robot => node.start_robot_pass(session),
@@ -201,7 +201,9 @@ impl Node {
             && (transfer.range.start == 0 || self.holdings.held.contains(transfer.item.alias));
         if !self.is_backbone(session.peer_role) && is_last {
             session.peer_holdings.insert(transfer.item.alias);
-            session.peer_spares.extend((transfer.class > TransferClass::Replication).then_some(transfer.item.alias));
+            if self.role == Role::Station && transfer.class > TransferClass::Replication {
+                session.peer_spares.insert(transfer.item.alias);
+            }
             if session.peer_role == Role::Station {
                 self.carrier.undelivered.remove(transfer.item.alias);
             }

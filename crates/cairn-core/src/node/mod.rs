@@ -21,7 +21,6 @@ mod stocking;
 mod upload;
 mod views;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::Timestamp;
@@ -34,6 +33,7 @@ use crate::planner::flood::FloodOrder;
 use crate::planner::index::TileIndex;
 use crate::record_table::RecordTable;
 use crate::session::Session;
+use crate::session_table::SessionTable;
 use crate::status::Counters;
 use crate::storage::{RestoredState, get_capacity_bytes};
 use crate::timer::Timer;
@@ -49,7 +49,7 @@ pub struct Node {
     started_at: Timestamp,
     entropy: blake3::OutputReader,
     actions: Vec<Action>,
-    sessions: BTreeMap<NodeId, Box<Session>>,
+    sessions: SessionTable,
     holdings: Holdings,
     index: TileIndex,
     flood_order: FloodOrder,
@@ -86,7 +86,7 @@ impl Node {
             started_at: now,
             entropy: blake3::Hasher::new_keyed(&config.seed).finalize_xof(),
             actions: Vec::new(),
-            sessions: BTreeMap::new(),
+            sessions: SessionTable::default(),
             holdings,
             index: TileIndex::default(),
             flood_order: FloodOrder::default(),
@@ -151,7 +151,7 @@ impl Node {
         self.start_commit();
         self.start_load();
         actions.append(&mut self.actions);
-        for session in self.sessions.values_mut().filter(|session| session.needs_flush) {
+        for session in self.sessions.drain_modified().filter(|session| session.needs_flush) {
             self.counters.control_bytes_sent += session.flush(now, actions);
         }
     }
@@ -192,8 +192,7 @@ impl Node {
         if previous.model != fleet.model || previous.retractions != fleet.retractions {
             self.index = self.index.rebuild(&fleet);
         }
-        let revoked: Vec<_> = self.sessions.keys().copied().filter(|peer| fleet.get_role(*peer).is_none()).collect();
-        for peer in revoked {
+        for peer in self.sessions.list_peers().into_iter().filter(|peer| fleet.get_role(*peer).is_none()) {
             self.reject_link(peer, "the manifest revokes the peer".into());
         }
         self.records.invalidate_evidence();
@@ -202,15 +201,15 @@ impl Node {
 
     /// Runs `operation` on the link to `peer`, which is absent from `sessions` meanwhile.
     fn with_session<T>(&mut self, peer: NodeId, operation: impl FnOnce(&mut Self, &mut Session) -> T) -> Option<T> {
-        let mut session = self.sessions.remove(&peer)?;
+        let mut session = self.sessions.detach(&peer)?;
         let result = operation(self, &mut session);
         session.needs_flush = true;
-        self.sessions.insert(peer, session);
+        self.sessions.insert(session);
         Some(result)
     }
 
     fn for_each_session(&mut self, mut operation: impl FnMut(&mut Self, &mut Session)) {
-        for peer in self.sessions.keys().copied().collect::<Vec<_>>() {
+        for peer in self.sessions.list_peers() {
             self.with_session(peer, &mut operation);
         }
     }

@@ -144,13 +144,7 @@ impl Node {
     /// Signs what is held of each changed stream. Holdings grow only on `Stored`, so all of it is verified and synced.
     pub(super) fn issue_receipts(&mut self) {
         if !self.receipts.has_compared {
-            return self
-                .sessions
-                .keys()
-                .copied()
-                .collect::<Vec<_>>()
-                .into_iter()
-                .for_each(|peer| self.check_comparison(peer));
+            return self.sessions.list_peers().into_iter().for_each(|peer| self.check_comparison(peer));
         }
         let (can_recover, period_ms) = (self.is_catching_up() && !self.sessions.is_empty(), self.get_cycle_ms() / 2);
         if can_recover && self.receipts.stall_timer.poll(self.now, period_ms) {

@@ -27,6 +27,8 @@ const GRANT_TIMEOUT_MS: i64 = 3_600_000;
 pub struct Reception {
     /// Puts that wait for an eviction to become durable.
     pending_puts: VecDeque<(RequestId, u32)>,
+    /// The peers whose offers may be waiting for that too.
+    waiting_peers: BTreeSet<NodeId>,
     next_alias: Option<Alias>,
     pub is_full: bool,
     /// To whom and when each custody transfer that has not yet arrived was granted.
@@ -53,11 +55,15 @@ impl Node {
     /// Answers what waited for space.
     pub(super) fn resume_admissions(&mut self) {
         self.answer_puts();
-        let waiting = self.sessions.values().filter(|session| !session.pending_offers.is_empty());
-        let waiting: BTreeSet<_> = waiting.map(|session| (!self.has_custody_offer(session), session.peer)).collect();
+        let waiting: BTreeSet<_> =
+            self.iter_waiting_sessions().map(|session| (!self.has_custody_offer(session), session.peer)).collect();
         for (_, peer) in waiting {
             self.with_session(peer, Self::answer_offers);
         }
+    }
+
+    fn iter_waiting_sessions(&self) -> impl Iterator<Item = &Session> {
+        self.reception.waiting_peers.iter().filter_map(|peer| self.sessions.get(peer))
     }
 
     fn has_custody_offer(&self, session: &Session) -> bool {
@@ -90,8 +96,9 @@ impl Node {
     }
 
     pub(super) fn answer_offers(&mut self, session: &mut Session) {
+        self.reception.waiting_peers.insert(session.peer);
         // Cache must not take the space that an eviction is freeing for custody.
-        if !self.has_custody_offer(session) && self.sessions.values().any(|other| self.has_custody_offer(other)) {
+        if !self.has_custody_offer(session) && self.iter_waiting_sessions().any(|other| self.has_custody_offer(other)) {
             return;
         }
         while let Some(offer) = session.pending_offers.pop_front() {
@@ -112,6 +119,7 @@ impl Node {
             }
             session.send_urgent(Message::Reply(reply));
         }
+        self.reception.waiting_peers.remove(&session.peer);
     }
 
     /// Returns whether the offer must wait for deletions.

@@ -44,23 +44,22 @@ impl Node {
     /// Queues a new item for the linked stations that `sender` does not reach itself.
     pub(super) fn forward_to_stations(&mut self, item: &Arc<Item>, sender: Option<NodeId>) {
         // A pass may end before its next plan.
-        for session in self.sessions.values_mut().filter(|session| session.is_relaying && Some(session.peer) != sender)
-        {
+        let satellites = self.sessions.select_mut(|peer, role| role == Role::Satellite && Some(peer) != sender);
+        for session in satellites.filter(|session| session.is_relaying) {
             session.unloaded.insert(item.alias);
             session.unloaded_spare.insert(item.alias);
         }
         let served =
             sender.and_then(|sender| self.sessions.get(&sender)).map_or(&[][..], |session| &session.peer_neighbors);
-        let is_unserved = |peer: &NodeId| {
-            Some(*peer) != sender && !served.contains(peer) && self.config.fleet.get_role(*peer) == Some(Role::Station)
-        };
-        let peers: smallvec::SmallVec<[NodeId; 16]> = self.sessions.keys().copied().filter(is_unserved).collect();
+        let is_unserved = |peer: &NodeId| Some(*peer) != sender && !served.contains(peer);
+        let peers: smallvec::SmallVec<[NodeId; 16]> =
+            self.sessions.iter_peers(Role::Station).filter(is_unserved).collect();
         if peers.is_empty() {
             return;
         }
         let score = compute_archive_score(&self.config, item, None, self.now);
         let transfer = self.create_transfer(item, TransferClass::Archive, score, Some(self.now));
-        for session in self.sessions.values_mut().filter(|session| peers.contains(&session.peer)) {
+        for session in self.sessions.select_mut(|peer, _| peers.contains(&peer)) {
             session.queue.push(transfer.clone());
             session.needs_flush = true;
         }

@@ -37,7 +37,7 @@ impl Node {
             cache_bytes: holdings.held_bytes.saturating_sub(custody_bytes),
             partial_bytes: holdings.get_incomplete_bytes(),
             position: self.intents.predictor.track.latest.map(|(_, position)| position),
-            open_links: self.sessions.keys().copied().collect(),
+            open_links: self.sessions.list_peers(),
             last_contact_at: if self.sessions.is_empty() { self.last_contact_at } else { Some(self.now) },
             lost: (self.custody.lost.difference(&holdings.held).iter())
                 .map(|alias| (alias, self.custody.lost_id_prefixes.get(&alias).copied()))
