@@ -45,13 +45,33 @@ pub struct Reservation {
     footprint_bytes: u64,
 }
 
+/// Totals over the whole payloads in a robot's or satellite's custody.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Backlog {
+    pub item_count: u64,
+    pub payload_bytes: u64,
+    pub footprint_bytes: u64,
+}
+
+impl Backlog {
+    /// `sign` is 1 to add `item`, and -1 to subtract it.
+    fn add_item(&mut self, item: Option<&Arc<Item>>, sign: i64) {
+        let Some(item) = item else { return };
+        let add = |total: &mut u64, amount: u64| *total = total.saturating_add_signed(sign * amount as i64);
+        add(&mut self.item_count, 1);
+        add(&mut self.payload_bytes, item.size_bytes.into());
+        add(&mut self.footprint_bytes, get_footprint_bytes(item.size_bytes));
+    }
+}
+
 #[derive(Default)]
 pub struct Holdings {
     pub capacity_bytes: u64,
     pub held: AliasSet,
     /// Whole and partial payloads that eviction cannot touch. A station, which evicts no whole payload, lists only
-    /// partial ones.
+    /// partial ones. Only the methods here change it or `items`, because they also maintain `backlog`.
     pub custody: AliasSet,
+    pub backlog: Backlog,
     /// The items of `held`; empty on a station.
     pub items: FxHashMap<Alias, Arc<Item>>,
     pub partials: BTreeMap<Alias, Partial>,
@@ -90,8 +110,31 @@ impl Holdings {
         aliases.iter().filter_map(|alias| self.items.get(&alias))
     }
 
-    pub fn compute_custody_bytes(&self) -> u64 {
-        self.iter_items(&self.custody).map(|item| get_footprint_bytes(item.size_bytes)).sum()
+    /// Keeps the item of a payload that has just become whole.
+    pub fn insert_item(&mut self, item: Arc<Item>) {
+        self.backlog.add_item(self.custody.contains(item.alias).then_some(&item), 1);
+        self.items.insert(item.alias, item);
+    }
+
+    /// Returns whether the class has changed.
+    pub fn set_class(&mut self, alias: Alias, class: StorageClass) -> bool {
+        let (has_changed, sign) = match class {
+            StorageClass::Custody => (self.custody.insert(alias), 1),
+            StorageClass::Cache => (self.custody.remove(alias), -1),
+        };
+        if has_changed {
+            self.backlog.add_item(self.items.get(&alias), sign);
+        }
+        has_changed
+    }
+
+    pub fn set_classes(&mut self, aliases: &AliasSet, class: StorageClass) {
+        aliases.iter().for_each(|alias| _ = self.set_class(alias, class));
+    }
+
+    /// Removes a station's whole payloads from `custody`.
+    pub fn unlist_archived(&mut self) {
+        self.custody.remove_all(&self.held);
     }
 
     pub fn get_class(&self, alias: Alias) -> StorageClass {
@@ -175,7 +218,7 @@ impl Holdings {
         if self.held.remove(alias) {
             self.held_bytes = self.held_bytes.saturating_sub(get_footprint_bytes(size_bytes));
         }
-        self.custody.remove(alias);
+        self.set_class(alias, StorageClass::Cache);
         self.items.remove(&alias);
     }
 

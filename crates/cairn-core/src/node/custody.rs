@@ -133,7 +133,7 @@ impl Node {
         }
         self.counters.released_count += released.len();
         self.release_custody(&released);
-        self.holdings.custody.insert_all(&returned);
+        self.holdings.set_classes(&returned, StorageClass::Custody);
         self.persistence.write_classes(&returned);
         if self.role == Role::Robot {
             self.update_leases(&returned);
@@ -144,7 +144,7 @@ impl Node {
 
     pub(super) fn release_custody(&mut self, aliases: &AliasSet) {
         if !aliases.is_empty() {
-            self.holdings.custody.remove_all(aliases);
+            self.holdings.set_classes(aliases, StorageClass::Cache);
             self.carrier.undelivered.remove_all(aliases);
             self.leases.handed_chunks.retain(|alias, _| !aliases.contains(*alias));
             self.persistence.write_classes(aliases);
@@ -155,7 +155,7 @@ impl Node {
     /// Takes custody of a payload that is already here, because a peer offers it for custody.
     pub(super) fn take_custody(&mut self, alias: Alias) {
         let is_archived = self.role == Role::Station && self.holdings.held.contains(alias);
-        if !is_archived && self.holdings.custody.insert(alias) {
+        if !is_archived && self.holdings.set_class(alias, StorageClass::Custody) {
             self.persistence.write_classes(&AliasSet::from_iter([alias]));
             self.review_custody(alias.stream);
             if let Some(item) = self.holdings.items.get(&alias).cloned() {

@@ -72,7 +72,6 @@ pub struct Node {
     last_contact_at: Option<Timestamp>,
     maintenance_timer: Timer,
     health_timer: Timer,
-    reported_backlog_count: u64,
     activity_timer: Timer,
 }
 
@@ -108,7 +107,6 @@ impl Node {
             last_contact_at: None,
             maintenance_timer: Timer::started_at(now),
             health_timer: Timer::default(),
-            reported_backlog_count: 0,
             activity_timer: Timer::started_at(now),
             config,
         };

@@ -231,7 +231,7 @@ impl Node {
         });
         for item in restored.items {
             self.index.insert(&item, &self.config.fleet);
-            self.holdings.items.insert(item.alias, item);
+            self.holdings.insert_item(item);
         }
         for (key, value) in restored.entries {
             self.restore_entry(&key, value);
@@ -243,7 +243,7 @@ impl Node {
             }
             Role::Satellite => self.carrier.undelivered = self.holdings.custody.intersection(&self.holdings.held),
             Role::Station => {
-                self.holdings.custody.remove_all(&self.holdings.held);
+                self.holdings.unlist_archived();
                 self.loader.unindexed = self.holdings.held.clone();
                 self.start_incarnation();
             }

@@ -81,7 +81,7 @@ impl Node {
             self.reception.is_full = needed_bytes > self.holdings.get_free_bytes();
             if self.reception.is_full {
                 let (custody_bytes, capacity_bytes) =
-                    (self.holdings.compute_custody_bytes(), self.holdings.capacity_bytes);
+                    (self.holdings.backlog.footprint_bytes, self.holdings.capacity_bytes);
                 self.fail_request(request, RequestError::StorageFull { size_bytes, custody_bytes, capacity_bytes });
                 continue;
             }
@@ -239,9 +239,10 @@ impl Node {
             self.holdings.insert_chunks(item, to_chunk_range(range).collect(), self.now);
         }
         if self.role == Role::Station && is_whole {
-            self.holdings.custody.remove(alias);
+            // A station's `custody` lists only partial payloads.
+            self.holdings.set_class(alias, StorageClass::Cache);
         } else if class == StorageClass::Custody {
-            self.holdings.custody.insert(alias);
+            self.holdings.set_class(alias, class);
             self.reception.custody_grants.remove(&alias);
         }
         self.eviction.invalidate_exhaustion(class);
@@ -254,7 +255,7 @@ impl Node {
 
     fn add_item(&mut self, item: &Arc<Item>, sender: Option<NodeId>) {
         if self.role != Role::Station {
-            self.holdings.items.insert(item.alias, item.clone());
+            self.holdings.insert_item(item.clone());
         }
         self.index.insert(item, &self.config.fleet);
         match self.role {

@@ -27,8 +27,8 @@ impl Node {
     pub fn get_status(&mut self) -> Status {
         let holdings = &self.holdings;
         let custody_bytes =
-            if self.role == Role::Station { holdings.held_bytes } else { holdings.compute_custody_bytes() };
-        let mut status = Status {
+            if self.role == Role::Station { holdings.held_bytes } else { holdings.backlog.footprint_bytes };
+        Status {
             is_catching_up: self.is_catching_up(),
             is_full: self.reception.is_full,
             item_count: holdings.held.len(),
@@ -43,34 +43,26 @@ impl Node {
                 .map(|alias| (alias, self.custody.lost_id_prefixes.get(&alias).copied()))
                 .collect(),
             counters: self.counters.clone(),
-            ..Status::default()
-        };
-        for item in holdings.iter_items(&holdings.custody) {
-            status.backlog_count += 1;
-            status.backlog_bytes += u64::from(item.size_bytes);
-            status.oldest_unsaved_at =
-                Some(status.oldest_unsaved_at.map_or(item.effective_at, |time| time.min(item.effective_at)));
+            backlog_count: holdings.backlog.item_count,
+            backlog_bytes: holdings.backlog.payload_bytes,
+            oldest_unsaved_at: holdings.iter_items(&holdings.custody).map(|item| item.effective_at).min(),
         }
-        status
     }
 
     pub(super) fn publish_health(&mut self) {
-        // A status reads the whole backlog, so a node with a large one reports less often.
-        let period_ms = HEALTH_PERIOD_MS.max(self.reported_backlog_count as i64 * 100).min(12 * HEALTH_PERIOD_MS);
-        if !self.health_timer.poll(self.now, period_ms) {
+        if !self.health_timer.poll(self.now, HEALTH_PERIOD_MS) {
             return;
         }
-        let status = self.get_status();
-        self.reported_backlog_count = status.backlog_count;
+        let holdings = &self.holdings;
         let health = Health {
             reported_at: self.now,
-            item_count: status.item_count,
-            backlog_count: status.backlog_count,
-            backlog_bytes: status.backlog_bytes,
-            used_bytes: self.holdings.get_used_bytes(),
-            capacity_bytes: status.capacity_bytes,
-            position: status.position,
-            lost_count: status.lost.len() as u64,
+            item_count: holdings.held.len(),
+            backlog_count: holdings.backlog.item_count,
+            backlog_bytes: holdings.backlog.payload_bytes,
+            used_bytes: holdings.get_used_bytes(),
+            capacity_bytes: holdings.capacity_bytes,
+            position: self.intents.predictor.track.latest.map(|(_, position)| position),
+            lost_count: self.custody.lost.difference(&holdings.held).len(),
             plan_expires_at: self.config.plan.get_expiry(self.config.id),
         };
         self.publish_record(RecordKind::HEALTH, 0, &health.encode_to_vec());
