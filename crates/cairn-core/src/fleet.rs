@@ -1,10 +1,10 @@
 //! The fleet as the state machine sees it: the decoded content of the operator's manifest.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
+use std::ops::{Deref, Range};
 use std::sync::{Arc, OnceLock};
 
-use geo::{BoundingRect, Intersects, MultiPolygon, Rect};
+use geo::{BoundingRect, Coord, Intersects, MultiPolygon, Rect};
 use serde::{Deserialize, Serialize};
 
 use crate::Timestamp;
@@ -71,6 +71,51 @@ impl Area {
     }
 }
 
+/// A fleet's named areas, with an index by latitude.
+#[derive(Clone, Debug, Default)]
+pub struct Areas {
+    areas: Vec<Area>,
+    /// Each area's index and bounds, by southern edge.
+    by_latitude: Vec<(u32, Rect)>,
+    max_height_degrees: f64,
+}
+
+impl Areas {
+    /// Returns the index and bounds of every area that reaches into `latitudes`, and of some others.
+    pub fn find_band(&self, latitudes: Range<f64>) -> &[(u32, Rect)] {
+        let start =
+            self.by_latitude.partition_point(|(_, bounds)| bounds.min().y < latitudes.start - self.max_height_degrees);
+        let rest = &self.by_latitude[start..];
+        &rest[..rest.partition_point(|(_, bounds)| bounds.min().y <= latitudes.end)]
+    }
+
+    /// Returns the areas, with their indexes, that contain `point` or have it on their boundary.
+    pub fn iter_containing(&self, point: Coord) -> impl Iterator<Item = (u32, &Area)> {
+        let bounded = self.find_band(point.y..point.y).iter().filter(move |(_, bounds)| bounds.intersects(&point));
+        bounded
+            .map(|(index, _)| (*index, &self[*index as usize]))
+            .filter(move |(_, area)| area.geometry.intersects(&point))
+    }
+}
+
+impl Deref for Areas {
+    type Target = [Area];
+
+    fn deref(&self) -> &[Area] {
+        &self.areas
+    }
+}
+
+impl FromIterator<Area> for Areas {
+    fn from_iter<I: IntoIterator<Item = Area>>(areas: I) -> Self {
+        let areas: Vec<_> = areas.into_iter().collect();
+        let mut by_latitude: Vec<_> = (0..).zip(areas.iter().map(|area| area.bounds)).collect();
+        by_latitude.sort_by(|left, right| left.1.min().y.total_cmp(&right.1.min().y));
+        let max_height_degrees = areas.iter().map(|area| area.bounds.height()).fold(0.0, f64::max);
+        Self { areas, by_latitude, max_height_degrees }
+    }
+}
+
 /// Observations that the operator has removed from rankings. They are still archived.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Retractions {
@@ -98,7 +143,7 @@ pub struct Fleet {
     pub cycle_ms: i64,
     pub nodes: Vec<Member>,
     pub model: ValueModel,
-    pub areas: Vec<Area>,
+    pub areas: Areas,
     pub retractions: Retractions,
 }
 
@@ -116,10 +161,8 @@ impl Fleet {
     pub fn find_area(&self, region: &Region) -> Option<u32> {
         let (tile, mask) = region.tiles.first_key_value()?;
         let centre = tile.join(mask.iter().next()?).get_centre()?;
-        let is_match = |area: &Area| {
-            area.bounds.intersects(&centre) && area.geometry.intersects(&centre) && **area.get_region() == *region
-        };
-        self.areas.iter().position(is_match).map(|index| index as u32)
+        let matches = self.areas.iter_containing(centre).filter(|(_, area)| **area.get_region() == *region);
+        matches.map(|(index, _)| index).min()
     }
 
     /// Returns the earlier of the capture time and the first custodian's stamp, ignoring a stamp before `created_at`.

@@ -274,7 +274,14 @@ mod tests {
             half_life_s: 3600.0,
         });
         let model = ValueModel { resolution: Resolution::Ten, kinds: kinds.into() };
-        Fleet { created_at: 0, cycle_ms: 1, nodes: vec![], model, areas: vec![], retractions: Default::default() }
+        Fleet {
+            created_at: 0,
+            cycle_ms: 1,
+            nodes: vec![],
+            model,
+            areas: Default::default(),
+            retractions: Default::default(),
+        }
     }
 
     /// The region consists of the first [`REGION_CELL_COUNT`] of these.

@@ -130,11 +130,8 @@ impl Node {
         let background = if fleet.areas.is_empty() { 1.0 } else { self.config.tuning.background_demand };
         selection.add_demand(receiver, tile, &CellMask::FULL, weight * background);
         let tile_width_m = 50.0 * fleet.model.resolution.edge_length_m();
-        let frame = LocalFrame::new(position);
-        for (index, area) in
-            (0..).zip(&fleet.areas).filter(|(_, area)| frame.compute_bounds_distance_m(area) <= tile_width_m)
-        {
-            if let Some(mask) = area.get_region().tiles.get(&tile) {
+        for (_, index) in LocalFrame::new(position).iter_areas_within(&fleet.areas, tile_width_m) {
+            if let Some(mask) = fleet.areas[index as usize].get_region().tiles.get(&tile) {
                 let demand = activity.find_area(index).map_or(0.0, |area| area.demand.max(0.0));
                 selection.add_demand(
                     receiver,

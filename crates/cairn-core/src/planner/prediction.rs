@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::f64::consts::TAU;
 use std::sync::Arc;
 
-use geo::{Contains, Coord, CoordsIter, Vector2DOps};
+use geo::{Coord, CoordsIter, Vector2DOps};
 
 use super::demand::Target;
 use super::track::{Course, LocalFrame, Track, to_coord};
@@ -81,10 +81,7 @@ impl Predictor {
             presence.absent_count += 1;
             presence.absent_count <= 4
         });
-        for (index, area) in (0..).zip(&fleet.areas) {
-            if !area.bounds.contains(&to_coord(position)) || !area.geometry.contains(&to_coord(position)) {
-                continue;
-            }
+        for (index, area) in fleet.areas.iter_containing(to_coord(position)) {
             let presence =
                 self.presences.entry(index).or_insert(Presence { entered_at: position, path_m: 0.0, absent_count: 0 });
             (presence.path_m, presence.absent_count) = (presence.path_m + step_m, 0);

@@ -2,13 +2,14 @@
 
 use std::collections::VecDeque;
 
-use geo::{Coord, Vector2DOps};
+use geo::{Coord, Rect, Vector2DOps};
 
 use crate::Timestamp;
-use crate::fleet::Area;
+use crate::fleet::Areas;
 use crate::grid::{EARTH_RADIUS_M, Position};
 
 const METRES_PER_DEGREE: f64 = EARTH_RADIUS_M * std::f64::consts::PI / 180.0;
+const FIRST_SEARCH_RADIUS_M: f64 = 25_000.0;
 /// Waypoints are this far apart, which is well above the scatter of capture positions.
 const WAYPOINT_SPACING_M: f64 = 200.0;
 const MAX_WAYPOINT_COUNT: usize = 64;
@@ -42,17 +43,30 @@ impl LocalFrame {
         Position::from_degrees(self.origin.y + offset.y / METRES_PER_DEGREE, lon).ok()
     }
 
-    pub fn compute_bounds_distance_m(&self, area: &Area) -> f64 {
-        let centre = self.project(area.bounds.center());
-        let east = (centre.x.abs() - area.bounds.width() / 2.0 * self.metres_per_degree_east).max(0.0);
-        let north = (centre.y.abs() - area.bounds.height() / 2.0 * METRES_PER_DEGREE).max(0.0);
+    fn compute_bounds_distance_m(&self, bounds: &Rect) -> f64 {
+        let centre = self.project(bounds.center());
+        let east = (centre.x.abs() - bounds.width() / 2.0 * self.metres_per_degree_east).max(0.0);
+        let north = (centre.y.abs() - bounds.height() / 2.0 * METRES_PER_DEGREE).max(0.0);
         (east * east + north * north).sqrt()
     }
 
+    /// Returns the distance in metres and the index of each area whose bounds are within `radius_m`.
+    pub fn iter_areas_within(&self, areas: &Areas, radius_m: f64) -> impl Iterator<Item = (u64, u32)> {
+        let radius_degrees = radius_m / METRES_PER_DEGREE;
+        let band = areas.find_band(self.origin.y - radius_degrees..self.origin.y + radius_degrees);
+        let distances = band.iter().map(|(index, bounds)| (self.compute_bounds_distance_m(bounds), *index));
+        distances
+            .filter(move |(distance_m, _)| *distance_m <= radius_m)
+            .map(|(distance_m, index)| (distance_m as u64, index))
+    }
+
     /// Returns the indexes of the `count` nearest areas, in ascending order of index.
-    pub fn find_nearest_areas(&self, areas: &[Area], count: usize) -> Vec<u32> {
-        let mut nearest: Vec<_> =
-            areas.iter().map(|area| self.compute_bounds_distance_m(area) as u64).zip(0..).collect();
+    pub fn find_nearest_areas(&self, areas: &Areas, count: usize) -> Vec<u32> {
+        let (mut nearest, mut radius_m) = (Vec::new(), FIRST_SEARCH_RADIUS_M);
+        while nearest.len() < count.min(areas.len()) && radius_m.is_finite() {
+            nearest = self.iter_areas_within(areas, radius_m).collect();
+            radius_m *= 2.0;
+        }
         if count < nearest.len() {
             nearest.select_nth_unstable(count);
         }

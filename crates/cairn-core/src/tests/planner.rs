@@ -101,15 +101,12 @@ fn weight_peaks_shortly_before_the_expected_entry() {
 /// Area 0 is 8 km east of the origin, area 1 is 5 km north, and area 2 is 5 km south.
 fn create_config_with_areas() -> NodeConfig {
     let mut fleet = create_fleet();
-    for (east_m, north_m) in [(8000.0, 0.0), (0.0, 5000.0), (0.0, -5000.0)] {
+    let areas = [(8000.0, 0.0), (0.0, 5000.0), (0.0, -5000.0)].map(|(east_m, north_m)| {
         let get_corner = |offset_m: f64| to_coord(create_position(east_m + offset_m, north_m + offset_m));
-        let area = Area::new(
-            String::new(),
-            Rect::new(get_corner(-800.0), get_corner(800.0)).to_polygon().into(),
-            fleet.model.resolution,
-        );
-        Arc::make_mut(&mut fleet).areas.push(area);
-    }
+        let geometry = Rect::new(get_corner(-800.0), get_corner(800.0)).to_polygon().into();
+        Area::new(String::new(), geometry, fleet.model.resolution)
+    });
+    Arc::make_mut(&mut fleet).areas = areas.into_iter().collect();
     create_config(STATION, fleet)
 }
 

@@ -45,7 +45,7 @@ pub fn create_fleet() -> Arc<Fleet> {
         cycle_ms: 6_000_000,
         nodes: nodes.map(|(name, role)| Member { name: name.into(), role, is_revoked: false }).into(),
         model: ValueModel { resolution: Resolution::Ten, kinds },
-        areas: Vec::new(),
+        areas: Default::default(),
         retractions: Default::default(),
     })
 }

@@ -102,7 +102,7 @@ pub async fn get_coverage(api: Api) -> ApiResult<Json<Coverage>> {
     let fleet = api.node.get_snapshot().fleet.clone();
     let compute_coverage = move |store: &Store| {
         let mut newest_captured_at = BTreeMap::new();
-        for area in &fleet.areas {
+        for area in fleet.areas.iter() {
             let items = store.find_indexed_items(area.get_region(), LATEST_ARRIVAL_COUNT, |item| {
                 item.kind.is_some() && !fleet.retractions.contains(item)
             })?;

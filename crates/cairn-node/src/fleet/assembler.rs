@@ -87,11 +87,10 @@ impl Assembler {
             let mut fleet = apply_manifest(pages, &self.keyring)?;
             // An unchanged area keeps the cells that were already computed for it.
             let previous_areas: HashMap<_, _> = previous.areas.iter().map(|area| (&area.name, area)).collect();
-            for area in &mut fleet.areas {
-                if let Some(same) = previous_areas.get(&area.name).filter(|other| other.geometry == area.geometry) {
-                    area.clone_from(same);
-                }
-            }
+            let areas = fleet.areas.iter().map(|area| {
+                previous_areas.get(&area.name).copied().filter(|other| other.geometry == area.geometry).unwrap_or(area)
+            });
+            fleet.areas = areas.cloned().collect();
             Ok(fleet)
         });
         let plan = self.plan.refresh_value(|pages, _| decode_slice(pages, self.plan_audience).map(ContactPlan::new));

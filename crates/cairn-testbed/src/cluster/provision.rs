@@ -106,7 +106,7 @@ pub(super) fn open_fleet(directory: &Path, scenario: &Scenario) -> Result<Operat
             created_at: fleet.created_at,
             cycle_ms: fleet.cycle_ms,
             model: fleet.model,
-            areas: fleet.areas,
+            areas: fleet.areas.to_vec(),
         };
         let enrolments = scenario.nodes.iter().map(|node| Enrolment {
             role: node.role,

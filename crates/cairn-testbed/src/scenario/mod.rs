@@ -219,7 +219,7 @@ impl Scenario {
             cycle_ms: add_seconds(0, self.settings.cycle_s),
             nodes: self.nodes.iter().map(to_member).collect(),
             model: self.settings.model.clone(),
-            areas: self.areas.clone(),
+            areas: self.areas.iter().cloned().collect(),
             retractions: Retractions::default(),
         }
     }

@@ -103,7 +103,7 @@ impl<'a> Environment<'a> {
     fn new(scenario: &'a Scenario, options: &'a SimulationOptions, random: &mut ChaCha8Rng) -> Self {
         let mut fleet = scenario.to_fleet();
         if options.hides_areas {
-            fleet.areas.clear();
+            fleet.areas = Default::default();
         }
         Self {
             scenario,
