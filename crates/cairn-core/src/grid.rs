@@ -145,6 +145,22 @@ impl CellMask {
         self.0.iter().map(|word| word.count_ones() as usize).sum()
     }
 
+    /// Returns the cells whose entry in `values` is not zero.
+    pub fn select_nonzero(&self, values: &[u8; TILE_CELL_COUNT]) -> Self {
+        let mut selected = *self;
+        for (word, values) in selected.0.iter_mut().zip(values.chunks(64)).filter(|(word, _)| **word != 0) {
+            *word &= values.iter().rfold(0, |bits, value| bits << 1 | u64::from(*value != 0));
+        }
+        selected
+    }
+
+    /// Returns the entries of `values` for these cells, in order of offset.
+    pub fn gather_values(&self, values: &[u8; TILE_CELL_COUNT]) -> Vec<u8> {
+        let mut gathered = Vec::with_capacity(self.count_cells());
+        self.iter().for_each(|offset| gathered.push(values[usize::from(offset)]));
+        gathered
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = u16> + use<> {
         self.0.into_iter().zip((0..).step_by(64)).flat_map(|(word, base): (u64, u16)| {
             std::iter::successors(Some(word), |rest| Some(rest & rest.wrapping_sub(1)))

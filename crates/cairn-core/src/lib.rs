@@ -27,6 +27,7 @@ mod holdings;
 mod link_budget;
 mod node;
 mod planner;
+mod priority_queue;
 pub mod record_body;
 mod record_table;
 mod send_queue;

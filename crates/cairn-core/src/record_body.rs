@@ -165,6 +165,10 @@ impl EncodedTile {
         Self { tile: tile.0, mask: bytes }
     }
 
+    pub fn get_tile(&self) -> Tile {
+        Tile(self.tile)
+    }
+
     pub fn to_mask(&self) -> (Tile, CellMask) {
         let mut mask = CellMask::FULL;
         if !self.mask.is_empty() {

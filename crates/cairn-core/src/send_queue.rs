@@ -8,6 +8,7 @@ use crate::alias::AliasSet;
 use crate::driver::{Transfer, TransferClass};
 use crate::item::CHUNK_BYTES;
 use crate::message::{Offer, OfferEntry, ProtocolError, Reply, Verdict, validate_range};
+use crate::priority_queue::PriorityQueue;
 use crate::timer::has_elapsed;
 
 /// An upper estimate of the envelope and framing that accompany each transfer.
@@ -78,7 +79,7 @@ pub struct LinkLimits {
 pub struct SendQueue {
     /// Set by [`crate::config::Defect::ReverseSendOrder`].
     pub is_reversed: bool,
-    waiting: BinaryHeap<Ranked>,
+    waiting: PriorityQueue<Ranked>,
     waiting_bytes: u64,
     offered: VecDeque<Vec<Ranked>>,
     granted: BinaryHeap<Ranked>,
@@ -160,7 +161,7 @@ impl SendQueue {
 
     /// Returns the transfers that are outstanding, or that wait in a class ahead of `class`.
     pub fn iter_ahead(&self, class: TransferClass) -> impl Iterator<Item = &Transfer> {
-        let waiting = self.waiting.iter().filter(move |ranked| ranked.transfer.class < class);
+        let waiting = self.waiting.iter_highest(move |ranked| ranked.transfer.class < class);
         waiting.chain(self.iter_outstanding()).map(|ranked| &ranked.transfer)
     }
 

@@ -1,21 +1,22 @@
 //! The state of one open link. Nothing in it outlives the link.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use crate::Timestamp;
 use crate::alias::{Alias, AliasSet, StreamId};
 use crate::config::{Defect, NodeConfig};
 use crate::driver::{Action, TransferClass};
 use crate::fleet::{NodeId, Role};
-use crate::grid::Tile;
+use crate::item::Item;
 use crate::link_budget::LinkBudget;
 use crate::message::{Hello, Message, Offer, OfferEntry, ProtocolError};
-use crate::planner::index::TileIndex;
+use crate::planner::demand::RobotDemand;
 use crate::record::RecordKey;
-use crate::record_body::{Demand, Forecast};
+use crate::record_body::Demand;
 use crate::send_queue::{MAX_OFFER_ENTRY_COUNT, MAX_OUTSTANDING_OFFER_COUNT, SendQueue};
 use crate::timer::Timer;
 
@@ -74,10 +75,9 @@ pub struct Session {
 
     /// A robot peer's latest demand, and when it arrived.
     pub demand: Option<(Demand, Timestamp)>,
-    pub forecast: Forecast,
-    pub demanded_tiles: FxHashSet<Tile>,
-    /// Items in `demanded_tiles` that are newer than the plan, and when the first of them arrived.
-    pub arrivals: Option<(Timestamp, TileIndex)>,
+    pub forecast: RobotDemand,
+    /// Items in the tiles of `forecast` that are newer than the plan, and when the first of them arrived.
+    pub arrivals: Option<(Timestamp, Vec<Arc<Item>>)>,
     /// When an input of the plan first changed after it was made.
     pub plan_outdated_at: Option<Timestamp>,
     pub planned_at: Option<Timestamp>,
@@ -136,9 +136,8 @@ impl Session {
             unloaded: AliasSet::new(),
             unloaded_spare: AliasSet::new(),
             demand: None,
-            forecast: Forecast::default(),
+            forecast: RobotDemand::default(),
             arrivals: None,
-            demanded_tiles: FxHashSet::default(),
             plan_outdated_at: None,
             planned_at: None,
             lease_id: None,

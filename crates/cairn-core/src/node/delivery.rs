@@ -1,16 +1,25 @@
 //! Sending a robot what its demand asks for.
 
+use std::cell::LazyCell;
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+
 use prost::Message as _;
+use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
 
 use super::Node;
 use super::upload::LONG_LINK_PERIOD_MS;
 use crate::Timestamp;
 use crate::config::Policy;
 use crate::driver::TransferClass;
+use crate::fleet::{NodeId, Role};
+use crate::grid::Tile;
+use crate::item::Item;
 use crate::planner::bookings::encode_delivery;
-use crate::planner::demand::{add_robot_demand, iter_weights};
-use crate::planner::index::TileIndex;
-use crate::planner::selection::Selection;
+use crate::planner::demand::RobotDemand;
+use crate::planner::index::{TileIndex, iter_tiles};
+use crate::planner::selection::{HeldItems, SelectionBuilder};
 use crate::record::RecordKind;
 use crate::record_body::Booking;
 use crate::session::Session;
@@ -19,43 +28,86 @@ use crate::timer::has_elapsed;
 /// While a link has something to send, arrivals are ranked together this often.
 const BUSY_BATCH_MS: i64 = 20_000;
 
+/// By tile: the linked robots whose forecasts name it.
+pub type Subscribers = FxHashMap<Tile, SmallVec<[NodeId; 8]>>;
+
 impl Node {
-    pub(super) fn plan_delivery(&self, session: &mut Session, eligible_at: Option<Timestamp>) {
+    pub(super) fn plan_delivery(&mut self, session: &mut Session, eligible_at: Option<Timestamp>) {
+        self.remove_subscriptions(session);
         session.arrivals = None;
-        session.forecast = session.demand.as_ref().map(|(demand, _)| demand.decode_forecast()).unwrap_or_default();
-        session.demanded_tiles =
-            iter_weights(&session.forecast, &self.config.tuning, 0.0).map(|(tile, ..)| tile).collect();
-        self.enqueue_deliveries(session, &self.index, eligible_at);
+        session.forecast =
+            session.demand.as_ref().map(|(demand, _)| RobotDemand::new(demand, &self.config.fleet)).unwrap_or_default();
+        session.forecast.iter_tiles().for_each(|tile| self.subscribers.entry(tile).or_default().push(session.peer));
+        self.enqueue_deliveries(session, None, eligible_at);
+    }
+
+    pub(super) fn remove_subscriptions(&mut self, session: &Session) {
+        for tile in session.forecast.iter_tiles() {
+            if let Entry::Occupied(mut entry) = self.subscribers.entry(tile) {
+                entry.get_mut().retain(|peer| *peer != session.peer);
+                if entry.get().is_empty() {
+                    entry.remove();
+                }
+            }
+        }
+    }
+
+    /// Tells the plans of the open links, except that to `sender`, of a new item.
+    pub(super) fn add_arrival(&mut self, item: &Arc<Item>, sender: Option<NodeId>) {
+        for session in self.sessions.select_mut(|peer, role| role == Role::Satellite && Some(peer) != sender) {
+            session.invalidate_plan(self.now);
+        }
+        if self.subscribers.is_empty() {
+            return;
+        }
+        let mut peers: SmallVec<[NodeId; 16]> =
+            iter_tiles(item).filter_map(|tile| self.subscribers.get(&tile)).flatten().copied().collect();
+        peers.sort_unstable();
+        peers.dedup();
+        for peer in peers.into_iter().filter(|peer| Some(*peer) != sender) {
+            let Some(session) = self.sessions.get_mut(&peer) else { continue };
+            session.arrivals.get_or_insert_with(|| (self.now, Vec::new())).1.push(item.clone());
+        }
     }
 
     /// Adds to the plan what has arrived since it was made, such as another robot's upload in the same pass.
     pub(super) fn deliver_arrivals(&self, session: &mut Session) {
         let batch_ms = if session.queue.has_grants() { BUSY_BATCH_MS } else { 0 };
-        if let Some((arrived_at, candidates)) =
+        if let Some((arrived_at, items)) =
             session.arrivals.take_if(|(arrived_at, _)| has_elapsed(self.now, *arrived_at, batch_ms))
         {
-            self.enqueue_deliveries(session, &candidates, Some(arrived_at));
+            self.enqueue_deliveries(
+                session,
+                Some(&TileIndex::from_items(&items, &self.config.fleet)),
+                Some(arrived_at),
+            );
         }
     }
 
-    fn enqueue_deliveries(&self, session: &mut Session, candidates: &TileIndex, eligible_at: Option<Timestamp>) {
+    /// Selects from `arrivals`, or else from everything held.
+    fn enqueue_deliveries(&self, session: &mut Session, arrivals: Option<&TileIndex>, eligible_at: Option<Timestamp>) {
         let Some((demand, received_at)) = &session.demand else { return };
-        let mut selection = Selection::new(&self.config, self.now);
-        let receiver = selection.add_receiver(u64::MAX);
+        let mut builder =
+            SelectionBuilder::for_receiver(&self.config, self.now, arrivals.unwrap_or(&self.index), u64::MAX);
         let elapsed_s = (self.now - received_at).clamp(0, LONG_LINK_PERIOD_MS) as f32 / 1000.0;
-        let adjust_weight = |tile, weight| if candidates.get_candidates(tile).is_empty() { 0.0 } else { weight };
-        add_robot_demand(&mut selection, receiver, &session.forecast, demand.issued_at, elapsed_s, adjust_weight);
-        let expected = session.collect_expected_holdings();
-        if !expected.is_empty() {
-            selection.add_held_items(&self.index, |_, alias| expected.contains(alias));
+        let queued: LazyCell<FxHashSet<_>, _> = LazyCell::new(|| {
+            session.queue.iter_ahead(TransferClass::Delivery).map(|transfer| transfer.item.alias).collect()
+        });
+        let held = HeldItems {
+            index: arrivals.and(Some(&self.index)),
+            contains: &|alias| session.peer_holdings.contains(alias) || queued.contains(&alias),
+        };
+        let forecast = &session.forecast;
+        for tile in arrivals.map_or_else(|| forecast.iter_tiles().collect(), TileIndex::list_tiles) {
+            let weights = forecast.iter_weights(tile, &self.config.tuning, elapsed_s);
+            builder.add_tile(tile, &held, |need| forecast.describe_need(need, tile, weights));
         }
-        selection.add_indexed_candidates(candidates, |_| false);
         // The surplus lets the pass end with items that fit. An item larger than the pass goes in ranges.
         let mut remaining_bytes = session.budget.get_planning_bytes(self.now) * 9 / 8;
         // The robot may decline any item, so none may take the whole plan.
         let max_item_bytes = remaining_bytes / 8 + 1;
         let min_score = demand.min_score;
-        for selected in selection.take_while(|selected| selected.score > min_score) {
+        for selected in builder.build().take_while(|selected| selected.score > min_score) {
             session.queue.push(self.create_transfer(
                 selected.item,
                 TransferClass::Delivery,

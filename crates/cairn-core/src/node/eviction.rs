@@ -1,6 +1,6 @@
 //! Making space by deleting the cache with the lowest score. Custody is never a candidate (invariant I4).
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use prost::Message as _;
@@ -14,9 +14,9 @@ use crate::driver::TransferClass;
 use crate::fleet::Role;
 use crate::grid::{CellMask, Tile};
 use crate::item::Item;
-use crate::planner::demand::{compute_weight, iter_weights};
+use crate::planner::demand::{RobotDemand, TileWeights, compute_weight};
 use crate::planner::score::{compute_archive_term, compute_baseline_score, to_score};
-use crate::planner::selection::Selection;
+use crate::planner::selection::{HeldItems, SelectionBuilder};
 use crate::record::RecordKind;
 use crate::record_body::{Activity, Demand};
 use crate::storage::{StorageClass, get_footprint_bytes};
@@ -270,21 +270,23 @@ impl Node {
     }
 
     /// Returns the demand that this node knows of: a robot's own, or that of the robots which it has heard from.
-    fn collect_known_demand(&self) -> BTreeMap<Tile, Vec<(CellMask, f32)>> {
-        let mut weights: BTreeMap<Tile, Vec<(CellMask, f32)>> = BTreeMap::new();
+    fn collect_known_demand(&self) -> TileWeights {
+        let (mut weights, fleet, tuning) = (TileWeights::new(), &self.config.fleet, &self.config.tuning);
         if self.role == Role::Robot {
             for target in self.list_targets() {
-                let weight = compute_weight(&self.config.tuning, target.probability, target.delay_s, 0.0);
-                target
-                    .iter_tiles(&self.config.fleet)
-                    .for_each(|(tile, mask)| weights.entry(*tile).or_default().push((*mask, weight)));
+                target.add_weights(
+                    fleet,
+                    compute_weight(tuning, target.probability, target.delay_s, 0.0),
+                    &mut weights,
+                );
             }
             return weights;
         }
         for record in self.records.iter_kind(RecordKind::DEMAND) {
-            let forecast = Demand::decode(record.body()).unwrap_or_default().decode_forecast();
-            iter_weights(&forecast, &self.config.tuning, 0.0)
-                .for_each(|(tile, mask, weight)| weights.entry(tile).or_default().push((mask, weight)));
+            let forecast = RobotDemand::new(&Demand::decode(record.body()).unwrap_or_default(), fleet);
+            for tile in forecast.iter_tiles() {
+                weights.entry(tile).or_default().extend(forecast.iter_weights(tile, tuning, 0.0));
+            }
         }
         weights
     }
@@ -293,25 +295,17 @@ impl Node {
     pub(super) fn compute_retention_gains(&self, tiles: impl IntoIterator<Item = Tile>) -> FxHashMap<Alias, f32> {
         let (demand, mut gains) = (self.collect_known_demand(), FxHashMap::default());
         for tile in tiles {
-            let Some(first) = self.index.get_candidates(tile).first() else { continue };
-            let mut selection = Selection::new(&self.config, self.now);
-            let receiver = selection.add_receiver(u64::MAX);
-            match self.role {
-                Role::Robot => self.add_prior_demand(
-                    &mut selection,
-                    receiver,
-                    tile,
-                    first.item.position,
-                    UNFORECAST_WEIGHT,
-                    &Activity::default(),
-                ),
-                _ => selection.add_demand(receiver, tile, &CellMask::FULL, UNFORECAST_WEIGHT),
-            }
-            for (mask, weight) in demand.get(&tile).into_iter().flatten() {
-                selection.add_demand(receiver, tile, mask, *weight);
-            }
-            selection.add_indexed_candidates(&self.index, |_| false);
-            selection.for_each(|selected| *gains.entry(selected.alias).or_default() += selected.gain);
+            let mut builder = SelectionBuilder::for_receiver(&self.config, self.now, &self.index, u64::MAX);
+            builder.add_tile(tile, &HeldItems::NONE, |need| {
+                if self.role == Role::Robot {
+                    let position = self.index.get_candidates(tile)[0].item.position;
+                    self.add_prior_demand(need, tile, position, UNFORECAST_WEIGHT, &Activity::default());
+                } else {
+                    need.add_demand(&CellMask::FULL, UNFORECAST_WEIGHT);
+                }
+                demand.get(&tile).into_iter().flatten().for_each(|(mask, weight)| need.add_demand(mask, *weight));
+            });
+            builder.build().for_each(|selected| *gains.entry(selected.alias).or_default() += selected.gain);
         }
         gains
     }

@@ -45,6 +45,7 @@ impl Node {
         let Some(session) = self.sessions.remove(&peer) else { return };
         self.last_contact_at = Some(self.now);
         self.cancel_link_reservations(peer);
+        self.remove_subscriptions(&session);
         if (self.role, session.peer_role) == (Role::Station, Role::Satellite) {
             self.publish_relay_booking(&session);
         }

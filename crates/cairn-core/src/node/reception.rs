@@ -14,7 +14,6 @@ use crate::fleet::{NodeId, Role};
 use crate::holdings::{list_missing_ranges, to_chunk_range};
 use crate::item::{ByteRange, Item};
 use crate::message::{GrantedRange, Message, OfferEntry, Reply, Verdict};
-use crate::planner::index::iter_tiles;
 use crate::session::{GRANT_EXCLUSION_MS, Session};
 use crate::storage::{StorageClass, get_footprint_bytes};
 use crate::timer::has_elapsed;
@@ -268,22 +267,8 @@ impl Node {
                 self.forward_to_stations(item, sender);
             }
         }
-        for session in self
-            .sessions
-            .values_mut()
-            .filter(|session| Some(session.peer) != sender && self.config.tuning.use_replanning)
-        {
-            if session.peer_role == Role::Satellite {
-                session.invalidate_plan(self.now);
-            } else if session.peer_role == Role::Robot
-                && iter_tiles(item).any(|tile| session.demanded_tiles.contains(&tile))
-            {
-                session
-                    .arrivals
-                    .get_or_insert_with(|| (self.now, Default::default()))
-                    .1
-                    .insert(item, &self.config.fleet);
-            }
+        if self.config.tuning.use_replanning {
+            self.add_arrival(item, sender);
         }
     }
 

@@ -1,5 +1,7 @@
 //! Loading a satellite with what the robots on its coming passes will lack.
 
+use std::cell::LazyCell;
+
 use prost::Message as _;
 use rustc_hash::FxHashSet;
 
@@ -12,9 +14,9 @@ use crate::fleet::{NodeId, Role};
 use crate::link_budget::get_payload_rate;
 use crate::message::{Inventory, Message, ProtocolError};
 use crate::planner::bookings::encode_delivery;
-use crate::planner::demand::add_robot_demand;
+use crate::planner::demand::RobotDemand;
 use crate::planner::score::compute_baseline_score;
-use crate::planner::selection::Selection;
+use crate::planner::selection::{HeldItems, SelectionBuilder};
 use crate::record::RecordKind;
 use crate::record_body::{BookedDelivery, Booking, Demand};
 use crate::session::Session;
@@ -23,8 +25,6 @@ use crate::session::Session;
 struct Pass {
     robot: NodeId,
     end_at: Timestamp,
-    /// What other passes bring the robot after its demand.
-    booked: FxHashSet<Alias>,
     selected: AliasSet,
 }
 
@@ -99,48 +99,39 @@ impl Node {
         eligible_at: Option<Timestamp>,
     ) -> Vec<BookedDelivery> {
         let (tuning, satellite) = (&self.config.tuning, session.peer);
-        let mut selection = Selection::new(&self.config, self.now);
-        (selection.shared_budget_bytes, selection.carried_cost) = (budget_bytes, tuning.carried_cost);
-        let mut passes: Vec<Pass> = Vec::new();
+        let mut builder = SelectionBuilder::for_carrier(&self.config, self.now, &self.index, carried, budget_bytes);
+        let (mut passes, mut robots) = (Vec::new(), FxHashSet::default());
         for contact in self.iter_coming_contacts(satellite, Role::Robot, self.compute_staging_horizon_ms(satellite)) {
             let robot = contact.get_peer(satellite);
             let Some(demand) = self.records.decode_singleton::<Demand>(RecordKind::DEMAND, robot) else { continue };
-            if passes.iter().any(|pass| pass.robot == robot) {
+            if !robots.insert(robot) {
                 continue;
             }
             let start_at = contact.start_at.max(self.now);
             let share = if contact.is_half_duplex { tuning.half_duplex_staging_share } else { 1.0 };
-            let receiver = selection.add_receiver(
+            builder.add_receiver(
                 ((contact.end_at - start_at) as f64 * get_payload_rate(contact, satellite) * share) as u64,
             );
+            passes.push(Pass { robot, end_at: contact.end_at, selected: AliasSet::new() });
+            // What other passes bring the robot after its demand.
+            let period = demand.issued_at.saturating_add(1)..=contact.end_at;
+            let booked = LazyCell::new(|| self.bookings.collect_booked(robot, period, satellite, self.now));
+            let contains =
+                &|alias: Alias| alias.stream.source() == robot || (tuning.use_bookings && booked.contains(alias));
             let elapsed_s = start_at.saturating_sub(demand.issued_at).clamp(0, 4 * self.get_cycle_ms()) as f32 / 1000.0;
-            add_robot_demand(
-                &mut selection,
-                receiver,
-                &demand.decode_forecast(),
-                demand.issued_at,
-                elapsed_s,
-                |tile, weight| {
-                    if weight < tuning.min_staging_weight || self.index.get_candidates(tile).is_empty() {
-                        0.0
-                    } else {
-                        weight
-                    }
-                },
-            );
-            let mut booked = FxHashSet::default();
-            if tuning.use_bookings {
-                let period = demand.issued_at.saturating_add(1)..=contact.end_at;
-                booked.extend(self.bookings.collect_booked(robot, period, satellite, self.now).iter());
+            let forecast = RobotDemand::new(&demand, &self.config.fleet);
+            for tile in forecast.iter_tiles() {
+                builder.add_tile(tile, &HeldItems { index: None, contains }, |need| {
+                    let weights = forecast.iter_weights(tile, tuning, elapsed_s);
+                    forecast.describe_need(
+                        need,
+                        tile,
+                        weights.filter(|(_, weight)| *weight >= tuning.min_staging_weight),
+                    )
+                });
             }
-            passes.push(Pass { robot, end_at: contact.end_at, booked, selected: AliasSet::new() });
         }
-        selection.add_held_items(&self.index, |receiver, alias| {
-            passes[receiver as usize].booked.contains(&alias)
-                || passes[receiver as usize].robot == alias.stream.source()
-        });
-        selection.add_indexed_candidates(&self.index, |alias| carried.contains(alias));
-        for selected in selection {
+        for selected in builder.build() {
             for receiver in selected.receivers {
                 passes[receiver as usize].selected.insert(selected.alias);
             }

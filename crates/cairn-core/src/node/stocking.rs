@@ -17,8 +17,8 @@ use crate::driver::TransferClass;
 use crate::fleet::{NodeId, Role};
 use crate::grid::Tile;
 use crate::item::Item;
-use crate::planner::demand::add_robot_demand;
-use crate::planner::selection::Selection;
+use crate::planner::demand::RobotDemand;
+use crate::planner::selection::{HeldItems, SelectionBuilder};
 use crate::record::RecordKind;
 use crate::record_body::Demand;
 use crate::send_queue::get_link_bytes;
@@ -84,18 +84,20 @@ impl Node {
 
     fn add_stock_scores(&self, ranking: &mut Ranking, robot: NodeId) {
         let demand: Demand = self.records.decode_singleton(RecordKind::DEMAND, robot).unwrap_or_default();
-        let mut selection = Selection::new(&self.config, self.now);
-        let receiver = selection.add_receiver(u64::MAX);
-        let adjust_weight = |tile, weight: f32| {
+        let (tuning, forecast) = (&self.config.tuning, RobotDemand::new(&demand, &self.config.fleet));
+        let mut builder = SelectionBuilder::for_receiver(&self.config, self.now, &self.index, u64::MAX);
+        for tile in forecast.iter_tiles() {
             *ranking.robot_counts.entry(tile).or_default() += 1;
             let stride = self.stock.robot_counts.get(&tile).map_or(1, |count| count.div_ceil(SAMPLED_ROBOT_COUNT));
-            let is_sampled = compute_hash((robot, demand.issued_at)).is_multiple_of(stride.into());
-            // By the time of the delivery, the robot has been through its likeliest area.
-            if is_sampled { weight.min(self.config.tuning.max_stock_weight).sqrt() * stride as f32 } else { 0.0 }
-        };
-        add_robot_demand(&mut selection, receiver, &demand.decode_forecast(), demand.issued_at, 0.0, adjust_weight);
-        selection.add_indexed_candidates(&self.index, |_| false);
-        for selected in selection {
+            if compute_hash((robot, demand.issued_at)).is_multiple_of(stride.into()) {
+                // By the time of the delivery, the robot has been through its likeliest area.
+                let adjust_weight =
+                    |(mask, weight): (_, f32)| (mask, weight.min(tuning.max_stock_weight).sqrt() * stride as f32);
+                let weights = forecast.iter_weights(tile, tuning, 0.0).map(adjust_weight);
+                builder.add_tile(tile, &HeldItems::NONE, |need| forecast.describe_need(need, tile, weights));
+            }
+        }
+        for selected in builder.build() {
             ranking.scores.entry(selected.alias).or_insert_with(|| (0.0, selected.item.clone())).0 += selected.score;
         }
     }

@@ -13,9 +13,11 @@ use crate::fleet::Role;
 use crate::grid::{CellMask, Position, Tile};
 use crate::holdings::list_missing_ranges;
 use crate::item::Item;
+use crate::planner::demand::TileWeights;
 use crate::planner::index::TileIndex;
+use crate::planner::need::TileNeed;
 use crate::planner::score::compute_archive_score;
-use crate::planner::selection::Selection;
+use crate::planner::selection::{HeldItems, SelectionBuilder};
 use crate::planner::track::LocalFrame;
 use crate::record_body::Activity;
 use crate::session::Session;
@@ -101,26 +103,22 @@ impl Node {
 
     /// Returns what each of `aliases` adds to the fleet's knowledge, for which the rest of this robot's store stands.
     pub(super) fn compute_upload_gains(&self, aliases: &AliasSet) -> FxHashMap<Alias, f32> {
-        let mut candidates = TileIndex::default();
-        self.holdings.iter_items(aliases).for_each(|item| candidates.insert(item, &self.config.fleet));
-        let mut selection = Selection::new(&self.config, self.now);
-        let receiver = selection.add_receiver(u64::MAX);
-        let activity = self.read_activity();
+        let (candidates, activity) =
+            (TileIndex::from_items(self.holdings.iter_items(aliases), &self.config.fleet), self.read_activity());
+        let mut builder = SelectionBuilder::for_receiver(&self.config, self.now, &candidates, u64::MAX);
+        let held = HeldItems { index: Some(&self.index), contains: &|alias| !aliases.contains(alias) };
         for tile in candidates.list_tiles() {
             let position = candidates.get_candidates(tile)[0].item.position;
-            self.add_prior_demand(&mut selection, receiver, tile, position, 1.0, &activity);
+            builder.add_tile(tile, &held, |need| self.add_prior_demand(need, tile, position, 1.0, &activity));
         }
-        selection.add_held_items(&self.index, |_, alias| !aliases.contains(alias));
-        selection.add_indexed_candidates(&candidates, |_| false);
-        selection.map(|selected| (selected.alias, selected.gain)).collect()
+        builder.build().map(|selected| (selected.alias, selected.gain)).collect()
     }
 
     /// Adds the rest of the fleet's demand for `tile`, which is near `position`: `weight` inside named areas, more where
     /// `activity` says that robots are heading, and the background share elsewhere.
     pub(super) fn add_prior_demand(
         &self,
-        selection: &mut Selection,
-        receiver: u32,
+        need: &mut TileNeed,
         tile: Tile,
         position: Position,
         weight: f32,
@@ -128,17 +126,12 @@ impl Node {
     ) {
         let fleet = &self.config.fleet;
         let background = if fleet.areas.is_empty() { 1.0 } else { self.config.tuning.background_demand };
-        selection.add_demand(receiver, tile, &CellMask::FULL, weight * background);
+        need.add_demand(&CellMask::FULL, weight * background);
         let tile_width_m = 50.0 * fleet.model.resolution.edge_length_m();
         for (_, index) in LocalFrame::new(position).iter_areas_within(&fleet.areas, tile_width_m) {
             if let Some(mask) = fleet.areas[index as usize].get_region().tiles.get(&tile) {
                 let demand = activity.find_area(index).map_or(0.0, |area| area.demand.max(0.0));
-                selection.add_demand(
-                    receiver,
-                    tile,
-                    mask,
-                    weight * (1.0 + self.config.tuning.upload_demand_weight * demand),
-                );
+                need.add_demand(mask, weight * (1.0 + self.config.tuning.upload_demand_weight * demand));
             }
         }
     }
@@ -161,20 +154,21 @@ impl Node {
             self.enqueue_uploads(session, &slower, TransferClass::Spare, None);
         }
         if tuning.use_reseeding {
-            let mut selection = Selection::new(&self.config, self.now);
-            let receiver = selection.add_receiver(budget_bytes);
-            let activity = self.read_activity();
+            let (activity, mut weights) = (self.read_activity(), TileWeights::new());
             for target in self.list_targets() {
                 let Some(area) = target.area.and_then(|index| activity.find_area(index)) else { continue };
-                target
-                    .iter_tiles(&self.config.fleet)
-                    .for_each(|(tile, mask)| selection.add_demand(receiver, *tile, mask, area.demand));
+                target.add_weights(&self.config.fleet, area.demand, &mut weights);
             }
-            selection.add_held_items(&self.index, |_, alias| self.holdings.custody.contains(alias));
-            selection.add_indexed_candidates(&self.index, |_| false);
+            let mut builder = SelectionBuilder::for_receiver(&self.config, self.now, &self.index, budget_bytes);
+            let held = HeldItems { index: None, contains: &|alias| self.holdings.custody.contains(alias) };
+            for (tile, masks) in weights {
+                builder.add_tile(tile, &held, |need| {
+                    masks.iter().for_each(|(mask, weight)| need.add_demand(mask, *weight))
+                });
+            }
             // A range of a reseeded item would only take space on the satellite.
             let max_bytes = session.budget.get_limits(self.now).max_transfer_bytes / 2;
-            selection.filter(|selected| u64::from(selected.item.size_bytes) < max_bytes).for_each(|selected| {
+            builder.build().filter(|selected| u64::from(selected.item.size_bytes) < max_bytes).for_each(|selected| {
                 session.queue.push(self.create_transfer(selected.item, TransferClass::Spare, selected.score, None))
             });
         }

@@ -7,12 +7,12 @@ use prost::Message;
 
 use super::index::TileIndex;
 use super::level::{LevelScale, get_level_values};
-use super::selection::Selection;
+use super::need::TileNeed;
 use crate::Timestamp;
 use crate::config::Tuning;
 use crate::fleet::Fleet;
 use crate::grid::{CellMask, Region, TILE_CELL_COUNT, Tile};
-use crate::record_body::{EncodedTarget, EncodedTile, Forecast, HeldLevels};
+use crate::record_body::{Demand, EncodedTarget, EncodedTile, Forecast, HeldLevels};
 
 /// Bounds the planning work and memory that one robot can cause: 20,000 km² at resolution 10.
 const MAX_TILE_COUNT: usize = 4096;
@@ -33,6 +33,10 @@ impl Target {
     pub fn iter_tiles<'a>(&'a self, fleet: &'a Fleet) -> impl Iterator<Item = (&'a Tile, &'a CellMask)> {
         let region = self.region.as_ref().or_else(|| Some(fleet.areas.get(self.area? as usize)?.get_region()));
         region.into_iter().flat_map(|region| &region.tiles).take(MAX_TILE_COUNT)
+    }
+
+    pub fn add_weights(&self, fleet: &Fleet, weight: f32, weights: &mut TileWeights) {
+        self.iter_tiles(fleet).for_each(|(tile, mask)| weights.entry(*tile).or_default().push((*mask, weight)));
     }
 }
 
@@ -108,62 +112,76 @@ fn encode_levels(tile: Tile, mask: &CellMask, index: &TileIndex, fleet: &Fleet, 
     if candidates.is_empty() {
         return Vec::new();
     }
-    let mut levels_by_kind = vec![(CellMask::default(), [0_u8; TILE_CELL_COUNT]); fleet.model.kinds.len()];
+    let mut levels_by_kind = vec![[0_u8; TILE_CELL_COUNT]; fleet.model.kinds.len()];
     for candidate in candidates {
-        let (cells, levels) = &mut levels_by_kind[candidate.kind_index()];
+        let levels = &mut levels_by_kind[candidate.kind_index()];
         let level = scale.to_level(candidate.kind_index(), candidate.key);
-        for offset in candidate.get_offsets(tile).iter().copied().filter(|offset| mask.contains(*offset)) {
-            cells.insert(offset);
+        for &offset in candidate.get_offsets(tile).iter() {
             levels[usize::from(offset)] = level.max(levels[usize::from(offset)]);
         }
     }
     (0..)
-        .zip(levels_by_kind)
-        .filter(|(_, (cells, _))| *cells != CellMask::default())
-        .map(|(kind, (cells, levels))| HeldLevels {
+        .zip(&levels_by_kind)
+        .map(|(kind, levels)| (kind, mask.select_nonzero(levels), levels))
+        .filter(|(_, cells, _)| *cells != CellMask::default())
+        .map(|(kind, cells, levels)| HeldLevels {
             cells: EncodedTile::new(tile, &cells),
             kind,
-            levels: cells.iter().map(|offset| levels[usize::from(offset)]).collect(),
+            levels: cells.gather_values(levels).into(),
         })
         .collect()
 }
 
-/// Returns each tile of a forecast's targets with its weight `elapsed_s` after the forecast.
-pub fn iter_weights(
-    forecast: &Forecast,
-    tuning: &Tuning,
-    elapsed_s: f32,
-) -> impl Iterator<Item = (Tile, CellMask, f32)> {
-    let targets = forecast.targets.iter().filter(|target| (0.0..=1.0).contains(&target.probability));
-    targets
-        .flat_map(move |target| {
-            let weight = compute_weight(tuning, target.probability, target.delay_s as f32, elapsed_s);
-            target.tiles.iter().map(EncodedTile::to_mask).map(move |(tile, mask)| (tile, mask, weight))
-        })
-        .take(MAX_TILE_COUNT)
+/// The masks and weights of the demand in each tile.
+pub type TileWeights = BTreeMap<Tile, Vec<(CellMask, f32)>>;
+
+/// A robot's forecast, ordered by tile.
+#[derive(Default)]
+pub struct RobotDemand {
+    /// Each target's probability and delay in seconds.
+    targets: Vec<(f32, f32)>,
+    /// Each with an index into `targets`.
+    tiles: Vec<(Tile, usize, CellMask)>,
+    holdings: Vec<HeldLevels>,
+    scale: LevelScale,
 }
 
-/// Adds a robot's weights and levels to `selection`, for a delivery `elapsed_s` after its demand. Tiles for which
-/// `adjust_weight(tile, weight)` is zero are left out.
-pub fn add_robot_demand(
-    selection: &mut Selection,
-    receiver: u32,
-    forecast: &Forecast,
-    issued_at: Timestamp,
-    elapsed_s: f32,
-    mut adjust_weight: impl FnMut(Tile, f32) -> f32,
-) {
-    let config = selection.config();
-    for (tile, mask, weight) in iter_weights(forecast, &config.tuning, elapsed_s) {
-        let weight = adjust_weight(tile, weight);
-        if weight > 0.0 {
-            selection.add_demand(receiver, tile, &mask, weight);
-        }
+impl RobotDemand {
+    pub fn new(demand: &Demand, fleet: &Fleet) -> Self {
+        let Forecast { mut targets, mut holdings } = demand.decode_forecast();
+        targets.retain(|target| (0.0..=1.0).contains(&target.probability));
+        let tiles = targets.iter().enumerate().flat_map(|(index, target)| {
+            target.tiles.iter().map(EncodedTile::to_mask).map(move |(tile, mask)| (tile, index, mask))
+        });
+        let mut tiles: Vec<_> = tiles.take(MAX_TILE_COUNT).collect();
+        tiles.sort_by_key(|(tile, ..)| *tile);
+        holdings.retain(|held| (held.kind as usize) < fleet.model.kinds.len());
+        holdings.sort_by_key(|held| held.cells.get_tile());
+        let targets = targets.iter().map(|target| (target.probability, target.delay_s as f32)).collect();
+        Self { targets, tiles, holdings, scale: LevelScale::new(fleet, demand.issued_at) }
     }
-    let scale = LevelScale::new(&config.fleet, issued_at);
-    for held in forecast.holdings.iter().filter(|held| (held.kind as usize) < config.fleet.model.kinds.len()) {
-        let ((tile, mask), kind_index) = (held.cells.to_mask(), held.kind as usize);
-        let keys = held.levels.iter().map(|level| scale.to_key(kind_index, *level));
-        selection.add_held_keys(receiver, tile, kind_index, mask.iter().zip(keys));
+
+    pub fn iter_tiles(&self) -> impl Iterator<Item = Tile> {
+        self.tiles.chunk_by(|left, right| left.0 == right.0).map(|entries| entries[0].0)
+    }
+
+    /// Returns the cells of each target in `tile`, with its weight for a delivery `elapsed_s` after the forecast.
+    pub fn iter_weights(&self, tile: Tile, tuning: &Tuning, elapsed_s: f32) -> impl Iterator<Item = (CellMask, f32)> {
+        let entries = self.tiles[self.tiles.partition_point(|entry| entry.0 < tile)..].iter();
+        entries.take_while(move |entry| entry.0 == tile).map(move |(_, index, mask)| {
+            let (probability, delay_s) = self.targets[*index];
+            (*mask, compute_weight(tuning, probability, delay_s, elapsed_s))
+        })
+    }
+
+    /// Adds `weights`, and the levels that the robot holds in `tile`, to `need`.
+    pub fn describe_need(&self, need: &mut TileNeed, tile: Tile, weights: impl Iterator<Item = (CellMask, f32)>) {
+        weights.for_each(|(mask, weight)| need.add_demand(&mask, weight));
+        if need.has_demand {
+            let rest = &self.holdings[self.holdings.partition_point(|held| held.cells.get_tile() < tile)..];
+            for held in rest.iter().take_while(|held| held.cells.get_tile() == tile) {
+                need.add_held_levels(held.kind as usize, &held.cells.to_mask().1, &held.levels, &self.scale);
+            }
+        }
     }
 }

@@ -92,12 +92,21 @@ pub struct TileIndex {
 }
 
 impl TileIndex {
+    pub fn from_items<'a>(items: impl IntoIterator<Item = &'a Arc<Item>>, fleet: &Fleet) -> Self {
+        let mut index = Self::default();
+        items.into_iter().for_each(|item| index.insert(item, fleet));
+        index
+    }
+
     pub fn get_candidates(&self, tile: Tile) -> &[Candidate] {
         self.tiles.get(&tile).map_or(&[], |entry| &entry.candidates)
     }
 
-    pub fn list_tiles(&self) -> BTreeSet<Tile> {
-        self.tiles.keys().copied().collect()
+    /// Returns the tiles in ascending order.
+    pub fn list_tiles(&self) -> Vec<Tile> {
+        let mut tiles: Vec<_> = self.tiles.keys().copied().collect();
+        tiles.sort_unstable();
+        tiles
     }
 
     pub fn count_candidates(&self) -> usize {

@@ -27,6 +27,7 @@ pub fn compute_key(fleet: &Fleet, kind: &Kind, importance: f32, time: Timestamp)
 }
 
 /// Converts keys to one-byte levels at one moment. Level 255 is a new observation of importance 1.
+#[derive(Default)]
 pub struct LevelScale {
     top_keys: Vec<i32>,
 }

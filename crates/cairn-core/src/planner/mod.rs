@@ -3,8 +3,10 @@
 pub mod bookings;
 pub mod demand;
 pub mod flood;
+pub mod greedy;
 pub mod index;
 pub mod level;
+pub mod need;
 pub mod prediction;
 pub mod score;
 pub mod selection;

@@ -1,277 +1,213 @@
 //! Lazy greedy selection by expected marginal value per byte. Uploads, staging, delivery and eviction all use it.
 //!
-//! Each receiver has a weight per cell (the chance that this copy is what puts the cell on board before an entry), a
-//! level per cell and kind (what it holds or will get), and a byte budget. Gains only shrink as levels rise, so only
-//! the top of the heap is ever evaluated again.
+//! A [`SelectionBuilder`] compares each receiver's [`TileNeed`]s with the candidates, one tile at a time, and keeps only
+//! the cells that some candidate would improve. Memory therefore follows what receivers lack, not what they demand.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
-use std::sync::Arc;
+use std::ops::Range;
 
-use smallvec::SmallVec;
+use rustc_hash::FxHashMap;
 
+use super::greedy::{Choice, GreedyOrder, Slot};
 use super::index::{Candidate, TileIndex};
-use super::level::{LevelScale, get_level_values};
-use super::score::{compute_baseline_score, to_score};
+use super::level::LevelScale;
+use super::need::TileNeed;
 use crate::Timestamp;
-use crate::alias::Alias;
-use crate::config::{NodeConfig, Policy};
-use crate::grid::{CellMask, TILE_CELL_COUNT, Tile};
-use crate::item::Item;
-use crate::send_queue::get_link_bytes;
+use crate::alias::{Alias, AliasSet};
+use crate::config::NodeConfig;
+use crate::grid::{TILE_CELL_COUNT, Tile};
 
-/// One receiver's interest in one tile.
-#[derive(Clone, Copy)]
-struct View {
-    receiver: u32,
-    /// The index of the view's first cell in `weights`. Its first level is at this times the kind count.
-    base: u32,
-}
+const NO_CHOICE: u32 = u32::MAX;
 
-/// A cell of one receiver that an item could improve.
-#[derive(Clone, Copy)]
-struct Slot {
-    receiver: u32,
-    level_index: u32,
-    weight: f32,
-}
-
-struct Choice<'a> {
-    candidate: &'a Candidate,
-    slots: std::ops::Range<u32>,
-    size_bytes: u32,
+/// One cell of one candidate.
+#[derive(Clone, Copy, Default)]
+struct CandidateCell {
+    /// Among the candidates of the tile.
+    candidate_index: u32,
+    offset: u16,
+    kind: u8,
     level: u8,
-    is_on_carrier: bool,
 }
 
-/// One step of the greedy order.
-pub struct Selected<'a> {
-    pub item: &'a Arc<Item>,
-    pub alias: Alias,
-    pub gain: f32,
-    pub score: f32,
-    /// Whether the item uses the shared link, not being on the carrier yet.
-    pub needs_transfer: bool,
-    pub receivers: SmallVec<[u32; 4]>,
+/// What a receiver holds or will get, beyond the levels in its [`TileNeed`].
+pub struct HeldItems<'a> {
+    /// Where to find these items; `None` for among the candidates.
+    pub index: Option<&'a TileIndex>,
+    pub contains: &'a dyn Fn(Alias) -> bool,
 }
 
-pub struct Selection<'a> {
+impl HeldItems<'_> {
+    pub const NONE: Self = Self { index: None, contains: &|_| false };
+}
+
+pub struct SelectionBuilder<'a> {
     config: &'a NodeConfig,
-    now: Timestamp,
-    scale: LevelScale,
-    views: BTreeMap<Tile, SmallVec<[View; 2]>>,
-    weights: Vec<f32>,
-    levels: Vec<u8>,
-    receiver_budgets: Vec<u64>,
-    /// What the link to the carrier, which all receivers share, can still take.
-    pub shared_budget_bytes: u64,
-    /// The cost of a byte that the carrier already holds, relative to one that must cross the shared link.
-    pub carried_cost: f32,
-    choices: Vec<Choice<'a>>,
-    slots: Vec<Slot>,
-    /// The bits of an upper bound of the score, and an index into `choices`.
-    heap: BinaryHeap<(u32, Reverse<u32>)>,
+    index: &'a TileIndex,
+    order: GreedyOrder<'a>,
+    /// Each with the index of its choice.
+    slots: Vec<(u32, Slot)>,
+    /// What the carrier holds, if several receivers share one.
+    carried: Option<&'a AliasSet>,
+    /// The tiles that were flattened for a carrier's earlier receivers: their `cells` and first `choice_indexes`.
+    flattened: FxHashMap<Tile, (Range<usize>, usize)>,
+    cells: Vec<CandidateCell>,
+    choice_indexes: Vec<u32>,
+    /// The choices of items that span tiles.
+    spanning: FxHashMap<Alias, u32>,
+    /// The rest describes the current receiver in the current tile.
+    need: TileNeed,
+    improving: Vec<CandidateCell>,
+    /// By kind and cell: one more than its index in the order's levels. Values of earlier tiles are lower.
+    level_numbers: Vec<[u32; TILE_CELL_COUNT]>,
 }
 
-impl<'a> Selection<'a> {
-    pub fn new(config: &'a NodeConfig, now: Timestamp) -> Self {
+impl<'a> SelectionBuilder<'a> {
+    /// Starts a selection from `index` for one receiver.
+    pub fn for_receiver(config: &'a NodeConfig, now: Timestamp, index: &'a TileIndex, budget_bytes: u64) -> Self {
+        let mut builder = Self::new(config, now, index);
+        builder.add_receiver(budget_bytes);
+        builder
+    }
+
+    /// Starts a selection from `index` for the receivers of a carrier, which can take `budget_bytes` beyond `carried`.
+    pub fn for_carrier(
+        config: &'a NodeConfig,
+        now: Timestamp,
+        index: &'a TileIndex,
+        carried: &'a AliasSet,
+        budget_bytes: u64,
+    ) -> Self {
+        let mut builder = Self::new(config, now, index);
+        (builder.carried, builder.order.shared_budget_bytes) = (Some(carried), budget_bytes);
+        builder
+    }
+
+    fn new(config: &'a NodeConfig, now: Timestamp, index: &'a TileIndex) -> Self {
+        let kind_count = config.fleet.model.kinds.len();
         Self {
             config,
-            now,
-            scale: LevelScale::new(&config.fleet, now),
-            views: BTreeMap::new(),
-            weights: Vec::new(),
-            levels: Vec::new(),
-            receiver_budgets: Vec::new(),
-            shared_budget_bytes: u64::MAX,
-            carried_cost: 1.0,
-            choices: Vec::new(),
+            index,
+            order: GreedyOrder::new(config, now),
             slots: Vec::new(),
-            heap: BinaryHeap::new(),
+            carried: None,
+            flattened: FxHashMap::default(),
+            cells: Vec::new(),
+            choice_indexes: Vec::new(),
+            spanning: FxHashMap::default(),
+            need: TileNeed::new(LevelScale::new(&config.fleet, now), kind_count),
+            improving: Vec::new(),
+            level_numbers: vec![[0; TILE_CELL_COUNT]; kind_count],
         }
     }
 
-    pub fn config(&self) -> &'a NodeConfig {
-        self.config
+    /// Makes the next receiver the current one. Receivers are numbered from zero.
+    pub fn add_receiver(&mut self, budget_bytes: u64) {
+        self.order.receiver_budgets.push(budget_bytes);
     }
 
-    pub fn add_receiver(&mut self, budget_bytes: u64) -> u32 {
-        self.receiver_budgets.push(budget_bytes);
-        self.receiver_budgets.len() as u32 - 1
-    }
-
-    fn find_view(&self, receiver: u32, tile: Tile) -> Option<View> {
-        self.views.get(&tile)?.iter().rfind(|view| view.receiver == receiver).copied()
-    }
-
-    fn get_level_base(&self, view: View, kind_index: usize) -> usize {
-        view.base as usize * self.config.fleet.model.kinds.len() + kind_index * TILE_CELL_COUNT
-    }
-
-    pub fn add_demand(&mut self, receiver: u32, tile: Tile, mask: &CellMask, weight: f32) {
-        let view = self.find_view(receiver, tile).unwrap_or_else(|| {
-            let view = View { receiver, base: self.weights.len() as u32 };
-            self.weights.resize(self.weights.len() + TILE_CELL_COUNT, 0.0);
-            self.levels.resize(self.weights.len() * self.config.fleet.model.kinds.len(), 0);
-            self.views.entry(tile).or_default().push(view);
-            view
-        });
-        mask.iter().for_each(|offset| self.weights[view.base as usize + usize::from(offset)] += weight);
-    }
-
-    /// Notes that `receiver` holds observations with these keys at these offsets. Call it after `add_demand`.
-    pub fn add_held_keys(
-        &mut self,
-        receiver: u32,
-        tile: Tile,
-        kind_index: usize,
-        keys: impl Iterator<Item = (u16, i32)>,
-    ) {
-        let Some(view) = self.find_view(receiver, tile) else { return };
-        let base = self.get_level_base(view, kind_index);
-        keys.for_each(|(offset, key)| {
-            let level = &mut self.levels[base + usize::from(offset)];
-            *level = self.scale.to_level(kind_index, key).max(*level);
-        });
-    }
-
-    /// Notes which of the indexed items in the demanded tiles each receiver holds or will get.
-    pub fn add_held_items(&mut self, index: &TileIndex, is_held: impl Fn(u32, Alias) -> bool) {
-        for (tile, views) in &self.views {
-            for candidate in index.get_candidates(*tile) {
-                for view in views.iter().filter(|view| is_held(view.receiver, candidate.alias())) {
-                    let base = self.get_level_base(*view, candidate.kind_index());
-                    for &offset in candidate.get_offsets(*tile).iter() {
-                        let level = &mut self.levels[base + usize::from(offset)];
-                        *level = self.scale.to_level(candidate.kind_index(), candidate.key).max(*level);
-                    }
-                }
+    /// Adds the current receiver's need in `tile`, which `describe_need` fills in. Call it at most once for each pair.
+    pub fn add_tile(&mut self, tile: Tile, held: &HeldItems, describe_need: impl FnOnce(&mut TileNeed)) {
+        let candidates = self.index.get_candidates(tile);
+        if !candidates.is_empty() {
+            self.need.clear();
+            describe_need(&mut self.need);
+            if self.need.has_demand {
+                self.compare_candidates(tile, candidates, held);
             }
         }
     }
 
-    /// Makes every indexed item in the demanded tiles selectable. Call it after all demand and holdings are added.
-    pub fn add_indexed_candidates(&mut self, index: &'a TileIndex, is_on_carrier: impl Fn(Alias) -> bool) {
-        let mut spanning = Vec::new();
-        let all_views = std::mem::take(&mut self.views);
-        for (tile, views) in &all_views {
-            for candidate in index.get_candidates(*tile) {
-                let (first_slot, offsets) = (self.slots.len(), candidate.get_offsets(*tile));
-                views.iter().for_each(|view| self.push_slots(candidate, *view, &offsets));
-                if candidate.spans_tiles() {
-                    spanning.extend(self.slots.drain(first_slot..).map(|slot| (candidate.alias(), candidate, slot)));
-                }
-                self.push_choice(candidate, first_slot, &is_on_carrier);
-            }
+    fn compare_candidates(&mut self, tile: Tile, candidates: &'a [Candidate], held: &HeldItems) {
+        let (cells, first_candidate) = self.flatten_tile(tile, candidates);
+        let (mut buffer, mut count) = (std::mem::take(&mut self.improving), 0);
+        buffer.resize(buffer.len().max(cells.len()), CandidateCell::default());
+        // Whether a cell improves is unpredictable, so this loop, the planner's hottest, does not branch on it.
+        for cell in &self.cells[cells] {
+            let (kind_index, offset) = (usize::from(cell.kind), usize::from(cell.offset));
+            buffer[count] = *cell;
+            count +=
+                usize::from((cell.level > self.need.levels[kind_index][offset]) & (self.need.weights[offset] > 0.0));
         }
-        self.views = all_views;
-        spanning.sort_by_key(|(alias, _, slot)| (*alias, slot.receiver));
-        for parts in spanning.chunk_by(|left, right| left.0 == right.0) {
-            let first_slot = self.slots.len();
-            self.slots.extend(parts.iter().map(|(_, _, slot)| slot));
-            self.push_choice(parts[0].1, first_slot, &is_on_carrier);
+        let improving = &buffer[..count];
+        let add_held_item =
+            |candidate: &Candidate| self.need.add_held_item(tile, candidate, || (held.contains)(candidate.alias()));
+        match held.index {
+            Some(index) if count > 0 => index.get_candidates(tile).iter().for_each(add_held_item),
+            _ => (improving.chunk_by(|left, right| left.candidate_index == right.candidate_index))
+                .map(|cells| &candidates[cells[0].candidate_index as usize])
+                .for_each(add_held_item),
         }
-    }
-
-    fn push_slots(&mut self, candidate: &Candidate, view: View, offsets: &[u16]) {
-        let kind_index = candidate.kind_index();
-        let (level, level_base) =
-            (self.scale.to_level(kind_index, candidate.key), self.get_level_base(view, kind_index));
-        let kind_weight = self.config.fleet.model.kinds[kind_index].weight as f32;
-        for offset in offsets.iter().map(|offset| usize::from(*offset)) {
-            let weight = self.weights[view.base as usize + offset] * kind_weight;
-            if weight > 0.0 && level > self.levels[level_base + offset] {
-                self.slots.push(Slot { receiver: view.receiver, level_index: (level_base + offset) as u32, weight });
-            }
-        }
-    }
-
-    fn push_choice(&mut self, candidate: &'a Candidate, first_slot: usize, is_on_carrier: impl Fn(Alias) -> bool) {
-        if self.slots.len() == first_slot {
-            return;
-        }
-        let choice = Choice {
-            candidate,
-            slots: first_slot as u32..self.slots.len() as u32,
-            size_bytes: candidate.size_bytes,
-            level: self.scale.to_level(candidate.kind_index(), candidate.key),
-            is_on_carrier: is_on_carrier(candidate.alias()),
-        };
-        let score = self.compute_score(&choice, self.iter_gains(&choice).map(|(_, gain)| gain).sum());
-        self.heap.push((score.to_bits(), Reverse(self.choices.len() as u32)));
-        self.choices.push(choice);
-    }
-
-    /// Returns the positive gain of each receiver that has the budget for `choice`.
-    fn iter_gains(&self, choice: &Choice<'a>) -> impl Iterator<Item = (u32, f32)> {
-        let values = get_level_values();
-        let (value, link_bytes) = (values[usize::from(choice.level)], get_link_bytes(choice.size_bytes));
-        let compute_gain = move |slot: &Slot| {
-            slot.weight * (value - values[usize::from(self.levels[slot.level_index as usize])]).max(0.0)
-        };
-        self.slots[choice.slots.start as usize..choice.slots.end as usize]
-            .chunk_by(|left, right| left.receiver == right.receiver)
-            .filter(move |slots| self.receiver_budgets[slots[0].receiver as usize] >= link_bytes)
-            .map(move |slots| (slots[0].receiver, slots.iter().map(compute_gain).sum()))
-            .filter(|(_, gain)| *gain > 0.0)
-    }
-
-    fn compute_score(&self, choice: &Choice<'a>, gain: f32) -> f32 {
-        if self.config.policy != Policy::Utility {
-            return compute_baseline_score(self.config, &choice.candidate.item, self.now);
-        }
-        to_score(gain, choice.size_bytes) / if choice.is_on_carrier { self.carried_cost } else { 1.0 }
-    }
-
-    fn assign_choice(&mut self, index: usize, receivers: &[u32]) {
-        let choice = &self.choices[index];
-        for receiver in receivers {
-            self.receiver_budgets[*receiver as usize] -= get_link_bytes(choice.size_bytes);
-        }
-        // The baselines rank each item by itself, so one item never makes another redundant.
-        if self.config.policy == Policy::Utility {
-            let slots = &self.slots[choice.slots.start as usize..choice.slots.end as usize];
-            for slot in slots.iter().filter(|slot| receivers.contains(&slot.receiver)) {
-                let level = &mut self.levels[slot.level_index as usize];
-                *level = choice.level.max(*level);
-            }
-        }
-    }
-}
-
-impl<'a> Iterator for Selection<'a> {
-    type Item = Selected<'a>;
-
-    fn next(&mut self) -> Option<Selected<'a>> {
-        loop {
-            let (_, Reverse(index)) = self.heap.pop()?;
-            let choice = &self.choices[index as usize];
-            let alias = choice.candidate.alias();
-            let (size_bytes, needs_transfer, item) = (choice.size_bytes, !choice.is_on_carrier, &choice.candidate.item);
-            if needs_transfer && get_link_bytes(size_bytes) > self.shared_budget_bytes {
+        let first_level = self.order.levels.len() as u32;
+        for cell in improving {
+            let (kind_index, offset) = (usize::from(cell.kind), usize::from(cell.offset));
+            let held_level = self.need.levels[kind_index][offset];
+            if cell.level <= held_level {
                 continue;
             }
-            let gains: SmallVec<[(u32, f32); 8]> = self.iter_gains(choice).collect();
-            let Some(best_gain) = gains.iter().map(|(_, gain)| *gain).reduce(f32::max) else { continue };
-            let gain = gains.iter().map(|(_, gain)| gain).sum();
-            let score = self.compute_score(choice, gain);
-            if self.heap.peek().is_some_and(|(next_bound, _)| score.to_bits() < *next_bound) {
-                self.heap.push((score.to_bits(), Reverse(index)));
-                continue;
+            let level_number = &mut self.level_numbers[kind_index][offset];
+            if *level_number <= first_level {
+                self.order.levels.push(held_level);
+                *level_number = self.order.levels.len() as u32;
             }
-            // A receiver with a small share of the gain may have better uses for its budget, so for that receiver the
-            // item competes again, now as one that the carrier holds.
-            let receivers: SmallVec<_> =
-                gains.iter().filter(|(_, gain)| *gain >= best_gain * 0.5).map(|(receiver, _)| *receiver).collect();
-            self.assign_choice(index as usize, &receivers);
-            if needs_transfer {
-                self.shared_budget_bytes -= get_link_bytes(size_bytes);
-                self.choices[index as usize].is_on_carrier = true;
+            let slot = Slot {
+                receiver: self.order.receiver_budgets.len() as u32 - 1,
+                level_index: *level_number - 1,
+                weight: self.need.weights[offset] * self.config.fleet.model.kinds[kind_index].weight as f32,
+            };
+            let candidate_index = cell.candidate_index as usize;
+            if self.choice_indexes[first_candidate + candidate_index] == NO_CHOICE {
+                self.choice_indexes[first_candidate + candidate_index] =
+                    self.add_choice(&candidates[candidate_index], cell.level);
             }
-            if receivers.len() < gains.len() {
-                self.heap.push((score.to_bits(), Reverse(index)));
-            }
-            return Some(Selected { item, alias, gain, score, needs_transfer, receivers });
+            self.slots.push((self.choice_indexes[first_candidate + candidate_index], slot));
         }
+        self.improving = buffer;
+    }
+
+    /// Returns the range of `cells` that holds those of `tile`, and where its candidates start in `choice_indexes`.
+    fn flatten_tile(&mut self, tile: Tile, candidates: &[Candidate]) -> (Range<usize>, usize) {
+        if self.carried.is_none() {
+            self.cells.clear();
+            self.choice_indexes.clear();
+        } else if let Some(flattened) = self.flattened.get(&tile) {
+            return flattened.clone();
+        }
+        let (first_cell, first_candidate) = (self.cells.len(), self.choice_indexes.len());
+        for (candidate_index, candidate) in (0..).zip(candidates) {
+            let (kind, level) =
+                (candidate.kind_index() as u8, self.need.scale.to_level(candidate.kind_index(), candidate.key));
+            let to_cell = |&offset| CandidateCell { candidate_index, offset, kind, level };
+            self.cells.extend(candidate.get_offsets(tile).iter().map(to_cell));
+        }
+        self.choice_indexes.resize(first_candidate + candidates.len(), NO_CHOICE);
+        let flattened = (first_cell..self.cells.len(), first_candidate);
+        if self.carried.is_some() {
+            self.flattened.insert(tile, flattened.clone());
+        }
+        flattened
+    }
+
+    /// Returns the index of the choice of `candidate`'s item.
+    fn add_choice(&mut self, candidate: &'a Candidate, level: u8) -> u32 {
+        let next_index = self.order.choices.len() as u32;
+        let index = if candidate.spans_tiles() {
+            *self.spanning.entry(candidate.alias()).or_insert(next_index)
+        } else {
+            next_index
+        };
+        if index == next_index {
+            let is_on_carrier = self.carried.is_some_and(|carried| carried.contains(candidate.alias()));
+            self.order.choices.push(Choice {
+                candidate,
+                slots: 0..0,
+                size_bytes: candidate.size_bytes,
+                level,
+                is_on_carrier,
+            });
+        }
+        index
+    }
+
+    pub fn build(self) -> GreedyOrder<'a> {
+        self.order.with_slots(&self.slots)
     }
 }

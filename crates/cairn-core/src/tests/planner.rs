@@ -3,18 +3,19 @@
 use std::sync::Arc;
 
 use geo::{Coord, Rect};
+use prost::Message as _;
 
 use super::harness::*;
 use crate::config::NodeConfig;
-use crate::fleet::{Area, Fleet};
+use crate::fleet::Area;
 use crate::grid::{Position, Region, compute_coverage};
 use crate::item::Item;
-use crate::planner::demand::{Target, add_robot_demand, build_forecast, compute_weight};
+use crate::planner::demand::{RobotDemand, Target, build_forecast, compute_weight};
 use crate::planner::index::TileIndex;
 use crate::planner::prediction::Predictor;
-use crate::planner::selection::Selection;
+use crate::planner::selection::{HeldItems, SelectionBuilder};
 use crate::planner::track::{LocalFrame, to_coord};
-use crate::record_body::{Activity, AreaActivity};
+use crate::record_body::{Activity, AreaActivity, Demand};
 use crate::value::KindId;
 
 fn create_position(east_m: f64, north_m: f64) -> Position {
@@ -42,25 +43,22 @@ fn create_scans(scans: &[(f64, f64, f32, u32)]) -> Vec<Arc<Item>> {
     (0..).zip(scans).map(create_scan).collect()
 }
 
-fn create_index<'a>(items: impl IntoIterator<Item = &'a Arc<Item>>, fleet: &Fleet) -> TileIndex {
-    let mut index = TileIndex::default();
-    items.into_iter().for_each(|item| index.insert(item, fleet));
-    index
-}
-
 /// Returns the sequences selected, an hour after its forecast, for a robot that holds `held` and demands all the ground.
 fn select_sequences(scans: &[(f64, f64, f32, u32)], held: &[usize], budget_bytes: u64) -> Vec<u32> {
     let (config, items) = (create_config(STATION, create_fleet()), create_scans(scans));
     let region: Region = items.iter().flat_map(|item| item.cells.clone()).collect();
     let target = Target { area: None, region: Some(Arc::new(region)), probability: 1.0, delay_s: 3600.0 };
-    let robot_index = create_index(held.iter().map(|index| &items[*index]), &config.fleet);
+    let robot_index = TileIndex::from_items(held.iter().map(|index| &items[*index]), &config.fleet);
     let forecast = build_forecast(&[target], &robot_index, &config.fleet, usize::MAX, START);
-    let index = create_index(&items, &config.fleet);
-    let mut selection = Selection::new(&config, START + 3_600_000);
-    let receiver = selection.add_receiver(budget_bytes);
-    add_robot_demand(&mut selection, receiver, &forecast, START, 3600.0, |_, weight| weight);
-    selection.add_indexed_candidates(&index, |_| false);
-    selection.map(|selected| selected.alias.sequence).collect()
+    let index = TileIndex::from_items(&items, &config.fleet);
+    let demand = Demand { issued_at: START, forecast: forecast.encode_to_vec().into(), ..Default::default() };
+    let forecast = RobotDemand::new(&demand, &config.fleet);
+    let mut builder = SelectionBuilder::for_receiver(&config, START + 3_600_000, &index, budget_bytes);
+    for tile in forecast.iter_tiles() {
+        let weights = forecast.iter_weights(tile, &config.tuning, 3600.0);
+        builder.add_tile(tile, &HeldItems::NONE, |need| forecast.describe_need(need, tile, weights));
+    }
+    builder.build().map(|selected| selected.alias.sequence).collect()
 }
 
 #[test]
@@ -87,7 +85,7 @@ fn forecast_excludes_held_and_beaten_items_across_tiles() {
 fn pruning_keeps_the_best_and_the_cheapest_item_of_a_cell() {
     let mut scans = vec![(0.0, 0.0, 0.2, 10), (0.0, 0.0, 1.0, 900)];
     scans.extend([(0.0, 0.0, 0.5, 1000); 500]);
-    assert!(create_index(&create_scans(&scans), &create_fleet()).count_candidates() < 200);
+    assert!(TileIndex::from_items(&create_scans(&scans), &create_fleet()).count_candidates() < 200);
     assert_eq!(select_sequences(&scans, &[], u64::MAX), [0, 1]);
 }
 

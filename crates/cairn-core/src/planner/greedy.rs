@@ -1,0 +1,168 @@
+//! The lazy greedy order of a selection's choices.
+//!
+//! Each receiver has a level per cell and kind, and a byte budget. Gains only shrink as levels rise, so only the top of
+//! the heap is ever evaluated again.
+
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+
+use super::index::Candidate;
+use super::level::get_level_values;
+use super::score::{compute_baseline_score, to_score};
+use crate::Timestamp;
+use crate::alias::Alias;
+use crate::config::{NodeConfig, Policy};
+use crate::item::Item;
+use crate::priority_queue::PriorityQueue;
+use crate::send_queue::get_link_bytes;
+
+/// A cell of one receiver that an item could improve.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Slot {
+    pub receiver: u32,
+    pub level_index: u32,
+    pub weight: f32,
+}
+
+pub(super) struct Choice<'a> {
+    pub candidate: &'a Candidate,
+    pub slots: std::ops::Range<u32>,
+    pub size_bytes: u32,
+    pub level: u8,
+    pub is_on_carrier: bool,
+}
+
+/// One step of the greedy order.
+pub struct Selected<'a> {
+    pub item: &'a Arc<Item>,
+    pub alias: Alias,
+    pub gain: f32,
+    pub score: f32,
+    /// Whether the item uses the shared link, not being on the carrier yet.
+    pub needs_transfer: bool,
+    pub receivers: SmallVec<[u32; 4]>,
+}
+
+pub struct GreedyOrder<'a> {
+    config: &'a NodeConfig,
+    now: Timestamp,
+    pub(super) levels: Vec<u8>,
+    pub(super) receiver_budgets: Vec<u64>,
+    /// What the link to the carrier, which all receivers share, can still take.
+    pub(super) shared_budget_bytes: u64,
+    pub(super) choices: Vec<Choice<'a>>,
+    slots: Vec<Slot>,
+    /// The bits of an upper bound of the score, then the complement of an index into `choices`.
+    heap: PriorityQueue<u64>,
+}
+
+fn to_heap_entry(score: f32, index: u32) -> u64 {
+    u64::from(score.to_bits()) << 32 | u64::from(!index)
+}
+
+impl<'a> GreedyOrder<'a> {
+    pub(super) fn new(config: &'a NodeConfig, now: Timestamp) -> Self {
+        let (levels, receiver_budgets, choices, slots, heap) = Default::default();
+        Self { config, now, levels, receiver_budgets, shared_budget_bytes: u64::MAX, choices, slots, heap }
+    }
+
+    /// Groups `slots`, which are in order of receiver, by the index of their choice, and scores each choice.
+    pub(super) fn with_slots(mut self, slots: &[(u32, Slot)]) -> Self {
+        let mut ends = vec![0; self.choices.len()];
+        slots.iter().for_each(|(index, _)| ends[*index as usize] += 1);
+        let mut start = 0;
+        for (choice, end) in self.choices.iter_mut().zip(&mut ends) {
+            choice.slots = start..start + *end;
+            (*end, start) = (start, choice.slots.end);
+        }
+        self.slots = vec![Slot::default(); slots.len()];
+        for (index, slot) in slots {
+            self.slots[ends[*index as usize] as usize] = *slot;
+            ends[*index as usize] += 1;
+        }
+        let compute_bound = |choice| self.compute_score(choice, self.iter_gains(choice).map(|(_, gain)| gain).sum());
+        self.heap =
+            (0..).zip(&self.choices).map(|(index, choice)| to_heap_entry(compute_bound(choice), index)).collect();
+        self
+    }
+
+    /// Returns the positive gain of each receiver that has the budget for `choice`.
+    fn iter_gains(&self, choice: &Choice<'a>) -> impl Iterator<Item = (u32, f32)> {
+        let values = get_level_values();
+        let (value, link_bytes) = (values[usize::from(choice.level)], get_link_bytes(choice.size_bytes));
+        let compute_gain = move |slot: &Slot| {
+            slot.weight * (value - values[usize::from(self.levels[slot.level_index as usize])]).max(0.0)
+        };
+        self.slots[choice.slots.start as usize..choice.slots.end as usize]
+            .chunk_by(|left, right| left.receiver == right.receiver)
+            .filter(move |slots| self.receiver_budgets[slots[0].receiver as usize] >= link_bytes)
+            .map(move |slots| (slots[0].receiver, slots.iter().map(compute_gain).sum()))
+            .filter(|(_, gain)| *gain > 0.0)
+    }
+
+    fn compute_score(&self, choice: &Choice<'a>, gain: f32) -> f32 {
+        if self.config.policy != Policy::Utility {
+            return compute_baseline_score(self.config, &choice.candidate.item, self.now);
+        }
+        to_score(gain, choice.size_bytes) / if choice.is_on_carrier { self.config.tuning.carried_cost } else { 1.0 }
+    }
+
+    fn assign_choice(&mut self, index: usize, receivers: &[u32]) {
+        let choice = &self.choices[index];
+        for receiver in receivers {
+            self.receiver_budgets[*receiver as usize] -= get_link_bytes(choice.size_bytes);
+        }
+        // The baselines rank each item by itself, so one item never makes another redundant.
+        if self.config.policy == Policy::Utility {
+            let slots = &self.slots[choice.slots.start as usize..choice.slots.end as usize];
+            for slot in slots.iter().filter(|slot| receivers.contains(&slot.receiver)) {
+                let level = &mut self.levels[slot.level_index as usize];
+                *level = choice.level.max(*level);
+            }
+        }
+    }
+}
+
+impl<'a> Iterator for GreedyOrder<'a> {
+    type Item = Selected<'a>;
+
+    fn next(&mut self) -> Option<Selected<'a>> {
+        loop {
+            let index = !self.heap.pop()? as u32;
+            let choice = &self.choices[index as usize];
+            let (size_bytes, needs_transfer, candidate) = (choice.size_bytes, !choice.is_on_carrier, choice.candidate);
+            if needs_transfer && get_link_bytes(size_bytes) > self.shared_budget_bytes {
+                continue;
+            }
+            let gains: SmallVec<[(u32, f32); 8]> = self.iter_gains(choice).collect();
+            let Some(best_gain) = gains.iter().map(|(_, gain)| *gain).reduce(f32::max) else { continue };
+            let gain = gains.iter().map(|(_, gain)| gain).sum();
+            let score = self.compute_score(choice, gain);
+            if self.heap.peek().is_some_and(|next| u64::from(score.to_bits()) < next >> 32) {
+                self.heap.push(to_heap_entry(score, index));
+                continue;
+            }
+            // A receiver with a small share of the gain may have better uses for its budget, so for that receiver the
+            // item competes again, now as one that the carrier holds.
+            let receivers: SmallVec<_> =
+                gains.iter().filter(|(_, gain)| *gain >= best_gain * 0.5).map(|(receiver, _)| *receiver).collect();
+            self.assign_choice(index as usize, &receivers);
+            if needs_transfer {
+                self.shared_budget_bytes -= get_link_bytes(size_bytes);
+                self.choices[index as usize].is_on_carrier = true;
+            }
+            if receivers.len() < gains.len() {
+                self.heap.push(to_heap_entry(score, index));
+            }
+            return Some(Selected {
+                item: &candidate.item,
+                alias: candidate.alias(),
+                gain,
+                score,
+                needs_transfer,
+                receivers,
+            });
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! What one receiver needs in one tile.
+
+use super::index::Candidate;
+use super::level::LevelScale;
+use crate::grid::{CellMask, TILE_CELL_COUNT, Tile};
+
+pub struct TileNeed {
+    /// By cell: the chance that this copy is what puts the cell on board before an entry.
+    pub weights: [f32; TILE_CELL_COUNT],
+    /// By kind and cell: what the receiver holds or will get, on `scale`.
+    pub levels: Vec<[u8; TILE_CELL_COUNT]>,
+    pub scale: LevelScale,
+    /// While this is false, `weights` and `levels` are zero.
+    pub has_demand: bool,
+}
+
+impl TileNeed {
+    pub fn new(scale: LevelScale, kind_count: usize) -> Self {
+        Self {
+            weights: [0.0; TILE_CELL_COUNT],
+            levels: vec![[0; TILE_CELL_COUNT]; kind_count],
+            scale,
+            has_demand: false,
+        }
+    }
+
+    pub fn clear(&mut self) {
+        if std::mem::take(&mut self.has_demand) {
+            self.weights.fill(0.0);
+            self.levels.as_flattened_mut().fill(0);
+        }
+    }
+
+    pub fn add_demand(&mut self, mask: &CellMask, weight: f32) {
+        if weight > 0.0 {
+            self.has_demand = true;
+            mask.iter().for_each(|offset| self.weights[usize::from(offset)] += weight);
+        }
+    }
+
+    /// Notes that the receiver holds `levels`, on `scale`, in the cells of `mask`. Call it only if `has_demand`.
+    pub fn add_held_levels(&mut self, kind_index: usize, mask: &CellMask, levels: &[u8], scale: &LevelScale) {
+        let Some(own_levels) = self.levels.get_mut(kind_index) else { return };
+        let mut levels = levels.iter();
+        mask.iter().for_each(|offset| {
+            let level =
+                levels.next().map_or(0, |level| self.scale.to_level(kind_index, scale.to_key(kind_index, *level)));
+            own_levels[usize::from(offset)] = level.max(own_levels[usize::from(offset)]);
+        });
+    }
+
+    /// Notes that the receiver holds or will get `candidate`, if that matters and `is_held` returns true.
+    pub fn add_held_item(&mut self, tile: Tile, candidate: &Candidate, is_held: impl FnOnce() -> bool) {
+        let (level, offsets) =
+            (self.scale.to_level(candidate.kind_index(), candidate.key), candidate.get_offsets(tile));
+        let (levels, offsets) =
+            (&mut self.levels[candidate.kind_index()], offsets.iter().map(|offset| usize::from(*offset)));
+        if offsets.clone().any(|offset| level > levels[offset] && self.weights[offset] > 0.0) && is_held() {
+            offsets.for_each(|offset| levels[offset] = level.max(levels[offset]));
+        }
+    }
+}

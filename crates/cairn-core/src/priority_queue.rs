@@ -1,0 +1,70 @@
+//! A priority queue for values that mostly arrive in bulk, as those of a plan do.
+//!
+//! A pop from a large heap misses the cache at every level, and one from a sorted vector does not.
+
+use std::collections::BinaryHeap;
+
+const MIN_MERGED_COUNT: usize = 32;
+
+/// The greatest value leaves first.
+pub struct PriorityQueue<T> {
+    /// Ascending.
+    sorted: Vec<T>,
+    /// Merged into `sorted` once it is the longer one, so merging takes amortized logarithmic time.
+    recent: BinaryHeap<T>,
+}
+
+impl<T: Ord> Default for PriorityQueue<T> {
+    fn default() -> Self {
+        Self::from_iter([])
+    }
+}
+
+impl<T: Ord> FromIterator<T> for PriorityQueue<T> {
+    fn from_iter<I: IntoIterator<Item = T>>(values: I) -> Self {
+        let mut sorted: Vec<_> = values.into_iter().collect();
+        sorted.sort_unstable();
+        Self { sorted, recent: BinaryHeap::new() }
+    }
+}
+
+impl<T: Ord> PriorityQueue<T> {
+    pub fn len(&self) -> usize {
+        self.sorted.len() + self.recent.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    pub fn push(&mut self, value: T) {
+        self.recent.push(value);
+    }
+
+    pub fn peek(&self) -> Option<&T> {
+        self.sorted.last().max(self.recent.peek())
+    }
+
+    pub fn pop(&mut self) -> Option<T> {
+        if self.recent.len() > self.sorted.len().max(MIN_MERGED_COUNT) {
+            self.sorted.extend(std::mem::take(&mut self.recent));
+            self.sorted.sort_unstable();
+        }
+        if self.recent.peek() > self.sorted.last() { self.recent.pop() } else { self.sorted.pop() }
+    }
+
+    /// Returns the values in no particular order.
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        self.sorted.iter().chain(&self.recent)
+    }
+
+    /// Returns the values for which `is_high` holds. It must hold for every value greater than one of them.
+    pub fn iter_highest(&self, is_high: impl Fn(&&T) -> bool + Copy) -> impl Iterator<Item = &T> {
+        self.sorted.iter().rev().take_while(is_high).chain(self.recent.iter().filter(is_high))
+    }
+
+    pub fn retain(&mut self, is_retained: impl Fn(&T) -> bool) {
+        self.sorted.retain(&is_retained);
+        self.recent.retain(&is_retained);
+    }
+}
