@@ -5,6 +5,8 @@ use std::ops::RangeInclusive;
 
 use prost::Message;
 use roaring::{MultiOps, RoaringBitmap};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use crate::Timestamp;
 use crate::alias::{AliasSet, StreamId};
@@ -29,17 +31,41 @@ pub struct Evidence {
     /// Sequences with receipts from at least three stations.
     pub redundant: RoaringBitmap,
     /// A few stations whose receipts together prove `receipted` and `saved`.
-    pub witnesses: Vec<NodeId>,
+    pub witnesses: SmallVec<[NodeId; 8]>,
+    /// The stations whose receipts prove all three sets, or have changed since. The others add nothing.
+    contributors: SmallVec<[NodeId; 12]>,
+    is_outdated: bool,
+}
+
+impl Evidence {
+    fn from_receipts(mut receipts: Vec<(NodeId, RoaringBitmap)>) -> Self {
+        receipts.sort_by_cached_key(|(_, sequences)| std::cmp::Reverse(sequences.len()));
+        let (mut evidence, mut counts) = (Self::default(), (0, 0));
+        for (station, sequences) in receipts {
+            evidence.redundant |= &evidence.saved & &sequences;
+            evidence.saved |= &evidence.receipted & &sequences;
+            evidence.receipted |= sequences;
+            let previous = std::mem::replace(
+                &mut counts,
+                (evidence.receipted.len() + evidence.saved.len(), evidence.redundant.len()),
+            );
+            evidence.witnesses.extend((counts.0 != previous.0).then_some(station));
+            evidence.contributors.extend((counts != previous).then_some(station));
+        }
+        evidence
+    }
 }
 
 #[derive(Default)]
 pub struct RecordTable {
-    records: BTreeMap<RecordKey, HeardRecord>,
+    records: FxHashMap<RecordKey, HeardRecord>,
+    /// The keys of `records`, for scans in order.
+    keys: BTreeSet<RecordKey>,
     /// The incarnations that the newest record of each station lists, less those that any record has revoked.
     valid: BTreeMap<NodeId, BTreeSet<u64>>,
     revoked: BTreeSet<(NodeId, u64)>,
     /// Computed on demand: a station hears far more receipts than it reads.
-    evidence: BTreeMap<StreamId, Evidence>,
+    evidence: FxHashMap<StreamId, Evidence>,
 }
 
 /// Returns the subjects of the receipts and leases that concern `robot`.
@@ -66,13 +92,13 @@ impl RecordTable {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &HeardRecord> {
-        self.records.values()
+        self.keys.iter().map(|key| &self.records[key])
     }
 
     pub fn iter_subjects(&self, kind: RecordKind, subjects: RangeInclusive<u64>) -> impl Iterator<Item = &Record> {
         let first = RecordKey { kind, subject: *subjects.start(), author: NodeId(0) };
         let last = RecordKey { kind, subject: *subjects.end(), author: NodeId::OPERATOR };
-        self.records.range(first..=last).map(|(_, heard)| &heard.record)
+        self.keys.range(first..=last).map(|key| &self.records[key].record)
     }
 
     pub fn iter_kind(&self, kind: RecordKind) -> impl Iterator<Item = &Record> {
@@ -86,7 +112,10 @@ impl RecordTable {
     pub fn insert(&mut self, heard: HeardRecord) {
         let key = heard.record.key;
         if key.kind == RecordKind::RECEIPT {
-            self.evidence.remove(&StreamId(key.subject));
+            if let Some(evidence) = self.evidence.get_mut(&StreamId(key.subject)) {
+                evidence.is_outdated = true;
+                evidence.contributors.extend((!evidence.contributors.contains(&key.author)).then_some(key.author));
+            }
         } else if key.kind == RecordKind::INCARNATIONS {
             let Incarnations { valid, revoked } = Incarnations::decode(heard.record.body()).unwrap_or_default();
             self.revoked.extend(revoked.into_iter().map(|incarnation| (key.author, incarnation)));
@@ -94,7 +123,9 @@ impl RecordTable {
             self.valid.insert(key.author, valid.collect());
             self.invalidate_evidence();
         }
-        self.records.insert(key, heard);
+        if self.records.insert(key, heard).is_none() {
+            self.keys.insert(key);
+        }
     }
 
     /// Notes that a peer still spreads the record.
@@ -104,6 +135,7 @@ impl RecordTable {
 
     pub fn remove(&mut self, key: RecordKey) {
         self.records.remove(&key);
+        self.keys.remove(&key);
         self.evidence.remove(&StreamId(key.subject));
     }
 
@@ -122,7 +154,15 @@ impl RecordTable {
 
     /// Returns the valid receipts of `stream`, at most one per station.
     pub fn list_receipts(&self, stream: StreamId, fleet: &Fleet) -> Vec<(NodeId, RoaringBitmap)> {
-        self.iter_subjects(RecordKind::RECEIPT, stream.0..=stream.0)
+        self.decode_receipts(self.iter_subjects(RecordKind::RECEIPT, stream.0..=stream.0), fleet)
+    }
+
+    fn decode_receipts<'a>(
+        &self,
+        records: impl Iterator<Item = &'a Record>,
+        fleet: &Fleet,
+    ) -> Vec<(NodeId, RoaringBitmap)> {
+        records
             .filter(|record| fleet.get_role(record.key.author) == Some(Role::Station))
             .filter_map(|record| Some((record.key.author, self.decode_receipt(record)?)))
             .collect()
@@ -138,19 +178,20 @@ impl RecordTable {
     }
 
     pub fn get_evidence(&mut self, stream: StreamId, fleet: &Fleet) -> &Evidence {
-        if !self.evidence.contains_key(&stream) {
-            let mut receipts = self.list_receipts(stream, fleet);
-            receipts.sort_by_cached_key(|(_, sequences)| std::cmp::Reverse(sequences.len()));
-            let mut evidence = Evidence::default();
-            for (station, sequences) in receipts {
-                let previous_count = evidence.receipted.len() + evidence.saved.len();
-                evidence.redundant |= &evidence.saved & &sequences;
-                evidence.saved |= &evidence.receipted & &sequences;
-                evidence.receipted |= sequences;
-                if evidence.receipted.len() + evidence.saved.len() > previous_count {
-                    evidence.witnesses.push(station);
-                }
-            }
+        let previous = self.evidence.get(&stream);
+        if previous.is_none_or(|previous| previous.is_outdated) {
+            let updated = previous.and_then(|previous| {
+                let keys = previous.contributors.iter().map(|author| RecordKey {
+                    kind: RecordKind::RECEIPT,
+                    subject: stream.0,
+                    author: *author,
+                });
+                let evidence =
+                    Evidence::from_receipts(self.decode_receipts(keys.map(|key| &self.records[&key].record), fleet));
+                // The other receipts are subsets of `previous.redundant`, so they matter only if a receipt has shrunk.
+                previous.redundant.is_subset(&evidence.redundant).then_some(evidence)
+            });
+            let evidence = updated.unwrap_or_else(|| Evidence::from_receipts(self.list_receipts(stream, fleet)));
             self.evidence.insert(stream, evidence);
         }
         &self.evidence[&stream]

@@ -1,10 +1,10 @@
 //! Which state is durable: building transactions from what has changed, and restoring it at a start.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use prost::Message as _;
+use rustc_hash::FxHashSet;
 
 use super::Node;
 use super::leases::Lease;
@@ -24,7 +24,7 @@ const DEFERRED_WRITE_MS: i64 = 300_000;
 const RETRY_MS: i64 = 2000;
 
 /// The key of a store entry. On disk it is a letter, then big-endian fields.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum EntryKey {
     Record(RecordKey),
     Intent(String),
@@ -53,7 +53,7 @@ impl EntryKey {
 /// What differs from the disk. A transaction takes its values from the node's state when it starts.
 #[derive(Default)]
 struct Changes {
-    keys: BTreeSet<EntryKey>,
+    keys: FxHashSet<EntryKey>,
     reclassified: AliasSet,
     deletions: AliasSet,
     requests: Vec<RequestId>,
@@ -140,7 +140,7 @@ impl Node {
 
     pub(super) fn finish_commit(&mut self, is_durable: bool) {
         let state = &mut self.persistence;
-        let Some(mut changes) = state.in_progress.take() else { return };
+        let Some(changes) = state.in_progress.take() else { return };
         let result = if is_durable { Ok(()) } else { Err(RequestError::SyncFailed) };
         self.actions
             .extend(changes.requests.into_iter().map(|request| Action::Completed { request, result: result.clone() }));
@@ -152,7 +152,7 @@ impl Node {
                 .iter()
                 .for_each(|alias| self.holdings.finish_deletion(alias));
         } else {
-            state.pending.keys.append(&mut changes.keys);
+            state.pending.keys.extend(changes.keys);
             state.pending.reclassified.insert_all(&changes.reclassified);
             state.pending.deletions.insert_all(&changes.deletions);
             state.is_urgent = true;
