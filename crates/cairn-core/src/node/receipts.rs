@@ -16,6 +16,10 @@ use crate::timer::{Timer, has_elapsed};
 const STATION_PEER_TIMEOUT_MS: i64 = 120_000;
 const MAX_STALLED_PERIOD_COUNT: u32 = 4;
 const MAX_SIGNING_PERIOD_MS: i64 = 120_000;
+/// Of the stations that are linked to each other, this many sign a stream in every round: enough to prove it redundant.
+const PROMPT_SIGNER_COUNT: u64 = 3;
+/// The others sign it once in this many rounds.
+const FULL_ROUND_INTERVAL: u32 = 8;
 /// For this long after a station restarts, the fleet looks for receipts that its disk cannot back.
 pub const AUDIT_CYCLES: i64 = 16;
 
@@ -27,6 +31,8 @@ pub struct ReceiptIssuer {
     outdated_streams: BTreeSet<StreamId>,
     signing_timer: Timer,
     signing_period_ms: i64,
+    /// Rounds of signing in this incarnation.
+    round_count: u32,
     /// What other stations had receipted at the comparison, and this one still lacks.
     unrecovered: AliasSet,
     stall_timer: Timer,
@@ -87,7 +93,7 @@ impl Node {
         revoked.sort_unstable();
         revoked.dedup();
         self.receipts.outdated_streams.extend(self.holdings.held.iter_streams().map(|(stream, _)| stream));
-        self.receipts.signing_period_ms = 0;
+        (self.receipts.signing_period_ms, self.receipts.round_count) = (0, 0);
         self.add_incarnation();
     }
 
@@ -159,7 +165,7 @@ impl Node {
         {
             return;
         }
-        let streams = std::mem::take(&mut self.receipts.outdated_streams);
+        let streams = self.take_due_streams();
         // Every station sends every receipt to every other, so the period grows with that traffic.
         let station_count = self.config.fleet.iter_role(Role::Station).count();
         let mut signed_bytes = 0;
@@ -170,6 +176,18 @@ impl Node {
             }
         }
         self.receipts.signing_period_ms = ((signed_bytes * station_count.pow(2)) as i64 / 2).min(MAX_SIGNING_PERIOD_MS);
+    }
+
+    /// Starts a round of signing, and returns the outdated streams that this station signs in it.
+    fn take_due_streams(&mut self) -> Vec<StreamId> {
+        let signer_count = self.sessions.iter_peers(Role::Station).count() as u64 + 1;
+        let rank = self.sessions.iter_peers(Role::Station).filter(|peer| *peer < self.config.id).count() as u64;
+        let is_full_round = self.receipts.round_count.is_multiple_of(FULL_ROUND_INTERVAL);
+        self.receipts.round_count += 1;
+        let is_due = |stream: &StreamId| {
+            is_full_round || (u64::from(stream.source().0) + rank) % signer_count < PROMPT_SIGNER_COUNT
+        };
+        self.receipts.outdated_streams.extract_if(.., is_due).collect()
     }
 
     /// Returns the size of the signed record.
