@@ -116,6 +116,8 @@ impl Node {
             self.with_session(peer, |node, session| {
                 session.demand = Demand::decode(record.body()).ok().map(|demand| (demand, node.now));
                 node.plan_link(session);
+                // The demand names the streams whose receipts the robot needs.
+                session.announced_generation = 0;
             });
         }
         if is_newer {
@@ -186,20 +188,23 @@ impl Node {
             }
             _ => {}
         }
+        let is_for_stations = key.kind == RecordKind::BOOKING
+            || (matches!(key.kind, RecordKind::DEMAND | RecordKind::HEALTH) && !self.is_postdated(record));
         self.records.insert(heard);
         self.record_generation += 1;
+        self.robot_record_generation += u64::from(!is_for_stations);
     }
 
     /// Announces the records that the peer needs and has not been told of, on any link but one between stations.
     pub(super) fn announce_records(&mut self, session: &mut Session) {
         // A scan costs time in proportion to the records, so its period does too.
         let period_ms = (session.known_versions.len() as i64 * 250).clamp(1000, 120_000);
-        if session.announced_generation == self.record_generation
-            || !session.announcement_timer.poll(self.now, period_ms)
-        {
+        let generation =
+            if session.peer_role == Role::Robot { self.robot_record_generation } else { self.record_generation };
+        if session.announced_generation == generation || !session.announcement_timer.poll(self.now, period_ms) {
             return;
         }
-        let is_requested = std::mem::replace(&mut session.announced_generation, self.record_generation) == u64::MAX;
+        let is_requested = std::mem::replace(&mut session.announced_generation, generation) == u64::MAX;
         let mut entries = match (self.role, session.peer_role) {
             (_, Role::Robot) => self.list_records_for_robot(session),
             (Role::Station, _) => self.list_records_for_satellite(session),
@@ -283,8 +288,8 @@ impl Node {
         entries.extend(self.records.find_activity(robot).map(to_version));
         // A record from a clock that ran ahead hides its successors until the robot hears it and republishes above it.
         let own = [RecordKind::DEMAND, RecordKind::HEALTH].map(|kind| self.records.get_singleton(kind, robot));
-        let is_postdated = |entry: &RecordVersion| entry.version as Timestamp > self.now + self.get_cycle_ms() / 2;
-        entries.extend(own.into_iter().flatten().map(|heard| to_version(&heard.record)).filter(is_postdated));
+        let postdated = own.into_iter().flatten().map(|heard| &heard.record).filter(|record| self.is_postdated(record));
+        entries.extend(postdated.map(to_version));
         let receipts = self.records.iter_subjects(RecordKind::RECEIPT, get_robot_subjects(robot));
         let recent = receipts.filter(|record| demand.is_none() || self.is_recent(record.key.kind, record.version));
         let open = demand.into_iter().flat_map(|demand| &demand.open_streams).take(MAX_OPEN_STREAM_COUNT);
@@ -340,6 +345,10 @@ impl Node {
     /// Bookings and leases expire by version, and are then refused, so that nodes do not keep teaching them to each other.
     fn has_expired(&self, kind: RecordKind, version: u64) -> bool {
         matches!(kind, RecordKind::BOOKING | RecordKind::LEASE) && !self.is_recent(kind, version)
+    }
+
+    fn is_postdated(&self, record: &Record) -> bool {
+        record.version as Timestamp > self.now + self.get_cycle_ms() / 2
     }
 
     fn is_recent(&self, kind: RecordKind, version: u64) -> bool {

@@ -57,6 +57,8 @@ pub struct Node {
     records: RecordTable,
     /// Counts changes to `records`.
     record_generation: u64,
+    /// Counts those of them that can concern a robot other than their author.
+    robot_record_generation: u64,
     bookings: Bookings,
     air_time: air_time::AirTime,
     stock: stocking::Stock,
@@ -93,6 +95,7 @@ impl Node {
             flood_order: FloodOrder::default(),
             records: RecordTable::default(),
             record_generation: 0,
+            robot_record_generation: 0,
             bookings: Bookings::default(),
             air_time: Default::default(),
             stock: Default::default(),
