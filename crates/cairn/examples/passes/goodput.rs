@@ -1,4 +1,4 @@
-//! Goodput, CPU and memory of simultaneous passes, on a generated day of captures at their real sizes.
+//! Goodput, CPU and memory of simultaneous passes, on a generated day of captures.
 
 use std::cmp::Reverse;
 use std::path::{Path, PathBuf};
@@ -48,6 +48,12 @@ pub struct Arguments {
     loss: f32,
     #[arg(long)]
     half_duplex: bool,
+    /// As in `cairn cluster run`; times are reported in scenario seconds
+    #[arg(long, default_value_t = 1.0)]
+    speed: f64,
+    /// As in `cairn cluster run`
+    #[arg(long, default_value_t = 1.0, conflicts_with = "evicting")]
+    payload_scale: f64,
     /// The satellite's cache, a random sample of the day
     #[arg(long, default_value_t = 2.0)]
     cache_gb: f64,
@@ -88,6 +94,9 @@ pub async fn measure_goodput(arguments: &Arguments, mut options: ClusterOptions)
         (tempfile::tempdir()?, tempfile::tempdir_in(&arguments.satellite_directory)?);
     let mut history = History::split_from(&mut scenario);
     let holders = &assign_holders(arguments, &mut scenario, &mut history)?;
+    for row in &mut history.scenario.observations {
+        row.size_bytes = (f64::from(row.size_bytes) * arguments.payload_scale).ceil() as u32;
+    }
     let selectors: Vec<_> = (0..=satellite.0)
         .map(|node| move |row: usize| holders[row].filter(|holder| holder.0.0 == node).map(|holder| holder.1))
         .collect();
@@ -101,6 +110,7 @@ pub async fn measure_goodput(arguments: &Arguments, mut options: ClusterOptions)
     }
 
     options.state_location = StateLocation::Persistent(directory.path().into());
+    (options.speed, options.payload_scale) = (arguments.speed, arguments.payload_scale);
     let tuning: cairn_core::config::Tuning = toml::from_str(&arguments.tuning)?;
     options.configure_node = std::sync::Arc::new(move |config| config.tuning = tuning.clone());
     let cluster = Cluster::start(scenario, options).await?;
@@ -175,7 +185,7 @@ async fn run_passes(arguments: &Arguments, cluster: &Cluster) -> Result<()> {
     cluster.sleep_until(PASS_START_S).await;
     let (start_cpu_s, end_s) = (read_cpu_s(satellite)?, passes[passes.len() - 1].end_s);
     cluster.sleep_until(end_s).await;
-    let core_count = (read_cpu_s(satellite)? - start_cpu_s) / (end_s - PASS_START_S);
+    let core_count = (read_cpu_s(satellite)? - start_cpu_s) * arguments.speed / (end_s - PASS_START_S);
     // The last payloads are being synced.
     cluster.sleep_until(end_s + 2.0).await;
     let status = satellite.get_client().get_status().await?;
@@ -194,7 +204,8 @@ fn report_goodput(arguments: &Arguments, cluster: &Cluster) -> Result<()> {
     let passes = &cluster.get_scenario().contacts;
     let satellite = passes[0].node_b;
     let events = (0..=satellite.0).map(|node| read_timed_events(cluster, NodeId(node))).collect::<Result<Vec<_>>>()?;
-    let volume_bytes = arguments.rate_factor * passes.iter().map(compute_volume_bytes).sum::<f64>();
+    let volume_factor = arguments.rate_factor * arguments.payload_scale;
+    let volume_bytes = volume_factor * passes.iter().map(compute_volume_bytes).sum::<f64>();
     for (name, is_up) in [("up", true), ("down", false)] {
         let (mut percentages, mut delays_s, mut complete_bytes, mut stored_bytes) = (Vec::new(), Vec::new(), 0, 0);
         for pass in passes {
@@ -209,7 +220,7 @@ fn report_goodput(arguments: &Arguments, cluster: &Cluster) -> Result<()> {
                 }
             }
             complete_bytes += pass_bytes;
-            percentages.push(100.0 * pass_bytes as f64 / arguments.rate_factor / compute_volume_bytes(pass));
+            percentages.push(100.0 * pass_bytes as f64 / volume_factor / compute_volume_bytes(pass));
             delays_s.push(find_event_s(events, pass, NodeEvent::FirstPayloadReceived { peer: sender }) - pass.start_s);
         }
         let traffic = cluster.get_emulator().list_traffic().into_iter();
