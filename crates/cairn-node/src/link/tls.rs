@@ -7,6 +7,8 @@ use anyhow::{Context, Result};
 use cairn_core::fleet::NodeId;
 use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn::rustls::client::Resumption;
+use quinn::rustls::crypto::CryptoProvider;
+use quinn::rustls::crypto::ring::kx_group::X25519;
 use quinn::rustls::pki_types::{CertificateDer, UnixTime};
 use quinn::rustls::server::WebPkiClientVerifier;
 use quinn::rustls::time_provider::TimeProvider;
@@ -40,13 +42,16 @@ impl TlsConfigs {
     pub fn new(Credentials { certificate, ca_certificate, private_key }: Credentials) -> Result<Self> {
         #[expect(deprecated, reason = "post-quantum key shares would add over 2 KB to the handshake of every pass")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
+        // A rustls server insists on P-384 if the dialer lists it. That takes ten times the CPU, and quinn answers dials
+        // one at a time.
+        let dialer_provider = Arc::new(CryptoProvider { kx_groups: vec![X25519], ..CryptoProvider::clone(&provider) });
         let mut roots = RootCertStore::empty();
         roots.add(ca_certificate)?;
         let roots = Arc::new(roots);
         let reset_secret = blake3::derive_key("cairn QUIC stateless reset", private_key.secret_der());
         let reset_key = Arc::new(hmac::Key::new(hmac::HMAC_SHA256, &reset_secret));
 
-        let mut client = rustls::ClientConfig::builder_with_details(provider.clone(), Arc::new(FixedTime))
+        let mut client = rustls::ClientConfig::builder_with_details(dialer_provider, Arc::new(FixedTime))
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(vec![certificate.clone()], private_key.clone_key())?;
