@@ -241,7 +241,12 @@ impl Node {
                 let unsent = self.holdings.custody.difference(&self.leases.collect_aliases(|_| true));
                 self.holdings.iter_items(&unsent).for_each(|item| self.air_time.add_capture(item.size_bytes));
             }
-            Role::Satellite => self.carrier.undelivered = self.holdings.custody.intersection(&self.holdings.held),
+            Role::Satellite => {
+                for (stream, sequences) in self.holdings.custody.intersection(&self.holdings.held).iter_streams() {
+                    let receipted = &self.records.get_evidence(stream, &self.config.fleet).receipted;
+                    self.carrier.undelivered.insert_stream(stream, sequences - receipted);
+                }
+            }
             Role::Station => {
                 self.holdings.unlist_archived();
                 self.loader.unindexed = self.holdings.held.clone();

@@ -90,3 +90,19 @@ fn second_sender_of_an_item_waits_and_then_races_if_it_has_nothing_else() {
         assert_eq!(station.sent, [Message::Reply(Reply { verdicts: vec![expected.into()], ..Reply::default() })]);
     }
 }
+
+#[test]
+fn restarted_satellite_offers_only_what_no_station_has_receipted() {
+    let mut harness = Harness::new(SATELLITE);
+    (0..2).for_each(|sequence| harness.store_in_custody(sequence));
+    harness.open_link(STATION);
+    harness.pass_record(STATION, &sign_incarnations(STATION, 1, &[7], &[]));
+    harness.pass_record(STATION, &sign_receipt(STATION, 7, &[0]));
+    // This record is written at once, and the receipt with it.
+    harness.pass_record(STATION, &sign_incarnations(SECOND_STATION, 1, &[8], &[]));
+    harness.restart_node();
+    harness.open_link(SECOND_STATION);
+    assert_eq!(harness.list_offered(), [(1, TransferClass::Archive)]);
+    harness.pass_message(SECOND_STATION, Message::Missing(harness.held.to_encoded()));
+    assert_eq!(harness.list_offered(), [(1, TransferClass::Archive), (0, TransferClass::Archive)]);
+}
