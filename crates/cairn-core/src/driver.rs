@@ -125,6 +125,8 @@ pub enum Action {
     Send {
         peer: NodeId,
         bytes: Bytes,
+        /// Whether payloads, and messages without this flag, may overtake it.
+        is_bulk: bool,
     },
     /// `poll_transfers` has something for `peer`. Issued at first, and again after each call that returned nothing.
     TransfersReady {

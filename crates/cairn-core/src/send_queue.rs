@@ -226,6 +226,11 @@ impl SendQueue {
     /// high rank waits for one round trip at most.
     pub fn build_offer(&mut self, limits: LinkLimits) -> Option<Offer> {
         let top_priority = self.waiting.peek()?.priority;
+        // The length doubles once per round trip. A series of offers would delay the payloads that the first one wins.
+        let last_entry_count = self.offered.back().map(Vec::len);
+        if self.offer_entry_limit < MAX_OFFER_ENTRY_COUNT && last_entry_count == Some(self.offer_entry_limit) {
+            return None;
+        }
         let ahead = self.iter_outstanding().filter(|ranked| ranked.priority >= top_priority);
         let mut ahead_bytes: u64 = ahead.map(|ranked| ranked.get_link_bytes().min(limits.window_bytes / 3)).sum();
         if ahead_bytes > limits.window_bytes * 3 / 4 || self.offered.len() >= MAX_OUTSTANDING_OFFER_COUNT {

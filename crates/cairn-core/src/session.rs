@@ -245,17 +245,17 @@ impl Session {
             self.send_urgent(Message::Acknowledge(Offer { entries, top_score: 0.0 }));
         }
         let (peer, mut sent_bytes) = (self.peer, 0);
-        let mut send_message = |bytes: Bytes| {
+        let mut send_message = |bytes: Bytes, is_bulk| {
             sent_bytes += bytes.len() as u64;
-            actions.push(Action::Send { peer, bytes });
+            actions.push(Action::Send { peer, bytes, is_bulk });
         };
         if !self.queue.cancelled.is_empty() {
-            send_message(Message::Cancel(std::mem::take(&mut self.queue.cancelled).to_encoded()).into_bytes());
+            send_message(Message::Cancel(std::mem::take(&mut self.queue.cancelled).to_encoded()).into_bytes(), false);
         }
         while let Some(offer) = self.build_offer(now) {
-            send_message(Message::Offer(offer).into_bytes());
+            send_message(Message::Offer(offer).into_bytes(), false);
         }
-        self.urgent_messages.drain(..).for_each(&mut send_message);
+        self.urgent_messages.drain(..).for_each(|bytes| send_message(bytes, false));
 
         let bulk_rate = self.budget.get_rate() * BULK_SHARE;
         let earned_bytes = (now - self.bulk_credited_at).max(0) as f64 * bulk_rate;
@@ -268,7 +268,7 @@ impl Session {
         {
             self.bulk_bytes -= bytes.len();
             self.bulk_credit_bytes -= bytes.len() as f64;
-            send_message(bytes);
+            send_message(bytes, true);
         }
         if self.is_driver_waiting && self.queue.can_send(now) {
             self.is_driver_waiting = false;

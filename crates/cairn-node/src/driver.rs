@@ -18,6 +18,9 @@ use crate::put::Admission;
 
 /// Bounds how long the actions of the first command in a batch are delayed.
 const MAX_BATCH_DURATION: Duration = Duration::from_millis(3);
+/// Ticks release bulk messages and rank arrivals, on which the first payloads of a new link can depend.
+const STARTING_TICK_INTERVAL_MS: i64 = 50;
+const STARTING_PERIOD_MS: i64 = 1000;
 const LINKED_TICK_INTERVAL_MS: i64 = 1000;
 const IDLE_TICK_INTERVAL_MS: i64 = 20_000;
 const MIN_REAL_TICK_INTERVAL: Duration = Duration::from_millis(10);
@@ -53,8 +56,7 @@ impl Driver {
     pub fn run_commands(mut self, commands: &mpsc::Receiver<Command>) {
         let mut ticked_at: Option<Instant> = None;
         while !self.is_stopping {
-            let interval_ms = if self.links.is_empty() { IDLE_TICK_INTERVAL_MS } else { LINKED_TICK_INTERVAL_MS };
-            let interval = self.handle.reporter.clock.to_real_duration(interval_ms).max(MIN_REAL_TICK_INTERVAL);
+            let interval = self.get_tick_interval();
             let get_tick_delay = || ticked_at.map_or(Duration::ZERO, |time| interval.saturating_sub(time.elapsed()));
             let first = commands.recv_timeout(get_tick_delay());
             let started_at = Instant::now();
@@ -70,6 +72,18 @@ impl Driver {
             }
             self.perform_actions();
         }
+    }
+
+    fn get_tick_interval(&self) -> Duration {
+        let is_starting = |pass: &Pass| (0..STARTING_PERIOD_MS).contains(&(self.handle.now() - pass.opened_at));
+        let interval_ms = if self.links.is_empty() {
+            IDLE_TICK_INTERVAL_MS
+        } else if self.handle.snapshot.load().recent_passes.last().is_some_and(is_starting) {
+            STARTING_TICK_INTERVAL_MS
+        } else {
+            LINKED_TICK_INTERVAL_MS
+        };
+        self.handle.reporter.clock.to_real_duration(interval_ms).max(MIN_REAL_TICK_INTERVAL)
     }
 
     pub fn handle_event(&mut self, event: Event) {
@@ -161,9 +175,9 @@ impl Driver {
 
     fn perform_action(&mut self, action: Action) {
         match action {
-            Action::Send { peer, bytes } => {
-                if self.links.get(&peer).is_some_and(|link| link.outbox.push_message(bytes) > MAX_QUEUED_CONTROL_BYTES)
-                {
+            Action::Send { peer, bytes, is_bulk } => {
+                let queued_bytes = self.links.get(&peer).map(|link| link.outbox.push_message(bytes, is_bulk));
+                if queued_bytes > Some(MAX_QUEUED_CONTROL_BYTES) {
                     self.remove_link(peer, "too many control bytes are queued");
                 }
             }

@@ -159,6 +159,18 @@ fn a_thousand_declined_ranges_give_way_within_a_few_round_trips() {
     assert!(sent.len() == 1 && offer_count <= 10, "offer_count {offer_count}");
 }
 
+#[test]
+fn offers_of_small_items_double_in_length_once_per_reply() {
+    let (mut queue, template) = (SendQueue::default(), create_item(0));
+    (0..500).for_each(|sequence| queue.push(create_transfer(&template, sequence, 200, TransferClass::Delivery, 1.0)));
+    for entry_count in [32, 64, 128] {
+        assert_eq!(queue.build_offer(LIMITS).unwrap().entries.len(), entry_count);
+        assert!(queue.build_offer(LIMITS).is_none());
+        let verdicts = vec![Verdict::Granted.into(); entry_count];
+        queue.apply_reply(&Reply { verdicts, ..Reply::default() }).unwrap();
+    }
+}
+
 fn create_granted_queue() -> SendQueue {
     let mut queue = SendQueue::default();
     queue.push(create_transfer(&create_item(0), 0, 1000, TransferClass::Delivery, 1.0));

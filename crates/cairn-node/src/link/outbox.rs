@@ -19,25 +19,32 @@ impl ByteQueue {
         self.chunks.push_back(chunk);
     }
 
-    /// Removes up to `budget_bytes` from the front, and subtracts them from the budget.
-    fn pop(&mut self, budget_bytes: &mut usize) -> Vec<Bytes> {
-        let mut popped = Vec::new();
-        while *budget_bytes > 0
+    /// Appends `message` after its length, four bytes big-endian.
+    fn push_message(&mut self, message: Bytes) {
+        self.push(Bytes::copy_from_slice(&(message.len() as u32).to_be_bytes()));
+        self.push(message);
+    }
+
+    /// Moves up to `max_bytes` from the front to `popped`, and returns their number.
+    fn pop(&mut self, max_bytes: usize, popped: &mut Vec<Bytes>) -> usize {
+        let mut popped_bytes = 0;
+        while popped_bytes < max_bytes
             && let Some(front) = self.chunks.front_mut()
         {
-            let chunk = front.split_to(front.len().min(*budget_bytes));
+            let chunk = front.split_to(front.len().min(max_bytes - popped_bytes));
             if front.is_empty() {
                 self.chunks.pop_front();
             }
-            *budget_bytes -= chunk.len();
-            self.byte_count -= chunk.len();
+            popped_bytes += chunk.len();
             popped.push(chunk);
         }
-        popped
+        self.byte_count -= popped_bytes;
+        popped_bytes
     }
 }
 
 /// The stream bytes of one paced write.
+#[derive(Default)]
 pub struct Burst {
     pub control: Vec<Bytes>,
     pub payload: Vec<Bytes>,
@@ -48,6 +55,11 @@ pub struct Burst {
 struct State {
     control: ByteQueue,
     payload: ByteQueue,
+    /// Messages that enter `control` one at a time, when it is empty.
+    bulk_messages: VecDeque<Bytes>,
+    bulk_bytes: usize,
+    /// The payload bytes that precede the next bulk message: as many as the last one had.
+    payload_credit_bytes: usize,
     air_time_share: Option<f64>,
 }
 
@@ -67,13 +79,17 @@ impl Outbox {
         Self { read_ahead_bytes, ..Self::default() }
     }
 
-    /// Queues `message` after its length, four bytes big-endian. Returns the control bytes that now wait.
-    pub fn push_message(&self, message: Bytes) -> usize {
+    /// Returns the control bytes that now wait.
+    pub fn push_message(&self, message: Bytes, is_bulk: bool) -> usize {
         let mut state = self.state.lock();
-        state.control.push(Bytes::copy_from_slice(&(message.len() as u32).to_be_bytes()));
-        state.control.push(message);
+        if is_bulk {
+            state.bulk_bytes += message.len();
+            state.bulk_messages.push_back(message);
+        } else {
+            state.control.push_message(message);
+        }
         self.filled.notify_one();
-        state.control.byte_count
+        state.control.byte_count + state.bulk_bytes
     }
 
     pub fn push_payload(&self, chunks: impl IntoIterator<Item = Bytes>) {
@@ -109,17 +125,49 @@ impl Outbox {
 
     fn is_empty(&self) -> bool {
         let state = self.state.lock();
-        state.control.byte_count + state.payload.byte_count == 0
+        state.control.byte_count + state.payload.byte_count == 0 && state.bulk_messages.is_empty()
     }
 
-    /// Removes up to `max_bytes`, control first.
+    /// Removes up to `max_bytes`: urgent messages first, then bulk messages and payload in equal shares.
     pub fn pop_burst(&self, max_bytes: usize) -> Burst {
-        let mut state = self.state.lock();
-        let mut budget_bytes = max_bytes;
-        let (control, payload) = (state.control.pop(&mut budget_bytes), state.payload.pop(&mut budget_bytes));
+        let (state, mut burst) = (&mut *self.state.lock(), Burst::default());
+        loop {
+            burst.byte_count += state.control.pop(max_bytes - burst.byte_count, &mut burst.control);
+            let credit_bytes = if state.bulk_messages.is_empty() { usize::MAX } else { state.payload_credit_bytes };
+            let payload_bytes = state.payload.pop(credit_bytes.min(max_bytes - burst.byte_count), &mut burst.payload);
+            state.payload_credit_bytes = state.payload_credit_bytes.saturating_sub(payload_bytes);
+            burst.byte_count += payload_bytes;
+            let Some(message) = state.bulk_messages.pop_front_if(|_| burst.byte_count < max_bytes) else { break };
+            state.bulk_bytes -= message.len();
+            state.payload_credit_bytes = message.len();
+            state.control.push_message(message);
+        }
         if state.payload.byte_count <= self.read_ahead_bytes {
             self.drained.notify_one();
         }
-        Burst { control, payload, byte_count: max_bytes - budget_bytes }
+        burst
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn urgent_messages_overtake_bulk_ones_which_alternate_with_payload() {
+        let outbox = Outbox::new(0);
+        let pop_streams = || {
+            let burst = outbox.pop_burst(10);
+            [burst.control.concat(), burst.payload.concat()].map(|bytes| String::from_utf8(bytes).unwrap())
+        };
+        outbox.push_message("AAAAAAAA".into(), true);
+        outbox.push_message("BB".into(), true);
+        assert_eq!(pop_streams(), ["\0\0\0\x08AAAAAA", ""]);
+        outbox.push_payload(["0123456789abcdef".into()]);
+        assert_eq!(outbox.push_message("U".into(), false), 9);
+        assert_eq!(pop_streams(), ["AA\0\0\0\x01U", "012"]);
+        assert_eq!(pop_streams(), ["\0\0\0\x02B", "34567"]);
+        assert_eq!(pop_streams(), ["B", "89abcdef"]);
+        assert!(outbox.is_empty());
     }
 }

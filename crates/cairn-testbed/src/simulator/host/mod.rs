@@ -223,7 +223,7 @@ impl<'a> Host<'a> {
 
     fn perform_action(&mut self, action: Action) -> Result<()> {
         match action {
-            Action::Send { peer, bytes } => self.send_message(peer, bytes)?,
+            Action::Send { peer, bytes, .. } => self.send_message(peer, bytes)?,
             Action::TransfersReady { peer } => self.resume_transfers(peer)?,
             Action::SetAirTimeShare { peer, share } => self.set_air_time_share(peer, share)?,
             // Every simulated peer runs the same core, so a protocol error is a bug.
