@@ -15,10 +15,18 @@ const END_MARGIN_MS: i64 = 300;
 /// A link that is still open this long after its planned end shows that the clock or the plan is wrong.
 const OVERRUN_MS: i64 = 5000;
 const MEASUREMENT_MS: i64 = 20_000;
+/// A message waits for the packet that is on the air, and arrives at the end of its own.
+const QUEUED_BYTES: f64 = 3000.0;
 
 /// Returns the payload bytes per millisecond that `sender` can send with all the air time of `contact`.
 pub fn get_payload_rate(contact: &Contact, sender: NodeId) -> f64 {
     contact.get_rate_bps(sender) as f64 / 8000.0 * PAYLOAD_EFFICIENCY * f64::from(1.0 - contact.loss)
+}
+
+/// Returns the time from an offer to its reply while both directions are full.
+fn estimate_reply_delay_ms(contact: &Contact) -> f64 {
+    let rates_bps = [contact.rate_ab_bps, contact.rate_ba_bps].into_iter().filter(|rate_bps| *rate_bps > 0);
+    2.0 * f64::from(contact.delay_ms) + rates_bps.map(|rate_bps| 8000.0 * QUEUED_BYTES / rate_bps as f64).sum::<f64>()
 }
 
 pub struct LinkBudget {
@@ -52,8 +60,7 @@ impl LinkBudget {
             published_rate: contact.map_or(unplanned_rate, |contact| get_payload_rate(contact, config.id)),
             measured_rate: None,
             duration_ms: contact.map_or(300_000, |contact| contact.end_at - contact.start_at),
-            window_ms: (300.0 * config.speed).max(3000.0)
-                + contact.map_or(0.0, |contact| 4.0 * f64::from(contact.delay_ms)),
+            window_ms: (300.0 * config.speed).max(3000.0) + 2.0 * contact.map_or(0.0, estimate_reply_delay_ms),
             busy_period: None,
             drained_at: now,
         }

@@ -115,6 +115,14 @@ impl Node {
         targets
     }
 
+    /// Computes the cells of the areas that the next forecast will name, which would otherwise delay the start of a pass.
+    /// It changes no decision, so a driver need not call it.
+    pub fn prepare_forecast(&self) {
+        if self.role == Role::Robot {
+            self.list_targets().iter().for_each(|target| _ = target.iter_tiles(&self.config.fleet).next());
+        }
+    }
+
     pub(super) fn send_demand(&mut self, session: &mut Session) {
         let targets = if self.config.policy == Policy::ArchiveOnly { Vec::new() } else { self.list_targets() };
         let budget_bytes =

@@ -18,8 +18,8 @@ use cairn_core::plan::Contact;
 use quinn::{Connection, ConnectionError, Endpoint, EndpointConfig, Incoming, TokioRuntime, TransportErrorCode};
 use quinn_proto::RandomConnectionIdGenerator;
 use tokio::runtime;
-use tokio::sync::{Semaphore, mpsc};
-use tokio::task::{AbortHandle, JoinSet};
+use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::task::JoinSet;
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -50,8 +50,27 @@ const CLOSE_TIMEOUT: Duration = Duration::from_millis(200);
 struct Attempt {
     next_beacon_at: Option<Instant>,
     next_dial_at: Option<Instant>,
-    dial: Option<AbortHandle>,
+    /// Set until the manager has taken the dial's result. A dial in between would replace the link that just opened.
+    is_dialing: bool,
     dial_count: u32,
+    /// When the answer to the running dial is overdue, and what ends the dial if it is still unanswered.
+    dial_interrupt: Option<(Instant, oneshot::Sender<()>)>,
+    /// A beacon interrupts one dial per link at most, so that a slow link, or forged beacons, cannot prevent all.
+    was_dial_interrupted: bool,
+    /// The start of the latest contact for which the state machine was asked to prepare.
+    prepared_for: Option<Timestamp>,
+}
+
+impl Attempt {
+    /// A peer that has just come up missed the running dial, whose retransmissions have backed off.
+    fn interrupt_overdue_dial(&mut self) {
+        if !self.was_dial_interrupted
+            && let Some((_, interrupt)) = self.dial_interrupt.take_if(|(overdue_at, _)| *overdue_at <= Instant::now())
+            && interrupt.send(()).is_ok()
+        {
+            (self.was_dial_interrupted, self.next_dial_at) = (true, None);
+        }
+    }
 }
 
 /// Returns whether either side gave up on a handshake, which is routine on a link that is down.
@@ -79,9 +98,11 @@ pub struct LinkManager {
     planned_peers: BTreeSet<NodeId>,
     links: HashMap<NodeId, Arc<Link>>,
     attempts: HashMap<NodeId, Attempt>,
-    handshakes: JoinSet<Result<Connection>>,
+    /// Each result comes with the peer that was dialed, if any.
+    handshakes: JoinSet<(Option<NodeId>, Result<Connection>)>,
     link_tasks: JoinSet<Arc<Link>>,
     planning_limit: Arc<Semaphore>,
+    started_at: Timestamp,
     swept_at: Option<Instant>,
     was_last_link_scheduled: bool,
 }
@@ -101,6 +122,7 @@ impl LinkManager {
         let server_config = Some(tls.server.clone());
         let mut manager = Self {
             snapshot: handle.get_snapshot(),
+            started_at: handle.now(),
             handle,
             address_overrides,
             workers,
@@ -137,7 +159,10 @@ impl LinkManager {
                 _ = clock_changes.changed() => wake_at = Instant::now(),
                 Some(incoming) = self.endpoint.accept() => self.accept_connection(incoming),
                 Some(beacon) = self.beacons.recv() => self.handle_beacon(&beacon),
-                Some(Ok(result)) = self.handshakes.join_next() => {
+                Some(Ok((dialed_peer, result))) = self.handshakes.join_next() => {
+                    if let Some(peer) = dialed_peer {
+                        self.attempts.entry(peer).or_default().is_dialing = false;
+                    }
                     if let Err(error) = result.and_then(|connection| self.open_link(connection)) {
                         if !is_handshake_timeout(&error) {
                             tracing::warn!(%error, "handshake failed");
@@ -170,9 +195,16 @@ impl LinkManager {
             if self.links.get(&peer).is_some_and(is_covered) {
                 continue;
             }
+            if self.attempts.entry(peer).or_default().prepared_for.replace(contact.start_at) != Some(contact.start_at) {
+                self.handle.reporter.submit_command(|driver| driver.node.prepare_forecast());
+            }
             let is_dialer = self.is_dialer(peer);
-            // The other node's first beacon leaves the dialer time for its first dial.
-            let first_attempt_ms = if is_dialer { wait_ms - CONTACT_LEAD_MS } else { wait_ms + 1000 };
+            let first_attempt_ms = match (is_dialer, contact.start_at <= self.started_at) {
+                (true, _) => wait_ms - CONTACT_LEAD_MS,
+                (false, true) => wait_ms,
+                // The first beacon leaves time for the first dial, unless this node started too late for that.
+                (false, false) => wait_ms + 1000,
+            };
             for delay_ms in [first_attempt_ms, wait_ms].into_iter().filter(|delay_ms| *delay_ms > 0) {
                 wake_at = wake_at.min(real_now + clock.to_real_duration(delay_ms) + START_MARGIN);
             }
@@ -224,6 +256,7 @@ impl LinkManager {
         if !self.is_dialer(sender) {
             self.send_beacon(sender, source);
         } else if !self.links.contains_key(&sender) {
+            self.attempts.entry(sender).or_default().interrupt_overdue_dial();
             self.dial_peer(sender);
         }
     }
@@ -242,12 +275,13 @@ impl LinkManager {
     /// causes a call.
     fn dial_peer(&mut self, peer: NodeId) -> Option<Instant> {
         let (address, attempt) = (*self.addresses.get(&peer)?, self.attempts.entry(peer).or_default());
-        if attempt.dial.as_ref().is_some_and(|dial| !dial.is_finished()) {
+        if attempt.is_dialing {
             return None;
         } else if attempt.next_dial_at > Some(Instant::now()) {
             return attempt.next_dial_at;
         }
         let (_, profile) = self.find_profile(Some(peer), address);
+        self.socket.set_handshake_duplication(address, profile.is_lossy);
         let (attempt, mut answer_timeout) = (self.attempts.entry(peer).or_default(), profile.get_dial_timeout());
         attempt.next_dial_at = Some(Instant::now() + profile.get_dial_interval());
         attempt.dial_count += 1;
@@ -257,14 +291,18 @@ impl LinkManager {
         }
         let (endpoint, mut config) = (self.endpoint.clone(), self.tls.client.clone());
         config.transport_config(profile.build_transport_config(true));
-        attempt.dial = Some(self.handshakes.spawn_on(
-            async move {
-                let mut connecting = endpoint.connect_with(config, address, &crate::fleet::get_server_name(peer))?;
-                timeout(answer_timeout, connecting.handshake_data()).await??;
-                Ok(timeout(3 * answer_timeout, connecting).await??)
-            },
-            &self.workers,
-        ));
+        let (interrupt, interrupted) = oneshot::channel();
+        attempt.dial_interrupt = Some((Instant::now() + 3 * profile.estimate_rtt(), interrupt));
+        attempt.is_dialing = true;
+        let dial = async move {
+            let mut connecting = endpoint.connect_with(config, address, &crate::fleet::get_server_name(peer))?;
+            tokio::select! {
+                answer = timeout(answer_timeout, connecting.handshake_data()) => answer??,
+                _ = interrupted => return Err(ConnectionError::TimedOut.into()),
+            };
+            Ok(timeout(3 * answer_timeout, connecting).await??)
+        };
+        self.handshakes.spawn_on(async move { (Some(peer), dial.await) }, &self.workers);
         None
     }
 
@@ -277,7 +315,8 @@ impl LinkManager {
         let likely_peer = self.addresses.iter().find(|(_, address)| **address == source).map(|(peer, _)| *peer);
         let mut config = self.tls.server.clone();
         config.transport_config(self.find_profile(likely_peer, source).1.build_transport_config(false));
-        self.handshakes.spawn_on(async move { Ok(incoming.accept_with(Arc::new(config))?.await?) }, &self.workers);
+        let accept = async move { Ok(incoming.accept_with(Arc::new(config))?.await?) };
+        self.handshakes.spawn_on(async move { (None, accept.await) }, &self.workers);
     }
 
     fn find_profile(&self, peer: Option<NodeId>, address: SocketAddr) -> (Option<Contact>, LinkProfile) {
@@ -299,6 +338,7 @@ impl LinkManager {
         let link =
             Arc::new(Link { peer, outbox, connection, contact, profile, planning_limit: self.planning_limit.clone() });
         self.links.insert(peer, link.clone());
+        self.attempts.entry(peer).or_default().was_dial_interrupted = false;
         let (handle, opened_link) = (self.handle.clone(), link.clone());
         handle.reporter.submit_command(|driver| driver.open_link(opened_link));
         self.link_tasks.spawn_on(link.carry_traffic(handle), &self.workers);
@@ -333,5 +373,22 @@ impl LinkManager {
         self.addresses = addresses.collect();
         let contacts = plan.iter_contacts(node, Timestamp::MIN, Timestamp::MAX);
         self.planned_peers = contacts.map(|contact| contact.get_peer(node)).collect();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn beacon_interrupts_only_the_first_overdue_dial() {
+        let mut attempt = Attempt::default();
+        let interruptions = [3600, 0, 0].map(|overdue_after_s| {
+            let (interrupt, mut interrupted) = oneshot::channel();
+            attempt.dial_interrupt = Some((Instant::now() + Duration::from_secs(overdue_after_s), interrupt));
+            attempt.interrupt_overdue_dial();
+            interrupted.try_recv().is_ok()
+        });
+        assert_eq!(interruptions, [false, true, false]);
     }
 }

@@ -31,7 +31,7 @@ const CHUNK_FOLLOWS: u8 = 1;
 /// The sender could not read the rest of the range. The next frame follows.
 const TRANSFER_ABORTED: u8 = 0;
 /// In real time, because an accelerated clock does not make a busy peer confirm a handshake sooner.
-const MIN_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
+const MIN_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// An established, authenticated connection.
 pub(crate) struct Link {

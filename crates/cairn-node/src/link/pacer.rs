@@ -15,6 +15,8 @@ const UTILIZATION: f64 = 0.999;
 const QUIC_OVERHEAD_BYTES: usize = 29;
 /// Left free in each burst for an ACK frame, which would otherwise spill into one more packet.
 const ACK_RESERVE_BYTES: usize = 24;
+/// QUIC pads a handshake datagram to 1,200 bytes.
+const HANDSHAKE_DATAGRAM_BYTES: f64 = 1228.0;
 const MAX_BURST_PACKET_COUNT: f64 = 60.0;
 /// Fewer packets give too noisy a loss ratio.
 const MIN_SAMPLE_BYTES: f64 = 16.0 * PACKET_BYTES;
@@ -51,12 +53,15 @@ pub struct Pacer {
 }
 
 impl Pacer {
-    pub fn new(profile: LinkProfile, now: Instant, stats: ConnectionStats) -> Self {
+    /// A dialer starts in debt for its last handshake datagrams, which are still on the air. At the full rate, whatever
+    /// queues behind them would delay every control message of the pass.
+    pub fn new(profile: LinkProfile, is_dialer: bool, now: Instant, stats: ConnectionStats) -> Self {
+        let queued_datagram_count = if is_dialer { 1 + u8::from(profile.is_lossy) } else { 0 };
         Self {
             profile,
             air_time_share: 0.5,
             rate_factor: 1.0,
-            token_bytes: 2.0 * PACKET_BYTES,
+            token_bytes: -f64::from(queued_datagram_count) * HANDSHAKE_DATAGRAM_BYTES,
             unsent_bytes: 0.0,
             updated_at: now,
             stats,
@@ -162,7 +167,7 @@ mod tests {
         fn new() -> Self {
             let (now, mut stats) = (Instant::now(), ConnectionStats::default());
             (stats.path.current_mtu, stats.path.min_rtt) = (1472, Duration::from_millis(30));
-            let pacer = Pacer::new(LinkProfile::new(None, NodeId(0), 1.0, true), now, stats);
+            let pacer = Pacer::new(LinkProfile::new(None, NodeId(0), 1.0, true), true, now, stats);
             Self { pacer, now, stats, queued_bytes: 0.0, acknowledged_bytes: 0.0 }
         }
 

@@ -30,6 +30,8 @@ pub struct LinkProfile {
     pub send_rate: f64,
     pub receive_rate: f64,
     pub is_half_duplex: bool,
+    /// Whether the plan expects packet loss.
+    pub is_lossy: bool,
     /// The IP and UDP headers of one packet.
     pub header_bytes: u16,
     propagation_delay: Duration,
@@ -49,6 +51,7 @@ impl LinkProfile {
             send_rate: to_real_rate(send_bps),
             receive_rate: to_real_rate(receive_bps),
             is_half_duplex: contact.is_some_and(|contact| contact.is_half_duplex),
+            is_lossy: contact.is_some_and(|contact| contact.loss > 0.0),
             header_bytes: if is_ipv4 { 28 } else { 48 },
             propagation_delay: Duration::try_from_secs_f64(f64::from(delay_ms) / 1e3 / speed).unwrap_or_default(),
             speed,
@@ -60,10 +63,14 @@ impl LinkProfile {
         Duration::from_millis(node_ms).div_f64(self.speed).max(Duration::from_millis(floor_ms))
     }
 
+    /// Returns the air time of a full packet each way.
+    fn compute_serialization_delay(&self) -> Duration {
+        Duration::from_secs_f64(PACKET_BYTES / self.send_rate + PACKET_BYTES / self.receive_rate)
+    }
+
     /// Returns the round-trip time of a full packet each way on an idle link.
     pub fn estimate_rtt(&self) -> Duration {
-        let serialization = Duration::from_secs_f64(PACKET_BYTES / self.send_rate + PACKET_BYTES / self.receive_rate);
-        (2 * self.propagation_delay + serialization).max(Duration::from_millis(10))
+        (2 * self.propagation_delay + self.compute_serialization_delay()).max(Duration::from_millis(10))
     }
 
     /// Returns the least time between the starts of two dials.
@@ -71,9 +78,10 @@ impl LinkProfile {
         self.scale_duration(1000, 150)
     }
 
-    /// Returns how long a dial waits for an answer before a fresh one replaces it.
+    /// Returns how long a dial waits for an answer before a fresh one replaces it. A lost packet is repeated after three
+    /// round trips, and answered after the fourth.
     pub fn get_dial_timeout(&self) -> Duration {
-        self.get_dial_interval().max(4 * self.estimate_rtt())
+        self.get_dial_interval().max(5 * self.estimate_rtt())
     }
 
     /// Returns the silence after which the link counts as cut off.
@@ -95,8 +103,10 @@ impl LinkProfile {
         let mut mtu_discovery = MtuDiscoveryConfig::default();
         mtu_discovery.upper_bound(udp_payload_bytes).black_hole_cooldown(self.scale_duration(20_000, 1000));
         let mut ack_frequency = AckFrequencyConfig::default();
-        // quinn lowers the delay to the round-trip time.
-        ack_frequency.ack_eliciting_threshold(VarInt::from_u32(15)).max_ack_delay(Some(self.scale_duration(75, 25)));
+        // quinn lowers the delay to the round-trip time. On a slow link, it must outlast the interval between packets, so
+        // that ACKs can share them.
+        let ack_delay = self.scale_duration(75, 25).max(self.compute_serialization_delay());
+        ack_frequency.ack_eliciting_threshold(VarInt::from_u32(15)).max_ack_delay(Some(ack_delay));
         let receive_window = 3.0 * self.compute_window_bytes(self.receive_rate, rtt);
         let congestion_window = FixedWindow::default();
         congestion_window.set_bytes(self.compute_window_bytes(self.send_rate, rtt));

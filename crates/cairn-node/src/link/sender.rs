@@ -22,7 +22,7 @@ pub async fn write_bursts(link: &Link) -> Result<Infallible> {
     control.set_priority(1)?;
     let window = connection.congestion_state().into_any().downcast::<FixedWindow>();
     let window = window.expect("every transport configuration has a fixed window");
-    let mut pacer = Pacer::new(*profile, Instant::now(), connection.stats());
+    let mut pacer = Pacer::new(*profile, connection.side().is_client(), Instant::now(), connection.stats());
     loop {
         outbox.wait_for_data().await;
         let (now, stats) = (Instant::now(), connection.stats());

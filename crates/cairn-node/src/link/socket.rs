@@ -4,6 +4,7 @@
 //! dial, and without cryptography. It is not authenticated, and only ever causes a dial to an address from the
 //! manifest, or one beacon in reply.
 
+use std::collections::HashSet;
 use std::io::{self, IoSliceMut};
 use std::net::{SocketAddr, UdpSocket};
 use std::pin::Pin;
@@ -11,6 +12,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use cairn_core::fleet::NodeId;
+use parking_lot::Mutex;
 use quinn::udp::{RecvMeta, Transmit};
 use quinn::{AsyncUdpSocket, Runtime, TokioRuntime, UdpPoller};
 use tokio::sync::mpsc;
@@ -19,6 +21,8 @@ use tokio::sync::mpsc;
 const BEACON_PREFIX: [u8; 2] = [0x0C, 0x01];
 /// The kernel grants at most `net.core.rmem_max` and `wmem_max`, and uses the memory only while packets wait.
 const BUFFER_BYTES: usize = 16 << 20;
+/// Set in the first byte of every QUIC packet of a handshake, and of no later one.
+const LONG_HEADER_BIT: u8 = 0x80;
 
 pub struct Beacon {
     pub sender: NodeId,
@@ -29,6 +33,8 @@ pub struct Beacon {
 pub struct BeaconSocket {
     inner: Arc<dyn AsyncUdpSocket>,
     beacons: mpsc::Sender<Beacon>,
+    /// Handshake datagrams to these addresses are sent twice.
+    lossy_destinations: Mutex<HashSet<SocketAddr>>,
 }
 
 impl BeaconSocket {
@@ -38,7 +44,19 @@ impl BeaconSocket {
         options.set_recv_buffer_size(BUFFER_BYTES)?;
         options.set_send_buffer_size(BUFFER_BYTES)?;
         let (beacons, receiver) = mpsc::channel(1024);
-        Ok((Arc::new(Self { inner: TokioRuntime.wrap_udp_socket(socket)?, beacons }), receiver))
+        let inner = TokioRuntime.wrap_udp_socket(socket)?;
+        Ok((Arc::new(Self { inner, beacons, lossy_destinations: Mutex::default() }), receiver))
+    }
+
+    /// Sets whether each handshake datagram to `destination` is sent twice. Until a dialer's last one arrives, its peer
+    /// discards all else, and quinn repeats it only after several times the wait for the peer's answer.
+    /// Only dialers call this, so that no answer to a forged address is amplified.
+    pub fn set_handshake_duplication(&self, destination: SocketAddr, is_enabled: bool) {
+        let mut destinations = self.lossy_destinations.lock();
+        match is_enabled {
+            true => destinations.insert(destination),
+            false => destinations.remove(&destination),
+        };
     }
 
     /// A beacon that cannot be sent counts as lost.
@@ -74,7 +92,13 @@ impl AsyncUdpSocket for BeaconSocket {
     }
 
     fn try_send(&self, transmit: &Transmit) -> io::Result<()> {
-        self.inner.try_send(transmit)
+        self.inner.try_send(transmit)?;
+        let is_handshake = transmit.contents.first().is_some_and(|byte| byte & LONG_HEADER_BIT != 0);
+        if is_handshake && self.lossy_destinations.lock().contains(&transmit.destination) {
+            // A copy that cannot be sent counts as lost.
+            let _ = self.inner.try_send(transmit);
+        }
+        Ok(())
     }
 
     fn local_addr(&self) -> io::Result<SocketAddr> {

@@ -11,7 +11,7 @@ use cairn_store::Inspector;
 use cairn_testbed::emulator::Traffic;
 
 use crate::network::{Network, START, build_contact, build_observation, declare_intent, get_name, put_observation};
-use crate::{NODES, OTHER_ROBOT, ROBOT, SATELLITE, STATIONS, wait_until};
+use crate::{NODES, OTHER_ROBOT, ROBOT, SATELLITE, STATIONS, TIMEOUT, wait_until};
 
 const SPEED: f64 = 10.0;
 const DAY_S: i64 = 86_400;
@@ -205,7 +205,7 @@ async fn restarted_satellite_resets_the_old_connection_before_its_idle_timeout()
 
 #[tokio::test]
 async fn dialer_abandons_an_unconfirmed_handshake_before_the_idle_timeout() {
-    // With a round trip of 10 s, the dial timeout is 40 s and the idle timeout 95 s.
+    // With a round trip of 10 s, the dial timeout is 50 s and the idle timeout 95 s.
     let contact = Contact { delay_ms: 5000.0, ..build_contact(ROBOT, SATELLITE, 1..DAY_S) };
     let mut network = Network::create(&NODES[..4], &[contact], SPEED);
     let _daemons = start_pair(&network);
@@ -218,4 +218,22 @@ async fn dialer_abandons_an_unconfirmed_handshake_before_the_idle_timeout() {
     let [opened_s, closed_s] = [NodeEvent::LinkOpened { peer: SATELLITE }, NodeEvent::LinkClosed { peer: SATELLITE }]
         .map(|expected| events.iter().find(|(_, event)| *event == expected).unwrap().0);
     assert!(closed_s - opened_s < 90.0, "opened_s {opened_s}, closed_s {closed_s}");
+}
+
+#[tokio::test]
+async fn beacon_at_the_end_of_a_dial_causes_no_second_dial() {
+    // The handshake outlasts the least interval between dials.
+    let contact = Contact { delay_ms: 2000.0, ..build_contact(ROBOT, SATELLITE, 0..DAY_S) };
+    let mut network = Network::create(&NODES[..4], &[contact], SPEED);
+    let [robot, satellite] = start_pair(&network);
+    let id = put_observation(robot.handle(), 1, 100_000).await.unwrap().id;
+    network.start_clock(&[]);
+    wait_until("the satellite answers", async || get_traffic(&network, SATELLITE).wire_bytes >= 1200).await;
+    let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let deadline = std::time::Instant::now() + TIMEOUT;
+    while robot.handle().get_snapshot().recent_passes.is_empty() && deadline.elapsed().is_zero() {
+        socket.send_to([[0x0C, 0x01], SATELLITE.0.to_be_bytes()].as_flattened(), robot.link_address()).unwrap();
+    }
+    wait_for_payload(&satellite, id).await;
+    assert_eq!(count_opened_links(&network, ROBOT), 1);
 }
