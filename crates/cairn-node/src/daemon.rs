@@ -89,7 +89,7 @@ impl Daemon {
             defect: None,
         };
         let node = Node::new(node_config, restored, clock.now());
-        let handle = NodeHandle { id, reporter, snapshot, store, keyring };
+        let handle = NodeHandle { id, reporter, snapshot, store, keyring, pins: Arc::default() };
         // The state machine learns which pages the bundle has, so that no peer resends them.
         let build_event = |request| Event::OperatorRecordsPublished { request, records: manifest_records };
         handle.reporter.submit_command(|driver| driver.start_request(build_event, oneshot::channel().0));

@@ -8,6 +8,7 @@ use cairn_core::driver::{Action, Event, MAX_MESSAGE_BYTES, RequestError, Request
 use cairn_core::fleet::NodeId;
 use cairn_core::storage::Transaction;
 use cairn_core::{Node, Timestamp};
+use cairn_store::StoreError;
 use tokio::sync::oneshot;
 
 use crate::event_log::NodeEvent;
@@ -227,7 +228,7 @@ impl Driver {
         let reporter = self.handle.reporter.clone();
         let [released, returned, deleted] =
             [&transaction.to_cache, &transaction.to_custody, &transaction.deletions].map(Clone::clone);
-        self.handle.store.commit_transaction(transaction, move |result| {
+        let report_result = move |result: Result<(), StoreError>| {
             match &result {
                 Ok(()) => reporter.log_events(
                     (released.iter().map(|alias| NodeEvent::Released { alias }))
@@ -237,6 +238,15 @@ impl Driver {
                 Err(error) => tracing::error!(%error, "cannot commit a transaction"),
             }
             reporter.report_event(Event::Committed { is_durable: result.is_ok() });
+        };
+        let Some(expires_at) = self.handle.pins.find_expiry(&transaction.deletions) else {
+            return self.handle.store.commit_transaction(transaction, report_result);
+        };
+        // The state machine issues one transaction at a time, so no later one can overtake this.
+        let store = self.handle.store.clone();
+        self.runtime.spawn(async move {
+            tokio::time::sleep_until(expires_at.into()).await;
+            store.commit_transaction(transaction, report_result);
         });
     }
 

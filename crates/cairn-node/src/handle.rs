@@ -19,6 +19,7 @@ use crate::clock::Clock;
 use crate::driver::{Command, Driver};
 use crate::event_log::{EventLog, NodeEvent};
 use crate::fleet::Keyring;
+use crate::pins::Pins;
 use crate::put::Admission;
 
 #[derive(Debug, thiserror::Error)]
@@ -104,6 +105,7 @@ pub struct NodeHandle {
     pub(crate) snapshot: Arc<ArcSwap<Snapshot>>,
     pub(crate) store: Store,
     pub(crate) keyring: Arc<Keyring>,
+    pub(crate) pins: Arc<Pins>,
 }
 
 impl NodeHandle {
@@ -136,9 +138,10 @@ impl NodeHandle {
         })
     }
 
-    pub fn pin_items(&self, aliases: Vec<Alias>) {
-        self.reporter
-            .submit_command(|driver| driver.handle_event(Event::Pinned { aliases: aliases.into_iter().collect() }));
+    /// Protects those of `aliases` that are held, and absent from [`Snapshot::pending_deletions`], after this call.
+    pub fn pin_items(&self, aliases: AliasSet) {
+        self.pins.insert_all(&aliases);
+        self.reporter.report_event(Event::Pinned { aliases });
     }
 
     pub async fn declare_intent(&self, intent: Intent) -> Result<(), NodeError> {

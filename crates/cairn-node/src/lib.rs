@@ -11,6 +11,7 @@ mod daemon;
 mod driver;
 mod handle;
 mod link;
+mod pins;
 mod process;
 mod put;
 

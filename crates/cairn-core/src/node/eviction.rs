@@ -27,6 +27,8 @@ const PIN_MS: i64 = 120_000;
 const PARTIAL_IDLE_MS: i64 = 60_000;
 /// Each eviction ranks the whole cache, so it frees this fraction of the capacity beyond what is needed.
 const BATCH_DIVISOR: u64 = 16;
+/// Bounds the same for pinned payloads. A put may wait for their deletion, and the next ones then need not.
+const MAX_PINNED_BATCH_BYTES: u64 = 16 << 20;
 /// A satellite evicts ahead of need while less than this fraction of its capacity is free.
 const HEADROOM_DIVISOR: u64 = 48;
 /// The weight of ground that no forecast names.
@@ -168,8 +170,11 @@ impl Node {
     fn evict_victims(&mut self, mut victims: Vec<Arc<Item>>, shortfall_bytes: u64) {
         let (batch_bytes, mut freed_bytes) = (self.holdings.capacity_bytes / BATCH_DIVISOR, 0);
         let is_needed = |item: &&Arc<Item>| {
-            let surplus_bytes =
-                if self.eviction.get_tier(item.alias, self.now) == Tier::Pinned { 0 } else { batch_bytes };
+            let surplus_bytes = if self.eviction.get_tier(item.alias, self.now) == Tier::Pinned {
+                batch_bytes.min(MAX_PINNED_BATCH_BYTES)
+            } else {
+                batch_bytes
+            };
             let is_needed = freed_bytes < shortfall_bytes + surplus_bytes;
             freed_bytes += get_footprint_bytes(item.size_bytes);
             is_needed

@@ -120,3 +120,26 @@ async fn payload_is_whole_or_a_clean_error_while_eviction_races_puts_and_recepti
     }
     assert!(streamed_capture.payload.starts_with(&received));
 }
+
+#[tokio::test]
+async fn put_that_needs_the_space_of_listed_payloads_waits_for_their_fetch_and_succeeds() {
+    let mut scenario = build_scenario(1, 1, 2);
+    scenario.nodes[0].storage_bytes = 1 << 20;
+    let fleet = Fleet::start(scenario).await;
+    let [robot] = fleet.get_nodes();
+    let capture = Capture::new(0, 500_000, 0.5);
+    let ids = [robot.put_capture(capture.clone()).await.unwrap().id];
+    fleet.wait_until_saved(robot, &ids).await;
+    let header = robot.get_client().get_observation(&ids[0]).await.unwrap().header;
+
+    assert_eq!(robot.query_ids().await, ids.clone().into());
+    let fetch_during_eviction = async {
+        // Later queries omit the payload, so they cannot delay the put any further.
+        wait_until("the eviction begins", async || !robot.query_ids().await.contains(&ids[0])).await;
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        robot.get_client().get_payload(&header).await
+    };
+    let (put, payload) = tokio::join!(robot.put_capture(Capture::new(1, 500_000, 0.5)), fetch_during_eviction);
+    assert!(payload.unwrap() == capture.payload);
+    assert_eq!(robot.read_stored_ids(), [put.unwrap().id].into());
+}
