@@ -10,7 +10,7 @@ use cairn_core::driver::{Event, RequestError};
 use cairn_core::grid::{Cell, Region};
 use cairn_core::observation::{Metadata, ObservationId, validate_size};
 use cairn_core::status::CustodyState;
-use cairn_store::{Store, StoreError, StoredPayload};
+use cairn_store::{PutWriter, Store, StoreError, StoredPayload};
 use futures_util::{Stream, TryStreamExt};
 use tokio::sync::oneshot;
 
@@ -48,6 +48,26 @@ impl Drop for Admission {
     }
 }
 
+/// Begins the put or continues it, on a blocking thread.
+type WriterSource = Box<dyn FnOnce(&Store) -> Result<PutWriter, StoreError> + Send>;
+
+/// Returns the next parts of `body`, and whether it has ended.
+async fn read_batch(
+    mut body: impl Stream<Item = Result<Bytes, NodeError>> + Unpin,
+) -> Result<(Vec<Bytes>, bool), NodeError> {
+    let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+    while batch_bytes < BATCH_BYTES {
+        let Some(part) = body.try_next().await? else { return Ok((batch, true)) };
+        batch_bytes += part.len();
+        batch.push(part);
+    }
+    Ok((batch, false))
+}
+
+fn write_batch(mut writer: PutWriter, batch: &[Bytes]) -> Result<PutWriter, StoreError> {
+    batch.iter().try_for_each(|part| writer.write_bytes(part)).map(|()| writer)
+}
+
 impl NodeHandle {
     /// Stores an observation whose payload is the `size_bytes` of `body`, and returns once it is durable.
     /// `metadata.source` must be this node's name. `body` is not read if the put is invalid or does not fit, unless it
@@ -82,23 +102,19 @@ impl NodeHandle {
         size_bytes: u32,
         mut body: impl Stream<Item = Result<Bytes, NodeError>> + Unpin,
     ) -> Result<PutOutcome, NodeError> {
-        let mut writer = self.run_on_store(move |store| store.begin_put(metadata, size_bytes)).await??;
-        let mut batch: Vec<Bytes> = Vec::new();
-        let mut batch_bytes = 0;
-        while let Some(chunk) = body.try_next().await? {
-            batch_bytes += chunk.len();
-            batch.push(chunk);
-            if batch_bytes >= BATCH_BYTES {
-                let write_batch =
-                    move |_: &Store| batch.iter().try_for_each(|chunk| writer.write_bytes(chunk)).map(|()| writer);
-                writer = self.run_on_store(write_batch).await??;
-                (batch, batch_bytes) = (Vec::new(), 0);
-            }
+        // A put of one batch goes to a blocking thread only once. Any later batch is read while the previous is written.
+        let (mut batch, mut is_last) = read_batch(&mut body).await?;
+        let mut open_writer: WriterSource = Box::new(move |store| store.begin_put(metadata, size_bytes));
+        while !is_last {
+            let write = self.run_on_store(move |store| write_batch(open_writer(store)?, &batch));
+            let (writer, next_batch) = tokio::join!(biased; write, read_batch(&mut body));
+            let writer = writer??;
+            open_writer = Box::new(|_| Ok(writer));
+            (batch, is_last) = next_batch?;
         }
         let (keyring, (sender, receiver)) = (self.keyring.clone(), oneshot::channel());
-        let finish = move |_: &Store| {
-            batch.iter().try_for_each(|chunk| writer.write_bytes(chunk))?;
-            writer.finish(admission.alias, &*keyring, move |result| {
+        let finish = move |store: &Store| {
+            write_batch(open_writer(store)?, &batch)?.finish(admission.alias, &*keyring, move |result| {
                 let result = result.map(|stored| admission.stored.insert(stored).id);
                 drop(admission);
                 let _ = sender.send(result);

@@ -27,7 +27,11 @@ impl StoreConfig {
     /// Returns a configuration that ignores notices and injects no faults.
     pub fn new(directory: impl Into<PathBuf>, node: NodeId, fleet: Arc<Fleet>, storage_bytes: u64) -> Self {
         let (listener, fault_injector) = (Arc::new(drop), Arc::new(|_| Ok(())));
-        let index_cache_bytes = if fleet.nodes[node.index()].role == Role::Station { 64 << 20 } else { 4 << 20 };
+        let index_cache_bytes = match fleet.nodes[node.index()].role {
+            Role::Robot => 1 << 20,
+            Role::Satellite => 4 << 20,
+            Role::Station => 64 << 20,
+        };
         Self { directory: directory.into(), node, fleet, storage_bytes, index_cache_bytes, listener, fault_injector }
     }
 

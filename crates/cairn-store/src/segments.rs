@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use crate::directory::{open_or_create, sync_directory};
 pub const SEGMENT_DIRECTORY: &str = "segments";
 /// A 200 GB satellite has 12 segments, which bounds both its open files and the syncs per group.
 const SEGMENT_BYTES: u64 = 16 << 30;
+pub const WRITEBACK_BLOCK_BYTES: u64 = 256 << 10;
 const MAX_CACHED_FILE_COUNT: usize = 32;
 
 pub fn punch_file(file: &File, offset: u64, length: u64) -> io::Result<()> {
@@ -134,6 +136,19 @@ impl Segments {
         self.begin_step(DurableStep::WriteSegment)?;
         let range = address..address + bytes.len() as u64;
         self.change_range(range, |file, piece| file.write_all_at(&bytes[piece.bytes.clone()], piece.file_offset))
+    }
+
+    /// Starts writing back the aligned blocks that end in `range`, so that the next sync has less to wait for. It makes
+    /// nothing durable, and leaves any error for that sync to report.
+    pub fn start_writeback(&self, range: Range<u64>) {
+        let [start, end] = [range.start, range.end].map(|address| address - address % WRITEBACK_BLOCK_BYTES);
+        for piece in split_range(start, (end - start) as usize).filter(|piece| !piece.bytes.is_empty()) {
+            if let Ok(file) = self.open_file(piece.segment, false) {
+                let (offset, length) = (piece.file_offset as i64, piece.bytes.len() as i64);
+                // SAFETY: the call takes no pointer, and `file` keeps the descriptor open.
+                unsafe { libc::sync_file_range(file.as_raw_fd(), offset, length, libc::SYNC_FILE_RANGE_WRITE) };
+            }
+        }
     }
 
     /// Zeroes `range`, and returns its whole blocks to the file system.

@@ -17,6 +17,7 @@ use crate::committer::{Change, FinishedWrite, Outcome};
 use crate::error::{Result, StoreError};
 use crate::index::row::find_row;
 use crate::record::{Location, RecordHead};
+use crate::segments::WRITEBACK_BLOCK_BYTES;
 use crate::store::Store;
 use crate::volume::Extent;
 
@@ -40,7 +41,7 @@ impl StoredPayload {
     }
 }
 
-/// Cuts a byte stream into chunks and writes those that pass a check.
+/// What puts and receptions share: the extent, and the division of a byte stream into chunks.
 struct ChunkWriter {
     /// `None` discards the chunks. Declared before `store`, so that it is freed while the directory is still locked.
     extent: Option<Arc<Extent>>,
@@ -71,10 +72,19 @@ impl ChunkWriter {
         self.error.clone().unwrap_or(StoreError::LengthMismatch { received_bytes, expected_bytes })
     }
 
-    fn write_bytes(&mut self, mut bytes: &[u8], mut check_chunk: impl FnMut(&[u8], u32) -> Result<()>) -> Result<()> {
-        if self.error.is_some() || bytes.len() > self.get_remaining_bytes() {
-            return Err(self.error.insert(self.get_length_error(bytes.len())).clone());
-        }
+    /// Runs `write` for the next `length` bytes, unless they exceed the range or an earlier write has failed.
+    fn guard_write(&mut self, length: usize, write: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        let is_refused = self.error.is_some() || length > self.get_remaining_bytes();
+        let result = if is_refused { Err(self.get_length_error(length)) } else { write(self) };
+        result.inspect_err(|error| self.error = Some(error.clone()))
+    }
+
+    /// Passes each chunk that `bytes` complete to `accept_chunk`, while `self.offset` is its start.
+    fn split_chunks(
+        &mut self,
+        mut bytes: &[u8],
+        mut accept_chunk: impl FnMut(&Self, &[u8]) -> Result<()>,
+    ) -> Result<()> {
         while !bytes.is_empty() {
             let chunk_bytes = CHUNK_BYTES.min(self.range.end - self.offset) as usize;
             let mut chunk;
@@ -85,8 +95,7 @@ impl ChunkWriter {
                 chunk = &self.buffer;
             }
             if chunk.len() == chunk_bytes {
-                let result = check_chunk(chunk, self.offset).and_then(|()| self.write_chunk(chunk));
-                result.inspect_err(|error| self.error = Some(error.clone()))?;
+                accept_chunk(self, chunk)?;
                 self.offset += chunk_bytes as u32;
                 self.buffer.clear();
             }
@@ -94,9 +103,18 @@ impl ChunkWriter {
         Ok(())
     }
 
-    fn write_chunk(&self, chunk: &[u8]) -> Result<()> {
+    fn write_at(&self, offset: u32, bytes: &[u8]) -> Result<()> {
         let Some(extent) = &self.extent else { return Ok(()) };
-        Ok(self.store.volume().records.segments.write_at(extent.location.get_payload_address(self.offset), chunk)?)
+        Ok(self.store.volume().records.segments.write_at(extent.location.get_payload_address(offset), bytes)?)
+    }
+
+    fn start_writeback(&self, range: ByteRange) {
+        if let Some(extent) = &self.extent
+            && u64::from(self.range.end) > WRITEBACK_BLOCK_BYTES
+        {
+            let [start, end] = [range.start, range.end].map(|offset| extent.location.get_payload_address(offset));
+            self.store.volume().records.segments.start_writeback(start..end);
+        }
     }
 
     /// Writes the record's head, and submits the written chunks for the next group sync.
@@ -142,10 +160,15 @@ pub struct PutWriter {
 
 impl PutWriter {
     pub fn write_bytes(&mut self, bytes: &[u8]) -> Result<()> {
-        let size_bytes = self.chunks.range.end;
-        self.chunks.write_bytes(bytes, |chunk, offset| {
-            self.hashes.0.push(hash_chunk(chunk, offset, size_bytes));
-            Ok(())
+        self.chunks.guard_write(bytes.len(), |chunks| {
+            // Writing first lets the disk work while the bytes are hashed and the next ones arrive.
+            let offset = chunks.offset + chunks.buffer.len() as u32;
+            chunks.write_at(offset, bytes)?;
+            chunks.start_writeback(offset..offset + bytes.len() as u32);
+            chunks.split_chunks(bytes, |chunks, chunk| {
+                self.hashes.0.push(hash_chunk(chunk, chunks.offset, chunks.range.end));
+                Ok(())
+            })
         })
     }
 
@@ -197,10 +220,13 @@ impl ReceptionWriter {
 
     pub fn write_bytes(&mut self, bytes: &[u8]) -> Result<()> {
         let (alias, size_bytes) = (self.envelope.alias(), self.envelope.header().size_bytes);
-        self.chunks.write_bytes(bytes, |chunk, offset| {
-            let is_valid = self.hashes.verify_chunk(chunk, offset, size_bytes);
-            if is_valid { Ok(()) } else { Err(StoreError::InvalidChunk { alias, offset }) }
-        })
+        let write_if_valid = |chunks: &ChunkWriter, chunk: &[u8]| {
+            if !self.hashes.verify_chunk(chunk, chunks.offset, size_bytes) {
+                return Err(StoreError::InvalidChunk { alias, offset: chunks.offset });
+            }
+            chunks.write_at(chunks.offset, chunk)
+        };
+        self.chunks.guard_write(bytes.len(), |chunks| chunks.split_chunks(bytes, write_if_valid))
     }
 
     /// Stores the range; after an interruption or an error, its verified prefix as cache. `callback` runs once, when

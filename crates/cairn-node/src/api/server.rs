@@ -25,6 +25,8 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Per connection and direction. It also bounds a request's head. A put in progress holds about four such buffers.
+const MAX_BUFFER_BYTES: usize = 128 << 10;
 
 pub struct Server {
     router: Router,
@@ -71,6 +73,7 @@ async fn serve_connection(stream: TcpStream, router: Router, tls: Option<TlsAcce
     let connection = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)
+        .max_buf_size(MAX_BUFFER_BYTES)
         .half_close(true)
         .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
     Ok(watcher.watch(connection).await?)
