@@ -22,28 +22,9 @@ pub const fn get_envelope_bytes(header_bytes: usize, is_stamped: bool) -> usize 
     STAMP_OFFSET + 1 + if is_stamped { 8 } else { 0 } + header_bytes
 }
 
-/// An intact header in its compact form.
-#[derive(Clone, Debug)]
-pub struct EncodedHeader {
-    id: ObservationId,
-    bytes: Box<[u8]>,
-}
-
-impl EncodedHeader {
-    /// Returns `None` unless `envelope` holds the header of `id_prefix`, which must be that of a valid header.
-    pub fn from_envelope(envelope: &[u8], id_prefix: u64) -> Option<Self> {
-        let bytes = envelope.get(get_envelope_bytes(0, *envelope.get(STAMP_OFFSET)? == 1)..)?;
-        let id = ObservationId(blake3::hash(bytes).into());
-        (id.to_prefix() == id_prefix).then(|| Self { id, bytes: bytes.into() })
-    }
-
-    pub fn id(&self) -> ObservationId {
-        self.id
-    }
-
-    pub fn decode(&self) -> Header {
-        Header::decode(&self.bytes).expect("the bytes have the hash of a valid header")
-    }
+/// Returns the header's part of an encoded envelope, without checking it.
+pub fn find_header_bytes(envelope: &[u8]) -> Option<&[u8]> {
+    envelope.get(get_envelope_bytes(0, *envelope.get(STAMP_OFFSET)? == 1)..)
 }
 
 /// A well-formed envelope. One from a peer is trusted only after [`Self::verify`].

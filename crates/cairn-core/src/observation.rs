@@ -99,7 +99,7 @@ impl FromStr for ObservationId {
 }
 
 /// The fields of a header that are known before its payload is.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Metadata {
     /// The name of the origin.
     pub source: String,
@@ -203,7 +203,7 @@ fn encode_media_type(media_type: &str) -> &str {
 }
 
 /// Everything that an id covers.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Header {
     pub metadata: Metadata,
     pub size_bytes: u32,
@@ -248,34 +248,40 @@ impl Header {
     }
 
     /// Accepts exactly the results of [`Self::encode`], so that one header has one id.
-    pub fn decode(mut bytes: &[u8]) -> Result<Self, FieldError> {
-        check_format("header_format", bytes.try_get_u8()?, HEADER_FORMAT)?;
-        let captured_at = bytes.try_get_i64()?;
-        let position = Position { lat_e7: bytes.try_get_i32()?, lon_e7: bytes.try_get_i32()? };
-        let (radius_mm, importance_e9, size_bytes) = (bytes.try_get_u32()?, bytes.try_get_u32()?, bytes.try_get_u32()?);
-        let mut payload_hash = [0; 32];
-        bytes.try_copy_to_slice(&mut payload_hash)?;
-        let (source, kind) = (decode_text("source", 1, &mut bytes)?, decode_text("kind", 1, &mut bytes)?);
-        let mut media_type = decode_text("media_type", 1, &mut bytes)?;
-        if media_type == DEFAULT_MEDIA_TYPE {
-            return Err(FieldError::for_text("media_type", &media_type, "is not encoded as the empty string"));
-        } else if media_type.is_empty() {
-            media_type.push_str(DEFAULT_MEDIA_TYPE);
-        }
-        let properties = decode_text("properties", 2, &mut bytes)?;
-        if !bytes.is_empty() {
-            return Err(FieldError::new("remaining_bytes", bytes.len(), "is not 0 at the end of the header"));
-        }
-        let metadata =
-            Metadata { source, captured_at, kind, position, radius_mm, importance_e9, media_type, properties };
-        let header = Self { metadata, size_bytes, payload_hash };
+    pub fn decode(bytes: &[u8]) -> Result<Self, FieldError> {
+        let mut header = Self::default();
+        header.decode_fields(bytes)?;
         header.validate_format()?;
         Ok(header)
     }
+
+    /// Overwrites every field without checking its limits, and reuses the allocations of the strings.
+    pub fn decode_fields(&mut self, mut bytes: &[u8]) -> Result<(), FieldError> {
+        let metadata = &mut self.metadata;
+        check_format("header_format", bytes.try_get_u8()?, HEADER_FORMAT)?;
+        metadata.captured_at = bytes.try_get_i64()?;
+        metadata.position = Position { lat_e7: bytes.try_get_i32()?, lon_e7: bytes.try_get_i32()? };
+        metadata.radius_mm = bytes.try_get_u32()?;
+        metadata.importance_e9 = bytes.try_get_u32()?;
+        self.size_bytes = bytes.try_get_u32()?;
+        bytes.try_copy_to_slice(&mut self.payload_hash)?;
+        decode_text("source", 1, &mut bytes)?.clone_into(&mut metadata.source);
+        decode_text("kind", 1, &mut bytes)?.clone_into(&mut metadata.kind);
+        let media_type = decode_text("media_type", 1, &mut bytes)?;
+        if media_type == DEFAULT_MEDIA_TYPE {
+            return Err(FieldError::for_text("media_type", media_type, "is not encoded as the empty string"));
+        }
+        if media_type.is_empty() { DEFAULT_MEDIA_TYPE } else { media_type }.clone_into(&mut metadata.media_type);
+        decode_text("properties", 2, &mut bytes)?.clone_into(&mut metadata.properties);
+        if !bytes.is_empty() {
+            return Err(FieldError::new("remaining_bytes", bytes.len(), "is not 0 at the end of the header"));
+        }
+        Ok(())
+    }
 }
 
-fn decode_text(field: &'static str, length_bytes: usize, bytes: &mut &[u8]) -> Result<String, FieldError> {
+fn decode_text<'a>(field: &'static str, length_bytes: usize, bytes: &mut &'a [u8]) -> Result<&'a str, FieldError> {
     let requested = bytes.try_get_uint(length_bytes)? as usize;
     let text = bytes.split_off(..requested).ok_or(TryGetError { requested, available: bytes.len() })?;
-    String::from_utf8(text.to_vec()).map_err(|_| FieldError::new(field, text.escape_ascii(), "is not UTF-8"))
+    str::from_utf8(text).map_err(|_| FieldError::new(field, text.escape_ascii(), "is not UTF-8"))
 }

@@ -4,7 +4,7 @@
 //! the slot. That function is submodular, so lazy greedy selection gives the exact greedy order.
 
 use std::borrow::Borrow;
-use std::cmp::Reverse;
+use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 use std::ops::Range;
 
@@ -88,10 +88,52 @@ struct Candidate<'a> {
     slot_range: Range<usize>,
 }
 
-impl Candidate<'_> {
-    /// Orders by `value`, with ties decided independently of the input order. Non-negative floats order as their bits.
-    fn get_sort_key(&self, value: f64) -> (u64, Timestamp, u64) {
-        (value.to_bits(), self.item.effective_at, self.item.id_prefix)
+/// A candidate with a value, by which it is ordered. Ties are decided independently of the input order.
+#[derive(Clone, Copy)]
+struct Valued<'a>(f64, &'a Candidate<'a>);
+
+impl Ord for Valued<'_> {
+    fn cmp(&self, other: &Self) -> Ordering {
+        // Reading the items misses the cache, so only a tie does.
+        let get_tie_key =
+            |Self(_, candidate): &Self| (candidate.item.effective_at, candidate.item.id_prefix, candidate.index);
+        self.0.total_cmp(&other.0).then_with(|| get_tie_key(self).cmp(&get_tie_key(other)))
+    }
+}
+
+impl PartialOrd for Valued<'_> {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Valued<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Valued<'_> {}
+
+/// A priority queue of upper bounds of gains. Most leave it at their first turn, and sorting them is faster than a heap.
+struct BoundQueue<'a> {
+    /// Ascending.
+    initial: Vec<Valued<'a>>,
+    reinserted: BinaryHeap<Valued<'a>>,
+}
+
+impl<'a> BoundQueue<'a> {
+    fn new(mut initial: Vec<Valued<'a>>) -> Self {
+        initial.sort_unstable();
+        Self { initial, reinserted: BinaryHeap::new() }
+    }
+
+    fn peek(&self) -> Option<&Valued<'a>> {
+        self.initial.last().max(self.reinserted.peek())
+    }
+
+    fn pop(&mut self) -> Option<Valued<'a>> {
+        if self.initial.last() > self.reinserted.peek() { self.initial.pop() } else { self.reinserted.pop() }
     }
 }
 
@@ -103,10 +145,11 @@ struct Candidates<'a> {
 }
 
 impl<'a> Candidates<'a> {
-    fn new(items: &'a [impl Borrow<Item>], region: &Region, fleet: &Fleet, query: &Query, now: Timestamp) -> Self {
-        let (mut entries, mut slots) = (Vec::with_capacity(items.len()), Vec::new());
+    fn new(items: &[&'a Item], region: &Region, fleet: &Fleet, query: &Query, now: Timestamp) -> Self {
+        let mut entries = Vec::with_capacity(items.len());
+        let mut slots = Vec::with_capacity(items.iter().map(|item| item.cells.len()).sum());
         let (mut slots_by_tile, mut slot_count) = (FxHashMap::<_, Box<[u32; TILE_CELL_COUNT]>>::default(), 0_u32);
-        for (index, item) in items.iter().map(Borrow::borrow).enumerate() {
+        for (index, item) in items.iter().enumerate() {
             if !query.matches_item(item) || fleet.retractions.contains(item) {
                 continue;
             }
@@ -136,20 +179,20 @@ impl<'a> Candidates<'a> {
         self.slots[candidate.slot_range.clone()].iter().map(|slot| *slot as usize)
     }
 
-    /// Returns, per entry, whether it is the most valuable in at least one slot.
-    fn find_slot_maxima(&self) -> Vec<bool> {
-        let get_key = |index: usize| self.entries[index].get_sort_key(self.entries[index].cell_value);
-        let mut maxima = vec![None; self.slot_count];
-        for (index, candidate) in self.entries.iter().enumerate().filter(|(_, entry)| entry.cell_value > 0.0) {
+    /// Returns the entries that are the most valuable in at least one slot.
+    fn find_slot_maxima(&self) -> Vec<&Candidate<'a>> {
+        let get_valued = |index: u32| self.entries.get(index as usize).map(|entry| Valued(entry.cell_value, entry));
+        let mut maxima = vec![u32::MAX; self.slot_count];
+        for (candidate, index) in self.entries.iter().zip(0..).filter(|(entry, _)| entry.cell_value > 0.0) {
             for slot in self.iter_slots(candidate) {
-                if maxima[slot].is_none_or(|other| get_key(index) > get_key(other)) {
-                    maxima[slot] = Some(index);
+                if get_valued(index) > get_valued(maxima[slot]) {
+                    maxima[slot] = index;
                 }
             }
         }
         let mut is_maximum = vec![false; self.entries.len()];
-        maxima.into_iter().flatten().for_each(|index| is_maximum[index] = true);
-        is_maximum
+        maxima.into_iter().filter(|index| *index != u32::MAX).for_each(|index| is_maximum[index as usize] = true);
+        self.entries.iter().zip(is_maximum).filter_map(|(entry, is_maximum)| is_maximum.then_some(entry)).collect()
     }
 }
 
@@ -161,34 +204,38 @@ pub fn rank_items(
     query: &Query,
     now: Timestamp,
 ) -> Ranking {
+    rank_references(&Vec::from_iter(items.iter().map(Borrow::borrow)), region, fleet, query, now)
+}
+
+/// Not generic, so that it is compiled in this crate, where the grid's functions can be inlined.
+fn rank_references(items: &[&Item], region: &Region, fleet: &Fleet, query: &Query, now: Timestamp) -> Ranking {
     let candidates = Candidates::new(items, region, fleet, query, now);
     let mut builder = RankingBuilder::new(fleet, query);
 
     // Plain greedy would list a wide item first even if narrower ones then supersede it in every cell. Such an item
     // competes only when the limits leave no room for all of those.
-    let is_maximum = candidates.find_slot_maxima();
-    let maxima = candidates.entries.iter().zip(&is_maximum).filter(|(_, is_maximum)| **is_maximum);
-    let maxima_bytes = maxima.clone().map(|(candidate, _)| u64::from(candidate.item.size_bytes)).sum();
-    let do_maxima_fit = query.is_within_limits(maxima.count(), maxima_bytes);
+    let mut competitors = candidates.find_slot_maxima();
+    let maxima_bytes = competitors.iter().map(|candidate| u64::from(candidate.item.size_bytes)).sum();
+    if !query.is_within_limits(competitors.len(), maxima_bytes) {
+        competitors = candidates.entries.iter().collect();
+    }
 
     let mut slot_values = vec![0.0; candidates.slot_count];
     let compute_gain = |candidate: &Candidate, slot_values: &[f64]| {
         let gains = candidates.iter_slots(candidate).map(|slot| (candidate.cell_value - slot_values[slot]).max(0.0));
         gains.sum::<f64>()
     };
-    let mut upper_bounds: BinaryHeap<_> = (candidates.entries.iter().enumerate())
-        .filter(|(index, _)| is_maximum[*index] || !do_maxima_fit)
-        .map(|(index, candidate)| (candidate.get_sort_key(compute_gain(candidate, &slot_values)), index))
-        .collect();
-    while let Some((_, index)) = upper_bounds.pop().filter(|_| !builder.is_finished()) {
-        let candidate = &candidates.entries[index];
+    let mut upper_bounds = BoundQueue::new(
+        competitors.into_iter().map(|entry| Valued(compute_gain(entry, &slot_values), entry)).collect(),
+    );
+    while let Some(Valued(_, candidate)) = upper_bounds.pop().filter(|_| !builder.is_finished()) {
         let gain = compute_gain(candidate, &slot_values);
         if gain == 0.0 {
             continue;
         }
-        let entry = (candidate.get_sort_key(gain), index);
+        let entry = Valued(gain, candidate);
         if upper_bounds.peek().is_some_and(|next| *next > entry) {
-            upper_bounds.push(entry);
+            upper_bounds.reinserted.push(entry);
             continue;
         }
         let new_cell_count = candidates.iter_slots(candidate).filter(|slot| slot_values[*slot] == 0.0).count();
@@ -201,11 +248,15 @@ pub fn rank_items(
 
     if query.selection == Selection::All {
         let mut seen_ids: FxHashSet<u64> =
-            builder.ranking.items.iter().map(|listed| items[listed.index].borrow().id_prefix).collect();
-        let mut by_own_value: Vec<_> = candidates.entries.iter().collect();
-        by_own_value
-            .sort_by_cached_key(|entry| Reverse(entry.get_sort_key(entry.cell_value * entry.slot_range.len() as f64)));
-        for candidate in by_own_value.into_iter().filter(|candidate| seen_ids.insert(candidate.item.id_prefix)) {
+            builder.ranking.items.iter().map(|listed| items[listed.index].id_prefix).collect();
+        let mut by_own_value: Vec<_> = candidates
+            .entries
+            .iter()
+            .map(|entry| Valued(entry.cell_value * entry.slot_range.len() as f64, entry))
+            .collect();
+        by_own_value.sort_unstable();
+        let descending = by_own_value.into_iter().rev().map(|Valued(_, candidate)| candidate);
+        for candidate in descending.filter(|candidate| seen_ids.insert(candidate.item.id_prefix)) {
             builder.try_append(candidate, 0.0, 0);
         }
     }

@@ -1,4 +1,4 @@
-//! The handle of an open store. `writer`, `payload` and `query` add its other methods.
+//! The handle of an open store. `writer`, `payload`, `lookup`, `region` and `listing` add its other methods.
 
 use std::io;
 use std::path::Path;

@@ -103,10 +103,10 @@ pub async fn get_coverage(api: Api) -> ApiResult<Json<Coverage>> {
     let compute_coverage = move |store: &Store| {
         let mut newest_captured_at = BTreeMap::new();
         for area in fleet.areas.iter() {
-            let items = store.find_indexed_items(area.get_region(), LATEST_ARRIVAL_COUNT, |item| {
+            let scan = store.scan_region(area.get_region(), LATEST_ARRIVAL_COUNT, |item| {
                 item.kind.is_some() && !fleet.retractions.contains(item)
             })?;
-            let newest_at = items.iter().map(|indexed| indexed.item.effective_at).max();
+            let newest_at = scan.items.iter().map(|indexed| indexed.item.effective_at).max();
             newest_captured_at.extend(newest_at.map(|time| (area.name.clone(), convert_time(time))));
         }
         Ok(Json(Coverage { newest_captured_at }))

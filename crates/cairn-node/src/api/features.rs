@@ -2,15 +2,24 @@
 //! test checks that the two agree.
 
 use std::io::Write;
+use std::ops::Range;
 
 use cairn_core::observation::{Header, ObservationId};
 use serde::Serialize;
 
 use super::convert::convert_time;
 
-fn append_value(buffer: &mut Vec<u8>, prefix: &str, value: impl Serialize) {
+/// Returns the range of `value` in `buffer`.
+fn append_value(buffer: &mut Vec<u8>, prefix: &str, value: impl Serialize) -> Range<usize> {
     buffer.extend(prefix.as_bytes());
-    serde_json::to_writer(buffer, &value).expect("numbers and strings are valid JSON");
+    let start = buffer.len();
+    serde_json::to_writer(&mut *buffer, &value).expect("numbers and strings are valid JSON");
+    start..buffer.len()
+}
+
+fn append_copy(buffer: &mut Vec<u8>, prefix: &str, range: Range<usize>) {
+    buffer.extend(prefix.as_bytes());
+    buffer.extend_from_within(range);
 }
 
 fn append_hash(buffer: &mut Vec<u8>, prefix: &str, hash: &[u8; 32]) {
@@ -25,14 +34,14 @@ pub fn append_feature(buffer: &mut Vec<u8>, id: ObservationId, header: &Header, 
     let (metadata, position) = (&header.metadata, header.metadata.position);
     append_hash(buffer, r#"{"type":"Feature","id":""#, &id.0);
     let id_range = buffer.len() - 2 * id.0.len()..buffer.len();
-    append_value(buffer, r#"","geometry":{"type":"Point","coordinates":"#, [position.lon(), position.lat()]);
-    buffer.extend(br#"},"properties":{"id":""#);
-    buffer.extend_from_within(id_range);
+    let lon_range = append_value(buffer, r#"","geometry":{"type":"Point","coordinates":["#, position.lon());
+    let lat_range = append_value(buffer, ",", position.lat());
+    append_copy(buffer, r#"]},"properties":{"id":""#, id_range);
     append_value(buffer, r#"","source":"#, &metadata.source);
     write!(buffer, r#","captured_at":"{}"#, convert_time(metadata.captured_at)).expect("a vector takes any bytes");
     append_value(buffer, r#"","kind":"#, &metadata.kind);
-    append_value(buffer, r#","lat":"#, position.lat());
-    append_value(buffer, r#","lon":"#, position.lon());
+    append_copy(buffer, r#","lat":"#, lat_range);
+    append_copy(buffer, r#","lon":"#, lon_range);
     append_value(buffer, r#","radius_m":"#, metadata.radius_m());
     append_value(buffer, r#","importance":"#, metadata.importance());
     append_value(buffer, r#","media_type":"#, &metadata.media_type);

@@ -9,12 +9,13 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use cairn_client::{Answer, GeoJsonType, KindCoverage, QueryRequest, Select};
 use cairn_core::Timestamp;
-use cairn_core::alias::AliasSet;
-use cairn_core::envelope::EncodedHeader;
+use cairn_core::alias::{Alias, AliasSet};
 use cairn_core::fleet::Fleet;
 use cairn_core::geometry::parse_region;
 use cairn_core::grid::Region;
+use cairn_core::observation::Header;
 use cairn_core::ranking::{Query, Ranking, Selection, rank_items};
+use cairn_store::{HeaderArena, HeaderKey};
 use serde_json::Value;
 
 use super::Api;
@@ -81,7 +82,7 @@ fn compute_answer(node: &NodeHandle, request: &QueryRequest) -> ApiResult<Respon
     let fleet = &snapshot.fleet;
     let query = build_query(fleet, request)?;
     let region = resolve_region(fleet, request.area.as_deref(), request.geometry.as_ref())?;
-    let (ranking, headers) = rank_stored_items(node, fleet, &region, &query, now)?;
+    let (ranking, headers, keys) = rank_stored_items(node, fleet, &region, &query, now)?;
 
     let cell_count = region.count_cells();
     let coverage = ranking.coverage.iter().map(|coverage| {
@@ -107,19 +108,22 @@ fn compute_answer(node: &NodeHandle, request: &QueryRequest) -> ApiResult<Respon
         next_contact_at: contact_starts.find(|start_at| *start_at > now).map(convert_time),
         features: Vec::new(),
     };
-    Ok(build_response(&summary, ranking, headers))
+    Ok(build_response(&summary, ranking, headers, keys))
 }
 
 /// Returns the JSON of `summary`, with the features of `ranking` in place of its empty array.
-fn build_response(summary: &Answer, ranking: Ranking, headers: Vec<EncodedHeader>) -> Response {
+fn build_response(summary: &Answer, ranking: Ranking, headers: HeaderArena, keys: Vec<HeaderKey>) -> Response {
     let mut prefix = serde_json::to_vec(summary).expect("an answer is valid JSON");
     let suffix = prefix.split_off(prefix.len() - "]}".len());
     debug_assert!(prefix.ends_with(b"\"features\":["), "features must be the last member of Answer");
-    let batches = (0..headers.len()).step_by(BATCH_FEATURE_COUNT).map(move |start| {
-        let mut buffer = Vec::with_capacity(BATCH_FEATURE_COUNT * TYPICAL_FEATURE_BYTES);
-        for (rank, header) in headers.iter().enumerate().skip(start).take(BATCH_FEATURE_COUNT) {
+    let batches = (0..keys.len()).step_by(BATCH_FEATURE_COUNT).map(move |start| {
+        let ranks = start..keys.len().min(start + BATCH_FEATURE_COUNT);
+        let (mut buffer, mut header) = (Vec::with_capacity(ranks.len() * TYPICAL_FEATURE_BYTES), Header::default());
+        headers.prefetch_headers(&keys[ranks.clone()]);
+        for rank in ranks {
             buffer.extend((rank > 0).then_some(b','));
-            append_feature(&mut buffer, header.id(), &header.decode(), ranking.items[rank].value);
+            let id = headers.decode_header(keys[rank], &mut header);
+            append_feature(&mut buffer, id, &header, ranking.items[rank].value);
         }
         buffer
     });
@@ -127,17 +131,17 @@ fn build_response(summary: &Answer, ranking: Ranking, headers: Vec<EncodedHeader
     ([(CONTENT_TYPE, "application/json")], Body::from_stream(futures_util::stream::iter(parts))).into_response()
 }
 
-/// Returns the ranking and the header of each listed item. Pins those items.
+/// Returns the ranking and the headers with the key of each listed item. Pins those items.
 fn rank_stored_items(
     node: &NodeHandle,
     fleet: &Fleet,
     region: &Region,
     query: &Query,
     now: Timestamp,
-) -> ApiResult<(Ranking, Vec<EncodedHeader>)> {
-    let mut candidate_count = 0;
-    let mut items = node.store().find_indexed_items(region, usize::MAX, |item| {
-        let is_match = query.matches_item(item);
+) -> ApiResult<(Ranking, HeaderArena, Vec<HeaderKey>)> {
+    let (earlier_deletions, mut candidate_count) = (node.get_snapshot().pending_deletions.clone(), 0);
+    let mut scan = node.store().scan_region(region, usize::MAX, |item| {
+        let is_match = query.matches_item(item) && !earlier_deletions.contains(item.alias);
         candidate_count += usize::from(is_match);
         is_match && candidate_count <= MAX_CANDIDATE_COUNT
     })?;
@@ -146,19 +150,35 @@ fn rank_stored_items(
         return Err(ApiError::new(StatusCode::BAD_REQUEST, detail).with_field("since", None));
     }
     loop {
-        let ranking = rank_items(&items, region, fleet, query, now);
-        let listed: Vec<_> = ranking.items.iter().map(|ranked| &items[ranked.index]).collect();
-        node.pin_items(listed.iter().map(|indexed| indexed.item.alias).collect());
-        // Read before the headers: an alias leaves this set only after the store has deleted it.
-        let pending_deletions = node.get_snapshot().pending_deletions.clone();
-        let headers = node.store().read_headers(&listed)?;
-        let missing = (listed.iter().zip(&headers))
-            .filter(|(indexed, header)| header.is_none() || pending_deletions.contains(indexed.item.alias));
-        let missing: AliasSet = missing.map(|(indexed, _)| indexed.item.alias).collect();
+        let ranking = rank_items(&scan.items, region, fleet, query, now);
+        let indexes: Vec<_> = ranking.items.iter().map(|ranked| ranked.index).collect();
+        let listed: Vec<_> = indexes.iter().map(|index| scan.items[*index].item.alias).collect();
+        let mut missing = pin_listed_items(node, listed.clone(), &earlier_deletions)?;
+        let keys = node.store().load_headers(&mut scan, &indexes)?;
+        missing.extend(listed.into_iter().zip(&keys).filter(|(_, key)| key.is_none()).map(|(alias, _)| alias));
         if missing.is_empty() {
-            return Ok((ranking, headers.into_iter().flatten().collect()));
+            return Ok((ranking, scan.headers, keys.into_iter().flatten().collect()));
         }
         // These were evicted or quarantined meanwhile, so the items that they superseded now add value.
-        items.retain(|indexed| !missing.contains(indexed.item.alias));
+        scan.items.retain(|indexed| !missing.contains(indexed.item.alias));
     }
+}
+
+/// Returns those of `listed` whose eviction preceded the pin. They were read from the index after `earlier_deletions`.
+fn pin_listed_items(
+    node: &NodeHandle,
+    mut listed: Vec<Alias>,
+    earlier_deletions: &Arc<AliasSet>,
+) -> ApiResult<AliasSet> {
+    // A bitmap takes ascending members several times faster.
+    listed.sort_unstable();
+    let listed = AliasSet::from_iter(listed);
+    node.pin_items(listed.clone());
+    let deletions = node.get_snapshot().pending_deletions.clone();
+    if Arc::ptr_eq(&deletions, earlier_deletions) {
+        return Ok(AliasSet::new());
+    }
+    // An alias leaves the pending deletions only after the store has deleted it.
+    let held = node.store().load_items(&listed.difference(&deletions))?;
+    Ok(listed.difference(&held.iter().map(|item| item.alias).collect()))
 }

@@ -6,9 +6,10 @@
 use std::collections::BTreeSet;
 
 use cairn_core::alias::{Alias, StreamId};
+use cairn_core::envelope::{Envelope, find_header_bytes};
 use cairn_core::grid::{Cell, Position, Region, Tile, compute_coverage};
 use cairn_core::item::Item;
-use cairn_core::observation::{Metadata, convert_radius};
+use cairn_core::observation::convert_radius;
 use cairn_core::value::ValueModel;
 use prost::Message;
 
@@ -16,6 +17,9 @@ use crate::error::{Result, StoreError};
 
 const MAX_BYTES_PER_ITEM: usize = 640;
 const ROW_OVERHEAD_BYTES: usize = 24;
+/// The key of field 12, a copy of the header, which saves a query one page read per listed item. It precedes the other
+/// fields, where it can be read without copying it.
+const HEADER_FIELD_KEY: u8 = 12 << 3 | 2;
 
 #[derive(Message)]
 struct EncodedItem {
@@ -67,8 +71,15 @@ fn coarsen_tile(tile: Tile, model: &ValueModel) -> Tile {
     Tile(tile.0 | ((1 << (count_unused_bits(model) + 3 * u8::from(model.resolution).min(6))) - 1))
 }
 
-/// Returns the tiles under which `item` is stored, and the value of those rows.
-pub fn encode_item(item: &Item, metadata: &Metadata, model: &ValueModel) -> (BTreeSet<Tile>, Vec<u8>) {
+/// Returns the tiles under which `item` is stored, and the value of those rows. If `copies_header`, they include the
+/// header where it fits.
+pub fn encode_item(
+    item: &Item,
+    envelope: &Envelope,
+    model: &ValueModel,
+    copies_header: bool,
+) -> (BTreeSet<Tile>, Vec<u8>) {
+    let metadata = &envelope.header().metadata;
     let digits = item.cells.iter().map(|cell| cell.0 >> count_unused_bits(model));
     let mut encoded = EncodedItem {
         stream: item.alias.stream.0,
@@ -83,18 +94,34 @@ pub fn encode_item(item: &Item, metadata: &Metadata, model: &ValueModel) -> (BTr
         cell_runs: Vec::new(),
         cell_deltas: digits.clone().scan(0, |previous, cell| Some(cell - std::mem::replace(previous, cell))).collect(),
     };
-    let get_max_row_count = |encoded: &EncodedItem| MAX_BYTES_PER_ITEM / (encoded.encoded_len() + ROW_OVERHEAD_BYTES);
+    let get_max_row_count = |value_bytes: usize| MAX_BYTES_PER_ITEM / (value_bytes + ROW_OVERHEAD_BYTES);
     let mut tiles: BTreeSet<Tile> = item.cells.iter().map(|cell| cell.split().0).collect();
-    if tiles.len() > get_max_row_count(&encoded) {
+    if tiles.len() > get_max_row_count(encoded.encoded_len()) {
         tiles = tiles.into_iter().map(|tile| coarsen_tile(tile, model)).collect();
     }
-    if tiles.len() > get_max_row_count(&encoded) {
+    if tiles.len() > get_max_row_count(encoded.encoded_len()) {
         (encoded.cell_deltas, encoded.cell_runs) = (Vec::new(), encode_runs(&Vec::from_iter(digits)));
     }
-    if tiles.len() > get_max_row_count(&encoded) {
+    if tiles.len() > get_max_row_count(encoded.encoded_len()) {
         encoded.cell_runs.clear();
     }
-    (tiles, encoded.encode_to_vec())
+    let mut value = encoded.encode_to_vec();
+    if copies_header && let Some(header) = find_header_bytes(envelope.as_bytes()) {
+        let mut extended = vec![HEADER_FIELD_KEY];
+        prost::encode_length_delimiter(header.len(), &mut extended).expect("a vector takes any bytes");
+        extended.extend(header.iter().chain(&value));
+        if tiles.len() <= get_max_row_count(extended.len()) {
+            value = extended;
+        }
+    }
+    (tiles, value)
+}
+
+/// Returns the copy of the header in a row's value, which may be empty, and the other fields.
+fn split_header(value: &[u8]) -> Option<(&[u8], &[u8])> {
+    let Some(mut rest) = value.strip_prefix(&[HEADER_FIELD_KEY]) else { return Some((&[], value)) };
+    let length = prost::decode_length_delimiter(&mut rest).ok()?;
+    rest.split_at_checked(length)
 }
 
 /// Returns the tiles under which the items that cover a cell of `region` are stored.
@@ -115,8 +142,15 @@ impl<'a> ItemDecoder<'a> {
 
     /// Decodes the first column of `row`.
     pub fn decode_item(&mut self, row: &rusqlite::Row) -> Result<Item> {
+        Ok(self.decode_with_header(row)?.0)
+    }
+
+    /// Also returns the row's unverified copy of the header, which may be empty.
+    pub fn decode_with_header<'row>(&mut self, row: &'row rusqlite::Row) -> Result<(Item, &'row [u8])> {
         let (encoded, model) = (&mut self.encoded, self.model);
         let bytes = row.get_ref(0)?.as_blob().map_err(StoreError::from_index_damage)?;
+        let (header, bytes) =
+            split_header(bytes).ok_or_else(|| StoreError::from_index_damage("a header exceeds its row"))?;
         encoded.clear();
         encoded.merge(bytes).map_err(StoreError::from_index_damage)?;
         let (shift, mut digits) = (count_unused_bits(model), 0_u64);
@@ -141,7 +175,7 @@ impl<'a> ItemDecoder<'a> {
             };
             encoded.cell_deltas.iter().map(decode_cell).collect()
         };
-        Ok(Item {
+        let item = Item {
             alias: Alias { stream: StreamId(encoded.stream), sequence: encoded.sequence },
             id_prefix: encoded.id_prefix,
             effective_at: encoded.effective_at,
@@ -150,6 +184,7 @@ impl<'a> ItemDecoder<'a> {
             size_bytes: encoded.size_bytes,
             position: encoded.position,
             cells,
-        })
+        };
+        Ok((item, header))
     }
 }

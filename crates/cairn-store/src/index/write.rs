@@ -6,6 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use cairn_core::alias::{Alias, AliasSet, StreamId};
 use cairn_core::envelope::Envelope;
+use cairn_core::fleet::Role;
 use cairn_core::item::Item;
 use cairn_core::storage::{StorageClass, get_footprint_bytes};
 use cairn_core::value::ValueModel;
@@ -56,6 +57,7 @@ pub struct Index {
     pub synced_state: IndexState,
     /// No commit has succeeded since the start, or since one failed.
     is_sync_due: bool,
+    role: Role,
     log_path: PathBuf,
     max_log_bytes: u64,
     fault_injector: FaultInjector,
@@ -94,6 +96,7 @@ impl Index {
             state,
             synced_state: state,
             is_sync_due: true,
+            role: config.fleet.nodes[config.node.index()].role,
             log_path: config.directory.join(LOG_FILE),
             max_log_bytes: 2 * checkpoint_bytes,
             fault_injector: config.fault_injector.clone(),
@@ -117,7 +120,7 @@ impl Index {
         self.is_sync_due = true;
         self.connection.pragma_update(None, "synchronous", if is_synced { "FULL" } else { "NORMAL" })?;
         let transaction = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-        let mut index_change = IndexChange { connection: &transaction, state: self.state };
+        let mut index_change = IndexChange { connection: &transaction, state: self.state, role: self.role };
         let output = change(&mut index_change)?;
         let state = IndexState { generation: index_change.state.generation + 1, ..index_change.state };
         index_change.execute(
@@ -153,6 +156,7 @@ impl Index {
 pub struct IndexChange<'a> {
     pub connection: &'a Connection,
     pub state: IndexState,
+    role: Role,
 }
 
 /// Returns the key in `alias_words` of `alias`, and its bit there.
@@ -191,7 +195,8 @@ impl IndexChange<'_> {
         let mut row = PayloadRow { arrival, location, id_prefix: item.id_prefix, chunks, inline_envelope };
         let (metadata, mut chunk_bytes) = (&envelope.header().metadata, None);
         let (tiles, encoded_item) = match &mut row.chunks {
-            None => encode_item(item, metadata, model),
+            // A station's query lists few of the rows that it scans, so longer rows would only slow it.
+            None => encode_item(item, envelope, model, self.role == Role::Robot),
             Some(chunks) => {
                 chunks.optimize();
                 chunks.serialize_into(chunk_bytes.insert(Vec::new()))?;

@@ -1,8 +1,9 @@
 //! Lookups, region queries and the archive listing.
 
 use cairn_core::alias::AliasSet;
+use cairn_core::fleet::NodeId;
 use cairn_core::grid::{Position, Region, Resolution, compute_coverage};
-use cairn_core::observation::Metadata;
+use cairn_core::observation::{Header, Metadata};
 use cairn_core::value::{Kind, KindId};
 use cairn_store::{ListingFilter, Store};
 use rand::prelude::*;
@@ -54,7 +55,16 @@ fn region_queries_agree_with_a_scan_for_every_radius() {
 
 #[test]
 fn headers_are_missing_only_for_items_deleted_since_the_query() {
-    let disk = Disk::new(SATELLITE);
+    check_headers(SATELLITE, create_set([0, 5, 6, 10, 39]));
+}
+
+#[test]
+fn a_robot_reads_only_long_headers_after_its_scan() {
+    check_headers(ROBOT, create_set([10]));
+}
+
+fn check_headers(node: NodeId, expected_missing: AliasSet) {
+    let disk = Disk::new(node);
     let store = disk.open_store();
     let create_sample = |sequence| {
         let properties = if sequence % 7 == 3 { format!("{{{:900}}}", "") } else { String::new() };
@@ -63,15 +73,14 @@ fn headers_are_missing_only_for_items_deleted_since_the_query() {
     let samples: Vec<_> = (0..40).map(create_sample).collect();
     samples.iter().for_each(|sample| drop(receive_sample(&store, sample).unwrap()));
     let region = create_disc(create_metadata(0).position, 0.0);
-    let items = store.find_indexed_items(&region, usize::MAX, |item| !(11..20).contains(&item.alias.sequence)).unwrap();
-    let deleted = create_set([0, 5, 6, 10, 39]);
-    delete_aliases(&store, deleted.clone()).unwrap();
-    let headers = store.read_headers(&Vec::from_iter(&items)).unwrap();
-    assert_eq!(headers.len(), 31);
-    for (alias, header) in items.iter().map(|indexed| indexed.item.alias).zip(headers) {
-        let envelope = &samples[alias.sequence as usize].envelope;
-        let expected = (!deleted.contains(alias)).then(|| (envelope.id(), envelope.header().clone()));
-        assert_eq!(header.map(|header| (header.id(), header.decode())), expected);
+    let mut scan = store.scan_region(&region, usize::MAX, |item| !(11..20).contains(&item.alias.sequence)).unwrap();
+    delete_aliases(&store, create_set([0, 5, 6, 10, 39])).unwrap();
+    assert_eq!(scan.items.len(), 31);
+    let keys = store.load_headers(&mut scan, &Vec::from_iter(0..31)).unwrap();
+    for (alias, key) in scan.items.iter().map(|indexed| indexed.item.alias).zip(keys) {
+        let (envelope, mut header) = (&samples[alias.sequence as usize].envelope, Header::default());
+        let expected = (!expected_missing.contains(alias)).then(|| (envelope.id(), envelope.header().clone()));
+        assert_eq!(key.map(|key| (scan.headers.decode_header(key, &mut header), header)), expected);
     }
 }
 

@@ -1,0 +1,71 @@
+//! Lookups by alias and by id. Like all reads, they see only whole, durable payloads, on read-only connections.
+
+use std::sync::Arc;
+
+use cairn_core::alias::{Alias, AliasSet};
+use cairn_core::envelope::Envelope;
+use cairn_core::item::Item;
+use cairn_core::observation::ObservationId;
+
+use crate::error::{Result, StoreError};
+use crate::index::row::{PayloadRow, find_row, find_whole_rows};
+use crate::index::tiles::ItemDecoder;
+use crate::index::write::locate_bit;
+use crate::store::Store;
+
+impl Store {
+    /// Returns the items of the whole payloads among `aliases`: the answer to [`cairn_core::driver::Action::Load`].
+    pub fn load_items(&self, aliases: &AliasSet) -> Result<Vec<Arc<Item>>> {
+        let fleet = self.volume().get_fleet();
+        self.read_index(|connection| {
+            let mut statement = connection.prepare_cached(
+                "SELECT item FROM payloads CROSS JOIN tiles USING (tile, arrival)
+                 WHERE stream = ? AND sequence BETWEEN ? AND ? ORDER BY sequence",
+            )?;
+            let (mut decoder, mut items) = (ItemDecoder::new(&fleet.model), Vec::new());
+            for (stream, sequences) in aliases.iter_streams() {
+                let mut sequences = sequences.iter();
+                while let Some(run) = sequences.next_range() {
+                    let parameters = (stream.0 as i64, run.start(), run.end());
+                    for item in statement.query_and_then(parameters, |row| decoder.decode_item(row))? {
+                        items.push(Arc::new(item?));
+                    }
+                }
+            }
+            Ok(items)
+        })
+    }
+
+    /// Returns the envelope of each alias, in order; `None` where the whole payload is not held.
+    pub fn read_envelopes(&self, aliases: impl IntoIterator<Item = Alias>) -> Result<Vec<Option<Envelope>>> {
+        let rows: Vec<_> = self.read_index(|connection| {
+            let snapshot = connection.unchecked_transaction()?;
+            aliases.into_iter().map(|alias| find_row(&snapshot, alias)).collect()
+        })?;
+        let whole_rows = rows.into_iter().map(|row| row.filter(PayloadRow::is_whole));
+        whole_rows.map(|row| row.map_or(Ok(None), |row| self.read_row_envelope(&row))).collect()
+    }
+
+    /// Returns one envelope per alias under which the whole payload of `id` is held, in arrival order.
+    pub fn find_envelopes(&self, id: ObservationId) -> Result<Vec<Envelope>> {
+        let mut envelopes = Vec::new();
+        for row in self.read_index(|connection| find_whole_rows(connection, id.to_prefix()))? {
+            envelopes.extend(self.read_row_envelope(&row)?.filter(|envelope| envelope.id() == id));
+        }
+        Ok(envelopes)
+    }
+
+    /// Returns whether `alias` is durably in the custody class.
+    pub fn is_in_custody(&self, alias: Alias) -> Result<bool> {
+        let sql = "SELECT 1 FROM alias_words WHERE stream = ? AND word = ? AND custody & ?";
+        self.read_index(|connection| Ok(connection.prepare_cached(sql)?.exists(locate_bit(alias))?))
+    }
+
+    /// Returns `None` if the payload has just been deleted or quarantined.
+    pub(crate) fn read_row_envelope(&self, row: &PayloadRow) -> Result<Option<Envelope>> {
+        match self.read_record(row, |records| row.read_envelope(records)) {
+            Err(StoreError::NotHeld(_) | StoreError::Corrupt(_)) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! Region queries: the items that cover an area, and their headers.
+
+use std::borrow::Borrow;
+
+use cairn_core::envelope::find_header_bytes;
+use cairn_core::grid::Region;
+use cairn_core::item::Item;
+use rustc_hash::FxHashSet;
+
+use crate::error::Result;
+use crate::headers::{HeaderArena, HeaderKey};
+use crate::index::tiles::{ItemDecoder, list_search_tiles};
+use crate::store::Store;
+
+/// Stepping over this many rows is faster than a new search of the table.
+const MAX_STEPPED_ROW_COUNT: i64 = 6;
+
+/// An item with the key of its row.
+#[derive(Clone, Debug)]
+pub struct IndexedItem {
+    pub item: Item,
+    arrival: i64,
+    /// Set if the row had an intact copy of the header.
+    header: Option<HeaderKey>,
+}
+
+impl Borrow<Item> for IndexedItem {
+    fn borrow(&self) -> &Item {
+        &self.item
+    }
+}
+
+#[derive(Default)]
+pub struct RegionScan {
+    pub items: Vec<IndexedItem>,
+    pub headers: HeaderArena,
+}
+
+impl Store {
+    /// Returns the items that cover a cell of `region` and pass `filter`, one per id.
+    pub fn find_items(&self, region: &Region, filter: impl FnMut(&Item) -> bool) -> Result<Vec<Item>> {
+        Ok(self.scan_region(region, usize::MAX, filter)?.items.into_iter().map(|indexed| indexed.item).collect())
+    }
+
+    /// As [`Self::find_items`], but returns only the latest `count_per_tile` arrivals of each index tile.
+    pub fn scan_region(
+        &self,
+        region: &Region,
+        count_per_tile: usize,
+        mut filter: impl FnMut(&Item) -> bool,
+    ) -> Result<RegionScan> {
+        let fleet = self.volume().get_fleet();
+        self.read_index(|connection| {
+            let snapshot = connection.unchecked_transaction()?;
+            let mut statement =
+                snapshot.prepare_cached("SELECT item, arrival FROM tiles WHERE tile = ? ORDER BY arrival DESC")?;
+            let (mut decoder, mut scan) = (ItemDecoder::new(&fleet.model), RegionScan::default());
+            let (mut arrivals, mut ids) = (FxHashSet::default(), FxHashSet::default());
+            for tile in list_search_tiles(region, &fleet.model) {
+                let max_count = scan.items.len().saturating_add(count_per_tile);
+                let mut rows = statement.query([tile.0 as i64])?;
+                while scan.items.len() < max_count
+                    && let Some(row) = rows.next()?
+                {
+                    // An item has a row under each tile that it covers.
+                    let arrival = row.get(1)?;
+                    if !arrivals.insert(arrival) {
+                        continue;
+                    }
+                    let (item, header_bytes) = decoder.decode_with_header(row)?;
+                    let is_inside = item.cells.iter().any(|cell| region.contains(*cell));
+                    if is_inside && filter(&item) && ids.insert(item.id_prefix) {
+                        let header = scan.headers.insert(header_bytes, item.id_prefix);
+                        scan.items.push(IndexedItem { item, arrival, header });
+                    }
+                }
+            }
+            Ok(scan)
+        })
+    }
+
+    /// Returns the keys in `scan.headers` of the items at `indexes`, in order. A header that the scan did not supply is
+    /// read now, and its key is `None` if the whole payload is no longer held.
+    pub fn load_headers(&self, scan: &mut RegionScan, indexes: &[usize]) -> Result<Vec<Option<HeaderKey>>> {
+        let RegionScan { items, headers } = scan;
+        let mut keys: Vec<_> = indexes.iter().map(|index| items[*index].header).collect();
+        let mut unread: Vec<_> =
+            indexes.iter().map(|index| &items[*index]).zip(&mut keys).filter(|(_, key)| key.is_none()).collect();
+        let mut insert_header =
+            |envelope: &[u8], item: &Item| headers.insert(find_header_bytes(envelope)?, item.id_prefix);
+        // In arrival order, consecutive reads share pages.
+        unread.sort_unstable_by_key(|(indexed, _)| indexed.arrival);
+        self.read_index(|connection| {
+            let snapshot = connection.unchecked_transaction()?;
+            let mut statement = snapshot.prepare_cached("SELECT arrival, envelope FROM payloads WHERE arrival >= ?")?;
+            for mut run in unread.chunk_by_mut(|left, right| right.0.arrival - left.0.arrival <= MAX_STEPPED_ROW_COUNT)
+            {
+                let mut rows = statement.query([run[0].0.arrival])?;
+                while let Some((indexed, key)) = run.first_mut()
+                    && let Some(row) = rows.next()?
+                {
+                    if row.get::<_, i64>(0)? >= indexed.arrival {
+                        **key = insert_header(row.get_ref(1)?.as_blob().unwrap_or_default(), &indexed.item);
+                        run = &mut run[1..];
+                    }
+                }
+            }
+            Ok(())
+        })?;
+        // What remains is deleted, follows a deleted row, or has an envelope that is damaged or too long for the index.
+        for (IndexedItem { item, .. }, key) in unread.into_iter().filter(|(_, key)| key.is_none()) {
+            let envelope = self.read_envelopes([item.alias])?.pop().flatten();
+            *key = envelope.and_then(|envelope| insert_header(envelope.as_bytes(), item));
+        }
+        Ok(keys)
+    }
+}
