@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::Node;
+use super::persistence::EntryKey;
 use crate::Timestamp;
 use crate::driver::{Action, Transfer, TransferClass};
 use crate::fleet::{NodeId, Role};
@@ -52,6 +53,7 @@ impl Node {
         match (self.role, session.peer_role) {
             (Role::Robot, Role::Satellite | Role::Station) => self.finish_uploads(&session),
             (Role::Satellite, Role::Robot) => self.publish_delivery(&session),
+            (Role::Satellite, Role::Station) => self.persistence.write_entry(EntryKey::Delivered),
             (Role::Station, Role::Station) => {
                 self.broadcast_neighbors();
                 // What the lost peer was sending must now come from the others.

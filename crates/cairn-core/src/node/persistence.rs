@@ -32,6 +32,8 @@ pub enum EntryKey {
     Position,
     Lost,
     LostId(Alias),
+    /// What a satellite has handed to a station and still has in custody.
+    Delivered,
 }
 
 impl EntryKey {
@@ -43,6 +45,7 @@ impl EntryKey {
             Self::Intent(name) => [b"i", name.as_bytes()].concat(),
             Self::Lease(lease_id) => [&b"l"[..], &lease_id.to_be_bytes()].concat(),
             Self::Position => b"p".to_vec(),
+            Self::Delivered => b"d".to_vec(),
             Self::Lost => b"x".to_vec(),
             Self::LostId(alias) => [&b"y"[..], &alias.stream.0.to_be_bytes(), &alias.sequence.to_be_bytes()].concat(),
         }
@@ -173,6 +176,9 @@ impl Node {
                 StoredPosition { reported_at, position }.encode_to_vec()
             }
             EntryKey::LostId(alias) => self.custody.lost_id_prefixes.get(alias)?.to_be_bytes().to_vec(),
+            EntryKey::Delivered => {
+                self.holdings.custody.difference(&self.carrier.undelivered).to_encoded().encode_to_vec()
+            }
             EntryKey::Lost => self.custody.lost.to_encoded().encode_to_vec(),
         };
         Some(bytes.into())
@@ -211,6 +217,7 @@ impl Node {
                     .lost_id_prefixes
                     .insert(Alias { stream, sequence }, u64::from_be_bytes(*value.first_chunk()?));
             }
+            (b'd', _) => self.carrier.undelivered.remove_all(&EncodedAliasSet::decode(value).ok()?.to_set().ok()?),
             (b'x', _) => self.custody.lost = EncodedAliasSet::decode(value).ok()?.to_set().ok()?,
             _ => return None,
         }
@@ -233,6 +240,9 @@ impl Node {
             self.index.insert(&item, &self.config.fleet);
             self.holdings.insert_item(item);
         }
+        if self.role == Role::Satellite {
+            self.carrier.undelivered = self.holdings.custody.intersection(&self.holdings.held);
+        }
         for (key, value) in restored.entries {
             self.restore_entry(&key, value);
         }
@@ -241,12 +251,7 @@ impl Node {
                 let unsent = self.holdings.custody.difference(&self.leases.collect_aliases(|_| true));
                 self.holdings.iter_items(&unsent).for_each(|item| self.air_time.add_capture(item.size_bytes));
             }
-            Role::Satellite => {
-                for (stream, sequences) in self.holdings.custody.intersection(&self.holdings.held).iter_streams() {
-                    let receipted = &self.records.get_evidence(stream, &self.config.fleet).receipted;
-                    self.carrier.undelivered.insert_stream(stream, sequences - receipted);
-                }
-            }
+            Role::Satellite => {}
             Role::Station => {
                 self.holdings.unlist_archived();
                 self.loader.unindexed = self.holdings.held.clone();

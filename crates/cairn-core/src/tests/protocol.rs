@@ -92,14 +92,13 @@ fn second_sender_of_an_item_waits_and_then_races_if_it_has_nothing_else() {
 }
 
 #[test]
-fn restarted_satellite_offers_only_what_no_station_has_receipted() {
+fn restarted_satellite_offers_what_it_has_delivered_only_on_request() {
     let mut harness = Harness::new(SATELLITE);
-    (0..2).for_each(|sequence| harness.store_in_custody(sequence));
+    harness.store_in_custody(0);
     harness.open_link(STATION);
-    harness.pass_record(STATION, &sign_incarnations(STATION, 1, &[7], &[]));
-    harness.pass_record(STATION, &sign_receipt(STATION, 7, &[0]));
-    // This record is written at once, and the receipt with it.
-    harness.pass_record(STATION, &sign_incarnations(SECOND_STATION, 1, &[8], &[]));
+    harness.pass_verdict(STATION, Verdict::Held);
+    harness.pass_event(Event::LinkClosed { peer: STATION });
+    harness.store_in_custody(1);
     harness.restart_node();
     harness.open_link(SECOND_STATION);
     assert_eq!(harness.list_offered(), [(1, TransferClass::Archive)]);

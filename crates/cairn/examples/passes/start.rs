@@ -5,8 +5,8 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
-use cairn_client::Intent;
+use anyhow::{Context, Result, bail};
+use cairn_client::{Intent, QueryRequest};
 use cairn_core::fleet::Role;
 use cairn_node::event_log::NodeEvent;
 use cairn_testbed::cluster::{Cluster, ClusterNode, ClusterOptions, StateLocation};
@@ -82,14 +82,23 @@ pub async fn measure_starts(arguments: &Arguments, mut options: ClusterOptions) 
     verify_run(&cluster, [robot, satellite])
 }
 
-/// Steps the clocks, and gives the robot a new intent, so that every direction has something to carry.
+/// Steps the clocks. Gives the robot an intent for an area of which only the satellite has observations, so that every
+/// direction has something to carry.
 async fn prepare_pass(cluster: &Cluster, nodes: [&ClusterNode; 3], index: usize) -> Result<()> {
     let (scenario, offset_s) = (cluster.get_scenario(), CLOCK_STEP_S * index as f64);
     nodes.iter().try_for_each(|node| node.set_clock_offset(offset_s))?;
     let expected_at = jiff::Timestamp::from_millisecond(scenario.settings.to_timestamp(offset_s + 1800.0))?;
-    let intent = Intent::for_area(&scenario.areas[index % scenario.areas.len()].name, expected_at);
-    nodes[0].get_client().put_intent("next", &intent).await?;
-    Ok(())
+    let (robot, satellite) = (nodes[0].get_client(), nodes[1].get_client());
+    for area in scenario.areas.iter().skip(index) {
+        let query = QueryRequest { limit: Some(1), ..QueryRequest::for_area(&area.name) };
+        if !satellite.query_area(&query).await?.features.is_empty()
+            && robot.query_area(&query).await?.features.is_empty()
+        {
+            robot.put_intent("next", &Intent::for_area(&area.name, expected_at)).await?;
+            return Ok(());
+        }
+    }
+    bail!("before pass {index}, the satellite has no area that the robot lacks")
 }
 
 /// Returns the delay of each direction of `contacts`, from when the link was open and both its nodes ran. `restarted`
