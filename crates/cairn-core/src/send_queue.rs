@@ -90,6 +90,8 @@ pub struct SendQueue {
     /// After `NoSpace`: from this class down, only payloads up to this size are offered.
     space_limit: Option<(TransferClass, u64)>,
     offer_entry_limit: usize,
+    /// A priority and a window that the outstanding transfers are known to fill.
+    full_window: Option<(u64, u64)>,
     /// Consecutive replies that granted nothing. Each doubles the window, so that declined items soon give way.
     declined_offer_count: u32,
     /// Grants that will not be used, of which the receiver has not been told.
@@ -188,6 +190,7 @@ impl SendQueue {
     /// Gives up the grants that higher transfers have kept waiting since before the last call. The receiver would soon
     /// grant their items to another sender too.
     pub fn return_stale_grants(&mut self) {
+        self.full_window = None;
         for ranked in std::mem::take(&mut self.granted) {
             if ranked.is_stale {
                 self.cancelled.insert(ranked.transfer.item.alias);
@@ -231,9 +234,13 @@ impl SendQueue {
         if self.offer_entry_limit < MAX_OFFER_ENTRY_COUNT && last_entry_count == Some(self.offer_entry_limit) {
             return None;
         }
+        if self.full_window == Some((top_priority, limits.window_bytes)) {
+            return None;
+        }
         let ahead = self.iter_outstanding().filter(|ranked| ranked.priority >= top_priority);
         let mut ahead_bytes: u64 = ahead.map(|ranked| ranked.get_link_bytes().min(limits.window_bytes / 3)).sum();
         if ahead_bytes > limits.window_bytes * 3 / 4 || self.offered.len() >= MAX_OUTSTANDING_OFFER_COUNT {
+            self.full_window = Some((top_priority, limits.window_bytes));
             return None;
         }
         self.offer_entry_limit = (self.offer_entry_limit * 2).clamp(FIRST_OFFER_ENTRY_COUNT, MAX_OFFER_ENTRY_COUNT);
@@ -276,6 +283,7 @@ impl SendQueue {
 
     /// Applies the reply to the oldest offer, and returns the transfers whose bytes the receiver already holds.
     pub fn apply_reply(&mut self, reply: &Reply) -> Result<Vec<Transfer>, ProtocolError> {
+        self.full_window = None;
         let batch = self.offered.pop_front().filter(|batch| batch.len() == reply.verdicts.len());
         let batch = batch.ok_or(ProtocolError::UnexpectedReply(reply.verdicts.len()))?;
         let (mut held, mut ranges) = (Vec::new(), reply.ranges.iter().peekable());
@@ -315,6 +323,7 @@ impl SendQueue {
     ) -> Option<Transfer> {
         while self.can_send(now) {
             let ranked = self.granted.pop()?;
+            self.full_window = None;
             let alias = ranked.transfer.item.alias;
             if is_needed(&ranked.transfer) {
                 if ranked.get_link_bytes() <= remaining_bytes {
