@@ -1,6 +1,7 @@
 //! `cairn simulate`.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use cairn_core::config::{Policy, Tuning};
@@ -62,11 +63,29 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     let scenario = Scenario::load(&arguments.scenario)?;
 
     let progress = create_progress_bar(&scenario, arguments.policy)?;
-    let simulation = simulate_with_progress(&scenario, &options, |done_s| progress.set_position(done_s as u64))?;
+    let report_progress = |done_s| progress.set_position(done_s as u64);
+    let simulation = run_with_polling_workers(|| simulate_with_progress(&scenario, &options, report_progress))?;
     simulation.run.write(&scenario, &simulation.report, &arguments.output)?;
     progress.finish_and_clear();
 
     print_report(&simulation.report, &arguments.format)
+}
+
+/// Runs `operation` in the global pool, whose other threads poll for work meanwhile. A simulation has a parallel
+/// section about every millisecond, and waking a thread for each costs more than the thread gains.
+fn run_with_polling_workers<T: Send>(operation: impl FnOnce() -> T + Send) -> T {
+    rayon::scope(|scope| {
+        let (own_index, running) = (rayon::current_thread_index(), Arc::new(()));
+        let observer = Arc::downgrade(&running);
+        scope.spawn_broadcast(move |_, context| {
+            while Some(context.index()) != own_index && observer.strong_count() > 0 {
+                if rayon::yield_now() == Some(rayon::Yield::Idle) {
+                    std::thread::yield_now();
+                }
+            }
+        });
+        operation()
+    })
 }
 
 /// Returns a progress bar that counts scenario seconds.

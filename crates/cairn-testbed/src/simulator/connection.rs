@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use cairn_core::fleet::Role;
 use rand::RngExt;
 
+use super::scheduler::assign_stepped_periods;
 use crate::scenario::{Availability, ContactRow, Fault, FaultKind, Scenario};
 
 /// What each side sends to establish a connection with mutual TLS.
@@ -26,7 +26,8 @@ pub fn is_crash(fault: &Fault) -> bool {
 pub struct Connection {
     pub contact_index: u32,
     pub contact: ContactRow,
-    pub is_between_stations: bool,
+    /// When the link delivers only at the ends of the scheduler's steps.
+    pub stepped_period: Range<f64>,
     /// When the handshake completes.
     pub open_s: f64,
     /// When the last byte that still arrives leaves its sender.
@@ -76,7 +77,7 @@ pub fn list_connections(scenario: &Scenario, random: &mut impl rand::Rng) -> Vec
             let mut connection = Connection {
                 contact_index,
                 contact: *contact,
-                is_between_stations: nodes.iter().all(|node| scenario.get_role(*node) == Role::Station),
+                stepped_period: 0.0..0.0,
                 open_s: periods[0].start,
                 cut_s: periods[periods.len() - 1].end,
                 segments: periods.iter().flat_map(|period| split_by_rate(&availability, contact, period)).collect(),
@@ -89,6 +90,7 @@ pub fn list_connections(scenario: &Scenario, random: &mut impl rand::Rng) -> Vec
         }
     }
     connections.sort_by(|left, right| left.open_s.total_cmp(&right.open_s));
+    assign_stepped_periods(scenario, &mut connections);
     connections
 }
 
