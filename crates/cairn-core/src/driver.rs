@@ -27,6 +27,11 @@ pub const MAX_INTENT_COUNT: usize = 256;
 /// Chosen by the driver, to match a client's request with its result.
 pub type RequestId = u64;
 
+/// A pure computation that may run beside others.
+pub type Job<'a> = Box<dyn FnOnce() + Send + 'a>;
+/// Runs every job, in any order or in parallel, and then returns. See [`crate::Node::set_job_runner`].
+pub type JobRunner = fn(Vec<Job>);
+
 /// A robot's plan to enter a region.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Intent {

@@ -153,16 +153,17 @@ pub struct EncodedTile {
     #[prost(fixed64, tag = "1")]
     tile: u64,
     /// Little-endian bits without trailing zero bytes. Empty means every cell.
-    #[prost(bytes = "vec", tag = "2")]
-    mask: Vec<u8>,
+    #[prost(bytes = "bytes", tag = "2")]
+    mask: Bytes,
 }
 
 impl EncodedTile {
     /// `mask` is not empty.
     pub fn new(tile: Tile, mask: &CellMask) -> Self {
-        let mut bytes = if *mask == CellMask::FULL { Vec::new() } else { mask.0.map(u64::to_le_bytes).concat() };
-        bytes.truncate(bytes.iter().rposition(|byte| *byte != 0).map_or(0, |index| index + 1));
-        Self { tile: tile.0, mask: bytes }
+        let words = mask.0.map(u64::to_le_bytes);
+        let bytes = if *mask == CellMask::FULL { &[] } else { words.as_flattened() };
+        let length = bytes.iter().rposition(|byte| *byte != 0).map_or(0, |index| index + 1);
+        Self { tile: tile.0, mask: Bytes::copy_from_slice(&bytes[..length]) }
     }
 
     pub fn get_tile(&self) -> Tile {

@@ -91,8 +91,9 @@ impl RecordTable {
         Body::decode(self.get_singleton(kind, author)?.record.body()).ok()
     }
 
+    /// Returns the records in no particular order.
     pub fn iter(&self) -> impl Iterator<Item = &HeardRecord> {
-        self.keys.iter().map(|key| &self.records[key])
+        self.records.values()
     }
 
     pub fn iter_subjects(&self, kind: RecordKind, subjects: RangeInclusive<u64>) -> impl Iterator<Item = &Record> {

@@ -25,7 +25,7 @@ use std::sync::Arc;
 
 use crate::Timestamp;
 use crate::config::NodeConfig;
-use crate::driver::{Action, Event};
+use crate::driver::{Action, Event, JobRunner};
 use crate::fleet::{Fleet, NodeId, Role};
 use crate::holdings::Holdings;
 use crate::planner::bookings::Bookings;
@@ -48,6 +48,7 @@ pub struct Node {
     now: Timestamp,
     started_at: Timestamp,
     entropy: blake3::OutputReader,
+    job_runner: JobRunner,
     actions: Vec<Action>,
     sessions: SessionTable,
     subscribers: delivery::Subscribers,
@@ -87,6 +88,7 @@ impl Node {
             now,
             started_at: now,
             entropy: blake3::Hasher::new_keyed(&config.seed).finalize_xof(),
+            job_runner: |jobs| jobs.into_iter().for_each(|job| job()),
             actions: Vec::new(),
             sessions: SessionTable::default(),
             subscribers: Default::default(),
@@ -117,6 +119,11 @@ impl Node {
         };
         node.restore_state(restored);
         node
+    }
+
+    /// Lets a driver that has threads shorten a station's planning. No result depends on it.
+    pub fn set_job_runner(&mut self, job_runner: JobRunner) {
+        self.job_runner = job_runner;
     }
 
     pub fn handle_event(&mut self, now: Timestamp, event: Event) {

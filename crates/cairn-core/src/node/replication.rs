@@ -129,10 +129,9 @@ impl Node {
         let differs = |bucket: usize| digest.record_hashes.get(bucket) != Some(&own.record_hashes[bucket]);
         let records =
             self.records.iter().map(|heard| &heard.record).filter(|record| differs(get_record_bucket(record)));
-        super::gossip::send_announcement(
-            session,
-            &records.map(|record| RecordVersion::new(record.key, record.version)).collect::<Vec<_>>(),
-        );
+        let mut entries: Vec<_> = records.map(|record| RecordVersion::new(record.key, record.version)).collect();
+        entries.sort_by_key(|entry| entry.key().kind);
+        super::gossip::send_announcement(session, &entries);
         self.enqueue_partials(session, TransferClass::Archive, Some(self.now));
         if digest.needs_digest {
             session.reconciliation_timer = crate::timer::Timer::started_at(self.now);

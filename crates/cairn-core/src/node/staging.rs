@@ -9,10 +9,11 @@ use super::Node;
 use crate::Timestamp;
 use crate::alias::{Alias, AliasSet, StreamId};
 use crate::config::Policy;
-use crate::driver::TransferClass;
+use crate::driver::{Job, TransferClass};
 use crate::fleet::{NodeId, Role};
 use crate::link_budget::get_payload_rate;
 use crate::message::{Inventory, Message, ProtocolError};
+use crate::plan::Contact;
 use crate::planner::bookings::encode_delivery;
 use crate::planner::demand::RobotDemand;
 use crate::planner::score::compute_baseline_score;
@@ -21,11 +22,14 @@ use crate::record::RecordKind;
 use crate::record_body::{BookedDelivery, Booking, Demand};
 use crate::session::Session;
 
+/// Consecutive passes are over neighbours, so one job reads each of their common tiles once.
+const JOB_PASS_COUNT: usize = 24;
+
 /// One coming pass of the satellite over a robot.
-struct Pass {
+struct Pass<'a> {
+    contact: &'a Contact,
     robot: NodeId,
-    end_at: Timestamp,
-    selected: AliasSet,
+    demand: Demand,
 }
 
 impl Node {
@@ -98,43 +102,25 @@ impl Node {
         budget_bytes: u64,
         eligible_at: Option<Timestamp>,
     ) -> Vec<BookedDelivery> {
-        let (tuning, satellite) = (&self.config.tuning, session.peer);
-        let mut builder = SelectionBuilder::for_carrier(&self.config, self.now, &self.index, carried, budget_bytes);
-        let (mut passes, mut robots) = (Vec::new(), FxHashSet::default());
-        for contact in self.iter_coming_contacts(satellite, Role::Robot, self.compute_staging_horizon_ms(satellite)) {
-            let robot = contact.get_peer(satellite);
-            let Some(demand) = self.records.decode_singleton::<Demand>(RecordKind::DEMAND, robot) else { continue };
-            if !robots.insert(robot) {
-                continue;
-            }
-            let start_at = contact.start_at.max(self.now);
-            let share = if contact.is_half_duplex { tuning.half_duplex_staging_share } else { 1.0 };
-            builder.add_receiver(
-                ((contact.end_at - start_at) as f64 * get_payload_rate(contact, satellite) * share) as u64,
-            );
-            passes.push(Pass { robot, end_at: contact.end_at, selected: AliasSet::new() });
-            // What other passes bring the robot after its demand.
-            let period = demand.issued_at.saturating_add(1)..=contact.end_at;
-            let booked = LazyCell::new(|| self.bookings.collect_booked(robot, period, satellite, self.now));
-            let contains =
-                &|alias: Alias| alias.stream.source() == robot || (tuning.use_bookings && booked.contains(alias));
-            let elapsed_s = start_at.saturating_sub(demand.issued_at).clamp(0, 4 * self.get_cycle_ms()) as f32 / 1000.0;
-            let forecast = RobotDemand::new(&demand, &self.config.fleet);
-            for tile in forecast.iter_tiles() {
-                builder.add_tile(tile, &HeldItems { index: None, contains }, |need| {
-                    let weights = forecast.iter_weights(tile, tuning, elapsed_s);
-                    forecast.describe_need(
-                        need,
-                        tile,
-                        weights.filter(|(_, weight)| *weight >= tuning.min_staging_weight),
-                    )
-                });
-            }
-        }
-        for selected in builder.build() {
-            for receiver in selected.receivers {
-                passes[receiver as usize].selected.insert(selected.alias);
-            }
+        let (satellite, mut robots) = (session.peer, FxHashSet::default());
+        let passes: Vec<_> =
+            (self.iter_coming_contacts(satellite, Role::Robot, self.compute_staging_horizon_ms(satellite)))
+                .map(|contact| (contact, contact.get_peer(satellite)))
+                .filter(|(_, robot)| robots.insert(*robot))
+                .filter_map(|(contact, robot)| {
+                    Some(Pass { contact, robot, demand: self.records.decode_singleton(RecordKind::DEMAND, robot)? })
+                })
+                .collect();
+        let create_builder =
+            |_| SelectionBuilder::for_carrier(&self.config, self.now, &self.index, carried, budget_bytes);
+        let mut builders: Vec<_> = passes.chunks(JOB_PASS_COUNT).map(create_builder).collect();
+        let jobs = builders.iter_mut().zip(passes.chunks(JOB_PASS_COUNT)).map(|(builder, passes)| -> Job {
+            Box::new(move || passes.iter().for_each(|pass| self.add_pass(builder, satellite, pass)))
+        });
+        (self.job_runner)(jobs.collect());
+        let mut aliases_by_pass = vec![Vec::new(); passes.len()];
+        for selected in SelectionBuilder::merge(builders).into_iter().flat_map(SelectionBuilder::build) {
+            selected.receivers.iter().for_each(|receiver| aliases_by_pass[*receiver as usize].push(selected.alias));
             if selected.needs_transfer {
                 session.queue.push(self.create_transfer(
                     selected.item,
@@ -144,7 +130,31 @@ impl Node {
                 ));
             }
         }
-        passes.iter().map(|pass| encode_delivery(pass.robot, pass.end_at, &pass.selected)).collect()
+        let to_delivery = |(pass, aliases): (&Pass, _)| {
+            encode_delivery(pass.robot, pass.contact.end_at, &AliasSet::from_iter(aliases))
+        };
+        passes.iter().zip(aliases_by_pass).map(to_delivery).collect()
+    }
+
+    /// Adds the robot of `pass` as the next receiver.
+    fn add_pass(&self, builder: &mut SelectionBuilder, satellite: NodeId, &Pass { contact, robot, ref demand }: &Pass) {
+        let (tuning, start_at) = (&self.config.tuning, contact.start_at.max(self.now));
+        let share = if contact.is_half_duplex { tuning.half_duplex_staging_share } else { 1.0 };
+        builder
+            .add_receiver(((contact.end_at - start_at) as f64 * get_payload_rate(contact, satellite) * share) as u64);
+        // What other passes bring the robot after its demand.
+        let period = demand.issued_at.saturating_add(1)..=contact.end_at;
+        let booked = LazyCell::new(|| self.bookings.collect_booked(robot, period, satellite, self.now));
+        let contains =
+            &|alias: Alias| alias.stream.source() == robot || (tuning.use_bookings && booked.contains(alias));
+        let elapsed_s = start_at.saturating_sub(demand.issued_at).clamp(0, 4 * self.get_cycle_ms()) as f32 / 1000.0;
+        let forecast = RobotDemand::new(demand, &self.config.fleet);
+        for tile in forecast.iter_tiles() {
+            builder.add_tile(tile, &HeldItems { index: None, contains }, |need| {
+                let weights = forecast.iter_weights(tile, tuning, elapsed_s);
+                forecast.describe_need(need, tile, weights.filter(|(_, weight)| *weight >= tuning.min_staging_weight))
+            });
+        }
     }
 
     /// Returns how far ahead to provide for the passes of `satellite`: at least until its next contact with a station.

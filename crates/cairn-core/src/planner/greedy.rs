@@ -27,6 +27,8 @@ pub(super) struct Slot {
 
 pub(super) struct Choice<'a> {
     pub candidate: &'a Candidate,
+    /// Copied, like `size_bytes`, to save a cache miss.
+    pub alias: Alias,
     pub slots: std::ops::Range<u32>,
     pub size_bytes: u32,
     pub level: u8,
@@ -46,7 +48,7 @@ pub struct Selected<'a> {
 
 pub struct GreedyOrder<'a> {
     config: &'a NodeConfig,
-    now: Timestamp,
+    pub(super) now: Timestamp,
     pub(super) levels: Vec<u8>,
     pub(super) receiver_budgets: Vec<u64>,
     /// What the link to the carrier, which all receivers share, can still take.
@@ -157,7 +159,7 @@ impl<'a> Iterator for GreedyOrder<'a> {
             }
             return Some(Selected {
                 item: &candidate.item,
-                alias: candidate.alias(),
+                alias: self.choices[index as usize].alias,
                 gain,
                 score,
                 needs_transfer,

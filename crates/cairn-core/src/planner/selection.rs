@@ -198,6 +198,7 @@ impl<'a> SelectionBuilder<'a> {
             let is_on_carrier = self.carried.is_some_and(|carried| carried.contains(candidate.alias()));
             self.order.choices.push(Choice {
                 candidate,
+                alias: candidate.alias(),
                 slots: 0..0,
                 size_bytes: candidate.size_bytes,
                 level,
@@ -205,6 +206,34 @@ impl<'a> SelectionBuilder<'a> {
             });
         }
         index
+    }
+
+    /// Joins builders for one carrier. The receivers of each follow those of the one before.
+    pub fn merge(builders: Vec<Self>) -> Option<Self> {
+        let first = builders.first()?;
+        let mut merged = Self::new(first.config, first.order.now, first.index);
+        merged.order.shared_budget_bytes = first.order.shared_budget_bytes;
+        merged.slots.reserve(builders.iter().map(|builder| builder.slots.len()).sum());
+        let mut indexes = FxHashMap::default();
+        indexes.reserve(builders.iter().map(|builder| builder.order.choices.len()).sum());
+        for Self { order, slots, .. } in builders {
+            let add_choice = |choice: Choice<'a>| {
+                *indexes.entry(choice.alias).or_insert_with(|| {
+                    merged.order.choices.push(choice);
+                    merged.order.choices.len() as u32 - 1
+                })
+            };
+            let merged_indexes: Vec<_> = order.choices.into_iter().map(add_choice).collect();
+            let (first_receiver, first_level) =
+                (merged.order.receiver_budgets.len() as u32, merged.order.levels.len() as u32);
+            merged.slots.extend(slots.into_iter().map(|(index, slot)| {
+                let (receiver, level_index) = (first_receiver + slot.receiver, first_level + slot.level_index);
+                (merged_indexes[index as usize], Slot { receiver, level_index, ..slot })
+            }));
+            merged.order.receiver_budgets.extend(order.receiver_budgets);
+            merged.order.levels.extend(order.levels);
+        }
+        Some(merged)
     }
 
     pub fn build(self) -> GreedyOrder<'a> {

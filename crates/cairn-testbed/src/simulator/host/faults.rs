@@ -6,6 +6,7 @@ use cairn_core::Node;
 use cairn_core::fleet::{NodeId, Role};
 use cairn_core::storage::StorageClass;
 use rand::RngExt;
+use rayon::prelude::*;
 
 use super::Host;
 use crate::scenario::{Fault, FaultKind, Scenario};
@@ -88,7 +89,8 @@ impl Host<'_> {
         if self.is_running() && self.node.is_none() {
             let config = self.environment.create_config(self.id, self.random.random(), self.signer.clone());
             let restored = self.store.restore_state(self.role != Role::Station);
-            self.node = Some(Box::new(Node::new(config, restored, self.clock)));
+            let node = self.node.insert(Box::new(Node::new(config, restored, self.clock)));
+            node.set_job_runner(|jobs| jobs.into_par_iter().with_max_len(1).for_each(|job| job()));
             self.faults.started_s = self.now_s;
             self.needs_poll = true;
             self.schedule_tick();
