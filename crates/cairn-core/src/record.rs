@@ -30,6 +30,7 @@ impl RecordKind {
     pub const RECEIPT: Self = Self(30);
     pub const LEASE: Self = Self(40);
     pub const BOOKING: Self = Self(50);
+    pub const RELAY_REQUEST: Self = Self(55);
     pub const OPERATOR: Self = Self(60);
     pub const ACTIVITY: Self = Self(70);
     pub const HEALTH: Self = Self(80);

@@ -55,6 +55,14 @@ pub struct BookedDelivery {
     pub aliases: Bytes,
 }
 
+/// A station's request that robots relay whatever some station may lack.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct RelayRequest {
+    /// What every station has receipted. `None` withdraws the request.
+    #[prost(message, optional, tag = "1")]
+    pub replicated: Option<EncodedAliasSet>,
+}
+
 /// What a robot needs.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct Demand {

@@ -14,6 +14,7 @@ use crate::fleet::{NodeId, Role};
 use crate::item::Item;
 use crate::link_budget::LinkBudget;
 use crate::message::{Hello, Message, Offer, OfferEntry, ProtocolError};
+use crate::node::RelayLink;
 use crate::planner::demand::RobotDemand;
 use crate::record::RecordKey;
 use crate::record_body::Demand;
@@ -56,8 +57,7 @@ pub struct Session {
 
     /// What the peer is known to hold or has been sent. Not kept between stations.
     pub peer_holdings: AliasSet,
-    /// The members of `peer_holdings` that went as deliveries or spare copies, which the peer may evict at any time.
-    pub peer_spares: AliasSet,
+    pub relay: RelayLink,
     /// Whether the last plan found a running station that only satellites reach.
     pub is_relaying: bool,
     /// The free space that a satellite peer stated, less what it has been sent since.
@@ -126,7 +126,7 @@ impl Session {
             has_granted: false,
             first_busy_at: None,
             peer_holdings: AliasSet::new(),
-            peer_spares: AliasSet::new(),
+            relay: RelayLink::default(),
             is_relaying: false,
             peer_free_bytes: 0,
             inventory_sent_at: now,
@@ -198,7 +198,10 @@ impl Session {
     /// Returns what the peer holds, or will get ahead of a new plan.
     pub fn collect_expected_holdings(&self) -> AliasSet {
         let mut aliases = self.peer_holdings.clone();
-        aliases.extend(self.queue.iter_ahead(TransferClass::Delivery).map(|transfer| transfer.item.alias));
+        // A peer may refuse a spare copy of what it would accept as a delivery.
+        let ahead =
+            self.queue.iter_ahead(TransferClass::Delivery).filter(|transfer| transfer.class != TransferClass::Spare);
+        aliases.extend(ahead.map(|transfer| transfer.item.alias));
         aliases
     }
 

@@ -58,6 +58,9 @@ impl Node {
             has_download && self.now - *session.first_download_at.get_or_insert(self.now) < START_MS;
         let share = match (has_upload, has_download) {
             (true, true) if is_first_download => 0.5,
+            (_, true) if !session.has_sent_payload && (has_upload || session.queue.has_class(TransferClass::Spare)) => {
+                0.5
+            }
             (true, true) if credit_ms <= 0.0 || f64::from(session.offered_score) < threshold => tuning.max_upload_share,
             (_, true) => tuning.min_upload_share,
             // Until the peer has answered the demand, both directions carry control messages.

@@ -4,16 +4,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use prost::Message as _;
+use rustc_hash::FxHashMap;
 
 use super::Node;
 use super::leases::MAX_LEASE_CYCLES;
 use crate::Timestamp;
-use crate::alias::{AliasSet, EncodedAliasSet};
+use crate::alias::{Alias, AliasSet, EncodedAliasSet};
 use crate::driver::{Transfer, TransferClass};
 use crate::fleet::{NodeId, Role};
 use crate::holdings::{list_byte_ranges, to_chunk_range};
 use crate::item::Item;
-use crate::message::{Hello, Inventory, Message};
+use crate::message::{Hello, Inventory, Message, Offer};
 use crate::plan::Contact;
 use crate::planner::score::compute_archive_score;
 use crate::record::RecordKind;
@@ -30,6 +31,15 @@ pub struct Carrier {
     pub undelivered: AliasSet,
     /// The start of the previous contact with a station, and `undelivered` then.
     previous_backlog: Option<(Timestamp, AliasSet)>,
+    /// The score of the offer in which a station loaded each item for others. A full downlink takes the highest first.
+    relay_scores: FxHashMap<Alias, f32>,
+}
+
+impl Carrier {
+    pub fn record_relay_scores(&mut self, offer: &Offer) {
+        let relayed = offer.entries.iter().filter(|entry| entry.get_class() == TransferClass::Replication);
+        self.relay_scores.extend(relayed.map(|entry| (entry.alias(), offer.top_score)));
+    }
 }
 
 impl Node {
@@ -56,6 +66,7 @@ impl Node {
 
     pub(super) fn start_satellite_pass(&mut self, session: &mut Session) {
         if session.peer_role == Role::Station {
+            self.carrier.relay_scores.retain(|alias, _| self.holdings.held.contains(*alias));
             self.enqueue_backlog(session);
             self.publish_lease_renewals();
         } else {
@@ -168,7 +179,13 @@ impl Node {
         } else {
             TransferClass::Replication
         };
-        self.create_transfer(item, class, compute_archive_score(&self.config, item, None, self.now), eligible_at)
+        let relay_score = self.carrier.relay_scores.get(&item.alias).copied().unwrap_or(0.0);
+        self.create_transfer(
+            item,
+            class,
+            compute_archive_score(&self.config, item, None, self.now).max(relay_score),
+            eligible_at,
+        )
     }
 
     pub(super) fn add_carried_item(&mut self, item: &Arc<Item>, sender: Option<NodeId>) {

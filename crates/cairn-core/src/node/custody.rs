@@ -180,6 +180,9 @@ impl Node {
         self.leases.handed_chunks.remove(&alias);
         for session in self.sessions.values_mut() {
             session.queue.cancelled.insert(alias);
+            // A transfer counts as sent before its read fails.
+            session.peer_holdings.remove(alias);
+            session.relay.carried.remove(alias);
             (session.needs_flush, session.needs_reconciliation) = (true, true);
         }
         match self.role {

@@ -1,6 +1,6 @@
 //! Making space by deleting the cache with the lowest score. Custody is never a candidate (invariant I4).
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use prost::Message as _;
@@ -29,8 +29,11 @@ const PARTIAL_IDLE_MS: i64 = 60_000;
 const BATCH_DIVISOR: u64 = 16;
 /// Bounds the same for pinned payloads. A put may wait for their deletion, and the next ones then need not.
 const MAX_PINNED_BATCH_BYTES: u64 = 16 << 20;
+const MIN_BATCHED_COUNT: usize = 1024;
 /// A satellite evicts ahead of need while less than this fraction of its capacity is free.
 const HEADROOM_DIVISOR: u64 = 48;
+/// A satellite relays for this long after an offer in the replication class, to the stations that it meets as soon.
+const RELAY_CYCLES: i64 = 8;
 /// The weight of ground that no forecast names.
 const UNFORECAST_WEIGHT: f32 = 0.0001;
 
@@ -40,7 +43,10 @@ enum Tier {
     Unreserved,
     /// A station loaded it for a coming pass.
     Staged,
-    /// It is on its way to a station.
+    /// A station on this satellite's way has not receipted it.
+    Unreplicated,
+    StagedAndUnreplicated,
+    /// It was loaded for such a station, or no station has it.
     Relayed,
     /// A query has just listed it.
     Pinned,
@@ -53,12 +59,19 @@ pub struct EvictionState {
     staged: [AliasSet; 2],
     relayed: [AliasSet; 2],
     rotation_timer: Timer,
+    /// When a station last offered this satellite a whole item for another station.
+    pub relay_offered_at: Option<Timestamp>,
+    /// At the last ranking: the members of [`Tier::Unreplicated`] and the tier above it.
+    unreplicated: AliasSet,
+    /// What a robot has evicted under `intents`, which are names and expected entry times.
+    rejected: AliasSet,
+    intents: Vec<(String, Timestamp)>,
     /// The value of `payload_bytes_received` from which the headroom may be restored again.
     next_headroom_check_bytes: u64,
     /// The time of the last ranking, and the score up to which one batch evicts.
     marginal_score: Option<(Timestamp, f32)>,
     /// Set while nothing has become evictable since a ranking: when it was, for which class, and what it could free.
-    exhaustion: Option<(Timestamp, StorageClass, u64)>,
+    exhaustion: Option<(Timestamp, TransferClass, u64)>,
 }
 
 impl EvictionState {
@@ -100,18 +113,27 @@ impl EvictionState {
             Tier::Pinned
         } else if self.is_awaited(alias) {
             Tier::Relayed
-        } else if self.staged.iter().any(|set| set.contains(alias)) {
-            Tier::Staged
         } else {
-            Tier::Unreserved
+            match (self.staged.iter().any(|set| set.contains(alias)), self.unreplicated.contains(alias)) {
+                (true, true) => Tier::StagedAndUnreplicated,
+                (false, true) => Tier::Unreplicated,
+                (true, false) => Tier::Staged,
+                (false, false) => Tier::Unreserved,
+            }
         }
+    }
+
+    /// Returns how much a payload of `class` can displace, if a recent ranking found that to be too little.
+    pub fn get_evictable_bytes(&self, class: TransferClass, now: Timestamp) -> Option<u64> {
+        let (ranked_at, ranked_class, evictable_bytes) = self.exhaustion?;
+        (class >= ranked_class && !has_elapsed(now, ranked_at, 10_000)).then_some(evictable_bytes)
     }
 }
 
 impl Node {
     /// Evicts towards `needed_bytes` of free space for payloads of `class`, unless not even `min_bytes` can be had.
-    /// Returns whether the caller should wait for the deletions to become durable.
-    pub(super) fn make_space(&mut self, needed_bytes: u64, min_bytes: u64, class: StorageClass) -> bool {
+    /// `Archive` stands for any custody. Returns whether the caller should wait for the deletions to become durable.
+    pub(super) fn make_space(&mut self, needed_bytes: u64, min_bytes: u64, class: TransferClass) -> bool {
         if needed_bytes <= self.holdings.get_free_bytes() {
             return false;
         }
@@ -119,14 +141,13 @@ impl Node {
             (self.holdings.get_shortfall_bytes(needed_bytes), self.holdings.get_shortfall_bytes(min_bytes).max(1));
         // A revocation that has just arrived must take effect before anything is chosen.
         self.update_custody();
-        let is_exhausted = self.eviction.exhaustion.is_some_and(|(ranked_at, ranked_class, evictable_bytes)| {
-            class <= ranked_class && evictable_bytes < min_shortfall_bytes && !has_elapsed(self.now, ranked_at, 10_000)
-        });
+        let is_exhausted =
+            self.eviction.get_evictable_bytes(class, self.now).is_some_and(|bytes| bytes < min_shortfall_bytes);
         if shortfall_bytes > 0 && !is_exhausted {
             let sum_footprints =
                 |items: &[Arc<Item>]| items.iter().map(|item| get_footprint_bytes(item.size_bytes)).sum::<u64>();
             let mut victims = self.rank_victims(class);
-            if class == StorageClass::Custody
+            if class == TransferClass::Archive
                 && sum_footprints(&victims) < shortfall_bytes
                 && self.release_expendable_custody()
             {
@@ -150,16 +171,14 @@ impl Node {
         }
         self.eviction.next_headroom_check_bytes = self.counters.payload_bytes_received + headroom_bytes;
         self.update_custody();
-        let mut victims = self.rank_victims(StorageClass::Cache);
+        let mut victims = self.rank_victims(TransferClass::Spare);
         victims.retain(|item| self.eviction.get_tier(item.alias, self.now) == Tier::Unreserved);
         self.evict_victims(victims, shortfall_bytes);
     }
 
     /// Returns the score that a delivery must exceed to be worth what it would evict. It is zero while an intent is declared.
     pub(super) fn get_admission_score(&self) -> f32 {
-        if self.holdings.get_free_bytes() > 2 * self.holdings.capacity_bytes / BATCH_DIVISOR
-            || !self.list_intents().is_empty()
-        {
+        if self.has_ample_space(0) || !self.list_intents().is_empty() {
             return 0.0;
         }
         let is_current =
@@ -169,17 +188,20 @@ impl Node {
 
     fn evict_victims(&mut self, mut victims: Vec<Arc<Item>>, shortfall_bytes: u64) {
         let (batch_bytes, mut freed_bytes) = (self.holdings.capacity_bytes / BATCH_DIVISOR, 0);
+        // A ranking of few items costs little, so no surplus is taken from what stations still need.
+        let min_spared_tier = if victims.len() < MIN_BATCHED_COUNT { Tier::Unreplicated } else { Tier::Pinned };
         let is_needed = |item: &&Arc<Item>| {
-            let surplus_bytes = if self.eviction.get_tier(item.alias, self.now) == Tier::Pinned {
-                batch_bytes.min(MAX_PINNED_BATCH_BYTES)
-            } else {
-                batch_bytes
+            let surplus_bytes = match self.eviction.get_tier(item.alias, self.now) {
+                Tier::Pinned => batch_bytes.min(MAX_PINNED_BATCH_BYTES),
+                tier if tier >= min_spared_tier => 0,
+                _ => batch_bytes,
             };
             let is_needed = freed_bytes < shortfall_bytes + surplus_bytes;
             freed_bytes += get_footprint_bytes(item.size_bytes);
             is_needed
         };
         victims.truncate(victims.iter().take_while(is_needed).count());
+        let has_intent = self.update_rejections();
         for item in &victims {
             assert!(
                 !self.holdings.custody.contains(item.alias),
@@ -188,11 +210,51 @@ impl Node {
             );
             let is_whole = self.holdings.held.contains(item.alias);
             *if is_whole { &mut self.counters.evicted_count } else { &mut self.counters.evicted_partial_count } += 1;
+            self.eviction.rejected.extend((has_intent && is_whole).then_some(item.alias));
             self.holdings.begin_deletion(item);
             self.carrier.undelivered.remove(item.alias);
             self.persistence.delete_payload(item.alias);
         }
         self.index.remove(&victims);
+    }
+
+    /// Forgets the evictions made under other intents. Returns whether any intent is declared.
+    pub(super) fn update_rejections(&mut self) -> bool {
+        let intents: Vec<_> = self.list_intents().into_iter().map(|intent| (intent.name, intent.expected_at)).collect();
+        if intents != self.eviction.intents || self.has_ample_space(0) {
+            (self.eviction.intents, self.eviction.rejected) = (intents, AliasSet::new());
+        }
+        !self.eviction.intents.is_empty()
+    }
+
+    /// Returns whether this robot is full, and has already ranked `alias` below what it keeps for its present intents.
+    pub(super) fn is_rejected(&self, alias: Alias) -> bool {
+        self.holdings.held_bytes > self.holdings.capacity_bytes / 10 * 9 && self.eviction.rejected.contains(alias)
+    }
+
+    /// Returns whether more than eviction frees would remain free after storing `size_bytes`.
+    pub(super) fn has_ample_space(&self, size_bytes: u64) -> bool {
+        self.holdings.get_free_bytes() > size_bytes + 2 * self.holdings.capacity_bytes / BATCH_DIVISOR
+    }
+
+    /// Finds the members of `cache` that a station on a relaying satellite's way lacks. The others need no protection.
+    fn review_relayed_items(&mut self, cache: &AliasSet) {
+        let horizon_ms = RELAY_CYCLES * self.get_cycle_ms();
+        self.eviction.unreplicated = AliasSet::new();
+        if self.eviction.relay_offered_at.is_none_or(|time| has_elapsed(self.now, time, horizon_ms)) {
+            return;
+        }
+        let contacts = self.iter_coming_contacts(self.config.id, Role::Station, horizon_ms);
+        let mut stations: BTreeSet<_> = contacts.map(|contact| contact.get_peer(self.config.id)).collect();
+        if stations.is_empty() {
+            stations.extend(self.config.fleet.iter_role(Role::Station));
+        }
+        for station in stations {
+            let receipted = self.records.collect_receipted(|author| author == station);
+            self.eviction.unreplicated.insert_all(&cache.difference(&receipted));
+        }
+        let delivered = cache.difference(&self.eviction.unreplicated);
+        self.eviction.relayed.iter_mut().for_each(|relayed| relayed.remove_all(&delivered));
     }
 
     /// On a full satellite, releases what one station has receipted; its origin still holds it. Returns whether there was any.
@@ -213,13 +275,14 @@ impl Node {
     }
 
     /// Returns the payloads that may make way for `class`, first to go first.
-    fn rank_victims(&mut self, class: StorageClass) -> Vec<Arc<Item>> {
+    fn rank_victims(&mut self, class: TransferClass) -> Vec<Arc<Item>> {
         self.eviction.rotate_protection(self.now, self.config.fleet.cycle_ms);
         let cache = if self.role == Role::Station {
             AliasSet::new()
         } else {
             self.holdings.held.difference(&self.holdings.custody)
         };
+        self.review_relayed_items(&cache);
         let is_utility = self.config.policy == Policy::Utility && self.config.tuning.use_scored_eviction;
         let gains = if is_utility && !cache.is_empty() {
             self.compute_retention_gains(self.index.list_tiles())
@@ -247,7 +310,7 @@ impl Node {
         }
         for (alias, partial) in &self.holdings.partials {
             let is_idle = self.holdings.get_reservation(*alias).is_none()
-                && (class == StorageClass::Custody || has_elapsed(self.now, partial.written_at, PARTIAL_IDLE_MS));
+                && (class == TransferClass::Archive || has_elapsed(self.now, partial.written_at, PARTIAL_IDLE_MS));
             if is_idle && !self.holdings.custody.contains(*alias) {
                 victims.push((0.0, &partial.item));
             }
@@ -261,8 +324,14 @@ impl Node {
                 ((self.eviction.get_tier(item.alias, self.now).max(min_tier), score.to_bits(), item.effective_at), item)
             })
             .collect();
-        // If relayed items displaced each other, the first ones of every load would never arrive.
-        ranked.retain(|((tier, ..), _)| class == StorageClass::Custody || *tier < Tier::Relayed);
+        ranked.retain(|((tier, ..), item)| match class {
+            TransferClass::Archive => true,
+            // The other ranges of a partial payload may never come, and it takes the space of the whole.
+            TransferClass::Replication if self.holdings.partials.contains_key(&item.alias) => true,
+            // If relayed items displaced each other, the first ones of every load would never arrive.
+            TransferClass::Replication | TransferClass::Delivery => *tier < Tier::Relayed,
+            TransferClass::Spare => *tier < Tier::Unreplicated,
+        });
         ranked.sort_by_key(|(rank, _)| *rank);
         let mut batch_bytes = self.holdings.capacity_bytes / BATCH_DIVISOR;
         let marginal = ranked.iter().find(|(_, item)| {

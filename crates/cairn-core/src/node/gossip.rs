@@ -79,7 +79,9 @@ impl Node {
         let role = self.config.fleet.get_role(record.key.author);
         let is_authorized = match record.key.kind {
             RecordKind::OPERATOR => record.key.author == NodeId::OPERATOR,
-            RecordKind::INCARNATIONS | RecordKind::RECEIPT | RecordKind::ACTIVITY => role == Some(Role::Station),
+            RecordKind::INCARNATIONS | RecordKind::RECEIPT | RecordKind::ACTIVITY | RecordKind::RELAY_REQUEST => {
+                role == Some(Role::Station)
+            }
             RecordKind::DEMAND => role == Some(Role::Robot),
             RecordKind::LEASE | RecordKind::BOOKING => matches!(role, Some(Role::Satellite | Role::Station)),
             _ => role.is_some(),
@@ -182,7 +184,10 @@ impl Node {
             RecordKind::LEASE if StreamId(key.subject).source() == self.config.id => {
                 self.renew_lease(key.author, &LeaseRenewal::decode(record.body()).unwrap_or_default());
             }
-            RecordKind::BOOKING if self.role == Role::Station => self.bookings.insert(record),
+            RecordKind::BOOKING if self.role == Role::Station => {
+                self.bookings.insert(record);
+                self.apply_relay_booking(record);
+            }
             RecordKind::OPERATOR if is_addressed_to(key, self.config.id, self.role) => {
                 self.actions.push(Action::ApplyOperatorRecord(record.clone()))
             }
@@ -232,7 +237,7 @@ impl Node {
         self.list_versions(|heard| {
             let key = heard.record.key;
             match key.kind {
-                RecordKind::INCARNATIONS | RecordKind::OPERATOR => true,
+                RecordKind::INCARNATIONS | RecordKind::OPERATOR | RecordKind::RELAY_REQUEST => true,
                 RecordKind::RECEIPT if key.author == session.peer => true,
                 // A robot may hold the only receipt that shows a restarted station what it has lost.
                 RecordKind::RECEIPT if self.role == Role::Robot => self.has_station_restarted_within(AUDIT_CYCLES / 2),
@@ -250,8 +255,8 @@ impl Node {
             .records
             .iter_kind(RecordKind::OPERATOR)
             .filter(|record| is_addressed_to(record.key, session.peer, Role::Robot));
-        let mut entries: Vec<_> =
-            self.records.iter_kind(RecordKind::INCARNATIONS).chain(addressed).map(to_version).collect();
+        let common = [RecordKind::INCARNATIONS, RecordKind::RELAY_REQUEST].map(|kind| self.records.iter_kind(kind));
+        let mut entries: Vec<_> = common.into_iter().flatten().chain(addressed).map(to_version).collect();
         self.add_robot_records(session.peer, session.demand.as_ref().map(|(demand, _)| demand), &mut entries);
         entries
     }
@@ -261,7 +266,8 @@ impl Node {
         if self.has_relay_audience(satellite) {
             return self.list_versions(|_| true);
         }
-        let urgent = [RecordKind::INCARNATIONS, RecordKind::OPERATOR].map(|kind| self.records.iter_kind(kind));
+        let urgent = [RecordKind::INCARNATIONS, RecordKind::OPERATOR, RecordKind::RELAY_REQUEST]
+            .map(|kind| self.records.iter_kind(kind));
         // The health record tells stations across a partition that this one is alive.
         let health = self.records.get_singleton(RecordKind::HEALTH, self.config.id).map(|heard| &heard.record);
         let mut entries: Vec<_> = urgent.into_iter().flatten().chain(health).map(to_version).collect();

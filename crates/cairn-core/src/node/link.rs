@@ -10,11 +10,11 @@ use crate::Timestamp;
 use crate::driver::{Action, Transfer, TransferClass};
 use crate::fleet::{NodeId, Role};
 use crate::item::Item;
-use crate::message::{Message, OfferEntry, ProtocolError};
+use crate::message::{Message, OfferEntry, ProtocolError, Verdict};
 use crate::record::Record;
 use crate::send_queue::get_link_bytes;
 use crate::session::Session;
-use crate::timer::has_elapsed;
+use crate::timer::{Timer, has_elapsed};
 
 /// An outdated plan of a link that has carried nothing is redone this soon, well within the 20 seconds promised.
 const IDLE_REPLAN_MS: i64 = 5000;
@@ -90,6 +90,7 @@ impl Node {
             Role::Station => {}
         }
         self.deliver_arrivals(session);
+        self.relay_through_robots(session);
         let period_ms = if session.has_sent_payload {
             i64::from(self.config.tuning.staging_replan_s) * 1000
         } else {
@@ -148,6 +149,10 @@ impl Node {
                 self.answer_offers(session);
             }
             Message::Reply(reply) => {
+                if session.is_relaying && reply.verdicts.contains(&Verdict::NoSpace.into()) {
+                    // The receipts for what the satellite has just delivered let it evict that.
+                    session.announcement_timer = Timer::default();
+                }
                 for transfer in session.queue.apply_reply(&reply)? {
                     self.record_peer_copy(session, &transfer);
                     self.record_handover(session, transfer.item.alias, &transfer.range);
@@ -204,8 +209,8 @@ impl Node {
             && (transfer.range.start == 0 || self.holdings.held.contains(transfer.item.alias));
         if !self.is_backbone(session.peer_role) && is_last {
             session.peer_holdings.insert(transfer.item.alias);
-            if self.role == Role::Station && transfer.class > TransferClass::Replication {
-                session.peer_spares.insert(transfer.item.alias);
+            if self.role == Role::Station && transfer.class == TransferClass::Replication {
+                session.relay.carried.insert(transfer.item.alias);
             }
             if session.peer_role == Role::Station {
                 self.carrier.undelivered.remove(transfer.item.alias);

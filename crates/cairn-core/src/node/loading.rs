@@ -43,10 +43,11 @@ impl Node {
             .min_by_key(|session| session.queue.count_waiting());
         let (purpose, aliases) = if let Some(session) = link {
             session.unloaded.remove_all(&session.queue.collect_aliases());
-            // Fewest copies first.
+            // Most urgent, or else fewest copies, first.
             let required = session.unloaded.difference(&session.unloaded_spare);
-            let unsaved = self.records.filter_unsaved(&required, &self.config.fleet);
-            let Some(source) = [&unsaved, &required, &session.unloaded].into_iter().find(|set| !set.is_empty()) else {
+            let urgent = session.relay.select_most_urgent(&required);
+            let first = urgent.unwrap_or_else(|| self.records.filter_unsaved(&required, &self.config.fleet));
+            let Some(source) = [&first, &required, &session.unloaded].into_iter().find(|set| !set.is_empty()) else {
                 return;
             };
             let aliases = source.iter().take(LOAD_ITEM_COUNT).collect();
@@ -91,6 +92,7 @@ impl Node {
                     _ => TransferClass::Replication,
                 };
                 let score = compute_archive_score(&node.config, item, None, node.now);
+                let score = session.relay.compute_score(item.alias, score).unwrap_or(score);
                 session.queue.push(node.create_transfer(item, class, score, Some(node.now)));
             }
         });

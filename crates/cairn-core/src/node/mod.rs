@@ -23,6 +23,7 @@ mod views;
 
 use std::sync::Arc;
 
+pub(crate) use self::relay::RelayLink;
 use crate::Timestamp;
 use crate::config::NodeConfig;
 use crate::driver::{Action, Event, JobRunner};
@@ -72,6 +73,7 @@ pub struct Node {
     persistence: persistence::Persistence,
     receipts: receipts::ReceiptIssuer,
     reception: reception::Reception,
+    relay: relay::Relay,
     counters: Counters,
     last_contact_at: Option<Timestamp>,
     maintenance_timer: Timer,
@@ -110,6 +112,7 @@ impl Node {
             persistence: Default::default(),
             receipts: Default::default(),
             reception: Default::default(),
+            relay: Default::default(),
             counters: Counters::default(),
             last_contact_at: None,
             maintenance_timer: Timer::started_at(now),

@@ -14,7 +14,7 @@ use crate::timer::{Timer, has_elapsed};
 
 /// After a start, a station with a planned terrestrial link waits this long for it before it compares with other peers.
 const STATION_PEER_TIMEOUT_MS: i64 = 120_000;
-const MAX_STALLED_PERIOD_COUNT: u32 = 4;
+const RECOVERY_REVIEW_PERIOD_MS: i64 = 60_000;
 const MAX_SIGNING_PERIOD_MS: i64 = 120_000;
 /// Of the stations that are linked to each other, this many sign a stream in every round: enough to prove it redundant.
 const PROMPT_SIGNER_COUNT: u64 = 3;
@@ -33,19 +33,15 @@ pub struct ReceiptIssuer {
     signing_period_ms: i64,
     /// Rounds of signing in this incarnation.
     round_count: u32,
-    /// What other stations had receipted at the comparison, and this one still lacks.
+    /// What other stations had receipted at the comparison, still do, and this one lacks.
     unrecovered: AliasSet,
-    stall_timer: Timer,
-    /// The half cycles since the last recovered item in which a link was open. A clock step counts as one.
-    stalled_period_count: u32,
+    recovery_timer: Timer,
 }
 
 impl ReceiptIssuer {
     pub fn add_item(&mut self, alias: Alias) {
         self.outdated_streams.insert(alias.stream);
-        if self.unrecovered.remove(alias) {
-            self.stalled_period_count = 0;
-        }
+        self.unrecovered.remove(alias);
     }
 }
 
@@ -141,10 +137,13 @@ impl Node {
             && !has_elapsed(self.now, self.started_at, STATION_PEER_TIMEOUT_MS);
         if session.peer_role == Role::Station || !expects_station {
             self.receipts.has_compared = true;
-            let is_other_station = |author| author != self.config.id && self.config.fleet.get_role(author).is_some();
-            self.receipts.unrecovered =
-                self.records.collect_receipted(is_other_station).difference(&self.holdings.held);
+            self.receipts.unrecovered = self.collect_receipted_elsewhere().difference(&self.holdings.held);
         }
+    }
+
+    fn collect_receipted_elsewhere(&self) -> AliasSet {
+        self.records
+            .collect_receipted(|author| author != self.config.id && self.config.fleet.get_role(author).is_some())
     }
 
     /// Signs what is held of each changed stream. Holdings grow only on `Stored`, so all of it is verified and synced.
@@ -152,13 +151,9 @@ impl Node {
         if !self.receipts.has_compared {
             return self.sessions.list_peers().into_iter().for_each(|peer| self.check_comparison(peer));
         }
-        let (can_recover, period_ms) = (self.is_catching_up() && !self.sessions.is_empty(), self.get_cycle_ms() / 2);
-        if can_recover && self.receipts.stall_timer.poll(self.now, period_ms) {
-            self.receipts.stalled_period_count += 1;
-        }
-        if self.receipts.stalled_period_count > MAX_STALLED_PERIOD_COUNT {
-            // The holders of the rest are gone or out of reach, and a miss only ever means "not held here".
-            self.receipts.unrecovered = AliasSet::new();
+        if self.is_catching_up() && self.receipts.recovery_timer.poll(self.now, RECOVERY_REVIEW_PERIOD_MS) {
+            // No timeout can tell a lost holder from an unreachable one: it revokes its receipt, or the operator revokes it.
+            self.receipts.unrecovered = self.receipts.unrecovered.intersection(&self.collect_receipted_elsewhere());
         }
         if self.receipts.outdated_streams.is_empty()
             || !self.receipts.signing_timer.poll(self.now, self.receipts.signing_period_ms)

@@ -73,7 +73,7 @@ impl Node {
     fn answer_puts(&mut self) {
         while let Some(&(request, size_bytes)) = self.reception.pending_puts.front() {
             let needed_bytes = get_footprint_bytes(size_bytes);
-            if self.make_space(needed_bytes, needed_bytes, StorageClass::Custody) {
+            if self.make_space(needed_bytes, needed_bytes, TransferClass::Archive) {
                 return;
             }
             self.reception.pending_puts.pop_front();
@@ -101,6 +101,9 @@ impl Node {
             return;
         }
         while let Some(offer) = session.pending_offers.pop_front() {
+            if offer.entries.iter().any(|entry| self.is_rejected(entry.alias())) {
+                self.update_rejections();
+            }
             if self.make_space_for_offer(&offer.entries) {
                 return session.pending_offers.push_front(offer);
             }
@@ -111,14 +114,33 @@ impl Node {
                 let verdict = self.judge_offer(session, index, entry, is_throttled, &mut reply.ranges);
                 if verdict == Verdict::NoSpace {
                     self.counters.refused_offer_count += 1;
-                    reply.free_bytes =
-                        if is_throttled { 0 } else { self.holdings.get_free_bytes().min(entry.size_bytes.into()) };
+                    reply.free_bytes = if is_throttled { 0 } else { self.compute_size_limit(entry) };
                 }
                 reply.verdicts.push(verdict.into());
+            }
+            if (self.role, session.peer_role) == (Role::Satellite, Role::Station) {
+                self.carrier.record_relay_scores(&offer);
             }
             session.send_urgent(Message::Reply(reply));
         }
         self.reception.waiting_peers.remove(&session.peer);
+    }
+
+    /// Returns the class that decides what `entry` may displace, or `None` if it displaces nothing.
+    fn get_eviction_class(&self, entry: &OfferEntry) -> Option<TransferClass> {
+        match entry.get_class() {
+            class if class.get_storage_class(self.role) == StorageClass::Custody => Some(TransferClass::Archive),
+            TransferClass::Spare => (self.role != Role::Robot).then_some(TransferClass::Spare),
+            TransferClass::Replication if entry.is_whole() => Some(TransferClass::Replication),
+            _ => Some(TransferClass::Delivery),
+        }
+    }
+
+    /// Returns the size below which a payload may still be granted after the refusal of `entry`, evictions included.
+    fn compute_size_limit(&self, entry: &OfferEntry) -> u64 {
+        let class = self.get_eviction_class(entry);
+        let evictable_bytes = class.and_then(|class| self.eviction.get_evictable_bytes(class, self.now));
+        (self.holdings.get_free_bytes() + evictable_bytes.unwrap_or(0)).min(entry.size_bytes.into())
     }
 
     /// Returns whether the offer must wait for deletions.
@@ -128,12 +150,15 @@ impl Node {
         {
             return false;
         }
-        let mut new_entries: Vec<_> =
-            entries.iter().filter(|entry| !self.holdings.held.contains(entry.alias())).collect();
+        let mut new_entries: Vec<_> = entries
+            .iter()
+            .filter(|entry| !self.holdings.held.contains(entry.alias()) && !self.is_rejected(entry.alias()))
+            .collect();
         new_entries.dedup_by_key(|entry| entry.alias());
-        let Some(class) = new_entries.iter().map(|entry| entry.get_class().get_storage_class(self.role)).max() else {
+        let Some(class) = new_entries.iter().filter_map(|entry| self.get_eviction_class(entry)).min() else {
             return false;
         };
+        new_entries.retain(|entry| self.get_eviction_class(entry) == Some(class));
         let sizes = new_entries.iter().map(|entry| self.holdings.get_needed_bytes(entry.alias(), entry.size_bytes));
         self.make_space(sizes.clone().sum(), sizes.min().unwrap_or(0), class)
     }
@@ -153,6 +178,9 @@ impl Node {
         if self.role == Role::Satellite && (is_spare_range || entry.get_class() == TransferClass::Replication) {
             self.eviction.protect(alias, TransferClass::Replication, self.now, self.config.fleet.cycle_ms);
         }
+        if self.role == Role::Satellite && self.get_eviction_class(entry) == Some(TransferClass::Replication) {
+            self.eviction.relay_offered_at = Some(self.now);
+        }
         let missing =
             self.holdings.partials.get(&alias).map(|partial| list_missing_ranges(&entry.range(), &partial.chunks));
         if self.holdings.held.contains(alias) || missing.as_ref().is_some_and(Vec::is_empty) {
@@ -160,6 +188,9 @@ impl Node {
             if is_custody && (self.role, session.peer_role) != (Role::Satellite, Role::Satellite) {
                 self.take_custody(alias);
             }
+            return Verdict::Held;
+        }
+        if self.is_rejected(alias) {
             return Verdict::Held;
         }
         let is_in_progress = self.holdings.get_reservation(alias).is_some_and(|reservation| {
@@ -170,10 +201,16 @@ impl Node {
         let is_racing = is_in_progress
             && !session.has_granted
             && has_elapsed(self.now, *session.first_busy_at.get_or_insert(self.now), RACE_DELAY_MS);
-        if (is_in_progress && !is_racing) || self.holdings.deleting.contains_key(&alias) {
+        // At the end of a pass only the short last ranges fit, and each would take the space of its whole item.
+        let is_stray_range = entry.range().start > 0
+            && self.get_eviction_class(entry).is_none()
+            && self.holdings.get_needed_bytes(alias, entry.size_bytes) > 0;
+        if (is_in_progress && !is_racing) || is_stray_range || self.holdings.deleting.contains_key(&alias) {
             return Verdict::Busy;
         }
-        let is_full = self.holdings.get_needed_bytes(alias, entry.size_bytes) > self.holdings.get_free_bytes();
+        let needed_bytes = self.holdings.get_needed_bytes(alias, entry.size_bytes);
+        let is_full = needed_bytes > self.holdings.get_free_bytes()
+            || (self.get_eviction_class(entry).is_none() && !self.has_ample_space(needed_bytes));
         if is_custody {
             self.reception.is_full = is_full;
         }
@@ -230,6 +267,7 @@ impl Node {
             }
             if is_complete && (self.role != Role::Station || session.peer_role != Role::Station) {
                 session.peer_holdings.insert(alias);
+                session.relay.received.extend(self.relay.is_active().then_some(alias));
             }
         }
         let is_new = is_complete && self.holdings.insert_whole(item);

@@ -1,35 +1,84 @@
 //! Replication through satellites, to stations that no terrestrial link reaches.
 //!
-//! The plan chooses one carrier per item and station. Plans, clocks and carriers can fail, so the oldest items that
-//! still lack a receipt also spread to every satellite, in spare air time.
+//! [`schedule`] chooses carriers and the order of loading from the plan. Plans, clocks and carriers can fail, so the
+//! oldest items that still lack a receipt also spread to every satellite in spare air time, and by [`flooding`] to robots.
+
+mod flooding;
+mod routes;
+mod schedule;
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use prost::Message as _;
 
+use self::schedule::{Backlog, Holding, Pass, Schedule, Urgency};
 use super::Node;
 use crate::Timestamp;
-use crate::alias::AliasSet;
+use crate::alias::{Alias, AliasSet};
 use crate::driver::TransferClass;
 use crate::fleet::{NodeId, Role};
-use crate::planner::bookings::encode_delivery;
+use crate::planner::bookings::{decode_aliases, encode_delivery};
 use crate::planner::score::compute_archive_score;
-use crate::record::RecordKind;
-use crate::record_body::{BookedDelivery, Booking};
+use crate::record::{Record, RecordKind};
+use crate::record_body::Booking;
 use crate::session::Session;
-use crate::timer::has_elapsed;
+use crate::timer::{Timer, has_elapsed};
 
-const RELAY_HORIZON_CYCLES: i64 = 16;
 /// A station is presumed alive for this long after news of it.
-const LIVENESS_CYCLES: i64 = 4;
+const LIVENESS_CYCLES: i64 = 8;
 /// Bounds the spare copies that one plan of a link adds. See journal/relay.md.
 const MAX_SPARE_COUNT: u64 = 1024;
+/// Bounds the work of one plan, per remote station.
+const MAX_RANKED_COUNT: u64 = 1 << 20;
 
-/// Evictable copies are not booked: an item that is evicted each time would otherwise never travel in a protected class.
-fn book_delivery(session: &Session, station: NodeId, delivered_at: Timestamp, missing: &AliasSet) -> BookedDelivery {
-    encode_delivery(
-        station,
-        delivered_at,
-        &missing.intersection(&session.peer_holdings).difference(&session.peer_spares),
-    )
+#[derive(Default)]
+pub struct Relay {
+    /// `None` while terrestrial links reach every running station.
+    schedule: Option<Schedule>,
+    request_timer: Timer,
+    has_large_backlog: bool,
+}
+
+impl Relay {
+    pub fn is_active(&self) -> bool {
+        self.schedule.is_some()
+    }
+}
+
+/// The part of a link's state that concerns relaying.
+#[derive(Default)]
+pub struct RelayLink {
+    /// What the satellite has taken in the replication class, and therefore protects from eviction.
+    pub carried: AliasSet,
+    /// What the satellite has brought.
+    pub received: AliasSet,
+    /// What the last plan selected, by alias.
+    urgencies: Vec<(Alias, Urgency)>,
+    /// The same by urgency, less the levels that have been read from the index.
+    unloaded: BTreeMap<Urgency, AliasSet>,
+    flood_timer: Timer,
+}
+
+impl RelayLink {
+    /// Returns the members of `aliases` with the highest urgency, if the last plan selected any.
+    pub fn select_most_urgent(&mut self, aliases: &AliasSet) -> Option<AliasSet> {
+        loop {
+            let urgent = self.unloaded.last_key_value()?.1.intersection(aliases);
+            if !urgent.is_empty() {
+                return Some(urgent);
+            }
+            self.unloaded.pop_last();
+        }
+    }
+
+    fn find_urgency(&self, alias: Alias) -> Option<Urgency> {
+        Some(self.urgencies[self.urgencies.binary_search_by_key(&alias, |(alias, _)| *alias).ok()?].1)
+    }
+
+    /// Returns a score whose integer part is the urgency of `alias`, and whose fraction grows with `archive_score`.
+    pub fn compute_score(&self, alias: Alias, archive_score: f32) -> Option<f32> {
+        Some(f32::from(self.find_urgency(alias)?) + 0.5 + archive_score.log2().clamp(-63.0, 63.0) / 128.0)
+    }
 }
 
 impl Node {
@@ -74,77 +123,106 @@ impl Node {
             || self.iter_coming_contacts(satellite, Role::Satellite, self.get_cycle_ms()).next().is_some()
     }
 
-    /// Returns when `satellite`, loaded at `from`, has next met `station`.
-    fn find_delivery_time(&self, satellite: NodeId, station: NodeId, from: Timestamp) -> Option<Timestamp> {
-        let mut contacts =
-            self.config.plan.iter_contacts(satellite, from, from + RELAY_HORIZON_CYCLES * self.get_cycle_ms());
-        let contact = contacts.find(|contact| contact.get_peer(satellite) == station)?;
-        Some(contact.end_at.min(contact.start_at.max(from) + self.get_cycle_ms() / 4))
-    }
-
-    /// Loads the satellite with what the remote stations on its way lack and no earlier satellite brings them.
-    /// Returns what it already carries for them.
-    pub(super) fn plan_relay(&self, session: &mut Session, eligible_at: Option<Timestamp>) -> Vec<BookedDelivery> {
-        let (now, cycle_ms, satellite) = (self.now, self.get_cycle_ms(), session.peer);
-        let stations = self.list_remote_stations();
-        let (mut required, mut unreceipted, mut deliveries) = (AliasSet::new(), AliasSet::new(), Vec::new());
+    /// Loads the satellite with what it brings to remote stations sooner than the booked carriers, most urgent first.
+    pub(super) fn plan_relay(&mut self, session: &mut Session, eligible_at: Option<Timestamp>) {
+        self.publish_relay_booking(session);
+        let (stations, held) = (self.list_remote_stations(), &self.holdings.held);
+        let (mut unreplicated, mut receipted, mut backlogs) = (AliasSet::new(), AliasSet::new(), Vec::new());
         for &station in &stations {
-            let missing = self.collect_unreceipted(station);
-            let mut unbooked = missing.difference(&session.peer_holdings);
-            unreceipted.insert_all(&unbooked);
-            let Some(delivered_at) = self.find_delivery_time(satellite, station, now) else { continue };
-            deliveries.push(book_delivery(session, station, delivered_at, &missing));
-            if self.is_presumed_alive(station) && !self.has_carrier_before(station, delivered_at - cycle_ms / 2) {
-                let period = now - cycle_ms..=delivered_at + cycle_ms / 10;
-                unbooked.remove_all(&self.bookings.collect_booked(station, period, satellite, now));
-                required.insert_all(&unbooked);
+            let aliases = self.records.collect_receipted(|author| author == station);
+            let missing = held.difference(&aliases);
+            receipted.insert_all(&aliases);
+            unreplicated.insert_all(&missing);
+            if self.is_presumed_alive(station) {
+                let mut missing = missing.difference(&session.relay.carried);
+                if missing.len() > MAX_RANKED_COUNT {
+                    missing = missing.select_first(MAX_RANKED_COUNT);
+                }
+                backlogs.push(Backlog { station, missing });
             }
         }
-        let spare = unreceipted.difference(&required).select_first(MAX_SPARE_COUNT);
-        session.queue.remove_unoffered(|transfer| {
-            !if transfer.class == TransferClass::Spare { &spare } else { &required }.contains(transfer.item.alias)
+        session.is_relaying = !backlogs.is_empty();
+        session.relay.urgencies.clear();
+        if session.is_relaying {
+            // A terrestrial link saves every item at once.
+            let has_neighbor = self.sessions.values().any(|other| other.peer_role == Role::Station);
+            let saved = if has_neighbor { held } else { &receipted };
+            let end_at = session.budget.end_at.unwrap_or(self.now).clamp(self.now, self.now + self.get_cycle_ms() / 4);
+            let schedule = self.relay.schedule.get_or_insert_default();
+            schedule.remove_finished(&held.difference(&unreplicated), self.now, self.config.fleet.cycle_ms);
+            let pass = Pass { satellite: session.peer, now: self.now, end_at };
+            session.relay.urgencies = schedule.rank_items(&self.config, &pass, &backlogs, saved);
+            if unreplicated.len() <= MAX_SPARE_COUNT {
+                // Every satellite can take so few items, which covers faults that no plan shows.
+                let aliases: BTreeSet<_> = backlogs.iter().flat_map(|backlog| backlog.missing.iter()).collect();
+                session.relay.urgencies =
+                    aliases.into_iter().map(|alias| (alias, session.relay.find_urgency(alias).unwrap_or(0))).collect();
+            }
+        } else {
+            self.relay.schedule = None;
+        }
+        session.relay.unloaded.clear();
+        for (alias, urgency) in &session.relay.urgencies {
+            session.relay.unloaded.entry(*urgency).or_default().insert(*alias);
+        }
+        let mut required = AliasSet::new();
+        session.relay.unloaded.values().for_each(|aliases| required.insert_all(aliases));
+        let spare = unreplicated.difference(&session.peer_holdings).difference(&required).select_first(MAX_SPARE_COUNT);
+        session.queue.remove_unoffered(|transfer| match transfer.class {
+            TransferClass::Spare => !spare.contains(transfer.item.alias),
+            _ => session.relay.find_urgency(transfer.item.alias) != Some(transfer.score as Urgency),
         });
         required.insert_all(&spare);
         (session.unloaded, session.unloaded_spare) = (required, spare);
-        session.is_relaying = stations.iter().any(|station| self.is_presumed_alive(*station));
         if !stations.is_empty() {
             self.enqueue_partials(session, TransferClass::Replication, eligible_at);
         }
-        deliveries
     }
 
-    fn collect_unreceipted(&self, station: NodeId) -> AliasSet {
-        self.holdings.held.difference(&self.records.collect_receipted(|author| author == station))
-    }
-
-    /// Books all that a departing satellite carries for remote stations, so that the next one takes other items.
+    /// Books what a satellite has brought and taken, so that other passes take other items.
     pub(super) fn publish_relay_booking(&mut self, session: &Session) {
-        let deliveries = self.list_remote_stations().into_iter().filter_map(|station| {
-            let delivered_at = self.find_delivery_time(session.peer, station, self.now)?;
-            Some(book_delivery(session, station, delivered_at, &self.collect_unreceipted(station)))
-        });
-        let booking = Booking { carrier: session.peer.0.into(), deliveries: deliveries.collect() };
-        if !booking.deliveries.is_empty() {
-            // Bit 48 keeps it from replacing the booking of the same pass for robots.
-            let subject = 1 << 48 | u64::from(session.peer.0) << 32 | u64::from((session.opened_at / 1000) as u32);
-            self.publish_record(RecordKind::BOOKING, subject, &booking.encode_to_vec());
+        if !session.is_relaying {
+            return;
         }
+        let mut aliases = session.relay.carried.clone();
+        aliases.insert_all(&session.relay.received);
+        let delivery = encode_delivery(session.peer, session.opened_at, &aliases);
+        let booking = Booking { carrier: session.peer.0.into(), deliveries: vec![delivery] };
+        // Bit 48 keeps it from replacing the booking of the same pass for robots.
+        let subject = 1 << 48 | u64::from(session.peer.0) << 32 | u64::from((session.opened_at / 1000) as u32);
+        self.publish_record(RecordKind::BOOKING, subject, &booking.encode_to_vec());
     }
 
-    /// Returns whether a satellite that this station meets can bring data to `station` before `deadline`.
-    fn has_carrier_before(&self, station: NodeId, deadline: Timestamp) -> bool {
-        self.iter_coming_contacts(self.config.id, Role::Satellite, deadline - self.now).any(|contact| {
-            let time =
-                self.find_delivery_time(contact.get_peer(self.config.id), station, contact.start_at.max(self.now));
-            time.is_some_and(|time| time < deadline)
-        })
+    pub(super) fn apply_relay_booking(&mut self, record: &Record) {
+        let Some(schedule) = &mut self.relay.schedule else { return };
+        let horizon_ms = schedule::HORIZON_CYCLES * self.config.fleet.cycle_ms;
+        for delivery in Booking::decode(record.body()).unwrap_or_default().deliveries {
+            let (holder, time) = (NodeId(delivery.receiver as u16), delivery.delivered_at);
+            if self.config.fleet.get_role(holder).is_some_and(|role| role != Role::Robot)
+                && !has_elapsed(self.now, time, horizon_ms)
+            {
+                schedule.add_booking(
+                    Holding { author: record.key.author, holder, time },
+                    record.version as Timestamp,
+                    &decode_aliases(&delivery.aliases),
+                );
+            }
+        }
     }
 
     /// Offers another satellite spare copies of what some station may lack.
     pub(super) fn plan_crosslink_relay(&self, session: &mut Session, eligible_at: Option<Timestamp>) {
         let unsent = self.holdings.held.difference(&session.peer_holdings).difference(&session.queue.collect_aliases());
         let spare = self.records.filter_unreplicated(&unsent, &self.config.fleet).select_first(MAX_SPARE_COUNT);
-        for item in self.holdings.iter_items(&spare) {
+        self.enqueue_spare_copies(session, &spare, eligible_at);
+    }
+
+    fn enqueue_spare_copies(&self, session: &mut Session, aliases: &AliasSet, eligible_at: Option<Timestamp>) {
+        if self.role == Role::Station {
+            session.unloaded.insert_all(aliases);
+            return session.unloaded_spare.insert_all(aliases);
+        }
+        for item in self.holdings.iter_items(aliases) {
             let score = compute_archive_score(&self.config, item, None, self.now);
             session.queue.push(self.create_transfer(item, TransferClass::Spare, score, eligible_at));
         }

@@ -56,8 +56,10 @@ impl Node {
     }
 
     pub(super) fn plan_staging(&mut self, session: &mut Session, eligible_at: Option<Timestamp>) {
-        let mut deliveries =
-            if self.role == Role::Station { self.plan_relay(session, eligible_at) } else { Vec::new() };
+        if self.role == Role::Station {
+            self.plan_relay(session, eligible_at);
+        }
+        let mut deliveries = Vec::new();
         let budget_bytes = session
             .budget
             .get_planning_bytes(self.now)

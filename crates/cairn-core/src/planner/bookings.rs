@@ -63,6 +63,6 @@ impl Bookings {
     }
 }
 
-fn decode_aliases(bytes: &[u8]) -> AliasSet {
+pub fn decode_aliases(bytes: &[u8]) -> AliasSet {
     EncodedAliasSet::decode(bytes).unwrap_or_default().to_set().unwrap_or_default()
 }

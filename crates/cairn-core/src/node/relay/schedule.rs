@@ -1,0 +1,247 @@
+//! Which items a station loads onto a passing satellite for remote stations, and in which order.
+//!
+//! Bookings say who holds an item. From them and the plan follow when it is saved, when it is due at each station, and
+//! the probability that it arrives by then. An item's urgency is how much this load raises that probability, summed over
+//! the stations. journal/relay.md has the measurements.
+
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+
+use super::routes::{Arrivals, BOOKED_SAMPLE, NEVER, Profile, Routes, Samples, find_samples};
+use crate::Timestamp;
+use crate::alias::{Alias, AliasSet};
+use crate::config::NodeConfig;
+use crate::fleet::{NodeId, Role};
+use crate::timer::has_elapsed;
+
+/// Routes are followed, and bookings kept, for this long.
+pub const HORIZON_CYCLES: i64 = 10;
+
+/// Cycles after the deadline, and the worth of arriving by then.
+const ARRIVAL_WEIGHTS: [(f32, f32); 6] =
+    [(-1.5, 0.01), (-1.0, 0.03), (-0.5, 0.1), (-0.03, 1.0), (1.0, 0.1), (HORIZON_CYCLES as f32, 0.1)];
+/// The further worth of arriving within a quarter of a cycle of the earliest time, if that saves the item.
+const SAVE_WEIGHT: f32 = 0.05;
+
+/// Higher values leave first.
+pub type Urgency = u8;
+
+/// The station `author` and another node both hold an item at `time`.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Holding {
+    pub author: NodeId,
+    pub holder: NodeId,
+    pub time: Timestamp,
+}
+
+/// A list of holdings. Items with the same list share it, and are ranked once.
+struct History {
+    latest: Holding,
+    earlier: Option<Arc<History>>,
+    started_at: Timestamp,
+}
+
+fn iter_holdings(history: Option<&Arc<History>>) -> impl Iterator<Item = Holding> {
+    std::iter::successors(history, |history| history.earlier.as_ref()).map(|history| history.latest)
+}
+
+/// What one remote station has not receipted.
+pub struct Backlog {
+    pub station: NodeId,
+    pub missing: AliasSet,
+}
+
+/// A station's contact with a satellite, from now on.
+pub struct Pass {
+    pub satellite: NodeId,
+    pub now: Timestamp,
+    pub end_at: Timestamp,
+}
+
+#[derive(Default)]
+pub struct Schedule {
+    histories: FxHashMap<Alias, Arc<History>>,
+    /// By station: when it wrote its latest booking.
+    booked_until: FxHashMap<NodeId, Timestamp>,
+}
+
+impl Schedule {
+    pub fn add_booking(&mut self, holding: Holding, written_at: Timestamp, aliases: &AliasSet) {
+        let booked_until = self.booked_until.entry(holding.author).or_default();
+        *booked_until = written_at.max(*booked_until);
+        let mut successors = FxHashMap::default();
+        for alias in aliases.iter() {
+            let earlier = self.histories.get(&alias);
+            let successor = successors.entry(earlier.map(Arc::as_ptr)).or_insert_with(|| match earlier {
+                Some(history) if iter_holdings(earlier).any(|other| other == holding) => history.clone(),
+                _ => {
+                    let started_at = earlier.map_or(holding.time, |history| history.started_at);
+                    Arc::new(History { latest: holding, earlier: earlier.cloned(), started_at })
+                }
+            });
+            self.histories.insert(alias, successor.clone());
+        }
+    }
+
+    /// Forgets old items, and those that are `replicated`.
+    pub fn remove_finished(&mut self, replicated: &AliasSet, now: Timestamp, cycle_ms: i64) {
+        self.booked_until.retain(|_, time| *time <= now + cycle_ms);
+        self.histories.retain(|alias, history| {
+            !has_elapsed(now, history.started_at, HORIZON_CYCLES * cycle_ms) && !replicated.contains(*alias)
+        });
+    }
+
+    /// Returns, by alias, the members of `backlogs` that are worth loading. Another station holds those in `saved`.
+    pub fn rank_items(
+        &mut self,
+        config: &NodeConfig,
+        pass: &Pass,
+        backlogs: &[Backlog],
+        saved: &AliasSet,
+    ) -> Vec<(Alias, Urgency)> {
+        let horizon_ms = HORIZON_CYCLES * config.fleet.cycle_ms;
+        let routes = Routes::new(config, pass.now - horizon_ms, pass.now + horizon_ms, |station, time| {
+            Some(&time) <= if station == config.id { Some(&pass.end_at) } else { self.booked_until.get(&station) }
+        });
+        let mut ranking = Ranking {
+            config,
+            pass,
+            from_station: routes.sample_arrivals(&[config.id], pass.now),
+            from_satellite: routes.sample_arrivals(&[pass.satellite], pass.now),
+            return_profile: routes.compute_profile(config.id),
+            from_holdings: FxHashMap::default(),
+            routes: &routes,
+        };
+        let (aliases, cohort_indexes, cohorts) = self.group_items(&mut ranking, backlogs, saved);
+        let (mut gains, unbooked) = (vec![0.0_f32; aliases.len()], ranking.trace_copies(None, true));
+        for Backlog { station, missing } in backlogs {
+            if ranking.from_satellite[station.index()].is_empty() {
+                continue;
+            }
+            let (profile, mut cohort_gains, mut index) =
+                (routes.compute_profile(*station), vec![None; cohorts.len()], 0);
+            let unbooked_gain = ranking.compute_gain(&unbooked, *station, &profile).unwrap_or(0.0);
+            for alias in missing.iter() {
+                while aliases[index] != alias {
+                    index += 1;
+                }
+                let cohort_index = cohort_indexes[index];
+                let gain = cohort_gains[cohort_index]
+                    .get_or_insert_with(|| ranking.compute_gain(&cohorts[cohort_index], *station, &profile));
+                gains[index] += gain.unwrap_or_else(|| {
+                    // Its bookings have failed, so it starts again from this station.
+                    self.histories.remove(&alias);
+                    unbooked_gain
+                });
+            }
+        }
+        let ranked = aliases.into_iter().zip(gains).filter(|(_, gain)| *gain > 0.0);
+        ranked.map(|(alias, gain)| (alias, (48.0 + 4.0 * gain.log2()) as Urgency)).collect()
+    }
+
+    /// Returns the members of `backlogs` in order, the index of each one's cohort, and the cohorts of equal history.
+    fn group_items(
+        &self,
+        ranking: &mut Ranking,
+        backlogs: &[Backlog],
+        saved: &AliasSet,
+    ) -> (Vec<Alias>, Vec<usize>, Vec<Copies>) {
+        let mut missing = AliasSet::new();
+        backlogs.iter().for_each(|backlog| missing.insert_all(&backlog.missing));
+        let (aliases, unsaved) = (Vec::from_iter(missing.iter()), missing.difference(saved));
+        let (mut unsaved, mut indexes, mut cohorts) = (unsaved.iter().peekable(), FxHashMap::default(), Vec::new());
+        let find_cohort = |alias: &Alias| {
+            let (history, is_saved) = (self.histories.get(alias), unsaved.next_if_eq(alias).is_none());
+            *indexes.entry((history.map(Arc::as_ptr), is_saved)).or_insert_with(|| {
+                cohorts.push(ranking.trace_copies(history, is_saved));
+                cohorts.len() - 1
+            })
+        };
+        let cohort_indexes = aliases.iter().map(find_cohort).collect();
+        (aliases, cohort_indexes, cohorts)
+    }
+}
+
+/// What follows from an item's history.
+struct Copies {
+    /// For each holding: the arrivals from it, by node index.
+    arrivals: Vec<Arc<[Arrivals]>>,
+    /// When a second station has it, past or booked.
+    saved_at: Option<Timestamp>,
+    /// Who holds it, and since when.
+    holders: Vec<(Timestamp, NodeId)>,
+}
+
+struct Ranking<'a> {
+    config: &'a NodeConfig,
+    pass: &'a Pass,
+    routes: &'a Routes,
+    from_station: Vec<Arrivals>,
+    from_satellite: Vec<Arrivals>,
+    from_holdings: FxHashMap<Holding, Arc<[Arrivals]>>,
+    return_profile: Profile,
+}
+
+/// Returns when `station` gets the item without any further load.
+fn find_booked_arrival(arrivals: &[Arc<[Arrivals]>], station: NodeId) -> Timestamp {
+    let find_booked = |arrivals: &Arc<[Arrivals]>| {
+        arrivals[station.index()].iter().find(|(_, samples)| samples & BOOKED_SAMPLE != 0).map(|(time, _)| *time)
+    };
+    arrivals.iter().filter_map(find_booked).min().unwrap_or(NEVER)
+}
+
+impl Ranking<'_> {
+    fn trace_copies(&mut self, history: Option<&Arc<History>>, is_saved: bool) -> Copies {
+        let find_arrivals = |holding: Holding| {
+            let sample_arrivals =
+                || self.routes.sample_arrivals(&[holding.author, holding.holder], holding.time).into();
+            self.from_holdings.entry(holding).or_insert_with(sample_arrivals).clone()
+        };
+        let arrivals: Vec<_> = iter_holdings(history).map(find_arrivals).collect();
+        let held_at = find_booked_arrival(&arrivals, self.config.id).min(self.pass.now);
+        let others = self.config.fleet.iter_role(Role::Station).filter(|station| *station != self.config.id);
+        let mut copies: Vec<_> = others.map(|station| (find_booked_arrival(&arrivals, station), station)).collect();
+        copies.push((held_at, self.config.id));
+        copies.sort_unstable();
+        let second_at = copies.get(1).map_or(NEVER, |(time, _)| *time);
+        let saved_at =
+            Some(if is_saved && second_at > self.pass.now { held_at } else { second_at }).filter(|time| *time != NEVER);
+        copies.extend(iter_holdings(history).map(|holding| (holding.time, holding.holder)));
+        copies.retain(|(time, _)| *time <= self.pass.now);
+        Copies { arrivals, saved_at, holders: copies }
+    }
+
+    /// Returns what the load adds for `station`, or `None` if its receipt should have come by now.
+    fn compute_gain(&self, copies: &Copies, station: NodeId, profile: &Profile) -> Option<f32> {
+        let (cycle_ms, now, index) = (self.config.fleet.cycle_ms, self.pass.now, station.index());
+        // A later holder proves a route from those at `saved_at`, whose bookings may not have arrived.
+        let saved_at = copies.saved_at.unwrap_or(NEVER).min(now + cycle_ms / 2);
+        let earliest = copies.holders.iter().map(|(time, holder)| profile.find_arrival(*holder, saved_at.max(*time)));
+        let due_at = earliest.min().unwrap_or(NEVER) + 2 * cycle_ms;
+        let signed_at = find_booked_arrival(&copies.arrivals, station).min(due_at + cycle_ms) + cycle_ms / 8;
+        if self.return_profile.find_arrival(station, signed_at) + cycle_ms / 8 < now {
+            return None;
+        }
+        let compute_added_probability = |time| {
+            let others = copies.arrivals.iter().map(|arrivals| &arrivals[index]).chain([&self.from_station[index]]);
+            let mut added = find_samples(&self.from_satellite[index], time);
+            for arrivals in others {
+                if added == 0 {
+                    break;
+                }
+                added &= !find_samples(arrivals, time);
+            }
+            added.count_ones() as f32 / Samples::BITS as f32
+        };
+        let terms = ARRIVAL_WEIGHTS
+            .iter()
+            .map(|(offset, weight)| weight * compute_added_probability(due_at + (offset * cycle_ms as f32) as i64));
+        let prompt_at = due_at - 7 * cycle_ms / 4;
+        let is_saved_promptly = copies.saved_at.is_some_and(|time| time < prompt_at);
+        Some(
+            terms.sum::<f32>()
+                + if is_saved_promptly { 0.0 } else { SAVE_WEIGHT * compute_added_probability(prompt_at) },
+        )
+    }
+}
