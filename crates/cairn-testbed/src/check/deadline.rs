@@ -18,20 +18,20 @@ pub(super) struct Deadlines {
 }
 
 impl Deadlines {
-    /// Routes use only the nodes for which `is_relay` holds.
-    pub fn new(scenario: &Scenario, availability: &Availability<'_>, is_relay: impl Fn(NodeId) -> bool) -> Self {
-        let is_usable = |contact: &Contact| is_relay(contact.node_a) && is_relay(contact.node_b);
-        let fault_starts: Vec<_> = scenario.faults.iter().map(|fault| Time::from_seconds(fault.start_s)).collect();
+    pub fn new(scenario: &Scenario, availability: &Availability<'_>) -> Self {
         Self {
-            published_plan: ContactPlan::new(
-                scenario.contacts.iter().map(|contact| contact.to_contact(0)).filter(is_usable).collect(),
-            ),
-            working_plan: ContactPlan::new(
-                availability.to_working_plan().contacts().iter().copied().filter(is_usable).collect(),
-            ),
-            fault_starts,
+            published_plan: ContactPlan::new(scenario.contacts.iter().map(|contact| contact.to_contact(0)).collect()),
+            working_plan: availability.to_working_plan(),
+            fault_starts: scenario.faults.iter().map(|fault| Time::from_seconds(fault.start_s)).collect(),
             limit_ms: (scenario.settings.get_replication_limit_s() * 1000.0).round() as i64,
         }
+    }
+
+    /// Returns the deadlines over only the contacts for which `is_usable` holds.
+    pub fn restrict_routes(&self, is_usable: impl Fn(&Contact) -> bool) -> Self {
+        let [published_plan, working_plan] = [&self.published_plan, &self.working_plan]
+            .map(|plan| ContactPlan::new(plan.contacts().iter().copied().filter(&is_usable).collect()));
+        Self { published_plan, working_plan, fault_starts: self.fault_starts.clone(), limit_ms: self.limit_ms }
     }
 
     /// A cheap necessary condition for [`Self::find_missed_deadline`]: `station` had a working contact early enough.

@@ -1,5 +1,6 @@
 //! One validator per promise, and one for the consistency of a run's files. `docs/checker.md` states their rules.
 
+mod capacity;
 mod consistency;
 mod deadline;
 mod never_blocked;
@@ -18,15 +19,23 @@ pub use twenty_seconds::FIRST_PAYLOAD_LIMIT_S;
 pub use two_cycles::{REPLICATION_DEADLINE_RULE, ROBOT_ROUTE_DEADLINE_RULE};
 pub use verdict::{Promise, Verdict, Verdicts, Violations};
 
-use crate::run::{Evidence, Mismatch, Run, StoredCopy, find_rows};
+use crate::run::{Evidence, Mismatch, Run, StoredCopy, Time, find_rows};
 use crate::scenario::{Availability, Fault, Scenario};
 use cairn_core::fleet::{NodeId, Role};
 use deadline::Deadlines;
 
 pub fn check_run(scenario: &Scenario, run: &Run) -> Verdicts {
-    let input = Input::new(scenario, run);
+    validate_input(&Input::new(scenario, run))
+}
+
+/// As [`check_run`], but excuses a time limit where the scenario lacks the capacity for it, as random ones may.
+pub fn check_run_within_capacity(scenario: &Scenario, run: &Run) -> Verdicts {
+    validate_input(&Input { excuses_overload: true, ..Input::new(scenario, run) })
+}
+
+fn validate_input(input: &Input<'_>) -> Verdicts {
     let promises = Promise::ALL.into_par_iter().map(|promise| (promise, input.validate_promise(promise))).collect();
-    Verdicts { promises, consistency: consistency::validate_run(&input) }
+    Verdicts { promises, consistency: consistency::validate_run(input) }
 }
 
 /// What every validator reads.
@@ -40,6 +49,7 @@ struct Input<'a> {
     /// Over the contacts among stations and satellites only.
     relay_deadlines: Deadlines,
     tolerance_s: f64,
+    excuses_overload: bool,
 }
 
 impl<'a> Input<'a> {
@@ -47,8 +57,10 @@ impl<'a> Input<'a> {
         static NO_EVIDENCE: LazyLock<Evidence> = LazyLock::new(Evidence::default);
         let evidence = run.evidence.as_ref().unwrap_or(&NO_EVIDENCE);
         let availability = Availability::new(scenario, &evidence.downtime);
-        let deadlines = Deadlines::new(scenario, &availability, |_| true);
-        let relay_deadlines = Deadlines::new(scenario, &availability, |node| scenario.get_role(node) != Role::Robot);
+        let deadlines = Deadlines::new(scenario, &availability);
+        let relay_deadlines = deadlines.restrict_routes(|contact| {
+            ![contact.node_a, contact.node_b].map(|node| scenario.get_role(node)).contains(&Role::Robot)
+        });
         Self {
             scenario,
             run,
@@ -57,6 +69,7 @@ impl<'a> Input<'a> {
             deadlines,
             relay_deadlines,
             tolerance_s: run.settings.get_tolerance_s(),
+            excuses_overload: false,
         }
     }
 
@@ -74,6 +87,25 @@ impl<'a> Input<'a> {
     fn create_verdict(&self, needs_evidence: &str) -> Verdict {
         let unchecked = self.run.evidence.is_none().then(|| needs_evidence.to_owned());
         Verdict { unchecked: unchecked.into_iter().collect(), ..Verdict::default() }
+    }
+
+    /// Applies [`Deadlines::find_missed_deadline`], and then any excuse for overload.
+    fn find_missed_deadline(
+        &self,
+        deadlines: &Deadlines,
+        copies: &[StoredCopy],
+        station: NodeId,
+        from: Time,
+        actual: Time,
+    ) -> Option<Time> {
+        let deadline = deadlines.find_missed_deadline(copies, station, from, actual)?;
+        if !self.excuses_overload {
+            return Some(deadline);
+        }
+        let load = capacity::Load::new(self, from, deadline);
+        deadlines
+            .restrict_routes(|contact| load.fits_contact(contact))
+            .find_missed_deadline(copies, station, from, actual)
     }
 
     fn find_copies(&self, observation: u32) -> &[StoredCopy] {

@@ -76,13 +76,8 @@ fn check_recovery(input: &Input<'_>, verdict: &mut Verdict) {
         .map(|(node, lost_bytes)| find_latest_recovery_start(input, node, lost_bytes * RECOVERY_VOLUME_FACTOR))
         .collect();
     verdict.search_violations(RECOVERY_DEADLINE_RULE, &missing, |(copy, from)| {
-        let mut copies = input.find_copies(copy.observation).to_vec();
-        if copies.iter().all(|copy| copy.removed != Time::NEVER) {
-            // Faults destroyed every station's copy. Until news of that reaches it, which no deadline covers, a cache
-            // may evict its copy and a robot does not offer it.
-            copies.retain(|copy| copy.state != CopyState::Deleted && input.scenario.get_role(copy.node) != Role::Robot);
-        }
-        input.deadlines.find_missed_deadline(&copies, copy.node, *from, latest_starts[copy.node.index()])?;
+        let copies = input.find_copies(copy.observation);
+        input.find_missed_deadline(&input.deadlines, copies, copy.node, *from, latest_starts[copy.node.index()])?;
         Some(input.describe_copy(copy))
     });
     if verdict.is_kept() && !missing.is_empty() {

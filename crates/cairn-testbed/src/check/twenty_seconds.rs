@@ -1,5 +1,6 @@
 //! Promise 4: payload flows within 20 seconds of a link being ready, in order of class and score.
 
+use super::capacity::can_carry_handshake;
 use super::{Input, Verdict};
 use crate::run::LinkRow;
 
@@ -25,6 +26,9 @@ fn check_first_payload(input: &Input<'_>, verdict: &mut Verdict, link: &LinkRow)
     let Some((ready_s, delay_s)) = link.ready_s.zip(link.get_first_payload_delay_s(input.scenario)) else {
         return;
     };
+    if input.excuses_overload && !can_carry_handshake(input, &input.scenario.contacts[link.contact as usize], ready_s) {
+        return;
+    }
     verdict.checked_count += 1;
     verdict.reject_if(delay_s > FIRST_PAYLOAD_LIMIT_S, "first payload after 20 s", || {
         let cause = link.ready_observation.map(|index| format!(" with observation {index}")).unwrap_or_default();

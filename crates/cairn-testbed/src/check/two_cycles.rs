@@ -33,7 +33,7 @@ pub(super) fn validate_run(input: &Input<'_>) -> Verdict {
         }
         stations.iter().find_map(|station| {
             let stored = copies.iter().find(|copy| copy.node == *station).map_or(Time::NEVER, |copy| copy.stored);
-            let deadline = deadlines.find_missed_deadline(copies, *station, outcome.saved, stored.min(end))?;
+            let deadline = input.find_missed_deadline(deadlines, copies, *station, outcome.saved, stored.min(end))?;
             let (name, due_s, stored_s) = (scenario.get_name(*station), deadline.to_seconds(), stored.to_seconds());
             Some(format!("observation {observation} at {name}: saved_s {saved_s}, due at {due_s}, stored_s {stored_s}"))
         })

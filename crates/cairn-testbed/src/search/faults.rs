@@ -7,27 +7,15 @@ use rand::{Rng, RngExt};
 use crate::scenario::{Fault, FaultKind, Scenario};
 
 const MAX_FAULT_COUNT: usize = 30;
-const MIN_RATE_FACTOR: f64 = 0.04;
 
 /// Returns faults that start before `until_s`. Each ends within three cycles, except that a clock may stay wrong.
 pub fn generate_faults(scenario: &Scenario, until_s: f64, random: &mut impl Rng) -> Vec<Fault> {
     // Leaving kinds out lets the others occur often enough to interact.
     let kind_count = random.random_range(1..=8);
     let kind_indexes = rand::seq::index::sample(random, 8, kind_count).into_vec();
-    let mut faults: Vec<_> = (0..random.random_range(1..=MAX_FAULT_COUNT))
+    (0..random.random_range(1..=MAX_FAULT_COUNT))
         .map(|index| generate_fault(scenario, kind_indexes[index % kind_count], until_s, random))
-        .collect();
-    // Overlapping factors multiply, down to rates at which the handshake alone takes over 20 s.
-    faults.sort_by(|left, right| left.start_s.total_cmp(&right.start_s));
-    let mut slow_faults: Vec<(f64, f64)> = Vec::new();
-    faults.retain(|fault| {
-        let FaultKind::LinkSlow { rate_factor, .. } = fault.kind else { return true };
-        slow_faults.retain(|(end_s, _)| *end_s > fault.start_s);
-        let is_kept = slow_faults.iter().map(|(_, factor)| factor).product::<f64>() * rate_factor >= MIN_RATE_FACTOR;
-        slow_faults.extend(is_kept.then_some((fault.get_period().end, rate_factor)));
-        is_kept
-    });
-    faults
+        .collect()
 }
 
 fn generate_fault(scenario: &Scenario, kind_index: usize, until_s: f64, random: &mut impl Rng) -> Fault {

@@ -28,16 +28,14 @@ const RESOLUTION: Resolution = Resolution::Nine;
 pub struct Trial {
     pub seed: u64,
     pub scenario: Scenario,
-    /// False if the satellites hold only a few payloads each.
-    pub has_relay_capacity: bool,
 }
 
 pub fn generate_trial(seed: u64) -> Trial {
     let mut builder = Builder::new(seed);
-    let has_relay_capacity = builder.random.random_bool(0.75);
+    let has_ample_satellites = builder.random.random_bool(0.75);
     let has_ample_robots = builder.random.random_bool(0.6);
     let robots = builder.add_nodes(Role::Robot, 1..=4, has_ample_robots);
-    let satellites = builder.add_nodes(Role::Satellite, 2..=5, has_relay_capacity);
+    let satellites = builder.add_nodes(Role::Satellite, 2..=5, has_ample_satellites);
     let stations = builder.add_nodes(Role::Station, 2..=4, true);
     let pairs = builder.choose_pairs(&robots, &satellites, &stations);
     let passes: Vec<_> = pairs.into_iter().map(|pair| builder.generate_pass(pair)).collect();
@@ -57,7 +55,7 @@ pub fn generate_trial(seed: u64) -> Trial {
     let cycle_count = (ACTIVE_CYCLES + QUIET_CYCLES + VOLUME_FACTOR * transfer_cycles).ceil();
     builder.add_contacts(&passes, &stations, cycle_count);
     builder.add_faults(satellites[0]);
-    Trial { seed, scenario: builder.scenario, has_relay_capacity }
+    Trial { seed, scenario: builder.scenario }
 }
 
 struct Builder {

@@ -12,7 +12,7 @@ use cairn_core::config::Defect;
 use parking_lot::Mutex;
 
 pub use self::fleet::{Trial, generate_trial};
-use crate::check::{RECOVERY_DEADLINE_RULE, REPLICATION_DEADLINE_RULE, ROBOT_ROUTE_DEADLINE_RULE, Verdicts};
+use crate::check::{Verdicts, check_run_within_capacity};
 use crate::simulator::{Simulation, SimulationOptions, simulate_scenario};
 
 /// One broken rule of one seed.
@@ -35,15 +35,12 @@ impl Trial {
 
     fn check_simulation(&self, simulation: Simulation) -> Vec<(&'static str, String)> {
         let mut found = convergence::list_divergences(&self.scenario, &simulation);
-        let Verdicts { promises, consistency } = simulation.report.verdicts;
+        let Verdicts { mut promises, consistency } = simulation.report.verdicts;
+        if promises.values().any(|verdict| !verdict.is_kept()) {
+            promises = check_run_within_capacity(&self.scenario, &simulation.run).promises;
+        }
         let rules = promises.into_values().chain([consistency]).flat_map(|verdict| verdict.violations);
         found.extend(rules.map(|(rule, mut violations)| (rule, violations.examples.remove(0))));
-        // Deadlines apply within the two limits that docs/guarantees.md states. Convergence has no such limits.
-        found.retain(|(rule, _)| match *rule {
-            ROBOT_ROUTE_DEADLINE_RULE => false,
-            REPLICATION_DEADLINE_RULE | RECOVERY_DEADLINE_RULE => self.has_relay_capacity,
-            _ => true,
-        });
         found
     }
 }

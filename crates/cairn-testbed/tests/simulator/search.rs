@@ -59,7 +59,7 @@ fn each_deliberate_defect_is_caught() {
 #[test]
 fn fleet_that_cannot_converge_is_reported() {
     let scenario = add_fault(build_scenario(5, 100_000), SOUTH, 0.0..f64::INFINITY, FaultKind::LinkDown { peer: None });
-    let violations = Trial { seed: 0, scenario, has_relay_capacity: true }.find_violations(None);
+    let violations = Trial { seed: 0, scenario }.find_violations(None);
     let rules: HashSet<_> = violations.iter().map(|violation| violation.rule).collect();
     assert_eq!(rules, ["custody never released", "not at every station", "still catching up"].into());
 }
