@@ -29,7 +29,7 @@ pub enum ProtocolError {
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Container {
-    #[prost(oneof = "Message", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13")]
+    #[prost(oneof = "Message", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14")]
     message: Option<Message>,
 }
 
@@ -66,6 +66,9 @@ pub enum Message {
     /// The share of a half-duplex link's air time that a robot leaves to its peer.
     #[prost(float, tag = "13")]
     AirTime(f32),
+    /// The sender relays through robots, and already holds these of the requested items.
+    #[prost(message, tag = "14")]
+    Relaying(EncodedAliasSet),
 }
 
 impl Message {

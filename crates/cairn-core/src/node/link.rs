@@ -184,6 +184,7 @@ impl Node {
             }
             Message::Digest(digest) if is_backbone => self.receive_digest(session, &digest),
             Message::Neighbors(neighbors) if is_backbone => self.receive_neighbors(session, &neighbors),
+            Message::Relaying(aliases) => session.relay.peer_copies = Some(aliases.to_set()?),
             Message::Announce(list) => self.request_records(session, &list),
             Message::Request(list) => self.send_requested_records(session, &list),
             Message::AirTime(share) if (0.0..=1.0).contains(&share) => {

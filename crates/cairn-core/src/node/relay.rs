@@ -57,6 +57,9 @@ pub struct RelayLink {
     /// The same by urgency, less the levels that have been read from the index.
     unloaded: BTreeMap<Urgency, AliasSet>,
     flood_timer: Timer,
+    /// What a peer that relays through robots has said it holds.
+    pub peer_copies: Option<AliasSet>,
+    has_listed_copies: bool,
 }
 
 impl RelayLink {

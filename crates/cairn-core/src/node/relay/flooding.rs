@@ -8,6 +8,7 @@ use prost::Message as _;
 use super::MAX_SPARE_COUNT;
 use crate::alias::AliasSet;
 use crate::fleet::Role;
+use crate::message::Message;
 use crate::node::Node;
 use crate::record::RecordKind;
 use crate::record_body::RelayRequest;
@@ -46,13 +47,16 @@ impl Node {
     }
 
     /// Returns what this node holds, and some station with a current request does not know to be at every station.
-    fn collect_requested(&self) -> AliasSet {
-        let (lifetime_ms, mut requested) = (REQUEST_LIFETIME_CYCLES * self.get_cycle_ms(), AliasSet::new());
+    /// Returns `None` without such a request.
+    fn collect_requested(&self) -> Option<AliasSet> {
+        let (lifetime_ms, mut requested) = (REQUEST_LIFETIME_CYCLES * self.get_cycle_ms(), None);
         for record in self.records.iter_kind(RecordKind::RELAY_REQUEST) {
             if self.records.get(record.key).is_some_and(|heard| !has_elapsed(self.now, heard.heard_at, lifetime_ms))
                 && let Some(replicated) = RelayRequest::decode(record.body()).unwrap_or_default().replicated
             {
-                requested.insert_all(&self.holdings.held.difference(&replicated.to_set().unwrap_or_default()));
+                requested
+                    .get_or_insert_with(AliasSet::new)
+                    .insert_all(&self.holdings.held.difference(&replicated.to_set().unwrap_or_default()));
             }
         }
         requested
@@ -66,9 +70,16 @@ impl Node {
         if !has_robot || !session.relay.flood_timer.poll(self.now, FLOOD_PERIOD_MS) {
             return;
         }
-        let requested = self.collect_requested();
-        if (1..=MAX_SPARE_COUNT).contains(&requested.len()) {
-            let unsent = requested.difference(&session.peer_holdings).difference(&session.queue.collect_aliases());
+        let Some(mut unsent) = self.collect_requested().filter(|aliases| aliases.len() <= MAX_SPARE_COUNT) else {
+            return;
+        };
+        if !std::mem::replace(&mut session.relay.has_listed_copies, true) {
+            session.send_bulk(Message::Relaying(unsent.to_encoded()).into_bytes());
+        }
+        if let Some(peer_copies) = &session.relay.peer_copies {
+            for excluded in [peer_copies, &session.peer_holdings, &session.queue.collect_aliases()] {
+                unsent.remove_all(excluded);
+            }
             self.enqueue_spare_copies(session, &unsent, Some(self.now));
         }
     }
