@@ -167,8 +167,17 @@ impl AliasSet {
 }
 
 fn iter_runs(sequences: &RoaringBitmap) -> impl Iterator<Item = Range<u32>> {
-    let mut iterator = sequences.iter();
-    std::iter::from_fn(move || iterator.next_range()).map(|run| *run.start()..run.end() + 1)
+    // `next_range` searches for the end of a run, which pays only if runs are long.
+    let is_sparse = 2 * sequences.len() < u64::from(sequences.max().unwrap_or(0) - sequences.min().unwrap_or(0));
+    let (mut runs, mut members) = (sequences.iter(), sequences.iter().peekable());
+    std::iter::from_fn(move || {
+        if !is_sparse {
+            return runs.next_range().map(|run| *run.start()..run.end() + 1);
+        }
+        let start = members.next()?;
+        let end = (start + 1..).find(|sequence| members.next_if_eq(sequence).is_none())?;
+        Some(start..end)
+    })
 }
 
 /// `runs` are ascending and not empty.

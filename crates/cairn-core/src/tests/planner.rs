@@ -6,9 +6,10 @@ use geo::{Coord, Rect};
 use prost::Message as _;
 
 use super::harness::*;
+use crate::alias::AliasSet;
 use crate::config::NodeConfig;
 use crate::fleet::Area;
-use crate::grid::{Position, Region, compute_coverage};
+use crate::grid::{CellMask, Position, Region, compute_coverage};
 use crate::item::Item;
 use crate::planner::demand::{RobotDemand, Target, build_forecast, compute_weight};
 use crate::planner::index::TileIndex;
@@ -87,6 +88,26 @@ fn pruning_keeps_the_best_and_the_cheapest_item_of_a_cell() {
     scans.extend([(0.0, 0.0, 0.5, 1000); 500]);
     assert!(TileIndex::from_items(&create_scans(&scans), &create_fleet()).count_candidates() < 200);
     assert_eq!(select_sequences(&scans, &[], u64::MAX), [0, 1]);
+}
+
+#[test]
+fn carrier_loads_an_item_once_for_the_receivers_of_merged_builders() {
+    let config = create_config(STATION, create_fleet());
+    let items = create_scans(&[(0.0, 0.0, 0.6, 100), (9000.0, 0.0, 1.0, 100), (18_000.0, 0.0, 0.9, 100)]);
+    let (index, carried) = (TileIndex::from_items(&items, &config.fleet), AliasSet::new());
+    let builders = [[0, 1], [0, 2]].map(|demanded| {
+        let mut builder = SelectionBuilder::for_carrier(&config, START, &index, &carried, 250_000);
+        builder.add_receiver(u64::MAX);
+        for index in demanded {
+            builder.add_tile(items[index].cells[0].split().0, &HeldItems::NONE, |need| {
+                need.add_demand(&CellMask::FULL, 1.0)
+            });
+        }
+        builder
+    });
+    let order = SelectionBuilder::merge(builders.into()).unwrap().build();
+    let selected: Vec<_> = order.map(|selected| (selected.alias.sequence, selected.receivers.to_vec())).collect();
+    assert_eq!(selected, [(0, vec![0, 1]), (1, vec![0])]);
 }
 
 #[test]

@@ -1,22 +1,28 @@
 //! The core's data structures, against simple models.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::sync::Arc;
 
+use geo::Rect;
 use proptest::collection::{btree_set, vec};
 use proptest::prelude::*;
+use roaring::RoaringBitmap;
 
 use super::harness::*;
 use crate::alias::{Alias, AliasSet, AliasSetError, EncodedStream, SEQUENCE_LIMIT, StreamId};
 use crate::driver::{Transfer, TransferClass};
-use crate::fleet::NodeId;
+use crate::fleet::{Area, Areas, NodeId};
+use crate::grid::{Position, Resolution};
 use crate::holdings::Holdings;
 use crate::item::Item;
 use crate::link_budget::LinkBudget;
 use crate::message::{Reply, Verdict};
 use crate::plan::{Contact, ContactPlan};
+use crate::planner::track::LocalFrame;
+use crate::priority_queue::PriorityQueue;
+use crate::record_table::{HeardRecord, RecordTable};
 use crate::send_queue::{LinkLimits, SendQueue};
-use crate::storage::get_footprint_bytes;
+use crate::storage::{StorageClass, get_footprint_bytes};
 
 const LIMITS: LinkLimits = LinkLimits {
     window_bytes: 300_000,
@@ -80,6 +86,80 @@ proptest! {
         prop_assert_eq!(set.len() as usize, left.union(&right).count());
         set.remove_all(&other);
         prop_assert_eq!(set, left.difference(&right).copied().collect());
+    }
+
+    #[test]
+    fn encoding_preserves_many_runs(start in 60_000..66_000_u32, runs in vec((0..40_u32, 1..150_u32), 0..600), gap_factor in 1..9_u32) {
+        let (mut sequences, mut end) = (RoaringBitmap::new(), start);
+        for (gap, length) in runs {
+            end += gap * gap_factor + length;
+            sequences.extend(end - length..end);
+        }
+        prop_assert!(EncodedStream::new(StreamId(1), &sequences).to_bitmap().unwrap().iter().eq(&sequences));
+    }
+
+    #[test]
+    fn priority_queue_agrees_with_a_heap(rounds in vec((vec(any::<u8>(), 0..90), 0..80), 0..8)) {
+        let (mut queue, mut heap) = (PriorityQueue::default(), BinaryHeap::new());
+        for (values, pop_count) in rounds {
+            values.iter().for_each(|value| queue.push(*value));
+            heap.extend(values);
+            for _ in 0..pop_count {
+                prop_assert_eq!(queue.pop(), heap.pop());
+            }
+            prop_assert_eq!(queue.peek(), heap.peek());
+            let is_high = |value: &&u8| **value > 99;
+            prop_assert_eq!(queue.iter_highest(is_high).count(), heap.iter().filter(is_high).count());
+        }
+    }
+
+    #[test]
+    fn evidence_counts_the_latest_receipts(receipts in vec((0..6_u16, btree_set(0..4_u32, 0..=4), any::<bool>()), 0..40)) {
+        let (mut fleet, mut table, mut latest) = (create_fleet(), RecordTable::default(), BTreeMap::new());
+        Arc::make_mut(&mut fleet).nodes = vec![fleet.nodes[STATION.index()].clone(); 6];
+        let to_heard = |record| HeardRecord { record, heard_at: 0, sender_role: None };
+        (0..6).for_each(|station| table.insert(to_heard(sign_incarnations(NodeId(station), 1, &[1], &[]))));
+        for (station, sequences, is_read) in receipts {
+            table.insert(to_heard(sign_receipt(NodeId(station), 1, &Vec::from_iter(sequences.clone()))));
+            latest.insert(station, sequences);
+            if is_read {
+                let evidence = table.get_evidence(create_alias(0).stream, &fleet);
+                for (min_count, actual) in (1..).zip([&evidence.receipted, &evidence.saved, &evidence.redundant]) {
+                    let count_receipts = |sequence: &u32| latest.values().filter(|set| set.contains(sequence)).count();
+                    prop_assert!(actual.iter().eq((0..4).filter(|sequence| count_receipts(sequence) >= min_count)));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn backlog_totals_follow_custody(operations in vec((0..4_u32, 0..4), 0..40)) {
+        let (mut holdings, template) = (Holdings::default(), create_item(0));
+        for (sequence, operation) in operations {
+            let item = create_transfer(&template, sequence, 1000 << sequence, TransferClass::Archive, 0.0).item;
+            match operation {
+                0 if holdings.insert_whole(&item) => holdings.insert_item(item),
+                1 => _ = holdings.set_class(item.alias, StorageClass::Custody),
+                2 => _ = holdings.set_class(item.alias, StorageClass::Cache),
+                _ => holdings.remove(item.alias, item.size_bytes),
+            }
+            let sizes: Vec<_> = holdings.iter_items(&holdings.custody).map(|item| u64::from(item.size_bytes)).collect();
+            let backlog = holdings.backlog;
+            prop_assert_eq!((backlog.item_count, backlog.payload_bytes), (sizes.len() as u64, sizes.iter().sum()));
+        }
+    }
+
+    #[test]
+    fn nearest_areas_agree_with_a_full_scan(corners in vec((-180.0..179.0, 60.0..80.0, 0.01..1.0), 1..60), count in 0..9_usize) {
+        let to_area = |(lon, lat, size): (f64, f64, f64)| {
+            Area::new(String::new(), Rect::new((lon, lat), (lon + size, lat + size)).to_polygon().into(), Resolution::Ten)
+        };
+        let areas: Areas = corners.into_iter().map(to_area).collect();
+        let frame = LocalFrame::new(Position::from_degrees(70.0, 179.0).unwrap());
+        let by_distance: BTreeSet<_> = frame.iter_areas_within(&areas, 1e9).collect();
+        prop_assert_eq!(by_distance.len(), areas.len());
+        let expected: BTreeSet<_> = by_distance.into_iter().take(count).map(|(_, index)| index).collect();
+        prop_assert!(frame.find_nearest_areas(&areas, count).into_iter().eq(expected));
     }
 
     #[test]

@@ -1,10 +1,11 @@
 //! Whole runs: the main job, determinism and the options.
 
 use cairn_core::config::{Defect, Policy};
+use cairn_core::fleet::NodeId;
 use cairn_testbed::check::Promise;
 use cairn_testbed::generate::{GenerateOptions, generate_scenario};
-use cairn_testbed::run::{Cause, PutStatus};
-use cairn_testbed::scenario::{FaultKind, Notice, Visit};
+use cairn_testbed::run::{Cause, PutStatus, Run};
+use cairn_testbed::scenario::{ContactRow, FaultKind, NodeRow, Notice, Scenario, Visit};
 use cairn_testbed::simulator::{SimulationOptions, simulate_scenario};
 use cairn_testbed::workload::{ClientRequest, list_client_events};
 
@@ -59,6 +60,31 @@ fn release_after_one_receipt_breaks_the_first_promise() {
     assert_eq!(simulate_scenario(&scenario, &options).unwrap().report.verdicts.list_broken(), [Promise::Saved]);
 }
 
+fn simulate_on_threads(scenario: &Scenario, seed: u64, thread_count: usize) -> Run {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().unwrap();
+    let options = SimulationOptions { seed, is_traced: true, ..Default::default() };
+    pool.install(|| simulate_scenario(scenario, &options)).unwrap().run
+}
+
+#[test]
+fn crowded_satellite_receives_as_much_and_as_early_with_any_thread_count() {
+    let mut scenario = build_scenario(190, 100_000);
+    scenario.settings.duration_s = 1000.0;
+    let exact = get_link(&simulate_valid(&scenario), UPLOAD, SCOUT);
+    for index in 5..65 {
+        scenario.nodes.push(NodeRow { name: format!("idle-{index}"), ..scenario.nodes[SCOUT.index()] });
+        scenario.contacts.insert(UPLOAD + 1, ContactRow { node_a: NodeId(index), ..scenario.contacts[UPLOAD] });
+    }
+    let stepped = get_link(&simulate_valid(&scenario), UPLOAD, SCOUT);
+    assert_eq!(stepped.first_payload_s, exact.first_payload_s);
+    assert_within(exact.new_payload_bytes as f64, 11e6..12.5e6);
+    assert_within(stepped.new_payload_bytes as f64 / exact.new_payload_bytes as f64, 0.99..1.001);
+    assert!(
+        simulate_on_threads(&scenario, 1, 1) == simulate_on_threads(&scenario, 1, 4),
+        "the run with 4 threads differs"
+    );
+}
+
 #[test]
 fn run_depends_on_the_seed_and_not_on_the_thread_count() {
     let options = GenerateOptions { robots: 12, stations: 4, hours: 2.0, ..Default::default() };
@@ -67,11 +93,7 @@ fn run_depends_on_the_seed_and_not_on_the_thread_count() {
         let start_s = 1000.0 + 60.0 * f64::from(node.0);
         scenario = add_fault(scenario, node, start_s..start_s + 100.0, FaultKind::Kill);
     }
-    let simulate = |seed, thread_count| {
-        let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().unwrap();
-        let options = SimulationOptions { seed, is_traced: true, ..Default::default() };
-        pool.install(|| simulate_scenario(&scenario, &options)).unwrap().run
-    };
+    let simulate = |seed, thread_count| simulate_on_threads(&scenario, seed, thread_count);
     let expected = simulate(1, 1);
     assert!(expected.transfers.as_ref().unwrap().len() > 5000);
     assert!(simulate(1, 4) == expected, "the run with 4 threads differs");
