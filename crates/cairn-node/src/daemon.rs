@@ -14,7 +14,7 @@ use cairn_core::driver::Event;
 use cairn_core::fleet::Role;
 use cairn_store::{Notice, Store, StoreConfig};
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, Semaphore, oneshot};
 
 use crate::clock::Clock;
 use crate::driver::Driver;
@@ -22,6 +22,7 @@ use crate::event_log::{EventLog, NodeEvent};
 use crate::fleet::Bundle;
 use crate::handle::{NodeHandle, Reporter, Snapshot};
 use crate::link::{LinkManager, TlsConfigs};
+use crate::put::MAX_LARGE_BATCH_PUT_COUNT;
 
 /// A full store is verified once in this period, and an emptier one more often, but at most once per pause.
 const SCRUB_PERIOD_MS: i64 = 7 * 86_400_000;
@@ -89,7 +90,8 @@ impl Daemon {
             defect: None,
         };
         let node = Node::new(node_config, restored, clock.now());
-        let handle = NodeHandle { id, reporter, snapshot, store, keyring, pins: Arc::default() };
+        let large_batch_permits = Arc::new(Semaphore::new(MAX_LARGE_BATCH_PUT_COUNT));
+        let handle = NodeHandle { id, reporter, snapshot, store, keyring, pins: Arc::default(), large_batch_permits };
         // The state machine learns which pages the bundle has, so that no peer resends them.
         let build_event = |request| Event::OperatorRecordsPublished { request, records: manifest_records };
         handle.reporter.submit_command(|driver| driver.start_request(build_event, oneshot::channel().0));

@@ -13,7 +13,7 @@ use cairn_core::record::Record;
 use cairn_core::status::{CustodyState, Explanation, Health, Status};
 use cairn_core::{Node, Timestamp};
 use cairn_store::{Store, StoreError};
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 
 use crate::clock::Clock;
 use crate::driver::{Command, Driver};
@@ -106,6 +106,7 @@ pub struct NodeHandle {
     pub(crate) store: Store,
     pub(crate) keyring: Arc<Keyring>,
     pub(crate) pins: Arc<Pins>,
+    pub(crate) large_batch_permits: Arc<Semaphore>,
 }
 
 impl NodeHandle {

@@ -18,7 +18,10 @@ use crate::event_log::NodeEvent;
 use crate::handle::{NodeError, NodeHandle, Reporter};
 
 /// The body goes to a blocking thread in batches of about this size.
-const BATCH_BYTES: usize = 256 << 10;
+const BATCH_BYTES: usize = 64 << 10;
+/// Larger batches are faster. Only a few puts at a time get them, to keep a robot within its memory budget.
+const LARGE_BATCH_BYTES: usize = 256 << 10;
+pub(crate) const MAX_LARGE_BATCH_PUT_COUNT: usize = 4;
 const CUSTODY_TIMEOUT: Duration = Duration::from_secs(2);
 const CUSTODY_POLL_PERIOD: Duration = Duration::from_millis(10);
 
@@ -54,9 +57,10 @@ type WriterSource = Box<dyn FnOnce(&Store) -> Result<PutWriter, StoreError> + Se
 /// Returns the next parts of `body`, and whether it has ended.
 async fn read_batch(
     mut body: impl Stream<Item = Result<Bytes, NodeError>> + Unpin,
+    min_bytes: usize,
 ) -> Result<(Vec<Bytes>, bool), NodeError> {
     let (mut batch, mut batch_bytes) = (Vec::new(), 0);
-    while batch_bytes < BATCH_BYTES {
+    while batch_bytes < min_bytes {
         let Some(part) = body.try_next().await? else { return Ok((batch, true)) };
         batch_bytes += part.len();
         batch.push(part);
@@ -102,12 +106,14 @@ impl NodeHandle {
         size_bytes: u32,
         mut body: impl Stream<Item = Result<Bytes, NodeError>> + Unpin,
     ) -> Result<PutOutcome, NodeError> {
+        let permit = self.large_batch_permits.try_acquire();
+        let batch_bytes = if permit.is_ok() { LARGE_BATCH_BYTES } else { BATCH_BYTES };
         // A put of one batch goes to a blocking thread only once. Any later batch is read while the previous is written.
-        let (mut batch, mut is_last) = read_batch(&mut body).await?;
+        let (mut batch, mut is_last) = read_batch(&mut body, batch_bytes).await?;
         let mut open_writer: WriterSource = Box::new(move |store| store.begin_put(metadata, size_bytes));
         while !is_last {
             let write = self.run_on_store(move |store| write_batch(open_writer(store)?, &batch));
-            let (writer, next_batch) = tokio::join!(biased; write, read_batch(&mut body));
+            let (writer, next_batch) = tokio::join!(biased; write, read_batch(&mut body, batch_bytes));
             let writer = writer??;
             open_writer = Box::new(|_| Ok(writer));
             (batch, is_last) = next_batch?;

@@ -16,7 +16,7 @@ pub struct StoreConfig {
     pub fleet: Arc<Fleet>,
     /// Bounds the disk blocks of everything that the store writes.
     pub storage_bytes: u64,
-    /// The page cache of the index's writer.
+    /// The page cache of the index's writer. It also bounds that of each reader.
     pub index_cache_bytes: u64,
     /// Must return quickly. [`Notice::Corrupted`] arrives in order with the callbacks of writes and transactions.
     pub listener: Arc<dyn Fn(Notice) + Send + Sync>,

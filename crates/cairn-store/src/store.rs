@@ -51,7 +51,7 @@ impl Store {
         let (committer, state) = recover_store(config)?;
         let (volume, (jobs, receiver)) = (committer.volume.clone(), mpsc::channel());
         let thread = thread::Builder::new().name("cairn-store".into()).spawn(|| committer.run_jobs(receiver))?;
-        let connections = ConnectionPool::new(config.directory.clone());
+        let connections = ConnectionPool::new(config.directory.clone(), config.index_cache_bytes);
         Ok((Self(Arc::new(Shared { connections, jobs, _thread: JoinOnDrop(Some(thread)), volume })), state))
     }
 

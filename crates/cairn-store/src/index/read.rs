@@ -11,8 +11,9 @@ use rusqlite::{Connection, OpenFlags};
 use super::INDEX_FILE;
 use crate::error::{Result, StoreError};
 
-/// Each connection takes two file descriptors, and up to 2 MB of cache.
+/// Each connection takes two file descriptors, and has its own page cache.
 const MAX_CONNECTION_COUNT: usize = 8;
+const MAX_CACHE_BYTES: u64 = 2 << 20;
 
 pub fn open_read_only(directory: &Path) -> Result<Connection> {
     let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
@@ -22,12 +23,19 @@ pub fn open_read_only(directory: &Path) -> Result<Connection> {
 /// Connections that open on demand. In WAL mode they never wait for the writer.
 pub struct ConnectionPool {
     directory: PathBuf,
+    cache_bytes: u64,
     slots: [Mutex<Option<Connection>>; MAX_CONNECTION_COUNT],
 }
 
 impl ConnectionPool {
-    pub fn new(directory: PathBuf) -> Self {
-        Self { directory, slots: Default::default() }
+    pub fn new(directory: PathBuf, cache_bytes: u64) -> Self {
+        Self { directory, cache_bytes: cache_bytes.min(MAX_CACHE_BYTES), slots: Default::default() }
+    }
+
+    fn open_connection(&self) -> Result<Connection> {
+        let connection = open_read_only(&self.directory)?;
+        connection.execute_batch(&format!("PRAGMA cache_size = -{}", self.cache_bytes >> 10))?;
+        Ok(connection)
     }
 
     pub fn run_read<T>(&self, read: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {
@@ -35,7 +43,7 @@ impl ConnectionPool {
         let mut slot = self.slots.iter().find_map(Mutex::try_lock).unwrap_or_else(wait_for_slot);
         match &*slot {
             Some(connection) => read(connection),
-            None => read(slot.insert(open_read_only(&self.directory)?)),
+            None => read(slot.insert(self.open_connection()?)),
         }
     }
 }
