@@ -5,7 +5,6 @@
 
 use std::borrow::Borrow;
 use std::cmp::Ordering;
-use std::collections::BinaryHeap;
 use std::ops::Range;
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -14,6 +13,7 @@ use crate::Timestamp;
 use crate::fleet::Fleet;
 use crate::grid::{Region, TILE_CELL_COUNT};
 use crate::item::Item;
+use crate::priority_queue::PriorityQueue;
 use crate::value::KindId;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -115,28 +115,6 @@ impl PartialEq for Valued<'_> {
 
 impl Eq for Valued<'_> {}
 
-/// A priority queue of upper bounds of gains. Most leave it at their first turn, and sorting them is faster than a heap.
-struct BoundQueue<'a> {
-    /// Ascending.
-    initial: Vec<Valued<'a>>,
-    reinserted: BinaryHeap<Valued<'a>>,
-}
-
-impl<'a> BoundQueue<'a> {
-    fn new(mut initial: Vec<Valued<'a>>) -> Self {
-        initial.sort_unstable();
-        Self { initial, reinserted: BinaryHeap::new() }
-    }
-
-    fn peek(&self) -> Option<&Valued<'a>> {
-        self.initial.last().max(self.reinserted.peek())
-    }
-
-    fn pop(&mut self) -> Option<Valued<'a>> {
-        if self.initial.last() > self.reinserted.peek() { self.initial.pop() } else { self.reinserted.pop() }
-    }
-}
-
 /// The items that pass a query's filters, with the slots that they cover numbered densely.
 struct Candidates<'a> {
     entries: Vec<Candidate<'a>>,
@@ -159,6 +137,7 @@ impl<'a> Candidates<'a> {
                 let tile_slots = slots_by_tile.entry((*tile, item.kind)).or_insert_with(|| Box::new([u32::MAX; _]));
                 for offset in cells.iter().map(|cell| cell.split().1).filter(|offset| mask.contains(*offset)) {
                     let slot = &mut tile_slots[usize::from(offset)];
+                    // A slot that is still `u32::MAX` gets the next number, without a branch.
                     *slot = slot_count.min(*slot);
                     slot_count += u32::from(*slot == slot_count);
                     slots.push(*slot);
@@ -225,9 +204,8 @@ fn rank_references(items: &[&Item], region: &Region, fleet: &Fleet, query: &Quer
         let gains = candidates.iter_slots(candidate).map(|slot| (candidate.cell_value - slot_values[slot]).max(0.0));
         gains.sum::<f64>()
     };
-    let mut upper_bounds = BoundQueue::new(
-        competitors.into_iter().map(|entry| Valued(compute_gain(entry, &slot_values), entry)).collect(),
-    );
+    let mut upper_bounds: PriorityQueue<_> =
+        competitors.into_iter().map(|entry| Valued(compute_gain(entry, &slot_values), entry)).collect();
     while let Some(Valued(_, candidate)) = upper_bounds.pop().filter(|_| !builder.is_finished()) {
         let gain = compute_gain(candidate, &slot_values);
         if gain == 0.0 {
@@ -235,7 +213,7 @@ fn rank_references(items: &[&Item], region: &Region, fleet: &Fleet, query: &Quer
         }
         let entry = Valued(gain, candidate);
         if upper_bounds.peek().is_some_and(|next| *next > entry) {
-            upper_bounds.reinserted.push(entry);
+            upper_bounds.push(entry);
             continue;
         }
         let new_cell_count = candidates.iter_slots(candidate).filter(|slot| slot_values[*slot] == 0.0).count();

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use cairn_core::config::{Policy, Tuning};
+use cairn_core::observation::MAX_PAYLOAD_BYTES;
 use serde::{Deserialize, Serialize};
 use toml::de::{DeTable, DeValue};
 
@@ -13,7 +14,6 @@ use crate::fleet::files::replace_file;
 
 pub const DEFAULT_API_ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 7700);
 pub const DEFAULT_MAX_PAYLOAD_BYTES: u32 = 64 << 20;
-const PAYLOAD_LIMIT_BYTES: u32 = 1 << 30;
 const MIN_STORAGE_BYTES: u64 = 1 << 16;
 const MIN_TOKEN_LENGTH: usize = 16;
 
@@ -179,8 +179,8 @@ impl Config {
         if *storage_bytes < MIN_STORAGE_BYTES {
             return reject("storage_bytes", format!("{storage_bytes} is below the minimum of {MIN_STORAGE_BYTES}"));
         }
-        if !(1..=PAYLOAD_LIMIT_BYTES).contains(max_payload_bytes) {
-            return reject("max_payload_bytes", format!("{max_payload_bytes} is outside 1 to {PAYLOAD_LIMIT_BYTES}"));
+        if !(1..=MAX_PAYLOAD_BYTES).contains(max_payload_bytes) {
+            return reject("max_payload_bytes", format!("{max_payload_bytes} is outside 1 to {MAX_PAYLOAD_BYTES}"));
         }
         if !listen.ip().is_loopback() && tls.is_none() {
             return reject("api.listen", format!("{listen} is not a loopback address, so [api.tls] is required"));

@@ -2,7 +2,6 @@
 
 use std::path::{Path, PathBuf};
 
-use bytes::Bytes;
 use cairn_core::alias::Alias;
 use cairn_core::envelope::Envelope;
 use cairn_core::storage::StorageClass;
@@ -10,7 +9,7 @@ use cairn_core::storage::StorageClass;
 use crate::directory::Identity;
 use crate::error::{Result, StoreError};
 use crate::index::INDEX_FILE;
-use crate::index::read::{open_read_only, read_alias_set, read_entries};
+use crate::index::read::{open_read_only, read_alias_set};
 use crate::index::row::{PayloadRow, select_rows};
 use crate::record::Records;
 use crate::segments::Segments;
@@ -48,11 +47,6 @@ impl Inspector {
             };
             Ok(select_rows(connection, "ORDER BY arrival", [])?.into_iter().map(describe).collect())
         })
-    }
-
-    /// Returns the keys and values that transactions have written.
-    pub fn list_entries(&self) -> Result<Vec<(Bytes, Bytes)>> {
-        self.read_index(read_entries)
     }
 
     pub fn read_envelope(&self, payload: &InspectedPayload) -> Result<Envelope> {

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use cairn_core::fleet::{NodeId, Role};
 use cairn_core::geometry::DuplicateNames;
 use cairn_core::grid::Resolution;
+use cairn_core::observation::ObservationId;
 use cairn_node::config::{Config, DEFAULT_API_ADDRESS, Scope};
 use cairn_node::fleet::{Enrolment, FleetSettings, Operator, initialize_data_directory, split_by_size};
 use cairn_testbed::generate::read_value_model;
@@ -82,8 +83,8 @@ enum Change {
     /// Remove bad observations from all rankings; nothing is deleted
     Retract {
         /// Observation ids
-        #[arg(required_unless_present = "source", conflicts_with = "source", value_parser = parse_id)]
-        ids: Vec<[u8; 32]>,
+        #[arg(required_unless_present = "source", conflicts_with = "source")]
+        ids: Vec<ObservationId>,
         /// Retract what this node captured from --since to --until
         #[arg(long, requires_all = ["since", "until"])]
         source: Option<String>,
@@ -183,7 +184,7 @@ fn apply_change(operator: &mut Operator, change: Change) -> Result<()> {
         Change::Retract { source: Some(source), since: Some(since), until: Some(until), .. } => {
             operator.retract_period(&source, since.as_millisecond()..until.as_millisecond())
         }
-        Change::Retract { ids, .. } => operator.retract_ids(&ids),
+        Change::Retract { ids, .. } => operator.retract_ids(&Vec::from_iter(ids.iter().map(|id| id.0))),
         Change::Update(files) => {
             ensure!(files.kinds.is_some() || files.areas.is_some(), "nothing to update: pass --kinds or --areas");
             let mut model = operator.get_fleet()?.model;
@@ -296,8 +297,4 @@ fn parse_role(text: &str) -> Result<Role> {
         .find(|(name, _)| name.eq_ignore_ascii_case(text))
         .context("expected robot, satellite or station")?
         .1)
-}
-
-fn parse_id(text: &str) -> Result<[u8; 32]> {
-    hex::FromHex::from_hex(text).context("expected 64 hexadecimal digits")
 }

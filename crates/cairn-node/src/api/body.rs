@@ -1,4 +1,4 @@
-//! Request bodies: their size limit and timeout, and the fate of those that a handler does not read.
+//! Request bodies: their size limit and timeout, and the draining of those that a handler does not read.
 
 use std::time::Duration;
 

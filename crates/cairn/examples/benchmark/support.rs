@@ -84,7 +84,7 @@ pub fn read_peak_memory_mb(node: &ClusterNode) -> Result<f64> {
     Ok(kibibytes.context("VmHWM is missing")?.parse::<f64>()? * 1024.0 / 1e6)
 }
 
-/// Returns the CPU time of the node's living threads whose names start with `prefix`.
+/// Returns the CPU time of the node's existing threads whose names start with `prefix`.
 pub fn read_cpu_s(node: &ClusterNode, prefix: &str) -> Result<f64> {
     let read_thread_s = |thread: std::fs::DirEntry| {
         let read_file = |name| std::fs::read_to_string(thread.path().join(name)).ok();

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use cairn_client::PutParameters;
+use cairn_core::observation::DEFAULT_MEDIA_TYPE;
 use cairn_node::config::Scope;
 use jiff::Timestamp;
 
@@ -38,7 +39,7 @@ pub struct Arguments {
     #[arg(long, value_name = "JSON")]
     properties: Option<String>,
     /// The media type of the payload
-    #[arg(long, default_value = "application/octet-stream")]
+    #[arg(long, default_value = DEFAULT_MEDIA_TYPE)]
     media_type: String,
     #[command(flatten)]
     output: Output,
