@@ -6,6 +6,7 @@
 //!
 //! Every method that returns a `Result` may block on the disk. Callbacks must not call those methods.
 
+mod change;
 mod committer;
 mod config;
 mod directory;

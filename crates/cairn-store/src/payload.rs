@@ -19,7 +19,7 @@ use cairn_core::observation::ObservationId;
 use cairn_core::storage::get_footprint_bytes;
 use rustix::io::Errno;
 
-use crate::committer::Change;
+use crate::change::Change;
 use crate::config::Notice;
 use crate::error::{Result, StoreError};
 use crate::index::row::{PayloadRow, find_row, find_whole_rows, select_rows};

@@ -9,7 +9,8 @@ use cairn_core::fleet::{Fleet, Role};
 use cairn_core::storage::{RestoredState, Transaction};
 use rusqlite::Connection;
 
-use crate::committer::{Change, Job, Outcome};
+use crate::change::{Change, Outcome};
+use crate::committer::Job;
 use crate::config::StoreConfig;
 use crate::directory::Identity;
 use crate::error::Result;

@@ -13,7 +13,7 @@ use cairn_core::observation::{Header, Metadata, ObservationId, validate_size};
 use cairn_core::record::Signer;
 use cairn_core::storage::StorageClass;
 
-use crate::committer::{Change, FinishedWrite, Outcome};
+use crate::change::{Change, FinishedWrite, Outcome};
 use crate::error::{Result, StoreError};
 use crate::index::row::find_row;
 use crate::record::{Location, RecordHead};

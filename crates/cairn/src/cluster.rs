@@ -11,10 +11,10 @@ use cairn_testbed::cluster::{
 use cairn_testbed::run::check_output_directory;
 use cairn_testbed::scenario::Scenario;
 use indicatif::{HumanDuration, ProgressBar, ProgressStyle};
-use tokio::signal::unix::{SignalKind, signal};
 
 use crate::check::print_report;
 use crate::output::{Output, format_bytes, write_stdout};
+use crate::signals::run_until_signal;
 
 const PAYLOAD_SCALE_HELP: &str = "Multiply payload sizes, link rates and quotas by this, at most 1";
 const PROGRESS_PERIOD: Duration = Duration::from_millis(500);
@@ -144,16 +144,6 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         Command::Prepare(arguments) => write_host_directories(arguments),
         Command::Merge(arguments) => merge_outputs(arguments),
         Command::Up(arguments) => serve_cluster(arguments),
-    }
-}
-
-/// Returns `None` if SIGINT or SIGTERM arrives first.
-pub async fn run_until_signal<T>(work: impl Future<Output = Result<T>>) -> Result<Option<T>> {
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    tokio::select! {
-        result = work => result.map(Some),
-        _ = interrupt.recv() => Ok(None),
-        _ = terminate.recv() => Ok(None),
     }
 }
 

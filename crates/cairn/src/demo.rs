@@ -15,8 +15,8 @@ use cairn_testbed::scenario::Scenario;
 use console::style;
 use indicatif::{MultiProgress, ProgressBar, ProgressDrawTarget, ProgressStyle};
 
-use crate::cluster::run_until_signal;
 use crate::output::{format_age, format_bytes, format_fields, format_table, format_time, write_stdout};
+use crate::signals::run_until_signal;
 
 const PAYLOAD_SCALE: f64 = 0.1;
 const FRAME_PERIOD: Duration = Duration::from_millis(100);

@@ -12,6 +12,7 @@ mod plan;
 mod requests;
 mod scenario;
 mod search_faults;
+mod signals;
 mod simulate;
 
 use std::process::ExitCode;

@@ -1,5 +1,6 @@
 //! The HTTP API. docs/api.md is its manual, and `cairn_client` has its request and response types.
 
+mod archive;
 mod auth;
 mod body;
 mod concurrency;

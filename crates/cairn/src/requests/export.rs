@@ -14,8 +14,8 @@ use serde::Serialize;
 use tempfile::NamedTempFile;
 
 use super::arguments::TimeArgument;
-use crate::cluster::run_until_signal;
 use crate::connection::Connection;
+use crate::signals::run_until_signal;
 
 const PAGE_SIZE: usize = 1000;
 const CONCURRENT_DOWNLOAD_COUNT: usize = 8;

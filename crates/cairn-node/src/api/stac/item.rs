@@ -7,8 +7,8 @@ use serde::Serialize;
 use serde_json::{Map, Value};
 
 use super::{GEOJSON, JSON, Link, Origin, STAC_VERSION, format_collection_path};
+use crate::api::archive::is_retracted;
 use crate::api::convert::build_feature;
-use crate::api::listing::is_retracted;
 
 const FILE_EXTENSION: &str = "https://stac-extensions.github.io/file/v2.1.0/schema.json";
 /// The multihash code of BLAKE3, and the digest length.

@@ -18,14 +18,12 @@ use super::catalog::find_kind;
 use super::item::{Item, build_item};
 use super::{GEOJSON, Link, Origin};
 use crate::api::Api;
-use crate::api::extract::{JsonBody, Parameters, Segment};
-use crate::api::listing::{
-    MAX_PAGE_SIZE, check_caught_up, convert_bbox, parse_interval, parse_numbers, parse_parameter,
+use crate::api::archive::{
+    DEFAULT_PAGE_SIZE, MAX_PAGE_SIZE, check_caught_up, convert_bbox, parse_interval, parse_numbers, parse_parameter,
 };
+use crate::api::extract::{JsonBody, Parameters, Segment};
 use crate::api::observations::build_not_held_error;
 use crate::api::problem::{ApiError, ApiResult};
-
-const DEFAULT_PAGE_SIZE: usize = 1000;
 
 /// Extensions such as `sortby` and `filter` are refused, because ignoring them would give a wrong result.
 #[derive(Clone, Deserialize, Serialize, ToSchema)]

@@ -1,62 +1,17 @@
-//! `cairn plan`: predicting, importing and publishing contact plans.
+//! `cairn plan publish`.
 
-use std::collections::HashSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use cairn_core::fleet::{Fleet, MAX_NODE_COUNT, NodeId, Role};
-use cairn_testbed::generate::MAX_HOURS;
+use cairn_core::fleet::{Fleet, NodeId};
 use cairn_testbed::options::parse_within;
-use cairn_testbed::orbit::{LinkOptions, Site, predict_contacts, read_orbits};
-use cairn_testbed::plan::{Assessment, ImportOptions, MAX_LOAD, assess_plan, import_plan};
-use cairn_testbed::scenario::{NameIndex, ROLES, read_contacts, write_contacts};
-use cairn_testbed::table::read_table;
+use cairn_testbed::plan::{Assessment, MAX_LOAD, assess_plan};
+use cairn_testbed::scenario::{NameIndex, read_contacts};
 use jiff::Timestamp;
 
 use crate::connection::Connection;
 use crate::fleet::{FleetDirectory, publish_records};
 use crate::output::{format_age, format_fields, format_list, format_table, format_time, write_stdout};
-
-/// Beyond this age of the elements, a low orbit's predicted pass times can be wrong by many seconds.
-const MAX_ELEMENT_AGE_DAYS: u64 = 14;
-
-#[derive(clap::Subcommand)]
-pub enum Command {
-    /// Compute contacts from orbits and ground sites
-    Predict(PredictArguments),
-    /// Convert an ION or HDTN contact plan
-    Import {
-        file: PathBuf,
-        /// The contacts.csv to write
-        #[arg(long, value_name = "FILE")]
-        output: PathBuf,
-        #[command(flatten)]
-        options: ImportOptions,
-    },
-    /// Sign a plan and hand it to a running station, which spreads it over the links
-    Publish(PublishArguments),
-}
-
-#[derive(clap::Args)]
-pub struct PredictArguments {
-    /// TLE or OMM JSON file. Its satellite names are the node names
-    #[arg(long, value_name = "FILE")]
-    orbits: PathBuf,
-    /// CSV file with the columns node,role,lat,lon. Satellite rows, if any, select from --orbits
-    #[arg(long, value_name = "FILE")]
-    sites: PathBuf,
-    /// The contacts.csv to write
-    #[arg(long, value_name = "FILE")]
-    output: PathBuf,
-    /// RFC 3339 start time [default: now]
-    #[arg(long)]
-    start: Option<Timestamp>,
-    /// Duration; the default is a week and a day of margin
-    #[arg(long, default_value_t = 192.0, value_parser = parse_within(0.01..=MAX_HOURS))]
-    hours: f64,
-    #[command(flatten)]
-    links: Box<LinkOptions>,
-}
 
 #[derive(clap::Args)]
 pub struct PublishArguments {
@@ -83,79 +38,7 @@ pub struct PublishArguments {
     connection: Connection,
 }
 
-pub fn run_command(command: Command) -> Result<()> {
-    match command {
-        Command::Predict(arguments) => predict_plan(arguments),
-        Command::Import { file, output, options } => {
-            let plan = import_plan(&file, &options)?;
-            write_contacts(&output, &plan.contacts, |node| &plan.node_names[node.index()])?;
-            println!("Wrote {} contacts among {} nodes.", plan.contacts.len(), plan.node_names.len());
-            plan.notes.iter().for_each(|(note, count)| eprintln!("{note}: {count}"));
-            plan.start.into_iter().for_each(print_start);
-            Ok(())
-        }
-        Command::Publish(arguments) => publish_plan(arguments),
-    }
-}
-
-fn print_start(start: Timestamp) {
-    println!("Publish it with --start {start}");
-}
-
-fn predict_plan(arguments: PredictArguments) -> Result<()> {
-    let mut orbits = read_orbits(&arguments.orbits)?;
-    let (mut names, mut listed, mut robots, mut stations) = (Vec::new(), HashSet::new(), Vec::new(), Vec::new());
-    read_table(&arguments.sites, ["node", "role", "lat", "lon"], |[name, role, lat, lon]| {
-        name.require(!name.is_empty() && listed.insert(name.text().to_owned()), "is empty or repeated")?;
-        let is_orbit = orbits.iter().any(|orbit| orbit.name == name.text());
-        let sites = match role.parse_keyword(&ROLES)? {
-            Role::Satellite => {
-                return name
-                    .require(is_orbit, format_args!("is not in --orbits, whose first name is {:?}", orbits[0].name));
-            }
-            Role::Robot => &mut robots,
-            Role::Station => &mut stations,
-        };
-        name.require(!is_orbit, "is also the name of a satellite")?;
-        name.require(
-            names.len() + orbits.len() < MAX_NODE_COUNT,
-            format_args!("exceeds the limit of {MAX_NODE_COUNT} nodes"),
-        )?;
-        let location = (lon.parse_number_in(-180.0..=180.0)?, lat.parse_number_in(-90.0..=90.0)?).into();
-        sites.push(Site { node: NodeId(names.len() as u16), location });
-        names.push(name.text().to_owned());
-        Ok(())
-    })?;
-    ensure!(!names.is_empty(), "{} has no robot or station", arguments.sites.display());
-    if listed.len() > names.len() {
-        orbits.retain(|orbit| listed.contains(&orbit.name));
-    }
-    let first_satellite = NodeId(names.len() as u16);
-    names.extend(orbits.iter().map(|orbit| orbit.name.clone()));
-
-    let start = arguments.start.unwrap_or(Timestamp::now().round(jiff::Unit::Second)?);
-    let (start_at, duration_s) = (start.as_millisecond(), (arguments.hours * 3600.0).round());
-    let age_days = orbits.iter().map(|orbit| orbit.get_epoch().abs_diff(start_at) / 86_400_000).fold(0, u64::max);
-    if age_days > MAX_ELEMENT_AGE_DAYS {
-        eprintln!(
-            "warning: the start is up to {age_days} days from the elements' epochs, so pass times are unreliable"
-        );
-    }
-    let contacts =
-        predict_contacts(&orbits, first_satellite, [&robots, &stations], start_at, duration_s, &arguments.links)?;
-    write_contacts(&arguments.output, &contacts, |node| &names[node.index()])?;
-    println!(
-        "Wrote {} contacts of {} robots, {} satellites and {} stations.",
-        contacts.len(),
-        robots.len(),
-        orbits.len(),
-        stations.len()
-    );
-    print_start(start);
-    Ok(())
-}
-
-fn publish_plan(arguments: PublishArguments) -> Result<()> {
+pub fn publish_plan(arguments: PublishArguments) -> Result<()> {
     let mut operator = cairn_node::fleet::Operator::open(&arguments.directory.path)?;
     let (fleet, start_at) = (operator.get_fleet()?, arguments.start.as_millisecond());
     let names = NameIndex::new("the manifest", fleet.nodes.iter().map(|member| member.name.as_str()));

@@ -1,0 +1,61 @@
+//! What the archive listing and the STAC API share: page sizes, filter parameters and the checks of a result.
+
+use std::ops::RangeInclusive;
+
+use axum::http::StatusCode;
+use cairn_core::Timestamp;
+use cairn_core::envelope::Envelope;
+use cairn_core::fleet::Fleet;
+use cairn_core::grid::Position;
+
+use super::problem::{ApiError, ApiResult};
+use crate::Snapshot;
+
+pub const DEFAULT_PAGE_SIZE: usize = 1000;
+pub const MAX_PAGE_SIZE: usize = 10_000;
+
+pub fn check_caught_up(snapshot: &Snapshot) -> ApiResult<()> {
+    if snapshot.is_catching_up {
+        let detail = "this station is catching up with its peers, so its listing could be incomplete";
+        return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, detail));
+    }
+    Ok(())
+}
+
+pub fn is_retracted(fleet: &Fleet, envelope: &Envelope) -> bool {
+    fleet.retractions.matches_capture(envelope.id().to_prefix(), envelope.alias(), envelope.get_effective_time(fleet))
+}
+
+pub fn parse_parameter<T>(
+    field: &str,
+    text: Option<String>,
+    parse: impl FnOnce(&str) -> anyhow::Result<T>,
+) -> ApiResult<Option<T>> {
+    text.map(|text| parse(&text).map_err(|reason| ApiError::for_field(field, &text, reason))).transpose()
+}
+
+pub fn parse_numbers(text: &str) -> anyhow::Result<Vec<f64>> {
+    let numbers: Result<_, _> = text.split(',').map(|number| number.trim().parse()).collect();
+    numbers.map_err(|_| anyhow::anyhow!("expected numbers, separated by commas"))
+}
+
+/// Ignores the altitudes of a box of six numbers.
+pub fn convert_bbox(numbers: &[f64]) -> anyhow::Result<(Position, Position)> {
+    let (&[west, south, east, north] | &[west, south, _, east, north, _]) = numbers else {
+        anyhow::bail!("expected four numbers: west,south,east,north");
+    };
+    let corners = (Position::from_degrees(south, west)?, Position::from_degrees(north, east)?);
+    anyhow::ensure!(south <= north, "south {south} exceeds north {north}");
+    Ok(corners)
+}
+
+pub fn parse_interval(text: &str) -> anyhow::Result<RangeInclusive<Timestamp>> {
+    let parse_bound = |text: &str, open_bound| match text {
+        "" | ".." => Ok(open_bound),
+        text => text.parse().map(jiff::Timestamp::as_millisecond),
+    };
+    let (start, end) = text.split_once('/').unwrap_or((text, text));
+    let interval = parse_bound(start, Timestamp::MIN)?..=parse_bound(end, Timestamp::MAX)?;
+    anyhow::ensure!(!interval.is_empty(), "the interval ends before it starts");
+    Ok(interval)
+}

@@ -1,0 +1,50 @@
+//! `cairn plan`: predicting, importing and publishing contact plans.
+
+mod predict;
+mod publish;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use cairn_testbed::plan::{ImportOptions, import_plan};
+use cairn_testbed::scenario::write_contacts;
+use jiff::Timestamp;
+
+use self::predict::{PredictArguments, predict_plan};
+use self::publish::{PublishArguments, publish_plan};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Compute contacts from orbits and ground sites
+    Predict(PredictArguments),
+    /// Convert an ION or HDTN contact plan
+    Import {
+        file: PathBuf,
+        /// The contacts.csv to write
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+        #[command(flatten)]
+        options: ImportOptions,
+    },
+    /// Sign a plan and hand it to a running station, which spreads it over the links
+    Publish(PublishArguments),
+}
+
+pub fn run_command(command: Command) -> Result<()> {
+    match command {
+        Command::Predict(arguments) => predict_plan(arguments),
+        Command::Import { file, output, options } => {
+            let plan = import_plan(&file, &options)?;
+            write_contacts(&output, &plan.contacts, |node| &plan.node_names[node.index()])?;
+            println!("Wrote {} contacts among {} nodes.", plan.contacts.len(), plan.node_names.len());
+            plan.notes.iter().for_each(|(note, count)| eprintln!("{note}: {count}"));
+            plan.start.into_iter().for_each(print_start);
+            Ok(())
+        }
+        Command::Publish(arguments) => publish_plan(arguments),
+    }
+}
+
+fn print_start(start: Timestamp) {
+    println!("Publish it with --start {start}");
+}
