@@ -196,7 +196,11 @@ fn merge_pair(
 fn rename_nodes(node_names: &mut [String], path: &Path) -> Result<()> {
     let (mut names_by_number, mut names) = (BTreeMap::new(), BTreeSet::new());
     read_table(path, ["number", "node"], |[number, name]| {
-        let key = ion::format_node(ion::parse_node(number.text()).map_err(|_| number.reject("is not a node number"))?);
+        let key = match ion::parse_node(number.text()).map(ion::format_node) {
+            Ok(key) if !key.ends_with(".0") || node_names.contains(&key) => key,
+            // A spreadsheet may write 1 as `1E+00`, or as `1.0`, which in ION's notation is node 0 of allocator 1.
+            _ => ion::format_node(number.parse_integer()?),
+        };
         name.require(!name.is_empty() && names.insert(name.text().to_owned()), "is empty or repeated")?;
         number.require(names_by_number.insert(key, name.text().to_owned()).is_none(), "is repeated")
     })?;

@@ -117,3 +117,13 @@ fn assessment_finds_gaps_overload_and_isolation() {
     let isolated = assess_plan(&fleet, &contacts, 1.0);
     assert!(isolated.unusable_contact_count > 0 && isolated.stations.iter().all(|station| !station.can_replicate()));
 }
+
+#[test]
+fn names_take_numbers_as_spreadsheets_write_them() {
+    let directory = tempfile::tempdir().unwrap();
+    let [plan_path, names_path] = ["plan.ionrc", "names.csv"].map(|name| directory.path().join(name));
+    std::fs::write(&plan_path, "a contact +0 +9 1 2 1000\na contact +0 +9 2 3.0 1000").unwrap();
+    std::fs::write(&names_path, "number,node\n1.0,north\n2E+00,relay\n3.0,south").unwrap();
+    let plan = import_plan(&plan_path, &ImportOptions { names: Some(names_path), ..ION }).unwrap();
+    assert_eq!(plan.node_names, ["north", "relay", "south"]);
+}

@@ -5,10 +5,9 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, bail};
 use cairn_client::Client;
+use cairn_testbed::table::read_text;
 use jiff::{SignedDuration, Span, SpanRelativeTo, Timestamp};
 use serde_json::Value;
-
-use crate::connection::read_file;
 
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
@@ -24,9 +23,7 @@ pub struct Target {
 impl Target {
     pub fn read_geometry(&self) -> Result<Option<Value>> {
         let Some(path) = &self.geometry else { return Ok(None) };
-        let bytes = read_file(path)?;
-        serde_json::from_slice(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes))
-            .with_context(|| format!("{} is not JSON in UTF-8", path.display()))
+        serde_json::from_str(&read_text(path)?).with_context(|| format!("{} is not JSON", path.display()))
     }
 }
 

@@ -47,6 +47,9 @@ fn put_is_visible_to_the_other_commands() {
     let collection = json!({"type": "FeatureCollection", "features": features});
     std::fs::write(get_path("area.geojson"), format!("\u{feff}{collection}\r\n")).unwrap();
     assert_eq!(run_for_json(&node, "query --geometry area.geojson")["features"][0]["id"], id);
+    let utf16: Vec<_> = format!("\u{feff}{collection}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+    std::fs::write(get_path("utf16.geojson"), utf16).unwrap();
+    assert_eq!(run_for_json(&node, "query --geometry utf16.geojson")["features"][0]["id"], id);
     assert!(run_cairn(&node, &put.replace("68.02", "91")).unwrap_err().contains("lat 91"));
 
     // U+009B starts a terminal command, and JSON does not escape it.
