@@ -44,7 +44,7 @@ pub struct Tuning {
 
     /// How many cycles ahead a station stages for a satellite's passes.
     pub staging_horizon_cycles: f32,
-    /// Staging ignores targets of lower weight.
+    /// Staging leaves named areas of lower weight to the stock.
     pub min_staging_weight: f32,
     /// The cost of a byte that a satellite already holds, relative to one that a station must send it.
     pub carried_cost: f32,
@@ -102,7 +102,7 @@ impl Default for Tuning {
             use_second_copies: false,
             use_reseeding: true,
             staging_horizon_cycles: 1.0,
-            min_staging_weight: 0.0005,
+            min_staging_weight: 0.01,
             carried_cost: 0.3,
             use_tail_ranges: false,
             use_bookings: true,

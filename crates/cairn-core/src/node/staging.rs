@@ -150,11 +150,14 @@ impl Node {
         let contains =
             &|alias: Alias| alias.stream.source() == robot || (tuning.use_bookings && booked.contains(alias));
         let elapsed_s = start_at.saturating_sub(demand.issued_at).clamp(0, 4 * self.get_cycle_ms()) as f32 / 1000.0;
+        // Without named areas, the demand is spread thinly over much ground.
+        let min_weight =
+            if self.stock.is_empty() || self.config.fleet.areas.is_empty() { 0.0 } else { tuning.min_staging_weight };
         let forecast = RobotDemand::new(demand, &self.config.fleet);
         for tile in forecast.iter_tiles() {
             builder.add_tile(tile, &HeldItems { index: None, contains }, |need| {
                 let weights = forecast.iter_weights(tile, tuning, elapsed_s);
-                forecast.describe_need(need, tile, weights.filter(|(_, weight)| *weight >= tuning.min_staging_weight))
+                forecast.describe_need(need, tile, weights.filter(|(_, weight)| *weight >= min_weight))
             });
         }
     }

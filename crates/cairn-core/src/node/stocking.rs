@@ -41,6 +41,12 @@ pub struct Stock {
     ranking_timer: Timer,
 }
 
+impl Stock {
+    pub fn is_empty(&self) -> bool {
+        self.items.is_empty()
+    }
+}
+
 /// A ranking in progress. It takes one robot per tick, so that no link ever waits for it.
 #[derive(Default)]
 struct Ranking {
