@@ -1,30 +1,20 @@
 //! Making space by deleting the cache with the lowest score. Custody is never a candidate (invariant I4).
 
-use std::collections::{BTreeSet, VecDeque};
-use std::sync::Arc;
+mod ranking;
 
-use prost::Message as _;
-use rustc_hash::FxHashMap;
+use std::collections::VecDeque;
 
+use self::ranking::Victim;
 use super::Node;
 use crate::Timestamp;
 use crate::alias::{Alias, AliasSet};
-use crate::config::{Defect, Policy};
+use crate::config::Defect;
 use crate::driver::TransferClass;
 use crate::fleet::Role;
-use crate::grid::{CellMask, Tile};
-use crate::item::Item;
-use crate::planner::demand::{RobotDemand, TileWeights, compute_weight};
-use crate::planner::score::{compute_archive_term, compute_baseline_score, to_score};
-use crate::planner::selection::{HeldItems, SelectionBuilder};
-use crate::record::RecordKind;
-use crate::record_body::{Activity, Demand};
 use crate::storage::{StorageClass, get_footprint_bytes};
 use crate::timer::{Timer, has_elapsed};
 
 const PIN_MS: i64 = 120_000;
-/// A partial payload written this recently may get further ranges, so only custody displaces it.
-const PARTIAL_IDLE_MS: i64 = 60_000;
 /// Each eviction ranks the whole cache, so it frees this fraction of the capacity beyond what is needed.
 const BATCH_DIVISOR: u64 = 16;
 /// Bounds the same for pinned payloads. A put may wait for their deletion, and the next ones then need not.
@@ -32,10 +22,6 @@ const MAX_PINNED_BATCH_BYTES: u64 = 16 << 20;
 const MIN_BATCHED_COUNT: usize = 1024;
 /// A satellite evicts ahead of need while less than this fraction of its capacity is free.
 const HEADROOM_DIVISOR: u64 = 48;
-/// A satellite relays for this long after an offer in the replication class, to the stations that it meets as soon.
-const RELAY_CYCLES: i64 = 8;
-/// The weight of ground that no forecast names.
-const UNFORECAST_WEIGHT: f32 = 0.0001;
 
 /// Eviction takes lower tiers first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -145,7 +131,7 @@ impl Node {
             self.eviction.get_evictable_bytes(class, self.now).is_some_and(|bytes| bytes < min_shortfall_bytes);
         if shortfall_bytes > 0 && !is_exhausted {
             let sum_footprints =
-                |items: &[Arc<Item>]| items.iter().map(|item| get_footprint_bytes(item.size_bytes)).sum::<u64>();
+                |victims: &[Victim]| victims.iter().map(|victim| get_footprint_bytes(victim.size_bytes)).sum::<u64>();
             let mut victims = self.rank_victims(class);
             if class == TransferClass::Archive
                 && sum_footprints(&victims) < shortfall_bytes
@@ -172,7 +158,7 @@ impl Node {
         self.eviction.next_headroom_check_bytes = self.counters.payload_bytes_received + headroom_bytes;
         self.update_custody();
         let mut victims = self.rank_victims(TransferClass::Spare);
-        victims.retain(|item| self.eviction.get_tier(item.alias, self.now) == Tier::Unreserved);
+        victims.retain(|victim| victim.tier == Tier::Unreserved);
         self.evict_victims(victims, shortfall_bytes);
     }
 
@@ -186,21 +172,24 @@ impl Node {
         self.eviction.marginal_score.filter(is_current).map_or(0.0, |(_, score)| score)
     }
 
-    fn evict_victims(&mut self, mut victims: Vec<Arc<Item>>, shortfall_bytes: u64) {
+    fn evict_victims(&mut self, victims: Vec<Victim>, shortfall_bytes: u64) {
         let (batch_bytes, mut freed_bytes) = (self.holdings.capacity_bytes / BATCH_DIVISOR, 0);
         // A ranking of few items costs little, so no surplus is taken from what stations still need.
         let min_spared_tier = if victims.len() < MIN_BATCHED_COUNT { Tier::Unreplicated } else { Tier::Pinned };
-        let is_needed = |item: &&Arc<Item>| {
-            let surplus_bytes = match self.eviction.get_tier(item.alias, self.now) {
+        let is_needed = |victim: &&Victim| {
+            let surplus_bytes = match victim.tier {
                 Tier::Pinned => batch_bytes.min(MAX_PINNED_BATCH_BYTES),
                 tier if tier >= min_spared_tier => 0,
                 _ => batch_bytes,
             };
             let is_needed = freed_bytes < shortfall_bytes + surplus_bytes;
-            freed_bytes += get_footprint_bytes(item.size_bytes);
+            freed_bytes += get_footprint_bytes(victim.size_bytes);
             is_needed
         };
-        victims.truncate(victims.iter().take_while(is_needed).count());
+        let get_item = |Victim { alias, .. }: &Victim| {
+            self.holdings.items.get(alias).unwrap_or_else(|| &self.holdings.partials[alias].item).clone()
+        };
+        let victims: Vec<_> = victims.iter().take_while(is_needed).map(get_item).collect();
         let has_intent = self.update_rejections();
         for item in &victims {
             assert!(
@@ -237,26 +226,6 @@ impl Node {
         self.holdings.get_free_bytes() > size_bytes + 2 * self.holdings.capacity_bytes / BATCH_DIVISOR
     }
 
-    /// Finds the members of `cache` that a station on a relaying satellite's way lacks. The others need no protection.
-    fn review_relayed_items(&mut self, cache: &AliasSet) {
-        let horizon_ms = RELAY_CYCLES * self.get_cycle_ms();
-        self.eviction.unreplicated = AliasSet::new();
-        if self.eviction.relay_offered_at.is_none_or(|time| has_elapsed(self.now, time, horizon_ms)) {
-            return;
-        }
-        let contacts = self.iter_coming_contacts(self.config.id, Role::Station, horizon_ms);
-        let mut stations: BTreeSet<_> = contacts.map(|contact| contact.get_peer(self.config.id)).collect();
-        if stations.is_empty() {
-            stations.extend(self.config.fleet.iter_role(Role::Station));
-        }
-        for station in stations {
-            let receipted = self.records.collect_receipted(|author| author == station);
-            self.eviction.unreplicated.insert_all(&cache.difference(&receipted));
-        }
-        let delivered = cache.difference(&self.eviction.unreplicated);
-        self.eviction.relayed.iter_mut().for_each(|relayed| relayed.remove_all(&delivered));
-    }
-
     /// On a full satellite, releases what one station has receipted; its origin still holds it. Returns whether there was any.
     fn release_expendable_custody(&mut self) -> bool {
         let mut expendable = AliasSet::new();
@@ -272,115 +241,5 @@ impl Node {
         }
         self.release_custody(&expendable);
         !expendable.is_empty()
-    }
-
-    /// Returns the payloads that may make way for `class`, first to go first.
-    fn rank_victims(&mut self, class: TransferClass) -> Vec<Arc<Item>> {
-        self.eviction.rotate_protection(self.now, self.config.fleet.cycle_ms);
-        let cache = if self.role == Role::Station {
-            AliasSet::new()
-        } else {
-            self.holdings.held.difference(&self.holdings.custody)
-        };
-        self.review_relayed_items(&cache);
-        let is_utility = self.config.policy == Policy::Utility && self.config.tuning.use_scored_eviction;
-        let gains = if is_utility && !cache.is_empty() {
-            self.compute_retention_gains(self.index.list_tiles())
-        } else {
-            FxHashMap::default()
-        };
-        let mut victims = Vec::new();
-        for item in self.holdings.iter_items(&cache) {
-            let alias = item.alias;
-            let mut gain = gains.get(&alias).copied().unwrap_or(0.0);
-            if alias.stream.source() == self.config.id
-                && !self.records.get_evidence(alias.stream, &self.config.fleet).redundant.contains(alias.sequence)
-            {
-                // Of released observations that add equally little, those with the fewest receipts go last.
-                gain += 1e-4 * compute_archive_term(&self.config, item, item.effective_at);
-            }
-            victims.push((
-                if is_utility {
-                    to_score(gain, item.size_bytes)
-                } else {
-                    compute_baseline_score(&self.config, item, self.now)
-                },
-                item,
-            ));
-        }
-        for (alias, partial) in &self.holdings.partials {
-            let is_idle = self.holdings.get_reservation(*alias).is_none()
-                && (class == TransferClass::Archive || has_elapsed(self.now, partial.written_at, PARTIAL_IDLE_MS));
-            if is_idle && !self.holdings.custody.contains(*alias) {
-                victims.push((0.0, &partial.item));
-            }
-        }
-        victims.retain(|(_, item)| !self.reception.expects_custody(item.alias, self.now));
-        let mut ranked: Vec<_> = victims
-            .into_iter()
-            .map(|(score, item)| {
-                let min_tier =
-                    if self.carrier.undelivered.contains(item.alias) { Tier::Relayed } else { Tier::Unreserved };
-                ((self.eviction.get_tier(item.alias, self.now).max(min_tier), score.to_bits(), item.effective_at), item)
-            })
-            .collect();
-        ranked.retain(|((tier, ..), item)| match class {
-            TransferClass::Archive => true,
-            // The other ranges of a partial payload may never come, and it takes the space of the whole.
-            TransferClass::Replication if self.holdings.partials.contains_key(&item.alias) => true,
-            // If relayed items displaced each other, the first ones of every load would never arrive.
-            TransferClass::Replication | TransferClass::Delivery => *tier < Tier::Relayed,
-            TransferClass::Spare => *tier < Tier::Unreplicated,
-        });
-        ranked.sort_by_key(|(rank, _)| *rank);
-        let mut batch_bytes = self.holdings.capacity_bytes / BATCH_DIVISOR;
-        let marginal = ranked.iter().find(|(_, item)| {
-            batch_bytes = batch_bytes.saturating_sub(item.size_bytes.into());
-            batch_bytes == 0
-        });
-        self.eviction.marginal_score =
-            marginal.filter(|_| is_utility).map(|((_, score_bits, _), _)| (self.now, f32::from_bits(*score_bits)));
-        ranked.into_iter().map(|(_, item)| item.clone()).collect()
-    }
-
-    /// Returns the demand that this node knows of: a robot's own, or that of the robots which it has heard from.
-    fn collect_known_demand(&self) -> TileWeights {
-        let (mut weights, fleet, tuning) = (TileWeights::new(), &self.config.fleet, &self.config.tuning);
-        if self.role == Role::Robot {
-            for target in self.list_targets() {
-                target.add_weights(
-                    fleet,
-                    compute_weight(tuning, target.probability, target.delay_s, 0.0),
-                    &mut weights,
-                );
-            }
-            return weights;
-        }
-        for record in self.records.iter_kind(RecordKind::DEMAND) {
-            let forecast = RobotDemand::new(&Demand::decode(record.body()).unwrap_or_default(), fleet);
-            for tile in forecast.iter_tiles() {
-                weights.entry(tile).or_default().extend(forecast.iter_weights(tile, tuning, 0.0));
-            }
-        }
-        weights
-    }
-
-    /// Returns what each item in `tiles` adds, for the known demand, to the items that are better per byte.
-    pub(super) fn compute_retention_gains(&self, tiles: impl IntoIterator<Item = Tile>) -> FxHashMap<Alias, f32> {
-        let (demand, mut gains) = (self.collect_known_demand(), FxHashMap::default());
-        for tile in tiles {
-            let mut builder = SelectionBuilder::for_receiver(&self.config, self.now, &self.index, u64::MAX);
-            builder.add_tile(tile, &HeldItems::NONE, |need| {
-                if self.role == Role::Robot {
-                    let position = self.index.get_candidates(tile)[0].item.position;
-                    self.add_prior_demand(need, tile, position, UNFORECAST_WEIGHT, &Activity::default());
-                } else {
-                    need.add_demand(&CellMask::FULL, UNFORECAST_WEIGHT);
-                }
-                demand.get(&tile).into_iter().flatten().for_each(|(mask, weight)| need.add_demand(mask, *weight));
-            });
-            builder.build().for_each(|selected| *gains.entry(selected.alias).or_default() += selected.gain);
-        }
-        gains
     }
 }

@@ -6,6 +6,7 @@ use prost::Message as _;
 use roaring::RoaringBitmap;
 
 use super::Node;
+use crate::Timestamp;
 use crate::alias::{Alias, AliasSet, EncodedStream, StreamId};
 use crate::fleet::{NodeId, Role};
 use crate::record::{Record, RecordKind};
@@ -33,9 +34,12 @@ pub struct ReceiptIssuer {
     signing_period_ms: i64,
     /// Rounds of signing in this incarnation.
     round_count: u32,
-    /// What other stations had receipted at the comparison, still do, and this one lacks.
+    /// What other stations had receipted at the comparison, and this one still lacks.
     unrecovered: AliasSet,
     recovery_timer: Timer,
+    /// Since when no valid receipt lists any of `unrecovered`, and whether that has lasted for a cycle.
+    unreceipted_since: Option<Timestamp>,
+    is_remainder_lost: bool,
 }
 
 impl ReceiptIssuer {
@@ -48,7 +52,9 @@ impl ReceiptIssuer {
 impl Node {
     /// The constant-time form of [`crate::status::Status::is_catching_up`].
     pub fn is_catching_up(&self) -> bool {
-        self.role == Role::Station && !(self.receipts.has_compared && self.receipts.unrecovered.is_empty())
+        self.role == Role::Station
+            && !(self.receipts.has_compared
+                && (self.receipts.unrecovered.is_empty() || self.receipts.is_remainder_lost))
     }
 
     /// Returns whether this station still fetches superseded receipts in its own name, to check that it can back them.
@@ -137,13 +143,22 @@ impl Node {
             && !has_elapsed(self.now, self.started_at, STATION_PEER_TIMEOUT_MS);
         if session.peer_role == Role::Station || !expects_station {
             self.receipts.has_compared = true;
-            self.receipts.unrecovered = self.collect_receipted_elsewhere().difference(&self.holdings.held);
+            let is_other_station = |author| author != self.config.id && self.config.fleet.get_role(author).is_some();
+            self.receipts.unrecovered =
+                self.records.collect_receipted(is_other_station).difference(&self.holdings.held);
         }
     }
 
-    fn collect_receipted_elsewhere(&self) -> AliasSet {
-        self.records
-            .collect_receipted(|author| author != self.config.id && self.config.fleet.get_role(author).is_some())
+    /// No timeout can tell a lost holder from an unreachable one, so the station waits until the holder revokes its
+    /// receipt or the operator revokes the holder. A holder that revokes has a cycle to sign again what it still has.
+    fn review_recovery(&mut self) {
+        let (issuer, fleet) = (&mut self.receipts, &self.config.fleet);
+        let mut streams = issuer.unrecovered.iter_streams();
+        let is_receipted = streams
+            .any(|(stream, sequences)| !sequences.is_disjoint(&self.records.get_evidence(stream, fleet).receipted));
+        issuer.unreceipted_since = (!is_receipted).then(|| issuer.unreceipted_since.unwrap_or(self.now));
+        issuer.is_remainder_lost =
+            issuer.unreceipted_since.is_some_and(|time| has_elapsed(self.now, time, fleet.cycle_ms));
     }
 
     /// Signs what is held of each changed stream. Holdings grow only on `Stored`, so all of it is verified and synced.
@@ -151,9 +166,10 @@ impl Node {
         if !self.receipts.has_compared {
             return self.sessions.list_peers().into_iter().for_each(|peer| self.check_comparison(peer));
         }
-        if self.is_catching_up() && self.receipts.recovery_timer.poll(self.now, RECOVERY_REVIEW_PERIOD_MS) {
-            // No timeout can tell a lost holder from an unreachable one: it revokes its receipt, or the operator revokes it.
-            self.receipts.unrecovered = self.receipts.unrecovered.intersection(&self.collect_receipted_elsewhere());
+        if !self.receipts.unrecovered.is_empty()
+            && self.receipts.recovery_timer.poll(self.now, RECOVERY_REVIEW_PERIOD_MS)
+        {
+            self.review_recovery();
         }
         if self.receipts.outdated_streams.is_empty()
             || !self.receipts.signing_timer.poll(self.now, self.receipts.signing_period_ms)

@@ -227,6 +227,29 @@ fn station_signs_only_after_comparing_state_and_only_what_is_synced() {
 }
 
 #[test]
+fn station_catches_up_for_as_long_as_a_valid_receipt_lists_missing_data() {
+    let mut station = Harness::new(STATION);
+    station.open_link(SATELLITE);
+    station.pass_record(SATELLITE, &sign_incarnations(SECOND_STATION, 1, &[1], &[]));
+    station.pass_record(SATELLITE, &sign_receipt(SECOND_STATION, 1, &[0]));
+    station.finish_comparison(SATELLITE);
+    (0..40).for_each(|_| station.advance_clock(CYCLE_MS / 2));
+    assert!(station.node.is_catching_up());
+
+    station.pass_record(SATELLITE, &sign_incarnations(SECOND_STATION, 2, &[2], &[1]));
+    station.advance_clock(CYCLE_MS / 2);
+    assert!(station.node.is_catching_up());
+    station.advance_clock(CYCLE_MS);
+    assert!(!station.node.is_catching_up());
+
+    station.pass_record(SATELLITE, &sign_receipt(SECOND_STATION, 2, &[0]));
+    station.advance_clock(60_000);
+    assert!(station.node.is_catching_up());
+    station.store_in_custody(0);
+    assert!(!station.node.is_catching_up());
+}
+
+#[test]
 fn station_revokes_its_incarnation_on_any_sign_of_loss() {
     let losses: [fn(&mut Harness, u64); 4] = [
         |station, _| station.pass_event(Event::Corrupted { alias: create_alias(0), size_bytes: SIZE_BYTES }),

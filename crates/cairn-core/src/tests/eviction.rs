@@ -1,6 +1,10 @@
 use super::harness::*;
 use crate::Node;
 use crate::config::NodeConfig;
+use crate::driver::{Event, Intent, TransferClass};
+use crate::fleet::NodeId;
+use crate::item::CHUNK_BYTES;
+use crate::message::{Message, Offer, OfferEntry, Reply, Verdict};
 use crate::storage::{RestoredState, StorageClass, get_capacity_bytes, get_footprint_bytes};
 
 #[test]
@@ -19,4 +23,83 @@ fn nearly_full_satellite_evicts_cache_ahead_of_any_offer() {
         let evicted_count = satellite.node.get_status().counters.evicted_count;
         assert_eq!(evicted_count > 0, is_eviction_expected, "{item_count} items in {class:?}");
     }
+}
+
+/// Returns a node with a link to `peer` and space for exactly 20 items.
+fn create_small_node(id: NodeId, peer: NodeId) -> Harness {
+    let (mut harness, storage_bytes) = (Harness::new(id), 20 * get_footprint_bytes(SIZE_BYTES) * 4 / 3 + 4);
+    let config = NodeConfig { storage_bytes, ..create_config(id, create_fleet()) };
+    harness.node = Node::new(config, RestoredState::default(), START);
+    harness.open_link(peer);
+    harness
+}
+
+fn pass_offer(harness: &mut Harness, peer: NodeId, entry: OfferEntry) -> Reply {
+    harness.sent.clear();
+    harness.pass_message(peer, Message::Offer(Offer { entries: vec![entry], top_score: 0.0 }));
+    let mut messages = harness.sent.drain(..);
+    messages.find_map(|message| if let Message::Reply(reply) = message { Some(reply) } else { None }).unwrap()
+}
+
+fn offer_item(harness: &mut Harness, peer: NodeId, sequence: u32, class: TransferClass) -> Verdict {
+    let entry = OfferEntry::new(create_alias(sequence), SIZE_BYTES, &(0..SIZE_BYTES), class);
+    pass_offer(harness, peer, entry).verdicts().next().unwrap()
+}
+
+#[test]
+fn refusal_states_the_size_that_eviction_would_admit() {
+    let mut satellite = create_small_node(SATELLITE, ROBOT);
+    (0..15).for_each(|sequence| satellite.store_in_custody(sequence));
+    (15..20).for_each(|sequence| satellite.store_range(sequence, 0..SIZE_BYTES, StorageClass::Cache, Some(STATION)));
+    let entry = OfferEntry::new(create_alias(20), 10 * SIZE_BYTES, &(0..CHUNK_BYTES), TransferClass::Archive);
+    assert_eq!(pass_offer(&mut satellite, ROBOT, entry).free_bytes / get_footprint_bytes(SIZE_BYTES), 5);
+}
+
+#[test]
+fn relayed_item_displaces_relayed_ranges_and_receipted_items_only() {
+    for (end, is_receipted, expected) in [
+        (CHUNK_BYTES, false, Verdict::Granted),
+        (SIZE_BYTES, true, Verdict::Granted),
+        (SIZE_BYTES, false, Verdict::NoSpace),
+    ] {
+        let mut satellite = create_small_node(SATELLITE, STATION);
+        for sequence in 0..20 {
+            offer_item(&mut satellite, STATION, sequence, TransferClass::Replication);
+            satellite.store_range(sequence, 0..end, StorageClass::Cache, Some(STATION));
+        }
+        if is_receipted {
+            satellite.pass_record(STATION, &sign_incarnations(STATION, 1, &[1], &[]));
+            satellite.pass_record(STATION, &sign_receipt(STATION, 1, &[7]));
+        }
+        satellite.advance_clock(60_000);
+        assert_eq!(offer_item(&mut satellite, STATION, 20, TransferClass::Replication), expected);
+    }
+}
+
+#[test]
+fn full_robot_declines_what_it_evicted_until_its_intents_change() {
+    let mut robot = create_small_node(ROBOT, SATELLITE);
+    let declare_intent = |robot: &mut Harness, name: &str| {
+        let (region, document) = Default::default();
+        let intent = Intent { name: name.into(), region, expected_at: START, expires_at: None, document };
+        robot.pass_event(Event::IntentDeclared { request: 0, intent });
+    };
+    declare_intent(&mut robot, "first");
+    // Its own observations would return to custody.
+    let stream = crate::alias::StreamId::new(SECOND_ROBOT, 1);
+    let offer_delivery = |robot: &mut Harness, sequence| {
+        let mut item = create_item(sequence);
+        std::sync::Arc::make_mut(&mut item).alias.stream = stream;
+        let entry = OfferEntry::new(item.alias, SIZE_BYTES, &(0..SIZE_BYTES), TransferClass::Delivery);
+        let is_granted = pass_offer(robot, SATELLITE, entry).verdicts().eq([Verdict::Granted]);
+        if is_granted {
+            let (range, class) = (0..SIZE_BYTES, StorageClass::Cache);
+            robot.pass_event(Event::Stored { item, range, is_complete: true, class, sender: Some(SATELLITE) });
+        }
+        is_granted
+    };
+    let count_downloads = |robot: &mut Harness| (0..22).filter(|sequence| offer_delivery(robot, *sequence)).count();
+    assert_eq!([count_downloads(&mut robot), count_downloads(&mut robot)], [22, 0]);
+    declare_intent(&mut robot, "second");
+    assert!(count_downloads(&mut robot) > 0);
 }

@@ -4,6 +4,7 @@ mod contract;
 mod faults;
 mod fixture;
 mod links;
+mod relay;
 mod runs;
 mod search;
 mod store;

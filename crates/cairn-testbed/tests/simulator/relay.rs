@@ -1,0 +1,50 @@
+//! Replication to a station that no terrestrial link reaches.
+
+use cairn_core::fleet::{NodeId, Role};
+use cairn_testbed::check::{ROBOT_ROUTE_DEADLINE_RULE, check_run, check_run_within_capacity};
+use cairn_testbed::run::Time;
+use cairn_testbed::scenario::{ContactRow, NodeRow, Scenario};
+
+use crate::fixture::*;
+
+const POLAR_SATELLITE: NodeId = NodeId(5);
+const ISLAND: NodeId = NodeId(6);
+
+/// Adds a station that only the rover, which has no intent, connects to the others.
+fn build_island_scenario() -> Scenario {
+    let mut scenario = build_scenario(10, 100_000);
+    (scenario.visits, scenario.areas) = Default::default();
+    for (name, role) in [("polar", Role::Satellite), ("island", Role::Station)] {
+        scenario.nodes.push(NodeRow { name: name.into(), role, storage_bytes: 1 << 40 });
+    }
+    for pass in scenario.contacts.clone().into_iter().filter(|contact| contact.node_a == ROVER) {
+        for (offset_s, node_a) in [(120.0, ROVER), (240.0, ISLAND)] {
+            let (start_s, end_s) = (pass.start_s + offset_s, pass.end_s + offset_s);
+            scenario.contacts.push(ContactRow { start_s, end_s, node_a, node_b: POLAR_SATELLITE, ..pass });
+        }
+    }
+    scenario.contacts.sort_by(|left, right| left.start_s.total_cmp(&right.start_s));
+    scenario
+}
+
+#[test]
+fn robot_relays_to_a_station_that_no_satellite_route_reaches() {
+    for outcome in simulate_valid(&build_island_scenario()).run.outcomes {
+        assert_within(outcome.replicated.to_seconds(), 840.0..940.0);
+    }
+}
+
+#[test]
+fn late_arrival_is_excused_only_if_the_route_cannot_hold_the_load() {
+    let mut scenario = build_island_scenario();
+    let mut disconnected = build_island_scenario();
+    disconnected.contacts.iter_mut().filter(|contact| contact.has_node(ROVER)).for_each(|contact| contact.loss = 1.0);
+    let run = simulate_valid(&disconnected).run;
+    assert_eq!(run.outcomes[0].replicated, Time::NEVER);
+    for (storage_bytes, is_excused) in [(2_000_000, false), (1_000_000, true)] {
+        scenario.nodes[ROVER.index()].storage_bytes = storage_bytes;
+        let verdicts = [check_run(&scenario, &run), check_run_within_capacity(&scenario, &run)];
+        let is_late = verdicts.map(|verdicts| verdicts.count_violations().contains_key(ROBOT_ROUTE_DEADLINE_RULE));
+        assert_eq!(is_late, [true, !is_excused]);
+    }
+}
