@@ -47,6 +47,10 @@ pub struct Session {
     /// The top score of the peer's latest offer.
     pub offered_score: f32,
     pub first_download_at: Option<Timestamp>,
+    /// The share of a half-duplex link that a robot peer has left to this node.
+    pub assigned_share: f64,
+    /// Since when the first payload has been waiting for that share.
+    pub first_offer_at: Option<Timestamp>,
 
     /// The peer's offers that wait for an eviction to become durable.
     pub pending_offers: VecDeque<Offer>,
@@ -121,6 +125,8 @@ impl Session {
             unacknowledged: None,
             offered_score: 0.0,
             first_download_at: None,
+            assigned_share: 0.5,
+            first_offer_at: None,
             pending_offers: VecDeque::new(),
             pending_acknowledgements: Vec::new(),
             has_granted: false,

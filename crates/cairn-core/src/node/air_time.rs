@@ -33,6 +33,19 @@ impl AirTime {
 }
 
 impl Node {
+    /// Uses the share that the robot has assigned. On a link far below its published rate, that may not carry an offer
+    /// within 20 s, so a first payload that has waited takes half.
+    pub(super) fn apply_assigned_share(&mut self, session: &mut Session) {
+        let is_waiting = !session.has_sent_payload
+            && [TransferClass::Delivery, TransferClass::Spare].into_iter().any(|class| session.queue.has_class(class));
+        session.first_offer_at = is_waiting.then(|| session.first_offer_at.unwrap_or(self.now));
+        let min_share = if session.first_offer_at.is_some_and(|time| time != self.now) { 0.5 } else { 0.0 };
+        let share = session.assigned_share.max(min_share);
+        if share != session.budget.air_time_share {
+            self.set_air_time_share(session, share);
+        }
+    }
+
     pub(super) fn divide_air_time(&mut self, session: &mut Session) {
         if session.peer_role == Role::Robot {
             return;

@@ -182,6 +182,7 @@ impl Node {
             session.queue.cancelled.insert(alias);
             // A transfer counts as sent before its read fails.
             session.peer_holdings.remove(alias);
+            session.has_sent_payload = false;
             session.relay.carried.remove(alias);
             (session.needs_flush, session.needs_reconciliation) = (true, true);
         }

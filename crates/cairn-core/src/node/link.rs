@@ -91,6 +91,9 @@ impl Node {
         }
         self.deliver_arrivals(session);
         self.relay_through_robots(session);
+        if self.role != Role::Robot && session.budget.is_half_duplex {
+            self.apply_assigned_share(session);
+        }
         let period_ms = if session.has_sent_payload {
             i64::from(self.config.tuning.staging_replan_s) * 1000
         } else {
@@ -188,7 +191,8 @@ impl Node {
             Message::Announce(list) => self.request_records(session, &list),
             Message::Request(list) => self.send_requested_records(session, &list),
             Message::AirTime(share) if (0.0..=1.0).contains(&share) => {
-                self.set_air_time_share(session, f64::from(share))
+                session.assigned_share = f64::from(share).clamp(0.02, 0.98);
+                self.apply_assigned_share(session);
             }
             _ => {}
         }

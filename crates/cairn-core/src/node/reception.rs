@@ -226,6 +226,9 @@ impl Node {
         if self.role == Role::Satellite && is_custody {
             self.reception.custody_grants.insert(alias, (peer, self.now));
         }
+        if self.relay.is_active() && entry.get_class() != TransferClass::Archive {
+            self.relay.relayed.insert(alias);
+        }
         session.has_granted = true;
         let Some(missing) = missing else {
             self.holdings.reserve(alias, entry.size_bytes, Some(peer), self.now);

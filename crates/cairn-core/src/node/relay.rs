@@ -17,6 +17,7 @@ use crate::Timestamp;
 use crate::alias::{Alias, AliasSet};
 use crate::driver::TransferClass;
 use crate::fleet::{NodeId, Role};
+use crate::item::Item;
 use crate::planner::bookings::{decode_aliases, encode_delivery};
 use crate::planner::score::compute_archive_score;
 use crate::record::{Record, RecordKind};
@@ -28,6 +29,8 @@ use crate::timer::{Timer, has_elapsed};
 const LIVENESS_CYCLES: i64 = 8;
 /// Bounds the spare copies that one plan of a link adds. See journal/relay.md.
 const MAX_SPARE_COUNT: u64 = 1024;
+/// An item of under half the mean size costs little, so it counts as if it gained eight times as much.
+const SMALL_ITEM_BONUS: Urgency = 12;
 /// Bounds the work of one plan, per remote station.
 const MAX_RANKED_COUNT: u64 = 1 << 20;
 
@@ -35,6 +38,8 @@ const MAX_RANKED_COUNT: u64 = 1 << 20;
 pub struct Relay {
     /// `None` while terrestrial links reach every running station.
     schedule: Option<Schedule>,
+    /// What came from a cache and not from custody. Another station probably has it, although no receipt says so yet.
+    pub relayed: AliasSet,
     request_timer: Timer,
     has_large_backlog: bool,
 }
@@ -56,6 +61,7 @@ pub struct RelayLink {
     urgencies: Vec<(Alias, Urgency)>,
     /// The same by urgency, less the levels that have been read from the index.
     unloaded: BTreeMap<Urgency, AliasSet>,
+    small_item_bytes: u64,
     flood_timer: Timer,
     /// What a peer that relays through robots has said it holds.
     pub peer_copies: Option<AliasSet>,
@@ -78,9 +84,14 @@ impl RelayLink {
         Some(self.urgencies[self.urgencies.binary_search_by_key(&alias, |(alias, _)| *alias).ok()?].1)
     }
 
-    /// Returns a score whose integer part is the urgency of `alias`, and whose fraction grows with `archive_score`.
-    pub fn compute_score(&self, alias: Alias, archive_score: f32) -> Option<f32> {
-        Some(f32::from(self.find_urgency(alias)?) + 0.5 + archive_score.log2().clamp(-63.0, 63.0) / 128.0)
+    fn find_rank(&self, item: &Item) -> Option<Urgency> {
+        let bonus = if u64::from(item.size_bytes) < self.small_item_bytes { SMALL_ITEM_BONUS } else { 0 };
+        Some(self.find_urgency(item.alias)? + bonus)
+    }
+
+    /// Returns a score whose integer part is the rank of `item`, and whose fraction grows with `archive_score`.
+    pub fn compute_score(&self, item: &Item, archive_score: f32) -> Option<f32> {
+        Some(f32::from(self.find_rank(item)?) + 0.5 + archive_score.log2().clamp(-63.0, 63.0) / 128.0)
     }
 }
 
@@ -149,6 +160,9 @@ impl Node {
         if session.is_relaying {
             // A terrestrial link saves every item at once.
             let has_neighbor = self.sessions.values().any(|other| other.peer_role == Role::Station);
+            self.relay.relayed = self.relay.relayed.difference(&receipted);
+            receipted.insert_all(&self.relay.relayed);
+            session.relay.small_item_bytes = self.holdings.held_bytes / (2 * held.len() + 1);
             let saved = if has_neighbor { held } else { &receipted };
             let end_at = session.budget.end_at.unwrap_or(self.now).clamp(self.now, self.now + self.get_cycle_ms() / 4);
             let schedule = self.relay.schedule.get_or_insert_default();
@@ -162,7 +176,7 @@ impl Node {
                     aliases.into_iter().map(|alias| (alias, session.relay.find_urgency(alias).unwrap_or(0))).collect();
             }
         } else {
-            self.relay.schedule = None;
+            (self.relay.schedule, self.relay.relayed) = Default::default();
         }
         session.relay.unloaded.clear();
         for (alias, urgency) in &session.relay.urgencies {
@@ -173,7 +187,7 @@ impl Node {
         let spare = unreplicated.difference(&session.peer_holdings).difference(&required).select_first(MAX_SPARE_COUNT);
         session.queue.remove_unoffered(|transfer| match transfer.class {
             TransferClass::Spare => !spare.contains(transfer.item.alias),
-            _ => session.relay.find_urgency(transfer.item.alias) != Some(transfer.score as Urgency),
+            _ => session.relay.find_rank(&transfer.item) != Some(transfer.score as Urgency),
         });
         required.insert_all(&spare);
         (session.unloaded, session.unloaded_spare) = (required, spare);

@@ -135,8 +135,8 @@ pub(super) struct SendOrder {
     /// The departures that rank below every later one, oldest first.
     lowest: Vec<Departure>,
     pub worst_overtaking: Option<Overtaking>,
-    /// The departure with the earliest `eligible_s` on the first connection that had any.
-    pub first_eligible: Option<Departure>,
+    /// For each connection with departures: the time of the first, and the one with the earliest `eligible_s`.
+    pub first_eligible: Vec<(f64, Departure)>,
     has_reconnected: bool,
 }
 
@@ -232,7 +232,7 @@ impl NodeRecorder {
     pub fn record_link_opened(&mut self, contact: u32) {
         let order = self.send_orders.entry(contact).or_default();
         order.lowest.clear();
-        order.has_reconnected = order.first_eligible.is_some();
+        order.has_reconnected = true;
     }
 
     /// Records a transfer that this node sends. Those of one contact must be recorded in the order polled.
@@ -243,8 +243,14 @@ impl NodeRecorder {
             departure.eligible_s = departure.eligible_s.map(|eligible_s| eligible_s.max(*step_s));
         }
         let order = self.send_orders.entry(departure.contact).or_default();
-        if !order.has_reconnected && order.first_eligible.is_none_or(|first| departure.eligible_s < first.eligible_s) {
-            order.first_eligible = Some(departure);
+        let is_new_connection = std::mem::take(&mut order.has_reconnected);
+        match order.first_eligible.last_mut().filter(|_| !is_new_connection) {
+            Some((_, first)) if departure.eligible_s < first.eligible_s => *first = departure,
+            Some(_) => {}
+            None => {
+                order.first_eligible.reserve_exact(1);
+                order.first_eligible.push((departure.time_s, departure));
+            }
         }
         let outranks = |other: &Departure| (departure.class, -departure.score) < (other.class, -other.score);
         while order.lowest.pop_if(|earlier| !outranks(earlier)).is_some() {}

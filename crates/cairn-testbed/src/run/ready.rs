@@ -150,7 +150,10 @@ fn get_reported_time(
     first_payload_s: f64,
 ) -> (f64, Option<u32>) {
     let period = periods.iter().rfind(|period| period.start <= first_payload_s);
-    let departure = recorder.send_orders.get(&contact).and_then(|order| order.first_eligible);
+    // An earlier connection ended before any of its departures reached the wire.
+    let connections = recorder.send_orders.get(&contact).map_or(&[][..], |order| &order.first_eligible);
+    let connection = connections.iter().rfind(|(time_s, _)| *time_s <= first_payload_s).or(connections.first());
+    let departure = connection.map(|(_, departure)| departure);
     let eligible_s = departure.and_then(|departure| departure.eligible_s).unwrap_or(0.0);
     let ready_s = period.map_or(first_payload_s, |period| eligible_s.clamp(period.start, first_payload_s));
     (ready_s, departure.map(|departure| departure.observation))
