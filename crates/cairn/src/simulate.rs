@@ -38,6 +38,9 @@ pub struct Arguments {
     /// Give the nodes no named areas; intents and queries still carry their polygons
     #[arg(long)]
     no_areas: bool,
+    /// Add each role's real processing time to report.json
+    #[arg(long)]
+    timing: bool,
     /// Worker threads; 1 uses the least CPU time [default: one per core, at most 4]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
@@ -53,6 +56,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         seed: arguments.seed,
         is_traced: arguments.trace,
         hides_areas: arguments.no_areas,
+        is_timed: arguments.timing,
         defect: None,
     };
     check_output_directory(&arguments.output)?;

@@ -41,6 +41,8 @@ pub struct SimulationOptions {
     pub is_traced: bool,
     /// Give the nodes no named areas. Intents and queries still carry their regions.
     pub hides_areas: bool,
+    /// Measure each node's real processing time, the only figure that differs between equal runs.
+    pub is_timed: bool,
     pub defect: Option<Defect>,
 }
 

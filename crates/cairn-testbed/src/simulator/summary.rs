@@ -1,5 +1,7 @@
 //! The figures that only a simulation has.
 
+use std::time::Duration;
+
 use cairn_core::status::{Counters, Status};
 use roaring::RoaringBitmap;
 use serde_json::{Map, Value, json};
@@ -21,6 +23,8 @@ pub struct Traffic {
 pub struct NodeSummary {
     /// Indexed by the receiver's `Role as usize`.
     pub traffic: [Traffic; 3],
+    /// The real time that its events took, with its simulated disk and links. Zero unless the run is timed.
+    pub processing_time: Duration,
     /// Writes that exceeded the quota.
     pub failed_write_count: u64,
     /// Transfers of a payload that was corrupt or not in the store.
@@ -63,6 +67,7 @@ fn summarize_nodes(nodes: &[&NodeSummary]) -> Value {
     });
     json!({
         "sent_to": sent_to.collect::<Map<_, _>>(),
+        "processing_ms": sum(&|node| node.processing_time.as_micros() as u64) / 1000,
         "failed_write_count": sum(&|node| node.failed_write_count),
         "invariant_violation_count": sum(&|node| node.invariant_violations.len() as u64),
         "failed_read_count": sum(&|node| node.failed_read_count),

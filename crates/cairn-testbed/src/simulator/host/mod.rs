@@ -9,6 +9,7 @@ mod links;
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, bail};
 use cairn_core::alias::AliasSet;
@@ -160,11 +161,13 @@ impl<'a> Host<'a> {
     /// Handles everything that is due at `next_s`, as one batch of events.
     pub fn run_step(&mut self) -> Result<()> {
         self.now_s = self.next_s;
+        let started_at = self.environment.options.is_timed.then(Instant::now);
         catch_unwind(AssertUnwindSafe(|| self.handle_due_events()))
             .unwrap_or_else(|_| Err(anyhow!("the node panicked")))
             .with_context(|| {
                 format!("{} failed at {:.3} s", self.environment.scenario.get_name(self.id), self.now_s)
             })?;
+        self.summary.processing_time += started_at.map(|time| time.elapsed()).unwrap_or_default();
         self.next_s = self.planned_events.get_next_s();
         if self.is_running() {
             let input_s = self.link_inputs.get_next_s().min(self.disk_operations.get_next_s());
