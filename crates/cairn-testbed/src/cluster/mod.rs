@@ -172,17 +172,22 @@ impl Cluster {
         let real_start_us = options.host.as_ref().map(|host| to_real_us(host.anchor)).transpose()?;
         let mut clock_setting = ClockSetting { scenario_start: start_at, real_start_us, offset_ms: 0 };
         nodes.iter().try_for_each(|node| node.write_clock(clock_setting))?;
+        let start_links = |anchor| {
+            let clock = ScenarioClock { start_at, anchor, speed: options.speed };
+            emulator.start_clock(clock);
+            clock
+        };
+        // On a host that resumes, each node counts as running from its own start, so its links must work by then.
+        let host_clock = options.host.as_ref().map(|host| start_links(host.anchor));
         let concurrency = 2 * std::thread::available_parallelism()?.get();
         let is_started = |name: &str| options.started_nodes.as_ref().is_none_or(|names| names.contains(&name.into()));
         let started_nodes: Vec<_> = nodes.iter().filter(|node| is_started(node.get_name())).collect();
         stream::iter(started_nodes).map(Ok).try_for_each_concurrent(concurrency, ClusterNode::start).await?;
 
         let earliest_anchor = SystemTime::now() + CLOCK_START_DELAY + CLOCK_START_DELAY_PER_NODE * nodes.len() as u32;
-        let anchor = options.host.as_ref().map_or(earliest_anchor, |host| host.anchor);
-        let clock = ScenarioClock { start_at, anchor, speed: options.speed };
-        clock_setting.real_start_us = Some(to_real_us(anchor)?);
+        let clock = host_clock.unwrap_or_else(|| start_links(earliest_anchor));
+        clock_setting.real_start_us = Some(to_real_us(clock.anchor)?);
         nodes.iter().try_for_each(|node| node.write_clock(clock_setting))?;
-        emulator.start_clock(clock);
         let ready_s = clock.to_time_s(cairn_node::emulation::get_real_time_us());
         log.append(HostRecord::Ready);
         let interrupted_s = log.interrupted_us.map(|real_us| clock.to_time_s(real_us));
