@@ -280,8 +280,7 @@ impl LinkManager {
         } else if attempt.next_dial_at > Some(Instant::now()) {
             return attempt.next_dial_at;
         }
-        let (_, profile) = self.find_profile(Some(peer), address);
-        self.socket.set_handshake_duplication(address, profile.is_lossy);
+        let profile = self.prepare_handshake(Some(peer), address);
         let (attempt, mut answer_timeout) = (self.attempts.entry(peer).or_default(), profile.get_dial_timeout());
         attempt.next_dial_at = Some(Instant::now() + profile.get_dial_interval());
         attempt.dial_count += 1;
@@ -292,7 +291,7 @@ impl LinkManager {
         let (endpoint, mut config) = (self.endpoint.clone(), self.tls.client.clone());
         config.transport_config(profile.build_transport_config(true));
         let (interrupt, interrupted) = oneshot::channel();
-        attempt.dial_interrupt = Some((Instant::now() + 3 * profile.estimate_rtt(), interrupt));
+        attempt.dial_interrupt = Some((Instant::now() + profile.get_answer_timeout(), interrupt));
         attempt.is_dialing = true;
         let dial = async move {
             let mut connecting = endpoint.connect_with(config, address, &crate::fleet::get_server_name(peer))?;
@@ -314,9 +313,17 @@ impl LinkManager {
         let source = incoming.remote_address();
         let likely_peer = self.addresses.iter().find(|(_, address)| **address == source).map(|(peer, _)| *peer);
         let mut config = self.tls.server.clone();
-        config.transport_config(self.find_profile(likely_peer, source).1.build_transport_config(false));
+        config.transport_config(self.prepare_handshake(likely_peer, source).build_transport_config(false));
         let accept = async move { Ok(incoming.accept_with(Arc::new(config))?.await?) };
         self.handshakes.spawn_on(async move { (None, accept.await) }, &self.workers);
+    }
+
+    fn prepare_handshake(&self, peer: Option<NodeId>, address: SocketAddr) -> LinkProfile {
+        let (_, profile) = self.find_profile(peer, address);
+        if profile.is_lossy {
+            self.socket.duplicate_handshake(address);
+        }
+        profile
     }
 
     fn find_profile(&self, peer: Option<NodeId>, address: SocketAddr) -> (Option<Contact>, LinkProfile) {

@@ -78,10 +78,14 @@ impl LinkProfile {
         self.scale_duration(1000, 150)
     }
 
-    /// Returns how long a dial waits for an answer before a fresh one replaces it. A lost packet is repeated after three
-    /// round trips, and answered after the fourth.
+    /// Returns when a dial's answer is overdue. A lost packet is repeated after three round trips, and answered after four.
+    pub fn get_answer_timeout(&self) -> Duration {
+        5 * self.estimate_rtt()
+    }
+
+    /// Returns how long a dial waits for an answer before a fresh one replaces it.
     pub fn get_dial_timeout(&self) -> Duration {
-        self.get_dial_interval().max(5 * self.estimate_rtt())
+        self.get_dial_interval().max(self.get_answer_timeout())
     }
 
     /// Returns the silence after which the link counts as cut off.

@@ -4,7 +4,7 @@
 //! dial, and without cryptography. It is not authenticated, and only ever causes a dial to an address from the
 //! manifest, or one beacon in reply.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::io::{self, IoSliceMut};
 use std::net::{SocketAddr, UdpSocket};
 use std::pin::Pin;
@@ -15,6 +15,7 @@ use cairn_core::fleet::NodeId;
 use parking_lot::Mutex;
 use quinn::udp::{RecvMeta, Transmit};
 use quinn::{AsyncUdpSocket, Runtime, TokioRuntime, UdpPoller};
+use quinn_proto::{DEFAULT_SUPPORTED_VERSIONS, FixedLengthConnectionIdParser, PartialDecode};
 use tokio::sync::mpsc;
 
 /// Followed by the sender's [`NodeId`], big-endian. The datagram is too short for a QUIC packet, so quinn drops it.
@@ -33,8 +34,8 @@ pub struct Beacon {
 pub struct BeaconSocket {
     inner: Arc<dyn AsyncUdpSocket>,
     beacons: mpsc::Sender<Beacon>,
-    /// Handshake datagrams to these addresses are sent twice.
-    lossy_destinations: Mutex<HashSet<SocketAddr>>,
+    /// By destination: whether the first datagram has been sent.
+    duplicated_handshakes: Mutex<HashMap<SocketAddr, bool>>,
 }
 
 impl BeaconSocket {
@@ -45,18 +46,27 @@ impl BeaconSocket {
         options.set_send_buffer_size(BUFFER_BYTES)?;
         let (beacons, receiver) = mpsc::channel(1024);
         let inner = TokioRuntime.wrap_udp_socket(socket)?;
-        Ok((Arc::new(Self { inner, beacons, lossy_destinations: Mutex::default() }), receiver))
+        Ok((Arc::new(Self { inner, beacons, duplicated_handshakes: Mutex::default() }), receiver))
     }
 
-    /// Sets whether each handshake datagram to `destination` is sent twice. Until a dialer's last one arrives, its peer
-    /// discards all else, and quinn repeats it only after several times the wait for the peer's answer.
-    /// Only dialers call this, so that no answer to a forged address is amplified.
-    pub fn set_handshake_duplication(&self, destination: SocketAddr, is_enabled: bool) {
-        let mut destinations = self.lossy_destinations.lock();
-        match is_enabled {
-            true => destinations.insert(destination),
-            false => destinations.remove(&destination),
-        };
+    /// Sends each flight of the next handshake with `destination` twice. Nothing else can arrive before them, and quinn
+    /// repeats a lost one only after several round trips. `destination` must come from the manifest, so that a forged
+    /// dial draws no further bytes to an address outside the fleet.
+    pub fn duplicate_handshake(&self, destination: SocketAddr) {
+        self.duplicated_handshakes.lock().insert(destination, false);
+    }
+
+    /// Selects the first datagram of a handshake, and the one that ends this side's part. Retransmissions come in pairs.
+    fn needs_duplicate(&self, transmit: &Transmit) -> bool {
+        if transmit.contents.first().is_none_or(|byte| byte & LONG_HEADER_BIT == 0) {
+            return false;
+        }
+        let mut handshakes = self.duplicated_handshakes.lock();
+        let Some(has_started) = handshakes.get_mut(&transmit.destination) else { return false };
+        if is_coalesced(&transmit.contents[..transmit.segment_size.unwrap_or(transmit.contents.len())]) {
+            return handshakes.remove(&transmit.destination).is_some();
+        }
+        !std::mem::replace(has_started, true)
     }
 
     /// A beacon that cannot be sent counts as lost.
@@ -65,6 +75,13 @@ impl BeaconSocket {
         let contents = contents.as_flattened();
         let _ = self.inner.try_send(&Transmit { destination, ecn: None, contents, segment_size: None, src_ip: None });
     }
+}
+
+/// Returns whether `datagram` holds several QUIC packets, as the one with a side's certificate does.
+fn is_coalesced(datagram: &[u8]) -> bool {
+    // Only short headers use the parser.
+    let parser = FixedLengthConnectionIdParser::new(0);
+    PartialDecode::new(datagram.into(), &parser, DEFAULT_SUPPORTED_VERSIONS, true).is_ok_and(|(_, rest)| rest.is_some())
 }
 
 impl AsyncUdpSocket for BeaconSocket {
@@ -93,8 +110,7 @@ impl AsyncUdpSocket for BeaconSocket {
 
     fn try_send(&self, transmit: &Transmit) -> io::Result<()> {
         self.inner.try_send(transmit)?;
-        let is_handshake = transmit.contents.first().is_some_and(|byte| byte & LONG_HEADER_BIT != 0);
-        if is_handshake && self.lossy_destinations.lock().contains(&transmit.destination) {
+        if self.needs_duplicate(transmit) {
             // A copy that cannot be sent counts as lost.
             let _ = self.inner.try_send(transmit);
         }
@@ -115,5 +131,25 @@ impl AsyncUdpSocket for BeaconSocket {
 
     fn may_fragment(&self) -> bool {
         self.inner.may_fragment()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn each_flight_of_a_handshake_is_duplicated_once() {
+        let (socket, _) = BeaconSocket::new(UdpSocket::bind("127.0.0.1:0").unwrap()).unwrap();
+        let destination = socket.local_addr().unwrap();
+        let needs_duplicate = |contents: &[u8]| {
+            socket.needs_duplicate(&Transmit { destination, ecn: None, contents, segment_size: None, src_ip: None })
+        };
+        let (initial, handshake) = (&[0xC0, 0, 0, 0, 1, 0, 0, 0, 1, 0][..], &[0xE0, 0, 0, 0, 1, 0, 0, 1, 0][..]);
+        let last_flight = &[initial, handshake].concat()[..];
+        assert!(!needs_duplicate(initial));
+        socket.duplicate_handshake(destination);
+        let datagrams = [&[0x40, 0][..], initial, initial, last_flight, last_flight];
+        assert_eq!(datagrams.map(needs_duplicate), [false, true, false, true, false]);
     }
 }
