@@ -98,6 +98,29 @@ On the quarter, `cgr` gives 0.495, `rapid` 0.319 and `epidemic` 0.084, against 0
 Ours get the per-cell summary, and `cgr` also bookings and satellites' caches. Twice that `cgr` exceeds the schedule's
 ceiling of 0.988. Weakening it would have met the target without changing the product, so it stays.
 
-## Not tried
+## Staging fewer areas
 
-No parameter was tested on winding routes, fast robots or shifting demand, although `cairn scenario generate` can make them.
+Staging compared all 16 areas of every robot. Leaving those of low weight to the stock was tried for its CPU time, and was
+expected to cost recall. Up to a point it gains some, because the uplink then carries stock that is worth more.
+
+| Least weight staged | 0.0005 | 0.002 | 0.005 | **0.01** | 0.02 | 0.05 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Quarter | 0.9610 | 0.9609 | 0.9610 | 0.9619 | 0.9630 | 0.9523 |
+| Its CPU s | 221 | 217 | 196 | 198 | 208 | 195 |
+| Thin | 0.8656 | | | | 0.8659 | |
+| No named areas | 0.863 | | 0.854 | | 0.850 | |
+
+So the limit is 0.01, well short of the drop, and applies only with named areas and a stock. Replanning a station's link every
+600 s in place of 240 saved as much CPU but lost 0.003, and no stock at all lost 0.009.
+
+## Other fleets
+
+All tuning had used one generator. These use the project's own, at the size of the quarter, with nothing retuned:
+
+| Fleet | Recall | Tail |
+| --- | --- | --- |
+| Default: winding approaches, uneven demand | 0.960 | 0.909 |
+| The large kind weighs most (30, against 8 and 3) | 0.957 | 0.916 |
+| Popularity redrawn every 4 hours, arrival times off by up to 90%, 40% unannounced, the most winding routes | 0.967 | 0.920 |
+| Robots at 4 m/s | 0.888 | 0.784 |
+

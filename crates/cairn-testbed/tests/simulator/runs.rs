@@ -23,6 +23,23 @@ fn rover_enters_with_the_observations_of_the_scout() {
 }
 
 #[test]
+fn origin_releases_as_soon_when_only_some_stations_sign_promptly() {
+    let mut scenario = build_scenario(20, 200_000);
+    let get_last_release =
+        |scenario: &Scenario| simulate_valid(scenario).run.outcomes.iter().map(|outcome| outcome.released).max();
+    let expected_s = get_last_release(&scenario).unwrap().to_seconds();
+    for index in 5..13 {
+        scenario.nodes.push(NodeRow { name: format!("station-{index}"), ..scenario.nodes[NORTH.index()] });
+        for peer in NORTH.0..index {
+            scenario
+                .contacts
+                .insert(0, ContactRow { node_a: NodeId(peer), node_b: NodeId(index), ..scenario.contacts[BACKBONE] });
+        }
+    }
+    assert_within(get_last_release(&scenario).unwrap().to_seconds(), expected_s - 5.0..expected_s + 5.0);
+}
+
+#[test]
 fn without_named_areas_an_intent_still_brings_data() {
     let count_answered =
         |options| simulate_scenario(&build_scenario(20, 200_000), &options).unwrap().run.answers[0].observations.len();
