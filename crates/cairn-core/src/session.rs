@@ -42,6 +42,7 @@ pub struct Session {
     /// Whether the driver waits for `TransfersReady`.
     pub is_driver_waiting: bool,
     pub has_sent_payload: bool,
+    pub has_received_payload: bool,
     /// The last transfer polled, until the peer acknowledges it.
     pub unacknowledged: Option<Alias>,
     /// The top score of the peer's latest offer.
@@ -122,6 +123,7 @@ impl Session {
             needs_flush: true,
             is_driver_waiting: true,
             has_sent_payload: false,
+            has_received_payload: false,
             unacknowledged: None,
             offered_score: 0.0,
             first_download_at: None,
@@ -204,10 +206,7 @@ impl Session {
     /// Returns what the peer holds, or will get ahead of a new plan.
     pub fn collect_expected_holdings(&self) -> AliasSet {
         let mut aliases = self.peer_holdings.clone();
-        // A peer may refuse a spare copy of what it would accept as a delivery.
-        let ahead =
-            self.queue.iter_ahead(TransferClass::Delivery).filter(|transfer| transfer.class != TransferClass::Spare);
-        aliases.extend(ahead.map(|transfer| transfer.item.alias));
+        aliases.extend(self.queue.iter_ahead(TransferClass::Delivery).map(|transfer| transfer.item.alias));
         aliases
     }
 

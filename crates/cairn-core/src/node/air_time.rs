@@ -16,6 +16,8 @@ const ALLOWANCE_DIVISOR: f64 = 16.0;
 
 /// The air time is split evenly for this long while either direction starts.
 const START_MS: i64 = 1000;
+/// And for at most this long while the first download has not arrived.
+const MAX_START_MS: i64 = 15_000;
 
 #[derive(Default)]
 pub struct AirTime {
@@ -67,10 +69,12 @@ impl Node {
         let threshold = tuning.download_threshold * unit_score * (-credit_ms / 1000.0 / tuning.download_credit_s).exp();
         let has_download = self.holdings.has_reservations(session.peer);
         let has_upload = session.queue.has_class(TransferClass::Archive) || session.unacknowledged.is_some();
+        let start_ms = if session.has_received_payload { START_MS } else { MAX_START_MS };
+        // Another link may have taken over the reservation, and the peer still sends what it was granted.
         let is_first_download =
-            has_download && self.now - *session.first_download_at.get_or_insert(self.now) < START_MS;
+            session.has_granted && self.now - *session.first_download_at.get_or_insert(self.now) < start_ms;
         let share = match (has_upload, has_download) {
-            (true, true) if is_first_download => 0.5,
+            (true, _) if is_first_download => 0.5,
             (_, true) if !session.has_sent_payload && (has_upload || session.queue.has_class(TransferClass::Spare)) => {
                 0.5
             }

@@ -91,7 +91,13 @@ impl Node {
             SelectionBuilder::for_receiver(&self.config, self.now, arrivals.unwrap_or(&self.index), u64::MAX);
         let elapsed_s = (self.now - received_at).clamp(0, LONG_LINK_PERIOD_MS) as f32 / 1000.0;
         let queued: LazyCell<FxHashSet<_>, _> = LazyCell::new(|| {
-            session.queue.iter_ahead(TransferClass::Delivery).map(|transfer| transfer.item.alias).collect()
+            // The robot may refuse a spare copy of what it would accept as a delivery.
+            session
+                .queue
+                .iter_ahead(TransferClass::Delivery)
+                .filter(|transfer| transfer.class != TransferClass::Spare)
+                .map(|transfer| transfer.item.alias)
+                .collect()
         });
         let held = HeldItems {
             index: arrivals.and(Some(&self.index)),

@@ -164,7 +164,7 @@ impl Node {
 
     /// Returns the score that a delivery must exceed to be worth what it would evict. It is zero while an intent is declared.
     pub(super) fn get_admission_score(&self) -> f32 {
-        if self.has_ample_space(0) || !self.list_intents().is_empty() {
+        if self.get_surplus_bytes() > 0 || !self.list_intents().is_empty() {
             return 0.0;
         }
         let is_current =
@@ -210,7 +210,7 @@ impl Node {
     /// Forgets the evictions made under other intents. Returns whether any intent is declared.
     pub(super) fn update_rejections(&mut self) -> bool {
         let intents: Vec<_> = self.list_intents().into_iter().map(|intent| (intent.name, intent.expected_at)).collect();
-        if intents != self.eviction.intents || self.has_ample_space(0) {
+        if intents != self.eviction.intents || self.get_surplus_bytes() > 0 {
             (self.eviction.intents, self.eviction.rejected) = (intents, AliasSet::new());
         }
         !self.eviction.intents.is_empty()
@@ -221,9 +221,9 @@ impl Node {
         self.holdings.held_bytes > self.holdings.capacity_bytes / 10 * 9 && self.eviction.rejected.contains(alias)
     }
 
-    /// Returns whether more than eviction frees would remain free after storing `size_bytes`.
-    pub(super) fn has_ample_space(&self, size_bytes: u64) -> bool {
-        self.holdings.get_free_bytes() > size_bytes + 2 * self.holdings.capacity_bytes / BATCH_DIVISOR
+    /// Returns the free space beyond what an eviction leaves.
+    pub(super) fn get_surplus_bytes(&self) -> u64 {
+        self.holdings.get_free_bytes().saturating_sub(2 * self.holdings.capacity_bytes / BATCH_DIVISOR)
     }
 
     /// On a full satellite, releases what one station has receipted; its origin still holds it. Returns whether there was any.

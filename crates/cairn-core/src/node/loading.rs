@@ -17,6 +17,8 @@ const LOAD_ITEM_COUNT: usize = 4096;
 const MAX_QUEUED_COUNT: usize = 32_768;
 /// Bounds a station's planner index, at about 170 bytes a candidate.
 const MAX_CANDIDATE_COUNT: usize = 5_000_000;
+/// A smaller index keeps items without value too, because a clock that runs ahead makes all of them seem so.
+const MIN_CANDIDATE_COUNT: usize = MAX_CANDIDATE_COUNT / 100;
 const TRIM_PERIOD_MS: i64 = 12 * 3_600_000;
 
 #[derive(Default)]
@@ -102,11 +104,14 @@ impl Node {
     fn index_loaded(&mut self, items: &[Arc<Item>]) {
         let (fleet, mut has_value) = (&self.config.fleet, false);
         let scale = LevelScale::new(fleet, self.now);
+        let is_index_small = self.index.count_candidates() < MIN_CANDIDATE_COUNT;
         for item in items.iter().filter(|item| self.holdings.held.contains(item.alias)) {
             let mut kinds = fleet.model.kinds.iter().enumerate();
-            if kinds.any(|(kind_index, kind)| {
-                scale.to_level(kind_index, compute_key(fleet, kind, 1.0, item.effective_at)) > 1
-            }) {
+            if is_index_small
+                || kinds.any(|(kind_index, kind)| {
+                    scale.to_level(kind_index, compute_key(fleet, kind, 1.0, item.effective_at)) > 1
+                })
+            {
                 has_value = true;
                 self.index.insert(item, fleet);
                 self.flood_order.insert(&self.config, item);
@@ -127,7 +132,7 @@ impl Node {
             (self.index, self.loader.unindexed) = (Default::default(), self.holdings.held.clone());
         }
         let is_due = self.loader.trimmed_at.is_none_or(|time| has_elapsed(self.now, time, TRIM_PERIOD_MS));
-        let limit = if is_due { MAX_CANDIDATE_COUNT / 100 } else { MAX_CANDIDATE_COUNT };
+        let limit = if is_due { MIN_CANDIDATE_COUNT } else { MAX_CANDIDATE_COUNT };
         if self.role == Role::Station && self.index.count_candidates() > limit {
             self.loader.trimmed_at = Some(self.now);
             self.index.remove_lowest(&LevelScale::new(&self.config.fleet, self.now), MAX_CANDIDATE_COUNT * 9 / 10);

@@ -138,9 +138,10 @@ impl Node {
 
     /// Returns the size below which a payload may still be granted after the refusal of `entry`, evictions included.
     fn compute_size_limit(&self, entry: &OfferEntry) -> u64 {
-        let class = self.get_eviction_class(entry);
-        let evictable_bytes = class.and_then(|class| self.eviction.get_evictable_bytes(class, self.now));
-        (self.holdings.get_free_bytes() + evictable_bytes.unwrap_or(0)).min(entry.size_bytes.into())
+        let limit_bytes = self.get_eviction_class(entry).map_or(self.get_surplus_bytes(), |class| {
+            self.holdings.get_free_bytes() + self.eviction.get_evictable_bytes(class, self.now).unwrap_or(0)
+        });
+        limit_bytes.min(entry.size_bytes.into())
     }
 
     /// Returns whether the offer must wait for deletions.
@@ -210,7 +211,7 @@ impl Node {
         }
         let needed_bytes = self.holdings.get_needed_bytes(alias, entry.size_bytes);
         let is_full = needed_bytes > self.holdings.get_free_bytes()
-            || (self.get_eviction_class(entry).is_none() && !self.has_ample_space(needed_bytes));
+            || (self.get_eviction_class(entry).is_none() && needed_bytes > self.get_surplus_bytes());
         if is_custody {
             self.reception.is_full = is_full;
         }
@@ -258,6 +259,7 @@ impl Node {
             self.counters.payload_bytes_received += range.len() as u64;
         }
         if let Some(session) = sender.and_then(|sender| self.sessions.get_mut(&sender)) {
+            session.has_received_payload = true;
             if session.peer_role == Role::Robot && self.role != Role::Robot {
                 let range = if is_complete { &(0..item.size_bytes) } else { range };
                 session.pending_acknowledgements.push(OfferEntry::new(

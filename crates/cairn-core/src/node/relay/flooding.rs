@@ -73,7 +73,8 @@ impl Node {
         let Some(mut unsent) = self.collect_requested().filter(|aliases| aliases.len() <= MAX_SPARE_COUNT) else {
             return;
         };
-        if !std::mem::replace(&mut session.relay.has_listed_copies, true) {
+        let has_space = self.role != Role::Robot || self.get_surplus_bytes() > 0;
+        if has_space && !std::mem::replace(&mut session.relay.has_listed_copies, true) {
             session.send_bulk(Message::Relaying(unsent.to_encoded()).into_bytes());
         }
         if let Some(peer_copies) = &session.relay.peer_copies {
