@@ -125,10 +125,16 @@ impl Replay<'_> {
                 custody.get_or_insert(*event);
             }
         }
+        let rollback = self.faults.iter().copied().rfind(|fault| matches!(fault.kind, FaultKind::Rollback { .. }));
+        let is_erased_earlier = |begin: &mut StoreEvent| {
+            rollback.is_some_and(|rollback| self.find_erasure(begin.time) < Time::from_seconds(rollback.start_s))
+        };
+        if let Some(begin) = stored.take_if(is_erased_earlier) {
+            self.add_copy(begin, self.find_erasure(begin.time), CopyState::Lost);
+        }
         if let Some(begin) = stored {
             self.add_last_copy(begin);
-        } else if let Some(rollback) =
-            self.faults.iter().rfind(|fault| matches!(fault.kind, FaultKind::Rollback { .. }))
+        } else if let Some(rollback) = rollback
             && self.final_contents.is_some_and(|contents| contents.contains(observation))
         {
             // The rollback restored a copy that had been removed, and no event says so.
