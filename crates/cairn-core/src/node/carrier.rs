@@ -58,9 +58,13 @@ impl Node {
         let to_delay_s =
             |time: Timestamp| ((time - self.now).clamp(0, MAX_LEASE_CYCLES * self.get_cycle_ms()) / 1000) as u32;
         let contacts: Vec<_> = self.iter_coming_contacts(self.config.id, Role::Station, i64::MAX).take(2).collect();
+        // Without terrestrial links, the receipts of later uploads can overtake those of earlier ones by cycles.
+        let margin_ms = if self.is_relaying() { 2 * self.get_cycle_ms() } else { 0 };
         Hello {
             station_delay_s: contacts.first().map(|contact| to_delay_s(contact.start_at)),
-            lease_s: to_delay_s(contacts.last().map_or(self.now + self.get_cycle_ms(), |contact| contact.start_at)),
+            lease_s: to_delay_s(
+                contacts.last().map_or(self.now + self.get_cycle_ms(), |contact| contact.start_at) + margin_ms,
+            ),
         }
     }
 

@@ -36,11 +36,18 @@ pub(super) struct Victim {
 }
 
 impl Node {
+    /// Returns whether this satellite connects stations that no terrestrial link does.
+    pub(in crate::node) fn is_relaying(&self) -> bool {
+        self.eviction
+            .relay_offered_at
+            .is_some_and(|time| !has_elapsed(self.now, time, RELAY_CYCLES * self.get_cycle_ms()))
+    }
+
     /// Finds the members of `cache` that a station on a relaying satellite's way lacks. The others need no protection.
     fn review_relayed_items(&mut self, cache: &AliasSet) {
         let horizon_ms = RELAY_CYCLES * self.get_cycle_ms();
         self.eviction.unreplicated = AliasSet::new();
-        if self.eviction.relay_offered_at.is_none_or(|time| has_elapsed(self.now, time, horizon_ms)) {
+        if !self.is_relaying() {
             return;
         }
         let contacts = self.iter_coming_contacts(self.config.id, Role::Station, horizon_ms);
