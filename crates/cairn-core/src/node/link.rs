@@ -118,6 +118,12 @@ impl Node {
             Role::Satellite => self.plan_staging(session, eligible_at),
             Role::Station => {}
         }
+        if session.is_relaying {
+            // Queued as a delivery, an item would not be queued in the higher class that its deadline needs.
+            session.queue.remove_unoffered(|transfer| {
+                transfer.class == TransferClass::Delivery && session.relay.find_urgency(transfer.item.alias).is_some()
+            });
+        }
         if (self.role, session.peer_role) == (Role::Satellite, Role::Satellite) {
             self.plan_crosslink_relay(session, eligible_at);
         }

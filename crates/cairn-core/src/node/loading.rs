@@ -94,7 +94,7 @@ impl Node {
                     _ => TransferClass::Replication,
                 };
                 let score = compute_archive_score(&node.config, item, None, node.now);
-                let score = session.relay.compute_score(item, score).unwrap_or(score);
+                let score = session.relay.compute_score(item, peer).unwrap_or(score);
                 session.queue.push(node.create_transfer(item, class, score, Some(node.now)));
             }
         });

@@ -80,7 +80,7 @@ impl RelayLink {
         }
     }
 
-    fn find_urgency(&self, alias: Alias) -> Option<Urgency> {
+    pub fn find_urgency(&self, alias: Alias) -> Option<Urgency> {
         Some(self.urgencies[self.urgencies.binary_search_by_key(&alias, |(alias, _)| *alias).ok()?].1)
     }
 
@@ -89,9 +89,11 @@ impl RelayLink {
         Some(self.find_urgency(item.alias)? + bonus)
     }
 
-    /// Returns a score whose integer part is the rank of `item`, and whose fraction grows with `archive_score`.
-    pub fn compute_score(&self, item: &Item, archive_score: f32) -> Option<f32> {
-        Some(f32::from(self.find_rank(item)?) + 0.5 + archive_score.log2().clamp(-63.0, 63.0) / 128.0)
+    /// Returns a score whose integer part is the rank of `item`. The fraction is pseudo-random, so that stations which
+    /// know nothing of each other's loads leave out different items.
+    pub fn compute_score(&self, item: &Item, satellite: NodeId) -> Option<f32> {
+        let hash = blake3::hash(&(item.id_prefix ^ u64::from(satellite.0) << 32).to_le_bytes());
+        Some(f32::from(self.find_rank(item)?) + f32::from(hash.as_bytes()[0]) / 256.0)
     }
 }
 

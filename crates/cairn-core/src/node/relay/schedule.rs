@@ -23,6 +23,8 @@ const ARRIVAL_WEIGHTS: [(f32, f32); 6] =
     [(-1.5, 0.01), (-1.0, 0.03), (-0.5, 0.1), (-0.03, 1.0), (1.0, 0.1), (HORIZON_CYCLES as f32, 0.1)];
 /// The further worth of arriving within a quarter of a cycle of the earliest time, if that saves the item.
 const SAVE_WEIGHT: f32 = 0.05;
+/// The chance that a copy which no booking lists, such as a robot's, saves an item before the booked ones.
+const EARLY_SAVE_PROBABILITY: f32 = 0.05;
 
 /// Higher values leave first.
 pub type Urgency = u8;
@@ -216,9 +218,13 @@ impl Ranking<'_> {
     fn compute_gain(&self, copies: &Copies, station: NodeId, profile: &Profile) -> Option<f32> {
         let (cycle_ms, now, index) = (self.config.fleet.cycle_ms, self.pass.now, station.index());
         // A later holder proves a route from those at `saved_at`, whose bookings may not have arrived.
+        let compute_deadline = |saved_at: Timestamp| {
+            let earliest =
+                copies.holders.iter().map(|(time, holder)| profile.find_arrival(*holder, saved_at.max(*time)));
+            earliest.min().unwrap_or(NEVER) + 2 * cycle_ms
+        };
         let saved_at = copies.saved_at.unwrap_or(NEVER).min(now + cycle_ms / 2);
-        let earliest = copies.holders.iter().map(|(time, holder)| profile.find_arrival(*holder, saved_at.max(*time)));
-        let due_at = earliest.min().unwrap_or(NEVER) + 2 * cycle_ms;
+        let due_at = compute_deadline(saved_at);
         let signed_at = find_booked_arrival(&copies.arrivals, station).min(due_at + cycle_ms) + cycle_ms / 8;
         if self.return_profile.find_arrival(station, signed_at) + cycle_ms / 8 < now {
             return None;
@@ -237,11 +243,13 @@ impl Ranking<'_> {
         let terms = ARRIVAL_WEIGHTS
             .iter()
             .map(|(offset, weight)| weight * compute_added_probability(due_at + (offset * cycle_ms as f32) as i64));
-        let prompt_at = due_at - 7 * cycle_ms / 4;
-        let is_saved_promptly = copies.saved_at.is_some_and(|time| time < prompt_at);
-        Some(
-            terms.sum::<f32>()
-                + if is_saved_promptly { 0.0 } else { SAVE_WEIGHT * compute_added_probability(prompt_at) },
-        )
+        let (mut gain, prompt_at) = (terms.sum(), due_at - 7 * cycle_ms / 4);
+        if copies.saved_at.is_none_or(|time| time >= prompt_at) {
+            gain += SAVE_WEIGHT * compute_added_probability(prompt_at);
+        }
+        if saved_at > now {
+            gain += EARLY_SAVE_PROBABILITY * compute_added_probability(compute_deadline(now));
+        }
+        Some(gain)
     }
 }
