@@ -142,3 +142,88 @@ against 95%, which explains part of the lower saved share: 0.817 against 0.877.
 
 Runs on several hosts suggested that the redial of "A lost last flight" fires on a merely busy peer, because at speed 10
 its timeout was half a real second. It now has a floor of one real second. Neither cluster was run again with that.
+
+Both guesses were wrong. The same build on two 8-core machines that ran nothing else saved 0.852, so most of the missing
+share was the overloaded host. Promise 4 still broke, on one link, for the reason in "A second dial".
+
+### Where the bytes go
+
+One uplink of 334 s at scale 0.01, with 114 observations, from `passes goodput --speed 10 --payload-scale 0.01`:
+
+| Bytes | Share of the pass |
+| --- | --- |
+| IP, UDP and QUIC headers of full packets | 3.8% |
+| Frames: 176 bytes of signed header per observation | 2.4% |
+| Control messages: a 7.4 KB demand, 2.7 KB of offers, 1.3 KB of replies | 1.4% |
+| Packets with only an ACK | 1.1% |
+| Loss | 0.5% |
+
+Headers, frames and loss leave a roofline of 93.3%. Certificates do not matter, because QUIC pads each of the three
+flights to 1,200 bytes. The simulator, given the scenario with sizes and rates divided by 100, saves 0.851 against 0.877.
+With rates alone 3% and 6% lower it saves 0.867 and 0.856, so a percent of the link is worth 0.0035.
+
+Each change alone, on 24 passes with 0.5% loss, one run each on 8 cores. This build had one extra round trip in its handshake.
+
+| Change | Up | Down | First payload down, median |
+| --- | --- | --- | --- |
+| None | 88.09% | 80.78% | 9.0 s |
+| The ACK delay covers a packet each way, so that ACKs share data packets | 89.08% | 81.95% | 9.0 s |
+| The pacer starts in debt for the handshake, not with two packets of credit | 88.76% | 82.39% | 7.8 s |
+| Offers run further ahead by the air time of four packets each way | 88.09% | 82.25% | 9.0 s |
+| All three | 89.51% | 83.52% | 7.7 s |
+| All three, and the dialer's handshake sent twice | 89.12% | 83.21% | 8.2 s |
+| That, with 1,500 or 3,000 bytes more margin at the end: not kept | 89.38%, 89.29% | 83.38%, 83.29% | 8.2 s |
+
+Two packets of credit looked harmless. But a sender at 99.9% of the rate never drains them, so every offer and reply of the
+pass waited 1.7 s longer. The forecast's 4 s are now most of the start. Sending it after the first upload would only move
+the delay to the download, which is the slower direction, so it stayed.
+
+### A second dial
+
+All four of the slowest links that we examined had opened, and were replaced 2 s later by the dialer itself. A dial's task
+had finished, but the manager took a beacon before it took that result, saw neither a dial nor a link, and dialed again. On a
+slow link the peer's first beacon queues directly behind its answer, so this hit about 2% of the passes. A test floods
+the dialer with beacons; it failed 8 times of 8 before the fix.
+
+The slowest starts were then those that lost the answer: 16 to 18 s against a median of 7.4. So both sides send their
+flights twice where the plan expects loss. The first two copies use idle air time. Duplicating retransmissions too was a
+mistake: they already come in pairs, and after one failed dial up to ten padded datagrams, or 5 s, stood before the first payload.
+
+## 400 dials at once
+
+A profile of the first 0.4 s showed two surprises. Robots spent 45% of the machine tiling the areas of their forecasts,
+which they now do when a contact is 5 s away. And the key exchange was P-384, not X25519, under quinn's endpoint lock.
+Listing X25519 first was not enough: a rustls server then asks for P-384 anyway, at the cost of a round trip. The dialer now
+lists X25519 alone.
+
+Each change on top of the last, with 1% loss, small stores, and all 401 nodes and the emulator on 8 cores:
+
+| Change | Up: median, p99, worst | Down |
+| --- | --- | --- |
+| None | 0.83, 1.03, 1.79 s | 1.09, 1.32, 2.05 s |
+| X25519 listed first | 0.65, 1.07, 2.58 s | 0.88, 1.31, 2.68 s |
+| Areas tiled ahead | 0.36, 0.48, 0.94 s | 0.55, 0.75, 1.04 s |
+| The dialer's handshake sent twice, and the three changes for slow links | 0.24, 0.34, 0.51 s | 0.36, 0.53, 0.57 s |
+| X25519 alone, and the changes of the next section | 0.18, 0.28, 0.39 s | 0.31, 0.44, 0.48 s |
+
+On a slower 8-core machine, alternating on three seeds, the p99 down fell from 1.82 to 2.69 s to 1.02 to 1.70 s. There the
+robots and the emulator, which lagged by up to 229 ms, compete with the satellite for the cores.
+
+## What preceded the first payload of a large store
+
+A trace of every control message showed four causes. They were fixed together, but each has its own case in `passes start`:
+
+| Case | Cause | Change | Before | After |
+| --- | --- | --- | --- | --- |
+| Station to satellite at 2 Mbit/s | 29 KB of offers for tiny items, and queued records, all ahead of replies and payload | Offers double once per reply. Replies and payload overtake bulk messages. | 0.33 to 0.62 s | 0.28 to 0.46 s |
+| Restarted satellite to station | It offered again what it had delivered | It stores that set when the link closes | 0.84, 1.17 s | 0.24, 0.20 s |
+| Robot to restarted satellite | The running dial had backed off | The satellite sends a beacon at once, which replaces the dial | 0.21 to 0.37 s | 0.17 to 0.24 s |
+| Satellite to robot, of what the station has just sent | Arrivals waited for the next tick | Ticks every 50 ms in a link's first second | 1.16 s | 0.77 s |
+
+Leaving out what a station has receipted, instead of storing the delivered set, gave 0.33 and 0.73 s: receipts come a pass late.
+
+The last case also answers the question of "Starting with large stores". The satellite's first item for the robot arrived
+from the station after 0.65 s, and in another pass none did. The benchmark was timing a link with nothing to send, so it now
+declares an area that the satellite holds. "Before" in the first three rows is the old build under that rule.
+
+Old robots with a new satellite, and the reverse, reached 89.7% and 89.4% up on the 24 scaled passes; old with old, 88.4%.
