@@ -17,9 +17,11 @@ use crate::timer::{Timer, has_elapsed};
 const PIN_MS: i64 = 120_000;
 /// Each eviction ranks the whole cache, so it frees this fraction of the capacity beyond what is needed.
 const BATCH_DIVISOR: u64 = 16;
-/// Bounds the same for pinned payloads. A put may wait for their deletion, and the next ones then need not.
+/// Bounds the same for pinned payloads.
 const MAX_PINNED_BATCH_BYTES: u64 = 16 << 20;
 const MIN_BATCHED_COUNT: usize = 1024;
+/// The space that a robot keeps free for puts after a query, but at most a quarter of its capacity.
+const PUT_HEADROOM_BYTES: u64 = 16 << 20;
 /// A satellite evicts ahead of need while less than this fraction of its capacity is free.
 const HEADROOM_DIVISOR: u64 = 48;
 
@@ -160,6 +162,14 @@ impl Node {
         let mut victims = self.rank_victims(TransferClass::Spare);
         victims.retain(|victim| victim.tier == Tier::Unreserved);
         self.evict_victims(victims, shortfall_bytes);
+    }
+
+    /// A driver delays the deletion of a payload that a query has just listed. Evicting ahead of need after a query
+    /// spares the next puts that wait.
+    pub(super) fn restore_put_headroom(&mut self) {
+        if self.eviction.pins.back().is_some_and(|(pinned_at, _)| !has_elapsed(self.now, *pinned_at, PIN_MS)) {
+            self.make_space(PUT_HEADROOM_BYTES.min(self.holdings.capacity_bytes / 4), 1, TransferClass::Archive);
+        }
     }
 
     /// Returns the score that a delivery must exceed to be worth what it would evict. It is zero while an intent is declared.

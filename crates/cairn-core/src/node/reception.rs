@@ -91,6 +91,7 @@ impl Node {
             self.reception.next_alias = Some(Alias { sequence: alias.sequence + 1, ..alias });
             self.holdings.reserve(alias, size_bytes, None, self.now);
             self.actions.push(Action::PutAdmitted { request, alias });
+            self.restore_put_headroom();
         }
     }
 

@@ -1,7 +1,7 @@
 use super::harness::*;
 use crate::Node;
 use crate::config::NodeConfig;
-use crate::driver::{Event, Intent, TransferClass};
+use crate::driver::{Action, Event, Intent, TransferClass};
 use crate::fleet::NodeId;
 use crate::item::CHUNK_BYTES;
 use crate::message::{Message, Offer, OfferEntry, Reply, Verdict};
@@ -102,4 +102,23 @@ fn full_robot_declines_what_it_evicted_until_its_intents_change() {
     assert_eq!([count_downloads(&mut robot), count_downloads(&mut robot)], [22, 0]);
     declare_intent(&mut robot, "second");
     assert!(count_downloads(&mut robot) > 0);
+}
+
+#[test]
+fn robot_evicts_ahead_of_its_next_puts_only_after_a_query() {
+    let config = NodeConfig { storage_bytes: 20_000_000, ..Harness::new(SECOND_ROBOT).config };
+    let item_count = (get_capacity_bytes(config.storage_bytes) / get_footprint_bytes(SIZE_BYTES)) as u32 - 2;
+    for is_queried in [false, true] {
+        let (mut robot, mut actions) = (Harness::new(SECOND_ROBOT), Vec::new());
+        robot.node = Node::new(config.clone(), RestoredState::default(), START);
+        (0..item_count)
+            .for_each(|sequence| robot.store_range(sequence, 0..SIZE_BYTES, StorageClass::Cache, Some(SATELLITE)));
+        if is_queried {
+            robot.pass_event(Event::Pinned { aliases: robot.held.clone() });
+        }
+        robot.node.handle_event(START, Event::PutRequested { request: 1, size_bytes: SIZE_BYTES });
+        robot.node.poll_actions(START, &mut actions);
+        assert!(actions.iter().any(|action| matches!(action, Action::PutAdmitted { .. })));
+        assert_eq!(!robot.node.list_pending_deletions().is_empty(), is_queried);
+    }
 }

@@ -56,7 +56,7 @@ pub struct Harness {
     pub entries: BTreeMap<Bytes, Bytes>,
     pub held: AliasSet,
     custody: AliasSet,
-    config: NodeConfig,
+    pub config: NodeConfig,
 }
 
 impl Harness {
