@@ -28,6 +28,8 @@ pub const AUDIT_CYCLES: i64 = 16;
 pub struct ReceiptIssuer {
     incarnations: Incarnations,
     has_compared: bool,
+    /// What backs the receipts of earlier processes. Items recovered since must not hide that the disk lost them.
+    held_at_start: AliasSet,
     /// Streams whose receipt differs from what is held.
     outdated_streams: BTreeSet<StreamId>,
     signing_timer: Timer,
@@ -68,6 +70,7 @@ impl Node {
     pub(super) fn start_incarnation(&mut self) {
         self.receipts.incarnations =
             self.records.decode_singleton(RecordKind::INCARNATIONS, self.config.id).unwrap_or_default();
+        self.receipts.held_at_start = self.holdings.held.clone();
         let receipted = self.records.collect_receipted(|author| author == self.config.id);
         if !receipted.difference(&self.holdings.held).is_empty() {
             return self.revoke_incarnations();
@@ -114,8 +117,9 @@ impl Node {
         } else {
             let (stream, Ok(receipt)) = (StreamId(record.key.subject), Receipt::decode(record.body())) else { return };
             let sequences = receipt.sequences.to_bitmap().unwrap_or_default();
-            let is_held =
-                self.holdings.held.get_stream(stream).map_or(sequences.is_empty(), |held| sequences.is_subset(held));
+            let is_current = own.valid.last() == Some(&receipt.incarnation);
+            let backing = if is_current { &self.holdings.held } else { &self.receipts.held_at_start };
+            let is_held = backing.get_stream(stream).map_or(sequences.is_empty(), |held| sequences.is_subset(held));
             if is_newer {
                 self.receipts.outdated_streams.insert(stream);
             }

@@ -251,7 +251,13 @@ fn station_catches_up_for_as_long_as_a_valid_receipt_lists_missing_data() {
 
 #[test]
 fn station_revokes_its_incarnation_on_any_sign_of_loss() {
-    let losses: [fn(&mut Harness, u64); 4] = [
+    let losses: [fn(&mut Harness, u64); 5] = [
+        |station, incarnation| {
+            station.restart_node();
+            station.open_link(SATELLITE);
+            station.store_in_custody(1);
+            station.pass_record(SATELLITE, &sign_receipt(STATION, incarnation, &[0, 1]));
+        },
         |station, _| station.pass_event(Event::Corrupted { alias: create_alias(0), size_bytes: SIZE_BYTES }),
         |station, incarnation| station.pass_record(SATELLITE, &sign_receipt(STATION, incarnation, &[0, 1])),
         |station, incarnation| station.pass_record(SATELLITE, &sign_incarnations(STATION, 1, &[incarnation, 7], &[])),

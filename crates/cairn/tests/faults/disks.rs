@@ -13,6 +13,8 @@ use rustix::process::{Resource, Rlimit, setrlimit};
 
 use crate::fleet::{Capture, EXECUTABLE, Fleet, Node, build_scenario, sort_ids, wait_until};
 
+pub const PAYLOAD_FILE_PREFIX: &str = "segments";
+
 /// Checks a robot whose disk fails from `start_fault` to `end_fault`, while receipts for earlier puts arrive.
 async fn check_disk_fault(
     fleet: &Fleet,
@@ -80,22 +82,28 @@ async fn full_disk_refuses_puts_takes_receipts_and_recovers() {
     check_disk_fault(&fleet, 507, true, fill_disk, || fs::remove_file(&filler_path).unwrap()).await;
 }
 
-/// Syncs fail for the files in the data directory whose names start with `prefix`.
-async fn check_failed_sync(prefix: &str, can_commit: bool) {
-    let fleet = Fleet::start(build_scenario(1, 1, 2)).await;
-    let [robot] = fleet.get_nodes();
+/// Restarts `node`. Returns functions that start and end the failure of syncs, for the files in its data directory
+/// whose names start with `prefix`.
+pub async fn prepare_sync_fault(node: Node<'_>, prefix: &str) -> (impl FnOnce(), impl FnOnce()) {
     let [library_path, link_path] =
-        ["fail_sync.so", "failing-prefix"].map(|name| robot.get_bundle_directory().join(name));
+        ["fail_sync.so", "failing-prefix"].map(|name| node.get_bundle_directory().join(name));
     let source_path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/faults/fail_sync.c");
     assert!(
         Command::new("cc").args(["-shared", "-fPIC", source_path, "-o"]).arg(&library_path).status().unwrap().success()
     );
-    robot.kill();
+    node.kill();
     let variables = [("LD_PRELOAD", &library_path), ("FAILING_PREFIX_LINK", &link_path)];
-    robot.start_with(|command| _ = command.envs(variables)).await.unwrap();
-    let target = robot.get_data_directory().canonicalize().unwrap().join(prefix);
-    let start_fault = || std::os::unix::fs::symlink(target, &link_path).unwrap();
-    let ids = check_disk_fault(&fleet, 500, can_commit, start_fault, || fs::remove_file(&link_path).unwrap()).await;
+    node.start_with(|command| _ = command.envs(variables)).await.unwrap();
+    let target = node.get_data_directory().canonicalize().unwrap().join(prefix);
+    let removed_path = link_path.clone();
+    (|| std::os::unix::fs::symlink(target, link_path).unwrap(), || fs::remove_file(removed_path).unwrap())
+}
+
+async fn check_failed_sync(prefix: &str, can_commit: bool) {
+    let fleet = Fleet::start(build_scenario(1, 1, 2)).await;
+    let [robot] = fleet.get_nodes();
+    let (start_fault, end_fault) = prepare_sync_fault(robot, prefix).await;
+    let ids = check_disk_fault(&fleet, 500, can_commit, start_fault, end_fault).await;
     robot.kill();
     robot.start().await.unwrap();
     assert_eq!(robot.read_stored_ids(), ids.into_iter().collect());
@@ -103,7 +111,7 @@ async fn check_failed_sync(prefix: &str, can_commit: bool) {
 
 #[tokio::test]
 async fn failed_payload_sync_refuses_puts_takes_receipts_and_recovers() {
-    check_failed_sync("segments", true).await;
+    check_failed_sync(PAYLOAD_FILE_PREFIX, true).await;
 }
 
 #[tokio::test]

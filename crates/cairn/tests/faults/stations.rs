@@ -4,6 +4,7 @@ use cairn_client::{ListParameters, QueryRequest};
 use cairn_core::fleet::Role;
 
 use crate::disks::damage_index;
+use crate::disks::{PAYLOAD_FILE_PREFIX, prepare_sync_fault};
 use crate::fleet::{AREA, Fleet, Node, build_scenario, sort_ids, wait_until};
 
 /// How a node loses its recent data.
@@ -105,10 +106,14 @@ async fn check_revocation(loss: DataLoss) {
     fleet.isolate_node(second_station);
     satellite.kill();
     restart_after_loss(station, loss).await;
+    // A relayed copy could otherwise be receipted so soon that the robot's custody lasts only milliseconds.
+    let (start_fault, end_fault) = prepare_sync_fault(station, PAYLOAD_FILE_PREFIX).await;
+    start_fault();
     restart_after_loss(satellite, DataLoss::Wipe).await;
 
-    station.wait_until_stored(&ids).await;
     robot.wait_for_status("takes the observations back into custody", |status| status.backlog.count == 3).await;
+    end_fault();
+    station.wait_until_stored(&ids).await;
     fleet.connect_all();
     fleet.wait_until_drained().await;
 }
