@@ -44,8 +44,8 @@ after the wipe, so nothing could detect it.
 
 Still open:
 
-- A put may displace a listed observation, because refusing a capture would be worse. That gave one 404 after the fix (seed
-  6). `listed_payloads` still fails on it: excusing a concurrent put would also have excused the bug.
+- A put could displace a listed observation, because refusing a capture would be worse. That gave one 404 after the fix (seed
+  6). Closed since: see [http-api.md](http-api.md#pins-against-puts).
 - A station whose links bring none of the missing data for two cycles still stops catching up, and lists what it has.
 - The catching-up fix changes the course of the fault search's seed 888, which now fails: an upload to a 16 MB satellite
   starts after 25.2 s. The cause is not known. At 521b97d it is the only failure of seeds 0 to 4,999.

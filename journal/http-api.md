@@ -1,6 +1,6 @@
 # Decisions in the HTTP API
 
-These were settled by reasoning and then tested; the alternatives were not built.
+The first five were settled by reasoning and then tested; the alternatives were not built.
 
 **Refusing an upload.** A node knows from the headers that a put is too large or does not fit. If it answers and
 closes, a client that writes its whole body before reading sees a reset, which means "outcome unknown", in place of 413
@@ -23,6 +23,52 @@ because the robot's manifest may be older than its software.
 
 **Scopes** follow from the method and path in one middleware, so a new route is closed by default. A test walks the
 OpenAPI document and tries every operation with every scope.
+
+## Pins against puts
+
+On a robot whose cache is all listed, a put must evict a listed payload, be refused, or wait. It evicted, and the audit's
+fetch got 404. A query that ran while the state machine chose its victims could lose a payload in the same way.
+
+| Option | Result |
+| --- | --- |
+| Refuse the put | Not built: it loses a capture to keep a cached copy. |
+| Truncate answers, so that unpinned space remains | Not built: it hides data that is on board, and enough puts use up any reserve. |
+| Delay the deletion until 3 s after the last query that listed the payload | No 404 in 14,516 fetches of three audits. Later queries omit the payload, so they cannot extend the wait. |
+| **The same, and evict up to 16 MiB ahead of puts after a query** | No 404 in 9,701 fetches of two audits. |
+
+We expected waits to be rare. But the audit's smallest robot has 7 MB, and is queried every 0.4 real seconds. With the delay alone,
+14 to 19% of its puts waited over half a second, and its client sent 185 to 215 puts, against 445 to 508 on the other robots.
+In two of three runs it then never filled, so the audit failed because `full_robots_recover` examined nothing. Evicting ahead
+raised that to 312 and 317 puts, of which 8 to 9% waited, and seeds 6 and 21 passed. The audit was not changed. On its
+robots of 20 MB, 2 of 2,853 puts waited. We suspect that the remaining waits come from deliveries, which may take the
+freed space.
+
+The delay is in the daemon, where it looks like a slow disk to the state machine, so the simulator does not model it. Other
+transactions, such as an intent's, queue behind it.
+
+## Where a put's time goes
+
+A put has one sync, and the index adds about one more per 30 puts. One of 50 KB changed threads seven times inside the
+node; it now does so five times. A large one is written in whole network buffers, and its writeback starts while the rest is
+received and hashed. Eight nodes took puts in turn from one client on a busy machine; means in milliseconds:
+
+| | 50 KB | 1 MB |
+| --- | --- | --- |
+| Before | 2.72 | 8.46 |
+| Fewer changes of thread, and whole buffers | 2.65 | 8.72 |
+| Also early writeback | 2.69 | 8.00 |
+| Also connection buffers of 128 KiB, not 408 | 2.66 | 7.70 |
+| The same with batches and writeback blocks of 128 KiB, not 256 | 2.65 | 8.76 |
+| A raw synced append | 0.73 | 5.43 |
+
+We expected a third less, and got nothing for 50 KB and about a tenth for 1 MB. Three alternating runs of the benchmark
+agree: one client made 299 to 305 puts of 50 KB a second before and 323 to 436 after, and 112 to 207 against 178 to 202 of 1 MB.
+The profile of a 50 KB put is flat: the sync has 16% of the CPU time, context switches 12%, writes 11% (24 of 27 are the
+index's log), SQLite 9%, HTTP 4%, signing 2% and hashing 2%. One client cannot reach 2,000 a second while the raw sync
+takes 0.3 to 0.7 ms and the index is committed before the response, which a read after the put needs.
+
+Memory did improve. With 16 clients of 1 MB the peak was 57 to 62 MB, 58 with the smaller buffers and reading ahead, and 50 to
+51 once only four puts at a time got large batches.
 
 ## A bug that the tests found
 

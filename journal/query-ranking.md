@@ -74,3 +74,31 @@ We expected about 1.5 µs per observation and got 3.4 to 6, so the targets hold 
 20,000 in a watershed. The profile is now flat: ranking, the kernel's copy of one 4 KB page per header, SQLite's
 interpreter, BLAKE3 and float formatting each take 3 to 7% of the samples of the query's threads. Clustering headers by tile
 would remove the page reads, but needs a new index layout. Mapping the index would count against a robot's 64 MB. Neither was built.
+
+## Headers in the tile rows
+
+A new layout was not needed after all: a tile row is a Protocol Buffers message, and a robot now adds a copy of the header where
+the item's 640 bytes allow it. Older rows, and long headers, are read as before. Stations add none, because they list few of
+the rows that they scan.
+
+The first attempt gave each copy its own allocation and hashed it in rank order. It gained on valleys, but the large watershed
+took 151 ms, as before: page reads had become cache misses. Copies are now hashed during the scan, packed into blocks, and
+prefetched per batch of the response. Ranking compares items only on a tie, and sorts its first bounds instead of building a heap.
+
+Medians of three alternating runs at a load average of 22 to 36, p50 in ms. The middle column is one run of the new code on
+the old rows, so the last step is the gain of the copies by themselves.
+
+| Listed | Before | Blocks and ranking | Also copies |
+| --- | --- | --- | --- |
+| 290 | 3.0 | 3.5 | 2.6 |
+| 1,040 | 9.7 | 9.2 | 4.8 |
+| 1,783 | 11.8 | 13.2 | 7.9 |
+| 2,964 | 20.6 | 16.5 | 10.0 |
+| 26,689 | 153 | 136 | 104 |
+| 156 wide ones | 34 | 29 | 29 |
+
+Of 8.7 ms for 1,783 listed, the scan of 2,975 items took 4.0, ranking 0.9, pinning 0.2, and JSON and HTTP the rest. Scanning
+on two threads, and link-time optimization, were not tried.
+
+The robot's peak memory fell from 65 to 67 MB to 63 with a 1 MiB cache for the index's writer, and to 60 or 61 with the same for
+its readers. Making the allocator return memory at once saved 17 MB, but slowed the large watershed by a fifth.
