@@ -59,3 +59,11 @@ item stays in custody, and the next station's `Missing` asks for it one round tr
 Sealed streams are not retired. Each robot restart leaves about 110 bytes per station at every station: 400 robots that restart
 daily and 12 stations give 1.75 million records, 190 MB before in-memory overhead, per year (calculated). Passes no longer scan them when all stations
 have terrestrial links, but digests between stations do, and so do announcements without a backbone.
+
+## When a station stops catching up
+
+It stopped after two cycles without progress, and then served an incomplete listing as complete. No timeout can tell a
+destroyed holder from an unreachable one. It now waits while a valid receipt lists anything that it lacked at its start. That
+blocks only its own listings: it still signs, replicates and answers queries. A holder that returns empty revokes its receipts, and the
+operator revokes one that never returns. Ending at the revocation itself was the first version; but one corrupt payload also revokes
+all of a station's receipts until it signs again, so the station waits a further cycle, and resumes if a receipt appears later.

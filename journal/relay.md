@@ -5,7 +5,7 @@
 Stations that only satellites connect learn what the others hold one to three cycles late. Each must still pass on
 everything within two cycles of the earliest route, on passes of about 15 GB in the `no-backbone` workload.
 
-## Design
+## First design
 
 For each remote station, a passing satellite gets what that station has not receipted, unless another satellite gets there
 half a cycle sooner or is already booked. Routes through several stations need no planning, because every station must hold
@@ -13,7 +13,7 @@ everything and applies the same rule. On top of that, the first 1,024 unreceipte
 and from satellite to satellite. That part needs no plan, clock or booking, and it is what carries small fleets through faults.
 With it, recall on `no-backbone` seed 1 went from 0.9336 to 0.9324 and the saved share from 0.9551 to 0.9552 (with other fixes of the same commits).
 
-## What was tried
+### What was tried
 
 A full run takes 17 CPU minutes, so these used its first day with 1/100 of the observations, feeder rates, satellite quota and
 spare limit: 3,521 saved observations. "Late" counts routes among stations and satellites.
@@ -37,15 +37,57 @@ The guess was that single-hop booking was the fault. It was bookkeeping: the las
 the next satellite took the same items again.
 
 The rest looks like capacity. In the one case traced, the deadline came from a pass that carried 135 MB in 142 MB of wire time, all
-of it new to the late station. The deadline ignores volume, and no order of sending fixes that. Promise 5 is therefore still missed
-for about 0.2% of observations on this schedule.
+of it new to the late station. The deadline ignores volume, and no order of sending fixes that. That conclusion was wrong.
+The checker stops counting near 1,000; in full, seed 1 had 3,279 late observations of 759,450.
+
+## Loading by deadline
+
+A station stays with one orbital plane for about two cycles, and the last station in longitude gets most of its data from a
+few passes a day. These runs used two days of seed 1 with 1/20 of the observations, feeder rates and quotas, under `archive-only`.
+
+| Design | Late of 37,973 | Save p50, min |
+| --- | --- | --- |
+| The first | 344 | 98 |
+| Least slack first; a booking counts as arrived by its multi-hop route, with a quarter cycle's wait per station | 1,420 | 73 |
+| That, with an eighth | 1,901 | 72 |
+| Added probability of meeting the deadline, from 128 samples in which a pass takes the item with probability 3/8 | 316 | 77 |
+| That, with later holders tightening the deadline | 109 | 75 |
+| That, with downlinks ordered by the loading station's score | 109 | 75 |
+| **That, with downlinks failing in 1/8 of the samples** | **0** | 75 |
+
+Least slack failed because every station relied on the same fast route through one full pass. Waits of up to ten cycles did not
+help. Sampling makes routes that share a pass fail together, so a slower independent route has value. A load probability of 1/2 also
+gave 0; 3/4 did too, but left 83 observations within 1,500 s of the deadline, where 3/8 left none. Separate earliest and latest times
+for each booking changed nothing, and were removed.
+
+The full workload under `utility` added cases that the scaled one lacked:
+
+| Change, cumulative | Late, seeds 1 and 2 |
+| --- | --- |
+| The bold row | 39, 24 |
+| (Not kept: skip loads that gain under 0.03, to leave uplink for staging. Recall rose by 0.0004.) | 2,382 on seed 1 |
+| Small items rank eight times higher; an item that arrives from a cache counts as saved | 23, 8 |
+| An item that staging also selected stays in the replication class; ties are broken at random; early saves are allowed for; longer leases | 1, 4 |
+
+The changes within each of the last two rows were not measured apart. Random ties alone changed nothing on seed 1. Seeds 21 to 23 have 1, 1
+and 15 late. All remaining ones are due by one 250 s pass at 75,210 s. Most were saved during it, and the one traced was saved by a copy that a robot had reseeded.
+
+On seed 1, control traffic from stations to satellites fell from 7.7 to 4.2 GB, with one booking per pass in place of one per station. Two more
+cycles of lease on relaying satellites cut lapsed leases from about 960 to 3, and raised the saved share from 0.956 to 0.962. A run takes 10 to 12
+CPU minutes, up from 7.
 
 ## Routes through robots
 
 The checker's earliest arrival lets any node relay. Stations at different longitudes can share no orbital plane for hours,
 while some robot always joins two planes: from one station at 30,000 s, all others are reachable in 8,760 s through robots and in 26,840 s without.
-With 1/200 of the load and every satellite flooded, 606 of 3,684 saved observations missed the deadline through robots, and none
-missed the other.
 
-Meeting it would take a second upload of at least 16% of all bytes, in bursts, on uplinks that are 89% full. That would delay
-unsaved data in order to hasten the third copy of saved data, so robots do not relay. The checker keeps the rule, under its own name.
+`tools/robot_route_bound.py` takes a run's save times and holders, makes every link but the robots' uplinks unlimited, and counts the
+fewest uploads on any route that meets each deadline. On seed 21, 128,630 observations need 139 GB, and the uplinks have 146 GB to spare; on seed 1
+with the first design, 149 and 147 GB. That falls short of proving infeasibility. That comparison ignores
+when and where the spare air time is, and the demand comes in bursts for particular planes, so a shortage is very likely. It is
+not a bound on every system: one could meet the rule by withholding the second copy until the slowest station is two cycles away.
+That delays saving by hours to improve no arrival, and was not built.
+
+So robots relay only while at most 1,024 observations lack a receipt. They have no plan of others' contacts, and faults
+invalidate plans, so they flood. Stations publish what *is* replicated: a list of what is missing would reach the origin after
+its best pass. Offering without a summary filled the 2% share of slow half-duplex links with declined offers.
