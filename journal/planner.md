@@ -124,3 +124,6 @@ All tuning had used one generator. These use the project's own, at the size of t
 | Popularity redrawn every 4 hours, arrival times off by up to 90%, 40% unannounced, the most winding routes | 0.967 | 0.920 |
 | Robots at 4 m/s | 0.888 | 0.784 |
 
+
+Fast robots miss mostly what was not staged (0.07). The limit on staged weights costs them 0.003. Ranking the stock every 40 minutes
+in place of 120 gains 0.0045, for three times that work, and staging three cycles ahead loses 0.003. Neither was taken.

@@ -63,3 +63,13 @@ Temporary breaks of the node, one at a time:
 | Skip signatures; trust another CA; accept any cursor | Forged receipts and source; foreign certificate; cursor |
 
 No break was tried for the tests of partition, loss, a frozen peer, tokens and the stalled put.
+
+## A rollback hidden by a relayed copy
+
+Once robots relayed spare copies, `rolled_back_station_revokes_its_receipts` failed in one of three runs: the station had its
+observations back, and the robot never took custody. By reading, the copies had reached the station before its old receipt did, so
+the receipt looked backed and the rollback went unnoticed. Other receipts of that incarnation might not have been backed. A receipt
+of an earlier process is now compared with what the disk held at the start.
+
+The test could still miss a custody that lasts milliseconds, when the revocation and the new receipt arrive in one pass. It now makes
+the station's payload syncs fail until the robot has taken custody, and asserts the same three things as before.

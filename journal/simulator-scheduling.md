@@ -6,7 +6,7 @@ Planner work needs the mission's fleet (400 robots, two days, 3 million observat
 result for any thread count. A pass starts with several round trips of 16 ms and ends with a margin of 300 ms for the
 last acknowledgement, so radio links need exact event times.
 
-**The target was missed:** that run took 22 minutes with 4 threads, 30 minutes of CPU and 6.3 GB, on a machine at a load
+**The first version missed the target:** that run took 22 minutes with 4 threads, 30 minutes of CPU and 6.3 GB, on a machine at a load
 average of about 65. The planning estimate, 10 minutes of CPU, was too low by a factor of three.
 
 ## Options
@@ -61,3 +61,42 @@ few percent is noise.
 
 At hour 7, the state machine took 84% of the samples, and link planning alone 30%. An infinitely fast driver would thus
 leave over 20 minutes of CPU. Reaching 5 minutes needs cheaper planning, or planning as jobs that run beside the node.
+
+## The second attempt
+
+The state machine's share is in [state-machine-speed.md](state-machine-speed.md). After it, the probe was repeated for hours 4
+to 6: of 44 s of work, the critical path was 21.8 s, or 12.1 s if every host ran alone, and 6.4 s without stations' planning.
+
+**Crowded links are stepped in mid-pass.** The first version had refused to step radio links because of the timing at a pass's
+two ends. But only the ends need it: in between, offers run 3 s ahead. Only links that overlap 48 others at one node are stepped,
+so small fleets, and with them the fault search, stay exact. On 400 robots for 3 hours, side by side on one thread:
+
+| Links | CPU s | Recall | Saved share | Save p50, p99 min | First payload p99 |
+| --- | --- | --- | --- | --- | --- |
+| Exact | 57 | 0.6256 | 0.8771 | 15.4, 92.6 | 0.97 s |
+| Stepped | 45 | 0.6252 | 0.8770 | 15.4, 92.6 | 1.97 s |
+
+The gain on one thread was not expected; a satellite now handles its robots' inputs in two batches a second. A link that becomes
+ready in mid-pass starts a second later, which errs against the promise.
+
+**Idle threads poll.** The extra parallelism at first gave nothing, because a step lasts under a millisecond and waking a thread in
+a virtual machine costs as much. Wall seconds for 400 robots and 3 hours, three runs each on an idle 32-core machine:
+
+| Version | Threads | Wall s |
+| --- | --- | --- |
+| First version | 4 | 17.9, 22.1, 22.6 |
+| Stepped | 1 | 26.3, 26.6, 32.2 |
+| Stepped, sleeping threads | 4 | 15.8, 17.4, 19.7 |
+| **Stepped, polling threads** | **4** | **13.6, 14.1, 15.5** |
+| The same | 8 | 13.4, 13.9, 16.9 |
+| Polling, each node fixed to one thread | 4 | 14.7, 15.3, 15.4 |
+| The same | 12 | 12.5, 12.9, 15.0 |
+
+Fixing nodes to threads was expected to gain more than linearly, from warm caches. It did not, and was dropped.
+
+**Staging runs as parallel jobs.** Its share of the wall time in which at most two threads work was 20% at hour 2 before. Afterwards
+its serial rest, the merge and the greedy order, had 12% some hours later, and the jobs 8%, so the gain is smaller than hoped. What
+remains serial is mostly the one or two satellites over the fleet.
+
+Fat LTO with one codegen unit took 12 hours from 66 to 77 s down to 64 to 65 s, and the build from 2 to 5 minutes. It is still not
+the default. Keeping freed memory in the allocator changed nothing.
