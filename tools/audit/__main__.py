@@ -1,26 +1,43 @@
 """Runs the audit, or checks the record of an earlier run. See docs/guarantees.md."""
 
 import argparse
+import shutil
 import subprocess
 import sys
 from collections import Counter
 from dataclasses import replace
 from pathlib import Path
 from random import Random
+from threading import Timer
 
 from .clients import Clients
 from .history import History
 from .mutations import MUTATIONS
 from .record import Record, load_record
-from .scenario import BACKBONES, SPEED, build_contacts, draw_faults, write_scenario
+from .scenario import (
+    BACKBONES,
+    SPEED,
+    UPGRADE_START_S,
+    build_contacts,
+    draw_faults,
+    draw_upgrade_restarts,
+    write_scenario,
+)
 
 
-def record_run(executable: Path, output_directory: Path, seed: int, backbone: str) -> Record:
+def record_run(
+    executable: Path, previous_executable: Path | None, output_directory: Path, seed: int, backbone: str
+) -> Record:
     record = Record(backbone != "none", build_contacts(backbone), draw_faults(Random(seed)))
+    if previous_executable:
+        faults = sorted(record.faults + draw_upgrade_restarts(Random(seed)), key=lambda fault: fault.start_s)
+        record = replace(record, faults=faults, has_upgrade=True)
     scenario_directory, state_directory = output_directory / "scenario", output_directory / "state"
     write_scenario(scenario_directory, record)
+    # The launcher starts nodes from its own path, so replacing that file upgrades each node at its next restart.
+    installed_path = shutil.copy(previous_executable or executable, output_directory / "cairn")
     command = [
-        str(executable),
+        str(installed_path),
         "cluster",
         "up",
         str(scenario_directory),
@@ -31,6 +48,11 @@ def record_run(executable: Path, output_directory: Path, seed: int, backbone: st
         try:
             if launcher.stdout is None or "nodes are ready" not in launcher.stdout.readline():
                 sys.exit("error: `cairn cluster up` did not start")
+            if previous_executable:
+                staged_path = Path(shutil.copy(executable, output_directory / "cairn.new"))
+                installer = Timer(UPGRADE_START_S / SPEED, staged_path.replace, [installed_path])
+                installer.daemon = True
+                installer.start()
             Clients(state_directory, record).run_workload(seed)
         finally:
             launcher.terminate()
@@ -60,6 +82,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m tools.audit", description=__doc__)
     parser.add_argument("output_directory", type=Path, help="receives the scenario, the nodes' data and record.json")
     parser.add_argument("--executable", type=Path, default=Path("target/release/cairn"))
+    parser.add_argument("--previous-executable", type=Path, help="start with this release, and upgrade under load")
     parser.add_argument("--seed", type=int, default=1, help="determines the faults and the payloads")
     parser.add_argument("--backbone", choices=BACKBONES, default="full", help="the links between stations")
     parser.add_argument("--check-only", action="store_true", help="check the existing record.json")
@@ -68,9 +91,8 @@ def main() -> None:
     if not arguments.check_only:
         if arguments.output_directory.exists():
             parser.error(f"output_directory {arguments.output_directory} already exists")
-        record_run(arguments.executable, arguments.output_directory, arguments.seed, arguments.backbone).save_json(
-            record_path
-        )
+        executables = (arguments.executable, arguments.previous_executable)
+        record_run(*executables, arguments.output_directory, arguments.seed, arguments.backbone).save_json(record_path)
     sys.exit(0 if report_verdicts(load_record(record_path)) else 1)
 
 

@@ -6,7 +6,7 @@ from datetime import datetime
 
 from .history import History
 from .record import LINK_FAULTS, NO_RESPONSE, STOP_FAULTS, Exchange, Json
-from .scenario import CYCLE_S, INTENT_EXPIRY_S, ROBOTS, SATELLITES, SPEED, STATIONS
+from .scenario import CYCLE_S, INTENT_EXPIRY_S, PIN_DURATION_S, ROBOTS, SATELLITES, SPEED, STATIONS, UPGRADE_END_S
 
 Verdicts = Iterator[tuple[bool, object]]
 """Whether the promise was kept, and the evidence to print if it was not."""
@@ -14,7 +14,7 @@ Check = Callable[[History], Verdicts]
 
 QUERY_TIMEOUT_S = 5 * SPEED
 FIRST_PAYLOAD_TIMEOUT_S = 20
-FETCHES = ("fetch_released", "fetch_listed", "fetch_sample", "fetch_final")
+FETCHES = ("fetch_released", "fetch_listed", "fetch_pinned", "fetch_sample", "fetch_final")
 
 
 def check_two_copies(history: History) -> Verdicts:
@@ -111,6 +111,23 @@ def check_listed_payloads(history: History) -> Verdicts:
     for fetch in history.record.select_exchanges("fetch_listed"):
         if not history.was_stopped(fetch) and not history.list_losses(
             fetch.node, fetch.subject, fetch.start_s, fetch.end_s
+        ):
+            yield fetch.status == 200, fetch
+
+
+def check_pinned_payloads(history: History) -> Verdicts:
+    """What a query lists can be fetched for three real seconds."""
+    listed_s: dict[tuple[str, str], list[tuple[float, float]]] = defaultdict(list)
+    for query in history.record.select_exchanges("query"):
+        if not history.record.has_upgrade or query.start_s > UPGRADE_END_S:
+            for header in query.response.get("headers", []):
+                listed_s[query.node, header["id"]].append((query.start_s, query.end_s))
+    for fetch in history.record.select_exchanges("fetch_pinned"):
+        key, earliest_s = (fetch.node, fetch.subject), fetch.end_s - PIN_DURATION_S
+        if (
+            any(earliest_s <= start_s and end_s <= fetch.start_s for start_s, end_s in listed_s[key])
+            and not history.list_faults(fetch.node, earliest_s, fetch.end_s, STOP_FAULTS)
+            and not history.list_losses(*key, earliest_s, fetch.end_s)
         ):
             yield fetch.status == 200, fetch
 

@@ -150,6 +150,14 @@ class Clients:
             if ids := self.query_ids(node, random):
                 self.fetch_payload(node, "fetch_listed", random.choice(ids))
 
+    def fetch_pinned_payloads(self, node: str, random: Random) -> None:
+        """Fetches a whole answer shortly before its pins expire."""
+        for _ in self.iterate_until(LOAD_END_S, 0):
+            ids = self.query_ids(node, random)
+            time.sleep(0.8 * scenario.PIN_DURATION_S / SPEED)
+            for observation_id in ids:
+                self.fetch_payload(node, "fetch_pinned", observation_id)
+
     def replace_intents(self, robot: str, random: Random) -> None:
         for index, time_s in enumerate(self.iterate_until(LOAD_END_S, 40)):
             intents = self.send_request(robot, "list_intents", "GET /v1/intents").response.get("intents", [])
@@ -212,6 +220,7 @@ class Clients:
             (self.watch_custody, ROBOTS),
             (self.replace_intents, ROBOTS),
             (self.run_queries, NODES),
+            (self.fetch_pinned_payloads, ROBOTS + SATELLITES),
             (self.corrupt_payloads, NODES),
             (self.follow_listing, SATELLITES + STATIONS),
             (self.sample_archive, STATIONS),

@@ -38,6 +38,7 @@ MUTATIONS: dict[checks.Check, Mutation] = {
     checks.check_put_responses: update_response("put", lambda item: {"id": item.request["payload_hash"]}),
     checks.check_queries_answer: replace_status("query", NO_RESPONSE, lambda item: item.start_s > LOAD_END_S),
     checks.check_listed_payloads: replace_status("fetch_listed", 404, lambda item: is_sampled(item.subject)),
+    checks.check_pinned_payloads: replace_status("fetch_pinned", 404, lambda item: is_sampled(item.subject)),
     checks.check_first_payload: lambda item: (
         replace(item, start_s=item.start_s + 25, end_s=item.end_s + 25)
         if item.operation == "list" and item.node in SATELLITES

@@ -51,6 +51,8 @@ class Record:
     contacts: list[Contact]
     faults: list[Fault]
     exchanges: list[Exchange] = field(default_factory=list)
+    has_upgrade: bool = False
+    """Each node ran the previous release until its first restart after UPGRADE_START_S."""
 
     def select_exchanges(self, *operations: str) -> list[Exchange]:
         """Returns the exchanges of `operations` in order of completion."""
@@ -67,4 +69,5 @@ def load_record(path: Path) -> Record:
         [Contact(**row) for row in data["contacts"]],
         [Fault(**row) for row in data["faults"]],
         [Exchange(**row) for row in data["exchanges"]],
+        data.get("has_upgrade", False),
     )

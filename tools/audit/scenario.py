@@ -14,6 +14,9 @@ CYCLE_S = 240
 LOAD_END_S = 9 * CYCLE_S
 END_S = 14 * CYCLE_S
 INTENT_EXPIRY_S = 10 * END_S
+PIN_DURATION_S = 3 * SPEED
+UPGRADE_START_S = 2 * CYCLE_S
+UPGRADE_END_S = 7 * CYCLE_S
 ROBOTS = [f"robot-{index}" for index in range(4)]
 SATELLITES = [f"satellite-{index}" for index in range(3)]
 STATIONS = [f"station-{index}" for index in range(3)]
@@ -70,6 +73,14 @@ def draw_faults(random: Random) -> list[Fault]:
         for offset_s in (random.choice((90, 3600, 400 * 86400)), -random.choice((90, 3600, 400 * 86400))):
             add_fault("clock_skew", random.choice(nodes), random.uniform(0.5, 7.5), random.uniform(0.5, 1.5), offset_s)
     return sorted(faults, key=lambda fault: fault.start_s)
+
+
+def draw_upgrade_restarts(random: Random) -> list[Fault]:
+    """Kills each node once. In a random order, old nodes dial new ones and new nodes dial old ones."""
+    period_s = (UPGRADE_END_S - UPGRADE_START_S) // len(NODES)
+    starts_s = range(UPGRADE_START_S + period_s // 2, UPGRADE_END_S, period_s)
+    nodes = random.sample(NODES, len(NODES))
+    return [Fault(start_s, start_s + 10, "kill", node) for start_s, node in zip(starts_s, nodes, strict=True)]
 
 
 def write_scenario(directory: Path, record: Record) -> None:
