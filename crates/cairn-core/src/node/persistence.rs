@@ -177,7 +177,8 @@ impl Node {
             }
             EntryKey::LostId(alias) => self.custody.lost_id_prefixes.get(alias)?.to_be_bytes().to_vec(),
             EntryKey::Delivered => {
-                self.holdings.custody.difference(&self.carrier.undelivered).to_encoded().encode_to_vec()
+                let whole = self.holdings.custody.intersection(&self.holdings.held);
+                whole.difference(&self.carrier.undelivered).to_encoded().encode_to_vec()
             }
             EntryKey::Lost => self.custody.lost.to_encoded().encode_to_vec(),
         };

@@ -97,6 +97,8 @@ fn restarted_satellite_offers_what_it_has_delivered_only_on_request() {
     harness.store_in_custody(0);
     harness.open_link(STATION);
     harness.pass_verdict(STATION, Verdict::Held);
+    // Incomplete at the end of the contact, and therefore not delivered.
+    harness.store_range(1, 0..crate::item::CHUNK_BYTES, crate::storage::StorageClass::Custody, Some(ROBOT));
     harness.pass_event(Event::LinkClosed { peer: STATION });
     harness.store_in_custody(1);
     harness.restart_node();
