@@ -169,8 +169,11 @@ pub enum Action {
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum RequestError {
-    #[error("size_bytes {size_bytes} does not fit: custody holds {custody_bytes} of capacity_bytes {capacity_bytes}")]
-    StorageFull { size_bytes: u32, custody_bytes: u64, capacity_bytes: u64 },
+    #[error(
+        "size_bytes {size_bytes} does not fit: custody holds {custody_bytes} of capacity_bytes {capacity_bytes}, \
+         and puts and downloads in progress hold {incomplete_bytes}"
+    )]
+    StorageFull { size_bytes: u32, custody_bytes: u64, capacity_bytes: u64, incomplete_bytes: u64 },
     #[error("the change could not be synced to disk")]
     SyncFailed,
     #[error("intent {0:?} does not exist")]

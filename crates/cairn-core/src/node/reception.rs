@@ -79,9 +79,13 @@ impl Node {
             self.reception.pending_puts.pop_front();
             self.reception.is_full = needed_bytes > self.holdings.get_free_bytes();
             if self.reception.is_full {
-                let (custody_bytes, capacity_bytes) =
-                    (self.holdings.backlog.footprint_bytes, self.holdings.capacity_bytes);
-                self.fail_request(request, RequestError::StorageFull { size_bytes, custody_bytes, capacity_bytes });
+                let error = RequestError::StorageFull {
+                    size_bytes,
+                    custody_bytes: self.holdings.backlog.footprint_bytes,
+                    capacity_bytes: self.holdings.capacity_bytes,
+                    incomplete_bytes: self.holdings.get_incomplete_bytes(),
+                };
+                self.fail_request(request, error);
                 continue;
             }
             let alias = match self.reception.next_alias.filter(|alias| alias.sequence < SEQUENCE_LIMIT) {
@@ -98,7 +102,11 @@ impl Node {
     pub(super) fn answer_offers(&mut self, session: &mut Session) {
         self.reception.waiting_peers.insert(session.peer);
         // Cache must not take the space that an eviction is freeing for custody.
-        if !self.has_custody_offer(session) && self.iter_waiting_sessions().any(|other| self.has_custody_offer(other)) {
+        let is_custody_waiting = || {
+            !self.reception.pending_puts.is_empty()
+                || self.iter_waiting_sessions().any(|other| self.has_custody_offer(other))
+        };
+        if !self.has_custody_offer(session) && is_custody_waiting() {
             return;
         }
         while let Some(offer) = session.pending_offers.pop_front() {

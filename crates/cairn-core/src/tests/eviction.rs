@@ -105,6 +105,27 @@ fn full_robot_declines_what_it_evicted_until_its_intents_change() {
 }
 
 #[test]
+fn delivery_does_not_take_the_space_that_a_waiting_put_needs() {
+    let (mut robot, mut actions) = (Harness::new(SECOND_ROBOT), Vec::new());
+    let config = NodeConfig { storage_bytes: 20_000_000, ..robot.config.clone() };
+    let size_bytes = get_capacity_bytes(config.storage_bytes) as u32 - SIZE_BYTES / 2;
+    robot.node = Node::new(config, RestoredState::default(), START);
+    robot.open_link(SATELLITE);
+    robot.store_range(0, 0..SIZE_BYTES, StorageClass::Cache, Some(SATELLITE));
+    let entry = OfferEntry::new(create_alias(1), SIZE_BYTES, &(0..SIZE_BYTES), TransferClass::Delivery);
+    let bytes = Message::Offer(Offer { entries: vec![entry], top_score: 0.0 }).into_bytes();
+    for event in [
+        Event::PutRequested { request: 1, size_bytes },
+        Event::Message { peer: SATELLITE, bytes },
+        Event::Committed { is_durable: true },
+    ] {
+        robot.node.handle_event(START, event);
+        robot.node.poll_actions(START, &mut actions);
+    }
+    assert!(actions.iter().any(|action| matches!(action, Action::PutAdmitted { .. })), "{actions:?}");
+}
+
+#[test]
 fn robot_evicts_ahead_of_its_next_puts_only_after_a_query() {
     let config = NodeConfig { storage_bytes: 20_000_000, ..Harness::new(SECOND_ROBOT).config };
     let item_count = (get_capacity_bytes(config.storage_bytes) / get_footprint_bytes(SIZE_BYTES)) as u32 - 2;
