@@ -1,12 +1,13 @@
 """One check per promise. A check yields a verdict for each case that it examined, so an idle check is visible."""
 
+import re
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from datetime import datetime
 
 from .history import History
 from .record import LINK_FAULTS, NO_RESPONSE, STOP_FAULTS, Exchange, Json
-from .scenario import CYCLE_S, INTENT_EXPIRY_S, PIN_DURATION_S, ROBOTS, SATELLITES, SPEED, STATIONS, UPGRADE_END_S
+from .scenario import CYCLE_S, INTENT_EXPIRY_S, PIN_DURATION_S, ROBOTS, SATELLITES, SPEED, STATIONS
 
 Verdicts = Iterator[tuple[bool, object]]
 """Whether the promise was kept, and the evidence to print if it was not."""
@@ -14,6 +15,8 @@ Check = Callable[[History], Verdicts]
 
 QUERY_TIMEOUT_S = 5 * SPEED
 FIRST_PAYLOAD_TIMEOUT_S = 20
+MAX_OVERHEAD_BYTES = 9 << 10
+"""What the store adds to a payload of up to 1 MB."""
 FETCHES = ("fetch_released", "fetch_listed", "fetch_pinned", "fetch_sample", "fetch_final")
 
 
@@ -99,6 +102,16 @@ def check_put_responses(history: History) -> Verdicts:
             stored_ids.add(put.subject)
 
 
+def check_refusals(history: History) -> Verdicts:
+    """By the figures in its refusal, a robot could not have stored a put even without its cache."""
+    for put in history.record.select_exchanges("put"):
+        if put.status == 507 and history.is_upgraded(put):
+            size_bytes, custody_bytes, capacity_bytes, incomplete_bytes = map(
+                int, re.findall(r"\d+", put.response["detail"])
+            )
+            yield size_bytes + MAX_OVERHEAD_BYTES + custody_bytes + incomplete_bytes > capacity_bytes, put
+
+
 def check_queries_answer(history: History) -> Verdicts:
     """A running node answers every query within five real seconds."""
     for query in history.record.select_exchanges("query"):
@@ -119,7 +132,7 @@ def check_pinned_payloads(history: History) -> Verdicts:
     """What a query lists can be fetched for three real seconds."""
     listed_s: dict[tuple[str, str], list[tuple[float, float]]] = defaultdict(list)
     for query in history.record.select_exchanges("query"):
-        if not history.record.has_upgrade or query.start_s > UPGRADE_END_S:
+        if history.is_upgraded(query):
             for header in query.response.get("headers", []):
                 listed_s[query.node, header["id"]].append((query.start_s, query.end_s))
     for fetch in history.record.select_exchanges("fetch_pinned"):

@@ -3,8 +3,8 @@
 from collections import defaultdict
 from dataclasses import replace
 
-from .record import NO_RESPONSE, STOP_FAULTS, Exchange, Fault, Record
-from .scenario import SPEED
+from .record import NO_RESPONSE, RESTART_FAULTS, STOP_FAULTS, Exchange, Fault, Record
+from .scenario import SPEED, UPGRADE_START_S
 
 RESTART_TIMEOUT_S = 10 * SPEED
 
@@ -48,6 +48,11 @@ class History:
 
     def was_stopped(self, exchange: Exchange) -> bool:
         return bool(self.list_faults(exchange.node, exchange.start_s, exchange.end_s, STOP_FAULTS))
+
+    def is_upgraded(self, exchange: Exchange) -> bool:
+        """Returns whether the audited release certainly answered, and not the previous one."""
+        restarts = self.list_faults(exchange.node, UPGRADE_START_S + 3 * SPEED, exchange.start_s, RESTART_FAULTS)
+        return not self.record.has_upgrade or any(fault.end_s <= exchange.end_s for fault in restarts)
 
     def list_losses(self, node: str, subject: str, held_s: float, end_s: float) -> list[Fault]:
         """Returns the faults up to `end_s` that could destroy the copy of `subject` that `node` held at `held_s`."""

@@ -1,5 +1,6 @@
 """For each check, an edit of the record that a defective product could have caused, and that the check must detect."""
 
+import re
 from collections.abc import Callable
 from dataclasses import replace
 
@@ -36,6 +37,11 @@ MUTATIONS: dict[checks.Check, Mutation] = {
         "query", lambda item: {"headers": [header | {"source": item.node} for header in item.response["headers"]]}
     ),
     checks.check_put_responses: update_response("put", lambda item: {"id": item.request["payload_hash"]}),
+    checks.check_refusals: lambda item: (
+        replace(item, response={"detail": re.sub(r"holds \d+", "holds 0", item.response["detail"])})
+        if item.status == 507
+        else item
+    ),
     checks.check_queries_answer: replace_status("query", NO_RESPONSE, lambda item: item.start_s > LOAD_END_S),
     checks.check_listed_payloads: replace_status("fetch_listed", 404, lambda item: is_sampled(item.subject)),
     checks.check_pinned_payloads: replace_status("fetch_pinned", 404, lambda item: is_sampled(item.subject)),

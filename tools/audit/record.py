@@ -7,7 +7,8 @@ from typing import Any
 
 Json = dict[str, Any]
 
-STOP_FAULTS = ("kill", "pause", "wipe", "rollback")
+RESTART_FAULTS = ("kill", "wipe", "rollback")
+STOP_FAULTS = (*RESTART_FAULTS, "pause")
 LINK_FAULTS = ("link_down", "link_slow")
 NO_RESPONSE = 0
 
