@@ -99,12 +99,24 @@ release, a corrupt answer and a reversed order. Signing before the sync and evic
 unless a fault follows, so the simulator compares receipts and releases with its disks as they happen. Skipped verification
 is a defect of the simulated driver; the real store's verification has its own tests.
 
-## Unfixed findings
+## Restoring the checks
 
-At 521b97d, 9,999 of seeds 0 to 9,999 pass, and 2,997 of the 3,000 new seeds after them. None loses data.
+The audit found four of the changes above too loose: those for seeds 108, 3505, 177 and 2944. All are reverted, which failed 58 of
+seeds 0 to 1,499. With [the new relay](relay.md), satellites that first evict what their stations have receipted, and robots that
+relay, 305 of seeds 0 to 29,999 miss a time limit as `cairn check` applies it. The search excuses those only where the scenario overloads the route or the link:
+see [checker.md](../docs/checker.md#overload-in-the-fault-search). That test is sufficient for contention, and is no proof that the deadline
+was infeasible; a proof would need a multi-commodity flow under faults that the system cannot foresee.
+All 30,000 then pass, on one build. The fixes below were made against most of the first 27,000.
 
-| Seed | Finding |
-| --- | --- |
-| 888 | An upload to a 16 MB satellite starts after 25 s, while another robot's pass is open. Cause unknown. |
-| 10891, 12856 | First payload after 20.1 and 41.3 s. Not examined. |
-| 12756 | Two stations hold an 11 MB observation. It is loaded onto a 39 MB satellite over 20 times, evicted each time but the last, and never reaches the third. |
+| Seed | Bug | Fix |
+| --- | --- | --- |
+| 12756 | Ranges of an item whose origin was wiped took 11 MB of the only carrier, and every pass protected them again. Two saved items never reached the third station. | A whole relayed item displaces idle ranges. |
+| 888, 12856 | Refusing an 11 MB item, a satellite stated its free space without its evictable cache, so the robot withheld smaller items. The guess had been reservations for spare copies. | It states what eviction would admit. |
+| 10891, 6124 | A transfer whose read found corruption still counted as sent. The repaired item was not offered, and the link was replanned as a busy one. | Corruption resets both. |
+| 15035 | A station that restarted with its clock a year ahead indexed nothing. | A small archive is indexed whole. |
+| 868, 6944, 8951, 10436 | On a slowed half-duplex link, a share of 2 to 5% carried only control traffic. | A direction gets half until its first payload is under way. |
+| 1648 | Caused by making a robot decline what it had evicted: declined items took the whole plan while ranges held the space. | Only a robot that is full of whole payloads declines. |
+| 1789 | At the end of each pass only short last ranges fitted, and each took the space of its item. | A robot starts a spare copy only at its first range. |
+
+Two records of the testbed were wrong. `ready_s` came from a connection that a crash ended before any payload reached the wire (5575).
+And a copy that a wipe erased and a later rollback restored counted as held throughout (17626).
