@@ -148,8 +148,12 @@ impl AliasSet {
     pub fn select_first(&self, count: u64) -> Self {
         let (total_count, mut result) = (self.len(), Self::new());
         for (stream, sequences) in self.iter_streams() {
-            let share = (sequences.len() * count).div_ceil(total_count) as usize;
-            result.insert_stream(stream, sequences.iter().take(share).collect());
+            let share = (sequences.len() * count).div_ceil(total_count);
+            let mut selected = sequences.clone();
+            if let Some(end) = u32::try_from(share).ok().and_then(|share| sequences.select(share)) {
+                selected.remove_range(end..);
+            }
+            result.insert_stream(stream, selected);
         }
         result
     }
