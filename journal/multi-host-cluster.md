@@ -29,6 +29,13 @@ data and logs. It tore no block. Each of six 2-core hosts had a station, 10 sate
 | Control without the segments' `fdatasync`: 2 power losses, 3 hosts, 24 minutes | 2,437 | 1,215 | 1,452, 3,852 | 1, 2 and 4 broken | 60.9 s |
 | 300 kills of nodes in contact, 100 per role, on one host in 2 hours | 12,650 | 12,114 | 0, 0 | kept | 19.7 s |
 | The same, once a restarted node reset its peers' connections | 12,650 | 12,118 | 0, 0 | kept | 13.3 s |
+| With the planner, 2 hours: 103 host power losses, 25 alone and all six hosts 13 times; seed 2 | 11,708 | 11,198 | 0, 0 | kept | 9.9 s |
+| The same, seed 21 | 11,565 | 10,836 | 0, 0 | kept | 7.0 s |
+| With the planner, 300 kills; seed 2 | 12,570 | 11,778 | 0, 0 | kept | 7.2 s |
+| The same, seed 21 | 12,451 | 11,487 | 0, 0 | kept | 6.1 s |
+
+The independent scorer knows only of the scenario's faults, so it counted 341 puts and 2 entries during power losses as
+unexplained. With the run's `downtime.csv` as `kill` faults, it found no violation.
 
 In the control, the checker reported 558 puts as lost at their origin while unsaved.
 A first control disabled every sync. That emptied `node.toml`, so no node restarted, which showed nothing about the store.
@@ -61,6 +68,18 @@ In four of the five late links of the first two runs, the satellite finished the
 run, 11 of the 12 had a connection that opened and was replaced 2 to 6 s later. That build had gained a timeout for unconfirmed
 handshakes, the likely cause, which was not confirmed. Nine of the 12 ended at one satellite whose host had a load average of 13.
 
+The replaced connections were a race in the dialer: see "A second dial" in [transport.md](transport.md). Three runs at 40 ms
+followed that fix. The first had the last defect listed below, and duplicated every retransmitted handshake datagram.
+
+| Seed | Hosts lost at | Recall | Saved share | First payload p99, max | Over 20 s, of 5,200 | Query p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 3,950 and 9,850 s | 0.592 | 0.802 | 11.1, 23.6 s | 2 | 18 ms |
+| 1 | 4,000 and 9,850 s | 0.587 | 0.802 | 12.8, 17.4 s | 0 | 17 ms |
+| 21 | 3,930 and 10,460 s | 0.612 | 0.792 | 10.1, 13.4 s | 0 | 21 ms |
+
+The second run's worse p99 looked like a regression. But its slow links were concentrated on a few pairs of hosts, whose
+clocks had drifted up to about 100 real ms apart. The answer to the first dial then left before the satellite's emulator had opened the link.
+
 ## Defects of the testbed
 
 - Host clocks differed by up to 40 ms, so arrivals were logged before their departures and the replay dropped them: 152,743 false
@@ -68,3 +87,5 @@ handshakes, the likely cause, which was not confirmed. Nine of the 12 ended at o
   "payload bytes above wire bytes" caught.
 - The last launcher's emulator counts were left out of the merged total, so a run on one host reported no packets.
 - One restart took 18 s on a busy shared disk. The launcher called `syncfs`, and now syncs only its own files.
+- A resuming host's emulator dropped every packet until its last node was up, while each node counted as running from its own
+  start. Their first dials failed, which cost 6 s. The links now open first. No test covers this.

@@ -227,3 +227,13 @@ from the station after 0.65 s, and in another pass none did. The benchmark was t
 declares an area that the satellite holds. "Before" in the first three rows is the old build under that rule.
 
 Old robots with a new satellite, and the reverse, reached 89.7% and 89.4% up on the 24 scaled passes; old with old, 88.4%.
+
+With these changes the slowest of 64 starts took 0.46 s. Relaying by deadline then raised it to 1.42 s: the benchmark's
+station has no terrestrial link, and each plan ranks a million items for each of eleven stations. `select_first` inserted
+them one by one; truncating the bitmaps instead gave 0.70 s. Ranking only as many as the pass can carry should remove the
+rest. It changes what is relayed, and was not tried.
+
+400 dials with a full satellite have no figure on a large idle machine. On 8 cores, the old and new builds had a p99 of
+1.00 and 0.49 s up, and 2.23 and 1.88 s down. With 150 robots, which that machine can carry, they had 0.38 and 0.26 s up, and
+0.61 and 0.33 s down, at equal goodput. Two runs on 32 cores that other work already filled gave the satellite one core,
+and a p99 down of 10 and 15 s.
