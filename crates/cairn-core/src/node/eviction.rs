@@ -11,6 +11,7 @@ use crate::alias::{Alias, AliasSet};
 use crate::config::Defect;
 use crate::driver::TransferClass;
 use crate::fleet::Role;
+use crate::session::Session;
 use crate::storage::{StorageClass, get_footprint_bytes};
 use crate::timer::{Timer, has_elapsed};
 
@@ -43,6 +44,8 @@ enum Tier {
 #[derive(Default)]
 pub struct EvictionState {
     pins: VecDeque<(Timestamp, AliasSet)>,
+    /// When a put last displaced a pinned payload, and the free space that this left.
+    put_reserve: Option<(Timestamp, u64)>,
     /// What arrived on a satellite for others, in this cycle and in the previous one.
     staged: [AliasSet; 2],
     relayed: [AliasSet; 2],
@@ -172,6 +175,15 @@ impl Node {
         }
     }
 
+    /// Returns the free space that a peer's payloads must leave. If they took what pinned payloads gave up for puts,
+    /// restoring it would displace further ones. A link's first payload is exempt, because it must start within 20 s.
+    pub(super) fn get_put_reserve_bytes(&self, session: &Session) -> u64 {
+        match self.eviction.put_reserve.filter(|_| session.has_granted) {
+            Some((time, bytes)) if self.role == Role::Robot && !has_elapsed(self.now, time, PIN_MS) => bytes,
+            _ => 0,
+        }
+    }
+
     /// Returns the score that a delivery must exceed to be worth what it would evict. It is zero while an intent is declared.
     pub(super) fn get_admission_score(&self) -> f32 {
         if self.get_surplus_bytes() > 0 || !self.list_intents().is_empty() {
@@ -199,7 +211,9 @@ impl Node {
         let get_item = |Victim { alias, .. }: &Victim| {
             self.holdings.items.get(alias).unwrap_or_else(|| &self.holdings.partials[alias].item).clone()
         };
-        let victims: Vec<_> = victims.iter().take_while(is_needed).map(get_item).collect();
+        let victims = &victims[..victims.iter().take_while(is_needed).count()];
+        let has_pinned_victim = victims.last().is_some_and(|victim| victim.tier == Tier::Pinned);
+        let victims: Vec<_> = victims.iter().map(get_item).collect();
         let has_intent = self.update_rejections();
         for item in &victims {
             assert!(
@@ -215,6 +229,10 @@ impl Node {
             self.persistence.delete_payload(item.alias);
         }
         self.index.remove(&victims);
+        if has_pinned_victim {
+            let free_bytes = self.holdings.get_free_bytes() + self.holdings.deleting.values().sum::<u64>();
+            self.eviction.put_reserve = Some((self.now, free_bytes));
+        }
     }
 
     /// Forgets the evictions made under other intents. Returns whether any intent is declared.

@@ -113,7 +113,7 @@ impl Node {
             if offer.entries.iter().any(|entry| self.is_rejected(entry.alias())) {
                 self.update_rejections();
             }
-            if self.make_space_for_offer(&offer.entries) {
+            if self.make_space_for_offer(session, &offer.entries) {
                 return session.pending_offers.push_front(offer);
             }
             let is_throttled =
@@ -123,7 +123,7 @@ impl Node {
                 let verdict = self.judge_offer(session, index, entry, is_throttled, &mut reply.ranges);
                 if verdict == Verdict::NoSpace {
                     self.counters.refused_offer_count += 1;
-                    reply.free_bytes = if is_throttled { 0 } else { self.compute_size_limit(entry) };
+                    reply.free_bytes = if is_throttled { 0 } else { self.compute_size_limit(session, entry) };
                 }
                 reply.verdicts.push(verdict.into());
             }
@@ -146,16 +146,17 @@ impl Node {
     }
 
     /// Returns the size below which a payload may still be granted after the refusal of `entry`, evictions included.
-    fn compute_size_limit(&self, entry: &OfferEntry) -> u64 {
+    fn compute_size_limit(&self, session: &Session, entry: &OfferEntry) -> u64 {
         let limit_bytes = self.get_eviction_class(entry).map_or(self.get_surplus_bytes(), |class| {
             self.holdings.get_free_bytes() + self.eviction.get_evictable_bytes(class, self.now).unwrap_or(0)
         });
-        limit_bytes.min(entry.size_bytes.into())
+        limit_bytes.saturating_sub(self.get_put_reserve_bytes(session)).min(entry.size_bytes.into())
     }
 
     /// Returns whether the offer must wait for deletions.
-    fn make_space_for_offer(&mut self, entries: &[OfferEntry]) -> bool {
-        if entries.iter().map(|entry| get_footprint_bytes(entry.size_bytes)).sum::<u64>()
+    fn make_space_for_offer(&mut self, session: &Session, entries: &[OfferEntry]) -> bool {
+        let reserve_bytes = self.get_put_reserve_bytes(session);
+        if entries.iter().map(|entry| get_footprint_bytes(entry.size_bytes)).sum::<u64>() + reserve_bytes
             <= self.holdings.get_free_bytes()
         {
             return false;
@@ -170,7 +171,7 @@ impl Node {
         };
         new_entries.retain(|entry| self.get_eviction_class(entry) == Some(class));
         let sizes = new_entries.iter().map(|entry| self.holdings.get_needed_bytes(entry.alias(), entry.size_bytes));
-        self.make_space(sizes.clone().sum(), sizes.min().unwrap_or(0), class)
+        self.make_space(sizes.clone().sum::<u64>() + reserve_bytes, sizes.min().unwrap_or(0) + reserve_bytes, class)
     }
 
     fn judge_offer(
@@ -219,7 +220,7 @@ impl Node {
             return Verdict::Busy;
         }
         let needed_bytes = self.holdings.get_needed_bytes(alias, entry.size_bytes);
-        let is_full = needed_bytes > self.holdings.get_free_bytes()
+        let is_full = needed_bytes > self.holdings.get_free_bytes().saturating_sub(self.get_put_reserve_bytes(session))
             || (self.get_eviction_class(entry).is_none() && needed_bytes > self.get_surplus_bytes());
         if is_custody {
             self.reception.is_full = is_full;

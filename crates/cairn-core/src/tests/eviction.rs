@@ -126,6 +126,25 @@ fn delivery_does_not_take_the_space_that_a_waiting_put_needs() {
 }
 
 #[test]
+fn delivery_does_not_take_the_space_that_pinned_payloads_gave_up_for_puts() {
+    let mut robot = Harness::new(SECOND_ROBOT);
+    let config = NodeConfig { storage_bytes: 20_000_000, ..robot.config.clone() };
+    let item_count = (get_capacity_bytes(config.storage_bytes) / get_footprint_bytes(SIZE_BYTES)) as u32;
+    robot.node = Node::new(config, RestoredState::default(), START);
+    robot.open_link(SATELLITE);
+    for sequence in 0..item_count {
+        robot.store_range(sequence, 0..SIZE_BYTES, StorageClass::Cache, Some(SATELLITE));
+    }
+    robot.pass_event(Event::Pinned { aliases: robot.held.clone() });
+    robot.pass_event(Event::PutRequested { request: 1, size_bytes: SIZE_BYTES });
+    // The link's first payload is exempt.
+    assert_eq!(offer_item(&mut robot, SATELLITE, item_count + 1, TransferClass::Delivery), Verdict::Granted);
+    assert_eq!(offer_item(&mut robot, SATELLITE, item_count, TransferClass::Delivery), Verdict::NoSpace);
+    robot.advance_clock(120_000);
+    assert_eq!(offer_item(&mut robot, SATELLITE, item_count, TransferClass::Delivery), Verdict::Granted);
+}
+
+#[test]
 fn robot_evicts_ahead_of_its_next_puts_only_after_a_query() {
     let config = NodeConfig { storage_bytes: 20_000_000, ..Harness::new(SECOND_ROBOT).config };
     let item_count = (get_capacity_bytes(config.storage_bytes) / get_footprint_bytes(SIZE_BYTES)) as u32 - 2;
