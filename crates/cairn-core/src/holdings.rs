@@ -1,7 +1,6 @@
 //! What a node holds, in which storage class, and how much space that leaves.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 
 use roaring::RoaringBitmap;
@@ -9,13 +8,10 @@ use rustc_hash::FxHashMap;
 
 use crate::Timestamp;
 use crate::alias::{Alias, AliasSet};
+use crate::chunk::get_chunk_indexes;
 use crate::fleet::NodeId;
 use crate::item::{ByteRange, CHUNK_BYTES, Item};
 use crate::storage::{StorageClass, get_footprint_bytes};
-
-pub fn to_chunk_range(range: &ByteRange) -> Range<u32> {
-    range.start / CHUNK_BYTES..range.end.div_ceil(CHUNK_BYTES)
-}
 
 /// Returns the maximal byte ranges that `chunks` cover in a payload of `size_bytes`.
 pub fn list_byte_ranges(chunks: &RoaringBitmap, size_bytes: u32) -> Vec<ByteRange> {
@@ -27,7 +23,7 @@ pub fn list_byte_ranges(chunks: &RoaringBitmap, size_bytes: u32) -> Vec<ByteRang
 
 /// Returns the parts of `range` outside `chunks`.
 pub fn list_missing_ranges(range: &ByteRange, chunks: &RoaringBitmap) -> Vec<ByteRange> {
-    list_byte_ranges(&(to_chunk_range(range).collect::<RoaringBitmap>() - chunks), range.end)
+    list_byte_ranges(&(get_chunk_indexes(range).collect::<RoaringBitmap>() - chunks), range.end)
 }
 
 pub struct Partial {

@@ -10,9 +10,10 @@ use super::Node;
 use super::leases::MAX_LEASE_CYCLES;
 use crate::Timestamp;
 use crate::alias::{Alias, AliasSet, EncodedAliasSet};
+use crate::chunk::get_chunk_indexes;
 use crate::driver::{Transfer, TransferClass};
 use crate::fleet::{NodeId, Role};
-use crate::holdings::{list_byte_ranges, to_chunk_range};
+use crate::holdings::list_byte_ranges;
 use crate::item::Item;
 use crate::message::{Hello, Inventory, Message, Offer};
 use crate::plan::Contact;
@@ -170,7 +171,7 @@ impl Node {
         let alias = transfer.item.alias;
         if let Some(partial) = self.holdings.partials.get(&alias).filter(|_| self.holdings.custody.contains(alias)) {
             let confirmed = self.leases.handed_chunks.entry(alias).or_default();
-            confirmed.insert_range(to_chunk_range(&transfer.range));
+            confirmed.insert_range(get_chunk_indexes(&transfer.range));
             if partial.chunks.is_subset(confirmed) {
                 self.release_custody(&AliasSet::from_iter([alias]));
             }

@@ -8,8 +8,8 @@ use super::Node;
 use super::persistence::EntryKey;
 use crate::Timestamp;
 use crate::alias::{Alias, AliasSet};
+use crate::chunk::get_chunk_indexes;
 use crate::fleet::{NodeId, Role};
-use crate::holdings::to_chunk_range;
 use crate::item::ByteRange;
 use crate::record_body::{LeaseRenewal, StoredLease};
 use crate::session::Session;
@@ -88,8 +88,8 @@ impl Node {
         let Some(whole) = self.holdings.items.get(&alias).map(|item| 0..item.size_bytes) else { return };
         if *range != whole {
             let chunks = self.leases.handed_chunks.entry(alias).or_default();
-            chunks.insert_range(to_chunk_range(range));
-            if !chunks.contains_range(to_chunk_range(&whole)) {
+            chunks.insert_range(get_chunk_indexes(range));
+            if !chunks.contains_range(get_chunk_indexes(&whole)) {
                 return;
             }
         }

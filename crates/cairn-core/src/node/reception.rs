@@ -8,10 +8,11 @@ use rustc_hash::FxHashMap;
 use super::Node;
 use crate::Timestamp;
 use crate::alias::{Alias, SEQUENCE_LIMIT, StreamId};
+use crate::chunk::get_chunk_indexes;
 use crate::config::Defect;
 use crate::driver::{Action, RequestError, RequestId, TransferClass};
 use crate::fleet::{NodeId, Role};
-use crate::holdings::{list_missing_ranges, to_chunk_range};
+use crate::holdings::list_missing_ranges;
 use crate::item::{ByteRange, Item};
 use crate::message::{GrantedRange, Message, OfferEntry, Reply, Verdict};
 use crate::session::{GRANT_EXCLUSION_MS, Session};
@@ -288,7 +289,7 @@ impl Node {
         let is_new = is_complete && self.holdings.insert_whole(item);
         let is_whole = is_complete || self.holdings.held.contains(alias);
         if !is_whole {
-            self.holdings.insert_chunks(item, to_chunk_range(range).collect(), self.now);
+            self.holdings.insert_chunks(item, get_chunk_indexes(range).collect(), self.now);
         }
         if self.role == Role::Station && is_whole {
             // A station's `custody` lists only partial payloads.
