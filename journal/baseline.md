@@ -32,3 +32,86 @@ the 2,297 saved observations.
 
 Both of the first two predate prediction from heading, and gave 0.916 to 0.917 on `small`. Comparisons in docs/benchmarks.md that name
 `95db913` were made while it was the candidate. So the baseline already contains most of this round's planner and speed work.
+
+## Commit `4e8cbf2` against the baseline
+
+Recall, saved share and link share are unchanged. Queries are faster and need less memory, downloads start 0.04 s sooner, and the
+simulator takes 0.59 to 0.79 of the wall time. Tail and hazard recall are slightly lower on all three seeds, the simulated p99 of the
+first payload is 1.7 to 2 times as long, and the simulator uses more CPU time.
+
+The two commits ran alternately, baseline first, without warm-up, on the new seeds 31, 32 and 33. Each cell lists the three runs in
+that order, and no run was discarded. The machine was a 32-core AMD EPYC virtual machine with ext4 that ran nothing else.
+
+    cargo build --release -p cairn --bin cairn --example passes --example benchmark
+    export PATH=$PWD/target/release:$PWD/target/release/examples:$PATH
+    taskset -c 0-7 /usr/bin/time cairn simulate REFERENCE_24_HOURS --output run-24 &
+    taskset -c 8-15 /usr/bin/time cairn simulate REFERENCE --output run-48 &    # 4e8cbf2 only
+    taskset -c 16-27 passes goodput --robots 12 --seed SEED
+    taskset -c 16-27 benchmark queries
+
+**The load was unequal.** Only `4e8cbf2` ran beside the 48-hour simulation and the independent scorer (cores 28 to 31). The host was
+also contended: the virtual CPUs waited 0.3, 73 and 3 s in all during the baseline's runs, and 18, 214 and 145 s during the others.
+Seed 31 is therefore the least disturbed pair of timings.
+
+### Simulator
+
+The independent generator's `reference`, with the default 4 threads, untraced. The independent scorer found no violation in the six
+24-hour runs, and agreed with their entry recall and saved share within 0.0001. It did not score the 48-hour runs.
+
+| Figure | Baseline, 24 hours | `4e8cbf2`, 24 hours | `4e8cbf2`, 48 hours |
+| --- | --- | --- | --- |
+| Entries | 695, 668, 718 | 695, 668, 718 | 1,555, 1,493, 1,566 |
+| Entry recall | 0.9203, 0.9181, 0.9204 | 0.9213, 0.9181, 0.9208 | 0.9545, 0.9585, 0.9537 |
+| Tail | 0.8221, 0.7966, 0.8084 | 0.8128, 0.7935, 0.8080 | 0.9099, 0.9109, 0.8972 |
+| Without notice | 0.9028, 0.9097, 0.9153 | 0.9037, 0.9104, 0.9170 | 0.9448, 0.9566, 0.9395 |
+| Hazards | 0.9691, 0.9668, 0.9617 | 0.9671, 0.9658, 0.9595 | 0.9823, 0.9820, 0.9842 |
+| Saved share | 0.9847, 0.9832, 0.9849 | 0.9847, 0.9832, 0.9849 | 0.9916, 0.9907, 0.9915 |
+| Save latency p50, s | 901, 896, 893 | 902, 897, 894 | 1,007, 1,004, 980 |
+| Save latency p99, s | 7,614, 7,520, 7,542 | 7,616, 7,520, 7,543 | 8,293, 8,263, 8,012 |
+| Duplicate share, per million | 0.8, 0.9, 0.4 | 1.7, 1.7, 1.4 | 1.2, 0.8, 0.9 |
+| Goodput share | 0.9572, 0.9573, 0.9572 | 0.9573, 0.9573, 0.9573 | 0.9572, 0.9572, 0.9572 |
+| First payload p99, s | 0.74, 0.77, 0.74 | 1.47, 1.47, 1.25 | 0.78, 0.77, 0.78 |
+| First payload, worst, s | 4.99, 5.97, 4.99 | 5.97, 5.96, 4.99 | 5.47, 4.99, 4.99 |
+| Promises; refused puts | All kept; 0 | All kept; 0 | All kept; 0 |
+| Wall time, s | 252, 271, 246 | 149, 211, 195 | 360, 416, 394 |
+| User CPU, s | 476, 530, 477 | 360, 501, 463 | 859, 997, 949 |
+| System CPU, s | 36, 33, 28 | 164, 221, 208 | 394, 446, 422 |
+| Peak memory, GB | 4.09, 4.15, 4.23 | 4.16, 4.22, 4.27 | 7.22, 7.14, 7.27 |
+
+The 48-hour run **misses** its target of 300 s, and meets that of 16 GB. The kernel accounts for 31% of its CPU time, against 6 to 7% of
+the baseline's 24-hour runs. These runs were not profiled, and the causes of the lower tail and the later first payload were not isolated.
+
+### Passes
+
+Real processes at speed 1 and payload scale 1: 12 backlogged robots under one satellite for 3 minutes, without loss. Every received
+payload was verified, and the emulator had no unplanned drop.
+
+| Figure | Baseline | `4e8cbf2` |
+| --- | --- | --- |
+| Goodput up, % | 94.78, 94.90, 94.83 | 94.78, 94.90, 94.83 |
+| The same, worst pass | 92.78, 93.25, 93.16 | 92.78, 93.25, 93.16 |
+| Goodput down, % | 95.52, 95.49, 95.52 | 95.54, 95.53, 95.53 |
+| First payload up, median, s | 0.09, 0.09, 0.09 | 0.09, 0.08, 0.08 |
+| The same, worst | 0.11, 0.10, 0.10 | 0.09, 0.09, 0.09 |
+| First payload down, median, s | 0.18, 0.18, 0.17 | 0.14, 0.13, 0.13 |
+| The same, worst | 0.19, 0.19, 0.18 | 0.14, 0.14, 0.14 |
+| Satellite, cores | 0.23, 0.25, 0.21 | 0.22, 0.26, 0.25 |
+| Satellite, peak MB | 48, 48, 48 | 52, 49, 50 |
+| Largest robot, peak MB | 31, 31, 32 | 30, 32, 31 |
+
+With every pass at the minimum of 3 minutes, both commits **miss** the upload target of 95%.
+
+### Queries
+
+Real processes, 200 queries per area during a pass, in milliseconds. This benchmark has a fixed seed, so its three runs use the same data.
+
+| Area, observations listed | Baseline p50 | `4e8cbf2` p50 | Baseline p99 | `4e8cbf2` p99 | Target p99 |
+| --- | --- | --- | --- | --- | --- |
+| Valley, 290 | 1.40, 1.64, 1.34 | 1.15, 1.45, 1.15 | 2.05, 2.94, 2.31 | 1.75, 3.99, 2.21 | 5 |
+| Valley, 1,040 | 4.93, 7.03, 5.78 | 2.97, 3.45, 2.57 | 8.11, 8.86, 7.67 | 4.22, 7.29, 4.05 | 5, **missed** once |
+| Valley, 1,783 | 8.52, 10.33, 9.41 | 5.41, 6.83, 4.99 | 12.01, 14.32, 17.29 | 7.47, 10.63, 7.17 | 5, **missed** |
+| Watershed, 2,964 | 13.1, 15.5, 12.8 | 6.9, 8.9, 8.5 | 18.1, 24.1, 17.8 | 9.4, 12.9, 11.2 | 100 |
+| Watershed, 156 with radii of 1.5 to 5 km | 26.8, 31.4, 26.7 | 21.0, 24.1, 20.9 | 37.0, 37.8, 36.8 | 29.1, 31.8, 30.8 | 100 |
+| Watershed, 26,689 | 106, 95, 89 | 81, 90, 80 | 137, 127, 115 | 106, 109, 106 | 100, **missed** |
+
+The robot's peak memory fell from 67, 65 and 66 MB to 59, 62 and 60 MB, against a target of 64.
