@@ -14,8 +14,9 @@ what clients see. It was written from the mission and the manual, and computes i
 | Transfer begins within 20 s | `first_payload`, for uploads only: the satellite lists a whole one by then |
 | Every station has it within two cycles, also after losing it | `two_cycles`. Any fault at a station stops its clock, so it is looser than `cairn check`. |
 | A station that is catching up answers 503, and cursors skip nothing | `complete_listings` |
-| Listed observations are pinned; intents are durable | `listed_payloads`, `intents_persist` |
-| A full robot answers 507 and later recovers; all custody ends | `put_responses`, `full_robots_recover`, `final_status` |
+| Listed observations are pinned; intents are durable | `listed_payloads`, `pinned_payloads` (a whole answer, 2.4 s later), `intents_persist` |
+| A full robot answers 507 and later recovers; all custody ends | `put_responses`, `refusals` (by the figures that the node states), `full_robots_recover`, `final_status` |
+| Releases mix, and are upgraded one node at a time | All of these, with `--previous-executable` |
 
 Not audited: send order, the start of transfers other than uploads, syncs under power loss, full stations, half duplex,
 quotas on disk, authentication, operator records and recall.
@@ -42,14 +43,6 @@ Two of the audit's own parts were wrong. It expected intents to be listed while 
 now skips that time and requires them afterwards. And the first planted defect for listings removed the same ids before and
 after the wipe, so nothing could detect it.
 
-Still open:
-
-- A put could displace a listed observation, because refusing a capture would be worse. That gave one 404 after the fix (seed
-  6). Closed since: see [http-api.md](http-api.md#pins-against-puts).
-- A station whose links bring none of the missing data for two cycles still stops catching up, and lists what it has.
-- The catching-up fix changes the course of the fault search's seed 888, which now fails: an upload to a 16 MB satellite
-  starts after 25.2 s. The cause is not known. At 521b97d it is the only failure of seeds 0 to 4,999.
-
 ## Second audit
 
 Commit 521b97d, with new seeds. All 14 checks passed in each run, and each detected its planted defect.
@@ -62,6 +55,42 @@ Commit 521b97d, with new seeds. All 14 checks passed in each run, and each detec
 
 Between the two audits, with the fixes, seeds 4, 5, 8, 9 and 10 passed, and seed 6 failed as described above.
 
+## Third audit
+
+A review of the changes since db0751a found nothing that loses acknowledged data or gives a wrong answer. The audit gained
+`pinned_payloads`, which db0751a fails in 51 of 7,912 fetches, `refusals`, and rolling upgrades. The first two findings passed
+every check, and showed only in the record's latencies and error texts. All three have unit tests.
+
+| Finding | Evidence | After the fix |
+| --- | --- | --- |
+| **Deliveries took the space for which a put was waiting,** so it waited again or was refused. | A put took 5.9 s (seed 200, on a busier host). | Offers wait behind puts. The longest put took 3.4 s. |
+| **Deliveries took the headroom that listed payloads had given up for puts.** | Seeds 200 and 203: 18 of 39 refusals were due to downloads; none of 157 at db0751a. On the 7 MB robot, 18 to 23 puts a run took over 1 s. | For two minutes, only a link's first payload may use it. Seeds 203 and 311 to 313: 1 of 86, and 2 to 7 puts. |
+| A satellite recorded partial payloads as delivered, so after a restart it offered them only on request. | Found by reading. | Only whole ones are recorded. |
+
+The second fix took three attempts. Reserving the headroom alone left the eviction's surplus to deliveries. Reserving all of it
+broke promise 4 on seed 1112 of the fault search, hence the exemption.
+
+Commit 9adfd63, with new seeds, four runs on six shared cores. All 16 checks passed, and each detected its planted defect.
+
+| Seed | Terrestrial links | Puts accepted, refused | Releases checked | Queries | Payloads verified | Pass starts |
+| --- | --- | --- | --- | --- | --- | --- |
+| 311 | All | 1,326, 46 | 1,231 | 4,386 | 25,499 | 88 |
+| 312 | Two | 1,393, 2 | 1,320 | 4,384 | 25,816 | 95 |
+| 313 | None | 1,354, 18 | 1,301 | 4,382 | 25,075 | 85 |
+| 203 again, upgrading from db0751a | Two | 1,321, 29 | 1,258 | 4,381 | 25,193 | 78 |
+
+Of two earlier rolling upgrades, seed 201 passed. Seed 202 failed `listed_payloads` once, on a robot that still ran db0751a.
+
+**Data directories.** Each release was killed under load, and copies of its ten directories were opened by both. Listings, cursors,
+states, storage classes, backlogs, intents and the order of answers were equal, every payload matched its hash, and none of the
+434 and 606 accepted puts was missing.
+
+Still open:
+
+- A download in progress cannot be displaced, so a nearly full robot can refuse a put for its space. `refusals` allows that.
+- An intent shares transactions with deletions that wait for pins. The longest took 6.05 s.
+- The audit's stations never go two cycles with a link and without progress. Only a unit test shows that they then keep catching up.
+
 ## Tests and checks that changed after failing
 
 Judged from the diffs and the journal. A change made before a test's first commit is visible only if the journal records it.
@@ -69,10 +98,10 @@ Judged from the diffs and the journal. A change made before a test's first commi
 | Commit | Change | As strict? |
 | --- | --- | --- |
 | 46293fd | Custody invariants were counted, and no longer ended a simulation. | **No.** Only the search read the count, so `cairn simulate` passed such runs. Restored. |
-| 46293fd, bfa78ed | The search ignores deadlines over routes through robots. | **No.** It hides a real miss of promise 5, which `cairn check` still reports and the manual states. |
-| bfa78ed | Seeds with small satellites, a quarter, skip the recovery deadline as well as the replication deadline. | **No.** Only convergence remains. Documented. |
-| bfa78ed | Overlapping `link_slow` factors stay at 0.04 or more. | **No:** the workload changed. At 300 bit/s no handshake fits in 20 s, but exempting only that rule would have kept the other checks. |
-| bbd9fbd | When no copy survives, evicted and robots' copies set no recovery deadline. | **No.** A saved observation can be lost although a cache outlived every station's copy. Documented. |
+| 46293fd, bfa78ed | The search ignores deadlines over routes through robots. | **No.** It hid a real miss of promise 5. Restored by 4d90229, with the excuse below. |
+| bfa78ed | Seeds with small satellites, a quarter, skip the recovery deadline as well as the replication deadline. | **No.** Only convergence remained. Restored by 4d90229, with the excuse below. |
+| bfa78ed | Overlapping `link_slow` factors stay at 0.04 or more. | **No:** the workload changed. At 300 bit/s no handshake fits in 20 s, but exempting only that rule would have kept the other checks. Restored in that way by 4d90229. |
+| bbd9fbd | When no copy survives, evicted and robots' copies set no recovery deadline. | **No.** A saved observation can be lost although a cache outlived every station's copy. Restored by 4d90229. |
 | 512c868 | A station with a replication backlog counts as having no room. | Looser there, as its admission rule requires; stricter for deliveries. |
 | bbd9fbd, 216157a | Corruption extends a deadline from its detection. | Looser, and right: nothing can react earlier. The deadline does not bound detection. |
 | 216157a | A deletion of custody is judged when issued. | Slightly looser: a race with a write in flight is no longer reported. The store still refuses it. |
@@ -84,3 +113,8 @@ Judged from the diffs and the journal. A change made before a test's first commi
 | b0439a2 | An item in the forecast test grew from 9 to 60 MB. | Yes for exclusion, its subject. The expectation was wrong: 1,474 cells in 9 MB beat 1 cell in 10 KB. Keeping 9 MB and expecting the other order would have bounded the scores within 1.6 times, not 4. |
 | 6185663, 1ae87fb, 285f327, 0503179, de16559 | A measured constant, the scope of a read-only POST, a type, a payload scale, the order of two starts. | Yes. |
 | e42953a | Crash images also lose the index's unsynced writes. | Stricter. |
+| 4d90229 | The search excuses a time limit on a route that cannot store or carry everything captured so far, and on a link too slow for a handshake. | Stricter than the exemptions that it replaces, but **looser than the promise**: the load includes data that was delivered long before, so a small satellite soon sets no deadline. It excuses 305 of 30,000 seeds ([fault-search.md](fault-search.md)); a recount found 3 of the first 150. `cairn check` has no such excuse. |
+| fe44f66 | `ready_s` comes from the connection that carried the first payload. | Yes, where the checker derives pending items itself, which it still does for every working period. For other items, an earlier connection that sent nothing no longer counts. |
+| 85b655b | A copy that a wipe erased and a rollback restored counts as lost in between. | Yes. The record was wrong. |
+| 579b42a | `check_revocation` fails the station's payload syncs until the robot has taken custody. | Same three assertions. It now excludes the race that made it fail, which was a bug; that is fixed, and a unit test forces the order. |
+| 4fc5d98 | A robot's store returns headers of payloads deleted since the scan. | Yes. The satellite's case is unchanged, and the query now checks for deletions itself, which `pinned_payloads` covers. |
