@@ -115,3 +115,17 @@ Real processes, 200 queries per area during a pass, in milliseconds. This benchm
 | Watershed, 26,689 | 106, 95, 89 | 81, 90, 80 | 137, 127, 115 | 106, 109, 106 | 100, **missed** |
 
 The robot's peak memory fell from 67, 65 and 66 MB to 59, 62 and 60 MB, against a target of 64.
+
+## Puts of commit `6d960b9` against `db0751a`
+
+`benchmark puts --dtnd DTND`, alone on the same kind of machine, alternately, `db0751a` first. Real processes; rates are per second, and
+each cell lists the three runs in order. Raw and dtn7 (acknowledgements of its faster store) are from the runs of `6d960b9`.
+
+| Payload, clients | `db0751a` | `6d960b9` | Raw | dtn7 | Peak MB, `db0751a` | Peak MB, `6d960b9` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 50 KB, 1 | 600, 849, 834 | 889, 1,036, 928 | 3,448, 3,923, 3,043 | 710, 845, 677 | 26, 26, 26 | 26, 26, 28 |
+| 50 KB, 16 | 3,922, 5,787, 5,311 | 4,982, 5,976, 5,609 | 15,046, 17,726, 14,198 | 704, 775, 812 | 36, 35, 35 | 32, 32, 32 |
+| 1 MB, 1 | 251, 358, 342 | 322, 332, 377 | 1,139, 1,378, 1,347 | 214, 220, 235 | 29, 30, 28 | 28, 27, 28 |
+| 1 MB, 16 | 1,381, 1,305, 1,102 | 1,211, 1,258, 1,199 | 1,878, 1,753, 1,897 | 196, 218, 233 | 56, 58, 58 | 48, 47, 48 |
+
+Only memory improved clearly. The first row's gain may be the disk's: its raw rate was 1,527 to 2,442 in the runs of `db0751a`.
