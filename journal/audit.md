@@ -79,6 +79,7 @@ Commit 9adfd63, with new seeds, four runs on six shared cores. All 16 checks pas
 | 313 | None | 1,354, 18 | 1,301 | 4,382 | 25,075 | 85 |
 | 203 again, upgrading from db0751a | Two | 1,321, 29 | 1,258 | 4,381 | 25,193 | 78 |
 
+After one further refactoring, at 6d960b9, seeds 321 to 323 passed too, with all, two and no terrestrial links.
 Of two earlier rolling upgrades, seed 201 passed. Seed 202 failed `listed_payloads` once, on a robot that still ran db0751a.
 
 **Data directories.** Each release was killed under load, and copies of its ten directories were opened by both. Listings, cursors,
