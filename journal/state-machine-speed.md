@@ -37,6 +37,13 @@ Together, on 400 robots for 3 hours, side by side on one thread: 81 CPU seconds 
 - Run containers had been a gain for the held set. Under overload, where half of a stream is missing at random, their unions and
   differences search once per run, and took 18% of the time.
 
+## What remains
+
+`backlog` still does not finish. Its outage takes about 50 minutes on a busy machine, but the recovery then advanced 0.06 scenario
+hours a minute, and was stopped. Stations receive a week of each stream in the order of score, so every receipt has thousands of runs
+and all twelve differ. A satellite decodes them all again as each one arrives: 70% of the samples. Reviewing a stream once per tick,
+or adding one receipt to the evidence without the others, should remove most of that; neither was tried.
+
 ## Not built
 
 A run-length set of 64-bit words would suit these streams better than Roaring, for perhaps 10%; a maintained library is worth
