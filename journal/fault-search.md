@@ -120,3 +120,5 @@ All 30,000 then pass, on one build. The fixes below were made against most of th
 
 Two records of the testbed were wrong. `ready_s` came from a connection that a crash ended before any payload reached the wire (5575).
 And a copy that a wipe erased and a later rollback restored counted as held throughout (17626).
+
+Seeds 0 to 9,999 passed again at e306bf0 and, after the last change to the state machine, at 367a187.

@@ -127,3 +127,18 @@ All tuning had used one generator. These use the project's own, at the size of t
 
 Fast robots miss mostly what was not staged (0.07). The limit on staged weights costs them 0.003. Ranking the stock every 40 minutes
 in place of 120 gains 0.0045, for three times that work, and staging three cycles ahead loses 0.003. Neither was taken.
+
+## The full-size runs
+
+The runs on seeds 21 to 23 took up to 98 minutes, so they began before the last fixes to relaying, pins and rollback detection:
+`tenfold` at b08112d, `week` at 619ea8e with eviction ranked in one pass, `overload`, `half-duplex` and the first `reference` at
+579b42a, and the rest at 367a187.
+
+| `week`, recall by day | 5 | 6 | 7 |
+| --- | --- | --- | --- |
+| Seed 21 | 0.9672 | 0.9655 | 0.9644 |
+| Seed 22 | 0.9679 | 0.9678 | 0.9675 |
+| Seed 23 | 0.9684 | 0.9667 | 0.9668 |
+
+The decline is small, but has the same sign on each seed, and its cause was not found. Eviction is unlikely: on seed 21 it accounts
+for 0.0003 of the missed value, against 0.020 not staged and 0.010 without a route in time.

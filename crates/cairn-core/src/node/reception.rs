@@ -203,6 +203,7 @@ impl Node {
             return Verdict::Held;
         }
         if self.is_rejected(alias) {
+            // Only this verdict ends the sender's retries. From a robot it starts no lease.
             return Verdict::Held;
         }
         let is_in_progress = self.holdings.get_reservation(alias).is_some_and(|reservation| {
