@@ -1,7 +1,7 @@
 //! `cairn simulate`.
 
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Barrier};
 
 use anyhow::{Context, Result};
 use cairn_core::config::{Policy, Tuning};
@@ -81,13 +81,21 @@ fn run_with_polling_workers<T: Send>(operation: impl FnOnce() -> T + Send) -> T 
     rayon::scope(|scope| {
         let (own_index, running) = (rayon::current_thread_index(), Arc::new(()));
         let observer = Arc::downgrade(&running);
+        // A worker that stole work first could start polling inside it, and would then never finish that work.
+        let barrier = Arc::new(Barrier::new(rayon::current_num_threads()));
+        let worker_barrier = barrier.clone();
         scope.spawn_broadcast(move |_, context| {
-            while Some(context.index()) != own_index && observer.strong_count() > 0 {
+            if Some(context.index()) == own_index {
+                return;
+            }
+            worker_barrier.wait();
+            while observer.strong_count() > 0 {
                 if rayon::yield_now() == Some(rayon::Yield::Idle) {
                     std::thread::yield_now();
                 }
             }
         });
+        barrier.wait();
         operation()
     })
 }
