@@ -90,6 +90,14 @@ pub enum Event {
     Committed {
         is_durable: bool,
     },
+    /// The driver has removed these deletions from the outstanding `Commit`, because clients may still fetch them. They
+    /// remain pending, and the node issues them again after `DeletionsDue`.
+    DeletionsDeferred {
+        aliases: AliasSet,
+    },
+    DeletionsDue {
+        aliases: AliasSet,
+    },
     /// The result of the one outstanding `Load`, without the aliases that the store lacks or could not read.
     Loaded {
         items: Vec<Arc<Item>>,
@@ -147,6 +155,11 @@ pub enum Action {
         peer: NodeId,
         reason: String,
     },
+    /// A put needs the space of these downloads. Until each open link closes, store none of its transfers of `aliases`,
+    /// and free the space of those in progress at once.
+    DiscardTransfers {
+        aliases: AliasSet,
+    },
     /// Space is reserved. Sign and store the observation under `alias`, then report `Stored` or `StoreFailed`.
     PutAdmitted {
         request: RequestId,
@@ -171,7 +184,7 @@ pub enum Action {
 pub enum RequestError {
     #[error(
         "size_bytes {size_bytes} does not fit: custody holds {custody_bytes} of capacity_bytes {capacity_bytes}, \
-         and puts and downloads in progress hold {incomplete_bytes}"
+         and puts in progress hold {incomplete_bytes}"
     )]
     StorageFull { size_bytes: u32, custody_bytes: u64, capacity_bytes: u64, incomplete_bytes: u64 },
     #[error("the change could not be synced to disk")]

@@ -141,6 +141,17 @@ impl Holdings {
         self.reservations.values().any(|reservation| reservation.sender == Some(sender))
     }
 
+    pub fn sum_put_reservations(&self) -> u64 {
+        let puts = self.reservations.values().filter(|reservation| reservation.sender.is_none());
+        puts.map(|reservation| reservation.footprint_bytes).sum()
+    }
+
+    /// Returns the grant time and alias of each peer's reservation, in no particular order.
+    pub fn list_downloads(&self) -> Vec<(Timestamp, Alias)> {
+        let downloads = self.reservations.iter().filter(|(_, reservation)| reservation.sender.is_some());
+        downloads.map(|(alias, reservation)| (reservation.granted_at, *alias)).collect()
+    }
+
     pub fn get_reservation(&self, alias: Alias) -> Option<&Reservation> {
         self.reservations.get(&alias)
     }
@@ -221,9 +232,22 @@ impl Holdings {
     /// Forgets a payload, but counts its space until [`Self::finish_deletion`].
     pub fn begin_deletion(&mut self, item: &Item) {
         self.remove(item.alias, item.size_bytes);
-        let footprint_bytes = get_footprint_bytes(item.size_bytes);
+        self.insert_deletion(item.alias, get_footprint_bytes(item.size_bytes));
+    }
+
+    /// As [`Self::begin_deletion`], for a reservation and any partial payload of `alias`.
+    pub fn cancel_download(&mut self, alias: Alias) {
+        let reserved_bytes = self.get_reservation(alias).map_or(0, |reservation| reservation.footprint_bytes);
+        self.cancel_reservation(alias);
+        match self.partials.get(&alias) {
+            Some(partial) => self.begin_deletion(&partial.item.clone()),
+            None => self.insert_deletion(alias, reserved_bytes),
+        }
+    }
+
+    fn insert_deletion(&mut self, alias: Alias, footprint_bytes: u64) {
         self.deleting_bytes += footprint_bytes;
-        self.deleting_bytes -= self.deleting.insert(item.alias, footprint_bytes).unwrap_or(0);
+        self.deleting_bytes -= self.deleting.insert(alias, footprint_bytes).unwrap_or(0);
     }
 
     pub fn finish_deletion(&mut self, alias: Alias) {

@@ -98,6 +98,8 @@ pub struct Session {
     pub has_announcement: bool,
     pub reconciliation_timer: Timer,
     pub needs_reconciliation: bool,
+    /// The aliases of every [`Action::DiscardTransfers`] since the link opened.
+    pub discarded: AliasSet,
 
     uses_tail_range: bool,
     urgent_messages: Vec<Bytes>,
@@ -156,6 +158,7 @@ impl Session {
             has_announcement: false,
             reconciliation_timer: Timer::started_at(now),
             needs_reconciliation: false,
+            discarded: AliasSet::new(),
             uses_tail_range: config.tuning.use_tail_ranges && config.fleet.get_role(config.id) == Some(Role::Robot),
             urgent_messages: Vec::new(),
             bulk_messages: VecDeque::new(),

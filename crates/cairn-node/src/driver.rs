@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
+use cairn_core::alias::AliasSet;
 use cairn_core::driver::{Action, Event, MAX_MESSAGE_BYTES, RequestError, RequestId, Transfer};
 use cairn_core::fleet::NodeId;
 use cairn_core::storage::Transaction;
@@ -196,6 +197,9 @@ impl Driver {
                 tracing::warn!(peer = peer.0, reason, "closing the link after a protocol error");
                 self.remove_link(peer, &reason);
             }
+            Action::DiscardTransfers { aliases } => {
+                self.links.values().for_each(|link| link.discard_transfers(&aliases));
+            }
             Action::PutAdmitted { request, alias } => {
                 let admission = Admission { alias, reporter: self.handle.reporter.clone(), stored: None };
                 self.send_reply(request, Ok(Some(admission)));
@@ -224,7 +228,20 @@ impl Driver {
         }
     }
 
-    fn commit_transaction(&self, transaction: Transaction) {
+    /// Removes the pinned aliases from `deletions` until their pins expire, so that no other change waits for them.
+    fn defer_pinned_deletions(&mut self, deletions: &mut AliasSet) {
+        let Some((aliases, expires_at)) = self.handle.pins.find_pinned(deletions) else { return };
+        deletions.remove_all(&aliases);
+        self.handle_event(Event::DeletionsDeferred { aliases: aliases.clone() });
+        let reporter = self.handle.reporter.clone();
+        self.runtime.spawn(async move {
+            tokio::time::sleep_until(expires_at.into()).await;
+            reporter.report_event(Event::DeletionsDue { aliases });
+        });
+    }
+
+    fn commit_transaction(&mut self, mut transaction: Transaction) {
+        self.defer_pinned_deletions(&mut transaction.deletions);
         let reporter = self.handle.reporter.clone();
         let [released, returned, deleted] =
             [&transaction.to_cache, &transaction.to_custody, &transaction.deletions].map(Clone::clone);
@@ -239,15 +256,7 @@ impl Driver {
             }
             reporter.report_event(Event::Committed { is_durable: result.is_ok() });
         };
-        let Some(expires_at) = self.handle.pins.find_expiry(&transaction.deletions) else {
-            return self.handle.store.commit_transaction(transaction, report_result);
-        };
-        // The state machine issues one transaction at a time, so no later one can overtake this.
-        let store = self.handle.store.clone();
-        self.runtime.spawn(async move {
-            tokio::time::sleep_until(expires_at.into()).await;
-            store.commit_transaction(transaction, report_result);
-        });
+        self.handle.store.commit_transaction(transaction, report_result);
     }
 
     fn apply_operator_changes(&mut self) {

@@ -141,7 +141,7 @@ impl NodeHandle {
 
     /// Protects those of `aliases` that are held, and absent from [`Snapshot::pending_deletions`], after this call.
     pub fn pin_items(&self, aliases: AliasSet) {
-        self.pins.insert_all(&aliases);
+        self.pins.insert_all(&aliases.difference(&self.snapshot.load().pending_deletions));
         self.reporter.report_event(Event::Pinned { aliases });
     }
 

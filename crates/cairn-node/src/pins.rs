@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use cairn_core::alias::AliasSet;
 use parking_lot::Mutex;
 
-/// In real time. It also bounds how long a pin delays a transaction, and with it a put.
+/// In real time. It also bounds how long a pin delays a deletion, and with it a put.
 const PIN_DURATION: Duration = Duration::from_secs(3);
 /// The queries of one such interval share an entry, which bounds memory at any request rate.
 const MERGE_INTERVAL: Duration = Duration::from_millis(200);
@@ -30,10 +30,14 @@ impl Pins {
         }
     }
 
-    /// Returns when the last pin on any of `aliases` expires, or `None` if none is pinned.
-    pub fn find_expiry(&self, aliases: &AliasSet) -> Option<Instant> {
-        let entries = self.0.lock();
-        let (expires_at, _) = entries.iter().rfind(|(_, pinned)| !aliases.intersection(pinned).is_empty())?;
-        Some(*expires_at).filter(|expires_at| *expires_at > Instant::now())
+    /// Returns the pinned members of `aliases` and when their last pin expires, or `None` if there are none.
+    pub fn find_pinned(&self, aliases: &AliasSet) -> Option<(AliasSet, Instant)> {
+        let (entries, now) = (self.0.lock(), Instant::now());
+        let unexpired = entries.iter().filter(|(expires_at, _)| *expires_at > now);
+        let matches = unexpired.map(|(expires_at, pinned)| (aliases.intersection(pinned), *expires_at));
+        matches.filter(|(pinned, _)| !pinned.is_empty()).reduce(|(mut all_pinned, _), (pinned, expires_at)| {
+            all_pinned.insert_all(&pinned);
+            (all_pinned, expires_at)
+        })
     }
 }

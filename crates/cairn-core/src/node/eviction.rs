@@ -1,5 +1,6 @@
 //! Making space by deleting the cache with the lowest score. Custody is never a candidate (invariant I4).
 
+mod downloads;
 mod ranking;
 
 use std::collections::VecDeque;
@@ -172,6 +173,14 @@ impl Node {
     pub(super) fn restore_put_headroom(&mut self) {
         if self.eviction.pins.back().is_some_and(|(pinned_at, _)| !has_elapsed(self.now, *pinned_at, PIN_MS)) {
             self.make_space(PUT_HEADROOM_BYTES.min(self.holdings.capacity_bytes / 4), 1, TransferClass::Archive);
+        }
+    }
+
+    /// A write can outlive its reservation, if its link closes or its download is cancelled. A put that was admitted to
+    /// the same space then waits in the store for this eviction.
+    pub(super) fn evict_excess(&mut self) {
+        if self.role == Role::Robot && self.holdings.get_shortfall_bytes(0) > 0 {
+            self.make_space(1, 1, TransferClass::Archive);
         }
     }
 

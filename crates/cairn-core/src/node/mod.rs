@@ -143,6 +143,8 @@ impl Node {
             Event::StoreFailed { alias, sender } => self.handle_store_failure(alias, sender),
             Event::Corrupted { alias, size_bytes } => self.handle_corruption(alias, size_bytes),
             Event::Committed { is_durable } => self.finish_commit(is_durable),
+            Event::DeletionsDeferred { aliases } => self.persistence.defer_deletions(&aliases),
+            Event::DeletionsDue { aliases } => self.resume_deletions(&aliases),
             Event::Loaded { items } => self.finish_load(&items),
             Event::IntentDeclared { request, intent } => self.declare_intent(request, intent),
             Event::IntentWithdrawn { request, name } => self.withdraw_intent(request, name),

@@ -108,6 +108,12 @@ impl Persistence {
         self.delete_payload(alias);
     }
 
+    pub fn defer_deletions(&mut self, aliases: &AliasSet) {
+        if let Some(changes) = &mut self.in_progress {
+            changes.deletions.remove_all(aliases);
+        }
+    }
+
     pub fn is_failing(&self) -> bool {
         self.failed_at.is_some()
     }
@@ -161,6 +167,12 @@ impl Node {
             state.is_urgent = true;
         }
         self.resume_admissions();
+    }
+
+    pub(super) fn resume_deletions(&mut self, aliases: &AliasSet) {
+        for alias in aliases.iter().filter(|alias| self.holdings.deleting.contains_key(alias)) {
+            self.persistence.delete_payload(alias);
+        }
     }
 
     fn encode_entry(&self, key: &EntryKey) -> Option<Bytes> {

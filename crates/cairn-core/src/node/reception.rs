@@ -74,7 +74,7 @@ impl Node {
     fn answer_puts(&mut self) {
         while let Some(&(request, size_bytes)) = self.reception.pending_puts.front() {
             let needed_bytes = get_footprint_bytes(size_bytes);
-            if self.make_space(needed_bytes, needed_bytes, TransferClass::Archive) {
+            if self.make_space_for_put(needed_bytes) {
                 return;
             }
             self.reception.pending_puts.pop_front();
@@ -84,7 +84,7 @@ impl Node {
                     size_bytes,
                     custody_bytes: self.holdings.backlog.footprint_bytes,
                     capacity_bytes: self.holdings.capacity_bytes,
-                    incomplete_bytes: self.holdings.get_incomplete_bytes(),
+                    incomplete_bytes: self.holdings.sum_put_reservations(),
                 };
                 self.fail_request(request, error);
                 continue;
@@ -98,6 +98,15 @@ impl Node {
             self.actions.push(Action::PutAdmitted { request, alias });
             self.restore_put_headroom();
         }
+    }
+
+    /// Returns whether the put must wait for deletions.
+    fn make_space_for_put(&mut self, needed_bytes: u64) -> bool {
+        let evict_cache = |node: &mut Self| node.make_space(needed_bytes, needed_bytes, TransferClass::Archive);
+        evict_cache(self)
+            || (needed_bytes > self.holdings.get_free_bytes()
+                && self.cancel_downloads(needed_bytes)
+                && evict_cache(self))
     }
 
     pub(super) fn answer_offers(&mut self, session: &mut Session) {
@@ -165,6 +174,7 @@ impl Node {
         let mut new_entries: Vec<_> = entries
             .iter()
             .filter(|entry| !self.holdings.held.contains(entry.alias()) && !self.is_rejected(entry.alias()))
+            .filter(|entry| !session.discarded.contains(entry.alias()))
             .collect();
         new_entries.dedup_by_key(|entry| entry.alias());
         let Some(class) = new_entries.iter().filter_map(|entry| self.get_eviction_class(entry)).min() else {
@@ -202,7 +212,7 @@ impl Node {
             }
             return Verdict::Held;
         }
-        if self.is_rejected(alias) {
+        if self.is_rejected(alias) || session.discarded.contains(alias) {
             // Only this verdict ends the sender's retries. From a robot it starts no lease.
             return Verdict::Held;
         }
@@ -305,6 +315,7 @@ impl Node {
             let has_sent_all = self.role != Role::Station || *range == (0..item.size_bytes);
             self.add_item(item, sender.filter(|_| has_sent_all));
         }
+        self.evict_excess();
     }
 
     fn add_item(&mut self, item: &Arc<Item>, sender: Option<NodeId>) {

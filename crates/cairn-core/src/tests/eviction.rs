@@ -162,3 +162,30 @@ fn robot_evicts_ahead_of_its_next_puts_only_after_a_query() {
         assert_eq!(!robot.node.list_pending_deletions().is_empty(), is_queried);
     }
 }
+
+#[test]
+fn put_cancels_as_few_downloads_as_it_needs_and_none_if_it_cannot_fit() {
+    for (item_count, expected_cancelled_count, expected_refused_count) in [(1, 1, 0), (3, 3, 0), (30, 0, 1)] {
+        let mut robot = create_small_node(ROBOT, SATELLITE);
+        for sequence in 0..20 {
+            assert_eq!(offer_item(&mut robot, SATELLITE, sequence, TransferClass::Delivery), Verdict::Granted);
+        }
+        robot.pass_event(Event::PutRequested { request: 1, size_bytes: item_count * SIZE_BYTES });
+        let counters = robot.node.get_status().counters;
+        let actual = (counters.evicted_partial_count, counters.refused_put_count);
+        assert_eq!(actual, (expected_cancelled_count, expected_refused_count));
+        // The driver would discard it again.
+        assert_ne!(offer_item(&mut robot, SATELLITE, 19, TransferClass::Delivery), Verdict::Granted);
+    }
+}
+
+#[test]
+fn robot_evicts_a_late_download_whose_space_a_put_has_taken() {
+    let mut robot = create_small_node(ROBOT, SATELLITE);
+    offer_item(&mut robot, SATELLITE, 0, TransferClass::Delivery);
+    robot.pass_event(Event::LinkClosed { peer: SATELLITE });
+    (0..20).for_each(|request| robot.pass_event(Event::PutRequested { request, size_bytes: SIZE_BYTES }));
+    robot.store_range(0, 0..CHUNK_BYTES, StorageClass::Cache, Some(SATELLITE));
+    let counters = robot.node.get_status().counters;
+    assert_eq!((counters.evicted_partial_count, counters.refused_put_count), (1, 0));
+}

@@ -342,8 +342,15 @@ impl LinkManager {
             (contact.start_at - CONTACT_LEAD_MS..contact.end_at + CONTACT_LEAD_MS).contains(&self.handle.now())
         });
         let outbox = Outbox::new(compute_read_ahead_bytes(&profile));
-        let link =
-            Arc::new(Link { peer, outbox, connection, contact, profile, planning_limit: self.planning_limit.clone() });
+        let link = Arc::new(Link {
+            peer,
+            outbox,
+            connection,
+            contact,
+            profile,
+            planning_limit: self.planning_limit.clone(),
+            discarded: Default::default(),
+        });
         self.links.insert(peer, link.clone());
         self.attempts.entry(peer).or_default().was_dial_interrupted = false;
         let (handle, opened_link) = (self.handle.clone(), link.clone());

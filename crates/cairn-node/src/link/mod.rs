@@ -15,6 +15,7 @@ mod tls;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cairn_core::alias::{Alias, AliasSet};
 use cairn_core::fleet::NodeId;
 use cairn_core::plan::Contact;
 pub(crate) use manager::LinkManager;
@@ -22,7 +23,7 @@ use outbox::Outbox;
 use profile::LinkProfile;
 use quinn::Connection;
 pub(crate) use tls::TlsConfigs;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 
 use crate::handle::NodeHandle;
 
@@ -43,6 +44,8 @@ pub(crate) struct Link {
     profile: LinkProfile,
     /// Shared by the node's links. It bounds the plans in the driver's queue, behind which every link's offers wait.
     planning_limit: Arc<Semaphore>,
+    /// The aliases whose incoming transfers are not stored.
+    discarded: watch::Sender<AliasSet>,
 }
 
 impl Link {
@@ -50,6 +53,14 @@ impl Link {
         if self.connection.close_reason().is_none() {
             self.connection.close(0u32.into(), reason.as_bytes());
         }
+    }
+
+    pub fn discard_transfers(&self, aliases: &AliasSet) {
+        self.discarded.send_modify(|discarded| discarded.insert_all(aliases));
+    }
+
+    async fn wait_until_discarded(&self, alias: Alias) {
+        let _ = self.discarded.subscribe().wait_for(|discarded| discarded.contains(alias)).await;
     }
 
     /// Completes if the peer does not confirm a dialer's handshake in time. quinn repeats a lost last flight with the

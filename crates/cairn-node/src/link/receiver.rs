@@ -1,6 +1,7 @@
 //! The receiving side of a link: control messages go to the driver, and payloads to the store.
 
 use std::convert::Infallible;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -79,7 +80,7 @@ async fn receive_payloads(link: &Link, handle: &NodeHandle) -> Result<Infallible
 
         let mut reception = Reception::new(handle.clone(), link.peer, frame, first_byte);
         loop {
-            let has_more = reception.read_block(&mut stream, &link.profile).await;
+            let has_more = reception.read_block(&mut stream, link).await;
             if !matches!(has_more, Ok(true)) {
                 handle.run_on_store(|_| reception.finish()).await?;
                 has_more?;
@@ -114,8 +115,26 @@ impl Reception {
         Self { handle, peer, frame, writer: None, block, received_bytes: 1, first_byte_real_us, last_byte_real_us }
     }
 
+    /// As [`Self::read_chunks`], but frees the transfer's space as soon as it is discarded, even on a stalled link.
+    async fn read_block(&mut self, stream: &mut RecvStream, link: &Link) -> Result<bool> {
+        let (mut writer, alias) = (self.writer.take(), self.frame.envelope.alias());
+        let drop_writer_if_discarded = async {
+            link.wait_until_discarded(alias).await;
+            let open_writer = writer.replace(Err(io::Error::other("a put needs its space").into()));
+            tokio::task::spawn_blocking(|| drop(open_writer));
+            std::future::pending().await
+        };
+        let has_more = tokio::select! {
+            biased;
+            never = drop_writer_if_discarded => never,
+            has_more = self.read_chunks(stream, &link.profile) => has_more,
+        };
+        self.writer = writer;
+        has_more
+    }
+
     /// Reads whole chunks until the block is full. Returns whether the transfer continues after them.
-    async fn read_block(&mut self, stream: &mut RecvStream, profile: &LinkProfile) -> Result<bool> {
+    async fn read_chunks(&mut self, stream: &mut RecvStream, profile: &LinkProfile) -> Result<bool> {
         let block_bytes = ((profile.receive_rate * BLOCK_DURATION_S) as usize).clamp(1, MAX_BLOCK_BYTES);
         let (chunk_bytes, range_bytes) = (CHUNK_BYTES as usize, self.frame.range.len());
         self.block.reserve_exact(block_bytes.next_multiple_of(chunk_bytes).min(range_bytes) - self.block.len());

@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use cairn_core::fleet::Role;
+use cairn_node::event_log::NodeEvent;
 use cairn_testbed::cluster::generate_payload;
 
 use crate::fleet::{Capture, FILLER_BYTES, Fleet, Node, build_scenario, get_id_prefix, wait_until};
@@ -142,4 +143,43 @@ async fn put_that_needs_the_space_of_listed_payloads_waits_for_their_fetch_and_s
     let (put, payload) = tokio::join!(robot.put_capture(Capture::new(1, 500_000, 0.5)), fetch_during_eviction);
     assert!(payload.unwrap() == capture.payload);
     assert_eq!(robot.read_stored_ids(), [put.unwrap().id].into());
+}
+
+#[tokio::test]
+async fn intent_does_not_wait_for_the_deletion_of_listed_payloads() {
+    let mut scenario = build_scenario(1, 1, 2);
+    scenario.nodes[0].storage_bytes = 1 << 20;
+    let fleet = Fleet::start(scenario).await;
+    let [robot] = fleet.get_nodes();
+    let ids = [robot.put_capture(Capture::new(0, 500_000, 0.5)).await.unwrap().id];
+    fleet.wait_until_saved(robot, &ids).await;
+
+    assert_eq!(robot.query_ids().await, ids.clone().into());
+    let declare_during_eviction = async {
+        wait_until("the eviction begins", async || !robot.query_ids().await.contains(&ids[0])).await;
+        robot.declare_intent().await;
+        robot.count_events(|event| matches!(event, NodeEvent::Deleted { .. }))
+    };
+    let (put, deleted_count) = tokio::join!(robot.put_capture(Capture::new(1, 500_000, 0.5)), declare_during_eviction);
+    assert_eq!(deleted_count, 0, "the intent was acknowledged only after the deletion");
+    assert_eq!(robot.read_stored_ids(), [put.unwrap().id].into());
+}
+
+#[tokio::test]
+async fn put_displaces_a_download_in_progress() {
+    let mut scenario = build_scenario(2, 1, 2);
+    scenario.nodes[0].storage_bytes = 1 << 20;
+    // The first robot has one endless pass, in which the download would take 20 real seconds.
+    scenario.contacts.retain(|contact| contact.node_a.0 != 0 || contact.start_s == 0.0);
+    let contact = scenario.contacts.iter_mut().find(|contact| contact.node_a.0 == 0).unwrap();
+    (contact.end_s, contact.rate_ba_bps) = (scenario.settings.duration_s, 2000);
+    let fleet = Fleet::start(scenario).await;
+    let [robot, other_robot] = fleet.get_nodes();
+    robot.declare_intent().await;
+    other_robot.put_capture(Capture::new(0, 500_000, 0.5)).await.unwrap();
+    let segment_path = robot.get_data_directory().join("segments/00000000");
+    wait_until("the download reaches the disk", async || segment_path.exists()).await;
+
+    let id = robot.put_capture(Capture::new(1, 500_000, 0.5)).await.unwrap().id;
+    assert_eq!(robot.read_stored_ids(), [id].into());
 }

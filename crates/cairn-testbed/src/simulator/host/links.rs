@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
+use cairn_core::alias::AliasSet;
 use cairn_core::driver::{Event, MAX_MESSAGE_BYTES, Transfer};
 use cairn_core::fleet::{NodeId, Role};
 use cairn_core::frame::{get_frame_bytes, validate_range};
@@ -58,6 +59,8 @@ pub struct Link<'a> {
     timer_s: Option<f64>,
     own_share: f64,
     peer_share: f64,
+    /// The aliases whose incoming transfers are not stored.
+    pub discarded: AliasSet,
 }
 
 impl Link<'_> {
@@ -78,6 +81,7 @@ impl<'a> Host<'a> {
             timer_s: None,
             own_share: 0.5,
             peer_share: 0.5,
+            discarded: AliasSet::new(),
         };
         if self.links.insert(peer, link).is_some() {
             self.pass_event(Event::LinkClosed { peer });
@@ -266,6 +270,9 @@ impl<'a> Host<'a> {
 
     fn write_transfer(&mut self, connection: &Connection, storage_class: StorageClass, sent: SentTransfer) {
         let SentTransfer { transfer: Transfer { mut item, range, class, score, .. }, start_s, end_s } = sent;
+        if self.find_link(connection).is_some_and(|link| link.discarded.contains(item.alias)) {
+            return;
+        }
         let sender = connection.contact.get_peer(self.id);
         let effective_at = self.environment.fleet.get_effective_time(item.effective_at, Some(self.clock));
         if sender == item.alias.stream.source() && effective_at != item.effective_at {

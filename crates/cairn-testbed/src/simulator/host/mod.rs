@@ -233,6 +233,9 @@ impl<'a> Host<'a> {
             Action::CloseLink { peer, reason } => {
                 bail!("peer {} broke the protocol: {reason}", self.environment.scenario.get_name(peer))
             }
+            Action::DiscardTransfers { aliases } => {
+                self.links.values_mut().for_each(|link| link.discarded.insert_all(&aliases));
+            }
             Action::PutAdmitted { request, alias } => self.write_put(request, alias)?,
             Action::Completed { request, result: Err(_) } => self.finish_put(request, PutStatus::Refused),
             Action::Commit(transaction) => self.start_disk_operation(DiskOperation::Commit(transaction)),
