@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use rayon::prelude::*;
 use serde_json::{Map, Value, json};
 
 use super::recall::{EntryScore, score_entries};
@@ -10,6 +11,7 @@ use crate::check::{Verdicts, check_run};
 use crate::scenario::Scenario;
 
 const KIND_RECALL_PREFIX: &str = "recall_kind:";
+const DAY_S: f64 = 86_400.0;
 
 pub struct Report {
     /// An undefined or infinite figure is null. A driver may add figures of its own.
@@ -91,6 +93,7 @@ impl fmt::Display for Report {
                     ("saved", "saved_count"),
                     ("released", "released_count"),
                     ("refused", "refused_count"),
+                    ("peak unsaved", "peak_unsaved_count"),
                 ],
             ),
             (
@@ -180,7 +183,7 @@ fn summarize_archive(scenario: &Scenario, run: &Run) -> Value {
             replication_latencies_s.push(outcome.replicated.to_seconds() - saved_s);
         }
     }
-    save_latencies_s.sort_unstable_by(f64::total_cmp);
+    save_latencies_s.par_sort_unstable_by(f64::total_cmp);
     let get_percentile =
         |percent: usize| save_latencies_s.get((save_latencies_s.len().checked_sub(1)? * percent).div_ceil(100));
     let percentiles_s: Vec<f64> = (0..100_usize).filter_map(get_percentile).copied().collect();
@@ -190,12 +193,41 @@ fn summarize_archive(scenario: &Scenario, run: &Run) -> Value {
         "refused_count": run.outcomes.iter().filter(|outcome| outcome.status == PutStatus::Refused).count(),
         "saved_count": run.outcomes.iter().filter(|outcome| outcome.saved != Time::NEVER).count(),
         "released_count": run.outcomes.iter().filter(|outcome| outcome.released != Time::NEVER).count(),
+        "peak_unsaved_count": count_peak_unsaved(scenario, run),
         "saved_share": saved_bytes / offered_bytes,
         "save_latency_p50_s": compute_quantile(&mut save_latencies_s, 0.5, f64::ceil),
         "save_latency_p99_s": compute_quantile(&mut save_latencies_s, 0.99, f64::ceil),
         "replication_latency_max_s": compute_quantile(&mut replication_latencies_s, 1.0, f64::ceil),
         "replicated_after_two_cycles_count": replication_latencies_s.iter().filter(|time_s| **time_s > limit_s).count(),
     })
+}
+
+/// Returns the largest number of observations that were accepted and not yet saved at one time.
+fn count_peak_unsaved(scenario: &Scenario, run: &Run) -> usize {
+    let rows = scenario.observations.iter().zip(&run.outcomes);
+    let accepted = rows.filter(|(_, outcome)| outcome.status == PutStatus::Accepted);
+    let mut save_times: Vec<_> = accepted.clone().map(|(_, outcome)| outcome.saved).collect();
+    save_times.par_sort_unstable();
+    let mut saved_count = 0;
+    let unsaved_counts = (1_usize..).zip(accepted).map(|(accepted_count, (observation, _))| {
+        let captured = Time::from_seconds(observation.time_s);
+        saved_count += save_times[saved_count..].iter().take_while(|saved| **saved < captured).count();
+        accepted_count.saturating_sub(saved_count)
+    });
+    unsaved_counts.max().unwrap_or(0)
+}
+
+/// Returns the duplicate share of the contacts that end in each day of the run.
+fn compute_daily_duplicate_shares(scenario: &Scenario, run: &Run) -> Vec<f64> {
+    let day_count = (scenario.settings.duration_s / DAY_S).ceil() as usize;
+    let mut totals = vec![(0.0, 0.0); day_count];
+    for link in &run.links {
+        let day = (scenario.contacts[link.contact as usize].end_s / DAY_S).ceil() as usize;
+        let (new_bytes, duplicate_bytes) = &mut totals[day.clamp(1, day_count) - 1];
+        *new_bytes += link.new_payload_bytes as f64;
+        *duplicate_bytes += link.duplicate_payload_bytes as f64;
+    }
+    totals.into_iter().map(|(new_bytes, duplicate_bytes)| duplicate_bytes / (new_bytes + duplicate_bytes)).collect()
 }
 
 fn summarize_links(scenario: &Scenario, run: &Run) -> Value {
@@ -208,6 +240,7 @@ fn summarize_links(scenario: &Scenario, run: &Run) -> Value {
         "first_payload_p99_s": compute_quantile(&mut delays_s, 0.99, f64::ceil),
         "first_payload_max_s": compute_quantile(&mut delays_s, 1.0, f64::ceil),
         "duplicate_share": duplicate_bytes as f64 / (new_bytes as f64 + duplicate_bytes as f64),
+        "duplicate_share_by_day": compute_daily_duplicate_shares(scenario, run),
         "goodput_share": new_bytes as f64 / wire_bytes as f64,
         "wire_bytes": wire_bytes,
         "new_payload_bytes": new_bytes,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use cairn_core::grid::{Position, compute_coverage};
 use cairn_core::value::KindId;
-use cairn_testbed::run::{PutStatus, Report, Run};
+use cairn_testbed::run::{Arrival, PutStatus, Report, Run};
 use cairn_testbed::scenario::{Observation, Scenario};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -53,6 +53,33 @@ fn refused_captures_count_and_those_of_a_stopped_robot_do_not() {
             &[("entry_recall", Some(recall)), ("save_latency_p99_s", latency_s)],
         );
     }
+}
+
+#[test]
+fn peak_unsaved_count_has_the_accepted_observations_that_overlap() {
+    // Observation 0 is unsaved from 0 s to 305 s.
+    for (row, status, expected) in [
+        ("304,scout,scan", PutStatus::Accepted, 2.0),
+        ("306,scout,scan", PutStatus::Accepted, 1.0),
+        ("304,scout,scan", PutStatus::Refused, 1.0),
+    ] {
+        let mut builder = HistoryBuilder::with_replicated_observation(&[("observations.csv", "0,scout,scan", row)]);
+        builder.get_recorder(SCOUT).record_put(1, status);
+        assert_figures(&builder.finish_with_answer(&[0]), &[("peak_unsaved_count", Some(expected))]);
+    }
+}
+
+#[test]
+fn duplicates_count_on_the_day_on_which_their_contact_ends() {
+    let edits = [("scenario.toml", "5000", "200000"), ("contacts.csv", "1500,5000", "1500,300000")];
+    let mut builder = HistoryBuilder::with_replicated_observation(&edits);
+    let arrival = create_arrival(1600.0, SOUTH_ISLAND, SOUTH, 0, 0..200_000);
+    builder.get_recorder(SOUTH).record_arrival(Arrival { duplicate_bytes: 50_000, ..arrival });
+    let (scenario, run) = builder.finish_with_answer(&[0]);
+    assert_eq!(
+        Report::compute(&scenario, &run).figures["duplicate_share_by_day"],
+        serde_json::json!([0.0, null, 0.25])
+    );
 }
 
 #[test]
