@@ -97,6 +97,7 @@ impl ContactPlan {
     ) -> Vec<Option<Timestamp>> {
         let node_count = sources.iter().map(|(node, _)| node.index() + 1).fold(self.by_node.len(), usize::max);
         let mut arrivals = vec![None; node_count];
+        let mut queued_times = vec![Timestamp::MAX; node_count];
         let mut frontier: BinaryHeap<_> = sources.iter().map(|(node, time)| Reverse((*time, *node))).collect();
         while let Some(Reverse((time, node))) = frontier.pop() {
             if arrivals[node.index()].is_some() {
@@ -104,9 +105,10 @@ impl ContactPlan {
             }
             arrivals[node.index()] = Some(time);
             for contact in self.iter_contacts(node, time, until) {
-                let peer = contact.get_peer(node);
-                if arrivals[peer.index()].is_none() && contact.get_rate_bps(node) > 0 {
-                    frontier.push(Reverse((time.max(contact.start_at), peer)));
+                let (peer, arrival) = (contact.get_peer(node), time.max(contact.start_at));
+                if arrival < queued_times[peer.index()] && contact.get_rate_bps(node) > 0 {
+                    queued_times[peer.index()] = arrival;
+                    frontier.push(Reverse((arrival, peer)));
                 }
             }
         }

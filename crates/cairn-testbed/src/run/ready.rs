@@ -105,17 +105,26 @@ impl<'a> ReadyTimes<'a> {
         let usable_share = USABLE_VOLUME_SHARE * air_time_share * (1.0 - f64::from(contact.loss));
         let rate_factor = availability.get_rate_factor(contact, period.clone());
         let bytes_per_s = contact.get_rate_bps(link.sender) as f64 / 8.0 * usable_share * rate_factor;
-        pending[pending.partition_point(|entry| entry.latest_until.to_seconds() < period.start)..]
+        let get_limit_s = |ready_s: f64| (ready_s + FIRST_PAYLOAD_LIMIT_S).min(first_payload_s);
+        let compute_free_bytes =
+            |ready_s: f64| self.compute_free_bytes(contact.get_peer(link.sender), ready_s..get_limit_s(ready_s));
+        // A whole backlog is ready at the start of the period, and a full receiver excludes all of it.
+        let initial_free_bytes = compute_free_bytes(period.start);
+        let first_index = pending.partition_point(|entry| {
+            let time = if initial_free_bytes == 0 { entry.from } else { entry.latest_until };
+            time.to_seconds() < period.start
+        });
+        pending[first_index..]
             .iter()
             .map(|entry| (entry, entry.from.to_seconds().max(period.start)))
             .take_while(|(_, ready_s)| *ready_s < period.end.min(first_payload_s))
             .find(|(entry, ready_s)| {
-                let limit_s = (ready_s + FIRST_PAYLOAD_LIMIT_S).min(first_payload_s);
+                let limit_s = get_limit_s(*ready_s);
                 let size_bytes = scenario.observations[entry.observation as usize].size_bytes;
                 let footprint_bytes = get_footprint_bytes(settings.scale_size(size_bytes));
                 limit_s <= period.end.min(entry.until.to_seconds())
                     && f64::from(size_bytes) <= bytes_per_s * (contact.end_s - limit_s)
-                    && footprint_bytes <= self.compute_free_bytes(contact.get_peer(link.sender), *ready_s..limit_s)
+                    && footprint_bytes <= compute_free_bytes(*ready_s)
             })
             .map(|(entry, ready_s)| (ready_s, Some(entry.observation)))
     }

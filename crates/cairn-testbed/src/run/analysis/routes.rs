@@ -51,8 +51,11 @@ impl<'a> Routes<'a> {
         loop {
             let times = self.reversed_plan.compute_earliest_arrivals(&sources, first_ms + horizon_ms);
             let departures = LatestDepartures(times.iter().map(|time_ms| Some(Time(-(*time_ms)? as u32))).collect());
-            let is_resolved =
-                |node| self.scenario.get_role(node) == Role::Satellite || departures.get_time(node).is_some();
+            let is_resolved = |node| {
+                self.scenario.get_role(node) == Role::Satellite
+                    || departures.get_time(node).is_some()
+                    || self.reversed_plan.get_expiry(node) < Some(first_ms + horizon_ms)
+            };
             if first_ms + horizon_ms >= 0 || self.scenario.iter_nodes().all(is_resolved) {
                 return departures;
             }
