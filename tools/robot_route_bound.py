@@ -1,8 +1,11 @@
-"""Bound the robot uploads that promise 5 needs, given when and where a run without faults saved each observation.
+"""Find the period in which promise 5 most overloads the robots' uplinks, given a run without faults.
 
 Usage: python -m tools.robot_route_bound SCENARIO RUN
 
-Every other link is taken to be unlimited, and one upload may serve every station.
+For a station and a period, the demand is the observations that the run saved in it, that are due at the station in it,
+and that no route without a robot's upload brings there in time. Each must cross an uplink that is open in the period,
+to a satellite that has such a route. If the demand exceeds the wire capacity of those uplinks, no way of relaying
+keeps the promise, even if all other links are unlimited and robots upload nothing else.
 """
 
 import argparse
@@ -12,15 +15,18 @@ import gzip
 import itertools
 import math
 import tomllib
+from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
 MAX_UPLOAD_COUNT = 8
-# The share of the wire rate that is left after packet headers.
-PAYLOAD_EFFICIENCY = 0.952
+# Periods start and end at multiples of this.
+STEP_S = 600
 
 Contact = tuple[float, float, str, str]
 Profiles = dict[str, tuple[list[float], list[tuple[float, ...]]]]
+# Bytes by the first and the last step of a period.
+Volumes = Counter[tuple[int, int]]
 
 
 def read_rows(directory: Path, name: str) -> Iterator[dict[str, str]]:
@@ -63,12 +69,32 @@ def compute_profiles(contacts: list[Contact], roles: dict[str, str], stations: l
     return profiles
 
 
-def count_uploads(profiles: Profiles, holders: list[str], saved_s: float, station_count: int, limit_s: float) -> int:
-    """Return the fewest uploads with which the farthest station gets an observation by its deadline."""
-    rows = [rows[bisect.bisect_left(departures, -saved_s) - 1] for departures, rows in map(profiles.get, holders)]
-    arrivals = [max(saved_s, min(column)) for column in zip(*rows, strict=True)]
-    by_station = (arrivals[index::station_count] for index in range(station_count))
-    return max(sum(time_s > times_s[-1] + limit_s for time_s in times_s if time_s < math.inf) for times_s in by_station)
+def find_arrivals(profiles: Profiles, holders: list[str], time_s: float) -> list[float]:
+    """Return the earliest arrivals from `holders` at `time_s`, by upload limit and station."""
+    rows = [rows[bisect.bisect_left(departures, -time_s) - 1] for departures, rows in map(profiles.get, holders)]
+    return [max(time_s, min(column)) for column in zip(*rows, strict=True)]
+
+
+def accumulate_volumes(volumes: Volumes, step_count: int) -> Volumes:
+    """Return for every period the bytes of all periods within it."""
+    totals = Volumes()
+    for first in reversed(range(step_count)):
+        starting_bytes = 0
+        for last in range(step_count):
+            starting_bytes += volumes[first, last]
+            totals[first, last] = starting_bytes + totals[first + 1, last]
+    return totals
+
+
+def iter_saved(scenario: Path, run: Path) -> Iterator[tuple[int, float, list[str]]]:
+    """Yield the size, the save time and the holders at that time of each saved observation."""
+    sizes = [int(row["size_bytes"]) for row in read_rows(scenario, "observations")]
+    saved_times_s = [float(row["saved_s"] or "inf") for row in read_rows(run, "outcomes")]
+    for index, copies in itertools.groupby(read_rows(run, "copies"), lambda row: int(row["observation"])):
+        saved_s = saved_times_s[index]
+        held = (row for row in copies if float(row["stored_s"]) <= saved_s < float(row["removed_s"] or "inf"))
+        if holders := [row["node"] for row in held]:
+            yield sizes[index], saved_s, holders
 
 
 def main() -> None:
@@ -76,30 +102,35 @@ def main() -> None:
     parser.add_argument("scenario", type=Path)
     parser.add_argument("run", type=Path)
     arguments = parser.parse_args()
-    limit_s = 2 * tomllib.loads((arguments.scenario / "scenario.toml").read_text()).get("cycle_s", 6000)
+    settings = tomllib.loads((arguments.scenario / "scenario.toml").read_text())
+    limit_s, duration_s = 2 * settings.get("cycle_s", 6000), settings["duration_s"]
     roles = {row["node"]: row["role"] for row in read_rows(arguments.scenario, "nodes")}
     stations = [node for node, role in roles.items() if role == "station"]
-    contacts, spare_bytes = [], 0.0
-    for row in read_rows(arguments.scenario, "contacts"):
-        start_s, end_s = float(row["start_s"]), float(row["end_s"])
-        contacts.append((start_s, end_s, row["node_a"], row["node_b"]))
-        for node, rate in [("node_a", "rate_ab_bps"), ("node_b", "rate_ba_bps")]:
-            if roles[row[node]] == "robot":
-                spare_bytes += (end_s - start_s) * float(row[rate]) / 8 * PAYLOAD_EFFICIENCY * (1 - float(row["loss"]))
-    sizes = [int(row["size_bytes"]) for row in read_rows(arguments.scenario, "observations")]
-    saved_times_s = [float(row["saved_s"] or "inf") for row in read_rows(arguments.run, "outcomes")]
-    spare_bytes -= sum(size for size, saved_s in zip(sizes, saved_times_s, strict=True) if saved_s < math.inf)
-    profiles, observation_count, upload_bytes = compute_profiles(contacts, roles, stations), 0, 0
-    for index, copies in itertools.groupby(read_rows(arguments.run, "copies"), lambda row: int(row["observation"])):
-        saved_s = saved_times_s[index]
-        holders = [
-            row["node"] for row in copies if float(row["stored_s"]) <= saved_s < float(row["removed_s"] or "inf")
-        ]
-        upload_count = count_uploads(profiles, holders, saved_s, len(stations), limit_s) if holders else 0
-        observation_count += upload_count > 0
-        upload_bytes += upload_count * sizes[index]
-    print(f"{observation_count} observations need {upload_bytes / 1e9:.1f} GB of further uploads")
-    print(f"the robots' uplinks have {spare_bytes / 1e9:.1f} GB beyond the saved bytes")
+    rows = list(read_rows(arguments.scenario, "contacts"))
+    contacts = [(float(row["start_s"]), float(row["end_s"]), row["node_a"], row["node_b"]) for row in rows]
+    profiles = compute_profiles(contacts, roles, stations)
+    demands, capacities = [Volumes() for _ in stations], [Volumes() for _ in stations]
+
+    def to_step(time_s: float) -> int:
+        return int(min(time_s, duration_s) // STEP_S)
+
+    for row, (start_s, end_s, node_a, node_b) in zip(rows, contacts, strict=True):
+        for sender, receiver, rate in [(node_a, node_b, "rate_ab_bps"), (node_b, node_a, "rate_ba_bps")]:
+            if roles[sender] == "robot":
+                for capacity, arrival_s in zip(capacities, find_arrivals(profiles, [receiver], start_s), strict=False):
+                    capacity[to_step(end_s), to_step(arrival_s)] += (end_s - start_s) * float(row[rate]) / 8
+    for size_bytes, saved_s, holders in iter_saved(arguments.scenario, arguments.run):
+        arrivals_s = find_arrivals(profiles, holders, saved_s)
+        for demand, direct_s, earliest_s in zip(demands, arrivals_s, arrivals_s[-len(stations) :], strict=False):
+            if direct_s > earliest_s + limit_s:
+                demand[to_step(saved_s), to_step(earliest_s + limit_s)] += size_bytes
+    for station, *volumes in zip(stations, demands, capacities, strict=True):
+        demand, capacity = (accumulate_volumes(entry, to_step(duration_s)) for entry in volumes)
+        ratio, (first, last) = max((demand[period] / max(capacity[period], 1), period) for period in demand)
+        print(
+            f"{station}, {first * STEP_S} to {(last + 1) * STEP_S} s: demand {demand[first, last] / 1e9:.1f} GB, "
+            f"uplinks {capacity[first, last] / 1e9:.1f} GB, ratio {ratio:.2f}"
+        )
 
 
 if __name__ == "__main__":
