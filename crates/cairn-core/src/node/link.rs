@@ -99,9 +99,8 @@ impl Node {
         } else {
             IDLE_REPLAN_MS
         };
-        if session.plan_outdated_at.is_some()
-            && session.planned_at.is_some_and(|time| has_elapsed(self.now, time, period_ms))
-        {
+        let is_due = session.planned_at.is_some_and(|time| has_elapsed(self.now, time, period_ms));
+        if (is_due && session.plan_outdated_at.is_some()) || session.relay.needs_plan() {
             self.plan_link(session);
         }
     }

@@ -31,8 +31,8 @@ const LIVENESS_CYCLES: i64 = 8;
 const MAX_SPARE_COUNT: u64 = 1024;
 /// An item of under half the mean size costs little, so it counts as if it gained eight times as much.
 const SMALL_ITEM_BONUS: Urgency = 12;
-/// Bounds the work of one plan, per remote station.
-const MAX_RANKED_COUNT: u64 = 1 << 20;
+/// Bounds the items without a booking that one plan ranks per remote station. They differ only in being saved or not.
+const MAX_UNBOOKED_COUNT: u64 = 1 << 15;
 
 #[derive(Default)]
 pub struct Relay {
@@ -62,6 +62,8 @@ pub struct RelayLink {
     /// The same by urgency, less the levels that have been read from the index.
     unloaded: BTreeMap<Urgency, AliasSet>,
     small_item_bytes: u64,
+    /// If the last plan left items unranked: the size of `carried` at which the next plan is due.
+    replan_count: Option<u64>,
     flood_timer: Timer,
     /// What a peer that relays through robots has said it holds.
     pub peer_copies: Option<AliasSet>,
@@ -69,6 +71,10 @@ pub struct RelayLink {
 }
 
 impl RelayLink {
+    pub fn needs_plan(&self) -> bool {
+        self.replan_count.is_some_and(|count| self.carried.len() >= count)
+    }
+
     /// Returns the members of `aliases` with the highest urgency, if the last plan selected any.
     pub fn select_most_urgent(&mut self, aliases: &AliasSet) -> Option<AliasSet> {
         loop {
@@ -142,6 +148,7 @@ impl Node {
     /// Loads the satellite with what it brings to remote stations sooner than the booked carriers, most urgent first.
     pub(super) fn plan_relay(&mut self, session: &mut Session, eligible_at: Option<Timestamp>) {
         self.publish_relay_booking(session);
+        session.relay.replan_count = None;
         let (stations, held) = (self.list_remote_stations(), &self.holdings.held);
         let (mut unreplicated, mut receipted, mut backlogs) = (AliasSet::new(), AliasSet::new(), Vec::new());
         for &station in &stations {
@@ -151,8 +158,12 @@ impl Node {
             unreplicated.insert_all(&missing);
             if self.is_presumed_alive(station) {
                 let mut missing = missing.difference(&session.relay.carried);
-                if missing.len() > MAX_RANKED_COUNT {
-                    missing = missing.select_first(MAX_RANKED_COUNT);
+                let booked = self.relay.schedule.get_or_insert_default().get_booked();
+                let unbooked = missing.difference(booked);
+                if unbooked.len() > MAX_UNBOOKED_COUNT {
+                    missing = missing.intersection(booked);
+                    missing.insert_all(&unbooked.select_first(MAX_UNBOOKED_COUNT));
+                    session.relay.replan_count = Some(session.relay.carried.len() + MAX_UNBOOKED_COUNT / 2);
                 }
                 backlogs.push(Backlog { station, missing });
             }

@@ -64,14 +64,21 @@ pub struct Pass {
 #[derive(Default)]
 pub struct Schedule {
     histories: FxHashMap<Alias, Arc<History>>,
+    /// The keys of `histories`.
+    booked: AliasSet,
     /// By station: when it wrote its latest booking.
     booked_until: FxHashMap<NodeId, Timestamp>,
 }
 
 impl Schedule {
+    pub fn get_booked(&self) -> &AliasSet {
+        &self.booked
+    }
+
     pub fn add_booking(&mut self, holding: Holding, written_at: Timestamp, aliases: &AliasSet) {
         let booked_until = self.booked_until.entry(holding.author).or_default();
         *booked_until = written_at.max(*booked_until);
+        self.booked.insert_all(aliases);
         let mut successors = FxHashMap::default();
         for alias in aliases.iter() {
             let earlier = self.histories.get(&alias);
@@ -89,9 +96,10 @@ impl Schedule {
     /// Forgets old items, and those that are `replicated`.
     pub fn remove_finished(&mut self, replicated: &AliasSet, now: Timestamp, cycle_ms: i64) {
         self.booked_until.retain(|_, time| *time <= now + cycle_ms);
-        self.histories.retain(|alias, history| {
-            !has_elapsed(now, history.started_at, HORIZON_CYCLES * cycle_ms) && !replicated.contains(*alias)
+        let finished = self.histories.extract_if(|alias, history| {
+            has_elapsed(now, history.started_at, HORIZON_CYCLES * cycle_ms) || replicated.contains(*alias)
         });
+        finished.for_each(|(alias, _)| _ = self.booked.remove(alias));
     }
 
     /// Returns, by alias, the members of `backlogs` that are worth loading. Another station holds those in `saved`.
@@ -134,6 +142,7 @@ impl Schedule {
                 gains[index] += gain.unwrap_or_else(|| {
                     // Its bookings have failed, so it starts again from this station.
                     self.histories.remove(&alias);
+                    self.booked.remove(alias);
                     unbooked_gain
                 });
             }
