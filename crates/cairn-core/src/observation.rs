@@ -202,6 +202,13 @@ fn encode_media_type(media_type: &str) -> &str {
     if media_type == DEFAULT_MEDIA_TYPE { "" } else { media_type }
 }
 
+fn decode_media_type(encoded: &[u8]) -> Result<&[u8], FieldError> {
+    if encoded == DEFAULT_MEDIA_TYPE.as_bytes() {
+        return Err(FieldError::for_text("media_type", DEFAULT_MEDIA_TYPE, "is not encoded as the empty string"));
+    }
+    Ok(if encoded.is_empty() { DEFAULT_MEDIA_TYPE.as_bytes() } else { encoded })
+}
+
 /// Everything that an id covers.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Header {
@@ -249,39 +256,67 @@ impl Header {
 
     /// Accepts exactly the results of [`Self::encode`], so that one header has one id.
     pub fn decode(bytes: &[u8]) -> Result<Self, FieldError> {
-        let mut header = Self::default();
-        header.decode_fields(bytes)?;
+        let fields = HeaderFields::parse(bytes)?;
+        let metadata = Metadata {
+            source: decode_text("source", fields.source)?,
+            captured_at: fields.captured_at,
+            kind: decode_text("kind", fields.kind)?,
+            position: fields.position,
+            radius_mm: fields.radius_mm,
+            importance_e9: fields.importance_e9,
+            media_type: decode_text("media_type", fields.media_type)?,
+            properties: decode_text("properties", fields.properties)?,
+        };
+        let header = Self { metadata, size_bytes: fields.size_bytes, payload_hash: fields.payload_hash };
         header.validate_format()?;
         Ok(header)
     }
+}
 
-    /// Overwrites every field without checking its limits, and reuses the allocations of the strings.
-    pub fn decode_fields(&mut self, mut bytes: &[u8]) -> Result<(), FieldError> {
-        let metadata = &mut self.metadata;
+/// The fields of an encoded [`Header`], with its text borrowed. Neither limits nor UTF-8 are checked.
+pub struct HeaderFields<'a> {
+    pub captured_at: Timestamp,
+    pub position: Position,
+    pub radius_mm: u32,
+    pub importance_e9: u32,
+    pub size_bytes: u32,
+    pub payload_hash: [u8; 32],
+    pub source: &'a [u8],
+    pub kind: &'a [u8],
+    pub media_type: &'a [u8],
+    pub properties: &'a [u8],
+}
+
+impl<'a> HeaderFields<'a> {
+    pub fn parse(mut bytes: &'a [u8]) -> Result<Self, FieldError> {
         check_format("header_format", bytes.try_get_u8()?, HEADER_FORMAT)?;
-        metadata.captured_at = bytes.try_get_i64()?;
-        metadata.position = Position { lat_e7: bytes.try_get_i32()?, lon_e7: bytes.try_get_i32()? };
-        metadata.radius_mm = bytes.try_get_u32()?;
-        metadata.importance_e9 = bytes.try_get_u32()?;
-        self.size_bytes = bytes.try_get_u32()?;
-        bytes.try_copy_to_slice(&mut self.payload_hash)?;
-        decode_text("source", 1, &mut bytes)?.clone_into(&mut metadata.source);
-        decode_text("kind", 1, &mut bytes)?.clone_into(&mut metadata.kind);
-        let media_type = decode_text("media_type", 1, &mut bytes)?;
-        if media_type == DEFAULT_MEDIA_TYPE {
-            return Err(FieldError::for_text("media_type", media_type, "is not encoded as the empty string"));
-        }
-        if media_type.is_empty() { DEFAULT_MEDIA_TYPE } else { media_type }.clone_into(&mut metadata.media_type);
-        decode_text("properties", 2, &mut bytes)?.clone_into(&mut metadata.properties);
+        let fields = Self {
+            captured_at: bytes.try_get_i64()?,
+            position: Position { lat_e7: bytes.try_get_i32()?, lon_e7: bytes.try_get_i32()? },
+            radius_mm: bytes.try_get_u32()?,
+            importance_e9: bytes.try_get_u32()?,
+            size_bytes: bytes.try_get_u32()?,
+            payload_hash: split_bytes(32, &mut bytes)?.try_into().expect("the length is 32"),
+            source: split_text(1, &mut bytes)?,
+            kind: split_text(1, &mut bytes)?,
+            media_type: decode_media_type(split_text(1, &mut bytes)?)?,
+            properties: split_text(2, &mut bytes)?,
+        };
         if !bytes.is_empty() {
             return Err(FieldError::new("remaining_bytes", bytes.len(), "is not 0 at the end of the header"));
         }
-        Ok(())
+        Ok(fields)
     }
 }
 
-fn decode_text<'a>(field: &'static str, length_bytes: usize, bytes: &mut &'a [u8]) -> Result<&'a str, FieldError> {
-    let requested = bytes.try_get_uint(length_bytes)? as usize;
-    let text = bytes.split_off(..requested).ok_or(TryGetError { requested, available: bytes.len() })?;
-    str::from_utf8(text).map_err(|_| FieldError::new(field, text.escape_ascii(), "is not UTF-8"))
+fn split_bytes<'a>(requested: usize, bytes: &mut &'a [u8]) -> Result<&'a [u8], TryGetError> {
+    bytes.split_off(..requested).ok_or(TryGetError { requested, available: bytes.len() })
+}
+
+fn split_text<'a>(length_bytes: usize, bytes: &mut &'a [u8]) -> Result<&'a [u8], TryGetError> {
+    split_bytes(bytes.try_get_uint(length_bytes)? as usize, bytes)
+}
+
+fn decode_text(field: &'static str, text: &[u8]) -> Result<String, FieldError> {
+    str::from_utf8(text).map(String::from).map_err(|_| FieldError::new(field, text.escape_ascii(), "is not UTF-8"))
 }

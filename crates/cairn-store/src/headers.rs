@@ -1,6 +1,6 @@
 //! The verified headers of one query, packed into blocks, because an allocation for each costs more than reading it.
 
-use cairn_core::observation::{Header, ObservationId};
+use cairn_core::observation::ObservationId;
 
 const BLOCK_BYTES: usize = 32 << 10;
 const CACHE_LINE_BYTES: usize = 64;
@@ -44,10 +44,9 @@ impl HeaderArena {
         std::hint::black_box(samples.fold(0, |checksum, byte| checksum ^ byte));
     }
 
-    /// Overwrites `header`, so that decoding many allocates only once, and returns its id.
-    pub fn decode_header(&self, key: HeaderKey, header: &mut Header) -> ObservationId {
+    /// Returns the id and the encoded header.
+    pub fn get_header(&self, key: HeaderKey) -> (ObservationId, &[u8]) {
         let (id, bytes) = self.get_bytes(key).split_first_chunk().expect("an entry starts with its id");
-        header.decode_fields(bytes).expect("the bytes have the hash of a valid header");
-        ObservationId(*id)
+        (ObservationId(*id), bytes)
     }
 }

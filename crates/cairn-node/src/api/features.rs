@@ -1,56 +1,81 @@
 //! The features of an answer as JSON. This is written without serde, which took most of the time of a large answer; the
 //! test checks that the two agree.
 
-use std::io::Write;
 use std::ops::Range;
 
-use cairn_core::observation::{Header, ObservationId};
-use serde::Serialize;
+use cairn_core::observation::{HeaderFields, ObservationId};
+use jiff::fmt::temporal::DateTimePrinter;
 
 use super::convert::convert_time;
 
-/// Returns the range of `value` in `buffer`.
-fn append_value(buffer: &mut Vec<u8>, prefix: &str, value: impl Serialize) -> Range<usize> {
-    buffer.extend(prefix.as_bytes());
-    let start = buffer.len();
-    serde_json::to_writer(&mut *buffer, &value).expect("numbers and strings are valid JSON");
+/// Appends `scaled / 10^DIGIT_COUNT` exactly, which is faster than formatting a float. Returns its range in `buffer`.
+fn append_decimal<const DIGIT_COUNT: u32>(buffer: &mut Vec<u8>, scaled: i64) -> Range<usize> {
+    let (start, magnitude, scale) = (buffer.len(), scaled.unsigned_abs(), 10_u64.pow(DIGIT_COUNT));
+    buffer.extend((scaled < 0).then_some(b'-'));
+    append_integer(buffer, magnitude / scale);
+    // The leading 1 keeps the fraction's leading zeros, and then becomes the point.
+    let point_index = buffer.len();
+    append_integer(buffer, scale + magnitude % scale);
+    buffer[point_index] = b'.';
+    while buffer.len() > point_index + 2 && buffer.pop_if(|digit| *digit == b'0').is_some() {}
     start..buffer.len()
 }
 
-fn append_copy(buffer: &mut Vec<u8>, prefix: &str, range: Range<usize>) {
-    buffer.extend(prefix.as_bytes());
-    buffer.extend_from_within(range);
+fn append_integer(buffer: &mut Vec<u8>, value: u64) {
+    buffer.extend(itoa::Buffer::new().format(value).as_bytes());
 }
 
-fn append_hash(buffer: &mut Vec<u8>, prefix: &str, hash: &[u8; 32]) {
-    let mut digits = [0; 64];
-    hex::encode_to_slice(hash, &mut digits).expect("a byte has two digits");
-    buffer.extend(prefix.as_bytes());
-    buffer.extend(&digits);
+/// Appends the content of a JSON string. A valid header's names are UTF-8 without control characters.
+fn append_name(buffer: &mut Vec<u8>, mut name: &[u8]) {
+    while let Some(index) = name.iter().position(|byte| matches!(byte, b'"' | b'\\')) {
+        buffer.extend(&name[..index]);
+        buffer.extend([b'\\', name[index]]);
+        name = &name[index + 1..];
+    }
+    buffer.extend(name);
 }
 
-/// Appends a `Feature<RankedHeader>`.
-pub fn append_feature(buffer: &mut Vec<u8>, id: ObservationId, header: &Header, value: f64) {
-    let (metadata, position) = (&header.metadata, header.metadata.position);
-    append_hash(buffer, r#"{"type":"Feature","id":""#, &id.0);
-    let id_range = buffer.len() - 2 * id.0.len()..buffer.len();
-    let lon_range = append_value(buffer, r#"","geometry":{"type":"Point","coordinates":["#, position.lon());
-    let lat_range = append_value(buffer, ",", position.lat());
-    append_copy(buffer, r#"]},"properties":{"id":""#, id_range);
-    append_value(buffer, r#"","source":"#, &metadata.source);
-    write!(buffer, r#","captured_at":"{}"#, convert_time(metadata.captured_at)).expect("a vector takes any bytes");
-    append_value(buffer, r#"","kind":"#, &metadata.kind);
-    append_copy(buffer, r#","lat":"#, lat_range);
-    append_copy(buffer, r#","lon":"#, lon_range);
-    append_value(buffer, r#","radius_m":"#, metadata.radius_m());
-    append_value(buffer, r#","importance":"#, metadata.importance());
-    append_value(buffer, r#","media_type":"#, &metadata.media_type);
-    buffer.extend(br#","properties":"#);
+fn append_hash(buffer: &mut Vec<u8>, hash: &[u8; 32]) {
+    buffer.extend(hex::Buffer::<32>::new().format(hash).as_bytes());
+}
+
+/// Appends a `Feature<RankedHeader>`. `header_bytes` must be a valid encoded header.
+pub fn append_feature(buffer: &mut Vec<u8>, id: ObservationId, header_bytes: &[u8], value: f64) {
+    let header = HeaderFields::parse(header_bytes).expect("header_bytes have the hash of a valid header");
+    buffer.extend(br#"{"type":"Feature","id":""#);
+    append_hash(buffer, &id.0);
+    buffer.extend(br#"","geometry":{"type":"Point","coordinates":["#);
+    let lon_range = append_decimal::<7>(buffer, header.position.lon_e7.into());
+    buffer.push(b',');
+    let lat_range = append_decimal::<7>(buffer, header.position.lat_e7.into());
+    buffer.extend(br#"]},"properties":{"id":""#);
+    append_hash(buffer, &id.0);
+    buffer.extend(br#"","source":""#);
+    append_name(buffer, header.source);
+    buffer.extend(br#"","captured_at":""#);
+    let captured_at = convert_time(header.captured_at);
+    DateTimePrinter::new().print_timestamp(&captured_at, &mut *buffer).expect("a vector takes any bytes");
+    buffer.extend(br#"","kind":""#);
+    append_name(buffer, header.kind);
+    buffer.extend(br#"","lat":"#);
+    buffer.extend_from_within(lat_range);
+    buffer.extend(br#","lon":"#);
+    buffer.extend_from_within(lon_range);
+    buffer.extend(br#","radius_m":"#);
+    append_decimal::<3>(buffer, header.radius_mm.into());
+    buffer.extend(br#","importance":"#);
+    append_decimal::<9>(buffer, header.importance_e9.into());
+    buffer.extend(br#","media_type":""#);
+    append_name(buffer, header.media_type);
+    buffer.extend(br#"","properties":"#);
     // A valid header holds a JSON object or the empty string.
-    buffer.extend(if metadata.properties.is_empty() { "{}" } else { &metadata.properties }.as_bytes());
-    append_value(buffer, r#","size_bytes":"#, header.size_bytes);
-    append_hash(buffer, r#","payload_hash":""#, &header.payload_hash);
-    append_value(buffer, r#"","value":"#, value);
+    buffer.extend(if header.properties.is_empty() { b"{}" } else { header.properties });
+    buffer.extend(br#","size_bytes":"#);
+    append_integer(buffer, header.size_bytes.into());
+    buffer.extend(br#","payload_hash":""#);
+    append_hash(buffer, &header.payload_hash);
+    buffer.extend(br#"","value":"#);
+    serde_json::to_writer(&mut *buffer, &value).expect("a vector takes any bytes");
     buffer.extend(b"}}");
 }
 
@@ -63,6 +88,7 @@ mod tests {
     use cairn_core::grid::Position;
     use cairn_core::observation::Metadata;
     use cairn_core::record::{SIGNATURE_BYTES, Signer};
+    use serde_json::Value;
 
     use super::*;
     use crate::api::convert::build_feature;
@@ -95,9 +121,19 @@ mod tests {
             let (header, alias) =
                 (Header::for_payload(metadata, b"payload"), Alias { stream: StreamId(0), sequence: 0 });
             let (envelope, mut actual) = (Envelope::sign(&header, alias, &ZeroSigner).unwrap(), Vec::new());
-            append_feature(&mut actual, envelope.id(), &header, value);
+            append_feature(&mut actual, envelope.id(), &header.encode().unwrap(), value);
             let expected = build_feature(&envelope, |header| RankedHeader { header, value });
-            assert_eq!(String::from_utf8(actual).unwrap(), serde_json::to_string(&expected).unwrap());
+            assert_eq!(serde_json::from_slice::<Value>(&actual).unwrap(), serde_json::to_value(expected).unwrap());
+        }
+    }
+
+    #[test]
+    fn a_decimal_keeps_its_sign_and_leading_zeros_and_one_trailing_digit() {
+        for (scaled, expected) in [(0, "0.0"), (-5, "-0.005"), (120_000, "120.0"), (-10_010, "-10.01"), (999, "0.999")]
+        {
+            let mut buffer = b"10".to_vec();
+            let range = append_decimal::<3>(&mut buffer, scaled);
+            assert_eq!(str::from_utf8(&buffer[range]), Ok(expected));
         }
     }
 }

@@ -13,7 +13,6 @@ use cairn_core::alias::{Alias, AliasSet};
 use cairn_core::fleet::Fleet;
 use cairn_core::geometry::parse_region;
 use cairn_core::grid::Region;
-use cairn_core::observation::Header;
 use cairn_core::ranking::{Query, Ranking, Selection, rank_items};
 use cairn_store::{HeaderArena, HeaderKey};
 use serde_json::Value;
@@ -118,12 +117,12 @@ fn build_response(summary: &Answer, ranking: Ranking, headers: HeaderArena, keys
     debug_assert!(prefix.ends_with(b"\"features\":["), "features must be the last member of Answer");
     let batches = (0..keys.len()).step_by(BATCH_FEATURE_COUNT).map(move |start| {
         let ranks = start..keys.len().min(start + BATCH_FEATURE_COUNT);
-        let (mut buffer, mut header) = (Vec::with_capacity(ranks.len() * TYPICAL_FEATURE_BYTES), Header::default());
+        let mut buffer = Vec::with_capacity(ranks.len() * TYPICAL_FEATURE_BYTES);
         headers.prefetch_headers(&keys[ranks.clone()]);
         for rank in ranks {
             buffer.extend((rank > 0).then_some(b','));
-            let id = headers.decode_header(keys[rank], &mut header);
-            append_feature(&mut buffer, id, &header, ranking.items[rank].value);
+            let (id, header_bytes) = headers.get_header(keys[rank]);
+            append_feature(&mut buffer, id, header_bytes, ranking.items[rank].value);
         }
         buffer
     });

@@ -78,9 +78,10 @@ fn check_headers(node: NodeId, expected_missing: AliasSet) {
     assert_eq!(scan.items.len(), 31);
     let keys = store.load_headers(&mut scan, &Vec::from_iter(0..31)).unwrap();
     for (alias, key) in scan.items.iter().map(|indexed| indexed.item.alias).zip(keys) {
-        let (envelope, mut header) = (&samples[alias.sequence as usize].envelope, Header::default());
+        let envelope = &samples[alias.sequence as usize].envelope;
         let expected = (!expected_missing.contains(alias)).then(|| (envelope.id(), envelope.header().clone()));
-        assert_eq!(key.map(|key| (scan.headers.decode_header(key, &mut header), header)), expected);
+        let actual = key.map(|key| scan.headers.get_header(key));
+        assert_eq!(actual.map(|(id, bytes)| (id, Header::decode(bytes).unwrap())), expected);
     }
 }
 
