@@ -1,8 +1,9 @@
-//! The verified headers of one query, packed into blocks, because an allocation for each costs more than reading it.
+//! The headers of one query, packed into blocks, because an allocation for each costs more than reading it.
 
-use cairn_core::observation::ObservationId;
+use cairn_core::observation::{MAX_HEADER_BYTES, ObservationId};
 
 const BLOCK_BYTES: usize = 32 << 10;
+const ID_BYTES: usize = size_of::<ObservationId>();
 const CACHE_LINE_BYTES: usize = 64;
 
 /// Where an id and its encoded header are in a [`HeaderArena`].
@@ -19,19 +20,27 @@ pub struct HeaderArena {
 }
 
 impl HeaderArena {
-    /// Returns `None` unless `bytes` are the header of `id_prefix`, which must be that of a valid header.
-    pub(crate) fn insert(&mut self, bytes: &[u8], id_prefix: u64) -> Option<HeaderKey> {
-        let id = (!bytes.is_empty()).then(|| ObservationId(blake3::hash(bytes).into()));
-        let id = id.filter(|id| id.to_prefix() == id_prefix)?;
-        if self.blocks.last().is_none_or(|block| block.len() + id.0.len() + bytes.len() > BLOCK_BYTES) {
+    /// The entry has no id until [`Self::verify_header`]. Returns `None` if no header has the length of `bytes`.
+    pub(crate) fn insert(&mut self, bytes: &[u8]) -> Option<HeaderKey> {
+        if !(1..=MAX_HEADER_BYTES).contains(&bytes.len()) {
+            return None;
+        }
+        if self.blocks.last().is_none_or(|block| block.len() + ID_BYTES + bytes.len() > BLOCK_BYTES) {
             self.blocks.push(Vec::with_capacity(BLOCK_BYTES));
         }
         let block_index = self.blocks.len() - 1;
         let block = &mut self.blocks[block_index];
         let start = block.len() as u16;
-        block.extend(&id.0);
+        block.extend([0; ID_BYTES]);
         block.extend(bytes);
         Some(HeaderKey { block_index: block_index as u32, start, end: block.len() as u16 })
+    }
+
+    /// Computes the entry's id, and returns whether it starts with `id_prefix`, which must be that of a valid header.
+    pub(crate) fn verify_header(&mut self, key: HeaderKey, id_prefix: u64) -> bool {
+        let id = ObservationId(blake3::hash(self.get_header(key).1).into());
+        self.blocks[key.block_index as usize][key.start.into()..][..ID_BYTES].copy_from_slice(&id.0);
+        id.to_prefix() == id_prefix
     }
 
     fn get_bytes(&self, key: HeaderKey) -> &[u8] {

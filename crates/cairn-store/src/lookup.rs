@@ -9,7 +9,7 @@ use cairn_core::observation::ObservationId;
 
 use crate::error::{Result, StoreError};
 use crate::index::row::{PayloadRow, find_row, find_whole_rows};
-use crate::index::tiles::ItemDecoder;
+use crate::index::tiles::decode_item;
 use crate::index::write::locate_bit;
 use crate::store::Store;
 
@@ -22,12 +22,12 @@ impl Store {
                 "SELECT item FROM payloads CROSS JOIN tiles USING (tile, arrival)
                  WHERE stream = ? AND sequence BETWEEN ? AND ? ORDER BY sequence",
             )?;
-            let (mut decoder, mut items) = (ItemDecoder::new(&fleet.model), Vec::new());
+            let mut items = Vec::new();
             for (stream, sequences) in aliases.iter_streams() {
                 let mut sequences = sequences.iter();
                 while let Some(run) = sequences.next_range() {
                     let parameters = (stream.0 as i64, run.start(), run.end());
-                    for item in statement.query_and_then(parameters, |row| decoder.decode_item(row))? {
+                    for item in statement.query_and_then(parameters, |row| decode_item(row, &fleet.model))? {
                         items.push(Arc::new(item?));
                     }
                 }

@@ -3,13 +3,13 @@
 use std::borrow::Borrow;
 
 use cairn_core::envelope::find_header_bytes;
-use cairn_core::grid::Region;
+use cairn_core::grid::{Cell, Region};
 use cairn_core::item::Item;
 use rustc_hash::FxHashSet;
 
 use crate::error::Result;
 use crate::headers::{HeaderArena, HeaderKey};
-use crate::index::tiles::{ItemDecoder, list_search_tiles};
+use crate::index::tiles::{ItemFields, list_search_tiles};
 use crate::store::Store;
 
 /// Stepping over this many rows is faster than a new search of the table.
@@ -20,7 +20,7 @@ const MAX_STEPPED_ROW_COUNT: i64 = 6;
 pub struct IndexedItem {
     pub item: Item,
     arrival: i64,
-    /// Set if the row had an intact copy of the header.
+    /// The row's unverified copy of the header.
     header: Option<HeaderKey>,
 }
 
@@ -54,23 +54,26 @@ impl Store {
             let snapshot = connection.unchecked_transaction()?;
             let mut statement =
                 snapshot.prepare_cached("SELECT item, arrival FROM tiles WHERE tile = ? ORDER BY arrival DESC")?;
-            let (mut decoder, mut scan) = (ItemDecoder::new(&fleet.model), RegionScan::default());
-            let (mut arrivals, mut ids) = (FxHashSet::default(), FxHashSet::default());
+            let (mut scan, mut ids) = (RegionScan::default(), FxHashSet::default());
             for tile in list_search_tiles(region, &fleet.model) {
-                let max_count = scan.items.len().saturating_add(count_per_tile);
+                let (max_count, mask) = (scan.items.len().saturating_add(count_per_tile), region.tiles.get(&tile));
+                let is_inside = |cell: &Cell| match (cell.split(), mask) {
+                    ((cell_tile, offset), Some(mask)) if cell_tile == tile => mask.contains(offset),
+                    _ => region.contains(*cell),
+                };
                 let mut rows = statement.query([tile.0 as i64])?;
                 while scan.items.len() < max_count
                     && let Some(row) = rows.next()?
                 {
-                    // An item has a row under each tile that it covers.
-                    let arrival = row.get(1)?;
-                    if !arrivals.insert(arrival) {
+                    // An item has a row under each tile that it covers, and an id may have several aliases.
+                    let fields = ItemFields::parse(row)?;
+                    if ids.contains(&fields.id_prefix) {
                         continue;
                     }
-                    let (item, header_bytes) = decoder.decode_with_header(row)?;
-                    let is_inside = item.cells.iter().any(|cell| region.contains(*cell));
-                    if is_inside && filter(&item) && ids.insert(item.id_prefix) {
-                        let header = scan.headers.insert(header_bytes, item.id_prefix);
+                    let item = fields.to_item(&fleet.model)?;
+                    if item.cells.iter().any(is_inside) && filter(&item) {
+                        ids.insert(item.id_prefix);
+                        let (arrival, header) = (row.get(1)?, scan.headers.insert(fields.header));
                         scan.items.push(IndexedItem { item, arrival, header });
                     }
                 }
@@ -79,15 +82,22 @@ impl Store {
         })
     }
 
-    /// Returns the keys in `scan.headers` of the items at `indexes`, in order. A header that the scan did not supply is
-    /// read now, and its key is `None` if the whole payload is no longer held.
+    /// Verifies the headers of the items at `indexes`, and returns their keys in `scan.headers`, in order. A header that
+    /// the scan did not supply is read now, and its key is `None` if the whole payload is no longer held.
     pub fn load_headers(&self, scan: &mut RegionScan, indexes: &[usize]) -> Result<Vec<Option<HeaderKey>>> {
         let RegionScan { items, headers } = scan;
-        let mut keys: Vec<_> = indexes.iter().map(|index| items[*index].header).collect();
-        let mut unread: Vec<_> =
-            indexes.iter().map(|index| &items[*index]).zip(&mut keys).filter(|(_, key)| key.is_none()).collect();
-        let mut insert_header =
-            |envelope: &[u8], item: &Item| headers.insert(find_header_bytes(envelope)?, item.id_prefix);
+        let (mut is_listed, mut keys, mut unread) = (vec![false; items.len()], vec![None; items.len()], Vec::new());
+        indexes.iter().for_each(|index| is_listed[*index] = true);
+        // In the order of the scan, memory is read sequentially.
+        for ((indexed, key), _) in items.iter().zip(&mut keys).zip(is_listed).filter(|(_, is_listed)| *is_listed) {
+            *key = indexed.header.filter(|key| headers.verify_header(*key, indexed.item.id_prefix));
+            if key.is_none() {
+                unread.push((indexed, key));
+            }
+        }
+        let mut insert_header = |envelope: &[u8], item: &Item| {
+            headers.insert(find_header_bytes(envelope)?).filter(|key| headers.verify_header(*key, item.id_prefix))
+        };
         // In arrival order, consecutive reads share pages.
         unread.sort_unstable_by_key(|(indexed, _)| indexed.arrival);
         self.read_index(|connection| {
@@ -112,6 +122,6 @@ impl Store {
             let envelope = self.read_envelopes([item.alias])?.pop().flatten();
             *key = envelope.and_then(|envelope| insert_header(envelope.as_bytes(), item));
         }
-        Ok(keys)
+        Ok(indexes.iter().map(|index| keys[*index]).collect())
     }
 }

@@ -5,22 +5,22 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Buf;
 use cairn_core::alias::{Alias, StreamId};
 use cairn_core::envelope::{Envelope, find_header_bytes};
-use cairn_core::grid::{Cell, Position, Region, Tile, compute_coverage};
+use cairn_core::grid::{Cell, Coverage, Position, Region, Tile, compute_coverage};
 use cairn_core::item::Item;
 use cairn_core::observation::convert_radius;
 use cairn_core::value::ValueModel;
 use prost::Message;
+use prost::encoding::{WireType, decode_key, decode_varint};
 
 use crate::error::{Result, StoreError};
 
 const MAX_BYTES_PER_ITEM: usize = 640;
 const ROW_OVERHEAD_BYTES: usize = 24;
-/// The key of field 12, a copy of the header, which saves a query one page read per listed item. It precedes the other
-/// fields, where it can be read without copying it.
-const HEADER_FIELD_KEY: u8 = 12 << 3 | 2;
 
+/// The value of a row. [`ItemFields`] reads it.
 #[derive(Message)]
 struct EncodedItem {
     #[prost(fixed64, tag = "1")]
@@ -48,6 +48,9 @@ struct EncodedItem {
     /// In place of `cell_deltas`, per run of successive cells: the delta of its first, and its length.
     #[prost(uint64, repeated, tag = "11")]
     cell_runs: Vec<u64>,
+    /// A copy of the header, which saves a query one page read per listed item.
+    #[prost(bytes = "vec", tag = "12")]
+    header: Vec<u8>,
 }
 
 /// Returns the next number in base 7 with three bits per digit.
@@ -92,6 +95,7 @@ pub fn encode_item(
         position: item.position,
         radius_mm: metadata.radius_mm,
         cell_runs: Vec::new(),
+        header: Vec::new(),
         cell_deltas: digits.clone().scan(0, |previous, cell| Some(cell - std::mem::replace(previous, cell))).collect(),
     };
     let get_max_row_count = |value_bytes: usize| MAX_BYTES_PER_ITEM / (value_bytes + ROW_OVERHEAD_BYTES);
@@ -105,23 +109,13 @@ pub fn encode_item(
     if tiles.len() > get_max_row_count(encoded.encoded_len()) {
         encoded.cell_runs.clear();
     }
-    let mut value = encoded.encode_to_vec();
     if copies_header && let Some(header) = find_header_bytes(envelope.as_bytes()) {
-        let mut extended = vec![HEADER_FIELD_KEY];
-        prost::encode_length_delimiter(header.len(), &mut extended).expect("a vector takes any bytes");
-        extended.extend(header.iter().chain(&value));
-        if tiles.len() <= get_max_row_count(extended.len()) {
-            value = extended;
-        }
+        encoded.header = header.into();
     }
-    (tiles, value)
-}
-
-/// Returns the copy of the header in a row's value, which may be empty, and the other fields.
-fn split_header(value: &[u8]) -> Option<(&[u8], &[u8])> {
-    let Some(mut rest) = value.strip_prefix(&[HEADER_FIELD_KEY]) else { return Some((&[], value)) };
-    let length = prost::decode_length_delimiter(&mut rest).ok()?;
-    rest.split_at_checked(length)
+    if tiles.len() > get_max_row_count(encoded.encoded_len()) {
+        encoded.header.clear();
+    }
+    (tiles, encoded.encode_to_vec())
 }
 
 /// Returns the tiles under which the items that cover a cell of `region` are stored.
@@ -129,62 +123,105 @@ pub fn list_search_tiles(region: &Region, model: &ValueModel) -> BTreeSet<Tile> 
     region.tiles.keys().flat_map(|tile| [*tile, coarsen_tile(*tile, model)]).collect()
 }
 
-/// Reuses its buffers from row to row.
-pub struct ItemDecoder<'a> {
-    model: &'a ValueModel,
-    encoded: EncodedItem,
+/// An [`EncodedItem`] that borrows from its row. prost would copy the fields, and decode the cells of every row.
+#[derive(Default)]
+pub struct ItemFields<'a> {
+    stream: u64,
+    sequence: u32,
+    pub id_prefix: u64,
+    effective_at: i64,
+    kind: &'a [u8],
+    importance: f32,
+    size_bytes: u32,
+    position: &'a [u8],
+    radius_mm: u32,
+    cell_deltas: &'a [u8],
+    cell_runs: &'a [u8],
+    /// Unverified, and empty if the row has no copy.
+    pub header: &'a [u8],
 }
 
-impl<'a> ItemDecoder<'a> {
-    pub fn new(model: &'a ValueModel) -> Self {
-        Self { model, encoded: EncodedItem::default() }
+impl<'a> ItemFields<'a> {
+    /// Parses the first column of `row`.
+    pub fn parse(row: &'a rusqlite::Row) -> Result<Self> {
+        let (mut bytes, mut fields) =
+            (row.get_ref(0)?.as_blob().map_err(StoreError::from_index_damage)?, Self::default());
+        while !bytes.is_empty() {
+            fields.parse_field(&mut bytes).ok_or_else(|| StoreError::from_index_damage("an item is malformed"))?;
+        }
+        Ok(fields)
     }
 
-    /// Decodes the first column of `row`.
-    pub fn decode_item(&mut self, row: &rusqlite::Row) -> Result<Item> {
-        Ok(self.decode_with_header(row)?.0)
+    fn parse_field(&mut self, bytes: &mut &'a [u8]) -> Option<()> {
+        let (tag, wire_type) = decode_key(bytes).ok()?;
+        let number = match wire_type {
+            WireType::ThirtyTwoBit => bytes.try_get_u32_le().ok()?.into(),
+            WireType::SixtyFourBit => bytes.try_get_u64_le().ok()?,
+            _ => decode_varint(bytes).ok()?,
+        };
+        let content = bytes.split_off(..if wire_type == WireType::LengthDelimited { number as usize } else { 0 })?;
+        match tag {
+            1 => self.stream = number,
+            2 => self.sequence = number as u32,
+            3 => self.id_prefix = number,
+            4 => self.effective_at = number as i64,
+            5 => self.kind = content,
+            6 => self.importance = f32::from_bits(number as u32),
+            7 => self.size_bytes = number as u32,
+            8 => self.position = content,
+            9 => self.radius_mm = number as u32,
+            10 => self.cell_deltas = content,
+            11 => self.cell_runs = content,
+            12 => self.header = content,
+            _ => {}
+        }
+        Some(())
     }
 
-    /// Also returns the row's unverified copy of the header, which may be empty.
-    pub fn decode_with_header<'row>(&mut self, row: &'row rusqlite::Row) -> Result<(Item, &'row [u8])> {
-        let (encoded, model) = (&mut self.encoded, self.model);
-        let bytes = row.get_ref(0)?.as_blob().map_err(StoreError::from_index_damage)?;
-        let (header, bytes) =
-            split_header(bytes).ok_or_else(|| StoreError::from_index_damage("a header exceeds its row"))?;
-        encoded.clear();
-        encoded.merge(bytes).map_err(StoreError::from_index_damage)?;
-        let (shift, mut digits) = (count_unused_bits(model), 0_u64);
-        let build_cell = |digits: u64| Cell(digits << shift | ((1 << shift) - 1));
-        let cells = if !encoded.cell_runs.is_empty() {
-            let mut cells = Vec::new();
-            for &[delta, length] in encoded.cell_runs.as_chunks().0 {
-                for index in 0..u16::try_from(length).map_err(StoreError::from_index_damage)? {
-                    digits = if index == 0 { digits.wrapping_add(delta) } else { increment_digits(digits) };
-                    cells.push(build_cell(digits));
-                }
-            }
-            cells[..].into()
-        } else if encoded.cell_deltas.is_empty() {
-            let radius_m = f64::from(encoded.radius_mm) / 1000.0;
+    pub fn to_item(&self, model: &ValueModel) -> Result<Item> {
+        let position = Position::decode(self.position).map_err(StoreError::from_index_damage)?;
+        let cells = if self.cell_deltas.is_empty() && self.cell_runs.is_empty() {
+            let radius_m = f64::from(self.radius_mm) / 1000.0;
             convert_radius(radius_m, model.resolution).map_err(StoreError::from_index_damage)?;
-            compute_coverage(encoded.position, radius_m, model.resolution)
+            compute_coverage(position, radius_m, model.resolution)
         } else {
-            let decode_cell = |delta: &u64| {
-                digits = digits.wrapping_add(*delta);
-                build_cell(digits)
-            };
-            encoded.cell_deltas.iter().map(decode_cell).collect()
+            self.decode_cells(model).ok_or_else(|| StoreError::from_index_damage("an item's cells are malformed"))?
         };
-        let item = Item {
-            alias: Alias { stream: StreamId(encoded.stream), sequence: encoded.sequence },
-            id_prefix: encoded.id_prefix,
-            effective_at: encoded.effective_at,
-            kind: model.find_kind(&encoded.kind),
-            importance: encoded.importance,
-            size_bytes: encoded.size_bytes,
-            position: encoded.position,
+        Ok(Item {
+            alias: Alias { stream: StreamId(self.stream), sequence: self.sequence },
+            id_prefix: self.id_prefix,
+            effective_at: self.effective_at,
+            kind: model.find_kind(str::from_utf8(self.kind).map_err(StoreError::from_index_damage)?),
+            importance: self.importance,
+            size_bytes: self.size_bytes,
+            position,
             cells,
-        };
-        Ok((item, header))
+        })
     }
+
+    fn decode_cells(&self, model: &ValueModel) -> Option<Coverage> {
+        let (shift, mut digits, mut deltas, mut runs) =
+            (count_unused_bits(model), 0_u64, self.cell_deltas, self.cell_runs);
+        let build_cell = |digits: u64| Cell(digits << shift | ((1 << shift) - 1));
+        // Only the last byte of a varint is below 0x80.
+        let mut cells = Coverage::with_capacity(deltas.iter().filter(|byte| **byte < 0x80).count());
+        while !deltas.is_empty() {
+            digits = digits.wrapping_add(decode_varint(&mut deltas).ok()?);
+            cells.push(build_cell(digits));
+        }
+        while !runs.is_empty() {
+            let (delta, length) = (decode_varint(&mut runs).ok()?, decode_varint(&mut runs).ok()?);
+            cells.extend((0..u16::try_from(length).ok()?).map(|index| {
+                digits = if index == 0 { digits.wrapping_add(delta) } else { increment_digits(digits) };
+                build_cell(digits)
+            }));
+        }
+        cells.shrink_to_fit();
+        Some(cells)
+    }
+}
+
+/// Decodes the first column of `row`.
+pub fn decode_item(row: &rusqlite::Row, model: &ValueModel) -> Result<Item> {
+    ItemFields::parse(row)?.to_item(model)
 }
