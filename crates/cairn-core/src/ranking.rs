@@ -3,15 +3,16 @@
 //! The value of a set is the sum, over each kind and cell (a *slot*), of the largest value among the items that cover
 //! the slot. That function is submodular, so lazy greedy selection gives the exact greedy order.
 
+mod candidates;
+
 use std::borrow::Borrow;
-use std::cmp::Ordering;
-use std::ops::Range;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
+use self::candidates::{Candidate, Valued, collect_candidates, mark_slot_maxima};
 use crate::Timestamp;
 use crate::fleet::Fleet;
-use crate::grid::{Region, TILE_CELL_COUNT};
+use crate::grid::Region;
 use crate::item::Item;
 use crate::priority_queue::PriorityQueue;
 use crate::value::KindId;
@@ -80,101 +81,6 @@ pub struct Ranking {
     pub coverage: Vec<KindCoverage>,
 }
 
-struct Candidate<'a> {
-    index: usize,
-    item: &'a Item,
-    cell_value: f64,
-    /// Its part of [`Candidates::slots`].
-    slot_range: Range<usize>,
-}
-
-/// A candidate with a value, by which it is ordered. Ties are decided independently of the input order.
-#[derive(Clone, Copy)]
-struct Valued<'a>(f64, &'a Candidate<'a>);
-
-impl Ord for Valued<'_> {
-    fn cmp(&self, other: &Self) -> Ordering {
-        // Reading the items misses the cache, so only a tie does.
-        let get_tie_key =
-            |Self(_, candidate): &Self| (candidate.item.effective_at, candidate.item.id_prefix, candidate.index);
-        self.0.total_cmp(&other.0).then_with(|| get_tie_key(self).cmp(&get_tie_key(other)))
-    }
-}
-
-impl PartialOrd for Valued<'_> {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
-    }
-}
-
-impl PartialEq for Valued<'_> {
-    fn eq(&self, other: &Self) -> bool {
-        self.cmp(other).is_eq()
-    }
-}
-
-impl Eq for Valued<'_> {}
-
-/// The items that pass a query's filters, with the slots that they cover numbered densely.
-struct Candidates<'a> {
-    entries: Vec<Candidate<'a>>,
-    slots: Vec<u32>,
-    slot_count: usize,
-}
-
-impl<'a> Candidates<'a> {
-    fn new(items: &[&'a Item], region: &Region, fleet: &Fleet, query: &Query, now: Timestamp) -> Self {
-        let mut entries = Vec::with_capacity(items.len());
-        let mut slots = Vec::with_capacity(items.iter().map(|item| item.cells.len()).sum());
-        let (mut slots_by_tile, mut slot_count) = (FxHashMap::<_, Box<[u32; TILE_CELL_COUNT]>>::default(), 0_u32);
-        for (index, item) in items.iter().enumerate() {
-            if !query.matches_item(item) || fleet.retractions.contains(item) {
-                continue;
-            }
-            let start = slots.len();
-            for cells in item.cells.chunk_by(|left, right| left.split().0 == right.split().0) {
-                let Some((tile, mask)) = region.tiles.get_key_value(&cells[0].split().0) else { continue };
-                let tile_slots = slots_by_tile.entry((*tile, item.kind)).or_insert_with(|| Box::new([u32::MAX; _]));
-                for offset in cells.iter().map(|cell| cell.split().1).filter(|offset| mask.contains(*offset)) {
-                    let slot = &mut tile_slots[usize::from(offset)];
-                    // A slot that is still `u32::MAX` gets the next number, without a branch.
-                    *slot = slot_count.min(*slot);
-                    slot_count += u32::from(*slot == slot_count);
-                    slots.push(*slot);
-                }
-            }
-            if slots.len() > start {
-                // The only observation of a cell adds value however old it is, so decay must not underflow to zero.
-                let has_weight = fleet.model.get_kind(item.kind).is_some_and(|kind| kind.weight > 0.0);
-                let cell_value =
-                    if has_weight { fleet.model.compute_value(item, now).max(f64::MIN_POSITIVE) } else { 0.0 };
-                entries.push(Candidate { index, item, cell_value, slot_range: start..slots.len() });
-            }
-        }
-        Self { entries, slots, slot_count: slot_count as usize }
-    }
-
-    fn iter_slots(&self, candidate: &Candidate) -> impl Iterator<Item = usize> {
-        self.slots[candidate.slot_range.clone()].iter().map(|slot| *slot as usize)
-    }
-
-    /// Returns the entries that are the most valuable in at least one slot.
-    fn find_slot_maxima(&self) -> Vec<&Candidate<'a>> {
-        let get_valued = |index: u32| self.entries.get(index as usize).map(|entry| Valued(entry.cell_value, entry));
-        let mut maxima = vec![u32::MAX; self.slot_count];
-        for (candidate, index) in self.entries.iter().zip(0..).filter(|(entry, _)| entry.cell_value > 0.0) {
-            for slot in self.iter_slots(candidate) {
-                if get_valued(index) > get_valued(maxima[slot]) {
-                    maxima[slot] = index;
-                }
-            }
-        }
-        let mut is_maximum = vec![false; self.entries.len()];
-        maxima.into_iter().filter(|index| *index != u32::MAX).for_each(|index| is_maximum[index as usize] = true);
-        self.entries.iter().zip(is_maximum).filter_map(|(entry, is_maximum)| is_maximum.then_some(entry)).collect()
-    }
-}
-
 /// Ranks those of `items` that cover a cell of `region` by marginal value at `now`. Retracted items are left out.
 pub fn rank_items(
     items: &[impl Borrow<Item>],
@@ -188,53 +94,26 @@ pub fn rank_items(
 
 /// Not generic, so that it is compiled in this crate, where the grid's functions can be inlined.
 fn rank_references(items: &[&Item], region: &Region, fleet: &Fleet, query: &Query, now: Timestamp) -> Ranking {
-    let candidates = Candidates::new(items, region, fleet, query, now);
+    let (mut candidates, slot_count) = collect_candidates(items, region, fleet, query, now);
     let mut builder = RankingBuilder::new(fleet, query);
 
     // Plain greedy would list a wide item first even if narrower ones then supersede it in every cell. Such an item
     // competes only when the limits leave no room for all of those.
-    let mut competitors = candidates.find_slot_maxima();
-    let maxima_bytes = competitors.iter().map(|candidate| u64::from(candidate.item.size_bytes)).sum();
-    if !query.is_within_limits(competitors.len(), maxima_bytes) {
-        competitors = candidates.entries.iter().collect();
+    mark_slot_maxima(&mut candidates, slot_count);
+    let maxima_sizes = candidates.iter().filter(|entry| entry.is_slot_maximum).map(|entry| u64::from(entry.size_bytes));
+    let do_maxima_fit = query.is_within_limits(maxima_sizes.clone().count(), maxima_sizes.sum());
+    let is_competitor = |candidate: &&Candidate| candidate.is_slot_maximum || !do_maxima_fit;
+    if query.selection == Selection::Best {
+        candidates.retain(|candidate| is_competitor(&candidate));
     }
-
-    let mut slot_values = vec![0.0; candidates.slot_count];
-    let compute_gain = |candidate: &Candidate, slot_values: &[f64]| {
-        let gains = candidates.iter_slots(candidate).map(|slot| (candidate.cell_value - slot_values[slot]).max(0.0));
-        gains.sum::<f64>()
-    };
-    let mut upper_bounds: PriorityQueue<_> =
-        competitors.into_iter().map(|entry| Valued(compute_gain(entry, &slot_values), entry)).collect();
-    while let Some(Valued(_, candidate)) = upper_bounds.pop().filter(|_| !builder.is_finished()) {
-        let gain = compute_gain(candidate, &slot_values);
-        if gain == 0.0 {
-            continue;
-        }
-        let entry = Valued(gain, candidate);
-        if upper_bounds.peek().is_some_and(|next| *next > entry) {
-            upper_bounds.push(entry);
-            continue;
-        }
-        let new_cell_count = candidates.iter_slots(candidate).filter(|slot| slot_values[*slot] == 0.0).count();
-        if builder.try_append(candidate, gain, new_cell_count) {
-            for slot in candidates.iter_slots(candidate) {
-                slot_values[slot] = candidate.cell_value.max(slot_values[slot]);
-            }
-        }
-    }
+    // The selection then reads the candidates almost sequentially.
+    candidates.sort_unstable_by(|left, right| left.with_own_value().cmp(&right.with_own_value()));
+    builder.append_greedily(candidates.iter().filter(is_competitor), slot_count);
 
     if query.selection == Selection::All {
         let mut seen_ids: FxHashSet<u64> =
             builder.ranking.items.iter().map(|listed| items[listed.index].id_prefix).collect();
-        let mut by_own_value: Vec<_> = candidates
-            .entries
-            .iter()
-            .map(|entry| Valued(entry.cell_value * entry.slot_range.len() as f64, entry))
-            .collect();
-        by_own_value.sort_unstable();
-        let descending = by_own_value.into_iter().rev().map(|Valued(_, candidate)| candidate);
-        for candidate in descending.filter(|candidate| seen_ids.insert(candidate.item.id_prefix)) {
+        for candidate in candidates.iter().rev().filter(|candidate| seen_ids.insert(candidate.id_prefix)) {
             builder.try_append(candidate, 0.0, 0);
         }
     }
@@ -257,25 +136,47 @@ impl<'a> RankingBuilder<'a> {
         Self { query, ranking: Ranking { items: Vec::new(), is_truncated: false, coverage }, size_bytes: 0 }
     }
 
+    fn append_greedily<'b>(&mut self, competitors: impl Iterator<Item = &'b Candidate>, slot_count: usize) {
+        let mut slot_values = vec![0.0; slot_count];
+        let mut upper_bounds: PriorityQueue<_> = competitors.map(Candidate::with_own_value).collect();
+        while let Some(Valued(_, candidate)) = upper_bounds.pop().filter(|_| !self.is_finished()) {
+            let gain = candidate.compute_gain(|slot| slot_values[slot]);
+            if gain == 0.0 {
+                continue;
+            }
+            let entry = Valued(gain, candidate);
+            if upper_bounds.peek().is_some_and(|next| *next > entry) {
+                upper_bounds.push(entry);
+                continue;
+            }
+            let new_cell_count = candidate.iter_slots().filter(|slot| slot_values[*slot] == 0.0).count();
+            if self.try_append(candidate, gain, new_cell_count) {
+                for slot in candidate.iter_slots() {
+                    slot_values[slot] = candidate.cell_value.max(slot_values[slot]);
+                }
+            }
+        }
+    }
+
     fn is_finished(&self) -> bool {
         self.ranking.is_truncated && self.query.limit == Some(self.ranking.items.len())
     }
 
     /// Returns false, and marks the ranking as truncated, if `candidate` exceeds the limits.
     fn try_append(&mut self, candidate: &Candidate, value: f64, new_cell_count: usize) -> bool {
-        let item = candidate.item;
-        let size_bytes = self.size_bytes + u64::from(item.size_bytes);
+        let size_bytes = self.size_bytes + u64::from(candidate.size_bytes);
         if !self.query.is_within_limits(self.ranking.items.len() + 1, size_bytes) {
             self.ranking.is_truncated = true;
             return false;
         }
         self.size_bytes = size_bytes;
-        self.ranking.items.push(RankedItem { index: candidate.index, value });
-        if let Some(coverage) = self.ranking.coverage.iter_mut().find(|coverage| Some(coverage.kind) == item.kind) {
+        self.ranking.items.push(RankedItem { index: candidate.index as usize, value });
+        if let Some(coverage) = self.ranking.coverage.iter_mut().find(|coverage| Some(coverage.kind) == candidate.kind)
+        {
             coverage.item_count += 1;
             coverage.covered_cell_count += new_cell_count;
-            coverage.newest_at = coverage.newest_at.max(Some(item.effective_at));
-            coverage.oldest_at = Some(coverage.oldest_at.unwrap_or(Timestamp::MAX).min(item.effective_at));
+            coverage.newest_at = coverage.newest_at.max(Some(candidate.effective_at));
+            coverage.oldest_at = Some(coverage.oldest_at.unwrap_or(Timestamp::MAX).min(candidate.effective_at));
         }
         true
     }

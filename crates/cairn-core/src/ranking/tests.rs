@@ -1,3 +1,5 @@
+use std::ops::Range;
+
 use std::collections::BTreeMap;
 
 use proptest::prelude::*;

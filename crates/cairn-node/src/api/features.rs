@@ -86,7 +86,7 @@ mod tests {
     use cairn_core::envelope::Envelope;
     use cairn_core::fleet::NodeId;
     use cairn_core::grid::Position;
-    use cairn_core::observation::Metadata;
+    use cairn_core::observation::{Header, Metadata};
     use cairn_core::record::{SIGNATURE_BYTES, Signer};
     use serde_json::Value;
 
