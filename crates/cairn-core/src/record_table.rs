@@ -32,9 +32,10 @@ pub struct Evidence {
     pub redundant: RoaringBitmap,
     /// A few stations whose receipts together prove `receipted` and `saved`.
     pub witnesses: SmallVec<[NodeId; 8]>,
-    /// The stations whose receipts prove all three sets, or have changed since. The others add nothing.
-    contributors: SmallVec<[NodeId; 12]>,
-    is_outdated: bool,
+    /// The decoded receipts that prove all three sets. The others add nothing.
+    contributions: Vec<(NodeId, RoaringBitmap)>,
+    /// The stations whose receipts have changed since.
+    changed_stations: SmallVec<[NodeId; 8]>,
 }
 
 impl Evidence {
@@ -44,13 +45,13 @@ impl Evidence {
         for (station, sequences) in receipts {
             evidence.redundant |= &evidence.saved & &sequences;
             evidence.saved |= &evidence.receipted & &sequences;
-            evidence.receipted |= sequences;
+            evidence.receipted |= &sequences;
             let previous = std::mem::replace(
                 &mut counts,
                 (evidence.receipted.len() + evidence.saved.len(), evidence.redundant.len()),
             );
             evidence.witnesses.extend((counts.0 != previous.0).then_some(station));
-            evidence.contributors.extend((counts != previous).then_some(station));
+            evidence.contributions.extend((counts != previous).then_some((station, sequences)));
         }
         evidence
     }
@@ -113,9 +114,8 @@ impl RecordTable {
     pub fn insert(&mut self, heard: HeardRecord) {
         let key = heard.record.key;
         if key.kind == RecordKind::RECEIPT {
-            if let Some(evidence) = self.evidence.get_mut(&StreamId(key.subject)) {
-                evidence.is_outdated = true;
-                evidence.contributors.extend((!evidence.contributors.contains(&key.author)).then_some(key.author));
+            if let Some(Evidence { changed_stations, .. }) = self.evidence.get_mut(&StreamId(key.subject)) {
+                changed_stations.extend((!changed_stations.contains(&key.author)).then_some(key.author));
             }
         } else if key.kind == RecordKind::INCARNATIONS {
             let Incarnations { valid, revoked } = Incarnations::decode(heard.record.body()).unwrap_or_default();
@@ -179,16 +179,14 @@ impl RecordTable {
     }
 
     pub fn get_evidence(&mut self, stream: StreamId, fleet: &Fleet) -> &Evidence {
-        let previous = self.evidence.get(&stream);
-        if previous.is_none_or(|previous| previous.is_outdated) {
-            let updated = previous.and_then(|previous| {
-                let keys = previous.contributors.iter().map(|author| RecordKey {
-                    kind: RecordKind::RECEIPT,
-                    subject: stream.0,
-                    author: *author,
-                });
-                let evidence =
-                    Evidence::from_receipts(self.decode_receipts(keys.map(|key| &self.records[&key].record), fleet));
+        if self.evidence.get(&stream).is_none_or(|previous| !previous.changed_stations.is_empty()) {
+            let updated = self.evidence.remove(&stream).and_then(|previous| {
+                let to_key = |&author| RecordKey { kind: RecordKind::RECEIPT, subject: stream.0, author };
+                let changed = previous.changed_stations.iter().map(|station| &self.records[&to_key(station)].record);
+                let mut receipts = previous.contributions;
+                receipts.retain(|(station, _)| !previous.changed_stations.contains(station));
+                receipts.extend(self.decode_receipts(changed, fleet));
+                let evidence = Evidence::from_receipts(receipts);
                 // The other receipts are subsets of `previous.redundant`, so they matter only if a receipt has shrunk.
                 previous.redundant.is_subset(&evidence.redundant).then_some(evidence)
             });
