@@ -1,13 +1,12 @@
 //! `cairn simulate`.
 
 use std::path::PathBuf;
-use std::sync::{Arc, Barrier};
 
 use anyhow::{Context, Result};
 use cairn_core::config::{Policy, Tuning};
 use cairn_testbed::run::check_output_directory;
 use cairn_testbed::scenario::Scenario;
-use cairn_testbed::simulator::{SimulationOptions, simulate_with_progress};
+use cairn_testbed::simulator::{SimulationOptions, run_with_polling_workers, simulate_with_progress};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::check::print_report;
@@ -73,31 +72,6 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     progress.finish_and_clear();
 
     print_report(&simulation.report, &arguments.format)
-}
-
-/// Runs `operation` in the global pool, whose other threads poll for work meanwhile. A simulation has a parallel
-/// section about every millisecond, and waking a thread for each costs more than the thread gains.
-fn run_with_polling_workers<T: Send>(operation: impl FnOnce() -> T + Send) -> T {
-    rayon::scope(|scope| {
-        let (own_index, running) = (rayon::current_thread_index(), Arc::new(()));
-        let observer = Arc::downgrade(&running);
-        // A worker that stole work first could start polling inside it, and would then never finish that work.
-        let barrier = Arc::new(Barrier::new(rayon::current_num_threads()));
-        let worker_barrier = barrier.clone();
-        scope.spawn_broadcast(move |_, context| {
-            if Some(context.index()) == own_index {
-                return;
-            }
-            worker_barrier.wait();
-            while observer.strong_count() > 0 {
-                if rayon::yield_now() == Some(rayon::Yield::Idle) {
-                    std::thread::yield_now();
-                }
-            }
-        });
-        barrier.wait();
-        operation()
-    })
 }
 
 /// Returns a progress bar that counts scenario seconds.

@@ -4,12 +4,14 @@ pub mod catalog;
 pub mod store;
 
 mod connection;
+mod group;
 mod host;
 mod queue;
 mod scheduler;
 mod signer;
 mod summary;
 mod transmitter;
+mod workers;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -29,6 +31,7 @@ use self::host::{Host, create_hosts};
 use self::signer::TagSigner;
 use self::store::SimulatedStore;
 pub use self::summary::{NodeSummary, Traffic};
+pub use self::workers::run_with_polling_workers;
 use crate::run::{History, Report, Run, RunSettings};
 use crate::scenario::Scenario;
 

@@ -14,7 +14,9 @@ impl<T> TimeQueue<T> {
 
     /// Drops `value` if `time_s` is infinite.
     pub fn push(&mut self, time_s: f64, value: T) {
-        if time_s.is_finite() {
+        if time_s.is_finite() && self.0.back().is_none_or(|(last_s, _)| *last_s <= time_s) {
+            self.0.push_back((time_s, value));
+        } else if time_s.is_finite() {
             self.0.insert(self.0.partition_point(|(other_s, _)| *other_s <= time_s), (time_s, value));
         }
     }
@@ -22,6 +24,10 @@ impl<T> TimeQueue<T> {
     /// Returns infinity if the queue is empty.
     pub fn get_next_s(&self) -> f64 {
         self.0.front().map_or(f64::INFINITY, |(time_s, _)| *time_s)
+    }
+
+    pub fn peek_due(&self, now_s: f64) -> Option<&T> {
+        self.0.front().filter(|(time_s, _)| *time_s <= now_s).map(|(_, value)| value)
     }
 
     /// Removes the first value if it is due at or before `now_s`.

@@ -6,21 +6,23 @@
 //! and exchange inputs after it. See journal/simulator-scheduling.md.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 
 use anyhow::Result;
 use cairn_core::fleet::Role;
 use petgraph::unionfind::UnionFind;
-use rayon::prelude::*;
-use rustc_hash::FxHashMap;
 
 use super::connection::Connection;
-use super::host::{Host, Transmission};
+use super::group::Group;
+use super::host::Host;
+use super::workers::run_with_affinity;
 use crate::scenario::Scenario;
 
 const EPOCH_S: f64 = 10.0;
 /// Divides [`EPOCH_S`], and is a power of two so that its multiples are exact.
 const STEP_S: f64 = 0.5;
+const STEP_COUNT: usize = (EPOCH_S / STEP_S) as usize;
+/// A robot without exact links takes microseconds in a step, so those among this many nodes share a group.
+const ROBOT_BLOCK_LENGTH: usize = 32;
 /// A node is crowded during a connection that overlaps this many of its connections.
 const CROWDED_CONNECTION_COUNT: usize = 48;
 /// The first round trips of a pass and its last acknowledgements are exact for at least this long.
@@ -67,134 +69,92 @@ pub fn run_hosts(
     report_progress: impl Fn(f64),
 ) -> Result<()> {
     let (mut upcoming, mut active) = (connections.iter().peekable(), Vec::<&Connection>::new());
+    let mut thread_indexes = vec![0; hosts.len()];
     for epoch in 0..=(end_s / EPOCH_S) as u32 {
         let (from_s, until_s) = (f64::from(epoch) * EPOCH_S, f64::from(epoch + 1) * EPOCH_S);
         active.retain(|connection| connection.cut_s >= from_s);
         active.extend(std::iter::from_fn(|| upcoming.next_if(|connection| connection.open_s < until_s)));
-        let (mut coupled, mut independent): (Vec<_>, Vec<_>) =
-            form_groups(hosts, &active, from_s, until_s).partition(|group| group.has_stepped_link);
-        run_in_steps(&mut coupled, from_s)?;
-        run_groups(&mut independent, until_s)?;
+        let (mut groups, group_indexes) = form_groups(hosts, &active, from_s);
+        groups.iter_mut().for_each(|group| group.thread_index = thread_indexes[group.anchor.1]);
+        run_epoch(&mut groups, &group_indexes, from_s)?;
+        groups
+            .iter()
+            .filter(|group| group.has_stepped_link || group.anchor.0 > 0)
+            .for_each(|group| thread_indexes[group.anchor.1] = group.thread_index);
         report_progress(until_s.min(end_s));
     }
     Ok(())
 }
 
-/// Returns the largest group first. Leaves out the hosts that have no link and nothing to do before `until_s`.
+/// Returns the groups of the epoch that starts at `from_s`, busiest first, and the index of each host's group.
 fn form_groups<'h, 'a>(
     hosts: &'h mut [Host<'a>],
     active: &[&Connection],
     from_s: f64,
-    until_s: f64,
-) -> impl Iterator<Item = Group<'h, 'a>> {
+) -> (Vec<Group<'h, 'a>>, Vec<usize>) {
     let mut components = UnionFind::new(hosts.len());
-    let (mut is_linked, mut has_stepped_link) = (vec![false; hosts.len()], vec![false; hosts.len()]);
+    // By host: its exact and its stepped connections.
+    let mut connection_counts = vec![[0, 0]; hosts.len()];
     for connection in active {
-        let (index_a, index_b) = (connection.contact.node_a.index(), connection.contact.node_b.index());
-        (is_linked[index_a], is_linked[index_b]) = (true, true);
-        if connection.stepped_period.contains(&from_s) {
-            (has_stepped_link[index_a], has_stepped_link[index_b]) = (true, true);
-        } else {
-            components.union(index_a, index_b);
+        let indexes = [connection.contact.node_a.index(), connection.contact.node_b.index()];
+        let is_stepped = connection.stepped_period.contains(&from_s);
+        indexes.iter().for_each(|index| connection_counts[*index][usize::from(is_stepped)] += 1);
+        if !is_stepped {
+            components.union(indexes[0], indexes[1]);
         }
     }
-    let (mut groups, mut group_indexes) = (Vec::new(), vec![None; hosts.len()]);
-    for (index, host) in hosts.iter_mut().enumerate().filter(|(index, host)| is_linked[*index] || host.next_s < until_s)
-    {
-        let group_index = *group_indexes[components.find_mut(index)].get_or_insert(groups.len());
+    // Keys are components, and after them the blocks of robots without and with stepped links.
+    let host_count = hosts.len();
+    let (mut groups, mut indexes_by_key) = (Vec::<Group>::new(), vec![None; 3 * host_count]);
+    for (index, host) in hosts.iter_mut().enumerate() {
+        let [exact_count, stepped_count] = connection_counts[index];
+        if exact_count + stepped_count == 0 && host.next_s >= from_s + EPOCH_S {
+            continue;
+        }
+        let (key, anchor) = if host.role == Role::Robot && exact_count == 0 {
+            let first_index = index / ROBOT_BLOCK_LENGTH * ROBOT_BLOCK_LENGTH;
+            (first_index + host_count * (1 + stepped_count.min(1)), (0, first_index))
+        } else {
+            (components.find_mut(index), (exact_count + stepped_count, index))
+        };
+        let group_index = *indexes_by_key[key].get_or_insert(groups.len());
         groups.resize_with(groups.len().max(group_index + 1), Group::default);
         let group = &mut groups[group_index];
-        group.has_stepped_link |= has_stepped_link[index];
-        group.hosts.push(host);
-        group.schedule_host(group.hosts.len() - 1);
+        group.has_stepped_link |= stepped_count > 0;
+        group.anchor = group.anchor.max(anchor);
+        group.add_host(host);
     }
-    groups.sort_by_key(|group| (group.is_lone_robot(), Reverse(group.hosts.len())));
-    groups.into_iter()
+    groups.sort_by_key(|group| Reverse((group.anchor.0, group.ids.len())));
+    let mut group_indexes = vec![0; host_count];
+    for (group_index, group) in groups.iter().enumerate() {
+        group.ids.iter().for_each(|id| group_indexes[id.index()] = group_index);
+    }
+    (groups, group_indexes)
 }
 
-fn run_in_steps(groups: &mut [Group], from_s: f64) -> Result<()> {
-    let mut group_indexes = FxHashMap::default();
-    for (index, group) in groups.iter().enumerate() {
-        group_indexes.extend(group.hosts.iter().map(|host| (host.id, index)));
-    }
-    let mut transmissions = Vec::new();
-    for step in 1..=(EPOCH_S / STEP_S) as u32 {
-        run_groups(groups, from_s + f64::from(step) * STEP_S)?;
-        groups.iter_mut().for_each(|group| transmissions.append(&mut group.outgoing));
-        for transmission in transmissions.drain(..) {
-            groups[group_indexes[&transmission.receiver]].incoming.push(transmission);
-        }
-    }
-    groups.iter_mut().for_each(Group::receive_incoming);
-    Ok(())
-}
-
-fn run_groups(groups: &mut [Group], until_s: f64) -> Result<()> {
-    // Unlike `try_for_each`, this returns the same error whatever the interleaving.
-    let run_part = |part: &mut [Group], max_length| {
-        part.par_iter_mut()
-            .with_max_len(max_length)
-            .map(|group| group.run_until(until_s))
-            .reduce(|| Ok(()), Result::and)
-    };
-    // A lone robot takes microseconds, so only the other groups are each a job.
-    let (large, small) = groups.split_at_mut(groups.partition_point(|group| !group.is_lone_robot()));
-    let (large_result, small_result) = rayon::join(|| run_part(large, 1), || run_part(small, usize::MAX));
-    large_result.and(small_result)
-}
-
-#[derive(Default)]
-struct Group<'h, 'a> {
-    /// By node id.
-    hosts: Vec<&'h mut Host<'a>>,
-    /// The bits of a host's `next_s`, which order as non-negative floats do, and its index. Entries may be stale.
-    schedule: BinaryHeap<Reverse<(u64, usize)>>,
-    /// For hosts of other groups.
-    outgoing: Vec<Transmission<'a>>,
-    incoming: Vec<Transmission<'a>>,
-    has_stepped_link: bool,
-}
-
-impl<'a> Group<'_, 'a> {
-    fn is_lone_robot(&self) -> bool {
-        self.hosts.len() == 1 && self.hosts[0].role == Role::Robot
-    }
-
-    fn receive_incoming(&mut self) {
-        let mut incoming = std::mem::take(&mut self.incoming);
-        incoming.drain(..).for_each(|transmission| self.route_transmission(transmission));
-        self.incoming = incoming;
-    }
-
-    fn run_until(&mut self, until_s: f64) -> Result<()> {
-        self.receive_incoming();
-        while let Some(&Reverse((time_bits, index))) = self.schedule.peek()
-            && time_bits < until_s.to_bits()
-        {
-            self.schedule.pop();
-            if self.hosts[index].next_s.to_bits() == time_bits {
-                self.hosts[index].run_step()?;
-                self.schedule_host(index);
-                while let Some(transmission) = self.hosts[index].outbox.pop_front() {
-                    self.route_transmission(transmission);
-                }
+fn run_epoch(groups: &mut [Group], group_indexes: &[usize], from_s: f64) -> Result<()> {
+    for step in 0..STEP_COUNT {
+        // A group without stepped links runs its whole epoch at once, in any one step.
+        let get_until_s =
+            |group: &Group| from_s + if group.has_stepped_link { (step + 1) as f64 * STEP_S } else { EPOCH_S };
+        let due = groups.iter_mut().enumerate().filter(|(index, group)| {
+            (group.has_stepped_link || index % STEP_COUNT == step) && group.has_work(get_until_s(group))
+        });
+        run_with_affinity(due.map(|(_, group)| (group.thread_index, group)).collect(), |group, thread_index| {
+            (group.error, group.thread_index) = (group.run_until(get_until_s(group)).err(), thread_index);
+        });
+        for index in 0..groups.len() {
+            groups[index].error.take().map_or(Ok(()), Err)?;
+            let mut outgoing = std::mem::take(&mut groups[index].outgoing);
+            for transmission in outgoing.drain(..) {
+                groups[group_indexes[transmission.receiver.index()]].incoming.push(transmission);
             }
-        }
-        Ok(())
-    }
-
-    fn route_transmission(&mut self, transmission: Transmission<'a>) {
-        let Ok(index) = self.hosts.binary_search_by_key(&transmission.receiver, |host| host.id) else {
-            return self.outgoing.push(transmission);
-        };
-        let is_earlier = transmission.time_s < self.hosts[index].next_s;
-        self.hosts[index].receive_transmission(transmission);
-        if is_earlier {
-            self.schedule_host(index);
+            groups[index].outgoing = outgoing;
         }
     }
-
-    fn schedule_host(&mut self, index: usize) {
-        self.schedule.push(Reverse((self.hosts[index].next_s.to_bits(), index)));
-    }
+    let receivers = groups.iter_mut().filter(|group| !group.incoming.is_empty());
+    run_with_affinity(receivers.map(|group| (group.thread_index, group)).collect(), |group, _| {
+        group.receive_incoming()
+    });
+    Ok(())
 }

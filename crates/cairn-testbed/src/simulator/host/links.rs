@@ -86,6 +86,7 @@ impl<'a> Host<'a> {
         if self.links.insert(peer, link).is_some() {
             self.pass_event(Event::LinkClosed { peer });
         }
+        self.link_opened_s = self.now_s;
         self.recorder.record_link_opened(connection.contact_index);
         self.pass_event(Event::LinkOpened { peer });
         self.schedule_tick();

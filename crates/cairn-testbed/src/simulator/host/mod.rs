@@ -35,6 +35,7 @@ use crate::workload::{ClientRequest, list_client_events};
 
 const LINKED_TICK_INTERVAL_S: f64 = 1.0;
 const IDLE_TICK_INTERVAL_S: f64 = 60.0;
+const PASS_START_S: f64 = 0.1;
 
 /// What one host passes to another.
 pub struct Transmission<'a> {
@@ -74,6 +75,7 @@ pub struct Host<'a> {
     tick_s: f64,
     planned_events: TimeQueue<PlannedEvent<'a>>,
     links: FxHashMap<NodeId, Link<'a>>,
+    link_opened_s: f64,
     message_batch: Option<MessageBatch>,
     link_inputs: TimeQueue<(&'a Connection, LinkInput)>,
     store: SimulatedStore<'a>,
@@ -112,6 +114,7 @@ pub fn create_hosts<'a>(
         tick_s: 0.0,
         planned_events: planned_events.into(),
         links: FxHashMap::default(),
+        link_opened_s: 0.0,
         message_batch: None,
         link_inputs: TimeQueue::new(),
         store: environment.create_store(id),
@@ -156,6 +159,12 @@ impl<'a> Host<'a> {
     pub fn receive_transmission(&mut self, transmission: Transmission<'a>) {
         self.link_inputs.push(transmission.time_s, (transmission.connection, transmission.input));
         self.next_s = self.next_s.min(transmission.time_s);
+    }
+
+    /// Returns whether the next step may plan a pass, which takes a hundred times as long as another step.
+    pub fn is_starting_pass(&self) -> bool {
+        let is_opening = matches!(self.planned_events.peek_due(self.next_s), Some(PlannedEvent::LinkOpened(_)));
+        is_opening || self.next_s < self.link_opened_s + PASS_START_S
     }
 
     /// Handles everything that is due at `next_s`, as one batch of events.
