@@ -193,15 +193,20 @@ fn build_bitmap(runs: &[Range<u32>]) -> RoaringBitmap {
             continue;
         }
         let first_word = runs[0].start / 64;
-        let mut words = vec![0_u64; (runs[runs.len() - 1].end.div_ceil(64) - first_word) as usize];
+        let mut words = vec![0_u64; (runs[runs.len() - 1].end / 64 + 1 - first_word) as usize];
         for run in runs {
-            for word in run.start / 64..run.end.div_ceil(64) {
-                let bits: u64 =
-                    !0 << run.start.saturating_sub(word * 64) & !0 >> (word * 64 + 64).saturating_sub(run.end);
-                words[(word - first_word) as usize] |= bits;
+            for bound in [run.start, run.end] {
+                words[(bound / 64 - first_word) as usize] ^= 1 << (bound % 64);
             }
         }
-        let bytes: Vec<_> = words.into_iter().map(u64::to_le_bytes).collect();
+        // A sequence is in a run if an odd number of bounds is at or below it. This needs no branch on a run's length.
+        let mut carry = 0_u64;
+        let fill_word = |bounds: u64| {
+            let word = [1, 2, 4, 8, 16, 32].iter().fold(bounds, |word, shift| word ^ word << shift) ^ carry;
+            carry = (word >> 63).wrapping_neg();
+            word.to_le_bytes()
+        };
+        let bytes: Vec<_> = words.into_iter().map(fill_word).collect();
         sequences |= RoaringBitmap::from_lsb0_bytes(first_word * 64, bytes.as_flattened());
     }
     sequences
@@ -280,10 +285,12 @@ impl EncodedStream {
     }
 
     pub fn to_bitmap(&self) -> Result<RoaringBitmap, AliasSetError> {
-        let (mut runs, mut end, mut words) = (Vec::with_capacity(self.runs.len()), 0, self.runs.iter().copied());
-        while let Some(word) = words.next() {
-            let start = end + u64::from(word >> 1);
-            end = start + u64::from(if word & 1 == 1 { words.next().unwrap_or(0) } else { 1 });
+        let (mut runs, mut end, mut index) = (Vec::with_capacity(self.runs.len()), 0, 0);
+        while let Some(word) = self.runs.get(index) {
+            let (start, has_length) = (end + u64::from(word >> 1), word & 1 == 1);
+            let next_word = self.runs.get(index + 1).copied().unwrap_or(0);
+            end = start + u64::from(std::hint::select_unpredictable(has_length, next_word, 1));
+            index += 1 + usize::from(has_length);
             if end > u64::from(SEQUENCE_LIMIT) {
                 return Err(AliasSetError::SequenceTooLarge(end - 1));
             }

@@ -64,6 +64,8 @@ impl Backlog {
 pub struct Holdings {
     pub capacity_bytes: u64,
     pub held: AliasSet,
+    /// Counts the changes to `held` since the start.
+    pub held_generation: u64,
     /// Whole and partial payloads that eviction cannot touch. A station, which evicts no whole payload, lists only
     /// partial ones. Only the methods here change it or `items`, because they also maintain `backlog`.
     pub custody: AliasSet,
@@ -208,6 +210,7 @@ impl Holdings {
         self.remove_partial(item.alias);
         let is_new = self.held.insert(item.alias);
         if is_new {
+            self.held_generation += 1;
             self.held_bytes += get_footprint_bytes(item.size_bytes);
         }
         is_new
@@ -223,6 +226,7 @@ impl Holdings {
     pub fn remove(&mut self, alias: Alias, size_bytes: u32) {
         self.remove_partial(alias);
         if self.held.remove(alias) {
+            self.held_generation += 1;
             self.held_bytes = self.held_bytes.saturating_sub(get_footprint_bytes(size_bytes));
         }
         self.set_class(alias, StorageClass::Cache);

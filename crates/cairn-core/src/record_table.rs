@@ -43,6 +43,9 @@ impl Evidence {
         receipts.sort_by_cached_key(|(_, sequences)| std::cmp::Reverse(sequences.len()));
         let (mut evidence, mut counts) = (Self::default(), (0, 0));
         for (station, sequences) in receipts {
+            if sequences.len() <= counts.1 && sequences.is_subset(&evidence.redundant) {
+                continue;
+            }
             evidence.redundant |= &evidence.saved & &sequences;
             evidence.saved |= &evidence.receipted & &sequences;
             evidence.receipted |= &sequences;

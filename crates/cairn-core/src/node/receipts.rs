@@ -16,7 +16,10 @@ use crate::timer::{Timer, has_elapsed};
 /// After a start, a station with a planned terrestrial link waits this long for it before it compares with other peers.
 const STATION_PEER_TIMEOUT_MS: i64 = 120_000;
 const RECOVERY_REVIEW_PERIOD_MS: i64 = 60_000;
-const MAX_SIGNING_PERIOD_MS: i64 = 120_000;
+const USUAL_MAX_SIGNING_PERIOD_MS: i64 = 120_000;
+/// After a long outage, receipts have thousands of runs. A round of them then takes longer, to keep to this rate.
+const MAX_SIGNED_BYTES_PER_MS: usize = 1;
+const MIN_ROUNDS_PER_CYCLE: i64 = 8;
 /// Of the stations that are linked to each other, this many sign a stream in every round: enough to prove it redundant.
 const PROMPT_SIGNER_COUNT: u64 = 3;
 /// The others sign it once in this many rounds.
@@ -190,7 +193,10 @@ impl Node {
                 signed_bytes += self.publish_receipt(stream, &sequences);
             }
         }
-        self.receipts.signing_period_ms = ((signed_bytes * station_count.pow(2)) as i64 / 2).min(MAX_SIGNING_PERIOD_MS);
+        let usual_ms = ((signed_bytes * station_count.pow(2)) as i64 / 2).min(USUAL_MAX_SIGNING_PERIOD_MS);
+        let paced_ms =
+            ((signed_bytes / MAX_SIGNED_BYTES_PER_MS) as i64).min(self.get_cycle_ms() / MIN_ROUNDS_PER_CYCLE);
+        self.receipts.signing_period_ms = usual_ms.max(paced_ms);
     }
 
     /// Starts a round of signing, and returns the outdated streams that this station signs in it.

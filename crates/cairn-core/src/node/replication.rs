@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use prost::Message as _;
 
 use super::Node;
@@ -30,6 +31,26 @@ fn get_record_bucket(record: &Record) -> usize {
 
 fn read_hash_prefix(bytes: &[u8]) -> u64 {
     u64::from_le_bytes(*bytes.first_chunk().expect("hashes and signatures are longer than 8 bytes"))
+}
+
+pub struct HeldSummary {
+    generation: u64,
+    /// Each bucket's hash, and its encoded inventory message.
+    buckets: Vec<(u64, Bytes)>,
+}
+
+impl HeldSummary {
+    fn new(held: &AliasSet, generation: u64) -> Self {
+        let mut buckets = vec![EncodedAliasSet::default(); BUCKET_COUNT];
+        for stream in held.to_encoded().streams {
+            buckets[get_stream_bucket(StreamId(stream.stream))].streams.push(stream);
+        }
+        let summarize_bucket = |(bucket, aliases): (u32, EncodedAliasSet)| {
+            let hash = read_hash_prefix(blake3::hash(&aliases.encode_to_vec()).as_bytes());
+            (hash, Message::Inventory(Inventory { aliases, bucket, ..Default::default() }).into_bytes())
+        };
+        Self { generation, buckets: (0..).zip(buckets).map(summarize_bucket).collect() }
+    }
 }
 
 /// Returns whether the two ends of a link should compare their holdings now.
@@ -93,13 +114,15 @@ impl Node {
         }
     }
 
-    fn compute_digest(&self, needs_digest: bool) -> (Digest, Vec<EncodedAliasSet>) {
-        let mut buckets = vec![EncodedAliasSet::default(); BUCKET_COUNT];
-        for stream in self.holdings.held.to_encoded().streams {
-            buckets[get_stream_bucket(StreamId(stream.stream))].streams.push(stream);
-        }
-        let item_hashes =
-            buckets.iter().map(|bucket| read_hash_prefix(blake3::hash(&bucket.encode_to_vec()).as_bytes())).collect();
+    /// The links between stations open together, so they also compare together, and share one summary.
+    fn summarize_holdings(&mut self) -> Arc<HeldSummary> {
+        let generation = self.holdings.held_generation;
+        self.held_summary.take_if(|summary| summary.generation != generation);
+        self.held_summary.get_or_insert_with(|| Arc::new(HeldSummary::new(&self.holdings.held, generation))).clone()
+    }
+
+    fn compute_digest(&mut self, needs_digest: bool) -> Digest {
+        let item_hashes = self.summarize_holdings().buckets.iter().map(|(hash, _)| *hash).collect();
         // A signature is already a hash of its record.
         let mut record_hashes = vec![0; BUCKET_COUNT];
         for heard in self.records.iter() {
@@ -107,23 +130,22 @@ impl Node {
             record_hashes[get_record_bucket(&heard.record)] ^=
                 read_hash_prefix(&bytes[bytes.len() - SIGNATURE_BYTES..]);
         }
-        (Digest { item_hashes, record_hashes, needs_digest }, buckets)
+        Digest { item_hashes, record_hashes, needs_digest }
     }
 
     pub(super) fn send_digest(&mut self, session: &mut Session, needs_digest: bool) {
-        let digest = self.compute_digest(needs_digest).0;
+        let digest = self.compute_digest(needs_digest);
         self.counters.summary_bytes_sent += digest.encoded_len() as u64;
         session.send_urgent(Message::Digest(digest));
     }
 
     /// States what this station holds in each bucket that differs, so that the peer can push the rest.
     pub(super) fn receive_digest(&mut self, session: &mut Session, digest: &Digest) {
-        let (own, buckets) = self.compute_digest(false);
-        for (bucket, aliases) in buckets.into_iter().enumerate() {
-            if digest.item_hashes.get(bucket) != Some(&own.item_hashes[bucket]) {
-                let inventory = Inventory { aliases, bucket: bucket as u32, ..Default::default() };
-                self.counters.summary_bytes_sent += inventory.encoded_len() as u64;
-                session.send_bulk(Message::Inventory(inventory).into_bytes());
+        let own = self.compute_digest(false);
+        for (bucket, (hash, inventory)) in self.summarize_holdings().buckets.iter().enumerate() {
+            if digest.item_hashes.get(bucket) != Some(hash) {
+                self.counters.summary_bytes_sent += inventory.len() as u64;
+                session.send_bulk(inventory.clone());
             }
         }
         let differs = |bucket: usize| digest.record_hashes.get(bucket) != Some(&own.record_hashes[bucket]);
