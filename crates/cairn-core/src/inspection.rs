@@ -7,7 +7,7 @@ use crate::fleet::NodeId;
 use crate::grid::Region;
 use crate::message::Message;
 use crate::record::{Record, RecordKind, SIGNATURE_BYTES};
-use crate::record_body::{Demand, EncodedTile, Forecast};
+use crate::record_body::{Demand, EncodedTile};
 
 /// Returns each target's region and probability if `message` is a demand record of `robot`.
 pub fn decode_forecast(robot: NodeId, message: &Bytes) -> Option<Vec<(Region, f32)>> {
@@ -19,7 +19,7 @@ pub fn decode_forecast(robot: NodeId, message: &Bytes) -> Option<Vec<(Region, f3
     let record = Record::parse(bytes)
         .ok()
         .filter(|record| record.key.kind == RecordKind::DEMAND && record.key.author == robot)?;
-    let forecast = Forecast::decode(Demand::decode(record.body()).ok()?.forecast).ok()?;
+    let targets = Demand::decode(record.body()).ok()?.decode_targets();
     let to_region = |tiles: &[EncodedTile]| Region { tiles: tiles.iter().map(EncodedTile::to_mask).collect() };
-    Some(forecast.targets.iter().map(|target| (to_region(&target.tiles), target.probability)).collect())
+    Some(targets.iter().map(|target| (to_region(&target.tiles), target.probability)).collect())
 }

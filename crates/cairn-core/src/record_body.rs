@@ -85,8 +85,11 @@ pub struct Demand {
 }
 
 impl Demand {
-    pub fn decode_forecast(&self) -> Forecast {
-        prost::Message::decode(self.forecast.clone()).unwrap_or_default()
+    /// Returns the targets of the forecast, without the cost of decoding its holdings.
+    pub fn decode_targets(&self) -> Vec<EncodedTarget> {
+        #[derive(prost::Message)]
+        struct Targets(#[prost(message, repeated, tag = "1")] Vec<EncodedTarget>);
+        <Targets as prost::Message>::decode(self.forecast.clone()).unwrap_or_default().0
     }
 }
 

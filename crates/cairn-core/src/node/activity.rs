@@ -34,7 +34,7 @@ impl Node {
             demand.visited_areas.iter().for_each(|area| areas.entry(*area).or_default().visit_count += 1);
             demand.visited_areas.windows(2).for_each(|pair| *transitions.entry((pair[0], pair[1])).or_default() += 1);
             let elapsed_s = self.now.saturating_sub(demand.issued_at).max(0) as f32 / 1000.0;
-            for target in demand.decode_forecast().targets {
+            for target in demand.decode_targets() {
                 let Some(index) = target.area.filter(|_| (0.0..=1.0).contains(&target.probability)) else { continue };
                 // An upload that this record prompts reaches another robot about a cycle later.
                 let weight = compute_weight(

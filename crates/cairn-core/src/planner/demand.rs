@@ -148,17 +148,22 @@ pub struct RobotDemand {
 
 impl RobotDemand {
     pub fn new(demand: &Demand, fleet: &Fleet) -> Self {
-        let Forecast { mut targets, mut holdings } = demand.decode_forecast();
+        let Forecast { targets, mut holdings } = Forecast::decode(demand.forecast.clone()).unwrap_or_default();
+        holdings.retain(|held| (held.kind as usize) < fleet.model.kinds.len());
+        holdings.sort_by_cached_key(|held| held.cells.get_tile());
+        Self { holdings, scale: LevelScale::new(fleet, demand.issued_at), ..Self::from_targets(targets) }
+    }
+
+    /// Returns the demand of a robot that holds nothing.
+    pub fn from_targets(mut targets: Vec<EncodedTarget>) -> Self {
         targets.retain(|target| (0.0..=1.0).contains(&target.probability));
         let tiles = targets.iter().enumerate().flat_map(|(index, target)| {
             target.tiles.iter().map(EncodedTile::to_mask).map(move |(tile, mask)| (tile, index, mask))
         });
         let mut tiles: Vec<_> = tiles.take(MAX_TILE_COUNT).collect();
         tiles.sort_by_key(|(tile, ..)| *tile);
-        holdings.retain(|held| (held.kind as usize) < fleet.model.kinds.len());
-        holdings.sort_by_key(|held| held.cells.get_tile());
         let targets = targets.iter().map(|target| (target.probability, target.delay_s as f32)).collect();
-        Self { targets, tiles, holdings, scale: LevelScale::new(fleet, demand.issued_at) }
+        Self { targets, tiles, ..Self::default() }
     }
 
     pub fn iter_tiles(&self) -> impl Iterator<Item = Tile> {

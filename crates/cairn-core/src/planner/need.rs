@@ -6,7 +6,7 @@ use crate::grid::{CellMask, TILE_CELL_COUNT, Tile};
 
 pub struct TileNeed {
     /// By cell: the chance that this copy is what puts the cell on board before an entry.
-    pub weights: [f32; TILE_CELL_COUNT],
+    pub weights: [f32; TILE_CELL_COUNT.next_multiple_of(8)],
     /// By kind and cell: what the receiver holds or will get, on `scale`.
     pub levels: Vec<[u8; TILE_CELL_COUNT]>,
     pub scale: LevelScale,
@@ -16,12 +16,7 @@ pub struct TileNeed {
 
 impl TileNeed {
     pub fn new(scale: LevelScale, kind_count: usize) -> Self {
-        Self {
-            weights: [0.0; TILE_CELL_COUNT],
-            levels: vec![[0; TILE_CELL_COUNT]; kind_count],
-            scale,
-            has_demand: false,
-        }
+        Self { weights: [0.0; _], levels: vec![[0; TILE_CELL_COUNT]; kind_count], scale, has_demand: false }
     }
 
     pub fn clear(&mut self) {
@@ -34,7 +29,13 @@ impl TileNeed {
     pub fn add_demand(&mut self, mask: &CellMask, weight: f32) {
         if weight > 0.0 {
             self.has_demand = true;
-            mask.iter().for_each(|offset| self.weights[usize::from(offset)] += weight);
+            // This form has no branch per cell, so it compiles to vector instructions.
+            let bytes = mask.0.map(u64::to_le_bytes);
+            for (weights, byte) in self.weights.as_chunks_mut::<8>().0.iter_mut().zip(bytes.as_flattened()) {
+                for (bit, sum) in weights.iter_mut().enumerate() {
+                    *sum += if u32::from(*byte) & 1 << bit == 0 { 0.0 } else { weight };
+                }
+            }
         }
     }
 

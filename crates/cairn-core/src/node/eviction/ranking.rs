@@ -9,7 +9,7 @@ use super::{BATCH_DIVISOR, Node, Tier};
 use crate::Timestamp;
 use crate::alias::{Alias, AliasSet};
 use crate::config::Policy;
-use crate::driver::TransferClass;
+use crate::driver::{Job, TransferClass};
 use crate::fleet::Role;
 use crate::grid::{CellMask, Tile};
 use crate::item::Item;
@@ -26,6 +26,7 @@ const PARTIAL_IDLE_MS: i64 = 60_000;
 const RELAY_CYCLES: i64 = 8;
 /// The weight of ground that no forecast names.
 const UNFORECAST_WEIGHT: f32 = 0.0001;
+const JOB_TILE_COUNT: usize = 128;
 
 pub(super) struct Victim {
     pub tier: Tier,
@@ -72,9 +73,17 @@ impl Node {
             self.holdings.held.difference(&self.holdings.custody)
         };
         self.review_relayed_items(&cache);
-        let is_utility = self.config.policy == Policy::Utility && self.config.tuning.use_scored_eviction;
+        // A satellite that is nearly full of custody evicts for most offers, and each time takes all of its cache.
+        let cache_bytes = self.holdings.held_bytes.saturating_sub(self.holdings.backlog.footprint_bytes);
+        let is_single_batch =
+            self.role == Role::Satellite && cache_bytes <= self.holdings.capacity_bytes / BATCH_DIVISOR;
+        let is_utility =
+            self.config.policy == Policy::Utility && self.config.tuning.use_scored_eviction && !is_single_batch;
         let gains = if is_utility && !cache.is_empty() {
-            self.compute_retention_gains(self.index.list_tiles())
+            let has_cache = |tile: &Tile| {
+                self.index.get_candidates(*tile).iter().any(|candidate| cache.contains(candidate.alias()))
+            };
+            self.compute_retention_gains(self.index.list_tiles().into_iter().filter(has_cache))
         } else {
             FxHashMap::default()
         };
@@ -142,7 +151,8 @@ impl Node {
             return weights;
         }
         for record in self.records.iter_kind(RecordKind::DEMAND) {
-            let forecast = RobotDemand::new(&Demand::decode(record.body()).unwrap_or_default(), fleet);
+            let forecast =
+                RobotDemand::from_targets(Demand::decode(record.body()).unwrap_or_default().decode_targets());
             for tile in forecast.iter_tiles() {
                 weights.entry(tile).or_default().extend(forecast.iter_weights(tile, tuning, 0.0));
             }
@@ -155,8 +165,23 @@ impl Node {
         &self,
         tiles: impl IntoIterator<Item = Tile>,
     ) -> FxHashMap<Alias, f32> {
-        let (demand, mut gains) = (self.collect_known_demand(), FxHashMap::default());
-        for tile in tiles {
+        let (demand, tiles) = (&self.collect_known_demand(), Vec::from_iter(tiles));
+        let mut parts = vec![Vec::new(); tiles.len().div_ceil(JOB_TILE_COUNT)];
+        let jobs = parts
+            .iter_mut()
+            .zip(tiles.chunks(JOB_TILE_COUNT))
+            .map(|(part, tiles)| -> Job { Box::new(move || *part = self.list_retention_gains(tiles, demand)) });
+        (self.job_runner)(jobs.collect());
+        let mut gains = FxHashMap::default();
+        gains.reserve(parts.iter().map(Vec::len).sum());
+        parts.into_iter().flatten().for_each(|(alias, gain)| *gains.entry(alias).or_default() += gain);
+        gains
+    }
+
+    /// An item that spans tiles has an entry for each.
+    fn list_retention_gains(&self, tiles: &[Tile], demand: &TileWeights) -> Vec<(Alias, f32)> {
+        let mut gains = Vec::new();
+        for &tile in tiles {
             let mut builder = SelectionBuilder::for_receiver(&self.config, self.now, &self.index, u64::MAX);
             builder.add_tile(tile, &HeldItems::NONE, |need| {
                 if self.role == Role::Robot {
@@ -167,7 +192,7 @@ impl Node {
                 }
                 demand.get(&tile).into_iter().flatten().for_each(|(mask, weight)| need.add_demand(mask, *weight));
             });
-            builder.build().for_each(|selected| *gains.entry(selected.alias).or_default() += selected.gain);
+            gains.extend(builder.build().map(|selected| (selected.alias, selected.gain)));
         }
         gains
     }
