@@ -27,6 +27,8 @@ use crate::timer::has_elapsed;
 
 /// While a link has something to send, arrivals are ranked together this often.
 const BUSY_BATCH_MS: i64 = 20_000;
+/// The same for an idle link in mid-pass.
+const IDLE_BATCH_MS: i64 = 8000;
 
 /// By tile: the linked robots whose forecasts name it.
 pub type Subscribers = FxHashMap<Tile, SmallVec<[NodeId; 8]>>;
@@ -72,7 +74,12 @@ impl Node {
 
     /// Adds to the plan what has arrived since it was made, such as another robot's upload in the same pass.
     pub(super) fn deliver_arrivals(&self, session: &mut Session) {
-        let batch_ms = if session.queue.has_grants() { BUSY_BATCH_MS } else { 0 };
+        let is_ending = session.budget.end_at.is_none_or(|end_at| end_at - self.now < 2 * BUSY_BATCH_MS);
+        let batch_ms = match (session.queue.has_grants(), session.has_sent_payload && !is_ending) {
+            (true, _) => BUSY_BATCH_MS,
+            (false, true) => IDLE_BATCH_MS,
+            (false, false) => 0,
+        };
         if let Some((arrived_at, items)) =
             session.arrivals.take_if(|(arrived_at, _)| has_elapsed(self.now, *arrived_at, batch_ms))
         {

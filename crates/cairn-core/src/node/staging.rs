@@ -20,6 +20,7 @@ use crate::planner::score::compute_baseline_score;
 use crate::planner::selection::{HeldItems, SelectionBuilder};
 use crate::record::RecordKind;
 use crate::record_body::{BookedDelivery, Booking, Demand};
+use crate::send_queue::get_link_bytes;
 use crate::session::Session;
 
 /// Consecutive passes are over neighbours, so one job reads each of their common tiles once.
@@ -59,16 +60,17 @@ impl Node {
         if self.role == Role::Station {
             self.plan_relay(session, eligible_at);
         }
-        let mut deliveries = Vec::new();
-        let budget_bytes = session
-            .budget
-            .get_planning_bytes(self.now)
-            .saturating_sub(session.queue.compute_bytes_ahead(TransferClass::Delivery));
-        let mut carried = session.collect_expected_holdings();
+        let (satellite, planning_bytes) = (session.peer, session.budget.get_planning_bytes(self.now));
+        let budget_bytes = planning_bytes.saturating_sub(session.queue.compute_bytes_ahead(TransferClass::Delivery));
+        // Stock is worth less than what it would evict.
+        let stock_bytes = if self.is_stocking() { planning_bytes.min(session.peer_free_bytes) } else { 0 };
+        let carried = session.collect_expected_holdings();
+        let (mut deliveries, mut stock) = (Vec::new(), Vec::new());
         match self.config.policy {
-            Policy::Utility | Policy::Cgr => {
-                deliveries.extend(self.stage_for_passes(session, &carried, budget_bytes, eligible_at))
-            }
+            Policy::Utility | Policy::Cgr => (self.job_runner)(vec![
+                Box::new(|| deliveries = self.stage_for_passes(session, &carried, budget_bytes, eligible_at)),
+                Box::new(|| stock = self.select_stock(satellite, &carried, stock_bytes, eligible_at)),
+            ]),
             Policy::Epidemic | Policy::Rapid => {
                 for item in self.flood_order.iter_best(&carried, budget_bytes) {
                     let score = compute_baseline_score(&self.config, item, self.now);
@@ -77,15 +79,16 @@ impl Node {
             }
             Policy::ArchiveOnly => {}
         }
-        // Stock is worth less than what it would evict.
-        let idle_bytes = session
-            .budget
-            .get_planning_bytes(self.now)
-            .min(session.peer_free_bytes)
-            .saturating_sub(session.queue.compute_bytes_ahead(TransferClass::Spare));
-        if idle_bytes > 0 && self.is_stocking() {
-            carried.insert_all(&session.queue.collect_aliases());
-            self.enqueue_stock(session, &carried, idle_bytes, eligible_at);
+        if !stock.is_empty() {
+            let mut idle_bytes = stock_bytes.saturating_sub(session.queue.compute_bytes_ahead(TransferClass::Spare));
+            let queued = session.queue.collect_aliases();
+            for transfer in stock.into_iter().filter(|transfer| !queued.contains(transfer.item.alias)) {
+                if idle_bytes == 0 {
+                    break;
+                }
+                idle_bytes = idle_bytes.saturating_sub(get_link_bytes(transfer.range.end));
+                session.queue.push(transfer);
+            }
         }
         if self.role == Role::Station && !deliveries.is_empty() {
             let subject = u64::from(session.peer.0) << 32 | u64::from((session.opened_at / 1000) as u32);

@@ -13,7 +13,7 @@ use super::Node;
 use crate::Timestamp;
 use crate::alias::{Alias, AliasSet};
 use crate::config::Policy;
-use crate::driver::TransferClass;
+use crate::driver::{Transfer, TransferClass};
 use crate::fleet::{NodeId, Role};
 use crate::grid::Tile;
 use crate::item::Item;
@@ -22,7 +22,6 @@ use crate::planner::selection::{HeldItems, SelectionBuilder};
 use crate::record::RecordKind;
 use crate::record_body::Demand;
 use crate::send_queue::get_link_bytes;
-use crate::session::Session;
 use crate::timer::Timer;
 
 /// Stock is for passes beyond the staging horizon, so it leaves after nearly everything that is staged.
@@ -74,7 +73,8 @@ impl Node {
             (i64::from(self.config.tuning.stock_period_s) * 1000).min(60_000 + (self.now - self.started_at).abs() / 2);
         if self.stock.ranking.is_none() && self.stock.ranking_timer.poll(self.now, period_ms) && self.is_stocking() {
             let remaining_robots = self.records.iter_kind(RecordKind::DEMAND).map(|record| record.key.author).collect();
-            self.stock.ranking = Some(Ranking { remaining_robots, ..Ranking::default() });
+            let ranking = self.stock.ranking.insert(Ranking { remaining_robots, ..Ranking::default() });
+            ranking.scores.reserve(self.stock.items.len());
         }
         let Some(mut ranking) = self.stock.ranking.take() else { return };
         if let Some(robot) = ranking.remaining_robots.pop() {
@@ -108,20 +108,21 @@ impl Node {
         }
     }
 
-    /// Queues up to `budget_bytes` of stock outside `excluded`.
-    pub(super) fn enqueue_stock(
+    /// Returns up to `budget_bytes` of stock outside `excluded`, in the order in which `satellite` prefers it.
+    pub(super) fn select_stock(
         &self,
-        session: &mut Session,
+        satellite: NodeId,
         excluded: &AliasSet,
         mut budget_bytes: u64,
         eligible_at: Option<Timestamp>,
-    ) {
+    ) -> Vec<Transfer> {
         // A satellite that comes late in an item's order of satellites is unlikely to be the first to deliver it.
         let preferences: [f32; 64] =
             std::array::from_fn(|rank| (-self.config.tuning.stock_diversity * rank as f32 / 64.0).exp());
-        let get_preference = |alias: Alias| preferences[compute_hash((session.peer, alias)) as usize % 64];
+        let get_preference = |alias: Alias| preferences[compute_hash((satellite, alias)) as usize % 64];
         let mut unranked = self.stock.items.iter().enumerate().peekable();
         let mut ranked = std::collections::BinaryHeap::<(u32, usize)>::new();
+        let mut transfers = Vec::new();
         while budget_bytes > 0 {
             while let Some((index, (score, alias, _))) =
                 unranked.next_if(|(_, entry)| ranked.peek().is_none_or(|best| entry.0.to_bits() > best.0))
@@ -132,7 +133,7 @@ impl Node {
             let (_, alias, item) = &self.stock.items[index];
             if !excluded.contains(*alias) {
                 budget_bytes = budget_bytes.saturating_sub(get_link_bytes(item.size_bytes));
-                session.queue.push(self.create_transfer(
+                transfers.push(self.create_transfer(
                     item,
                     TransferClass::Delivery,
                     f32::from_bits(score_bits) * STOCK_DISCOUNT,
@@ -140,5 +141,6 @@ impl Node {
                 ));
             }
         }
+        transfers
     }
 }
