@@ -9,8 +9,9 @@ use rayon::prelude::*;
 
 use super::host::{Host, Transmission};
 
-/// Hosts that open links at the same moment run in parallel if they are this many.
-const MIN_PARALLEL_HOST_COUNT: usize = 4;
+/// A robot that starts a pass may run this far ahead of its group. An input that it overtakes, which needs a link with a
+/// shorter delay, waits for it.
+const LOOKAHEAD_S: f64 = 0.005;
 
 #[derive(Default)]
 #[repr(align(128))]
@@ -40,7 +41,7 @@ impl<'h, 'a> Group<'h, 'a> {
     }
 
     pub fn has_work(&self, until_s: f64) -> bool {
-        !self.incoming.is_empty() || self.find_due_time(until_s).is_some()
+        !self.incoming.is_empty() || self.schedule.peek().is_some_and(|next| next.0.0 < until_s.to_bits())
     }
 
     pub fn receive_incoming(&mut self) {
@@ -51,39 +52,37 @@ impl<'h, 'a> Group<'h, 'a> {
 
     pub fn run_until(&mut self, until_s: f64) -> Result<()> {
         self.receive_incoming();
-        let mut due_indexes = Vec::new();
-        while let Some(time_bits) = self.find_due_time(until_s) {
-            while let Some(&Reverse((_, index))) = self.schedule.peek().filter(|entry| entry.0.0 == time_bits) {
-                self.schedule.pop();
-                if self.hosts[index].next_s.to_bits() == time_bits && due_indexes.last() != Some(&index) {
-                    due_indexes.push(index);
-                }
+        while let Some(&Reverse((time_bits, index))) = self.schedule.peek()
+            && time_bits < until_s.to_bits()
+        {
+            self.schedule.pop();
+            if self.hosts[index].next_s.to_bits() != time_bits {
+                continue;
             }
-            self.run_hosts(&due_indexes)?;
-            for index in due_indexes.drain(..) {
-                self.schedule_host(index);
-                while let Some(transmission) = self.hosts[index].outbox.pop_front() {
-                    self.route_transmission(transmission);
-                }
+            if self.hosts[index].is_starting_pass() {
+                self.start_passes(until_s.min(self.hosts[index].next_s + LOOKAHEAD_S))?;
+            } else {
+                self.hosts[index].run_step()?;
+                self.finish_step(index);
             }
         }
         Ok(())
     }
 
-    /// Returns the bits of the next event's time, if that is before `until_s`.
-    fn find_due_time(&self, until_s: f64) -> Option<u64> {
-        self.schedule.peek().map(|Reverse((time_bits, _))| *time_bits).filter(|bits| *bits < until_s.to_bits())
+    /// Runs one step of each robot that is starting a pass before `until_s`, in parallel.
+    fn start_passes(&mut self, until_s: f64) -> Result<()> {
+        let hosts = self.hosts.iter_mut().enumerate();
+        let starting: Vec<_> = hosts.filter(|(_, host)| host.next_s < until_s && host.is_starting_pass()).collect();
+        // Collecting into one `Result` would make the error depend on the interleaving.
+        let results: Vec<_> = starting.into_par_iter().map(|(index, host)| host.run_step().map(|()| index)).collect();
+        results.into_iter().try_for_each(|result| result.map(|index| self.finish_step(index)))
     }
 
-    /// `indexes` are ascending.
-    fn run_hosts(&mut self, indexes: &[usize]) -> Result<()> {
-        let starting = indexes.iter().filter(|index| self.hosts[**index].is_starting_pass());
-        if starting.count() < MIN_PARALLEL_HOST_COUNT {
-            return indexes.iter().try_for_each(|index| self.hosts[*index].run_step());
+    fn finish_step(&mut self, index: usize) {
+        self.schedule_host(index);
+        while let Some(transmission) = self.hosts[index].outbox.pop_front() {
+            self.route_transmission(transmission);
         }
-        let hosts = self.hosts.iter_mut().enumerate().filter(|(index, _)| indexes.binary_search(index).is_ok());
-        // Unlike `try_for_each`, this returns the same error whatever the interleaving.
-        hosts.collect::<Vec<_>>().into_par_iter().map(|(_, host)| host.run_step()).reduce(|| Ok(()), Result::and)
     }
 
     fn route_transmission(&mut self, transmission: Transmission<'a>) {

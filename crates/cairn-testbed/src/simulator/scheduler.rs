@@ -134,13 +134,11 @@ fn form_groups<'h, 'a>(
 
 fn run_epoch(groups: &mut [Group], group_indexes: &[usize], from_s: f64) -> Result<()> {
     for step in 0..STEP_COUNT {
-        // A group without stepped links runs its whole epoch at once, in any one step.
+        // A group without stepped links runs its whole epoch in the first step.
         let get_until_s =
             |group: &Group| from_s + if group.has_stepped_link { (step + 1) as f64 * STEP_S } else { EPOCH_S };
-        let due = groups.iter_mut().enumerate().filter(|(index, group)| {
-            (group.has_stepped_link || index % STEP_COUNT == step) && group.has_work(get_until_s(group))
-        });
-        run_with_affinity(due.map(|(_, group)| (group.thread_index, group)).collect(), |group, thread_index| {
+        let due = groups.iter_mut().filter(|group| group.has_work(get_until_s(group)));
+        run_with_affinity(due.map(|group| (group.thread_index, group)).collect(), |group, thread_index| {
             (group.error, group.thread_index) = (group.run_until(get_until_s(group)).err(), thread_index);
         });
         for index in 0..groups.len() {

@@ -140,8 +140,12 @@ impl<'a> SimulatedStore<'a> {
 
     /// Returns the items of those `aliases` whose payloads are whole.
     pub fn load_items(&self, aliases: &AliasSet) -> Vec<Arc<Item>> {
-        let indexes = self.catalog.resolve_aliases(aliases).into_iter();
-        indexes.filter(|index| self.whole.contains(*index)).map(|index| self.get_item(index).clone()).collect()
+        self.iter_whole(aliases).map(|index| self.get_item(index).clone()).collect()
+    }
+
+    /// Returns the observation indexes of those `aliases` whose payloads are whole.
+    pub fn iter_whole(&self, aliases: &AliasSet) -> impl Iterator<Item = u32> {
+        self.catalog.resolve_aliases(aliases).into_iter().filter(|index| self.whole.contains(*index))
     }
 
     /// Returns the whole items in the tiles of `region`.

@@ -14,7 +14,7 @@ impl Host<'_> {
                 self.record_violation("I7: a receipt was signed before any message from a peer");
             }
             let added = aliases.difference(&self.checked_receipts);
-            if added.len() > self.store.load_items(&added).len() as u64 {
+            if added.len() > self.store.iter_whole(&added).count() as u64 {
                 self.record_violation("I2: a receipt lists a payload that is not synced");
             }
             self.checked_receipts.insert_all(&added);

@@ -157,14 +157,15 @@ fn list_planned_events<'a>(environment: &'a Environment) -> Vec<Vec<(f64, Planne
 
 impl<'a> Host<'a> {
     pub fn receive_transmission(&mut self, transmission: Transmission<'a>) {
-        self.link_inputs.push(transmission.time_s, (transmission.connection, transmission.input));
-        self.next_s = self.next_s.min(transmission.time_s);
+        let time_s = transmission.time_s.max(self.now_s);
+        self.link_inputs.push(time_s, (transmission.connection, transmission.input));
+        self.next_s = self.next_s.min(time_s);
     }
 
-    /// Returns whether the next step may plan a pass, which takes a hundred times as long as another step.
+    /// Returns whether this is a robot whose next step may plan a pass, which takes a hundred times as long as another step.
     pub fn is_starting_pass(&self) -> bool {
-        let is_opening = matches!(self.planned_events.peek_due(self.next_s), Some(PlannedEvent::LinkOpened(_)));
-        is_opening || self.next_s < self.link_opened_s + PASS_START_S
+        let is_opening = || matches!(self.planned_events.peek_due(self.next_s), Some(PlannedEvent::LinkOpened(_)));
+        self.role == Role::Robot && (self.next_s < self.link_opened_s + PASS_START_S || is_opening())
     }
 
     /// Handles everything that is due at `next_s`, as one batch of events.
