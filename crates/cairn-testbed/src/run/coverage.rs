@@ -7,12 +7,13 @@ use cairn_core::grid::{Cell, EARTH_RADIUS_M};
 use h3o::LatLng;
 use h3o::geom::TilerBuilder;
 use rayon::prelude::*;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Outcome, PutStatus};
 use crate::scenario::{Observation, Scenario};
 
 /// A spherical cap on the unit sphere, which stands for the observation or cell `index`.
+#[derive(Clone, Copy)]
 struct Disc {
     centre: [f64; 3],
     chord: f64,
@@ -24,8 +25,8 @@ fn to_unit_vector(lat: f64, lon: f64) -> [f64; 3] {
     [lat_cos * lon_cos, lat_cos * lon_sin, lat_sin]
 }
 
-fn compute_chord(left: [f64; 3], right: [f64; 3]) -> f64 {
-    left.iter().zip(right).map(|(left, right)| (left - right).powi(2)).sum::<f64>().sqrt()
+fn compute_squared_chord(left: [f64; 3], right: [f64; 3]) -> f64 {
+    (left[0] - right[0]).powi(2) + (left[1] - right[1]).powi(2) + (left[2] - right[2]).powi(2)
 }
 
 /// Discs sorted by latitude.
@@ -40,13 +41,24 @@ impl DiscIndex {
         Self { max_chord: discs.iter().map(|disc| disc.chord).fold(0.0, f64::max), discs }
     }
 
+    /// Returns discs of radius `chord` that together contain the centres of all these.
+    fn build_cover(&self, chord: f64) -> Self {
+        let mut cover = Self { discs: Vec::new(), max_chord: chord };
+        for disc in &self.discs {
+            if cover.iter_overlapping(disc.centre, 0.0).next().is_none() {
+                cover.discs.push(Disc { chord, ..*disc });
+            }
+        }
+        cover
+    }
+
     fn iter_overlapping(&self, centre: [f64; 3], chord: f64) -> impl Iterator<Item = &Disc> {
         // A step on the sphere changes z by at most its length times the largest cosine of the latitudes crossed.
         let reach = (chord + self.max_chord) * (centre[0].hypot(centre[1]) + chord + self.max_chord);
         self.discs[self.discs.partition_point(|disc| disc.centre[2] < centre[2] - reach)..]
             .iter()
             .take_while(move |disc| disc.centre[2] <= centre[2] + reach)
-            .filter(move |disc| compute_chord(disc.centre, centre) <= chord + disc.chord)
+            .filter(move |disc| compute_squared_chord(disc.centre, centre) <= (chord + disc.chord).powi(2))
     }
 }
 
@@ -85,6 +97,15 @@ impl<'a> CoverageIndex<'a> {
         Self { scenario, observations: DiscIndex::new(discs) }
     }
 
+    /// Returns the coverage by area index, which is empty for an area without a visit.
+    pub fn compute_visited_coverages(&self) -> Vec<AreaCoverage> {
+        let visited: FxHashSet<_> = self.scenario.visits.iter().map(|visit| visit.area).collect();
+        let compute_if_visited = |(index, area)| {
+            if visited.contains(&index) { self.compute_coverage(area) } else { AreaCoverage::default() }
+        };
+        self.scenario.areas.par_iter().enumerate().with_max_len(1).map(compute_if_visited).collect()
+    }
+
     pub fn compute_coverage(&self, area: &Area) -> AreaCoverage {
         let Self { scenario, observations } = self;
         let resolution = scenario.settings.model.resolution;
@@ -103,9 +124,14 @@ impl<'a> CoverageIndex<'a> {
             DiscIndex::new(centres.zip(0..).map(|(centre, index)| Disc { centre, chord: 0.0, index }).collect());
 
         let middle = centres.discs[cells.len() / 2].centre;
-        let area_chord = centres.discs.iter().map(|disc| compute_chord(disc.centre, middle)).fold(0.0, f64::max);
+        let area_chord =
+            centres.discs.iter().map(|disc| compute_squared_chord(disc.centre, middle)).fold(0.0, f64::max).sqrt();
         let cell_chord = 2.0 * resolution.edge_length_rads();
-        let mut candidates: Vec<_> = observations.iter_overlapping(middle, area_chord + cell_chord).collect();
+        // A valley fills little of its bounding disc, and a few smaller discs exclude most of the rest cheaply.
+        let outline = centres.build_cover(area_chord / 8.0);
+        let candidates = observations.iter_overlapping(middle, area_chord + cell_chord).copied();
+        let is_near = |disc: &Disc| outline.iter_overlapping(disc.centre, disc.chord + cell_chord).next().is_some();
+        let mut candidates: Vec<_> = candidates.filter(is_near).collect();
         candidates.sort_unstable_by_key(|disc| disc.index);
         let mut coverage = AreaCoverage { cell_count: cells.len(), ..AreaCoverage::default() };
         for disc in candidates {

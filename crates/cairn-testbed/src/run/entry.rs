@@ -1,10 +1,11 @@
 //! The scored entries of a run, each with the observations that existed of its area.
 
-use cairn_core::fleet::Area;
+use std::borrow::Borrow;
+
 use rayon::prelude::*;
 
 use super::Run;
-use super::coverage::{AreaCoverage, CoverageIndex};
+use super::coverage::AreaCoverage;
 use crate::scenario::{Observation, Scenario, Visit};
 
 pub(super) struct Entry<'a> {
@@ -77,9 +78,11 @@ impl<'a> Entry<'a> {
 }
 
 /// Calls `evaluate` in parallel for each entry at or after the warm-up, and returns the results in a fixed order.
-pub(super) fn evaluate_entries<T: Send>(
+/// `get_coverage` takes an area index.
+pub(super) fn evaluate_entries<C: Borrow<AreaCoverage> + Sync, T: Send>(
     scenario: &Scenario,
     run: &Run,
+    get_coverage: impl Fn(usize) -> C + Sync,
     evaluate: impl Fn(&Entry<'_>) -> Option<T> + Sync,
 ) -> Vec<T> {
     let mut entries_by_area = vec![Vec::new(); scenario.areas.len()];
@@ -87,12 +90,12 @@ pub(super) fn evaluate_entries<T: Send>(
         let entry_s = visit.entry_s.filter(|entry_s| *entry_s >= scenario.settings.warmup_s);
         entries_by_area[visit.area].extend(entry_s.map(|entry_s| (index, entry_s)));
     }
-    let index = CoverageIndex::new(scenario, &run.outcomes);
-    let evaluate_area = |(area, entries): (&Area, &Vec<(u32, f64)>)| -> Vec<T> {
-        let coverage = index.compute_coverage(area);
-        let entries = entries.par_iter().map(|(visit, time_s)| Entry::new(scenario, run, &coverage, *visit, *time_s));
+    let evaluate_area = |(area, entries): (usize, &Vec<(u32, f64)>)| -> Vec<T> {
+        let coverage = get_coverage(area);
+        let entries =
+            entries.par_iter().map(|(visit, time_s)| Entry::new(scenario, run, coverage.borrow(), *visit, *time_s));
         entries.filter_map(|entry| evaluate(&entry)).collect()
     };
-    let areas = scenario.areas.par_iter().zip(&entries_by_area).filter(|(_, entries)| !entries.is_empty());
+    let areas = entries_by_area.par_iter().enumerate().with_max_len(1).filter(|(_, entries)| !entries.is_empty());
     areas.flat_map(evaluate_area).collect()
 }

@@ -5,6 +5,7 @@
 mod analysis;
 mod coverage;
 mod entry;
+mod facts;
 mod files;
 mod gauge;
 mod history;

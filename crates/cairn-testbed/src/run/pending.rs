@@ -4,46 +4,13 @@ use std::ops::Range;
 
 use cairn_core::config::Policy;
 use cairn_core::fleet::{NodeId, Role};
-use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
-use super::coverage::{AreaCoverage, CoverageIndex};
-use super::timeline::Timeline;
-use super::{Outcome, RunSettings, StoredCopy, Time};
-use crate::scenario::{Availability, Scenario, Visit};
+use super::facts::Facts;
+use super::{StoredCopy, Time};
 
 /// An observation is certainly worth delivering while it has this share of the value of a fresh one of importance 1.
 const MIN_VALUE_SHARE: f64 = 0.1;
-
-/// What is known about a run without asking its planners.
-#[derive(Clone, Copy)]
-pub(super) struct Facts<'a> {
-    pub scenario: &'a Scenario,
-    pub settings: &'a RunSettings,
-    pub availability: &'a Availability<'a>,
-    pub timelines: &'a [Timeline],
-    pub outcomes: &'a [Outcome],
-    /// By observation: when a station first stored it.
-    pub first_archived: &'a [Time],
-}
-
-impl Facts<'_> {
-    pub fn is_first_archived(&self, copy: &StoredCopy) -> bool {
-        copy.stored == self.first_archived[copy.observation as usize]
-    }
-
-    /// Returns the period in which the robot certainly held the intent of `visit`, and the entry was still to come.
-    fn find_intent_period(&self, visit: &Visit) -> Option<Range<f64>> {
-        let (notice, tolerance_s) = (visit.notice?, self.settings.get_tolerance_s());
-        let faults = self.availability.get_faults(visit.robot).iter();
-        let invalidations = faults.filter(|fault| {
-            (fault.stops_node() && fault.can_destroy(notice.declared_s, tolerance_s))
-                || (fault.is_clock_skew() && fault.get_period().end > notice.declared_s)
-        });
-        let end_s = invalidations.map(|fault| fault.start_s).chain(visit.entry_s).fold(notice.expected_s, f64::min);
-        self.availability.is_running(visit.robot, notice.declared_s, tolerance_s).then_some(notice.declared_s..end_s)
-    }
-}
 
 /// A period in which an observation has to be sent. Lists are sorted by `from`.
 pub(super) struct Pending {
@@ -61,8 +28,6 @@ pub(super) struct PendingLists<'a> {
     left_satellite: Vec<Time>,
     /// By robot: the area and period of each intent.
     intents: FxHashMap<NodeId, Vec<(usize, Range<f64>)>>,
-    /// By area.
-    coverages: FxHashMap<usize, AreaCoverage>,
 }
 
 impl<'a> PendingLists<'a> {
@@ -75,17 +40,12 @@ impl<'a> PendingLists<'a> {
                 times[*observation as usize] = times[*observation as usize].min(*time);
             }
         }
-        let (mut intents, mut coverages) = (FxHashMap::<_, Vec<_>>::default(), FxHashMap::default());
+        let mut intents = FxHashMap::<_, Vec<_>>::default();
         for visit in scenario.visits.iter().filter(|_| facts.settings.policy.parse() != Ok(Policy::ArchiveOnly)) {
             let Some(period) = facts.find_intent_period(visit) else { continue };
             intents.entry(visit.robot).or_default().push((visit.area, period));
-            coverages.insert(visit.area, AreaCoverage::default());
         }
-        let index = CoverageIndex::new(scenario, facts.outcomes);
-        coverages
-            .par_iter_mut()
-            .for_each(|(area, coverage)| *coverage = index.compute_coverage(&scenario.areas[*area]));
-        Self { facts, left_origin, left_satellite, intents, coverages }
+        Self { facts, left_origin, left_satellite, intents }
     }
 
     /// Lists a robot's observations until it first sends them, or a satellite's custody until any satellite first
@@ -116,7 +76,7 @@ impl<'a> PendingLists<'a> {
         let (Facts { scenario, timelines, .. }, mut entries) = (self.facts, Vec::new());
         let (kinds, intents) = (&scenario.settings.model.kinds, self.intents.get(&robot).into_iter().flatten());
         for (area, intent_s) in intents.filter(|(_, other)| other.start < period_s.end && period_s.start < other.end) {
-            let coverage = &self.coverages[area];
+            let coverage = &self.facts.coverages[*area];
             let rows = coverage.iter_observations().map(|(index, cells)| {
                 let observation = &scenario.observations[index as usize];
                 let first_slot = usize::from(observation.kind.0) * coverage.cell_count;

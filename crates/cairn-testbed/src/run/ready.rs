@@ -6,9 +6,10 @@ use cairn_core::fleet::{NodeId, Role};
 use cairn_core::storage::{get_capacity_bytes, get_footprint_bytes};
 use rustc_hash::FxHashMap;
 
+use super::facts::Facts;
 use super::gauge::Gauge;
 use super::history::NodeRecorder;
-use super::pending::{Facts, Pending, PendingLists};
+use super::pending::{Pending, PendingLists};
 use super::{LinkRow, Time};
 use crate::check::FIRST_PAYLOAD_LIMIT_S;
 use crate::scenario::ContactRow;

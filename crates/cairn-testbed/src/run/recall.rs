@@ -1,6 +1,7 @@
 //! Scores each entry's answer against everything that the fleet had captured.
 
 use super::Run;
+use super::coverage::CoverageIndex;
 use super::entry::{Entry, evaluate_entries};
 use crate::scenario::Scenario;
 
@@ -34,7 +35,9 @@ pub(super) struct EntryScore {
 
 /// Returns the scores of the entries at or after the warm-up at which there was anything to gain.
 pub(super) fn score_entries(scenario: &Scenario, run: &Run) -> Vec<EntryScore> {
-    evaluate_entries(scenario, run, |entry| {
+    let index = CoverageIndex::new(scenario, &run.outcomes);
+    let compute_coverage = |area: usize| index.compute_coverage(&scenario.areas[area]);
+    evaluate_entries(scenario, run, compute_coverage, |entry| {
         Some(score_entry(scenario, entry)).filter(|score| score.total.get_recall().is_some())
     })
 }

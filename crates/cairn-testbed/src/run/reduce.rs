@@ -4,8 +4,9 @@ use cairn_core::fleet::{NodeId, Role};
 use rayon::prelude::*;
 use roaring::{MultiOps, RoaringBitmap};
 
+use super::coverage::CoverageIndex;
+use super::facts::Facts;
 use super::history::{NodeRecorder, Traffic};
-use super::pending::Facts;
 use super::ready::ReadyTimes;
 use super::timeline::Timeline;
 use super::*;
@@ -31,25 +32,20 @@ impl History {
 
         let availability = Availability::new(scenario, &downtime);
         let (outcomes, first_archived) = compute_outcomes(scenario, &recorders, &timelines);
+        let coverages = CoverageIndex::new(scenario, &outcomes).compute_visited_coverages();
+        let mut run =
+            Run { settings, answers, outcomes, links: Vec::new(), transfers: None, evidence: None, analysis: None };
         let facts = Facts {
             scenario,
-            settings: &settings,
+            settings: &run.settings,
             availability: &availability,
             timelines: &timelines,
-            outcomes: &outcomes,
+            outcomes: &run.outcomes,
             first_archived: &first_archived,
+            coverages: &coverages,
         };
-        let ready_times = ReadyTimes::new(facts);
-        let compute_links = |recorder: &NodeRecorder| {
-            let mut links = sum_traffic(scenario, &settings, &recorders, recorder.node);
-            ready_times.assign_times(recorder, &mut links);
-            links
-        };
-        let mut links: Vec<_> = recorders.par_iter().with_max_len(1).flat_map_iter(compute_links).collect();
-        links.sort_by_key(|link| (link.contact, link.sender != scenario.contacts[link.contact as usize].node_a));
-        drop(ready_times);
-        let mut run = Run { settings, answers, outcomes, links, transfers: None, evidence: None, analysis: None };
-        run.analysis = Some(Analysis::compute(scenario, &run, &availability, &recorders, &timelines));
+        run.links = compute_links(facts, &recorders);
+        run.analysis = Some(Analysis::compute(facts, &run, &recorders));
         let copies = select_copies(scenario, &availability, &run.outcomes, timelines);
         run.evidence = Some(Evidence { copies, mismatches, downtime });
         run.transfers = run.settings.is_traced.then(|| merge_arrivals(scenario, &run.settings, recorders));
@@ -107,6 +103,18 @@ fn compute_outcomes(
         outcome.replicated = Time::NEVER;
     }
     (outcomes, first_archived)
+}
+
+fn compute_links(facts: Facts<'_>, recorders: &[NodeRecorder]) -> Vec<LinkRow> {
+    let (Facts { scenario, settings, .. }, ready_times) = (facts, ReadyTimes::new(facts));
+    let compute_sender_links = |recorder: &NodeRecorder| {
+        let mut links = sum_traffic(scenario, settings, recorders, recorder.node);
+        ready_times.assign_times(recorder, &mut links);
+        links
+    };
+    let mut links: Vec<_> = recorders.par_iter().with_max_len(1).flat_map_iter(compute_sender_links).collect();
+    links.sort_by_key(|link| (link.contact, link.sender != scenario.contacts[link.contact as usize].node_a));
+    links
 }
 
 /// Returns the rows of `sender`'s links, without ready times.

@@ -16,12 +16,11 @@ use self::causes::CauseIndex;
 use self::routes::Routes;
 pub use self::usage::StoreFill;
 use super::entry::{Entry, evaluate_entries};
+use super::facts::Facts;
 use super::history::NodeRecorder;
 use super::recall::Gain;
 use super::report::{compute_mean, format_hours, format_share};
-use super::timeline::Timeline;
 use super::{Run, Time};
-use crate::scenario::{Availability, Scenario};
 
 /// The lower limits of the groups of entries by length of notice. `None` is an entry without notice.
 const NOTICE_LIMITS_S: [Option<f64>; 6] = [None, Some(0.0), Some(1800.0), Some(3600.0), Some(7200.0), Some(14_400.0)];
@@ -60,16 +59,12 @@ pub struct NoticeGroup {
 }
 
 impl Analysis {
-    pub(super) fn compute(
-        scenario: &Scenario,
-        run: &Run,
-        availability: &Availability<'_>,
-        recorders: &[NodeRecorder],
-        timelines: &[Timeline],
-    ) -> Self {
+    pub(super) fn compute(facts: Facts<'_>, run: &Run, recorders: &[NodeRecorder]) -> Self {
+        let Facts { scenario, availability, timelines, coverages, .. } = facts;
         let routes = Routes::new(scenario, availability);
         let causes = CauseIndex::new(scenario, run, &routes, recorders, timelines);
-        let entries = evaluate_entries(scenario, run, |entry| {
+        let get_coverage = |area: usize| &coverages[area];
+        let entries = evaluate_entries(scenario, run, get_coverage, |entry| {
             let notice_s = entry.visit.notice.map(|notice| (entry.time_s - notice.declared_s).max(0.0));
             let group = NOTICE_LIMITS_S.iter().rposition(|limit_s| *limit_s <= notice_s)?;
             Some((group, analyze_entry(&routes, &causes, entry)?))
