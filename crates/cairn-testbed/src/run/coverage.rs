@@ -2,6 +2,8 @@
 //!
 //! It searches cell centres and does not call the nodes' own coverage code, so that the measure can expose its bugs.
 
+use std::ops::Range;
+
 use cairn_core::fleet::Area;
 use cairn_core::grid::{Cell, EARTH_RADIUS_M};
 use h3o::LatLng;
@@ -66,16 +68,19 @@ impl DiscIndex {
 #[derive(Default)]
 pub(super) struct AreaCoverage {
     pub cell_count: usize,
-    /// By capture time: an observation, and its range of `cells`.
-    observations: Vec<(u32, std::ops::Range<usize>)>,
+    /// By capture time: an observation's index, its row, and its range of `cells`. An area's rows are scattered over the
+    /// scenario and read hundreds of times, so they are copied.
+    observations: Vec<(u32, Observation, Range<u32>)>,
     /// Indexes below `cell_count`.
     cells: Vec<u32>,
 }
 
 impl AreaCoverage {
     /// Returns each observation with the indexes of its cells, by capture time.
-    pub fn iter_observations(&self) -> impl Iterator<Item = (u32, &[u32])> + Clone {
-        self.observations.iter().map(|(index, range)| (*index, &self.cells[range.clone()]))
+    pub fn iter_observations(&self) -> impl Iterator<Item = (u32, &Observation, &[u32])> + Clone {
+        self.observations
+            .iter()
+            .map(|(index, row, range)| (*index, row, &self.cells[range.start as usize..range.end as usize]))
     }
 }
 
@@ -134,15 +139,14 @@ impl<'a> CoverageIndex<'a> {
         let mut candidates: Vec<_> = candidates.filter(is_near).collect();
         candidates.sort_unstable_by_key(|disc| disc.index);
         let mut coverage = AreaCoverage { cell_count: cells.len(), ..AreaCoverage::default() };
-        for disc in candidates {
-            let start = coverage.cells.len();
-            let position = scenario.observations[disc.index as usize].position;
-            let centre_cell = cell_indexes.get(&Cell::from_position(position, resolution)).copied();
+        let rows: Vec<_> = candidates.iter().map(|disc| scenario.observations[disc.index as usize]).collect();
+        for (disc, row) in candidates.into_iter().zip(rows) {
+            let start = coverage.cells.len() as u32;
+            let centre_cell = cell_indexes.get(&Cell::from_position(row.position, resolution)).copied();
             let cells = centres.iter_overlapping(disc.centre, disc.chord).map(|cell| cell.index);
             coverage.cells.extend(cells.filter(|cell| Some(*cell) != centre_cell).chain(centre_cell));
-            if coverage.cells.len() > start {
-                coverage.observations.push((disc.index, start..coverage.cells.len()));
-            }
+            let range = start..coverage.cells.len() as u32;
+            coverage.observations.extend((!range.is_empty()).then_some((disc.index, row, range)));
         }
         coverage
     }

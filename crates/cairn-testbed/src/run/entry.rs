@@ -49,11 +49,11 @@ impl<'a> Entry<'a> {
         let mut answered = answer.map(|answer| answer.observations.clone()).unwrap_or_default();
         answered.sort_unstable_by(|left, right| right.cmp(left));
         let cell_count = coverage.cell_count;
-        let candidates = coverage.iter_observations().map_while(|(index, cells)| {
-            let observation = Some(&scenario.observations[index as usize]).filter(|row| row.time_s <= time_s)?;
+        let rows = coverage.iter_observations().take_while(|(_, row, _)| row.time_s <= time_s);
+        let candidates = rows.map(|(index, observation, cells)| {
             while answered.pop_if(|other| *other < index).is_some() {}
             let kind_index = usize::from(observation.kind.0);
-            Some(Candidate {
+            Candidate {
                 index,
                 observation,
                 value: kinds[kind_index].compute_value(observation.importance.into(), time_s - observation.time_s),
@@ -61,7 +61,7 @@ impl<'a> Entry<'a> {
                 is_answered: answered.last() == Some(&index),
                 first_slot: kind_index * cell_count,
                 cells,
-            })
+            }
         });
         let (candidates, slot_count) = (candidates.collect(), kinds.len() * cell_count);
         Self { visit_index, visit, time_s, cell_count, slot_count, candidates }

@@ -77,8 +77,7 @@ impl<'a> PendingLists<'a> {
         let (kinds, intents) = (&scenario.settings.model.kinds, self.intents.get(&robot).into_iter().flatten());
         for (area, intent_s) in intents.filter(|(_, other)| other.start < period_s.end && period_s.start < other.end) {
             let coverage = &self.facts.coverages[*area];
-            let rows = coverage.iter_observations().map(|(index, cells)| {
-                let observation = &scenario.observations[index as usize];
+            let rows = coverage.iter_observations().map(|(index, observation, cells)| {
                 let first_slot = usize::from(observation.kind.0) * coverage.cell_count;
                 (index, observation, cells.iter().map(move |cell| first_slot + *cell as usize))
             });

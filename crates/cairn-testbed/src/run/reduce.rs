@@ -46,6 +46,7 @@ impl History {
         };
         run.links = compute_links(facts, &recorders);
         run.analysis = Some(Analysis::compute(facts, &run, &recorders));
+        drop(coverages);
         let copies = select_copies(scenario, &availability, &run.outcomes, timelines);
         run.evidence = Some(Evidence { copies, mismatches, downtime });
         run.transfers = run.settings.is_traced.then(|| merge_arrivals(scenario, &run.settings, recorders));
