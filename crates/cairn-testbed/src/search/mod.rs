@@ -5,8 +5,6 @@ mod convergence;
 mod faults;
 mod fleet;
 
-use std::ops::Range;
-
 use anyhow::Result;
 use cairn_core::config::Defect;
 use parking_lot::Mutex;
@@ -47,7 +45,7 @@ impl Trial {
 
 /// Runs the trial of each of `seeds`, calling `report_progress` after each, and returns the violations by seed.
 pub fn search_faults(
-    seeds: Range<u64>,
+    seeds: impl Iterator<Item = u64> + Send,
     thread_count: usize,
     report_progress: impl Fn() + Sync,
 ) -> Result<Vec<Violation>> {

@@ -10,22 +10,25 @@ use cairn_testbed::simulator::{SimulationOptions, simulate_scenario};
 
 use crate::fixture::*;
 
+fn assert_no_violation(seeds: impl Iterator<Item = u64> + Send) {
+    let thread_count = std::thread::available_parallelism().unwrap().get();
+    assert_eq!(search_faults(seeds, thread_count, || {}).unwrap(), []);
+}
+
 #[test]
 fn three_hundred_seeds_have_no_violation() {
-    let thread_count = std::thread::available_parallelism().unwrap().get().min(8);
-    assert_eq!(search_faults(0..300, thread_count, || {}).unwrap(), []);
+    assert_no_violation(0..300);
 }
 
 /// journal/fault-search.md says what each found.
 #[test]
 fn seeds_that_once_failed_pass() {
-    for seed in [
+    let seeds = [
         311, 428, 581, 741, 868, 888, 1112, 1134, 1274, 1648, 1789, 1962, 2297, 2764, 2980, 3219, 4940, 5575, 5583,
         5629, 6124, 6557, 6944, 7662, 8071, 8573, 8951, 9087, 9122, 9228, 9520, 10436, 10891, 12756, 12856, 15035,
         17626,
-    ] {
-        assert_eq!(generate_trial(seed).find_violations(None), []);
-    }
+    ];
+    assert_no_violation(seeds.into_iter());
 }
 
 #[test]

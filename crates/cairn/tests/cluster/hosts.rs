@@ -12,7 +12,7 @@ use cairn_testbed::run::{PutStatus, Run, Time};
 use cairn_testbed::scenario::{Fault, FaultKind, Scenario};
 use tokio::process::Command;
 
-use crate::{EXECUTABLE, MACHINE};
+use crate::{EXECUTABLE, reserve_cores};
 
 const SPEED: f64 = 20.0;
 const HOST_COUNT: usize = 3;
@@ -44,7 +44,7 @@ fn advance_event_times(path: &Path) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn shares_survive_a_crash_and_a_lost_disk_and_merge_into_one_run() {
-    let _machine = MACHINE.lock().await;
+    let _cores = reserve_cores().await;
     let temporary = tempfile::tempdir().unwrap();
     let (directory, mut scenario) = (temporary.path(), build_demo_scenario());
     scenario.write(&directory.join("other")).unwrap();

@@ -12,7 +12,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tokio::process::{Child, Command};
 
-use crate::{EXECUTABLE, MACHINE};
+use crate::{EXECUTABLE, reserve_cores};
 
 type Endpoints = BTreeMap<String, Endpoint>;
 
@@ -87,7 +87,7 @@ fn count_live_processes(endpoints: &Endpoints) -> usize {
 
 #[tokio::test]
 async fn sigkill_leaves_no_process_and_the_next_run_removes_the_data() {
-    let _machine = MACHINE.lock().await;
+    let _cores = reserve_cores().await;
     let workspace = Workspace::new(&build_demo_scenario());
     let (mut launcher, endpoints) = workspace.start_launcher(SCALED_RUN).await;
     assert_eq!(count_live_processes(&endpoints), 12);
@@ -104,7 +104,7 @@ async fn sigkill_leaves_no_process_and_the_next_run_removes_the_data() {
 
 #[tokio::test]
 async fn a_node_that_exits_by_itself_fails_the_run() {
-    let _machine = MACHINE.lock().await;
+    let _cores = reserve_cores().await;
     let workspace = Workspace::new(&build_demo_scenario());
     let (mut launcher, endpoints) = workspace.start_launcher(SCALED_RUN).await;
     send_signal(endpoints["station-1"].pid, Signal::KILL);
@@ -114,7 +114,7 @@ async fn a_node_that_exits_by_itself_fails_the_run() {
 
 #[tokio::test]
 async fn up_stops_on_sigterm_and_reuses_its_directory() {
-    let _machine = MACHINE.lock().await;
+    let _cores = reserve_cores().await;
     let mut scenario = build_demo_scenario();
     let workspace = Workspace::new(&scenario);
     let (mut launcher, endpoints) = workspace.start_launcher(UP).await;

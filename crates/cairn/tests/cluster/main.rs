@@ -4,7 +4,17 @@ mod hosts;
 mod lifecycle;
 mod runs;
 
-/// These tests run fleets against the wall clock, so on a small machine they must not compete with each other.
-static MACHINE: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+use std::sync::LazyLock;
 
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+const CORES_PER_FLEET: usize = 4;
 const EXECUTABLE: &str = env!("CARGO_BIN_EXE_cairn");
+
+/// These tests run fleets against the wall clock, so they must not compete for cores.
+async fn reserve_cores() -> SemaphorePermit<'static> {
+    static FLEET_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
+        Semaphore::new((std::thread::available_parallelism().unwrap().get() / CORES_PER_FLEET).max(1))
+    });
+    FLEET_PERMITS.acquire().await.unwrap()
+}
