@@ -15,7 +15,7 @@ use cairn_testbed::scenario::Scenario;
 use console::style;
 use indicatif::{MultiProgress, ProgressBar, ProgressDrawTarget, ProgressStyle};
 
-use crate::output::{format_age, format_bytes, format_fields, format_table, format_time, write_stdout};
+use crate::output::{format_age, format_bytes, format_fields, format_table, format_time, print_line};
 use crate::signals::run_until_signal;
 
 const PAYLOAD_SCALE: f64 = 0.1;
@@ -77,10 +77,6 @@ fn format_dashboard_url(cluster: &Cluster) -> Result<String> {
     let api = Config::load(&station.get_bundle_directory().join(CONFIG_FILE))?.api;
     let token = api.find_token(Scope::Read).context("station-0 has no read token")?;
     Ok(format!("{}/#token={token}", station.get_url()))
-}
-
-fn print_line(text: String) -> Result<()> {
-    write_stdout((text + "\n").as_bytes())
 }
 
 fn format_clock(time_s: f64) -> String {

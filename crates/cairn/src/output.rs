@@ -9,16 +9,19 @@ use serde::Serialize;
 
 #[derive(clap::Args)]
 pub struct Output {
-    /// Print the node's JSON response in place of text
+    /// Print JSON in place of text
     #[arg(long, global = true)]
     json: bool,
 }
 
 impl Output {
     pub fn print_result<T: Serialize>(&self, result: &T, format_text: impl FnOnce(&T) -> String) -> Result<()> {
-        let text = if self.json { serde_json::to_string(result)? } else { format_text(result) };
-        write_stdout((text + "\n").as_bytes())
+        print_line(if self.json { serde_json::to_string(result)? } else { format_text(result) })
     }
+}
+
+pub fn print_line(text: String) -> Result<()> {
+    write_stdout((text + "\n").as_bytes())
 }
 
 /// A reader that stops early, such as `head`, is not an error.
@@ -31,7 +34,7 @@ pub fn write_stdout(bytes: &[u8]) -> Result<()> {
 }
 
 /// Aligns `rows` in columns. Control characters are escaped, so that no cell can send commands to the terminal.
-pub fn format_rows<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> String {
+fn format_rows<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> String {
     let escape_character =
         |character: char| if character.is_control() { character.escape_debug().to_string() } else { character.into() };
     let mut table = Table::new();

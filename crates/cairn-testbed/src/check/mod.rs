@@ -12,17 +12,16 @@ mod verdict;
 
 use std::sync::LazyLock;
 
+use cairn_core::fleet::{NodeId, Role};
 use rayon::prelude::*;
 
-pub use never_lost::RECOVERY_DEADLINE_RULE;
 pub use twenty_seconds::FIRST_PAYLOAD_LIMIT_S;
-pub use two_cycles::{REPLICATION_DEADLINE_RULE, ROBOT_ROUTE_DEADLINE_RULE};
+pub use two_cycles::ROBOT_ROUTE_DEADLINE_RULE;
 pub use verdict::{Promise, Verdict, Verdicts, Violations};
 
+use self::deadline::Deadlines;
 use crate::run::{Evidence, Mismatch, Run, StoredCopy, Time, find_rows};
 use crate::scenario::{Availability, Fault, Scenario};
-use cairn_core::fleet::{NodeId, Role};
-use deadline::Deadlines;
 
 pub fn check_run(scenario: &Scenario, run: &Run) -> Verdicts {
     validate_input(&Input::new(scenario, run))

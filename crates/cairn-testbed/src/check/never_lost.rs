@@ -8,7 +8,7 @@ use super::{Input, Verdict};
 use crate::run::{CopyState, MismatchKind, StoredCopy, Time};
 use crate::scenario::FaultKind;
 
-pub const RECOVERY_DEADLINE_RULE: &str = "not recovered at a station";
+const RECOVERY_DEADLINE_RULE: &str = "not recovered at a station";
 /// Recovery shares a station's links with new data, so it is due once they could carry this multiple of what was lost.
 const RECOVERY_VOLUME_FACTOR: f64 = 2.0;
 

@@ -5,7 +5,7 @@ use cairn_core::fleet::{NodeId, Role};
 use super::{Deadlines, Input, Verdict};
 use crate::run::{CopyState, Outcome, StoredCopy, Time};
 
-pub const REPLICATION_DEADLINE_RULE: &str = "replicated after two cycles";
+const REPLICATION_DEADLINE_RULE: &str = "replicated after two cycles";
 /// In time over the routes among stations and satellites, but not over one on which a robot uploads it again.
 pub const ROBOT_ROUTE_DEADLINE_RULE: &str = "replicated after two cycles of a route through a robot";
 
@@ -46,7 +46,7 @@ pub(super) fn validate_run(input: &Input<'_>) -> Verdict {
     verdict
 }
 
-/// Judges from the outcome alone: returns whether `replicated` is late, whichever station held the observation when it
+/// Decides from the outcome alone: returns whether `replicated` is late, whichever station held the observation when it
 /// was saved and whichever received it last.
 fn is_late_for_any_holders(
     input: &Input<'_>,

@@ -23,6 +23,11 @@ pub enum Promise {
 
 impl Promise {
     pub const ALL: [Self; 5] = [Self::Saved, Self::NeverLost, Self::NeverBlocked, Self::TwentySeconds, Self::TwoCycles];
+
+    /// For example, `Promise 2, never lost`.
+    pub fn format_title(self) -> String {
+        format!("Promise {}, {}", self as u8, self.to_string().replace('_', " "))
+    }
 }
 
 impl fmt::Display for Promise {
@@ -143,7 +148,7 @@ impl Verdicts {
 impl fmt::Display for Verdicts {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         for (promise, verdict) in &self.promises {
-            write!(formatter, "Promise {}, {:<16}{verdict}", *promise as u8, promise.to_string().replace('_', " "))?;
+            write!(formatter, "{:<27}{verdict}", promise.format_title())?;
         }
         write!(formatter, "{:<27}{}", "Consistency", self.consistency)
     }

@@ -9,6 +9,7 @@ use cairn_core::value::{Kind, KindId, ValueModel};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::generate::DEFAULT_START_AT;
 use crate::scenario::{ContactRow, NodeRow, Notice, Observation, Scenario, Settings, Visit};
 
 const ROBOT_COUNT: u16 = 6;
@@ -19,8 +20,6 @@ const VALLEY_NAMES: [&str; 5] = ["alder", "birch", "caribou", "dryas", "esker"];
 const CYCLE_S: f64 = 360.0;
 const CYCLE_COUNT: u16 = 4;
 const DURATION_S: f64 = 1500.0;
-/// 2027-07-01T00:00:00Z.
-const START_AT: i64 = 1_814_400_000_000;
 /// Name, weight, half-life in seconds, radius in metres, and smallest size in bytes. The largest is five times that.
 const KINDS: [(&str, f64, f64, f32, u32); 3] = [
     ("terrain_scan", 1.0, 259_200.0, 200.0, 1_000_000),
@@ -47,7 +46,14 @@ pub fn build_demo_scenario() -> Scenario {
     });
     let (name, warmup_s) = ("demo".into(), 2.0 * CYCLE_S);
     Scenario {
-        settings: Settings { name, start_at: START_AT, duration_s: DURATION_S, warmup_s, cycle_s: CYCLE_S, model },
+        settings: Settings {
+            name,
+            start_at: DEFAULT_START_AT,
+            duration_s: DURATION_S,
+            warmup_s,
+            cycle_s: CYCLE_S,
+            model,
+        },
         nodes: nodes.collect(),
         contacts: build_contacts(),
         observations: build_observations(&areas),

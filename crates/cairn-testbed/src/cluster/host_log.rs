@@ -1,4 +1,4 @@
-//! What a launcher and its clients observe: one JSON object per line. A run is judged from these logs and the nodes'
+//! What a launcher and its clients observe: one JSON object per line. A run is evaluated from these logs and the nodes'
 //! event logs alone, so it does not matter how many hosts and launcher processes took part.
 
 use std::fs::{self, File};

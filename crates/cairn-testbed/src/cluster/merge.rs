@@ -1,4 +1,4 @@
-//! Combines the logs of one or more hosts into a judged run.
+//! Combines the logs of one or more hosts into a checked run.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -156,7 +156,7 @@ impl FleetLog {
         }
     }
 
-    pub fn judge_run(mut self, scenario: &Scenario, settings: RunSettings, catalog: &Catalog) -> ClusterOutcome {
+    pub fn evaluate_run(mut self, scenario: &Scenario, settings: RunSettings, catalog: &Catalog) -> ClusterOutcome {
         self.add_unlogged_puts(scenario);
         let Self { fidelity, request_failures, client_lag_max_ms, .. } = self;
         let mut history = build_history(scenario, settings, catalog, self.clock, &self.nodes);
@@ -179,7 +179,7 @@ impl FleetLog {
     }
 }
 
-/// Judges a run from the output directories of all its hosts. Adds to `scenario` a `wipe` fault for each node of a host
+/// Evaluates a run from the output directories of all its hosts. Adds to `scenario` a `wipe` fault for each node of a host
 /// that lost its disk.
 pub fn merge_hosts(scenario: &mut Scenario, directories: &[PathBuf], is_traced: bool) -> Result<ClusterOutcome> {
     let identities = directories.iter().map(|directory| read_identity(directory)).collect::<Result<Vec<_>>>()?;
@@ -207,7 +207,7 @@ pub fn merge_hosts(scenario: &mut Scenario, directories: &[PathBuf], is_traced: 
     scenario.faults.append(&mut log.wipes);
     let settings = options.to_run_settings()?;
     let catalog = Catalog::compute(scenario, &settings)?;
-    Ok(log.judge_run(scenario, settings, &catalog))
+    Ok(log.evaluate_run(scenario, settings, &catalog))
 }
 
 fn read_identity(directory: &Path) -> Result<ShareIdentity> {

@@ -1,12 +1,13 @@
 //! A fleet of real `cairn node` processes behind the link emulator. `docs/cluster.md` describes its use.
 //!
 //! [`Cluster::start`] starts nodes and links. [`Cluster::run_scenario`] then plays the scenario's workload and faults
-//! and returns the judged run. Tests may instead, or at the same time, drive [`ClusterNode`]s themselves.
+//! and returns the checked run. Tests may instead, or at the same time, drive [`ClusterNode`]s themselves.
 
 mod catalog;
 mod client;
 mod demo;
 mod directory;
+mod disk;
 mod faults;
 mod host_log;
 mod hosts;
@@ -50,7 +51,7 @@ use crate::emulator::{Emulator, HostList, ScenarioClock};
 use crate::run::RunSettings;
 use crate::scenario::{ContactRow, Scenario};
 
-pub const MAX_SPEED: f64 = 10_000.0;
+const MAX_SPEED: f64 = 10_000.0;
 const MIN_SPEED: f64 = 0.001;
 /// Nodes read their clock file every 100 ms, and all must have read it when the scenario starts.
 const CLOCK_START_DELAY: Duration = Duration::from_millis(400);

@@ -1,8 +1,7 @@
-//! One node of a cluster: its process, its files, and the faults that act on them.
+//! One node of a cluster: its process, its logs and its clock.
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::Arc;
@@ -11,13 +10,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use cairn_client::Client;
 use cairn_core::fleet::NodeId;
-use cairn_core::observation::ObservationId;
 use cairn_node::emulation::ClockSetting;
 use cairn_node::event_log::{LoggedEvent, read_events};
-use cairn_node::fleet::initialize_data_directory;
-use cairn_store::{InspectedPayload, Inspector};
 use parking_lot::Mutex;
-use rayon::prelude::*;
 use rustix::process::Signal;
 
 use super::host_log::{HostLog, HostRecord, NodeRecord, get_event_log_path};
@@ -205,72 +200,8 @@ impl ClusterNode {
         Ok(())
     }
 
-    fn send_signal(&self, signal: Signal) -> Result<()> {
+    pub(super) fn send_signal(&self, signal: Signal) -> Result<()> {
         Ok(self.lifecycle.lock().process.as_mut().map_or(Ok(()), |process| process.send_signal(signal))?)
-    }
-
-    /// Kills the node and replaces its data with an empty, initialised directory.
-    pub fn wipe_data(&self) -> Result<()> {
-        self.remove_data()?;
-        initialize_data_directory(&self.setup.bundle_directory)
-    }
-
-    /// Copies the node's data as a crash would leave it now. A running node is frozen during the copy, and its
-    /// clients' requests wait.
-    pub fn save_snapshot(&self, snapshot_name: &str) -> Result<()> {
-        self.log_record(NodeRecord::Down);
-        self.send_signal(Signal::STOP)?;
-        let result = copy_directory(&self.setup.data_directory, &self.get_snapshot_directory(snapshot_name));
-        if self.is_running() {
-            self.send_signal(Signal::CONT)?;
-            self.log_record(NodeRecord::Up);
-        }
-        result.with_context(|| format!("cannot save snapshot {snapshot_name:?} of node {:?}", self.setup.name))
-    }
-
-    /// Kills the node and replaces its data with the snapshot.
-    pub fn restore_snapshot(&self, snapshot_name: &str) -> Result<()> {
-        let snapshot_directory = self.get_snapshot_directory(snapshot_name);
-        ensure!(snapshot_directory.exists(), "node {:?} has no snapshot {snapshot_name:?}", self.setup.name);
-        self.remove_data()?;
-        copy_directory(&snapshot_directory, &self.setup.data_directory)
-    }
-
-    fn remove_data(&self) -> io::Result<()> {
-        self.kill();
-        fs::remove_dir_all(&self.setup.data_directory)
-    }
-
-    fn get_snapshot_directory(&self, snapshot_name: &str) -> PathBuf {
-        self.setup.bundle_directory.join(format!("snapshot-{snapshot_name}"))
-    }
-
-    /// Flips one byte in each of `payload_count` intact payloads, spread evenly over the store. Returns their ids.
-    pub fn corrupt_payloads(&self, payload_count: usize) -> Result<Vec<ObservationId>> {
-        let ids = self.list_intact_ids()?;
-        let step = (ids.len() / payload_count.max(1)).max(1);
-        let ids: Vec<_> = ids.into_iter().step_by(step).take(payload_count).collect();
-        self.corrupt_ids(&ids).map(|()| ids)
-    }
-
-    /// Flips the middle byte of the stored payload of each of `ids`, without the node's knowledge.
-    pub fn corrupt_ids(&self, ids: &[ObservationId]) -> Result<()> {
-        let inspector = Inspector::open(&self.setup.data_directory)?;
-        for (_, payload) in list_whole_payloads(&inspector)?.iter().filter(|(id, _)| ids.contains(id)) {
-            let (path, offset) = inspector.locate_byte(payload, payload.size_bytes / 2);
-            let (file, mut byte) = (File::options().read(true).write(true).open(path)?, [0]);
-            file.read_exact_at(&mut byte, offset)?;
-            file.write_all_at(&[!byte[0]], offset)?;
-        }
-        Ok(())
-    }
-
-    /// Reads the store directly, and returns the ids of the whole payloads whose every byte verifies.
-    pub fn list_intact_ids(&self) -> Result<Vec<ObservationId>> {
-        let inspector = Inspector::open(&self.setup.data_directory)?;
-        let payloads = list_whole_payloads(&inspector)?.into_par_iter();
-        let ids = payloads.map(|(id, payload)| Ok(inspector.verify_payload(&payload)?.then_some(id)));
-        ids.filter_map(Result::transpose).collect()
     }
 
     /// Sets the error of the node's clock, which the node notices within 100 ms of real time.
@@ -282,20 +213,4 @@ impl ClusterNode {
     pub(super) fn write_clock(&self, setting: ClockSetting) -> Result<()> {
         Ok(setting.write(&self.setup.bundle_directory.join(CLOCK_FILE))?)
     }
-}
-
-/// Skips a payload whose header is damaged, or that a running node has just deleted.
-fn list_whole_payloads(inspector: &Inspector) -> Result<Vec<(ObservationId, InspectedPayload)>> {
-    let payloads = inspector.list_payloads()?.into_iter().filter(|payload| payload.is_complete);
-    Ok(payloads.filter_map(|payload| Some((inspector.read_envelope(&payload).ok()?.id(), payload))).collect())
-}
-
-/// Replaces `destination` with a copy of `source`. Segment files are sparse, and `fs::copy` would fill their holes.
-fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
-    if destination.exists() {
-        fs::remove_dir_all(destination)?;
-    }
-    let output = Command::new("cp").args(["--archive", "--sparse=always"]).args([source, destination]).output()?;
-    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    Ok(())
 }

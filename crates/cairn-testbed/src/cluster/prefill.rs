@@ -21,7 +21,7 @@ use super::provision::open_fleet;
 use crate::scenario::Scenario;
 
 /// Observations are signed in parallel within a batch, so arrival order follows row order only to this precision.
-const BATCH_COUNT: usize = 4096;
+const BATCH_ROW_COUNT: usize = 4096;
 /// Large commits, whose pages all fit the cache, make the index several times faster.
 const MAX_PENDING_COUNT: usize = 1 << 19;
 const INDEX_CACHE_BYTES: u64 = 2 << 30;
@@ -73,8 +73,8 @@ impl History {
 
         let (row_count, (sender, results), mut pending_count) = (self.sequences.len(), mpsc::channel(), 0);
         let progress = ProgressBar::new(row_count as u64);
-        for start in (0..row_count).step_by(BATCH_COUNT) {
-            let write_counts = (start..row_count.min(start + BATCH_COUNT)).into_par_iter().map(|row| {
+        for start in (0..row_count).step_by(BATCH_ROW_COUNT) {
+            let write_counts = (start..row_count.min(start + BATCH_ROW_COUNT)).into_par_iter().map(|row| {
                 let holders = stores.iter().zip(targets).filter_map(|(store, (_, select))| Some((store, select(row)?)));
                 self.write_row(row, &keyrings, &holders.collect::<Vec<_>>(), &sender)
             });
@@ -83,7 +83,7 @@ impl History {
                 results.recv()??;
                 pending_count -= 1;
             }
-            progress.inc(BATCH_COUNT as u64);
+            progress.inc(BATCH_ROW_COUNT as u64);
         }
         Ok(results.iter().take(pending_count).collect::<Result<_, _>>()?)
     }

@@ -14,7 +14,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::Catalog;
 use super::merge::NodeLog;
 use crate::emulator::ScenarioClock;
-use crate::run::{Arrival, Departure, History, NodeRecorder, PutStatus, RunSettings};
+use crate::run::{Arrival, Departure, History, NodeRecorder, PutStatus, RunSettings, convert_node_time};
 use crate::scenario::Scenario;
 
 /// A transfer as its sender logged it.
@@ -106,7 +106,7 @@ impl<'a> FleetIndex<'a> {
         let time_s = self.clock.to_time_s(line.real_us);
         let (contact, observation) =
             (self.find_contact(sender, peer, time_s)?, self.catalog.find_by_prefix(id_prefix)?);
-        let to_seconds = |time| time_s - line.node_time.saturating_sub(time).max(0) as f64 / 1e3;
+        let to_seconds = |time| convert_node_time(time, line.node_time, time_s);
         let (ranked_s, eligible_s) = (to_seconds(ranked_at), eligible_at.map(to_seconds));
         let departure = Departure { contact, observation, time_s, class, score, ranked_s, eligible_s };
         Some((peer, SentTransfer { sender, range: range.clone(), departure }))

@@ -1,4 +1,4 @@
-//! Plays a whole scenario on a cluster, and judges the result.
+//! Plays a whole scenario on a cluster, and evaluates the result.
 
 use std::fmt;
 use std::sync::Arc;
@@ -68,10 +68,10 @@ impl Cluster {
     pub async fn run_scenario(self: &Arc<Self>) -> Result<ClusterOutcome> {
         self.run_share().await?;
         let cluster = self.clone();
-        tokio::task::spawn_blocking(move || cluster.judge_run()).await?
+        tokio::task::spawn_blocking(move || cluster.evaluate_run()).await?
     }
 
-    /// As [`Self::run_scenario`] for this host's nodes, but only writes the logs from which the run is judged.
+    /// As [`Self::run_scenario`] for this host's nodes, but only writes the logs from which the run is evaluated.
     pub async fn run_share(self: &Arc<Self>) -> Result<()> {
         let inject_faults = async {
             tokio::select! {
@@ -147,9 +147,9 @@ impl Cluster {
         self.log.check_writes()
     }
 
-    fn judge_run(&self) -> Result<ClusterOutcome> {
+    fn evaluate_run(&self) -> Result<ClusterOutcome> {
         let mut log = FleetLog::new(&self.scenario, self.clock);
         log.add_host(&self.scenario, &self.scenario.iter_nodes().collect::<Vec<_>>(), &self.log.directory)?;
-        Ok(log.judge_run(&self.scenario, self.settings.clone(), &self.catalog))
+        Ok(log.evaluate_run(&self.scenario, self.settings.clone(), &self.catalog))
     }
 }

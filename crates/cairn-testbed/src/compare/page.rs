@@ -133,7 +133,7 @@ fn render_figure_table(comparison: &Comparison<'_>) -> Markup {
             render_verdict(&format_share(ratio), ratio.is_some_and(|ratio| ratio < min_ratio))
         }))
         @for promise in Promise::ALL {
-            (render_row(runs, &format!("Promise {}, {}", promise as u8, promise.to_string().replace('_', " ")), |run| {
+            (render_row(runs, &promise.format_title(), |run| {
                 let verdict = &run.report.verdicts.promises[&promise];
                 render_verdict(verdict.get_label(), !verdict.is_kept())
             }))

@@ -1,80 +1,20 @@
 //! What robots capture along their routes.
 
-use std::collections::HashMap;
-use std::path::Path;
-
 use anyhow::{Context, Result, ensure};
-use cairn_core::grid::{Position, Resolution, get_max_radius_m};
+use cairn_core::grid::Position;
 use cairn_core::value::{KindId, ValueModel};
 use geo::{Destination, Haversine};
 use rand::RngExt;
 use rand::distr::weighted::WeightedIndex;
 use rand_distr::{Beta, Exp1};
-use serde::Deserialize;
 
+use super::kinds::{Profile, read_profiles};
 use super::routes::Route;
 use super::{GenerateOptions, Purpose, create_rng, round_to_decimals};
-use crate::scenario::{MAX_OBSERVATION_COUNT, Observation, parse_kinds};
-use crate::table::read_text;
+use crate::scenario::{MAX_OBSERVATION_COUNT, Observation};
 
 /// The largest distance from a robot to the centre of what it observes.
 const SENSOR_RANGE_M: f64 = 60.0;
-/// The sum of the parameters of the beta distribution of importance.
-const IMPORTANCE_CONCENTRATION: f64 = 4.0;
-
-/// Reads the `[kinds.NAME]` tables of `path`, or the default kinds.
-pub fn read_value_model(path: Option<&Path>, resolution: Resolution) -> Result<ValueModel> {
-    Ok(ValueModel { resolution, kinds: parse_kinds_file(path, parse_kinds)? })
-}
-
-fn parse_kinds_file<T>(path: Option<&Path>, parse: impl Fn(&str) -> Result<T>) -> Result<T> {
-    match path {
-        Some(path) => parse(&read_text(path)?).with_context(|| path.display().to_string()),
-        None => parse(include_str!("kinds.toml")),
-    }
-}
-
-#[derive(Deserialize)]
-struct ProfileFile {
-    kinds: HashMap<String, Profile>,
-}
-
-/// The optional keys of a kind's table.
-#[derive(Clone, Copy, Deserialize)]
-#[serde(default)]
-struct Profile {
-    /// Relative frequency.
-    share: f64,
-    /// Bounds of a log-uniform distribution.
-    size_bytes: [u32; 2],
-    /// Bounds of a uniform distribution.
-    radius_m: [f64; 2],
-    mean_importance: f64,
-}
-
-impl Default for Profile {
-    fn default() -> Self {
-        Self { share: 1.0, size_bytes: [50_000, 5_000_000], radius_m: [20.0, 150.0], mean_importance: 0.5 }
-    }
-}
-
-impl Profile {
-    /// Validates the profile, and returns its distribution of importance.
-    fn build_importance(&self, max_radius_m: f64) -> Result<Beta<f64>> {
-        let Self { share, size_bytes, radius_m, mean_importance: mean } = *self;
-        ensure!((0.0..=1e9).contains(&share), "share {share} is outside 0 to 1e9");
-        ensure!(size_bytes[0] > 0 && size_bytes.is_sorted(), "size_bytes {size_bytes:?} is not a positive [min, max]");
-        let is_radius_valid = [0.0, radius_m[0], radius_m[1], max_radius_m].is_sorted();
-        ensure!(is_radius_valid, "radius_m {radius_m:?} is not a [min, max] within 0 to {max_radius_m}");
-        ensure!(mean > 0.0 && mean < 1.0, "mean_importance {mean} is not strictly between 0 and 1");
-        Ok(Beta::new(mean * IMPORTANCE_CONCENTRATION, (1.0 - mean) * IMPORTANCE_CONCENTRATION)?)
-    }
-
-    fn compute_mean_bytes(&self) -> f64 {
-        let [min, max] = self.size_bytes.map(f64::from);
-        if min == max { min } else { (max - min) / (max / min).ln() }
-    }
-}
 
 /// A Poisson process of captures with the configured mean byte rate.
 pub struct CaptureModel {
@@ -86,15 +26,7 @@ pub struct CaptureModel {
 
 impl CaptureModel {
     pub fn new(options: &GenerateOptions, model: &ValueModel) -> Result<Self> {
-        let profiles: Vec<_> = parse_kinds_file(options.kinds.as_deref(), |text| {
-            let file: ProfileFile = toml::from_str(text)?;
-            let profiles = model.kinds.iter().map(|kind| {
-                let profile = file.kinds.get(&kind.name).copied().unwrap_or_default();
-                let importance = profile.build_importance(get_max_radius_m(model.resolution));
-                Ok((profile, importance.with_context(|| format!("kind {:?}", kind.name))?))
-            });
-            profiles.collect()
-        })?;
+        let profiles = read_profiles(options.kinds.as_deref(), model)?;
         let kind_distribution = WeightedIndex::new(profiles.iter().map(|(profile, _)| profile.share))
             .context("at least one kind needs a positive share")?;
         let weighted_bytes: f64 =

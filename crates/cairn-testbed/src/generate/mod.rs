@@ -1,6 +1,7 @@
 //! Synthetic scenarios, over generated or real orbits and areas. The same options always give the same scenario.
 
 mod captures;
+mod kinds;
 mod options;
 mod routes;
 mod terrain;
@@ -16,7 +17,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
-pub use captures::read_value_model;
+pub use kinds::read_value_model;
 pub use options::{GenerateOptions, MAX_HOURS};
 
 use crate::orbit::{Orbit, Site, build_walker_star, predict_contacts, read_orbits};
@@ -26,7 +27,7 @@ use routes::{Route, generate_route};
 use terrain::Terrain;
 
 /// 2027-07-01T00:00:00Z.
-const DEFAULT_START_AT: Timestamp = 1_814_400_000_000;
+pub(crate) const DEFAULT_START_AT: Timestamp = 1_814_400_000_000;
 const DEFAULT_SATELLITE_COUNT: usize = 60;
 const HOUR_MS: i64 = 3_600_000;
 /// Longitude and latitude. Polar sites come first, so that a small ground segment still meets most orbits.

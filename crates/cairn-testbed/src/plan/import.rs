@@ -9,13 +9,8 @@ use jiff::Timestamp;
 
 use super::{hdtn, ion};
 use crate::options::parse_within;
-use crate::scenario::ContactRow;
+use crate::scenario::{ContactRow, MAX_RATE_BPS};
 use crate::table::{read_table, read_text};
-
-/// The limits of `contacts.csv`.
-pub(super) const MAX_TIME_S: u64 = 10_000_000_000;
-pub(super) const MAX_RATE_BPS: u64 = 10_u64.pow(15);
-pub(super) const MAX_DELAY_S: u64 = 3600;
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum PlanFormat {

@@ -6,8 +6,7 @@
 
 use std::ops::Range;
 
-use cairn_core::Timestamp;
-use cairn_core::driver::{Transfer, TransferClass};
+use cairn_core::driver::TransferClass;
 use cairn_core::fleet::{NodeId, Role};
 use cairn_core::grid::Region;
 use cairn_core::item::ByteRange;
@@ -15,7 +14,8 @@ use cairn_core::storage::StorageClass;
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
 
-use super::{Answer, Mismatch, Overtaking, PutStatus, RunSettings, Time};
+use super::send_order::{Departure, SendOrder};
+use super::{Answer, Mismatch, PutStatus, RunSettings, Time};
 use crate::scenario::Scenario;
 
 /// One recorder per node. [`History::finish`] turns it into a [`super::Run`].
@@ -35,29 +35,6 @@ impl History {
 
     pub fn get_recorder(&mut self, node: NodeId) -> &mut NodeRecorder {
         &mut self.nodes[node.index()]
-    }
-}
-
-/// A transfer as its sender's driver polled it, whether or not it arrived.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Departure {
-    pub contact: u32,
-    pub observation: u32,
-    pub time_s: f64,
-    pub class: TransferClass,
-    pub score: f32,
-    /// See [`Transfer::ranked_at`].
-    pub ranked_s: f64,
-    /// See [`Transfer::eligible_at`].
-    pub eligible_s: Option<f64>,
-}
-
-impl Departure {
-    /// `node_time` is the reading of the sender's clock at `time_s`.
-    pub fn new(contact: u32, observation: u32, time_s: f64, node_time: Timestamp, transfer: &Transfer) -> Self {
-        let to_seconds = |time: Timestamp| time_s - node_time.saturating_sub(time).max(0) as f64 / 1000.0;
-        let (ranked_s, eligible_s) = (to_seconds(transfer.ranked_at), transfer.eligible_at.map(to_seconds));
-        Self { contact, observation, time_s, class: transfer.class, score: transfer.score, ranked_s, eligible_s }
     }
 }
 
@@ -128,18 +105,6 @@ pub(super) struct Delivery {
     pub size_bytes: u32,
 }
 
-/// What the departures on one contact show.
-#[derive(Default)]
-pub(super) struct SendOrder {
-    is_forwarding: bool,
-    /// The departures that rank below every later one, oldest first.
-    lowest: Vec<Departure>,
-    pub worst_overtaking: Option<Overtaking>,
-    /// For each connection with departures: the time of the first, and the one with the earliest `eligible_s`.
-    pub first_eligible: Vec<(f64, Departure)>,
-    has_reconnected: bool,
-}
-
 /// Collects the facts about one node, in 8 bytes per change to its store.
 pub struct NodeRecorder {
     pub(super) node: NodeId,
@@ -176,7 +141,7 @@ impl NodeRecorder {
         let send_orders = own_contacts.map(|(index, contact)| {
             let roles = (role, scenario.get_role(contact.get_peer(node)));
             let is_forwarding = matches!(roles, (Role::Robot, _) | (Role::Satellite, Role::Station));
-            (index, SendOrder { is_forwarding, ..SendOrder::default() })
+            (index, SendOrder::new(is_forwarding))
         });
         let skews = scenario.faults.iter().filter(|fault| fault.node == node && fault.is_clock_skew());
         Self {
@@ -230,9 +195,7 @@ impl NodeRecorder {
 
     /// Records each `Event::LinkOpened`, in order with the contact's departures.
     pub fn record_link_opened(&mut self, contact: u32) {
-        let order = self.send_orders.entry(contact).or_default();
-        order.lowest.clear();
-        order.has_reconnected = true;
+        self.send_orders.entry(contact).or_default().start_connection();
     }
 
     /// Records a transfer that this node sends. Those of one contact must be recorded in the order polled.
@@ -243,24 +206,7 @@ impl NodeRecorder {
             departure.eligible_s = departure.eligible_s.map(|eligible_s| eligible_s.max(*step_s));
         }
         let order = self.send_orders.entry(departure.contact).or_default();
-        let is_new_connection = std::mem::take(&mut order.has_reconnected);
-        match order.first_eligible.last_mut().filter(|_| !is_new_connection) {
-            Some((_, first)) if departure.eligible_s < first.eligible_s => *first = departure,
-            Some(_) => {}
-            None => {
-                order.first_eligible.reserve_exact(1);
-                order.first_eligible.push((departure.time_s, departure));
-            }
-        }
-        let outranks = |other: &Departure| (departure.class, -departure.score) < (other.class, -other.score);
-        while order.lowest.pop_if(|earlier| !outranks(earlier)).is_some() {}
-        if let Some(lower) = order.lowest.last() {
-            let duration_s = lower.time_s - departure.ranked_s;
-            if duration_s > order.worst_overtaking.map_or(0.0, |worst| worst.duration_s) {
-                order.worst_overtaking = Some(Overtaking { observation: departure.observation, duration_s });
-            }
-        }
-        order.lowest.push(departure);
+        order.add_departure(departure);
         if order.is_forwarding {
             self.push_event(departure.time_s, departure.observation, EventKind::Forwarded);
         }

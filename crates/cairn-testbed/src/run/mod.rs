@@ -6,6 +6,7 @@ mod analysis;
 mod coverage;
 mod entry;
 mod facts;
+mod figures;
 mod files;
 mod gauge;
 mod history;
@@ -14,6 +15,7 @@ mod ready;
 mod recall;
 mod reduce;
 mod report;
+mod send_order;
 mod timeline;
 
 use std::ops::Range;
@@ -24,9 +26,11 @@ use serde::{Deserialize, Serialize};
 pub use analysis::{Analysis, Cause, NoticeGroup, RecallAnalysis, StoreFill};
 pub use files::check_output_directory;
 pub(crate) use files::read_report;
-pub use history::{Arrival, Departure, History, NodeRecorder};
+pub use history::{Arrival, History, NodeRecorder};
 pub use report::Report;
 pub(crate) use report::{format_hours, format_share};
+pub use send_order::Departure;
+pub(crate) use send_order::convert_node_time;
 
 use crate::scenario::Scenario;
 

@@ -179,11 +179,11 @@ fn select_copies(
     let select_at_node = |(index, timeline): (usize, &Timeline)| -> RoaringBitmap {
         let node = NodeId(index as u16);
         if scenario.get_role(node) != Role::Station {
-            let is_doubtful = |copy: &&StoredCopy| {
+            let is_unconfirmed_original = |copy: &&StoredCopy| {
                 matches!(copy.state, CopyState::Lost | CopyState::Unread)
                     && scenario.observations[copy.observation as usize].robot == node
             };
-            return timeline.copies.iter().filter(is_doubtful).map(|copy| copy.observation).collect();
+            return timeline.copies.iter().filter(is_unconfirmed_original).map(|copy| copy.observation).collect();
         }
         // Nothing is due at a station after its last working contact.
         let last_contact = Time(plan.get_expiry(node).unwrap_or(0) as u32);

@@ -19,12 +19,16 @@ use cairn_core::value::KindId;
 pub use availability::Availability;
 pub use read::{NameIndex, read_areas, read_contacts, read_nodes};
 pub use settings::{Settings, parse_kinds};
-pub use write::{write_contacts, write_nodes};
+pub use write::write_contacts;
 
 /// About 46 days. Histories store times as 32-bit milliseconds.
 pub const MAX_DURATION_S: f64 = 4_000_000.0;
 /// Histories store an observation's index in 28 bits.
 pub const MAX_OBSERVATION_COUNT: usize = 1 << 28;
+/// The limits of `contacts.csv`.
+pub(crate) const MAX_TIME_S: u64 = 10_000_000_000;
+pub(crate) const MAX_RATE_BPS: u64 = 10_u64.pow(15);
+pub(crate) const MAX_DELAY_S: u64 = 3600;
 
 pub const ROLES: [(&str, Role); 3] =
     [("robot", Role::Robot), ("satellite", Role::Satellite), ("station", Role::Station)];

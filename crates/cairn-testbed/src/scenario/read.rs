@@ -14,8 +14,7 @@ use super::*;
 use crate::table::{self, Field, find_table, read_large_table, read_table, read_text};
 
 /// Rows may lie beyond `duration_s`, where they have no effect.
-const TIME_RANGE_S: RangeInclusive<f64> = 0.0..=1e10;
-const MAX_RATE_BPS: u64 = 10_u64.pow(15);
+const TIME_RANGE_S: RangeInclusive<f64> = 0.0..=MAX_TIME_S as f64;
 
 impl Scenario {
     pub fn load(directory: &Path) -> Result<Self> {
@@ -99,7 +98,7 @@ pub fn read_contacts(path: &Path, node_names: &NameIndex<'_>, must_be_sorted: bo
             rate_ab_bps: parse_rate(rate_ab)?,
             rate_ba_bps: parse_rate(rate_ba)?,
             is_half_duplex: duplex.parse_keyword(&DUPLEX_MODES)?,
-            delay_ms: delay.parse_number_in(0.0..=3_600_000.0)? as f32,
+            delay_ms: delay.parse_number_in(0.0..=MAX_DELAY_S as f64 * 1000.0)? as f32,
             loss: loss.parse_number_in(0.0..=1.0)? as f32,
         })
     })?)

@@ -73,7 +73,7 @@ impl Scenario {
     }
 }
 
-pub fn write_nodes(path: &Path, nodes: &[NodeRow]) -> table::Result<()> {
+fn write_nodes(path: &Path, nodes: &[NodeRow]) -> table::Result<()> {
     write_table(path, &NODE_COLUMNS, nodes, |row, _, node| {
         row.add_text(&node.name).add_keyword(&ROLES, node.role).add_number(node.storage_bytes);
     })

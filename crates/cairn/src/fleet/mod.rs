@@ -19,7 +19,7 @@ use jiff::Timestamp;
 use self::enrolment::{AddArguments, add_nodes, check_addresses};
 use crate::connection::Connection;
 
-/// With one more record of the largest size, a request stays below the API's limit of 8 MiB.
+/// With one more record of the largest size, a hexadecimal request stays below the API's limit of 20 MiB.
 const PUBLISH_BATCH_BYTES: usize = 4 << 20;
 
 #[derive(clap::Args)]

@@ -17,9 +17,10 @@ use self::routes::Routes;
 pub use self::usage::StoreFill;
 use super::entry::{Entry, evaluate_entries};
 use super::facts::Facts;
+use super::figures::compute_mean;
 use super::history::NodeRecorder;
 use super::recall::Gain;
-use super::report::{compute_mean, format_hours, format_share};
+use super::report::{format_hours, format_share};
 use super::{Run, Time};
 
 /// The lower limits of the groups of entries by length of notice. `None` is an entry without notice.

@@ -8,9 +8,9 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use crate::run::figures::compute_mean;
 use crate::run::gauge::Gauge;
 use crate::run::history::{Delivery, NodeRecorder};
-use crate::run::report::compute_mean;
 use crate::run::timeline::Timeline;
 use crate::run::{Run, Time};
 use crate::scenario::{ROLES, Scenario};
