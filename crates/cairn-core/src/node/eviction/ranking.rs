@@ -36,6 +36,12 @@ pub(super) struct Victim {
     pub size_bytes: u32,
 }
 
+impl Victim {
+    fn new(&Item { alias, effective_at, size_bytes, .. }: &Item) -> Self {
+        Self { tier: Tier::Unreserved, score: 0.0, effective_at, alias, size_bytes }
+    }
+}
+
 impl Node {
     /// Returns whether this satellite connects stations that no terrestrial link does.
     pub(in crate::node) fn is_relaying(&self) -> bool {
@@ -87,25 +93,11 @@ impl Node {
         } else {
             FxHashMap::default()
         };
-        let mut victims = Vec::with_capacity(cache.len() as usize);
-        let mut add_victim = |item: &Item, score: f32, is_partial: bool| {
-            let Item { alias, effective_at, size_bytes, .. } = *item;
-            let min_tier = if self.carrier.undelivered.contains(alias) { Tier::Relayed } else { Tier::Unreserved };
-            let tier = self.eviction.get_tier(alias, self.now).max(min_tier);
-            let is_displaced = match class {
-                TransferClass::Archive => true,
-                // The other ranges of a partial payload may never come, and it takes the space of the whole.
-                TransferClass::Replication if is_partial => true,
-                // If relayed items displaced each other, the first ones of every load would never arrive.
-                TransferClass::Replication | TransferClass::Delivery => tier < Tier::Relayed,
-                TransferClass::Spare => tier < Tier::Unreplicated,
-            };
-            if is_displaced && !self.reception.expects_custody(alias, self.now) {
-                victims.push(Victim { tier, score, effective_at, alias, size_bytes });
-            }
-        };
-        for item in self.holdings.iter_items(&cache) {
-            let alias = item.alias;
+        // A loop that only reads the items overlaps their cache misses, which otherwise take half of a ranking.
+        let items: Vec<_> = self.holdings.iter_items(&cache).collect();
+        let mut victims: Vec<_> = items.iter().map(|item| Victim::new(item)).collect();
+        for (victim, item) in victims.iter_mut().zip(items) {
+            let alias = victim.alias;
             let mut gain = gains.get(&alias).copied().unwrap_or(0.0);
             if alias.stream.source() == self.config.id
                 && !self.records.get_evidence(alias.stream, &self.config.fleet).redundant.contains(alias.sequence)
@@ -113,20 +105,32 @@ impl Node {
                 // Of released observations that add equally little, those with the fewest receipts go last.
                 gain += 1e-4 * compute_archive_term(&self.config, item, item.effective_at);
             }
-            let score = if is_utility {
-                to_score(gain, item.size_bytes)
+            victim.score = if is_utility {
+                to_score(gain, victim.size_bytes)
             } else {
                 compute_baseline_score(&self.config, item, self.now)
             };
-            add_victim(item, score, false);
         }
         for (alias, partial) in &self.holdings.partials {
             let is_idle = self.holdings.get_reservation(*alias).is_none()
                 && (class == TransferClass::Archive || has_elapsed(self.now, partial.written_at, PARTIAL_IDLE_MS));
             if is_idle && !self.holdings.custody.contains(*alias) {
-                add_victim(&partial.item, 0.0, true);
+                victims.push(Victim::new(&partial.item));
             }
         }
+        victims.retain_mut(|Victim { tier, alias, .. }| {
+            let min_tier = if self.carrier.undelivered.contains(*alias) { Tier::Relayed } else { Tier::Unreserved };
+            *tier = self.eviction.get_tier(*alias, self.now).max(min_tier);
+            let is_displaced = match class {
+                TransferClass::Archive => true,
+                // The other ranges of a partial payload may never come, and it takes the space of the whole.
+                TransferClass::Replication if self.holdings.partials.contains_key(alias) => true,
+                // If relayed items displaced each other, the first ones of every load would never arrive.
+                TransferClass::Replication | TransferClass::Delivery => *tier < Tier::Relayed,
+                TransferClass::Spare => *tier < Tier::Unreplicated,
+            };
+            is_displaced && !self.reception.expects_custody(*alias, self.now)
+        });
         victims.sort_unstable_by_key(|victim| (victim.tier, victim.score.to_bits(), victim.effective_at, victim.alias));
         let mut batch_bytes = self.holdings.capacity_bytes / BATCH_DIVISOR;
         let marginal = victims.iter().find(|victim| {
