@@ -161,7 +161,7 @@ impl AliasSet {
     /// Switches the bitmap of `stream` to runs where there are few, which speeds up every later operation on it.
     pub fn compact_stream(&mut self, stream: StreamId) {
         if let Some(sequences) = self.0.get_mut(&stream) {
-            *sequences = build_bitmap(&iter_runs(sequences).collect::<Vec<_>>());
+            *sequences = build_bitmap(&list_runs(sequences));
         }
     }
 
@@ -170,18 +170,23 @@ impl AliasSet {
     }
 }
 
-fn iter_runs(sequences: &RoaringBitmap) -> impl Iterator<Item = Range<u32>> {
+fn list_runs(sequences: &RoaringBitmap) -> Vec<Range<u32>> {
+    let span = u64::from(sequences.max().unwrap_or(0) - sequences.min().unwrap_or(0));
+    let mut members = sequences.iter();
     // `next_range` searches for the end of a run, which pays only if runs are long.
-    let is_sparse = 2 * sequences.len() < u64::from(sequences.max().unwrap_or(0) - sequences.min().unwrap_or(0));
-    let (mut runs, mut members) = (sequences.iter(), sequences.iter().peekable());
-    std::iter::from_fn(move || {
-        if !is_sparse {
-            return runs.next_range().map(|run| *run.start()..run.end() + 1);
-        }
-        let start = members.next()?;
-        let end = (start + 1..).find(|sequence| members.next_if_eq(sequence).is_none())?;
-        Some(start..end)
-    })
+    if 8 * sequences.len() > 7 * span || sequences.len() > 8 * sequences.serialized_size() as u64 {
+        return std::iter::from_fn(|| members.next_range()).map(|run| *run.start()..run.end() + 1).collect();
+    }
+    // Whether a member starts a run is unpredictable, so this loop does not branch on it.
+    let (mut runs, mut run_count, mut end) = (vec![0..0; sequences.len() as usize], 0, u32::MAX);
+    members.for_each(|sequence| {
+        runs[run_count].start = sequence;
+        run_count += usize::from(sequence != end);
+        end = sequence + 1;
+        runs[run_count - 1].end = end;
+    });
+    runs.truncate(run_count);
+    runs
 }
 
 /// `runs` are ascending and not empty.
@@ -272,16 +277,17 @@ pub struct EncodedStream {
 
 impl EncodedStream {
     pub fn new(stream: StreamId, sequences: &RoaringBitmap) -> Self {
-        let (mut runs, mut previous_end) = (Vec::new(), 0);
-        for run in iter_runs(sequences) {
+        let runs = list_runs(sequences);
+        let (mut words, mut word_count, mut previous_end) = (vec![0; 2 * runs.len()], 0, 0);
+        for run in runs {
             let length = run.end - run.start;
-            runs.push((run.start - previous_end) << 1 | u32::from(length > 1));
-            if length > 1 {
-                runs.push(length);
-            }
+            words[word_count] = (run.start - previous_end) << 1 | u32::from(length > 1);
+            words[word_count + 1] = length;
+            word_count += 1 + usize::from(length > 1);
             previous_end = run.end;
         }
-        Self { stream: stream.0, runs }
+        words.truncate(word_count);
+        Self { stream: stream.0, runs: words }
     }
 
     pub fn to_bitmap(&self) -> Result<RoaringBitmap, AliasSetError> {

@@ -9,3 +9,4 @@ mod harness;
 mod planner;
 mod protocol;
 mod structures;
+mod summaries;

@@ -99,6 +99,15 @@ proptest! {
     }
 
     #[test]
+    fn encoding_of_scattered_sequences_has_maximal_runs(sequences in btree_set(65_000..66_000_u32, 0..700)) {
+        let encoded = EncodedStream::new(StreamId(1), &sequences.iter().collect());
+        let starts = sequences.iter().filter(|sequence| !sequences.contains(&(*sequence - 1)));
+        let word_count: usize = starts.map(|start| 1 + usize::from(sequences.contains(&(start + 1)))).sum();
+        prop_assert_eq!(encoded.runs.len(), word_count);
+        prop_assert!(encoded.to_bitmap().unwrap().iter().eq(sequences));
+    }
+
+    #[test]
     fn priority_queue_agrees_with_a_heap(rounds in vec((vec(any::<u8>(), 0..90), 0..80), 0..8)) {
         let (mut queue, mut heap) = (PriorityQueue::default(), BinaryHeap::new());
         for (values, pop_count) in rounds {
