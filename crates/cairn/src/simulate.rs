@@ -13,7 +13,7 @@ use crate::check::print_report;
 use crate::output::Output;
 
 /// More threads cost CPU time and gain little: see journal/simulator-scheduling.md.
-pub const MAX_DEFAULT_THREAD_COUNT: usize = 4;
+pub const MAX_DEFAULT_THREAD_COUNT: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -40,7 +40,7 @@ pub struct Arguments {
     /// Add each role's real processing time to report.json
     #[arg(long)]
     timing: bool,
-    /// Worker threads; 1 uses the least CPU time [default: one per core, at most 4]
+    /// Worker threads; 1 uses the least CPU time [default: one per core, at most 8]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
     #[command(flatten)]
