@@ -158,7 +158,11 @@ impl SendQueue {
     /// Returns the aliases of every transfer that has not left yet.
     pub fn collect_aliases(&self) -> AliasSet {
         let unoffered = self.waiting.iter().chain(&self.deferred).chain(&self.overflow);
-        unoffered.chain(self.iter_outstanding()).map(|ranked| ranked.transfer.item.alias).collect()
+        // A loop that only reads the items overlaps their cache misses.
+        let queued = unoffered.chain(self.iter_outstanding());
+        let mut aliases = Vec::with_capacity(queued.size_hint().0);
+        queued.for_each(|ranked| aliases.push(ranked.transfer.item.alias));
+        AliasSet::from_iter(aliases)
     }
 
     /// Returns the transfers that are outstanding, or that wait in a class ahead of `class`.

@@ -68,6 +68,8 @@ pub struct Session {
     /// The free space that a satellite peer stated, less what it has been sent since.
     pub peer_free_bytes: u64,
     pub inventory_sent_at: Timestamp,
+    /// What was queued at the first answer to that inventory. Its many answers are disjoint, so one scan serves all.
+    pub queued_at_inventory: Option<AliasSet>,
     /// Whether a satellite peer reaches a station no later than this satellite does.
     pub is_nearer_ground: bool,
     pub peer_custody_streams: BTreeSet<StreamId>,
@@ -140,6 +142,7 @@ impl Session {
             is_relaying: false,
             peer_free_bytes: 0,
             inventory_sent_at: now,
+            queued_at_inventory: None,
             is_nearer_ground: false,
             peer_custody_streams: BTreeSet::new(),
             peer_neighbors: Vec::new(),

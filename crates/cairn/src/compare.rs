@@ -80,7 +80,7 @@ fn simulate_policies(scenario: &Scenario, arguments: &Arguments, policies: &[Pol
         let progress = progress_bars.add(create_progress_bar(scenario, policy)?);
         let options = SimulationOptions { policy, seed: arguments.seed, ..SimulationOptions::default() };
         let simulation = (ThreadPoolBuilder::new().num_threads(thread_count).build()?)
-            .install(|| simulate_with_progress(scenario, &options, |done_s| progress.set_position(done_s as u64)))
+            .install(|| simulate_with_progress(scenario, &options, &|done_s| progress.set_position(done_s as u64)))
             .with_context(|| format!("cannot simulate policy {policy}"))?;
         if let Some(directory) = arguments.get_run_directory(policy) {
             simulation.run.write(scenario, &simulation.report, &directory)?;

@@ -67,7 +67,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
 
     let progress = create_progress_bar(&scenario, arguments.policy)?;
     let report_progress = |done_s| progress.set_position(done_s as u64);
-    let simulation = run_with_polling_workers(|| simulate_with_progress(&scenario, &options, report_progress))?;
+    let simulation = run_with_polling_workers(|| simulate_with_progress(&scenario, &options, &report_progress))?;
     simulation.run.write(&scenario, &simulation.report, &arguments.output)?;
     progress.finish_and_clear();
 

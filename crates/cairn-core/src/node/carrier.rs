@@ -107,7 +107,7 @@ impl Node {
         if session.peer_role == Role::Robot {
             return;
         }
-        session.inventory_sent_at = self.now;
+        (session.inventory_sent_at, session.queued_at_inventory) = (self.now, None);
         let free_bytes = self.holdings.get_free_bytes();
         let mut custody_streams = self.holdings.custody.iter_streams().map(|(stream, _)| stream.0).collect();
         let mut streams = self.holdings.held.to_encoded().streams.into_iter();
@@ -140,7 +140,8 @@ impl Node {
     /// Queues what a station says that it lacks. Stations recover everything, so this includes cache.
     pub(super) fn enqueue_missing(&self, session: &mut Session, missing: &AliasSet) {
         let eligible_at = Some(session.inventory_sent_at).filter(|time| *time != session.opened_at);
-        let unqueued = missing.difference(&session.queue.collect_aliases()).difference(&session.peer_holdings);
+        let queued = session.queued_at_inventory.get_or_insert_with(|| session.queue.collect_aliases());
+        let unqueued = missing.difference(queued).difference(&session.peer_holdings);
         for item in self.holdings.iter_items(&unqueued) {
             session.queue.push(self.create_ground_transfer(item, eligible_at));
         }

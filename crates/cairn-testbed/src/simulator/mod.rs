@@ -61,14 +61,14 @@ pub struct Simulation {
 /// A broken promise is part of the report. An error means that a node panicked, or broke the protocol or its contract
 /// with the driver.
 pub fn simulate_scenario(scenario: &Scenario, options: &SimulationOptions) -> Result<Simulation> {
-    simulate_with_progress(scenario, options, |_| {})
+    simulate_with_progress(scenario, options, &|_| {})
 }
 
 /// As [`simulate_scenario`], and calls `report_progress` with the scenario seconds done so far.
 pub fn simulate_with_progress(
     scenario: &Scenario,
     options: &SimulationOptions,
-    report_progress: impl Fn(f64) + Send,
+    report_progress: &(dyn Fn(f64) + Sync),
 ) -> Result<Simulation> {
     let settings =
         RunSettings { policy: options.policy.to_string(), is_traced: options.is_traced, ..RunSettings::default() };
