@@ -3,6 +3,8 @@
 //! Each side opens two unidirectional streams. The first carries control messages and has priority; the second carries
 //! payload frames in the order in which the state machine released them.
 
+mod directory;
+mod endpoint;
 mod manager;
 mod outbox;
 mod pacer;
