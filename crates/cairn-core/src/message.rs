@@ -94,6 +94,9 @@ pub struct Hello {
     /// Time within which it will deliver what it acknowledges, or else renew the lease.
     #[prost(uint32, tag = "2")]
     pub lease_s: u32,
+    /// Whether it connects stations that no terrestrial link does.
+    #[prost(bool, tag = "3")]
+    pub is_relaying: bool,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

@@ -66,6 +66,7 @@ impl Node {
             lease_s: to_delay_s(
                 contacts.last().map_or(self.now + self.get_cycle_ms(), |contact| contact.start_at) + margin_ms,
             ),
+            is_relaying: self.is_relaying(),
         }
     }
 

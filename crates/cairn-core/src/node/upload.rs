@@ -24,6 +24,9 @@ use crate::session::Session;
 
 /// On a link that outlasts a pass, the robot repeats its demand and reviews its leases this often.
 pub const LONG_LINK_PERIOD_MS: i64 = 600_000;
+/// Without terrestrial links, saving takes up to this long. A copy that is reseeded sooner can save its item ahead of
+/// the bookings, which starts a replication deadline that no other station knows of. See journal/relay.md.
+const RELAYED_SAVE_CYCLES: i64 = 3;
 
 impl Node {
     pub(super) fn start_robot_pass(&mut self, session: &mut Session) {
@@ -160,7 +163,12 @@ impl Node {
                 target.add_weights(&self.config.fleet, area.demand, &mut weights);
             }
             let mut builder = SelectionBuilder::for_receiver(&self.config, self.now, &self.index, budget_bytes);
-            let held = HeldItems { index: None, contains: &|alias| self.holdings.custody.contains(alias) };
+            let is_recent = |item: &Arc<Item>| self.now - item.effective_at < RELAYED_SAVE_CYCLES * self.get_cycle_ms();
+            let is_excluded = |alias| {
+                self.holdings.custody.contains(alias)
+                    || (session.hello.is_relaying && self.holdings.items.get(&alias).is_some_and(is_recent))
+            };
+            let held = HeldItems { index: None, contains: &is_excluded };
             for (tile, masks) in weights {
                 builder.add_tile(tile, &held, |need| {
                     masks.iter().for_each(|(mask, weight)| need.add_demand(mask, *weight))

@@ -8,5 +8,6 @@ mod fixtures;
 mod harness;
 mod planner;
 mod protocol;
+mod relay;
 mod structures;
 mod summaries;

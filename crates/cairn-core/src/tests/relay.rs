@@ -1,0 +1,84 @@
+//! Loading and reseeding satellites that connect stations.
+
+use std::sync::Arc;
+
+use geo::{Coord, Rect};
+
+use super::harness::*;
+use crate::Node;
+use crate::alias::AliasSet;
+use crate::driver::{Action, Event, TransferClass};
+use crate::fleet::Area;
+use crate::item::Item;
+use crate::message::{Hello, Inventory, Message, Reply, Verdict};
+use crate::plan::{Contact, ContactPlan};
+use crate::planner::track::to_coord;
+use crate::record::RecordKind;
+use crate::record_body::{Activity, AreaActivity};
+use crate::record_table::get_robot_subjects;
+use crate::storage::{RestoredState, StorageClass};
+
+/// Returns how many items a robot offers from a cache of one, of `age_ms`, in an area that other robots demand.
+fn count_reseeded(age_ms: i64, is_relaying: bool) -> usize {
+    let (mut robot, position) = (Harness::new(SECOND_ROBOT), create_item(0).position);
+    let (fleet, margin) = (Arc::make_mut(&mut robot.config.fleet), Coord { x: 0.02, y: 0.01 });
+    let geometry = Rect::new(to_coord(position) - margin, to_coord(position) + margin).to_polygon().into();
+    fleet.areas = [Area::new("basin".into(), geometry, fleet.model.resolution)].into_iter().collect();
+    robot.restart_node();
+    robot.store_range(0, 0..SIZE_BYTES, StorageClass::Cache, Some(SATELLITE));
+    robot.advance_clock(age_ms);
+    robot.pass_event(Event::PositionReported { request: 1, position });
+    robot.open_link(SATELLITE);
+    let activity = Activity { areas: vec![AreaActivity { demand: 1.0, ..Default::default() }] };
+    let subject = *get_robot_subjects(SECOND_ROBOT).start();
+    robot.pass_record(SATELLITE, &sign_record(RecordKind::ACTIVITY, subject, STATION, robot.now as u64, &activity));
+    robot.pass_message(SATELLITE, Message::Hello(Hello { is_relaying, ..Hello::default() }));
+    robot.list_offered().len()
+}
+
+#[test]
+fn relaying_satellite_is_reseeded_only_with_old_observations() {
+    let cases = [(CYCLE_MS, false), (CYCLE_MS, true), (4 * CYCLE_MS, true)];
+    assert_eq!(cases.map(|(age_ms, is_relaying)| count_reseeded(age_ms, is_relaying)), [1, 0, 1]);
+}
+
+#[test]
+fn backlog_beyond_one_plan_is_offered_in_one_pass() {
+    let mut config = Harness::new(STATION).config;
+    let contacts = [(STATION, START), (SECOND_STATION, START + CYCLE_MS / 2)].map(|(node_b, start_at)| Contact {
+        start_at,
+        end_at: start_at + 200_000,
+        node_a: SATELLITE,
+        node_b,
+        rate_ab_bps: 100_000_000,
+        rate_ba_bps: 100_000_000,
+        is_half_duplex: false,
+        delay_ms: 8.0,
+        loss: 0.0,
+    });
+    config.plan = Arc::new(ContactPlan::new(contacts.into()));
+    let (held, template): (AliasSet, _) = ((0..70_000).map(create_alias).collect(), create_item(0));
+    let mut station = Node::new(config, RestoredState { held: held.clone(), ..Default::default() }, START);
+    let to_event = |message: Message| Event::Message { peer: SATELLITE, bytes: message.into_bytes() };
+    let load_item = |alias| Arc::new(Item { alias, size_bytes: 100, ..Item::clone(&template) });
+    station.handle_event(START, Event::LinkOpened { peer: SATELLITE });
+    station.handle_event(START, to_event(Message::Inventory(Inventory { is_last: true, ..Default::default() })));
+    let (mut offered, mut actions) = (AliasSet::new(), Vec::new());
+    for now in (START..START + 100_000).step_by(1000) {
+        station.handle_event(now, Event::Tick);
+        station.poll_actions(now, &mut actions);
+        for action in actions.drain(..) {
+            if let Action::Load { aliases } = &action {
+                station.handle_event(now, Event::Loaded { items: aliases.iter().map(load_item).collect() });
+            } else if let Action::Send { bytes, .. } = action
+                && let Some(Message::Offer(offer)) = Message::parse(bytes).unwrap()
+            {
+                let relayed = offer.entries.iter().filter(|entry| entry.get_class() == TransferClass::Replication);
+                offered.extend(relayed.map(|entry| entry.alias()));
+                let verdicts = vec![Verdict::Held.into(); offer.entries.len()];
+                station.handle_event(now, to_event(Message::Reply(Reply { verdicts, ..Reply::default() })));
+            }
+        }
+    }
+    assert_eq!(offered.len(), held.len());
+}
