@@ -41,6 +41,28 @@ build, on 32 cores with a load average near 80 from other work, so wall times ar
 The worst case that we found is a history in which no link carries payload, because every pair of stations must then be
 compared in full: 43 s to reduce and 6.3 GB for the week.
 
+## Evaluating long runs
+
+The ceilings and causes of `recall-analysis.md` came after those measurements, and had only been timed on runs without an
+outage. To time the evaluation alone, we saved the history of `reference` (seed 21) to a file. For `backlog` we used its
+scenario with an empty history, which has the real routes, entries and coverage but no copies to sort.
+
+| `backlog`, CPU seconds, one run each | Coverage | Ready times | Analysis | Figures |
+| --- | --- | --- | --- | --- |
+| Before | 41 | 81 | Over 640, stopped | |
+| Route searches queue only improvements, and stop at a node's first contact; one coverage for ready times and analysis; small discs around the cells exclude candidates | 22 | 82 | 93 | 48 |
+| Each area has a contiguous copy of its observation rows (300 MB more) | 23 | 13 | 59 | 25 |
+
+Three quarters of the first profile was the route search. It widens its horizon until every station is reached, so during
+an outage each entry searched back to the start of the run, with every contact in the heap. An outage in mid-run still costs
+its length per entry. We expected the ready times to be bound by their binary searches; they were bound by cache misses on
+the scenario's rows. A robot's whole backlog was also tried against each full satellite; that was found by reading, and
+its gain was not measured.
+
+On `reference`, three alternating runs on 4 threads went from 15.4 to 17.8 s to 12.0 to 13.1 s, with the same results. Sorting
+each node's events is now the largest part, at 3.2 s. Each entry still reads its area's whole history, which is quadratic
+in the length of a run; at eight days that is under 90 CPU seconds, so it stays.
+
 ## Agreement with a second implementation
 
 A separate scorer in Python, which rounds to four decimals, gave every figure within 0.00005 of `report.json` on: a

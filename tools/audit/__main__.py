@@ -1,4 +1,4 @@
-"""Runs the audit, or checks the record of an earlier run. See docs/guarantees.md."""
+"""Runs the audit, or checks the record of an earlier run. See docs/testing.md."""
 
 import argparse
 import shutil
