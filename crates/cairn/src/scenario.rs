@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use cairn_testbed::generate::{GenerateOptions, generate_scenario};
 
-use crate::output::format_bytes;
+use crate::output::{format_bytes, print_line};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -21,7 +21,7 @@ pub enum Command {
 pub fn run_command(Command::Generate { output_directory, options }: Command) -> Result<()> {
     let scenario = generate_scenario(&options)?;
     scenario.write(&output_directory)?;
-    println!(
+    print_line(format!(
         "Wrote {}: {} nodes, {} contacts, {} areas, {} visits, {} observations ({})",
         output_directory.display(),
         scenario.nodes.len(),
@@ -30,6 +30,5 @@ pub fn run_command(Command::Generate { output_directory, options }: Command) -> 
         scenario.visits.len(),
         scenario.observations.len(),
         format_bytes(scenario.observations.iter().map(|observation| u64::from(observation.size_bytes)).sum()),
-    );
-    Ok(())
+    ))
 }

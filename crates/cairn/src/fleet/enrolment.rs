@@ -12,6 +12,8 @@ use cairn_testbed::options::parse_within;
 use cairn_testbed::scenario::{NodeRow, ROLES, read_nodes};
 use cairn_testbed::table::{Field, read_table};
 
+use crate::output::print_line;
+
 #[derive(clap::Args)]
 pub struct AddArguments {
     /// The node's name, which never changes
@@ -54,7 +56,7 @@ pub fn add_nodes(operator: &mut Operator, arguments: AddArguments) -> Result<()>
     check_addresses(operator, addresses)?;
     let directory = operator.get_bundle_directory(if node_count == 1 { &enrolments[0].config.name } else { "NAME" });
     operator.add_nodes(enrolments)?;
-    println!("Wrote {node_count} bundle(s). `cairn node {}` starts one.", directory.display());
+    print_line(format!("Wrote {node_count} bundle(s). `cairn node {}` starts one.", directory.display()))?;
     if unaddressed_count > 0 {
         eprintln!("note: {unaddressed_count} node(s) have no address, and can link only to nodes that have one");
     }

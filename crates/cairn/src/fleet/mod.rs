@@ -18,6 +18,7 @@ use jiff::Timestamp;
 
 use self::enrolment::{AddArguments, add_nodes, check_addresses};
 use crate::connection::Connection;
+use crate::output::print_line;
 
 /// With one more record of the largest size, a hexadecimal request stays below the API's limit of 20 MiB.
 const PUBLISH_BATCH_BYTES: usize = 4 << 20;
@@ -117,20 +118,23 @@ pub fn run_command(Arguments { directory: FleetDirectory { path }, command }: Ar
             let summary = format!("{} kinds and {} areas", model.kinds.len(), areas.len());
             let created_at = Timestamp::now().as_millisecond();
             Operator::create(&path, FleetSettings { created_at, cycle_ms: cycle_s * 1000, model, areas })?;
-            println!("Created a fleet with {summary} in {}. Back it up, and keep it secret.", path.display());
+            print_line(format!(
+                "Created a fleet with {summary} in {}. Back it up, and keep it secret.",
+                path.display()
+            ))?;
         }
         Command::Change(change) => {
             let mut operator = Operator::open(&path)?;
             apply_change(&mut operator, change)?;
-            println!(
+            print_line(format!(
                 "Signed manifest {}. `cairn fleet publish` sends it to running nodes.",
                 operator.get_manifest_number()
-            );
+            ))?;
         }
         Command::Publish(connection) => publish_records(&Operator::open(&path)?, &connection)?,
         Command::InitDisk { bundle_directory } => {
             initialize_data_directory(&bundle_directory)?;
-            println!("The data directory of {} is ready.", bundle_directory.display());
+            print_line(format!("The data directory of {} is ready.", bundle_directory.display()))?;
         }
     }
     Ok(())
@@ -149,11 +153,10 @@ fn apply_change(operator: &mut Operator, change: Change) -> Result<()> {
         Change::ReplaceKey { name } => {
             operator.replace_key(&name)?;
             let directory = operator.get_bundle_directory(&name);
-            println!(
+            print_line(format!(
                 "Install node.key, node.crt and manifest.records from {} on the node, and restart it.",
                 directory.display()
-            );
-            Ok(())
+            ))
         }
         Change::SetAddress { name, address } => {
             check_addresses(operator, [(name.as_str(), address)])?;
@@ -185,12 +188,11 @@ pub fn publish_records(operator: &Operator, connection: &Connection) -> Result<(
         for batch in split_by_size(&operator.list_records(), PUBLISH_BATCH_BYTES, |record| record.as_bytes().len()) {
             client.publish_records(batch.iter().map(|record| record.as_bytes())).await?;
         }
-        println!(
+        print_line(format!(
             "Published manifest {} and plan {} at {:?}.",
             operator.get_manifest_number(),
             operator.get_plan_number(),
             status.node
-        );
-        Ok(())
+        ))
     })
 }

@@ -12,6 +12,7 @@ use jiff::Timestamp;
 
 use self::predict::{PredictArguments, predict_plan};
 use self::publish::{PublishArguments, publish_plan};
+use crate::output::print_line;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -36,15 +37,14 @@ pub fn run_command(command: Command) -> Result<()> {
         Command::Import { file, output, options } => {
             let plan = import_plan(&file, &options)?;
             write_contacts(&output, &plan.contacts, |node| &plan.node_names[node.index()])?;
-            println!("Wrote {} contacts among {} nodes.", plan.contacts.len(), plan.node_names.len());
+            print_line(format!("Wrote {} contacts among {} nodes.", plan.contacts.len(), plan.node_names.len()))?;
             plan.notes.iter().for_each(|(note, count)| eprintln!("{note}: {count}"));
-            plan.start.into_iter().for_each(print_start);
-            Ok(())
+            plan.start.into_iter().try_for_each(print_start)
         }
         Command::Publish(arguments) => publish_plan(arguments),
     }
 }
 
-fn print_start(start: Timestamp) {
-    println!("Publish it with --start {start}");
+fn print_start(start: Timestamp) -> Result<()> {
+    print_line(format!("Publish it with --start {start}"))
 }

@@ -13,6 +13,7 @@ use cairn_testbed::table::read_table;
 use jiff::Timestamp;
 
 use super::print_start;
+use crate::output::print_line;
 
 /// Beyond this age of the elements, a low orbit's predicted pass times can be wrong by many seconds.
 const MAX_ELEMENT_AGE_DAYS: u64 = 14;
@@ -80,13 +81,12 @@ pub fn predict_plan(arguments: PredictArguments) -> Result<()> {
     let contacts =
         predict_contacts(&orbits, first_satellite, [&robots, &stations], start_at, duration_s, &arguments.links)?;
     write_contacts(&arguments.output, &contacts, |node| &names[node.index()])?;
-    println!(
+    print_line(format!(
         "Wrote {} contacts of {} robots, {} satellites and {} stations.",
         contacts.len(),
         robots.len(),
         orbits.len(),
         stations.len()
-    );
-    print_start(start);
-    Ok(())
+    ))?;
+    print_start(start)
 }

@@ -11,7 +11,7 @@ use jiff::Timestamp;
 
 use crate::connection::Connection;
 use crate::fleet::{FleetDirectory, publish_records};
-use crate::output::{format_age, format_fields, format_list, format_table, format_time, write_stdout};
+use crate::output::{format_age, format_fields, format_list, format_table, format_time, print_line, write_stdout};
 
 #[derive(clap::Args)]
 pub struct PublishArguments {
@@ -64,10 +64,10 @@ pub fn publish_plan(arguments: PublishArguments) -> Result<()> {
     );
     operator.replace_plan_from(start_at, &contacts, now)?;
     if arguments.offline {
-        println!(
+        print_line(format!(
             "Signed plan {}. It is in the bundles; `cairn fleet publish` sends it to running nodes.",
             operator.get_plan_number()
-        );
+        ))?;
         return Ok(());
     }
     publish_records(&operator, &arguments.connection)
