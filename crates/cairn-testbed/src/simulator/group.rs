@@ -24,7 +24,6 @@ pub struct Group<'h, 'a> {
     /// For hosts of other groups.
     pub outgoing: Vec<Transmission<'a>>,
     pub incoming: Vec<Transmission<'a>>,
-    pub has_stepped_link: bool,
     /// The connections of the host that has most, which predict the group's work, and that host's node index.
     pub anchor: (usize, usize),
     /// The thread that ran it last.

@@ -3,9 +3,11 @@
 //! Time is divided into epochs. The hosts that exact links join during an epoch form a group, which one thread runs in
 //! event order. Links between stations, and those of a crowded satellite, would join most hosts into one group, so they
 //! are *stepped*: they deliver only on multiples of [`STEP_S`]. Groups with such links run independently within a step,
-//! and exchange inputs after it. See journal/simulator-scheduling.md.
+//! and exchange inputs after it. The groups that they join form a component, which runs its epoch independently of the
+//! others. See journal/simulator-scheduling.md.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use anyhow::Result;
 use cairn_core::fleet::Role;
@@ -74,72 +76,73 @@ pub fn run_hosts(
         let (from_s, until_s) = (f64::from(epoch) * EPOCH_S, f64::from(epoch + 1) * EPOCH_S);
         active.retain(|connection| connection.cut_s >= from_s);
         active.extend(std::iter::from_fn(|| upcoming.next_if(|connection| connection.open_s < until_s)));
-        let (mut groups, group_indexes) = form_groups(hosts, &active, from_s);
-        groups.iter_mut().for_each(|group| group.thread_index = thread_indexes[group.anchor.1]);
-        run_epoch(&mut groups, &group_indexes, from_s)?;
-        groups
-            .iter()
-            .filter(|group| group.has_stepped_link || group.anchor.0 > 0)
-            .for_each(|group| thread_indexes[group.anchor.1] = group.thread_index);
+        let (mut components, group_indexes) = form_components(hosts, &active, from_s);
+        components.iter_mut().flatten().for_each(|group| group.thread_index = thread_indexes[group.anchor.1]);
+        let tasks = components.iter_mut().map(|groups| (groups[0].thread_index, groups));
+        run_with_affinity(tasks.collect(), |groups, _| {
+            groups[0].error = run_epoch(groups, &group_indexes, from_s).err()
+        });
+        for group in components.into_iter().flatten() {
+            thread_indexes[group.anchor.1] = group.thread_index;
+            group.error.map_or(Ok(()), Err)?;
+        }
         report_progress(until_s.min(end_s));
     }
     Ok(())
 }
 
-/// Returns the groups of the epoch that starts at `from_s`, busiest first, and the index of each host's group.
-fn form_groups<'h, 'a>(
+/// Returns the components of the epoch that starts at `from_s`, and the index of each host's group in its component.
+/// Components and groups are busiest first. Hosts that have no link and nothing to do are left out.
+fn form_components<'h, 'a>(
     hosts: &'h mut [Host<'a>],
     active: &[&Connection],
     from_s: f64,
-) -> (Vec<Group<'h, 'a>>, Vec<usize>) {
-    let mut components = UnionFind::new(hosts.len());
-    // By host: its exact and its stepped connections.
-    let mut connection_counts = vec![[0, 0]; hosts.len()];
+) -> (Vec<Vec<Group<'h, 'a>>>, Vec<usize>) {
+    let host_count = hosts.len();
+    let (mut linked, mut exactly_linked) = (UnionFind::new(host_count), UnionFind::new(host_count));
+    let (mut connection_counts, mut has_exact_link) = (vec![0; host_count], vec![false; host_count]);
     for connection in active {
         let indexes = [connection.contact.node_a.index(), connection.contact.node_b.index()];
-        let is_stepped = connection.stepped_period.contains(&from_s);
-        indexes.iter().for_each(|index| connection_counts[*index][usize::from(is_stepped)] += 1);
-        if !is_stepped {
-            components.union(indexes[0], indexes[1]);
+        indexes.iter().for_each(|index| connection_counts[*index] += 1);
+        linked.union(indexes[0], indexes[1]);
+        if !connection.stepped_period.contains(&from_s) {
+            indexes.iter().for_each(|index| has_exact_link[*index] = true);
+            exactly_linked.union(indexes[0], indexes[1]);
         }
     }
-    // Keys are components, and after them the blocks of robots without and with stepped links.
-    let host_count = hosts.len();
-    let (mut groups, mut indexes_by_key) = (Vec::<Group>::new(), vec![None; 3 * host_count]);
+    let mut components = BTreeMap::<_, BTreeMap<_, Group>>::new();
     for (index, host) in hosts.iter_mut().enumerate() {
-        let [exact_count, stepped_count] = connection_counts[index];
-        if exact_count + stepped_count == 0 && host.next_s >= from_s + EPOCH_S {
-            continue;
+        let is_linked = connection_counts[index] > 0;
+        if is_linked || host.next_s < from_s + EPOCH_S {
+            let is_in_block = host.role == Role::Robot && !has_exact_link[index];
+            let key =
+                if is_in_block { host_count + index / ROBOT_BLOCK_LENGTH } else { exactly_linked.find_mut(index) };
+            let component_key = if is_linked { linked.find_mut(index) } else { key };
+            let group = components.entry(component_key).or_default().entry(key).or_default();
+            group.anchor = group.anchor.max((connection_counts[index], index));
+            group.add_host(host);
         }
-        let (key, anchor) = if host.role == Role::Robot && exact_count == 0 {
-            let first_index = index / ROBOT_BLOCK_LENGTH * ROBOT_BLOCK_LENGTH;
-            (first_index + host_count * (1 + stepped_count.min(1)), (0, first_index))
-        } else {
-            (components.find_mut(index), (exact_count + stepped_count, index))
-        };
-        let group_index = *indexes_by_key[key].get_or_insert(groups.len());
-        groups.resize_with(groups.len().max(group_index + 1), Group::default);
-        let group = &mut groups[group_index];
-        group.has_stepped_link |= stepped_count > 0;
-        group.anchor = group.anchor.max(anchor);
-        group.add_host(host);
     }
-    groups.sort_by_key(|group| Reverse((group.anchor.0, group.ids.len())));
+    let mut components: Vec<_> = components.into_values().map(|groups| Vec::from_iter(groups.into_values())).collect();
     let mut group_indexes = vec![0; host_count];
-    for (group_index, group) in groups.iter().enumerate() {
-        group.ids.iter().for_each(|id| group_indexes[id.index()] = group_index);
+    for groups in &mut components {
+        groups.sort_by_key(|group| Reverse(group.anchor));
+        for (group_index, group) in groups.iter().enumerate() {
+            group.ids.iter().for_each(|id| group_indexes[id.index()] = group_index);
+        }
     }
-    (groups, group_indexes)
+    components.sort_by_key(|groups| Reverse(groups[0].anchor));
+    (components, group_indexes)
 }
 
+/// Runs the groups of one component.
+#[inline(never)]
 fn run_epoch(groups: &mut [Group], group_indexes: &[usize], from_s: f64) -> Result<()> {
-    for step in 0..STEP_COUNT {
-        // A group without stepped links runs its whole epoch in the first step.
-        let get_until_s =
-            |group: &Group| from_s + if group.has_stepped_link { (step + 1) as f64 * STEP_S } else { EPOCH_S };
-        let due = groups.iter_mut().filter(|group| group.has_work(get_until_s(group)));
+    let first_step = if groups.len() == 1 { STEP_COUNT } else { 1 };
+    for until_s in (first_step..=STEP_COUNT).map(|step| from_s + step as f64 * STEP_S) {
+        let due = groups.iter_mut().filter(|group| group.has_work(until_s));
         run_with_affinity(due.map(|group| (group.thread_index, group)).collect(), |group, thread_index| {
-            (group.error, group.thread_index) = (group.run_until(get_until_s(group)).err(), thread_index);
+            (group.error, group.thread_index) = (group.run_until(until_s).err(), thread_index);
         });
         for index in 0..groups.len() {
             groups[index].error.take().map_or(Ok(()), Err)?;
