@@ -14,6 +14,7 @@ use crate::record_body::{Activity, AreaActivity, Demand, EncodedTile};
 use crate::record_table::get_robot_subjects;
 
 const ACTIVITY_PERIOD_MS: i64 = 1_800_000;
+const JOB_AREA_COUNT: usize = 32;
 
 impl Node {
     /// Of the stations that are linked to each other, only the first publishes.
@@ -30,6 +31,7 @@ impl Node {
             demands.filter_map(|record| Some((record.key.author, Demand::decode(record.body()).ok()?))).collect();
         let mut areas: BTreeMap<u32, AreaActivity> = BTreeMap::new();
         let (mut transitions, mut own_demands) = (BTreeMap::<_, u32>::new(), BTreeMap::<_, f32>::new());
+        let mut regions = BTreeMap::new();
         for (robot, demand) in &demands {
             demand.visited_areas.iter().for_each(|area| areas.entry(*area).or_default().visit_count += 1);
             demand.visited_areas.windows(2).for_each(|pair| *transitions.entry((pair[0], pair[1])).or_default() += 1);
@@ -43,14 +45,18 @@ impl Node {
                     target.delay_s as f32,
                     elapsed_s + self.get_cycle_ms() as f32 / 1000.0,
                 );
-                let area = areas.entry(index).or_default();
-                area.demand += weight;
+                areas.entry(index).or_default().demand += weight;
                 *own_demands.entry((*robot, index)).or_default() += weight;
-                let tiles = target.tiles.iter().map(EncodedTile::to_mask);
-                area.value
-                    .get_or_insert_with(|| compute_region_value(tiles, &self.index, &self.config.fleet, self.now));
+                regions.entry(index).or_insert(target.tiles);
             }
         }
+        let compute_value = |(index, tiles): &(u32, Vec<EncodedTile>)| {
+            let masks = tiles.iter().map(EncodedTile::to_mask);
+            (*index, compute_region_value(masks, &self.index, &self.config.fleet, self.now))
+        };
+        let regions = Vec::from_iter(regions);
+        let values = self.map_chunks(&regions, JOB_AREA_COUNT, |part| Vec::from_iter(part.iter().map(compute_value)));
+        values.into_iter().flatten().for_each(|(index, value)| areas.entry(index).or_default().value = Some(value));
         for (robot, demand) in demands {
             let Some(position) = demand.position else { continue };
             let nearest = LocalFrame::new(position)

@@ -26,7 +26,7 @@ use std::sync::Arc;
 pub(crate) use self::relay::RelayLink;
 use crate::Timestamp;
 use crate::config::NodeConfig;
-use crate::driver::{Action, Event, JobRunner};
+use crate::driver::{Action, Event, Job, JobRunner};
 use crate::fleet::{Fleet, NodeId, Role};
 use crate::holdings::Holdings;
 use crate::planner::bookings::Bookings;
@@ -126,7 +126,7 @@ impl Node {
         node
     }
 
-    /// Lets a driver that has threads shorten a station's planning. No result depends on it.
+    /// Lets a driver that has threads shorten planning and eviction. No result depends on it.
     pub fn set_job_runner(&mut self, job_runner: JobRunner) {
         self.job_runner = job_runner;
     }
@@ -229,6 +229,22 @@ impl Node {
         for peer in self.sessions.list_peers() {
             self.with_session(peer, &mut operation);
         }
+    }
+
+    /// Returns `operation` of each chunk of `inputs`, computed in one job each.
+    fn map_chunks<T: Sync, R: Send>(
+        &self,
+        inputs: &[T],
+        chunk_length: usize,
+        operation: impl Fn(&[T]) -> R + Sync,
+    ) -> Vec<R> {
+        let (chunks, operation) = (inputs.chunks(chunk_length), &operation);
+        let mut results: Vec<_> = chunks.clone().map(|_| None).collect();
+        let jobs = results.iter_mut().zip(chunks);
+        (self.job_runner)(
+            jobs.map(|(result, chunk)| -> Job { Box::new(move || *result = Some(operation(chunk))) }).collect(),
+        );
+        results.into_iter().flatten().collect()
     }
 
     fn generate_nonce(&mut self) -> u64 {

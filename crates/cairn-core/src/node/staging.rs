@@ -9,7 +9,7 @@ use super::Node;
 use crate::Timestamp;
 use crate::alias::{Alias, AliasSet, StreamId};
 use crate::config::Policy;
-use crate::driver::{Job, TransferClass};
+use crate::driver::TransferClass;
 use crate::fleet::{NodeId, Role};
 use crate::link_budget::get_payload_rate;
 use crate::message::{Inventory, Message, ProtocolError};
@@ -116,13 +116,11 @@ impl Node {
                     Some(Pass { contact, robot, demand: self.records.decode_singleton(RecordKind::DEMAND, robot)? })
                 })
                 .collect();
-        let create_builder =
-            |_| SelectionBuilder::for_carrier(&self.config, self.now, &self.index, carried, budget_bytes);
-        let mut builders: Vec<_> = passes.chunks(JOB_PASS_COUNT).map(create_builder).collect();
-        let jobs = builders.iter_mut().zip(passes.chunks(JOB_PASS_COUNT)).map(|(builder, passes)| -> Job {
-            Box::new(move || passes.iter().for_each(|pass| self.add_pass(builder, satellite, pass)))
+        let builders = self.map_chunks(&passes, JOB_PASS_COUNT, |passes| {
+            let mut builder = SelectionBuilder::for_carrier(&self.config, self.now, &self.index, carried, budget_bytes);
+            passes.iter().for_each(|pass| self.add_pass(&mut builder, satellite, pass));
+            builder
         });
-        (self.job_runner)(jobs.collect());
         let mut aliases_by_pass = vec![Vec::new(); passes.len()];
         for selected in SelectionBuilder::merge(builders).into_iter().flat_map(SelectionBuilder::build) {
             selected.receivers.iter().for_each(|receiver| aliases_by_pass[*receiver as usize].push(selected.alias));

@@ -9,7 +9,7 @@ use super::{BATCH_DIVISOR, Node, Tier};
 use crate::Timestamp;
 use crate::alias::{Alias, AliasSet};
 use crate::config::Policy;
-use crate::driver::{Job, TransferClass};
+use crate::driver::TransferClass;
 use crate::fleet::Role;
 use crate::grid::{CellMask, Tile};
 use crate::item::Item;
@@ -26,7 +26,7 @@ const PARTIAL_IDLE_MS: i64 = 60_000;
 const RELAY_CYCLES: i64 = 8;
 /// The weight of ground that no forecast names.
 const UNFORECAST_WEIGHT: f32 = 0.0001;
-const JOB_TILE_COUNT: usize = 128;
+const JOB_TILE_COUNT: usize = 16;
 
 pub(super) struct Victim {
     pub tier: Tier,
@@ -94,7 +94,8 @@ impl Node {
             FxHashMap::default()
         };
         // A loop that only reads the items overlaps their cache misses, which otherwise take half of a ranking.
-        let items: Vec<_> = self.holdings.iter_items(&cache).collect();
+        let cached = self.holdings.items.iter().filter(|(alias, _)| !self.holdings.custody.contains(**alias));
+        let items: Vec<_> = cached.map(|(_, item)| item).collect();
         let mut victims: Vec<_> = items.iter().map(|item| Victim::new(item)).collect();
         for (victim, item) in victims.iter_mut().zip(items) {
             let alias = victim.alias;
@@ -169,13 +170,8 @@ impl Node {
         &self,
         tiles: impl IntoIterator<Item = Tile>,
     ) -> FxHashMap<Alias, f32> {
-        let (demand, tiles) = (&self.collect_known_demand(), Vec::from_iter(tiles));
-        let mut parts = vec![Vec::new(); tiles.len().div_ceil(JOB_TILE_COUNT)];
-        let jobs = parts
-            .iter_mut()
-            .zip(tiles.chunks(JOB_TILE_COUNT))
-            .map(|(part, tiles)| -> Job { Box::new(move || *part = self.list_retention_gains(tiles, demand)) });
-        (self.job_runner)(jobs.collect());
+        let (demand, tiles) = (self.collect_known_demand(), Vec::from_iter(tiles));
+        let parts = self.map_chunks(&tiles, JOB_TILE_COUNT, |tiles| self.list_retention_gains(tiles, &demand));
         let mut gains = FxHashMap::default();
         gains.reserve(parts.iter().map(Vec::len).sum());
         parts.into_iter().flatten().for_each(|(alias, gain)| *gains.entry(alias).or_default() += gain);
