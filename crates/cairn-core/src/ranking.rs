@@ -9,7 +9,8 @@ use std::borrow::Borrow;
 
 use rustc_hash::FxHashSet;
 
-use self::candidates::{Candidate, Valued, collect_candidates, mark_slot_maxima};
+pub use self::candidates::Candidates;
+use self::candidates::{Candidate, Valued};
 use crate::Timestamp;
 use crate::fleet::Fleet;
 use crate::grid::Region;
@@ -55,7 +56,7 @@ impl Query {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct RankedItem {
-    /// The index into the `items` of [`rank_items`].
+    /// The index into the `items` of [`rank_items`], or among the calls of [`Candidates::add_item`].
     pub index: usize,
     /// What the item adds to those listed before it.
     pub value: f64,
@@ -89,31 +90,33 @@ pub fn rank_items(
     query: &Query,
     now: Timestamp,
 ) -> Ranking {
-    rank_references(&Vec::from_iter(items.iter().map(Borrow::borrow)), region, fleet, query, now)
+    let mut candidates = Candidates::new(region, fleet, query, now);
+    items.iter().for_each(|item| candidates.add_item(item.borrow()));
+    rank_candidates(candidates)
 }
 
-/// Not generic, so that it is compiled in this crate, where the grid's functions can be inlined.
-fn rank_references(items: &[&Item], region: &Region, fleet: &Fleet, query: &Query, now: Timestamp) -> Ranking {
-    let (mut candidates, slot_count) = collect_candidates(items, region, fleet, query, now);
-    let mut builder = RankingBuilder::new(fleet, query);
+pub fn rank_candidates(mut candidates: Candidates) -> Ranking {
+    let (mut builder, query) = (RankingBuilder::new(candidates.fleet, candidates.query), candidates.query);
 
     // Plain greedy would list a wide item first even if narrower ones then supersede it in every cell. Such an item
     // competes only when the limits leave no room for all of those.
-    mark_slot_maxima(&mut candidates, slot_count);
-    let maxima_sizes = candidates.iter().filter(|entry| entry.is_slot_maximum).map(|entry| u64::from(entry.size_bytes));
-    let do_maxima_fit = query.is_within_limits(maxima_sizes.clone().count(), maxima_sizes.sum());
-    let is_competitor = |candidate: &&Candidate| candidate.is_slot_maximum || !do_maxima_fit;
+    candidates.mark_slot_maxima();
+    let maxima = candidates.entries.iter().filter(|entry| entry.is_slot_maximum);
+    let do_maxima_fit =
+        query.is_within_limits(maxima.clone().count(), maxima.map(|entry| u64::from(entry.size_bytes)).sum());
+    let is_competitor = |candidate: &Candidate| candidate.is_slot_maximum || !do_maxima_fit;
     if query.selection == Selection::Best {
-        candidates.retain(|candidate| is_competitor(&candidate));
+        candidates.entries.retain(is_competitor);
     }
-    // The selection then reads the candidates almost sequentially.
-    candidates.sort_unstable_by(|left, right| left.with_own_value().cmp(&right.with_own_value()));
-    builder.append_greedily(candidates.iter().filter(is_competitor), slot_count);
+    // The selection then reads the entries almost sequentially.
+    candidates.entries.sort_unstable_by(|left, right| left.with_own_value().cmp(&right.with_own_value()));
+    builder.append_greedily(&candidates, is_competitor);
 
     if query.selection == Selection::All {
-        let mut seen_ids: FxHashSet<u64> =
-            builder.ranking.items.iter().map(|listed| items[listed.index].id_prefix).collect();
-        for candidate in candidates.iter().rev().filter(|candidate| seen_ids.insert(candidate.id_prefix)) {
+        let listed_indexes: FxHashSet<_> = builder.ranking.items.iter().map(|listed| listed.index as u32).collect();
+        let listed = candidates.entries.iter().filter(|entry| listed_indexes.contains(&entry.index));
+        let mut seen_ids: FxHashSet<_> = listed.map(|entry| entry.id_prefix).collect();
+        for candidate in candidates.entries.iter().rev().filter(|candidate| seen_ids.insert(candidate.id_prefix)) {
             builder.try_append(candidate, 0.0, 0);
         }
     }
@@ -136,11 +139,15 @@ impl<'a> RankingBuilder<'a> {
         Self { query, ranking: Ranking { items: Vec::new(), is_truncated: false, coverage }, size_bytes: 0 }
     }
 
-    fn append_greedily<'b>(&mut self, competitors: impl Iterator<Item = &'b Candidate>, slot_count: usize) {
-        let mut slot_values = vec![0.0; slot_count];
+    fn append_greedily(&mut self, candidates: &Candidates, is_competitor: impl Fn(&Candidate) -> bool) {
+        let mut slot_values = vec![0.0; candidates.slot_count as usize];
+        let competitors = candidates.entries.iter().filter(|entry| is_competitor(entry));
         let mut upper_bounds: PriorityQueue<_> = competitors.map(Candidate::with_own_value).collect();
         while let Some(Valued(_, candidate)) = upper_bounds.pop().filter(|_| !self.is_finished()) {
-            let gain = candidate.compute_gain(|slot| slot_values[slot]);
+            let gain = candidates
+                .iter_slots(candidate)
+                .map(|slot| f64::max(candidate.cell_value - slot_values[slot], 0.0))
+                .sum();
             if gain == 0.0 {
                 continue;
             }
@@ -149,9 +156,9 @@ impl<'a> RankingBuilder<'a> {
                 upper_bounds.push(entry);
                 continue;
             }
-            let new_cell_count = candidate.iter_slots().filter(|slot| slot_values[*slot] == 0.0).count();
+            let new_cell_count = candidates.iter_slots(candidate).filter(|slot| slot_values[*slot] == 0.0).count();
             if self.try_append(candidate, gain, new_cell_count) {
-                for slot in candidate.iter_slots() {
+                for slot in candidates.iter_slots(candidate) {
                     slot_values[slot] = candidate.cell_value.max(slot_values[slot]);
                 }
             }

@@ -22,7 +22,7 @@ use crate::event_log::{EventLog, NodeEvent};
 use crate::fleet::Bundle;
 use crate::handle::{NodeHandle, Reporter, Snapshot};
 use crate::link::{LinkManager, TlsConfigs};
-use crate::put::MAX_LARGE_BATCH_PUT_COUNT;
+use crate::put::MAX_READ_AHEAD_PUT_COUNT;
 
 /// A full store is verified once in this period, and an emptier one more often, but at most once per pause.
 const SCRUB_PERIOD_MS: i64 = 7 * 86_400_000;
@@ -90,8 +90,8 @@ impl Daemon {
             defect: None,
         };
         let node = Node::new(node_config, restored, clock.now());
-        let large_batch_permits = Arc::new(Semaphore::new(MAX_LARGE_BATCH_PUT_COUNT));
-        let handle = NodeHandle { id, reporter, snapshot, store, keyring, pins: Arc::default(), large_batch_permits };
+        let read_ahead_permits = Arc::new(Semaphore::new(MAX_READ_AHEAD_PUT_COUNT));
+        let handle = NodeHandle { id, reporter, snapshot, store, keyring, pins: Arc::default(), read_ahead_permits };
         // The state machine learns which pages the bundle has, so that no peer resends them.
         let build_event = |request| Event::OperatorRecordsPublished { request, records: manifest_records };
         handle.reporter.submit_command(|driver| driver.start_request(build_event, oneshot::channel().0));

@@ -106,7 +106,7 @@ pub struct NodeHandle {
     pub(crate) store: Store,
     pub(crate) keyring: Arc<Keyring>,
     pub(crate) pins: Arc<Pins>,
-    pub(crate) large_batch_permits: Arc<Semaphore>,
+    pub(crate) read_ahead_permits: Arc<Semaphore>,
 }
 
 impl NodeHandle {

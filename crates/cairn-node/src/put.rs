@@ -1,5 +1,7 @@
 //! A client's put: admission, streaming to the store, signing and repeat detection.
 
+mod pipeline;
+
 use std::fmt::Display;
 use std::pin::pin;
 use std::time::{Duration, Instant};
@@ -10,18 +12,13 @@ use cairn_core::driver::{Event, RequestError};
 use cairn_core::grid::{Cell, Region};
 use cairn_core::observation::{Metadata, ObservationId, validate_size};
 use cairn_core::status::CustodyState;
-use cairn_store::{PutWriter, Store, StoreError, StoredPayload};
+use cairn_store::{Store, StoreError, StoredPayload};
 use futures_util::{Stream, TryStreamExt};
-use tokio::sync::oneshot;
 
+pub(crate) use self::pipeline::MAX_READ_AHEAD_PUT_COUNT;
 use crate::event_log::NodeEvent;
 use crate::handle::{NodeError, NodeHandle, Reporter};
 
-/// The body goes to a blocking thread in batches of about this size.
-const BATCH_BYTES: usize = 64 << 10;
-/// Larger batches are faster. Only a few puts at a time get them, to keep a robot within its memory budget.
-const LARGE_BATCH_BYTES: usize = 256 << 10;
-pub(crate) const MAX_LARGE_BATCH_PUT_COUNT: usize = 4;
 const CUSTODY_TIMEOUT: Duration = Duration::from_secs(2);
 const CUSTODY_POLL_PERIOD: Duration = Duration::from_millis(10);
 
@@ -51,27 +48,6 @@ impl Drop for Admission {
     }
 }
 
-/// Begins the put or continues it, on a blocking thread.
-type WriterSource = Box<dyn FnOnce(&Store) -> Result<PutWriter, StoreError> + Send>;
-
-/// Returns the next parts of `body`, and whether it has ended.
-async fn read_batch(
-    mut body: impl Stream<Item = Result<Bytes, NodeError>> + Unpin,
-    min_bytes: usize,
-) -> Result<(Vec<Bytes>, bool), NodeError> {
-    let (mut batch, mut batch_bytes) = (Vec::new(), 0);
-    while batch_bytes < min_bytes {
-        let Some(part) = body.try_next().await? else { return Ok((batch, true)) };
-        batch_bytes += part.len();
-        batch.push(part);
-    }
-    Ok((batch, false))
-}
-
-fn write_batch(mut writer: PutWriter, batch: &[Bytes]) -> Result<PutWriter, StoreError> {
-    batch.iter().try_for_each(|part| writer.write_bytes(part)).map(|()| writer)
-}
-
 impl NodeHandle {
     /// Stores an observation whose payload is the `size_bytes` of `body`, and returns once it is durable.
     /// `metadata.source` must be this node's name. `body` is not read if the put is invalid or does not fit, unless it
@@ -88,7 +64,10 @@ impl NodeHandle {
         match self.submit_request(move |request| Event::PutRequested { request, size_bytes }).await {
             Ok(admission) => {
                 let admission = admission.expect("a put that is not refused is admitted");
-                self.store_body(admission, metadata, size_bytes, body).await
+                match pipeline::store_body(self, admission, metadata, size_bytes, body).await {
+                    Err(NodeError::Store(StoreError::RepeatedPut(id))) => self.confirm_repeat(id).await,
+                    result => result.map(|id| PutOutcome { id, is_repeat: false }),
+                }
             }
             Err(refusal @ NodeError::Refused(RequestError::StorageFull { .. })) => {
                 let cell = Cell::from_position(metadata.position, resolution);
@@ -96,42 +75,6 @@ impl NodeHandle {
                 self.confirm_repeat(id).await
             }
             Err(error) => Err(error),
-        }
-    }
-
-    async fn store_body(
-        &self,
-        mut admission: Admission,
-        metadata: Metadata,
-        size_bytes: u32,
-        mut body: impl Stream<Item = Result<Bytes, NodeError>> + Unpin,
-    ) -> Result<PutOutcome, NodeError> {
-        let permit = self.large_batch_permits.try_acquire();
-        let batch_bytes = if permit.is_ok() { LARGE_BATCH_BYTES } else { BATCH_BYTES };
-        // A put of one batch goes to a blocking thread only once. Any later batch is read while the previous is written.
-        let (mut batch, mut is_last) = read_batch(&mut body, batch_bytes).await?;
-        let mut open_writer: WriterSource = Box::new(move |store| store.begin_put(metadata, size_bytes));
-        while !is_last {
-            let write = self.run_on_store(move |store| write_batch(open_writer(store)?, &batch));
-            let (writer, next_batch) = tokio::join!(biased; write, read_batch(&mut body, batch_bytes));
-            let writer = writer??;
-            open_writer = Box::new(|_| Ok(writer));
-            (batch, is_last) = next_batch?;
-        }
-        let (keyring, (sender, receiver)) = (self.keyring.clone(), oneshot::channel());
-        let finish = move |store: &Store| {
-            write_batch(open_writer(store)?, &batch)?.finish(admission.alias, &*keyring, move |result| {
-                let result = result.map(|stored| admission.stored.insert(stored).id);
-                drop(admission);
-                let _ = sender.send(result);
-            });
-            Ok::<_, StoreError>(())
-        };
-        self.run_on_store(finish).await??;
-        match receiver.await.map_err(|_| NodeError::Stopping)? {
-            Ok(id) => Ok(PutOutcome { id, is_repeat: false }),
-            Err(StoreError::RepeatedPut(id)) => self.confirm_repeat(id).await,
-            Err(error) => Err(error.into()),
         }
     }
 

@@ -56,7 +56,7 @@ type ChangeResult = Result<Result<Outcome>>;
 pub struct Group<'a, 'b> {
     pub volume: &'a Volume,
     pub index: &'a mut IndexChange<'b>,
-    pub sync_result: &'a Result<()>,
+    pub sync_error: Option<&'a StoreError>,
     pub effects: Vec<Effect>,
 }
 
@@ -99,7 +99,7 @@ impl Group<'_, '_> {
         let (records, id) = (&self.volume.records, write.envelope.id());
         if write.failed_sync_count != records.segments.count_failed_syncs() {
             let earlier_failure = || io::Error::other("a sync failed while the payload was being written").into();
-            return Ok(Some(self.sync_result.clone().err().unwrap_or_else(earlier_failure)));
+            return Ok(Some(self.sync_error.cloned().unwrap_or_else(earlier_failure)));
         }
         let is_put = write.extent.as_ref().is_some_and(|extent| extent.envelope.is_none());
         let has_id = |row: &PayloadRow| row.read_envelope(records).is_ok_and(|envelope| envelope.id() == id);

@@ -1,10 +1,11 @@
-//! The store's thread. Per group of jobs: sync the segments, commit the index, free deleted records, run the callbacks.
+//! The store's one committer. Per group of jobs: sync the segments, commit the index, free deleted records, run the callbacks.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::io::{self, Write};
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use cairn_core::alias::Alias;
@@ -28,6 +29,12 @@ pub struct Job {
     pub callback: Box<dyn FnOnce(Result<Outcome>) + Send>,
 }
 
+impl Job {
+    pub fn new(change: Change, callback: impl FnOnce(Result<Outcome>) + Send + 'static) -> Self {
+        Self { change, callback: Box::new(callback) }
+    }
+}
+
 pub struct Committer {
     /// Declared before `volume`, so that it closes while the directory is still locked.
     pub index: Index,
@@ -39,19 +46,20 @@ pub struct Committer {
 
 impl Committer {
     /// Returns when every sender is dropped and every job is done.
-    pub fn run_jobs(mut self, receiver: Receiver<Job>) {
+    pub fn run_jobs(committer: &Mutex<Self>, receiver: Receiver<Job>) {
+        let mut timeout = Duration::MAX;
         loop {
-            let timeout = if self.undecided.is_empty() { Duration::MAX } else { RETRY_INTERVAL };
-            match receiver.recv_timeout(timeout) {
-                Err(RecvTimeoutError::Disconnected) => return,
-                first => {
-                    self.run_group(first.into_iter().chain(receiver.try_iter()).take(MAX_GROUP_JOB_COUNT).collect())
-                }
+            let first = receiver.recv_timeout(timeout);
+            if matches!(first, Err(RecvTimeoutError::Disconnected)) {
+                return;
             }
+            let mut committer = committer.lock().expect("no caller's thread has panicked in a commit");
+            committer.run_group(first.into_iter().chain(receiver.try_iter()).take(MAX_GROUP_JOB_COUNT).collect());
+            timeout = if committer.undecided.is_empty() { Duration::MAX } else { RETRY_INTERVAL };
         }
     }
 
-    fn run_group(&mut self, jobs: Vec<Job>) {
+    pub fn run_group(&mut self, jobs: Vec<Job>) {
         let (changes, callbacks): (Vec<_>, Vec<_>) = jobs.into_iter().map(|job| (job.change, job.callback)).unzip();
         let results = self.commit_group(&changes).unwrap_or_else(|error| {
             tracing::warn!(%error, job_count = changes.len(), "cannot commit the index");
@@ -71,32 +79,51 @@ impl Committer {
     }
 
     fn commit_group(&mut self, changes: &[Change]) -> Result<Vec<Result<Outcome>>> {
-        let volume = &*self.volume;
+        let volume = self.volume.clone();
         if volume.directory.is_index_damaged() {
             return Err(StoreError::from_index_damage("an earlier operation found the damage"));
         }
-        let durability = self.choose_durability(changes)?;
-        let sync_result = volume.records.segments.sync_changes().map_err(StoreError::from);
+        volume.records.segments.start_sync();
+        let (durability, sync_result) = (self.choose_durability(changes)?, OnceCell::new());
         let (results, effects) = volume.directory.retry_without_ballast(|| {
-            self.index.commit_change(durability, |index| {
-                if sync_result.is_ok() {
-                    index.clear_tombstones()?;
+            match self.commit_changes(changes, durability, &sync_result) {
+                // The second attempt refuses the writes, and commits the other changes.
+                Err(_) if matches!(sync_result.get(), Some(Err(_))) => {
+                    self.commit_changes(changes, durability, &sync_result)
                 }
-                index.state.recovery_address = volume.space.lock().allocator.get_recovery_address();
-                index.state.scrub_cursor = volume.scrub_cursor.load(Ordering::Relaxed);
-                let mut group = Group { volume, index, sync_result: &sync_result, effects: Vec::new() };
-                let results = changes.iter().map(|change| group.apply_change(change)).collect::<Result<Vec<_>>>()?;
-                if volume.directory.identity.role == Role::Station {
-                    (0..=changes.len() as i64 / WINDOW_ARRIVAL_COUNT)
-                        .try_for_each(|_| summarize_window(group.index))?;
-                }
-                Ok((results, group.effects))
-            })
+                result => result,
+            }
         })?;
         volume.directory.write_generation(self.index.synced_state.generation);
         effects.into_iter().for_each(|effect| self.apply_effect(effect));
         self.undecided.clear();
         Ok(results)
+    }
+
+    /// If `sync_result` is empty, applies `changes` while the disk writes the segments, and syncs those before the commit.
+    fn commit_changes(
+        &mut self,
+        changes: &[Change],
+        durability: Durability,
+        sync_result: &OnceCell<Result<()>>,
+    ) -> Result<(Vec<Result<Outcome>>, Vec<Effect>)> {
+        let (volume, sync_error) = (&*self.volume, sync_result.get().and_then(|result| result.as_ref().err()));
+        self.index.commit_change(durability, |index| {
+            index.state.recovery_address = volume.space.lock().allocator.get_recovery_address();
+            index.state.scrub_cursor = volume.scrub_cursor.load(Ordering::Relaxed);
+            if sync_error.is_none() {
+                index.clear_tombstones()?;
+            }
+            let mut group = Group { volume, index, sync_error, effects: Vec::new() };
+            let results = changes.iter().map(|change| group.apply_change(change)).collect::<Result<Vec<_>>>()?;
+            if volume.directory.identity.role == Role::Station {
+                (0..=changes.len() as i64 / WINDOW_ARRIVAL_COUNT).try_for_each(|_| summarize_window(group.index))?;
+            }
+            if sync_error.is_none() {
+                sync_result.get_or_init(|| Ok(volume.records.segments.sync_changes()?)).clone()?;
+            }
+            Ok((results, group.effects))
+        })
     }
 
     /// A group that only adds new, whole records needs no sync of the index, because recovery would adopt them.

@@ -7,6 +7,7 @@
 //! Every method that returns a `Result` may block on the disk. Callbacks must not call those methods.
 
 mod change;
+mod chunking;
 mod committer;
 mod config;
 mod directory;
@@ -25,13 +26,15 @@ mod space;
 mod store;
 mod volume;
 mod writer;
+mod zero_fill;
 
+pub use chunking::PayloadHasher;
 pub use config::{DurableStep, FaultInjector, Notice, StoreConfig};
 pub use error::StoreError;
 pub use headers::{HeaderArena, HeaderKey};
 pub use inspection::{InspectedPayload, Inspector};
 pub use listing::{ListingFilter, ListingPage};
 pub use payload::{PayloadReader, ScrubReport};
-pub use region::{IndexedItem, RegionScan};
+pub use region::RegionScan;
 pub use store::Store;
 pub use writer::{PutWriter, ReceptionWriter, StoredPayload};

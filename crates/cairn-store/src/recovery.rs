@@ -26,6 +26,7 @@ use crate::record::{RecordHead, Records};
 use crate::segments::Segments;
 use crate::space::Allocator;
 use crate::volume::{Space, Volume};
+use crate::zero_fill::ZeroFill;
 
 /// A larger index would take too long to check at a start. Its damage is found when a read meets it.
 const MAX_CHECKED_INDEX_BYTES: u64 = 32 << 20;
@@ -54,7 +55,8 @@ pub fn recover_store(config: &StoreConfig) -> Result<(Committer, RestoredState)>
     if let Err(error) = directory.restore_ballast() {
         tracing::warn!(%error, "cannot allocate the ballast; payloads are refused until that succeeds");
     }
-    let space = Space { allocator, used_bytes: index.state.footprint_bytes };
+    let zero_fill = ZeroFill::new(config.get_reserve_share_bytes() / 2);
+    let space = Space { allocator, zero_fill, used_bytes: index.state.footprint_bytes };
     let volume = Arc::new(Volume::new(config, directory, records, space, index.state.scrub_cursor));
     let register = |(row, envelope): (PayloadRow, _)| volume.register_extent(row.location, Some(envelope));
     let partials = partials.into_iter().map(register).map(|extent| (extent.location.alias, extent)).collect();

@@ -21,10 +21,17 @@ pub const SEGMENT_DIRECTORY: &str = "segments";
 /// A 200 GB satellite has 12 segments, which bounds both its open files and the syncs per group.
 const SEGMENT_BYTES: u64 = 16 << 30;
 pub const WRITEBACK_BLOCK_BYTES: u64 = 256 << 10;
+const ZERO_BLOCK_BYTES: usize = 64 << 10;
 const MAX_CACHED_FILE_COUNT: usize = 32;
 
 pub fn punch_file(file: &File, offset: u64, length: u64) -> io::Result<()> {
     Ok(fallocate(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, length)?)
+}
+
+/// Makes nothing durable, and leaves any error for the next sync to report.
+fn start_file_writeback(file: &File, offset: u64, length: u64) {
+    // SAFETY: the call takes no pointer, and `file` keeps the descriptor open.
+    unsafe { libc::sync_file_range(file.as_raw_fd(), offset as i64, length as i64, libc::SYNC_FILE_RANGE_WRITE) };
 }
 
 /// The part of an address range that lies in one segment.
@@ -138,15 +145,20 @@ impl Segments {
         self.change_range(range, |file, piece| file.write_all_at(&bytes[piece.bytes.clone()], piece.file_offset))
     }
 
-    /// Starts writing back the aligned blocks that end in `range`, so that the next sync has less to wait for. It makes
-    /// nothing durable, and leaves any error for that sync to report.
+    /// Unlike a hole, the zeros take blocks.
+    pub fn write_zeros(&self, range: Range<u64>) -> io::Result<()> {
+        let zeros = vec![0; ZERO_BLOCK_BYTES];
+        range.clone().step_by(ZERO_BLOCK_BYTES).try_for_each(|address| {
+            self.write_at(address, &zeros[..ZERO_BLOCK_BYTES.min((range.end - address) as usize)])
+        })
+    }
+
+    /// Starts writing back the aligned blocks that end in `range`, so that the next sync has less to wait for.
     pub fn start_writeback(&self, range: Range<u64>) {
         let [start, end] = [range.start, range.end].map(|address| address - address % WRITEBACK_BLOCK_BYTES);
         for piece in split_range(start, (end - start) as usize).filter(|piece| !piece.bytes.is_empty()) {
             if let Ok(file) = self.open_file(piece.segment, false) {
-                let (offset, length) = (piece.file_offset as i64, piece.bytes.len() as i64);
-                // SAFETY: the call takes no pointer, and `file` keeps the descriptor open.
-                unsafe { libc::sync_file_range(file.as_raw_fd(), offset, length, libc::SYNC_FILE_RANGE_WRITE) };
+                start_file_writeback(&file, piece.file_offset, piece.bytes.len() as u64);
             }
         }
     }
@@ -160,6 +172,12 @@ impl Segments {
     /// Includes `range`, which an earlier process wrote, in the next sync.
     pub fn mark_dirty(&self, range: Range<u64>) -> io::Result<()> {
         self.change_range(range, |_, _| Ok(()))
+    }
+
+    /// Lets the disk work until [`Self::sync_changes`] is called.
+    pub fn start_sync(&self) {
+        let files = self.dirty_files.lock().clone();
+        files.values().for_each(|file| start_file_writeback(file, 0, SEGMENT_BYTES));
     }
 
     /// Makes all finished changes durable.

@@ -38,6 +38,11 @@ impl Allocator {
         address
     }
 
+    /// Returns the end of the free range that starts at `address`, or `address` if there is none.
+    pub fn get_free_end(&self, address: u64) -> u64 {
+        if address == self.end_address { u64::MAX } else { address + self.free_lengths.get(&address).unwrap_or(&0) }
+    }
+
     pub fn mark_indexed(&mut self, address: u64) {
         self.unindexed.remove(&address);
     }

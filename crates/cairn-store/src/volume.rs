@@ -17,12 +17,14 @@ use crate::directory::Directory;
 use crate::error::{Result, StoreError};
 use crate::record::{Location, Records};
 use crate::space::Allocator;
+use crate::zero_fill::ZeroFill;
 
 /// The state machine may grant space whose deletion is still on its way to the store.
 const SPACE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Space {
     pub allocator: Allocator,
+    pub zero_fill: ZeroFill,
     /// The footprints of whole payloads, partial payloads and writes in progress.
     pub used_bytes: u64,
 }
@@ -113,6 +115,15 @@ impl Volume {
         space.used_bytes += footprint_bytes;
         let Range { end: length, .. } = self.records.get_range(&Location { address: 0, ..location });
         let address = space.allocator.allocate_range(length);
+        let free_end = space.allocator.get_free_end(address + length);
+        // The lock keeps other records out of the range until its zeros are written.
+        if let Some(range) = space.zero_fill.record_allocation(address..address + length, envelope.is_none(), free_end)
+            && let Err(error) = self.records.segments.write_zeros(range.clone())
+        {
+            tracing::debug!(%error, ?range, "cannot write zeros ahead of puts");
+            // On a full disk, the record may need their blocks.
+            let _ = self.records.segments.punch_hole(range);
+        }
         Ok(self.register_extent(Location { address, ..location }, envelope.cloned()))
     }
 

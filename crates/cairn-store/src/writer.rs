@@ -3,17 +3,19 @@
 use std::sync::Arc;
 
 use cairn_core::alias::{Alias, StreamId};
-use cairn_core::chunk::{ChunkHashes, hash_chunk};
+use cairn_core::chunk::ChunkHashes;
 use cairn_core::driver::Event;
 use cairn_core::envelope::{Envelope, get_envelope_bytes};
 use cairn_core::fleet::NodeId;
 use cairn_core::frame::{Frame, validate_range};
-use cairn_core::item::{ByteRange, CHUNK_BYTES, Item};
+use cairn_core::item::{ByteRange, Item};
 use cairn_core::observation::{Header, Metadata, ObservationId, validate_size};
 use cairn_core::record::Signer;
 use cairn_core::storage::StorageClass;
 
 use crate::change::{Change, FinishedWrite, Outcome};
+use crate::chunking::{ChunkSplitter, PayloadHasher};
+use crate::committer::Job;
 use crate::error::{Result, StoreError};
 use crate::index::row::find_row;
 use crate::record::{Location, RecordHead};
@@ -41,66 +43,40 @@ impl StoredPayload {
     }
 }
 
-/// What puts and receptions share: the extent, and the division of a byte stream into chunks.
-struct ChunkWriter {
-    /// `None` discards the chunks. Declared before `store`, so that it is freed while the directory is still locked.
+/// Runs once, when a write is durable or has failed.
+pub trait WriteCallback: FnOnce(Result<StoredPayload>) + Send + 'static {}
+
+impl<F: FnOnce(Result<StoredPayload>) + Send + 'static> WriteCallback for F {}
+
+/// What puts and receptions share: the extent, the length of the stream, and its submission.
+struct RangeWriter {
+    /// `None` discards the bytes. Declared before `store`, so that it is freed while the directory is still locked.
     extent: Option<Arc<Extent>>,
     store: Store,
     range: ByteRange,
-    /// The end of the written chunks.
-    offset: u32,
-    buffer: Vec<u8>,
+    received_bytes: usize,
     failed_sync_count: u64,
     /// The first error, which every later write repeats.
     error: Option<StoreError>,
 }
 
-impl ChunkWriter {
+impl RangeWriter {
     fn new(store: &Store, extent: Option<Arc<Extent>>, range: ByteRange) -> Self {
         let (store, failed_sync_count) = (store.clone(), store.volume().records.segments.count_failed_syncs());
-        Self { extent, store, offset: range.start, range, buffer: Vec::new(), failed_sync_count, error: None }
-    }
-
-    fn get_remaining_bytes(&self) -> usize {
-        (self.range.end - self.offset) as usize - self.buffer.len()
+        Self { extent, store, range, received_bytes: 0, failed_sync_count, error: None }
     }
 
     /// Returns the error of a stream that ends after `extra_bytes` more.
     fn get_length_error(&self, extra_bytes: usize) -> StoreError {
-        let expected_bytes = self.range.len();
-        let received_bytes = expected_bytes - self.get_remaining_bytes() + extra_bytes;
+        let (received_bytes, expected_bytes) = (self.received_bytes + extra_bytes, self.range.len());
         self.error.clone().unwrap_or(StoreError::LengthMismatch { received_bytes, expected_bytes })
     }
 
     /// Runs `write` for the next `length` bytes, unless they exceed the range or an earlier write has failed.
-    fn guard_write(&mut self, length: usize, write: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
-        let is_refused = self.error.is_some() || length > self.get_remaining_bytes();
+    fn guard_write(&mut self, length: usize, write: impl FnOnce(&Self) -> Result<()>) -> Result<()> {
+        let is_refused = self.error.is_some() || self.received_bytes + length > self.range.len();
         let result = if is_refused { Err(self.get_length_error(length)) } else { write(self) };
-        result.inspect_err(|error| self.error = Some(error.clone()))
-    }
-
-    /// Passes each chunk that `bytes` complete to `accept_chunk`, while `self.offset` is its start.
-    fn split_chunks(
-        &mut self,
-        mut bytes: &[u8],
-        mut accept_chunk: impl FnMut(&Self, &[u8]) -> Result<()>,
-    ) -> Result<()> {
-        while !bytes.is_empty() {
-            let chunk_bytes = CHUNK_BYTES.min(self.range.end - self.offset) as usize;
-            let mut chunk;
-            (chunk, bytes) = bytes.split_at(bytes.len().min(chunk_bytes - self.buffer.len()));
-            if chunk.len() < chunk_bytes {
-                self.buffer.reserve_exact(chunk_bytes - self.buffer.len());
-                self.buffer.extend_from_slice(chunk);
-                chunk = &self.buffer;
-            }
-            if chunk.len() == chunk_bytes {
-                accept_chunk(self, chunk)?;
-                self.offset += chunk_bytes as u32;
-                self.buffer.clear();
-            }
-        }
-        Ok(())
+        result.map(|()| self.received_bytes += length).inspect_err(|error| self.error = Some(error.clone()))
     }
 
     fn write_at(&self, offset: u32, bytes: &[u8]) -> Result<()> {
@@ -117,13 +93,14 @@ impl ChunkWriter {
         }
     }
 
-    /// Writes the record's head, and submits the written chunks for the next group sync.
-    fn submit_chunks(
+    /// Writes the record's head, and passes the job that makes `range` durable to `submit_job`.
+    fn submit_range(
         self,
         envelope: Envelope,
         hashes: ChunkHashes,
         class: StorageClass,
-        callback: impl FnOnce(Result<StoredPayload>) + Send + 'static,
+        submit_job: fn(&Store, Job),
+        callback: impl WriteCallback,
     ) {
         if let Some(extent) = &self.extent {
             let head = RecordHead { location: extent.location, class, envelope: envelope.clone(), hashes };
@@ -131,21 +108,21 @@ impl ChunkWriter {
                 return self.report_failure(error.into(), callback);
             }
         }
-        let (id, range) = (envelope.id(), self.range.start..self.offset);
-        let Self { extent, store, failed_sync_count, .. } = self;
-        let item = Arc::new(envelope.to_item(&store.volume().get_fleet()));
+        let Self { extent, store, range, failed_sync_count, .. } = self;
+        let (id, item) = (envelope.id(), Arc::new(envelope.to_item(&store.volume().get_fleet())));
         let write =
             FinishedWrite { extent, envelope, item: item.clone(), range: range.clone(), class, failed_sync_count };
-        store.submit_change(Change::Write(Box::new(write)), move |result| {
+        let job = Job::new(Change::Write(Box::new(write)), move |result| {
             callback(result.map(|outcome| {
                 let Outcome { is_complete, duplicate_bytes } = outcome;
                 StoredPayload { id, item, range, is_complete, class, duplicate_bytes }
             }));
         });
+        submit_job(&store, job);
     }
 
     /// Frees the space before the state machine hears of the failure.
-    fn report_failure(self, error: StoreError, callback: impl FnOnce(Result<StoredPayload>)) {
+    fn report_failure(self, error: StoreError, callback: impl WriteCallback) {
         drop(self);
         callback(Err(error));
     }
@@ -153,91 +130,99 @@ impl ChunkWriter {
 
 /// A client's put in progress. Dropping it discards the bytes.
 pub struct PutWriter {
-    chunks: ChunkWriter,
+    writer: RangeWriter,
     metadata: Metadata,
-    hashes: ChunkHashes,
+    hasher: PayloadHasher,
 }
 
 impl PutWriter {
     pub fn write_bytes(&mut self, bytes: &[u8]) -> Result<()> {
-        self.chunks.guard_write(bytes.len(), |chunks| {
-            // Writing first lets the disk work while the bytes are hashed and the next ones arrive.
-            let offset = chunks.offset + chunks.buffer.len() as u32;
-            chunks.write_at(offset, bytes)?;
-            chunks.start_writeback(offset..offset + bytes.len() as u32);
-            chunks.split_chunks(bytes, |chunks, chunk| {
-                self.hashes.0.push(hash_chunk(chunk, chunks.offset, chunks.range.end));
-                Ok(())
-            })
+        self.write_unhashed(bytes).map(|()| self.hasher.hash_bytes(bytes))
+    }
+
+    /// For a caller that hashes the whole payload on another thread, and ends with [`Self::finish_hashed`].
+    pub fn write_unhashed(&mut self, bytes: &[u8]) -> Result<()> {
+        self.writer.guard_write(bytes.len(), |writer| {
+            let offset = writer.received_bytes as u32;
+            writer.write_at(offset, bytes)?;
+            writer.start_writeback(offset..offset + bytes.len() as u32);
+            Ok(())
         })
     }
 
-    /// Fails unless exactly the declared bytes were written.
-    pub fn compute_header(&self) -> Result<Header> {
-        if self.chunks.error.is_some() || self.chunks.get_remaining_bytes() > 0 {
-            return Err(self.chunks.get_length_error(0));
-        }
-        let (metadata, payload_hash) = (self.metadata.clone(), self.hashes.compute_payload_hash());
-        Ok(Header { metadata, size_bytes: self.chunks.range.end, payload_hash })
+    /// Signs the observation and stores it in custody, without waiting for the sync. `callback` gets
+    /// [`StoreError::RepeatedPut`] if an intact copy of its id is already durable.
+    pub fn finish(self, alias: Alias, signer: &dyn Signer, callback: impl WriteCallback) {
+        self.sign_and_submit(alias, signer, Store::submit_job, callback);
     }
 
-    /// Signs the observation and stores it in custody. `callback` runs once, when it is durable or has failed;
-    /// with [`StoreError::RepeatedPut`] if an intact copy of its id is already durable.
-    pub fn finish(
+    /// As [`Self::finish`], with the `hasher` that got the written bytes. If the store is idle, this thread syncs.
+    pub fn finish_hashed(self, hasher: PayloadHasher, alias: Alias, signer: &dyn Signer, callback: impl WriteCallback) {
+        Self { hasher, ..self }.sign_and_submit(alias, signer, Store::run_or_submit_job, callback);
+    }
+
+    fn sign_and_submit(
         self,
         alias: Alias,
         signer: &dyn Signer,
-        callback: impl FnOnce(Result<StoredPayload>) + Send + 'static,
+        submit_job: fn(&Store, Job),
+        callback: impl WriteCallback,
     ) {
-        let sign_unless_repeated = |header| {
+        let Self { writer, metadata, hasher } = self;
+        if writer.error.is_some() || writer.received_bytes < writer.range.len() {
+            let error = writer.get_length_error(0);
+            return writer.report_failure(error, callback);
+        }
+        let hashes = hasher.into_hashes(writer.range.end);
+        let header = Header { metadata, size_bytes: writer.range.end, payload_hash: hashes.compute_payload_hash() };
+        let sign_unless_repeated = || {
             let envelope = Envelope::sign(&header, alias, signer)?;
-            match self.chunks.store.open_verified_payload(envelope.id()) {
+            match writer.store.open_verified_payload(envelope.id()) {
                 Ok(Some(_)) => Err(StoreError::RepeatedPut(envelope.id())),
                 Ok(None) | Err(StoreError::Corrupt(_)) => Ok(envelope),
                 Err(error) => Err(error),
             }
         };
-        match self.compute_header().and_then(sign_unless_repeated) {
-            Ok(envelope) => self.chunks.submit_chunks(envelope, self.hashes, StorageClass::Custody, callback),
-            Err(error) => self.chunks.report_failure(error, callback),
+        match sign_unless_repeated() {
+            Ok(envelope) => writer.submit_range(envelope, hashes, StorageClass::Custody, submit_job, callback),
+            Err(error) => writer.report_failure(error, callback),
         }
     }
 }
 
 /// An incoming transfer. Only verified chunks reach the disk. Dropping it discards them.
 pub struct ReceptionWriter {
-    chunks: ChunkWriter,
+    writer: RangeWriter,
+    splitter: ChunkSplitter,
     envelope: Envelope,
     hashes: ChunkHashes,
     class: StorageClass,
 }
 
 impl ReceptionWriter {
-    /// Returns how many bytes of the frame's range are still to be written.
-    pub fn get_remaining_bytes(&self) -> usize {
-        self.chunks.get_remaining_bytes()
-    }
-
     pub fn write_bytes(&mut self, bytes: &[u8]) -> Result<()> {
         let (alias, size_bytes) = (self.envelope.alias(), self.envelope.header().size_bytes);
-        let write_if_valid = |chunks: &ChunkWriter, chunk: &[u8]| {
-            if !self.hashes.verify_chunk(chunk, chunks.offset, size_bytes) {
-                return Err(StoreError::InvalidChunk { alias, offset: chunks.offset });
-            }
-            chunks.write_at(chunks.offset, chunk)
-        };
-        self.chunks.guard_write(bytes.len(), |chunks| chunks.split_chunks(bytes, write_if_valid))
+        self.writer.guard_write(bytes.len(), |writer| {
+            self.splitter.split_bytes(bytes, |offset, chunk| {
+                if !self.hashes.verify_chunk(chunk, offset, size_bytes) {
+                    return Err(StoreError::InvalidChunk { alias, offset });
+                }
+                writer.write_at(offset, chunk)
+            })
+        })
     }
 
-    /// Stores the range; after an interruption or an error, its verified prefix as cache. `callback` runs once, when
-    /// that is durable or has failed, which it does if there is no verified chunk.
-    pub fn finish(self, callback: impl FnOnce(Result<StoredPayload>) + Send + 'static) {
-        if self.chunks.offset == self.chunks.range.start {
-            let error = self.chunks.get_length_error(0);
-            return self.chunks.report_failure(error, callback);
+    /// Stores the range; after an interruption or an error, its verified prefix as cache. It fails if there is no
+    /// verified chunk.
+    pub fn finish(self, callback: impl WriteCallback) {
+        let Self { mut writer, splitter: ChunkSplitter { remaining, .. }, envelope, hashes, class } = self;
+        if remaining == writer.range {
+            let error = writer.get_length_error(0);
+            return writer.report_failure(error, callback);
         }
-        let class = if self.chunks.offset == self.chunks.range.end { self.class } else { StorageClass::Cache };
-        self.chunks.submit_chunks(self.envelope, self.hashes, class, callback);
+        writer.range.end = remaining.start;
+        let class = if remaining.is_empty() { class } else { StorageClass::Cache };
+        writer.submit_range(envelope, hashes, class, Store::submit_job, callback);
     }
 }
 
@@ -250,8 +235,8 @@ impl Store {
         // The extent of a put is not shared, so nothing looks it up by alias.
         let alias = Alias { stream: StreamId::new(NodeId::OPERATOR, 0), sequence: 0 };
         let extent = self.volume().allocate_extent(Location { alias, address: 0, envelope_bytes, size_bytes }, None)?;
-        let chunks = ChunkWriter::new(self, Some(extent), 0..size_bytes);
-        Ok(PutWriter { chunks, metadata, hashes: ChunkHashes::default() })
+        let writer = RangeWriter::new(self, Some(extent), 0..size_bytes);
+        Ok(PutWriter { writer, metadata, hasher: PayloadHasher::new(size_bytes) })
     }
 
     /// Starts a transfer that the state machine has granted. The caller has verified and stamped `frame.envelope`.
@@ -266,6 +251,7 @@ impl Store {
             return Err(StoreError::AliasConflict(envelope.alias()));
         }
         let class = class.get_storage_class(self.volume().directory.identity.role);
-        Ok(ReceptionWriter { chunks: ChunkWriter::new(self, extent, range), envelope: first_envelope, hashes, class })
+        let (splitter, writer) = (ChunkSplitter::new(range.clone()), RangeWriter::new(self, extent, range));
+        Ok(ReceptionWriter { writer, splitter, envelope: first_envelope, hashes, class })
     }
 }

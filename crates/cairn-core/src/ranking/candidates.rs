@@ -1,42 +1,35 @@
 //! The items that pass a query's filters, with the slots that they cover numbered densely.
 
 use std::cmp::Ordering;
+use std::ops::Range;
 
 use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
 
 use super::Query;
 use crate::Timestamp;
 use crate::fleet::Fleet;
-use crate::grid::{Region, TILE_CELL_COUNT};
+use crate::grid::{CellMask, Region, TILE_CELL_COUNT, Tile};
 use crate::item::Item;
 use crate::value::KindId;
 
 /// It copies what the ranking needs of its item, because reading items in rank order would miss the cache.
 pub struct Candidate {
-    /// Into the ranked items.
+    /// As [`super::RankedItem::index`].
     pub index: u32,
     pub id_prefix: u64,
     pub effective_at: Timestamp,
     pub kind: Option<KindId>,
     pub size_bytes: u32,
     pub cell_value: f64,
-    /// Set by [`mark_slot_maxima`].
+    /// Set by [`Candidates::mark_slot_maxima`].
     pub is_slot_maximum: bool,
     /// What it adds to the empty set.
     own_value: f64,
-    slots: SmallVec<[u32; 6]>,
+    /// Its part of [`Candidates::slots`].
+    slot_range: Range<usize>,
 }
 
 impl Candidate {
-    pub fn iter_slots(&self) -> impl Iterator<Item = usize> {
-        self.slots.iter().map(|slot| *slot as usize)
-    }
-
-    pub fn compute_gain(&self, get_slot_value: impl Fn(usize) -> f64) -> f64 {
-        self.iter_slots().map(|slot| (self.cell_value - get_slot_value(slot)).max(0.0)).sum()
-    }
-
     pub fn with_own_value(&self) -> Valued<'_> {
         Valued(self.own_value, self)
     }
@@ -67,73 +60,92 @@ impl PartialEq for Valued<'_> {
 
 impl Eq for Valued<'_> {}
 
-/// Returns the candidates, and the number of slots that they cover.
-pub fn collect_candidates(
-    items: &[&Item],
-    region: &Region,
-    fleet: &Fleet,
-    query: &Query,
+/// The region's cells in one tile, and the slot of each for one kind, or `u32::MAX` until an item covers it.
+type TileSlots<'a> = (&'a CellMask, Box<[u32; TILE_CELL_COUNT]>);
+
+/// Takes items one at a time, so that a caller need not keep them.
+pub struct Candidates<'a> {
+    region: &'a Region,
+    pub(super) fleet: &'a Fleet,
+    pub(super) query: &'a Query,
     now: Timestamp,
-) -> (Vec<Candidate>, usize) {
-    let (mut candidates, mut slot_count) = (Vec::with_capacity(items.len()), 0_u32);
-    let mut masks_and_slots = FxHashMap::default();
-    for (item, index) in items.iter().zip(0..) {
-        if !query.matches_item(item) || fleet.retractions.contains(item) {
-            continue;
-        }
-        let mut slots = SmallVec::with_capacity(item.cells.len());
-        for cells in item.cells.chunk_by(|left, right| left.split().0 == right.split().0) {
-            let tile = cells[0].split().0;
-            let create_entry = || region.tiles.get(&tile).map(|mask| (mask, Box::new([u32::MAX; TILE_CELL_COUNT])));
-            let Some((mask, tile_slots)) = masks_and_slots.entry((tile, item.kind)).or_insert_with(create_entry) else {
-                continue;
-            };
-            slots.extend(cells.iter().map(|cell| cell.split().1).filter(|offset| mask.contains(*offset)).map(
-                |offset| {
-                    let slot = &mut tile_slots[usize::from(offset)];
-                    // A slot that is still `u32::MAX` gets the next number, without a branch.
-                    *slot = slot_count.min(*slot);
-                    slot_count += u32::from(*slot == slot_count);
-                    *slot
-                },
-            ));
-        }
-        if slots.is_empty() {
-            continue;
-        }
-        // The only observation of a cell adds value however old it is, so decay must not underflow to zero.
-        let has_weight = fleet.model.get_kind(item.kind).is_some_and(|kind| kind.weight > 0.0);
-        let cell_value = if has_weight { fleet.model.compute_value(item, now).max(f64::MIN_POSITIVE) } else { 0.0 };
-        let Item { id_prefix, effective_at, kind, size_bytes, .. } = **item;
-        let (is_slot_maximum, own_value) = (false, 0.0);
-        let candidate = Candidate {
-            index,
-            id_prefix,
-            effective_at,
-            kind,
-            size_bytes,
-            cell_value,
-            is_slot_maximum,
-            own_value,
-            slots,
-        };
-        candidates.push(Candidate { own_value: candidate.compute_gain(|_| 0.0), ..candidate });
-    }
-    (candidates, slot_count as usize)
+    item_count: u32,
+    pub(super) entries: Vec<Candidate>,
+    slots: Vec<u32>,
+    pub(super) slot_count: u32,
+    /// `None` for a tile outside the region.
+    slots_by_tile: FxHashMap<(Tile, Option<KindId>), Option<TileSlots<'a>>>,
 }
 
-/// Marks the candidates that are the most valuable in at least one slot.
-pub fn mark_slot_maxima(candidates: &mut [Candidate], slot_count: usize) {
-    let get_valued = |index: u32| candidates.get(index as usize).map(|entry| Valued(entry.cell_value, entry));
-    let mut maxima = vec![u32::MAX; slot_count];
-    for (candidate, index) in candidates.iter().zip(0..).filter(|(entry, _)| entry.cell_value > 0.0) {
-        for slot in candidate.iter_slots() {
-            if get_valued(index) > get_valued(maxima[slot]) {
-                maxima[slot] = index;
+impl<'a> Candidates<'a> {
+    pub fn new(region: &'a Region, fleet: &'a Fleet, query: &'a Query, now: Timestamp) -> Self {
+        let (entries, slots, slots_by_tile) = Default::default();
+        Self { region, fleet, query, now, item_count: 0, entries, slots, slot_count: 0, slots_by_tile }
+    }
+
+    /// An item that is filtered, retracted or outside the region only takes an index.
+    pub fn add_item(&mut self, item: &Item) {
+        let (index, start, model) = (self.item_count, self.slots.len(), &self.fleet.model);
+        self.item_count += 1;
+        if self.query.matches_item(item) && !self.fleet.retractions.contains(item) {
+            self.append_slots(item);
+        }
+        let slot_range = start..self.slots.len();
+        if slot_range.is_empty() {
+            return;
+        }
+        // The only observation of a cell adds value however old it is, so decay must not underflow to zero.
+        let has_weight = model.get_kind(item.kind).is_some_and(|kind| kind.weight > 0.0);
+        let cell_value = if has_weight { model.compute_value(item, self.now).max(f64::MIN_POSITIVE) } else { 0.0 };
+        self.entries.push(Candidate {
+            index,
+            id_prefix: item.id_prefix,
+            effective_at: item.effective_at,
+            kind: item.kind,
+            size_bytes: item.size_bytes,
+            cell_value,
+            is_slot_maximum: false,
+            // A product could round to less than the sum that the selection computes.
+            own_value: slot_range.clone().map(|_| cell_value).sum(),
+            slot_range,
+        });
+    }
+
+    fn append_slots(&mut self, item: &Item) {
+        for cells in item.cells.chunk_by(|left, right| left.split().0 == right.split().0) {
+            let tile = cells[0].split().0;
+            let create_entry = || self.region.tiles.get(&tile).map(|mask| (mask, Box::new([u32::MAX; _])));
+            let Some((mask, tile_slots)) = self.slots_by_tile.entry((tile, item.kind)).or_insert_with(create_entry)
+            else {
+                continue;
+            };
+            for offset in cells.iter().map(|cell| cell.split().1).filter(|offset| mask.contains(*offset)) {
+                let slot = &mut tile_slots[usize::from(offset)];
+                // A slot that is still `u32::MAX` gets the next number, without a branch.
+                *slot = self.slot_count.min(*slot);
+                self.slot_count += u32::from(*slot == self.slot_count);
+                self.slots.push(*slot);
             }
         }
     }
-    for index in maxima.into_iter().filter(|index| *index != u32::MAX) {
-        candidates[index as usize].is_slot_maximum = true;
+
+    pub(super) fn iter_slots(&self, candidate: &Candidate) -> impl Iterator<Item = usize> {
+        self.slots[candidate.slot_range.clone()].iter().map(|slot| *slot as usize)
+    }
+
+    /// Marks the entries that are the most valuable in at least one slot.
+    pub(super) fn mark_slot_maxima(&mut self) {
+        let get_valued = |index: u32| self.entries.get(index as usize).map(|entry| Valued(entry.cell_value, entry));
+        let mut maxima = vec![u32::MAX; self.slot_count as usize];
+        for (candidate, index) in self.entries.iter().zip(0..).filter(|(entry, _)| entry.cell_value > 0.0) {
+            for slot in self.iter_slots(candidate) {
+                if get_valued(index) > get_valued(maxima[slot]) {
+                    maxima[slot] = index;
+                }
+            }
+        }
+        for index in maxima.into_iter().filter(|index| *index != u32::MAX) {
+            self.entries[index as usize].is_slot_maximum = true;
+        }
     }
 }

@@ -1,6 +1,5 @@
-use std::ops::Range;
-
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use proptest::prelude::*;
 

@@ -103,10 +103,12 @@ pub async fn get_coverage(api: Api) -> ApiResult<Json<Coverage>> {
     let compute_coverage = move |store: &Store| {
         let mut newest_captured_at = BTreeMap::new();
         for area in fleet.areas.iter() {
-            let scan = store.scan_region(area.get_region(), LATEST_ARRIVAL_COUNT, |item| {
-                item.kind.is_some() && !fleet.retractions.contains(item)
+            let mut newest_at = None;
+            store.scan_region(area.get_region(), LATEST_ARRIVAL_COUNT, |item| {
+                let is_counted = item.kind.is_some() && !fleet.retractions.contains(item);
+                newest_at = newest_at.max(is_counted.then_some(item.effective_at));
+                is_counted
             })?;
-            let newest_at = scan.items.iter().map(|indexed| indexed.item.effective_at).max();
             newest_captured_at.extend(newest_at.map(|time| (area.name.clone(), convert_time(time))));
         }
         Ok(Json(Coverage { newest_captured_at }))

@@ -13,7 +13,7 @@ use cairn_core::alias::{Alias, AliasSet};
 use cairn_core::fleet::Fleet;
 use cairn_core::geometry::parse_region;
 use cairn_core::grid::Region;
-use cairn_core::ranking::{Query, Ranking, Selection, rank_items};
+use cairn_core::ranking::{Candidates, Query, Ranking, Selection, rank_candidates};
 use cairn_store::{HeaderArena, HeaderKey};
 use serde_json::Value;
 
@@ -138,28 +138,33 @@ fn rank_stored_items(
     query: &Query,
     now: Timestamp,
 ) -> ApiResult<(Ranking, HeaderArena, Vec<HeaderKey>)> {
-    let (earlier_deletions, mut candidate_count) = (node.get_snapshot().pending_deletions.clone(), 0);
-    let mut scan = node.store().scan_region(region, usize::MAX, |item| {
-        let is_match = query.matches_item(item) && !earlier_deletions.contains(item.alias);
-        candidate_count += usize::from(is_match);
-        is_match && candidate_count <= MAX_CANDIDATE_COUNT
-    })?;
-    if candidate_count > MAX_CANDIDATE_COUNT {
-        let detail = format!("{candidate_count} observations match, above the limit {MAX_CANDIDATE_COUNT}; set since");
-        return Err(ApiError::new(StatusCode::BAD_REQUEST, detail).with_field("since", None));
-    }
+    let earlier_deletions = node.get_snapshot().pending_deletions.clone();
+    let mut excluded = AliasSet::clone(&earlier_deletions);
     loop {
-        let ranking = rank_items(&scan.items, region, fleet, query, now);
+        let (mut candidates, mut candidate_count) = (Candidates::new(region, fleet, query, now), 0);
+        let mut scan = node.store().scan_region(region, usize::MAX, |item| {
+            let is_match = query.matches_item(item) && !excluded.contains(item.alias);
+            candidate_count += usize::from(is_match);
+            (is_match && candidate_count <= MAX_CANDIDATE_COUNT).then(|| candidates.add_item(item)).is_some()
+        })?;
+        if candidate_count > MAX_CANDIDATE_COUNT {
+            let detail =
+                format!("{candidate_count} observations match, above the limit {MAX_CANDIDATE_COUNT}; set since");
+            return Err(ApiError::new(StatusCode::BAD_REQUEST, detail).with_field("since", None));
+        }
+        let ranking = rank_candidates(candidates);
         let indexes: Vec<_> = ranking.items.iter().map(|ranked| ranked.index).collect();
-        let listed: Vec<_> = indexes.iter().map(|index| scan.items[*index].item.alias).collect();
-        let mut missing = pin_listed_items(node, listed.clone(), &earlier_deletions)?;
+        let listed = indexes.iter().map(|index| scan.get_alias(*index)).collect();
+        let mut missing = pin_listed_items(node, listed, &earlier_deletions)?;
         let keys = node.store().load_headers(&mut scan, &indexes)?;
-        missing.extend(listed.into_iter().zip(&keys).filter(|(_, key)| key.is_none()).map(|(alias, _)| alias));
+        missing.extend(
+            indexes.iter().zip(&keys).filter(|(_, key)| key.is_none()).map(|(index, _)| scan.get_alias(*index)),
+        );
         if missing.is_empty() {
             return Ok((ranking, scan.headers, keys.into_iter().flatten().collect()));
         }
         // These were evicted or quarantined meanwhile, so the items that they superseded now add value.
-        scan.items.retain(|indexed| !missing.contains(indexed.item.alias));
+        excluded.insert_all(&missing);
     }
 }
 

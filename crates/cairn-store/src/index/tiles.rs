@@ -13,12 +13,14 @@ use cairn_core::item::Item;
 use cairn_core::observation::convert_radius;
 use cairn_core::value::ValueModel;
 use prost::Message;
-use prost::encoding::{WireType, decode_key, decode_varint};
 
 use crate::error::{Result, StoreError};
 
 const MAX_BYTES_PER_ITEM: usize = 640;
 const ROW_OVERHEAD_BYTES: usize = 24;
+const FIXED64_WIRE_TYPE: u64 = 1;
+const DELIMITED_WIRE_TYPE: u64 = 2;
+const FIXED32_WIRE_TYPE: u64 = 5;
 
 /// The value of a row. [`ItemFields`] reads it.
 #[derive(Message)]
@@ -123,6 +125,19 @@ pub fn list_search_tiles(region: &Region, model: &ValueModel) -> BTreeSet<Tile> 
     region.tiles.keys().flat_map(|tile| [*tile, coarsen_tile(*tile, model)]).collect()
 }
 
+#[inline]
+fn read_varint(bytes: &mut &[u8]) -> Option<u64> {
+    let mut value = 0;
+    for index in 0..10 {
+        let byte = *bytes.split_off_first()?;
+        value |= u64::from(byte & 0x7F) << (7 * index);
+        if byte < 0x80 {
+            return Some(value);
+        }
+    }
+    None
+}
+
 /// An [`EncodedItem`] that borrows from its row. prost would copy the fields, and decode the cells of every row.
 #[derive(Default)]
 pub struct ItemFields<'a> {
@@ -153,14 +168,14 @@ impl<'a> ItemFields<'a> {
     }
 
     fn parse_field(&mut self, bytes: &mut &'a [u8]) -> Option<()> {
-        let (tag, wire_type) = decode_key(bytes).ok()?;
-        let number = match wire_type {
-            WireType::ThirtyTwoBit => bytes.try_get_u32_le().ok()?.into(),
-            WireType::SixtyFourBit => bytes.try_get_u64_le().ok()?,
-            _ => decode_varint(bytes).ok()?,
+        let key = read_varint(bytes)?;
+        let number = match key & 7 {
+            FIXED32_WIRE_TYPE => bytes.try_get_u32_le().ok()?.into(),
+            FIXED64_WIRE_TYPE => bytes.try_get_u64_le().ok()?,
+            _ => read_varint(bytes)?,
         };
-        let content = bytes.split_off(..if wire_type == WireType::LengthDelimited { number as usize } else { 0 })?;
-        match tag {
+        let content = bytes.split_off(..if key & 7 == DELIMITED_WIRE_TYPE { number as usize } else { 0 })?;
+        match key >> 3 {
             1 => self.stream = number,
             2 => self.sequence = number as u32,
             3 => self.id_prefix = number,
@@ -206,11 +221,11 @@ impl<'a> ItemFields<'a> {
         // Only the last byte of a varint is below 0x80.
         let mut cells = Coverage::with_capacity(deltas.iter().filter(|byte| **byte < 0x80).count());
         while !deltas.is_empty() {
-            digits = digits.wrapping_add(decode_varint(&mut deltas).ok()?);
+            digits = digits.wrapping_add(read_varint(&mut deltas)?);
             cells.push(build_cell(digits));
         }
         while !runs.is_empty() {
-            let (delta, length) = (decode_varint(&mut runs).ok()?, decode_varint(&mut runs).ok()?);
+            let (delta, length) = (read_varint(&mut runs)?, read_varint(&mut runs)?);
             cells.extend((0..u16::try_from(length).ok()?).map(|index| {
                 digits = if index == 0 { digits.wrapping_add(delta) } else { increment_digits(digits) };
                 build_cell(digits)

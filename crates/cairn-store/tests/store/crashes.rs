@@ -31,7 +31,7 @@ const OPERATIONS: [fn(&Store) -> Result<()>; 7] = [
     |store| receive_range(store, &create_sample(1), 0..CHUNK_BYTES, Archive).map(drop),
     |store| receive_sample(store, &create_sample(2)).map(drop),
     |store| release_sample(store, 0),
-    |store| put_sample(store, &create_sample(3)).map(drop),
+    |store| finish_put(write_put(store, &create_sample(3))?, &create_sample(3)).map(drop),
     |store| release_sample(store, 2),
     |store| receive_range(store, &create_sample(1), CHUNK_BYTES..SIZE_BYTES, Archive).map(drop),
 ];
@@ -73,6 +73,27 @@ fn a_crash_before_any_step_keeps_every_acknowledged_operation() {
                 assert!(expected[index..=index + 1].contains(&state), "operation {index}, {step:?}: {state:?}");
             };
             assert!(images.try_iter().inspect(check_image).count() >= 6);
+        }
+    }
+}
+
+#[test]
+fn a_crash_in_a_run_of_puts_keeps_them_all_and_frees_the_zeros_ahead() {
+    let mut disk = Disk::with_quota(ROBOT, 16 << 20);
+    let (is_recording, images) = (Arc::new(AtomicBool::new(false)), record_crash_images(&mut disk));
+    let (flag, record_images) = (is_recording.clone(), disk.config.fault_injector.clone());
+    disk.config.fault_injector =
+        Arc::new(move |step| if flag.load(Ordering::SeqCst) { record_images(step) } else { Ok(()) });
+    let store = disk.open_store();
+    for sequence in 0..9 {
+        // The eighth put writes zeros, and the ninth overwrites them. The seventh's sync is the images' base.
+        is_recording.store(sequence >= 6, Ordering::SeqCst);
+        put_sample(&store, &create_sample(sequence)).unwrap();
+        let has_zeros = measure_disk_bytes(&disk.path().join("segments")) > store.get_used_bytes() + 16_384;
+        assert_eq!(has_zeros, sequence >= 7, "after sequence {sequence}");
+        for (step, image) in images.try_iter().filter(|_| has_zeros) {
+            let custody = check_recovery(&image).custody;
+            assert!([create_set(0..sequence), create_set(0..=sequence)].contains(&custody), "{step:?}: {custody:?}");
         }
     }
 }

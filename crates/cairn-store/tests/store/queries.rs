@@ -3,6 +3,7 @@
 use cairn_core::alias::AliasSet;
 use cairn_core::fleet::NodeId;
 use cairn_core::grid::{Position, Region, Resolution, compute_coverage};
+use cairn_core::item::Item;
 use cairn_core::observation::{Header, Metadata};
 use cairn_core::value::{Kind, KindId};
 use cairn_store::{ListingFilter, Store};
@@ -73,11 +74,14 @@ fn check_headers(node: NodeId, expected_missing: AliasSet) {
     let samples: Vec<_> = (0..40).map(create_sample).collect();
     samples.iter().for_each(|sample| drop(receive_sample(&store, sample).unwrap()));
     let region = create_disc(create_metadata(0).position, 0.0);
-    let mut scan = store.scan_region(&region, usize::MAX, |item| !(11..20).contains(&item.alias.sequence)).unwrap();
+    let mut aliases = Vec::new();
+    let accept_item =
+        |item: &Item| (!(11..20).contains(&item.alias.sequence)).then(|| aliases.push(item.alias)).is_some();
+    let mut scan = store.scan_region(&region, usize::MAX, accept_item).unwrap();
     delete_aliases(&store, create_set([0, 5, 6, 10, 39])).unwrap();
-    assert_eq!(scan.items.len(), 31);
+    assert_eq!(aliases.len(), 31);
     let keys = store.load_headers(&mut scan, &Vec::from_iter(0..31)).unwrap();
-    for (alias, key) in scan.items.iter().map(|indexed| indexed.item.alias).zip(keys) {
+    for (alias, key) in aliases.into_iter().zip(keys) {
         let envelope = &samples[alias.sequence as usize].envelope;
         let expected = (!expected_missing.contains(alias)).then(|| (envelope.id(), envelope.header().clone()));
         let actual = key.map(|key| scan.headers.get_header(key));

@@ -43,6 +43,25 @@ fn the_disk_stays_within_the_quota_and_admits_what_the_accounting_does() {
 }
 
 #[test]
+fn concurrent_small_puts_into_holes_damage_no_record_and_stay_within_the_quota() {
+    const STORAGE_BYTES: u64 = 16 << 20;
+    let disk = Disk::with_quota(ROBOT, STORAGE_BYTES);
+    let store = disk.open_store();
+    (0..8).for_each(|sequence| drop(receive_sample(&store, &Sample::new(sequence, 200_000 * (sequence + 1))).unwrap()));
+    delete_aliases(&store, create_set([0, 2, 4, 6])).unwrap();
+    let put_samples = |first_sequence: u32| {
+        for sequence in first_sequence..first_sequence + 40 {
+            put_sample(&store, &Sample::new(sequence, 1 + sequence * 7919 % 60_000)).unwrap();
+        }
+    };
+    std::thread::scope(|scope| [100, 200, 300, 400].map(|sequence| drop(scope.spawn(move || put_samples(sequence)))));
+    let report = store.scrub_payloads(u64::MAX).unwrap();
+    assert_eq!((report.verified_count, report.corrupt_count), (164, 0));
+    let free_bytes = get_capacity_bytes(STORAGE_BYTES) - store.get_used_bytes();
+    assert!(measure_disk_bytes(disk.path()) + free_bytes <= STORAGE_BYTES);
+}
+
+#[test]
 fn concurrent_receptions_share_a_few_file_descriptors() {
     let disk = Disk::new(SATELLITE);
     let store = disk.open_store();

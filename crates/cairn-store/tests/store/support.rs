@@ -15,7 +15,9 @@ use cairn_core::driver::TransferClass;
 use cairn_core::fleet::NodeId;
 use cairn_core::item::ByteRange;
 use cairn_core::storage::{RestoredState, Transaction};
-use cairn_store::{DurableStep, Inspector, Notice, PutWriter, Store, StoreConfig, StoreError, StoredPayload};
+use cairn_store::{
+    DurableStep, Inspector, Notice, PayloadHasher, PutWriter, Store, StoreConfig, StoreError, StoredPayload,
+};
 pub use fixtures::*;
 use tempfile::TempDir;
 
@@ -146,8 +148,16 @@ pub fn finish_put(writer: PutWriter, sample: &Sample) -> Result<StoredPayload> {
     wait_for_callback(|callback| writer.finish(sample.alias(), &HashSigner(ROBOT), callback))
 }
 
+/// Puts as the daemon does: unlike [`finish_put`], it commits on this thread if the store is idle.
 pub fn put_sample(store: &Store, sample: &Sample) -> Result<StoredPayload> {
-    finish_put(write_put(store, sample)?, sample)
+    let header = sample.envelope.header();
+    let (mut writer, mut hasher) =
+        (store.begin_put(header.metadata.clone(), header.size_bytes)?, PayloadHasher::new(header.size_bytes));
+    for bytes in sample.payload.chunks(100_001) {
+        writer.write_unhashed(bytes)?;
+        hasher.hash_bytes(bytes);
+    }
+    wait_for_callback(|callback| writer.finish_hashed(hasher, sample.alias(), &HashSigner(ROBOT), callback))
 }
 
 pub fn receive_range(store: &Store, sample: &Sample, range: ByteRange, class: TransferClass) -> Result<StoredPayload> {

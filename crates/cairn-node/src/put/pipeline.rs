@@ -1,0 +1,106 @@
+//! The body of an admitted put: the request's task reads and hashes it, while a blocking thread writes it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cairn_core::observation::{Metadata, ObservationId};
+use cairn_store::{PayloadHasher, PutWriter, Store, StoreError};
+use futures_util::{Stream, TryStreamExt};
+use tokio::sync::{mpsc, oneshot};
+
+use super::Admission;
+use crate::fleet::Keyring;
+use crate::handle::{NodeError, NodeHandle};
+
+const MIN_BATCH_BYTES: usize = 64 << 10;
+/// A queue of this length keeps the writer busy. It also bounds how long one put keeps a blocking thread.
+const READ_AHEAD_BATCH_COUNT: usize = 8;
+/// Further puts queue only one batch, to keep a robot within its memory budget.
+pub const MAX_READ_AHEAD_PUT_COUNT: usize = 2;
+
+struct Batch {
+    parts: Vec<Bytes>,
+    /// Set on the last batch.
+    hasher: Option<PayloadHasher>,
+}
+
+/// Returns the id once the observation is durable.
+pub async fn store_body(
+    node: &NodeHandle,
+    admission: Admission,
+    metadata: Metadata,
+    size_bytes: u32,
+    body: impl Stream<Item = Result<Bytes, NodeError>> + Unpin,
+) -> Result<ObservationId, NodeError> {
+    let permit = node.read_ahead_permits.try_acquire();
+    let (batch_sender, batches) = mpsc::channel(if permit.is_ok() { READ_AHEAD_BATCH_COUNT } else { 1 });
+    let (keyring, (result_sender, result)) = (node.keyring.clone(), oneshot::channel());
+    let mut unfinished =
+        Some(BatchWriter { writer: None, admission, metadata, size_bytes, batches, keyring, result_sender });
+    let write_batches = async {
+        while let Some(mut writer) = unfinished.take()
+            && let Some(batch) = writer.batches.recv().await
+        {
+            unfinished = node.run_on_store(|store| writer.write_queued_batches(store, batch)).await??;
+        }
+        Ok(())
+    };
+    tokio::try_join!(biased; read_batches(body, size_bytes, batch_sender), write_batches)?;
+    Ok(result.await.map_err(|_| NodeError::Stopping)??)
+}
+
+async fn read_batches(
+    mut body: impl Stream<Item = Result<Bytes, NodeError>> + Unpin,
+    size_bytes: u32,
+    sender: mpsc::Sender<Batch>,
+) -> Result<(), NodeError> {
+    let mut hasher = PayloadHasher::new(size_bytes);
+    // The queue closes if a write fails.
+    while let Ok(slot) = sender.reserve().await {
+        let (mut parts, mut batch_bytes) = (Vec::new(), 0);
+        while batch_bytes < MIN_BATCH_BYTES {
+            let Some(part) = body.try_next().await? else {
+                slot.send(Batch { parts, hasher: Some(hasher) });
+                return Ok(());
+            };
+            hasher.hash_bytes(&part);
+            batch_bytes += part.len();
+            parts.push(part);
+        }
+        slot.send(Batch { parts, hasher: None });
+    }
+    Ok(())
+}
+
+struct BatchWriter {
+    /// `None` before the first batch. Declared before `admission`, so that a failure is reported after its space is free.
+    writer: Option<PutWriter>,
+    admission: Admission,
+    metadata: Metadata,
+    size_bytes: u32,
+    batches: mpsc::Receiver<Batch>,
+    keyring: Arc<Keyring>,
+    result_sender: oneshot::Sender<Result<ObservationId, StoreError>>,
+}
+
+impl BatchWriter {
+    /// Never waits for the client. Returns `None` after the last batch.
+    fn write_queued_batches(mut self, store: &Store, first: Batch) -> Result<Option<Self>, StoreError> {
+        let mut writer =
+            self.writer.take().map_or_else(|| store.begin_put(self.metadata.clone(), self.size_bytes), Ok)?;
+        let queued = std::iter::from_fn(|| self.batches.try_recv().ok()).take(READ_AHEAD_BATCH_COUNT);
+        for Batch { parts, hasher } in [first].into_iter().chain(queued) {
+            parts.into_iter().try_for_each(|part| writer.write_unhashed(&part))?;
+            if let Some(hasher) = hasher {
+                let (mut admission, result_sender) = (self.admission, self.result_sender);
+                writer.finish_hashed(hasher, admission.alias, &*self.keyring, move |result| {
+                    let result = result.map(|stored| admission.stored.insert(stored).id);
+                    drop(admission);
+                    let _ = result_sender.send(result);
+                });
+                return Ok(None);
+            }
+        }
+        Ok(Some(Self { writer: Some(writer), ..self }))
+    }
+}
