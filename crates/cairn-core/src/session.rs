@@ -68,7 +68,7 @@ pub struct Session {
     /// The free space that a satellite peer stated, less what it has been sent since.
     pub peer_free_bytes: u64,
     pub inventory_sent_at: Timestamp,
-    /// What was queued at the first answer to that inventory. Its many answers are disjoint, so one scan serves all.
+    /// What was queued at the first of the many answers to that inventory, and what they have added.
     pub queued_at_inventory: Option<AliasSet>,
     /// Whether a satellite peer reaches a station no later than this satellite does.
     pub is_nearer_ground: bool,

@@ -143,6 +143,7 @@ impl Node {
         let eligible_at = Some(session.inventory_sent_at).filter(|time| *time != session.opened_at);
         let queued = session.queued_at_inventory.get_or_insert_with(|| session.queue.collect_aliases());
         let unqueued = missing.difference(queued).difference(&session.peer_holdings);
+        queued.insert_all(&unqueued);
         for item in self.holdings.iter_items(&unqueued) {
             session.queue.push(self.create_ground_transfer(item, eligible_at));
         }
