@@ -8,8 +8,10 @@ mod routes;
 mod schedule;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::BuildHasher;
 
 use prost::Message as _;
+use rustc_hash::FxBuildHasher;
 
 use self::schedule::{Backlog, Holding, Pass, Schedule, Urgency};
 use super::Node;
@@ -62,6 +64,9 @@ pub struct RelayLink {
     /// The same by urgency, less the levels that have been read from the index.
     unloaded: BTreeMap<Urgency, AliasSet>,
     small_item_bytes: u64,
+    /// This node's index among the stations, at the last plan.
+    station_index: u64,
+    station_count: u64,
     /// If the last plan left items unranked: the size of `carried` at which the next plan is due.
     replan_count: Option<u64>,
     flood_timer: Timer,
@@ -95,11 +100,13 @@ impl RelayLink {
         Some(self.find_urgency(item.alias)? + bonus)
     }
 
-    /// Returns a score whose integer part is the rank of `item`. The fraction is pseudo-random, so that stations which
-    /// know nothing of each other's loads leave out different items.
+    /// Returns a score whose integer part is the rank of `item`. The fraction is pseudo-random, and each item is among
+    /// the last at exactly one station. Stations that know nothing of each other's loads thus leave out different items.
     pub fn compute_score(&self, item: &Item, satellite: NodeId) -> Option<f32> {
+        let (rank, count) = (self.find_rank(item)?, self.station_count);
         let hash = blake3::hash(&(item.id_prefix ^ u64::from(satellite.0) << 32).to_le_bytes());
-        Some(f32::from(self.find_rank(item)?) + f32::from(hash.as_bytes()[0]) / 256.0)
+        let is_last = FxBuildHasher.hash_one(item.alias) % count == self.station_index;
+        Some(f32::from(rank) + if is_last { 0.0 } else { 0.5 } + f32::from(hash.as_bytes()[0]) / 512.0)
     }
 }
 
@@ -176,6 +183,9 @@ impl Node {
             self.relay.relayed = self.relay.relayed.difference(&receipted);
             receipted.insert_all(&self.relay.relayed);
             session.relay.small_item_bytes = self.holdings.held_bytes / (2 * held.len() + 1);
+            let iter_stations = || self.config.fleet.iter_role(Role::Station);
+            session.relay.station_index = iter_stations().filter(|station| *station < self.config.id).count() as u64;
+            session.relay.station_count = iter_stations().count() as u64;
             let saved = if has_neighbor { held } else { &receipted };
             let end_at = session.budget.end_at.unwrap_or(self.now).clamp(self.now, self.now + self.get_cycle_ms() / 4);
             let schedule = self.relay.schedule.get_or_insert_default();
