@@ -3,13 +3,11 @@
 use crate::Timestamp;
 use crate::config::NodeConfig;
 use crate::fleet::NodeId;
-use crate::plan::Contact;
+use crate::plan::{Contact, UNPLANNED_RATE_BPS};
 use crate::send_queue::LinkLimits;
 
 /// The share of the wire rate that is left after packet headers and acknowledgements.
 const PAYLOAD_EFFICIENCY: f64 = 0.952;
-/// Assumed for a pair that the plan never joins.
-const UNPLANNED_RATE_BPS: f64 = 2e6;
 /// Time kept free at the end of a contact for the last acknowledgement.
 const END_MARGIN_MS: i64 = 300;
 /// A link that is still open this long after its planned end shows that the clock or the plan is wrong.
@@ -50,7 +48,7 @@ impl LinkBudget {
     pub fn new(config: &NodeConfig, peer: NodeId, now: Timestamp) -> Self {
         let contact = config.plan.find_nearest_contact(config.id, peer, now);
         let is_half_duplex = contact.is_some_and(|contact| contact.is_half_duplex);
-        let unplanned_rate = UNPLANNED_RATE_BPS / 8000.0 * config.payload_scale;
+        let unplanned_rate = UNPLANNED_RATE_BPS as f64 / 8000.0 * config.payload_scale;
         // A link that opens late in its contact suggests a wrong clock, by which little would seem to fit.
         let is_on_time = |contact: &&Contact| now - contact.start_at < (contact.end_at - contact.start_at) / 4;
         Self {

@@ -6,6 +6,9 @@ use std::collections::BinaryHeap;
 use crate::Timestamp;
 use crate::fleet::NodeId;
 
+/// Assumed for a pair of nodes that the plan never joins.
+pub const UNPLANNED_RATE_BPS: u64 = 2_000_000;
+
 /// A link that is open in `[start_at, end_at)`. Rates are wire bits per second, IP and UDP headers included.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Contact {

@@ -4,22 +4,21 @@
 //! oldest items that still lack a receipt also spread to every satellite in spare air time, and by [`flooding`] to robots.
 
 mod flooding;
+mod link;
 mod routes;
 mod schedule;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::hash::BuildHasher;
+use std::collections::BTreeSet;
 
 use prost::Message as _;
-use rustc_hash::FxBuildHasher;
 
+pub use self::link::RelayLink;
 use self::schedule::{Backlog, Holding, Pass, Schedule, Urgency};
 use super::Node;
 use crate::Timestamp;
-use crate::alias::{Alias, AliasSet};
+use crate::alias::AliasSet;
 use crate::driver::TransferClass;
 use crate::fleet::{NodeId, Role};
-use crate::item::Item;
 use crate::planner::bookings::{decode_aliases, encode_delivery};
 use crate::planner::score::compute_archive_score;
 use crate::record::{Record, RecordKind};
@@ -31,8 +30,6 @@ use crate::timer::{Timer, has_elapsed};
 const LIVENESS_CYCLES: i64 = 8;
 /// Bounds the spare copies that one plan of a link adds. See journal/relay.md.
 const MAX_SPARE_COUNT: u64 = 1024;
-/// An item of under half the mean size costs little, so it counts as if it gained eight times as much.
-const SMALL_ITEM_BONUS: Urgency = 12;
 /// Bounds the items without a booking that one plan ranks per remote station. They differ only in being saved or not.
 const MAX_UNBOOKED_COUNT: u64 = 1 << 15;
 
@@ -49,64 +46,6 @@ pub struct Relay {
 impl Relay {
     pub fn is_active(&self) -> bool {
         self.schedule.is_some()
-    }
-}
-
-/// The part of a link's state that concerns relaying.
-#[derive(Default)]
-pub struct RelayLink {
-    /// What the satellite has taken in the replication class, and therefore protects from eviction.
-    pub carried: AliasSet,
-    /// What the satellite has brought.
-    pub received: AliasSet,
-    /// What the last plan selected, by alias.
-    urgencies: Vec<(Alias, Urgency)>,
-    /// The same by urgency, less the levels that have been read from the index.
-    unloaded: BTreeMap<Urgency, AliasSet>,
-    small_item_bytes: u64,
-    /// This node's index among the stations, at the last plan.
-    station_index: u64,
-    station_count: u64,
-    /// If the last plan left items unranked: the size of `carried` at which the next plan is due.
-    replan_count: Option<u64>,
-    flood_timer: Timer,
-    /// What a peer that relays through robots has said it holds.
-    pub peer_copies: Option<AliasSet>,
-    has_listed_copies: bool,
-}
-
-impl RelayLink {
-    pub fn needs_plan(&self) -> bool {
-        self.replan_count.is_some_and(|count| self.carried.len() >= count)
-    }
-
-    /// Returns the members of `aliases` with the highest urgency, if the last plan selected any.
-    pub fn select_most_urgent(&mut self, aliases: &AliasSet) -> Option<AliasSet> {
-        loop {
-            let urgent = self.unloaded.last_key_value()?.1.intersection(aliases);
-            if !urgent.is_empty() {
-                return Some(urgent);
-            }
-            self.unloaded.pop_last();
-        }
-    }
-
-    pub fn find_urgency(&self, alias: Alias) -> Option<Urgency> {
-        Some(self.urgencies[self.urgencies.binary_search_by_key(&alias, |(alias, _)| *alias).ok()?].1)
-    }
-
-    fn find_rank(&self, item: &Item) -> Option<Urgency> {
-        let bonus = if u64::from(item.size_bytes) < self.small_item_bytes { SMALL_ITEM_BONUS } else { 0 };
-        Some(self.find_urgency(item.alias)? + bonus)
-    }
-
-    /// Returns a score whose integer part is the rank of `item`. The fraction is pseudo-random, and each item is among
-    /// the last at exactly one station. Stations that know nothing of each other's loads thus leave out different items.
-    pub fn compute_score(&self, item: &Item, satellite: NodeId) -> Option<f32> {
-        let (rank, count) = (self.find_rank(item)?, self.station_count);
-        let hash = blake3::hash(&(item.id_prefix ^ u64::from(satellite.0) << 32).to_le_bytes());
-        let is_last = FxBuildHasher.hash_one(item.alias) % count == self.station_index;
-        Some(f32::from(rank) + if is_last { 0.0 } else { 0.5 } + f32::from(hash.as_bytes()[0]) / 512.0)
     }
 }
 
@@ -178,35 +117,11 @@ impl Node {
         session.is_relaying = !backlogs.is_empty();
         session.relay.urgencies.clear();
         if session.is_relaying {
-            // A terrestrial link saves every item at once.
-            let has_neighbor = self.sessions.values().any(|other| other.peer_role == Role::Station);
-            self.relay.relayed = self.relay.relayed.difference(&receipted);
-            receipted.insert_all(&self.relay.relayed);
-            session.relay.small_item_bytes = self.holdings.held_bytes / (2 * held.len() + 1);
-            let iter_stations = || self.config.fleet.iter_role(Role::Station);
-            session.relay.station_index = iter_stations().filter(|station| *station < self.config.id).count() as u64;
-            session.relay.station_count = iter_stations().count() as u64;
-            let saved = if has_neighbor { held } else { &receipted };
-            let end_at = session.budget.end_at.unwrap_or(self.now).clamp(self.now, self.now + self.get_cycle_ms() / 4);
-            let schedule = self.relay.schedule.get_or_insert_default();
-            schedule.remove_finished(&held.difference(&unreplicated), self.now, self.config.fleet.cycle_ms);
-            let pass = Pass { satellite: session.peer, now: self.now, end_at };
-            session.relay.urgencies = schedule.rank_items(&self.config, &pass, &backlogs, saved);
-            if unreplicated.len() <= MAX_SPARE_COUNT {
-                // Every satellite can take so few items, which covers faults that no plan shows.
-                let aliases: BTreeSet<_> = backlogs.iter().flat_map(|backlog| backlog.missing.iter()).collect();
-                session.relay.urgencies =
-                    aliases.into_iter().map(|alias| (alias, session.relay.find_urgency(alias).unwrap_or(0))).collect();
-            }
+            self.rank_backlogs(session, &backlogs, &unreplicated, receipted);
         } else {
             (self.relay.schedule, self.relay.relayed) = Default::default();
         }
-        session.relay.unloaded.clear();
-        for (alias, urgency) in &session.relay.urgencies {
-            session.relay.unloaded.entry(*urgency).or_default().insert(*alias);
-        }
-        let mut required = AliasSet::new();
-        session.relay.unloaded.values().for_each(|aliases| required.insert_all(aliases));
+        let mut required = session.relay.restart_loading();
         let spare = unreplicated.difference(&session.peer_holdings).difference(&required).select_first(MAX_SPARE_COUNT);
         session.queue.remove_unoffered(|transfer| match transfer.class {
             TransferClass::Spare => !spare.contains(transfer.item.alias),
@@ -216,6 +131,37 @@ impl Node {
         (session.unloaded, session.unloaded_spare) = (required, spare);
         if !stations.is_empty() {
             self.enqueue_partials(session, TransferClass::Replication, eligible_at);
+        }
+    }
+
+    /// Sets the link's urgencies. Some remote station lacks each of `unreplicated`, and some holds each of `receipted`.
+    fn rank_backlogs(
+        &mut self,
+        session: &mut Session,
+        backlogs: &[Backlog],
+        unreplicated: &AliasSet,
+        mut receipted: AliasSet,
+    ) {
+        let held = &self.holdings.held;
+        // A terrestrial link saves every item at once.
+        let has_neighbor = self.sessions.values().any(|other| other.peer_role == Role::Station);
+        self.relay.relayed = self.relay.relayed.difference(&receipted);
+        receipted.insert_all(&self.relay.relayed);
+        session.relay.small_item_bytes = self.holdings.held_bytes / (2 * held.len() + 1);
+        let iter_stations = || self.config.fleet.iter_role(Role::Station);
+        session.relay.station_index = iter_stations().filter(|station| *station < self.config.id).count() as u64;
+        session.relay.station_count = iter_stations().count() as u64;
+        let saved = if has_neighbor { held } else { &receipted };
+        let end_at = session.budget.end_at.unwrap_or(self.now).clamp(self.now, self.now + self.get_cycle_ms() / 4);
+        let schedule = self.relay.schedule.get_or_insert_default();
+        schedule.remove_finished(&held.difference(&unreplicated), self.now, self.config.fleet.cycle_ms);
+        let pass = Pass { satellite: session.peer, now: self.now, end_at };
+        session.relay.urgencies = schedule.rank_items(&self.config, &pass, &backlogs, saved);
+        if unreplicated.len() <= MAX_SPARE_COUNT {
+            // Every satellite can take so few items, which covers faults that no plan shows.
+            let aliases: BTreeSet<_> = backlogs.iter().flat_map(|backlog| backlog.missing.iter()).collect();
+            session.relay.urgencies =
+                aliases.into_iter().map(|alias| (alias, session.relay.find_urgency(alias).unwrap_or(0))).collect();
         }
     }
 

@@ -6,9 +6,9 @@ use geo::{Coord, Rect};
 
 use super::harness::*;
 use crate::Node;
-use crate::alias::AliasSet;
+use crate::alias::{Alias, AliasSet};
 use crate::driver::{Action, Event, TransferClass};
-use crate::fleet::Area;
+use crate::fleet::{Area, NodeId};
 use crate::item::Item;
 use crate::message::{Hello, Inventory, Message, Reply, Verdict};
 use crate::plan::{Contact, ContactPlan};
@@ -42,10 +42,10 @@ fn relaying_satellite_is_reseeded_only_with_old_observations() {
     assert_eq!(cases.map(|(age_ms, is_relaying)| count_reseeded(age_ms, is_relaying)), [1, 0, 1]);
 }
 
-#[test]
-fn backlog_beyond_one_plan_is_offered_in_one_pass() {
-    let mut config = Harness::new(STATION).config;
-    let contacts = [(STATION, START), (SECOND_STATION, START + CYCLE_MS / 2)].map(|(node_b, start_at)| Contact {
+/// Returns what `sender`, which holds `item_count` items, offers a satellite for `receiver` in one pass, in order.
+fn list_relayed(sender: NodeId, receiver: NodeId, item_count: u32) -> Vec<Alias> {
+    let mut config = Harness::new(sender).config;
+    let contacts = [(sender, START), (receiver, START + CYCLE_MS / 2)].map(|(node_b, start_at)| Contact {
         start_at,
         end_at: start_at + 200_000,
         node_a: SATELLITE,
@@ -57,13 +57,13 @@ fn backlog_beyond_one_plan_is_offered_in_one_pass() {
         loss: 0.0,
     });
     config.plan = Arc::new(ContactPlan::new(contacts.into()));
-    let (held, template): (AliasSet, _) = ((0..70_000).map(create_alias).collect(), create_item(0));
+    let (held, template): (AliasSet, _) = ((0..item_count).map(create_alias).collect(), create_item(0));
     let mut station = Node::new(config, RestoredState { held: held.clone(), ..Default::default() }, START);
     let to_event = |message: Message| Event::Message { peer: SATELLITE, bytes: message.into_bytes() };
     let load_item = |alias| Arc::new(Item { alias, size_bytes: 100, ..Item::clone(&template) });
     station.handle_event(START, Event::LinkOpened { peer: SATELLITE });
     station.handle_event(START, to_event(Message::Inventory(Inventory { is_last: true, ..Default::default() })));
-    let (mut offered, mut actions) = (AliasSet::new(), Vec::new());
+    let (mut offered, mut actions) = (Vec::new(), Vec::new());
     for now in (START..START + 100_000).step_by(1000) {
         station.handle_event(now, Event::Tick);
         station.poll_actions(now, &mut actions);
@@ -80,5 +80,17 @@ fn backlog_beyond_one_plan_is_offered_in_one_pass() {
             }
         }
     }
-    assert_eq!(offered.len(), held.len());
+    offered
+}
+
+#[test]
+fn backlog_beyond_one_plan_is_offered_in_one_pass() {
+    assert_eq!(AliasSet::from_iter(list_relayed(STATION, SECOND_STATION, 70_000)).len(), 70_000);
+}
+
+#[test]
+fn stations_offer_different_items_of_equal_urgency_last() {
+    let [first, second] = [(STATION, SECOND_STATION), (SECOND_STATION, STATION)]
+        .map(|(sender, receiver)| AliasSet::from_iter(list_relayed(sender, receiver, 2000).split_off(1500)));
+    assert_eq!((first.len(), second.len(), first.intersection(&second).len()), (500, 500, 0));
 }

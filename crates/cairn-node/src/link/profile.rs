@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use cairn_core::fleet::NodeId;
-use cairn_core::plan::Contact;
+use cairn_core::plan::{Contact, UNPLANNED_RATE_BPS};
 use quinn::congestion::{Controller, ControllerFactory};
 use quinn::{AckFrequencyConfig, MtuDiscoveryConfig, TransportConfig, VarInt};
 use quinn_proto::RttEstimator;
@@ -18,7 +18,6 @@ use quinn_proto::RttEstimator;
 pub const PACKET_BYTES: f64 = 1500.0;
 pub const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 /// Assumed for a pair of nodes that the plan does not mention.
-const UNPLANNED_RATE_BPS: u64 = 2_000_000;
 const UNPLANNED_DELAY_MS: f32 = 15.0;
 /// A direction whose published rate is zero is still paced, at this rate.
 const MIN_RATE_BPS: u64 = 1000;
