@@ -69,22 +69,43 @@ The full workload under `utility` added cases that the scaled one lacked:
 | Small items rank eight times higher; an item that arrives from a cache counts as saved | 23, 8 |
 | An item that staging also selected stays in the replication class; ties are broken at random; early saves are allowed for; longer leases | 1, 4 |
 
-The changes within each of the last two rows were not measured apart. Random ties alone changed nothing on seed 1. Seeds 21 to 23 have 1, 1
-and 15 late. All remaining ones are due by one 250 s pass at 75,210 s. Most were saved during it, and the one traced was saved by a copy that a robot had reseeded.
+The changes within each of the last two rows were not measured apart. Random ties alone changed nothing on seed 1. Seeds 21 to 23 had 1, 1
+and 15 late, all due by one 250 s pass at 75,210 s.
 
 On seed 1, control traffic from stations to satellites fell from 7.7 to 4.2 GB, with one booking per pass in place of one per station. Two more
 cycles of lease on relaying satellites cut lapsed leases from about 960 to 3, and raised the saved share from 0.956 to 0.962. A run takes 10 to 12
 CPU minutes, up from 7.
+
+## The last late observations
+
+Seeds 1 to 3 had 1, 4 and 0 late. The four that were traced were at one station alone when the 250 s pass began, and booked to be
+saved over an hour later. During the pass, a robot reseeded each to a satellite above a second station. That saved it, and made the
+pass its only route, which the first station could not know. On seed 2, a handful of 9,300 unsaved items were saved that way.
+
+| Option | Late, seeds 1 and 2 | Recall | Save p50, min |
+| --- | --- | --- | --- |
+| Neither | 1, 4 | 0.9449, 0.9572 | 95.9, 95.9 |
+| Presume an early save with probability 0.5, not 0.05, for items booked to a robot | Not run, 2 | 0.9571 | 95.8 |
+| **Reseed a relaying satellite only with items older than three cycles** | 0, 0 | 0.9425, 0.9523 | 96.9, 97.1 |
+
+The second makes no arrival earlier. It removes unplanned saves, and so buys the promise with recall. It does nothing where
+terrestrial links join all stations.
+
+We took that for the only cause, but seeds 21 to 23 still had 0, 1 and 9 late. On seed 23, about 4,000 items of equal urgency had
+three full passes: two at one station, which left out 7% of the 2,400 that remained for its second, and one at another, which knew
+nothing of that second load and left out 12% of them. With independent random orders, some were in both parts. Now a hash assigns each
+item to one station, which loads it after the other items of its rank, so small omitted parts are disjoint. This was found on a
+reporting seed, so seed 24 was added to the report.
 
 ## Routes through robots
 
 The checker's earliest arrival lets any node relay. Stations at different longitudes can share no orbital plane for hours,
 while some robot always joins two planes: from one station at 30,000 s, all others are reachable in 8,760 s through robots and in 26,840 s without.
 
-`tools/robot_route_bound.py` takes a run's save times and holders, makes every link but the robots' uplinks unlimited, and counts the
-fewest uploads on any route that meets each deadline. On seed 21, 128,630 observations need 139 GB, and the uplinks have 146 GB to spare; on seed 1
-with the first design, 149 and 147 GB. That falls short of proving infeasibility. That comparison ignores
-when and where the spare air time is, and the demand comes in bursts for particular planes, so a shortage is very likely. It is
+`tools/robot_route_bound.py` takes a run's save times and holders, and makes every link but the robots' uplinks unlimited. Its first
+form compared totals, 139 GB of further uploads with 146 GB of spare air time on seed 21, which proved nothing. It now compares them
+per station and period, and counts only the uplinks to satellites that reach the station in time. On seed 3, 25.8 GB must cross
+uplinks of 5.3 GB between 28,800 and 46,800 s. No way of relaying those saved observations meets the rule. It is
 not a bound on every system: one could meet the rule by withholding the second copy until the slowest station is two cycles away.
 That delays saving by hours to improve no arrival, and was not built.
 

@@ -230,10 +230,39 @@ Old robots with a new satellite, and the reverse, reached 89.7% and 89.4% up on 
 
 With these changes the slowest of 64 starts took 0.46 s. Relaying by deadline then raised it to 1.42 s: the benchmark's
 station has no terrestrial link, and each plan ranks a million items for each of eleven stations. `select_first` inserted
-them one by one; truncating the bitmaps instead gave 0.70 s. Ranking only as many as the pass can carry should remove the
-rest. It changes what is relayed, and was not tried.
+them one by one; truncating the bitmaps instead gave 0.70 s. Items without a booking all rank alike, so a plan now takes
+32,768 of them per station, and the next plan follows once half as many are loaded. The slowest of 32 starts then took 0.38 s,
+of which the plan was 73 ms. Bounding by the pass's volume would need sizes, which a station keeps only in its index.
 
-400 dials with a full satellite have no figure on a large idle machine. On 8 cores, the old and new builds had a p99 of
+400 dials with a full satellite had no figure on a large idle machine. On 8 cores, the old and new builds had a p99 of
 1.00 and 0.49 s up, and 2.23 and 1.88 s down. With 150 robots, which that machine can carry, they had 0.38 and 0.26 s up, and
 0.61 and 0.33 s down, at equal goodput. Two runs on 32 cores that other work already filled gave the satellite one core,
 and a p99 down of 10 and 15 s.
+
+## 400 dials on a machine that carries them
+
+Most of that 1.88 s was the shared cores. With the satellite on four cores of its own, of an idle 32, the same code had a p99 down
+of 0.47 to 0.59 s in six runs. But even the fastest link took 0.20 s, against 0.09 s alone. Each dial had become a task, and the three
+workers queued on quinn's endpoint lock for all 400 before any of them ran a connection, which sends the answer. The socket's
+thread now computes the answers, one between reads. Alternating on seeds 1 to 3:
+
+| Answers computed by | Up: median | p99 | Down: median | p99 | Worst |
+| --- | --- | --- | --- | --- | --- |
+| The workers | 0.22, 0.26, 0.25 s | 0.41, 0.40, 0.39 s | 0.36, 0.39, 0.38 s | 0.51, 0.56, 0.52 s | 0.63 s |
+| The socket's thread | 0.17, 0.17, 0.17 s | 0.36, 0.38, 0.37 s | 0.27, 0.29, 0.30 s | 0.43, 0.41, 0.42 s | 0.50 s |
+
+What remains is serial work of the state machine, about 0.75 ms per demand. Its profile is flat, apart from a fifth for signatures.
+Planning several robots in parallel was not built.
+
+## Three-minute passes
+
+Twelve 3-minute uplinks gave 94.5 to 95.1%. We suspected overhead, but payload is 95.9% of the wire bytes, of a possible 96.1%.
+The link was idle for about the last 2 s. Small items score highest, so a robot that holds only two passes of data ends with none that fits.
+With eight passes of data it gave 95.4 to 95.5%, and with sixteen 95.5%. So the loss ends where the backlog starts to matter.
+
+| Option | Gain | Why not |
+| --- | --- | --- |
+| `use_tail_ranges` | Fills the link, but completes nothing in that pass. Simulated at 8 GB a day, the saved share went from 0.5474 to 0.5478. | As above |
+| Connection ids of 2 bytes | 0.13%, computed | Reset tokens derive from the id and a lasting key, so all 65,536 could be collected |
+| An end margin of 120 ms, not 300 | 0.1%, computed | One lost last acknowledgement repeats an item, about 3% of the pass |
+| Keeping small items for the end | Up to 0.7% | It skips higher items that fit, which promise 4 forbids |

@@ -86,15 +86,15 @@ def accumulate_volumes(volumes: Volumes, step_count: int) -> Volumes:
     return totals
 
 
-def iter_saved(scenario: Path, run: Path) -> Iterator[tuple[int, float, list[str]]]:
-    """Yield the size, the save time and the holders at that time of each saved observation."""
+def iter_saved(scenario: Path, run: Path) -> Iterator[tuple[int, float, list[str], dict[str, float]]]:
+    """Yield each saved observation's size, save time, holders at that time, and storage time by node."""
     sizes = [int(row["size_bytes"]) for row in read_rows(scenario, "observations")]
     saved_times_s = [float(row["saved_s"] or "inf") for row in read_rows(run, "outcomes")]
-    for index, copies in itertools.groupby(read_rows(run, "copies"), lambda row: int(row["observation"])):
-        saved_s = saved_times_s[index]
+    for index, rows in itertools.groupby(read_rows(run, "copies"), lambda row: int(row["observation"])):
+        saved_s, copies = saved_times_s[index], list(rows)
         held = (row for row in copies if float(row["stored_s"]) <= saved_s < float(row["removed_s"] or "inf"))
         if holders := [row["node"] for row in held]:
-            yield sizes[index], saved_s, holders
+            yield sizes[index], saved_s, holders, {row["node"]: float(row["stored_s"]) for row in copies}
 
 
 def main() -> None:
@@ -119,11 +119,15 @@ def main() -> None:
             if roles[sender] == "robot":
                 for capacity, arrival_s in zip(capacities, find_arrivals(profiles, [receiver], start_s), strict=False):
                     capacity[to_step(end_s), to_step(arrival_s)] += (end_s - start_s) * float(row[rate]) / 8
-    for size_bytes, saved_s, holders in iter_saved(arguments.scenario, arguments.run):
+    late_count = 0
+    for size_bytes, saved_s, holders, stored_s in iter_saved(arguments.scenario, arguments.run):
         arrivals_s = find_arrivals(profiles, holders, saved_s)
+        earliest = zip(stations, arrivals_s[-len(stations) :], strict=True)
+        late_count += any(stored_s.get(station, duration_s) > time_s + limit_s for station, time_s in earliest)
         for demand, direct_s, earliest_s in zip(demands, arrivals_s, arrivals_s[-len(stations) :], strict=False):
             if direct_s > earliest_s + limit_s:
                 demand[to_step(saved_s), to_step(earliest_s + limit_s)] += size_bytes
+    print(f"{late_count} observations are late by some route")
     for station, *volumes in zip(stations, demands, capacities, strict=True):
         demand, capacity = (accumulate_volumes(entry, to_step(duration_s)) for entry in volumes)
         ratio, (first, last) = max((demand[period] / max(capacity[period], 1), period) for period in demand)
