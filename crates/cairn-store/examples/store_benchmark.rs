@@ -1,4 +1,4 @@
-//! Measures the store on the file system of `TMPDIR`. docs/storage.md lists the commands and results.
+//! Measures the store on the file system of `TMPDIR`. docs/benchmarks.md lists the commands and results.
 
 #[path = "../tests/store/support.rs"]
 mod support;
@@ -11,8 +11,11 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
+use cairn_core::alias::Alias;
 use cairn_core::driver::TransferClass;
+use cairn_core::envelope::Envelope;
 use cairn_core::fleet::NodeId;
+use cairn_core::frame::Frame;
 use cairn_core::grid::{Position, Region, Resolution, compute_coverage};
 use cairn_core::observation::Metadata;
 use cairn_core::storage::{Transaction, get_capacity_bytes, get_footprint_bytes};
@@ -26,8 +29,8 @@ const VALLEY_ITEM_COUNT: u32 = 3000;
 
 #[derive(Parser)]
 enum Command {
-    /// Synced puts, against one file per payload and against raw synced writes.
-    Puts,
+    /// A station's synced receptions into segments, against one file per payload and against raw synced writes.
+    Layouts,
     /// 400 interleaved receptions on a full satellite, with eviction.
     Ingest,
     /// Fills a store with one-byte payloads, then replaces this process, without closing the store, by `reopen`.
@@ -53,13 +56,17 @@ fn measure_rate(thread_count: usize, operation: impl Fn(u32) + Sync) -> f64 {
     f64::from(count.into_inner()) / start.elapsed().as_secs_f64()
 }
 
-fn measure_puts(size_bytes: u32, client_count: usize) {
-    let (disk, payload) = (Disk::with_quota(ROBOT, 64 << 30), Sample::new(0, size_bytes).payload);
-    let store = disk.open_store();
+fn replace_alias(frame: &Frame, alias: Alias) -> Frame {
+    Frame { envelope: Envelope::sign(frame.envelope.header(), alias, &HashSigner(ROBOT)).unwrap(), ..frame.clone() }
+}
+
+fn measure_layouts(size_bytes: u32, client_count: usize) {
+    let (disk, sample) = (Disk::with_quota(STATION, 64 << 30), Sample::new(0, size_bytes));
+    let (store, frame) = (disk.open_store(), sample.to_frame(sample.get_range(), TransferClass::Archive));
     let store_rate = measure_rate(client_count, |sequence| {
-        let mut writer = store.begin_put(create_metadata(sequence), size_bytes).unwrap();
-        writer.write_bytes(&payload).unwrap();
-        wait_for_callback(|callback| writer.finish(create_alias(sequence), &HashSigner(ROBOT), callback)).unwrap();
+        let mut writer = store.begin_reception(replace_alias(&frame, create_alias(sequence))).unwrap();
+        writer.write_bytes(&sample.payload).unwrap();
+        wait_for_callback(|callback| writer.finish(callback)).unwrap();
     });
     assert_eq!(store.scrub_payloads(u64::MAX).unwrap().corrupt_count, 0);
     drop((store, disk));
@@ -67,14 +74,14 @@ fn measure_puts(size_bytes: u32, client_count: usize) {
     let directory = tempfile::tempdir().unwrap();
     let file_rate = measure_rate(client_count, |sequence| {
         let mut file = File::create(directory.path().join(sequence.to_string())).unwrap();
-        file.write_all(&payload).and_then(|()| file.sync_data()).unwrap();
+        file.write_all(&sample.payload).and_then(|()| file.sync_data()).unwrap();
         File::open(&directory).unwrap().sync_all().unwrap();
     });
     drop(directory);
 
     let file = tempfile::tempfile().unwrap();
     let write_group =
-        |_| (0..client_count).try_for_each(|_| (&file).write_all(&payload)).and(file.sync_data()).unwrap();
+        |_| (0..client_count).try_for_each(|_| (&file).write_all(&sample.payload)).and(file.sync_data()).unwrap();
     let raw_rate = client_count as f64 * measure_rate(1, write_group);
     println!(
         "{size_bytes} B, {client_count} clients: store {store_rate:.0}/s, files {file_rate:.0}/s, raw {raw_rate:.0}/s"
@@ -105,9 +112,7 @@ fn measure_ingest() {
         free_bytes -= needed_bytes;
         store.commit_transaction(eviction, Result::unwrap);
         for (index, alias) in indexes.into_iter().zip(sequences.by_ref().map(create_alias)) {
-            let mut frame = frames[index].clone();
-            frame.envelope =
-                cairn_core::envelope::Envelope::sign(frame.envelope.header(), alias, &HashSigner(ROBOT)).unwrap();
+            let frame = replace_alias(&frames[index], alias);
             receptions.push((store.begin_reception(frame).unwrap(), &samples[index].payload));
         }
         for (writer, rest) in &mut receptions {
@@ -197,10 +202,10 @@ fn print_peak_memory() {
 
 fn main() {
     match Command::parse() {
-        Command::Puts => {
+        Command::Layouts => {
             for (size_bytes, client_count) in [(10_000, 16), (50_000, 1), (50_000, 16), (1_000_000, 1), (1_000_000, 16)]
             {
-                measure_puts(size_bytes, client_count);
+                measure_layouts(size_bytes, client_count);
             }
         }
         Command::Ingest => measure_ingest(),

@@ -112,7 +112,8 @@ impl Store {
             let arrivals = statement.query_row([cursor], |row| row.try_into())?;
             let (Some(first), Some(last)): (Option<i64>, Option<i64>) = arrivals else { return Ok(None) };
             let last = last.min(first + WINDOW_ARRIVAL_COUNT);
-            let window = build_window_condition(connection, source.is_some(), last)?;
+            let parameters = [filter_parameters, &[(":first", &first), (":last", &last)]].concat();
+            let window = build_window_condition(connection, &parameters)?;
             let rows = select_rows(
                 connection,
                 &format!(
@@ -125,7 +126,7 @@ impl Store {
                                    AND earlier.arrival < payloads.arrival AND earlier.chunks IS NULL)
                  ORDER BY arrival LIMIT :limit"
                 ),
-                &*[filter_parameters, named_params! {":first": first, ":last": last, ":limit": limit as i64}].concat(),
+                &*[&parameters, named_params! {":limit": limit as i64}].concat(),
             )?;
             let window_end = rows.get(limit - 1).map_or(last, |row| row.arrival);
             Ok(Some((rows, window_end)))

@@ -60,12 +60,24 @@ impl PayloadReader {
         Ok(Some(chunk))
     }
 
-    pub fn read_to_end(mut self) -> Result<Vec<u8>> {
-        let mut bytes = Vec::with_capacity(self.range.len());
-        while let Some(chunk) = self.read_chunk()? {
+    /// Verifies all held chunks, without consuming any.
+    pub fn verify_record(self) -> Result<Self> {
+        self.store.verify_row(&self.row).map(|()| self)
+    }
+
+    /// Reads at least `min_bytes`, or all that remain.
+    pub fn read_block(&mut self, min_bytes: usize) -> Result<Vec<u8>> {
+        let mut bytes = Vec::with_capacity(self.range.len().min(min_bytes));
+        while bytes.len() < min_bytes
+            && let Some(chunk) = self.read_chunk()?
+        {
             bytes.extend_from_slice(&chunk);
         }
         Ok(bytes)
+    }
+
+    pub fn read_to_end(mut self) -> Result<Vec<u8>> {
+        self.read_block(usize::MAX)
     }
 }
 
@@ -94,12 +106,23 @@ impl Store {
     /// Verifies the whole payload of `id` and opens it, so that corruption is found before a response starts.
     /// Returns `None` if it is not held, and [`StoreError::Corrupt`] if this call quarantined its last copy.
     pub fn open_verified_payload(&self, id: ObservationId) -> Result<Option<PayloadReader>> {
+        self.read_first_intact(id, PayloadReader::verify_record)
+    }
+
+    /// As [`Self::open_verified_payload`], but `read` verifies each copy, so that it can keep the bytes.
+    pub fn read_first_intact<T>(
+        &self,
+        id: ObservationId,
+        read: impl Fn(PayloadReader) -> Result<T>,
+    ) -> Result<Option<T>> {
         let mut result = Ok(None);
         for row in self.read_index(|connection| find_whole_rows(connection, id.to_prefix()))? {
-            let (verdict, range) = (self.verify_row(&row), 0..row.location.size_bytes);
-            match verdict.and_then(|()| PayloadReader::open(self, row, range)) {
-                Ok(reader) if reader.envelope().id() == id => return Ok(Some(reader)),
-                Ok(_) | Err(StoreError::NotHeld(_)) => {}
+            let range = 0..row.location.size_bytes;
+            let read_if_equal =
+                |reader: PayloadReader| (reader.envelope().id() == id).then(|| read(reader)).transpose();
+            match PayloadReader::open(self, row, range).and_then(read_if_equal) {
+                Ok(None) | Err(StoreError::NotHeld(_)) => {}
+                Ok(output) => return Ok(output),
                 Err(error) => result = Err(error),
             }
         }

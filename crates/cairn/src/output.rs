@@ -33,13 +33,17 @@ pub fn write_stdout(bytes: &[u8]) -> Result<()> {
     }
 }
 
-/// Aligns `rows` in columns. Control characters are escaped, so that no cell can send commands to the terminal.
-fn format_rows<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> String {
+fn escape_control_characters(text: String) -> String {
     let escape_character =
         |character: char| if character.is_control() { character.escape_debug().to_string() } else { character.into() };
+    if text.contains(char::is_control) { text.chars().map(escape_character).collect() } else { text }
+}
+
+/// Aligns `rows` in columns. Control characters are escaped, so that no cell can send commands to the terminal.
+fn format_rows<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> String {
     let mut table = Table::new();
     table.load_style(presets::NOTHING);
-    table.add_rows(rows.into_iter().map(|row| row.map(|cell| cell.chars().map(escape_character).collect::<String>())));
+    table.add_rows(rows.into_iter().map(|row| row.map(escape_control_characters)));
     for column in table.column_iter_mut() {
         column.set_padding((0, 2));
     }

@@ -49,7 +49,10 @@ class Client:
             base_url=f"{url.rstrip('/')}/v1",
             headers={"Authorization": f"Bearer {token.strip()}"},
             timeout=timeout_s,
-            verify=ssl.create_default_context(cafile=ca_certificate),
+            # Loading the system's certificates is slow, so plain HTTP gets a context that trusts none.
+            verify=ssl.create_default_context(cafile=ca_certificate)
+            if url.startswith("https://")
+            else ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT),
             # A proxy from the environment must not receive requests for this machine, or their token.
             trust_env=httpx.URL(url).host not in LOOPBACK_HOSTS,
         )

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::Request;
 use axum::http::{StatusCode, header};
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use cairn_client::{Explanation, Observation, PutParameters, PutResponse, State};
 use cairn_core::envelope::Envelope;
 use cairn_core::grid::Position;
@@ -15,7 +15,7 @@ use cairn_core::observation::{
 };
 use cairn_core::status::CustodyState;
 use cairn_core::storage::StorageClass;
-use cairn_store::PayloadReader;
+use cairn_store::{PayloadReader, Store, StoreError};
 
 use super::Api;
 use super::body::BodyLimit;
@@ -27,6 +27,7 @@ use crate::{NodeError, NodeHandle};
 
 /// A payload up to this size is in memory before its response starts, so that no eviction can interrupt it.
 const MAX_BUFFERED_PAYLOAD_BYTES: u32 = 8 << 20;
+const STREAMED_BLOCK_BYTES: usize = 512 << 10;
 
 /// Store an observation
 ///
@@ -99,11 +100,15 @@ pub async fn get_explanation(api: Api, Segment(id): Segment) -> ApiResult<Json<E
 /// Get an observation's verified payload
 #[utoipa::path(get, path = "/v1/observations/{id}/payload", params(("id" = String, Path)),
     responses((status = 200, description = "`ETag` is the payload hash", body = Payload, content_type = "*/*")))]
-pub async fn get_payload(api: Api, Segment(id): Segment) -> ApiResult<impl IntoResponse> {
-    let id = id.parse()?;
-    let reader = api.node.run_on_store(move |store| store.open_verified_payload(id)).await??;
-    let reader = reader.ok_or_else(|| build_not_held_error(id))?;
-    let stored = reader.envelope().header();
+pub async fn get_payload(api: Api, Segment(id): Segment) -> ApiResult<Response> {
+    let (id, node) = (id.parse()?, api.node.clone());
+    let read_payload = move |store: &Store| store.read_first_intact(id, |reader| build_payload_response(&node, reader));
+    api.node.run_on_store(read_payload).await??.ok_or_else(|| build_not_held_error(id))
+}
+
+/// Verifies the whole payload before the response starts.
+fn build_payload_response(node: &NodeHandle, reader: PayloadReader) -> Result<Response, StoreError> {
+    let (id, stored) = (reader.envelope().id(), reader.envelope().header());
     let headers = [
         (header::CONTENT_TYPE, stored.metadata.media_type.clone()),
         (header::CONTENT_LENGTH, stored.size_bytes.to_string()),
@@ -114,17 +119,17 @@ pub async fn get_payload(api: Api, Segment(id): Segment) -> ApiResult<impl IntoR
         (header::X_CONTENT_TYPE_OPTIONS, "nosniff".into()),
     ];
     if stored.size_bytes > MAX_BUFFERED_PAYLOAD_BYTES {
-        return Ok((headers, stream_payload(api.node.clone(), reader)));
+        return Ok((headers, stream_payload(node.clone(), reader.verify_record()?)).into_response());
     }
-    Ok((headers, api.node.run_on_store(|_| reader.read_to_end()).await??.into()))
+    Ok((headers, reader.read_to_end()?).into_response())
 }
 
 /// A failed read closes the connection short of `Content-Length`, which clients report as an error.
 fn stream_payload(node: NodeHandle, reader: PayloadReader) -> Body {
     node.pin_items([reader.envelope().alias()].into_iter().collect());
     Body::from_stream(futures_util::stream::try_unfold((node, reader), async |(node, mut reader)| {
-        let (chunk, reader) = node.run_on_store(move |_| (reader.read_chunk(), reader)).await?;
-        Ok::<_, NodeError>(chunk?.map(|chunk| (chunk, (node, reader))))
+        let (block, reader) = node.run_on_store(move |_| (reader.read_block(STREAMED_BLOCK_BYTES), reader)).await?;
+        Ok::<_, NodeError>(Some(block?).filter(|block| !block.is_empty()).map(|block| (block, (node, reader))))
     }))
 }
 

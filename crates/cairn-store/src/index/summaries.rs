@@ -8,6 +8,13 @@ use crate::error::Result;
 
 /// The arrival numbers in a window. A listing scans one per read transaction; a longer one would delay checkpoints.
 pub const WINDOW_ARRIVAL_COUNT: i64 = 100_000;
+/// Finding this many rows through the index by alias takes about as long as scanning their window.
+const MAX_LOOKUP_COUNT: i64 = WINDOW_ARRIVAL_COUNT / 4;
+/// The condition that a summary may have rows that pass the listing's filter.
+const MAY_MATCH: &str = "max_time >= :start AND min_time <= :end AND max_lat >= :south AND min_lat <= :north
+    AND iif(:west <= :east, max_lon >= :west AND min_lon <= :east, max_lon >= :west OR min_lon <= :east)
+    AND (:source IS NULL OR (summaries.stream >> 48) & 65535 = :source)
+    AND (:kinds IS NULL OR summaries.kind IN (SELECT value FROM json_each(:kinds)))";
 
 /// The table is not in the schema, because an index of the first release lacks it.
 pub fn create_summary_table(connection: &Connection) -> Result<()> {
@@ -37,30 +44,28 @@ pub fn summarize_window(change: &IndexChange) -> Result<()> {
 
 /// Returns a cursor, not below `cursor`, that skips no match of the listing's named `filter_parameters`.
 pub fn skip_windows(connection: &Connection, filter_parameters: &[(&str, &dyn ToSql)], cursor: i64) -> Result<i64> {
-    let mut statement = connection.prepare_cached(
+    let mut statement = connection.prepare_cached(&format!(
         "SELECT max(:cursor, coalesce(
-             (SELECT first_arrival - 1 FROM summaries
-              WHERE last_arrival > :cursor AND max_time >= :start AND min_time <= :end
-                AND max_lat >= :south AND min_lat <= :north
-                AND iif(:west <= :east, max_lon >= :west AND min_lon <= :east, max_lon >= :west OR min_lon <= :east)
-                AND (:source IS NULL OR (stream >> 48) & 65535 = :source)
-                AND (:kinds IS NULL OR kind IN (SELECT value FROM json_each(:kinds)))
+             (SELECT first_arrival - 1 FROM summaries WHERE last_arrival > :cursor AND {MAY_MATCH}
               ORDER BY last_arrival LIMIT 1),
-             (SELECT max(last_arrival) FROM summaries), 0))",
-    )?;
+             (SELECT max(last_arrival) FROM summaries), 0))"
+    ))?;
     Ok(statement.query_row(&*[filter_parameters, &[(":cursor", &cursor)]].concat(), |row| row.get(0))?)
 }
 
-/// Returns the SQL condition for the arrivals from `:first` to `:last`. Where summaries reach `last`, it finds those of
-/// `:source` through the index by alias instead of scanning them all.
-pub fn build_window_condition(connection: &Connection, has_source: bool, last: i64) -> Result<String> {
-    if !has_source || !connection.prepare_cached("SELECT 1 FROM summaries WHERE last_arrival >= ?")?.exists([last])? {
+/// Returns the SQL condition for the arrivals from `:first` to `:last`, which are among the `parameters` of the filter.
+/// Where their summaries leave few rows that may match, it finds those through the index by alias.
+pub fn build_window_condition(connection: &Connection, parameters: &[(&str, &dyn ToSql)]) -> Result<String> {
+    let selection = format!("last_arrival BETWEEN :first AND :last + {WINDOW_ARRIVAL_COUNT} AND {MAY_MATCH}");
+    let mut is_selective = connection.prepare_cached(&format!(
+        "SELECT 1 WHERE (SELECT max(last_arrival) FROM summaries) >= :last
+             AND (SELECT total(max_sequence - min_sequence + 1) FROM summaries WHERE {selection}) <= {MAX_LOOKUP_COUNT}"
+    ))?;
+    if !is_selective.exists(parameters)? {
         return Ok("arrival BETWEEN :first AND :last".into());
     }
     Ok(format!(
-        "arrival IN (SELECT own.arrival FROM summaries CROSS JOIN payloads AS own USING (stream)
-                     WHERE last_arrival BETWEEN :first AND :last + {WINDOW_ARRIVAL_COUNT}
-                       AND (summaries.stream >> 48) & 65535 = :source
-                       AND own.sequence BETWEEN min_sequence AND max_sequence AND +own.arrival BETWEEN :first AND :last)"
+        "arrival IN (SELECT own.arrival FROM summaries CROSS JOIN payloads AS own USING (stream) WHERE {selection}
+                     AND own.sequence BETWEEN min_sequence AND max_sequence AND +own.arrival BETWEEN :first AND :last)"
     ))
 }
