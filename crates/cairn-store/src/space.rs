@@ -43,6 +43,10 @@ impl Allocator {
         if address == self.end_address { u64::MAX } else { address + self.free_lengths.get(&address).unwrap_or(&0) }
     }
 
+    pub fn count_unindexed(&self) -> usize {
+        self.unindexed.len()
+    }
+
     pub fn mark_indexed(&mut self, address: u64) {
         self.unindexed.remove(&address);
     }

@@ -115,9 +115,9 @@ impl Volume {
         space.used_bytes += footprint_bytes;
         let Range { end: length, .. } = self.records.get_range(&Location { address: 0, ..location });
         let address = space.allocator.allocate_range(length);
-        let free_end = space.allocator.get_free_end(address + length);
+        let Space { allocator, zero_fill, .. } = &mut *space;
         // The lock keeps other records out of the range until its zeros are written.
-        if let Some(range) = space.zero_fill.record_allocation(address..address + length, envelope.is_none(), free_end)
+        if let Some(range) = zero_fill.record_allocation(address..address + length, envelope.is_none(), allocator)
             && let Err(error) = self.records.segments.write_zeros(range.clone())
         {
             tracing::debug!(%error, ?range, "cannot write zeros ahead of puts");

@@ -5,6 +5,8 @@
 
 use std::ops::Range;
 
+use crate::space::Allocator;
+
 /// Above this length, writing the bytes twice costs more than the metadata.
 const MAX_RECORD_BYTES: u64 = 128 << 10;
 /// In mixed traffic a large record would take the zeros, so they are written only after this many small puts in a row.
@@ -23,17 +25,20 @@ impl ZeroFill {
         Self { zeroed: 0..0, fill_bytes: reserve_bytes.min(MAX_FILL_BYTES), run_length: 0 }
     }
 
-    /// Notes the allocation of `record`, after which addresses are free up to `free_end`. Returns those to zero now.
-    pub fn record_allocation(&mut self, record: Range<u64>, is_put: bool, free_end: u64) -> Option<Range<u64>> {
+    /// Notes that `allocator` has just allocated `record`. Returns the free addresses to zero now.
+    pub fn record_allocation(&mut self, record: Range<u64>, is_put: bool, allocator: &Allocator) -> Option<Range<u64>> {
         // A record starts where a free range does, so it can take only a prefix of the zeros.
         if record.contains(&self.zeroed.start) {
             self.zeroed.start = record.end;
         }
         let is_small_put = is_put && record.end - record.start <= MAX_RECORD_BYTES;
-        self.run_length = if is_small_put { self.run_length.saturating_add(1) } else { 0 };
+        // Concurrent writes already share the cost of their sync.
+        let continues_run = is_small_put && allocator.count_unindexed() == 1;
+        self.run_length = if continues_run { self.run_length.saturating_add(1) } else { 0 };
         if self.run_length < MIN_RUN_LENGTH || !self.zeroed.is_empty() {
             return None;
         }
+        let free_end = allocator.get_free_end(record.end);
         // The margin lets any small record take the last zeros.
         self.zeroed = record.end..(record.end + self.fill_bytes).min(free_end.saturating_sub(MAX_RECORD_BYTES));
         Some(self.zeroed.clone()).filter(|range| !range.is_empty())

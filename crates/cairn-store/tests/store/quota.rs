@@ -43,7 +43,7 @@ fn the_disk_stays_within_the_quota_and_admits_what_the_accounting_does() {
 }
 
 #[test]
-fn concurrent_small_puts_into_holes_damage_no_record_and_stay_within_the_quota() {
+fn serial_and_concurrent_small_puts_into_holes_damage_no_record_and_stay_within_the_quota() {
     const STORAGE_BYTES: u64 = 16 << 20;
     let disk = Disk::with_quota(ROBOT, STORAGE_BYTES);
     let store = disk.open_store();
@@ -54,7 +54,8 @@ fn concurrent_small_puts_into_holes_damage_no_record_and_stay_within_the_quota()
             put_sample(&store, &Sample::new(sequence, 1 + sequence * 7919 % 60_000)).unwrap();
         }
     };
-    std::thread::scope(|scope| [100, 200, 300, 400].map(|sequence| drop(scope.spawn(move || put_samples(sequence)))));
+    [100, 200].into_iter().for_each(put_samples);
+    std::thread::scope(|scope| [300, 400].map(|sequence| drop(scope.spawn(move || put_samples(sequence)))));
     let report = store.scrub_payloads(u64::MAX).unwrap();
     assert_eq!((report.verified_count, report.corrupt_count), (164, 0));
     let free_bytes = get_capacity_bytes(STORAGE_BYTES) - store.get_used_bytes();
