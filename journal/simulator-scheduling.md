@@ -100,3 +100,44 @@ remains serial is mostly the one or two satellites over the fleet.
 
 Fat LTO with one codegen unit took 12 hours from 66 to 77 s down to 64 to 65 s, and the build from 2 to 5 minutes. It is still not
 the default. Keeping freed memory in the allocator changed nothing.
+
+## The third attempt
+
+`reference` still took 6 to 7 minutes, and `week` 95 on a busy machine. A probe timed every group in every step of hours 3 to 6, on
+8 threads of a busy machine. Of 33 s of wall time, with 81 s of work in all:
+
+| Part | Seconds |
+| --- | --- |
+| The slowest group of each step | 25.2 |
+| of which steps over 5 ms: stations planning, and robots starting passes one after another | 9.2 |
+| Waking and waiting around that group | 5.2 |
+| Exchanging inputs between 400 groups, and regrouping | 2.8 |
+
+Polling had kept idle threads awake, but a thread that waits inside a Rayon loop still sleeps. That probably also hid the gain of
+fixing nodes to threads in the second attempt.
+
+| Change | Before | After | Measured on |
+| --- | --- | --- | --- |
+| A loop that never sleeps, in which a group prefers the thread that ran it last; lone robots in blocks of 32 | 54 and 57 s | 43 s | 6 hours, busy machine |
+| Robots start passes in parallel, with that day's [state machine changes](state-machine-speed.md#the-week-and-the-backlog) | 43 s | 31 and 31 s | The same |
+| Unconnected components need no common barrier | 27.8, 24.8, 24.3 s | 24.4, 24.0, 22.9 s | 8 hours, idle machine, alternately |
+
+The busy machine could not resolve the last row: it gave 25 and 33 s. The guess for it had been 15%.
+
+Pass starts first ran in parallel only at equal times. That caught the opening of a link, but not the planning after the satellite's
+first message, whose length differs by robot. A lookahead of 5 ms, below a radio link's delay, catches both. Spreading the unlinked
+robots over an epoch's steps, as filler, made them serial whenever nothing else ran, as in an outage.
+
+Wall seconds for 8 hours on the idle machine, afterwards:
+
+| Build, threads | Wall s | CPU s, median |
+| --- | --- | --- |
+| 4 | 26.8, 27.8, 25.6 | 105 |
+| **8** | **24.4, 24.0, 22.9** | 188 |
+| 16 | 26.6, 26.3, 23.1 | 411 |
+| 8, thin LTO | 23.4, 24.2, 22.3 | 183 |
+
+The default is now 8, since the later days have more parallel planning. Thin LTO is within the noise, and was not taken.
+
+Not built: longer steps, because a round trip above 1.5 s trips the send queue's overtaking limit and would idle links; and a
+frontier per group in place of the barrier, because all stations are one step apart, and a plan lasts about fifteen steps.

@@ -37,18 +37,40 @@ Together, on 400 robots for 3 hours, side by side on one thread: 81 CPU seconds 
 - Run containers had been a gain for the held set. Under overload, where half of a stream is missing at random, their unions and
   differences search once per run, and took 18% of the time.
 
-## What remains
+## The week and the backlog
 
-`backlog` still does not finish. Its outage takes about 50 minutes on a busy machine, but the recovery then advanced 0.06 scenario
-hours a minute, and was stopped. Stations receive a week of each stream in the order of score, so every receipt has thousands of runs
-and all twelve differ. A satellite decodes them all again as each one arrives: 70% of the samples. Reviewing a stream once per tick,
-or adding one receipt to the evidence without the others, should remove most of that; neither was tried.
+After the changes above, `backlog` still did not finish. Its recovery advanced 0.06 scenario hours a minute, and was stopped at hour
+171. Each of these costs would have delayed a real pass too. They appeared one behind the other, and each look at the recovery
+cost a week of simulated outage first. A proxy of 25 robots, with links and satellites scaled to match, showed the first four.
+
+| Cost | Change | Workload | Before | After |
+| --- | --- | --- | --- | --- |
+| Stations receive a week of each stream in order of score, so all twelve receipts differ and have thousands of runs. A satellite decoded all on each arrival. | Evidence keeps the decoded receipts that contribute. | Proxy, decoding on satellites | 37 to 51% | 15 to 19% |
+| Decoding mispredicted a branch per run. | Bounds are toggled in words, and filled by a prefix parity. | Proxy, all decoding after Protocol Buffers | 17 to 22% | 13% |
+| A satellite full of custody scored its 190,000 items for nearly every offer, to evict a few spare copies. | Only tiles with cache are scored, and none if one batch takes all the cache. | Proxy at hour 165; `backlog` late in the outage | 73% | 11% |
+| A station encoded its holdings 22 times per round of comparisons. | One summary serves until the holdings change. | Proxy; `backlog` | 8 to 27% | 6% |
+| A round of receipts is about 1 MB, every 2 minutes. | Rounds keep to 1 KB/s, but come at least 8 times a cycle. | `backlog`, evidence | not measured alone | |
+| A satellite scanned its queue of 190,000 for each of about 30 answers to its inventory. | One scan per inventory. | `backlog`, wall time | 30 to 33% | under 1.2% |
+| Robots in `week` rank their whole cache for each eviction, and a third of that was one cache miss per item. | A loop that only gathers lets the misses overlap; tiles are scored in parallel jobs. | `week`, serial wall time | 25% | 11 to 15% |
+| A station chose stock after staging. | The two run side by side. | `week`, serial wall time | 7% | under 3% |
+| An idle link was replanned for each arrival. | Arrivals wait up to 8 s, except in a pass's last 40 s. | `week`, serial wall time | 1.7 to 3.3% | 2.4%: no clear gain |
+
+The proxy missed the queue scan, which grows with the square of the store. The first version of that fix assumed that a station's
+answers are disjoint; an existing test, which repeats one, caught it.
+
+The first run that finished **broke promise 4** on 55 of 312,624 link directions, by up to 9 minutes. All were from a satellite to a
+station after the outage. A station whose terrestrial links are congested refused every offer, so that it would not save what it
+could not replicate in two cycles. It now grants a pass's first offer, which holds
+the satellite's best items. The rest of such a pass may still idle. Dropping the limit was not tried: the slowest replication already took
+170 of the 200 minutes allowed.
+
+What remains in the recovery is evidence, 27%, and a satellite that defers and retries its whole queue every 8 s while a
+congested station refuses it, 16%.
 
 ## Not built
 
-A run-length set of 64-bit words would suit these streams better than Roaring, for perhaps 10%; a maintained library is worth
-more. Caching a station's digest between its eleven links would save 4%, but a stale digest can hide a new item from a link
-that has just opened. Ranking the stock at one station and sending it to the others was left because its cost is parallel.
+A run-length set of 64-bit words would suit these streams better than Roaring, for perhaps 15%, and more after an outage; a maintained
+library is worth more. Ranking the stock at one station and sending it to the others was left because its cost is parallel.
 
 ## What a hundredfold fleet would break
 

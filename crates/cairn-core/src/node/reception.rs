@@ -126,8 +126,11 @@ impl Node {
             if self.make_space_for_offer(session, &offer.entries) {
                 return session.pending_offers.push_front(offer);
             }
-            let is_throttled =
-                self.role == Role::Station && session.peer_role != Role::Station && self.is_backbone_congested();
+            // A link's first grants are exempt: they are the peer's best items, and must start within 20 s.
+            let is_throttled = self.role == Role::Station
+                && session.peer_role != Role::Station
+                && session.has_granted
+                && self.is_backbone_congested();
             let mut reply = Reply::default();
             for (index, entry) in (0..).zip(&offer.entries) {
                 let verdict = self.judge_offer(session, index, entry, is_throttled, &mut reply.ranges);

@@ -1,5 +1,6 @@
 //! Unit and property tests. The simulator's tests cover whole fleets.
 
+mod backlog;
 mod custody;
 mod encodings;
 mod eviction;
@@ -10,4 +11,3 @@ mod planner;
 mod protocol;
 mod relay;
 mod structures;
-mod summaries;

@@ -1,11 +1,11 @@
-//! What a station tells others of its holdings.
+//! A station's summaries, receipts and admissions under a large backlog.
 
 use std::sync::Arc;
 
 use super::harness::*;
 use crate::driver::Event;
 use crate::item::Item;
-use crate::message::Message;
+use crate::message::{Message, Verdict};
 use crate::record::{Record, RecordKind};
 use crate::storage::StorageClass;
 
@@ -28,14 +28,19 @@ fn digest_follows_each_gain_and_loss() {
     assert_eq!(read_item_hashes(&mut station), empty_hashes);
 }
 
-/// Returns the minutes between two receipts of a stream that has `run_count` runs.
-fn measure_signing_period(run_count: u32) -> Option<u32> {
-    let (mut station, template) = (Harness::new(STATION), create_item(0));
-    for run in 0..run_count {
-        let item = Arc::new(Item { alias: create_alias(run * 100), ..Item::clone(&template) });
+fn store_scattered_items(station: &mut Harness, item_count: u32) {
+    let template = create_item(0);
+    for index in 0..item_count {
+        let item = Arc::new(Item { alias: create_alias(index * 100), ..Item::clone(&template) });
         let (range, class) = (0..SIZE_BYTES, StorageClass::Custody);
         station.pass_event(Event::Stored { item, range, is_complete: true, class, sender: Some(ROBOT) });
     }
+}
+
+/// Returns the minutes between two receipts of a stream that has `run_count` runs.
+fn measure_signing_period(run_count: u32) -> Option<u32> {
+    let mut station = Harness::new(STATION);
+    store_scattered_items(&mut station, run_count);
     station.open_link(SECOND_STATION);
     station.finish_comparison(SECOND_STATION);
     station.store_in_custody(1);
@@ -52,4 +57,20 @@ fn measure_signing_period(run_count: u32) -> Option<u32> {
 fn large_receipts_are_signed_less_often() {
     assert_eq!(measure_signing_period(10), Some(1));
     assert_eq!(measure_signing_period(110_000), Some(4));
+}
+
+#[test]
+fn congested_station_grants_only_the_first_offer_of_a_pass() {
+    let mut station = Harness::new(STATION);
+    station.config.storage_bytes = 1 << 40;
+    station.restart_node();
+    station.open_link(SECOND_STATION);
+    store_scattered_items(&mut station, 4000);
+    station.open_link(SATELLITE);
+    (1..=2).for_each(|sequence| station.pass_message(SATELLITE, Message::Offer(create_offer(sequence))));
+    let verdicts = station.sent.iter().flat_map(|message| match message {
+        Message::Reply(reply) => reply.verdicts().collect(),
+        _ => Vec::new(),
+    });
+    assert_eq!(verdicts.collect::<Vec<_>>(), [Verdict::Granted, Verdict::NoSpace]);
 }
