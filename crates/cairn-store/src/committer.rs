@@ -1,11 +1,11 @@
-//! The store's one committer. Per group of jobs: sync the segments, commit the index, free deleted records, run the callbacks.
+//! The store's thread. Per group of jobs: sync the segments, commit the index, free deleted records, run the callbacks.
 
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::io::{self, Write};
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use cairn_core::alias::Alias;
@@ -29,12 +29,6 @@ pub struct Job {
     pub callback: Box<dyn FnOnce(Result<Outcome>) + Send>,
 }
 
-impl Job {
-    pub fn new(change: Change, callback: impl FnOnce(Result<Outcome>) + Send + 'static) -> Self {
-        Self { change, callback: Box::new(callback) }
-    }
-}
-
 pub struct Committer {
     /// Declared before `volume`, so that it closes while the directory is still locked.
     pub index: Index,
@@ -46,20 +40,19 @@ pub struct Committer {
 
 impl Committer {
     /// Returns when every sender is dropped and every job is done.
-    pub fn run_jobs(committer: &Mutex<Self>, receiver: Receiver<Job>) {
-        let mut timeout = Duration::MAX;
+    pub fn run_jobs(mut self, receiver: Receiver<Job>) {
         loop {
-            let first = receiver.recv_timeout(timeout);
-            if matches!(first, Err(RecvTimeoutError::Disconnected)) {
-                return;
+            let timeout = if self.undecided.is_empty() { Duration::MAX } else { RETRY_INTERVAL };
+            match receiver.recv_timeout(timeout) {
+                Err(RecvTimeoutError::Disconnected) => return,
+                first => {
+                    self.run_group(first.into_iter().chain(receiver.try_iter()).take(MAX_GROUP_JOB_COUNT).collect())
+                }
             }
-            let mut committer = committer.lock().expect("no caller's thread has panicked in a commit");
-            committer.run_group(first.into_iter().chain(receiver.try_iter()).take(MAX_GROUP_JOB_COUNT).collect());
-            timeout = if committer.undecided.is_empty() { Duration::MAX } else { RETRY_INTERVAL };
         }
     }
 
-    pub fn run_group(&mut self, jobs: Vec<Job>) {
+    fn run_group(&mut self, jobs: Vec<Job>) {
         let (changes, callbacks): (Vec<_>, Vec<_>) = jobs.into_iter().map(|job| (job.change, job.callback)).unzip();
         let results = self.commit_group(&changes).unwrap_or_else(|error| {
             tracing::warn!(%error, job_count = changes.len(), "cannot commit the index");

@@ -20,7 +20,6 @@ use cairn_core::storage::get_footprint_bytes;
 use rustix::io::Errno;
 
 use crate::change::Change;
-use crate::committer::Job;
 use crate::config::Notice;
 use crate::error::{Result, StoreError};
 use crate::index::row::{PayloadRow, find_row, find_whole_rows, select_rows};
@@ -169,9 +168,9 @@ impl Store {
     fn quarantine_row(&self, row: &PayloadRow) -> StoreError {
         let (alias, size_bytes) = (row.location.alias, row.location.size_bytes);
         let (listener, (sender, receiver)) = (self.volume().listener.clone(), mpsc::channel());
-        self.submit_job(Job::new(Change::Quarantine(row.clone()), move |result| {
+        self.submit_change(Change::Quarantine(row.clone()), move |result| {
             let _ = sender.send(result.map(|_| listener(Notice::Corrupted { alias, size_bytes })));
-        }));
+        });
         receiver.recv().ok().and_then(Result::err).unwrap_or(StoreError::Corrupt(alias))
     }
 }

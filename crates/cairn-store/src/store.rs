@@ -2,15 +2,15 @@
 
 use std::io;
 use std::path::Path;
-use std::sync::{Arc, Mutex, mpsc};
+use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
 use cairn_core::fleet::{Fleet, Role};
 use cairn_core::storage::{RestoredState, Transaction};
 use rusqlite::Connection;
 
-use crate::change::Change;
-use crate::committer::{Committer, Job};
+use crate::change::{Change, Outcome};
+use crate::committer::Job;
 use crate::config::StoreConfig;
 use crate::directory::Identity;
 use crate::error::Result;
@@ -25,7 +25,6 @@ pub struct Store(Arc<Shared>);
 /// The fields drop in this order: closing `jobs` ends the thread.
 struct Shared {
     connections: ConnectionPool,
-    committer: Arc<Mutex<Committer>>,
     jobs: mpsc::Sender<Job>,
     _thread: JoinOnDrop,
     volume: Arc<Volume>,
@@ -52,12 +51,9 @@ impl Store {
     pub fn open(config: &StoreConfig) -> Result<(Self, RestoredState)> {
         let (committer, state) = recover_store(config)?;
         let (volume, (jobs, receiver)) = (committer.volume.clone(), mpsc::channel());
-        let committer = Arc::new(Mutex::new(committer));
-        let shared_committer = committer.clone();
-        let run_jobs = move || Committer::run_jobs(&shared_committer, receiver);
-        let _thread = JoinOnDrop(Some(thread::Builder::new().name("cairn-store".into()).spawn(run_jobs)?));
+        let thread = thread::Builder::new().name("cairn-store".into()).spawn(|| committer.run_jobs(receiver))?;
         let connections = ConnectionPool::new(config.directory.clone(), config.index_cache_bytes);
-        Ok((Self(Arc::new(Shared { connections, committer, jobs, _thread, volume })), state))
+        Ok((Self(Arc::new(Shared { connections, jobs, _thread: JoinOnDrop(Some(thread)), volume })), state))
     }
 
     /// Replaces the fleet by whose kinds items are built.
@@ -72,25 +68,15 @@ impl Store {
 
     /// Returns at once. `callback` runs once, when `transaction` is durable or has failed as a whole.
     pub fn commit_transaction(&self, transaction: Transaction, callback: impl FnOnce(Result<()>) + Send + 'static) {
-        self.submit_job(Job::new(Change::Transaction(transaction), |result| callback(result.map(drop))));
+        self.submit_change(Change::Transaction(transaction), |result| callback(result.map(drop)));
     }
 
     pub(crate) fn volume(&self) -> &Arc<Volume> {
         &self.0.volume
     }
 
-    /// Runs `job` on this thread if no commit is in progress, which saves waking the store's. It may overtake others.
-    pub(crate) fn run_or_submit_job(&self, job: Job) {
-        let Ok(mut committer) = self.0.committer.try_lock() else { return self.submit_job(job) };
-        committer.run_group(vec![job]);
-        if !committer.undecided.is_empty() {
-            // Only the store's thread retries.
-            self.commit_transaction(Transaction::default(), drop);
-        }
-    }
-
-    pub(crate) fn submit_job(&self, job: Job) {
-        if let Err(mpsc::SendError(job)) = self.0.jobs.send(job) {
+    pub(crate) fn submit_change(&self, change: Change, callback: impl FnOnce(Result<Outcome>) + Send + 'static) {
+        if let Err(mpsc::SendError(job)) = self.0.jobs.send(Job { change, callback: Box::new(callback) }) {
             (job.callback)(Err(io::Error::other("the store's thread has panicked").into()));
         }
     }

@@ -15,7 +15,6 @@ use cairn_core::storage::StorageClass;
 
 use crate::change::{Change, FinishedWrite, Outcome};
 use crate::chunking::{ChunkSplitter, PayloadHasher};
-use crate::committer::Job;
 use crate::error::{Result, StoreError};
 use crate::index::row::find_row;
 use crate::record::{Location, RecordHead};
@@ -93,15 +92,8 @@ impl RangeWriter {
         }
     }
 
-    /// Writes the record's head, and passes the job that makes `range` durable to `submit_job`.
-    fn submit_range(
-        self,
-        envelope: Envelope,
-        hashes: ChunkHashes,
-        class: StorageClass,
-        submit_job: fn(&Store, Job),
-        callback: impl WriteCallback,
-    ) {
+    /// Writes the record's head, and submits `range` for the next group sync.
+    fn submit_range(self, envelope: Envelope, hashes: ChunkHashes, class: StorageClass, callback: impl WriteCallback) {
         if let Some(extent) = &self.extent {
             let head = RecordHead { location: extent.location, class, envelope: envelope.clone(), hashes };
             if let Err(error) = self.store.volume().records.write_head(&head) {
@@ -112,13 +104,12 @@ impl RangeWriter {
         let (id, item) = (envelope.id(), Arc::new(envelope.to_item(&store.volume().get_fleet())));
         let write =
             FinishedWrite { extent, envelope, item: item.clone(), range: range.clone(), class, failed_sync_count };
-        let job = Job::new(Change::Write(Box::new(write)), move |result| {
+        store.submit_change(Change::Write(Box::new(write)), move |result| {
             callback(result.map(|outcome| {
                 let Outcome { is_complete, duplicate_bytes } = outcome;
                 StoredPayload { id, item, range, is_complete, class, duplicate_bytes }
             }));
         });
-        submit_job(&store, job);
     }
 
     /// Frees the space before the state machine hears of the failure.
@@ -150,24 +141,14 @@ impl PutWriter {
         })
     }
 
+    /// As [`Self::finish`], with the `hasher` that got the written bytes.
+    pub fn finish_hashed(self, hasher: PayloadHasher, alias: Alias, signer: &dyn Signer, callback: impl WriteCallback) {
+        Self { hasher, ..self }.finish(alias, signer, callback);
+    }
+
     /// Signs the observation and stores it in custody, without waiting for the sync. `callback` gets
     /// [`StoreError::RepeatedPut`] if an intact copy of its id is already durable.
     pub fn finish(self, alias: Alias, signer: &dyn Signer, callback: impl WriteCallback) {
-        self.sign_and_submit(alias, signer, Store::submit_job, callback);
-    }
-
-    /// As [`Self::finish`], with the `hasher` that got the written bytes. If the store is idle, this thread syncs.
-    pub fn finish_hashed(self, hasher: PayloadHasher, alias: Alias, signer: &dyn Signer, callback: impl WriteCallback) {
-        Self { hasher, ..self }.sign_and_submit(alias, signer, Store::run_or_submit_job, callback);
-    }
-
-    fn sign_and_submit(
-        self,
-        alias: Alias,
-        signer: &dyn Signer,
-        submit_job: fn(&Store, Job),
-        callback: impl WriteCallback,
-    ) {
         let Self { writer, metadata, hasher } = self;
         if writer.error.is_some() || writer.received_bytes < writer.range.len() {
             let error = writer.get_length_error(0);
@@ -184,7 +165,7 @@ impl PutWriter {
             }
         };
         match sign_unless_repeated() {
-            Ok(envelope) => writer.submit_range(envelope, hashes, StorageClass::Custody, submit_job, callback),
+            Ok(envelope) => writer.submit_range(envelope, hashes, StorageClass::Custody, callback),
             Err(error) => writer.report_failure(error, callback),
         }
     }
@@ -222,7 +203,7 @@ impl ReceptionWriter {
         }
         writer.range.end = remaining.start;
         let class = if remaining.is_empty() { class } else { StorageClass::Cache };
-        writer.submit_range(envelope, hashes, class, Store::submit_job, callback);
+        writer.submit_range(envelope, hashes, class, callback);
     }
 }
 

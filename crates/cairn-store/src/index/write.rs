@@ -262,7 +262,7 @@ impl IndexChange<'_> {
         self.execute("INSERT INTO epochs VALUES (?, ?)", [self.state.generation + 1, rand::random()])
     }
 
-    /// To be called when all earlier holes are synced.
+    /// All earlier holes must be synced before the commit.
     pub fn clear_tombstones(&self) -> Result<()> {
         self.execute("DELETE FROM tombstones WHERE true", [])
     }

@@ -148,7 +148,7 @@ pub fn finish_put(writer: PutWriter, sample: &Sample) -> Result<StoredPayload> {
     wait_for_callback(|callback| writer.finish(sample.alias(), &HashSigner(ROBOT), callback))
 }
 
-/// Puts as the daemon does: unlike [`finish_put`], it commits on this thread if the store is idle.
+/// Puts as the daemon does, with a hasher apart from the writer.
 pub fn put_sample(store: &Store, sample: &Sample) -> Result<StoredPayload> {
     let header = sample.envelope.header();
     let (mut writer, mut hasher) =
