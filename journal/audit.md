@@ -88,8 +88,8 @@ states, storage classes, backlogs, intents and the order of answers were equal, 
 
 Still open:
 
-- A download in progress cannot be displaced, so a nearly full robot can refuse a put for its space. `refusals` allows that.
-- An intent shares transactions with deletions that wait for pins. The longest took 6.05 s.
+- Since fixed ([http-api.md](http-api.md)): a download in progress could make a robot refuse a put, and an intent waited up to
+  6.05 s behind pins. `refusals` no longer allows the first, and seed 501 passed with a rolling upgrade.
 - The audit's stations never go two cycles with a link and without progress. Only a unit test shows that they then keep catching up.
 
 ## Tests and checks that changed after failing

@@ -43,8 +43,23 @@ raised that to 312 and 317 puts, of which 8 to 9% waited, and seeds 6 and 21 pas
 robots of 20 MB, 2 of 2,853 puts waited. We suspect that the remaining waits come from deliveries, which may take the
 freed space.
 
-The delay is in the daemon, where it looks like a slow disk to the state machine, so the simulator does not model it. Other
-transactions, such as an intent's, queue behind it.
+The delay is in the daemon, where it looks like a slow disk to the state machine, so the simulator does not model it. At first
+the whole transaction waited, and an intent behind two of them took 6.05 s. The driver now removes only the pinned deletions,
+and the state machine issues those again when their pins expire. A second transaction of the driver's own was rejected: if one
+alias were deferred twice, the later deletion could remove a new download of it.
+
+## Puts against downloads
+
+A download's reservation could not be evicted, so a robot of 1 MiB with nothing in custody refused a put of 500 KB.
+
+| Option | Result |
+| --- | --- |
+| Let the put wait for the download | Not built: a slow link would block a capture for minutes. |
+| Close the link | Not built: it interrupts the uploads that free the robot's space. |
+| Cancel only the reservation | Not built: the store still holds the extent, and granted transfers still arrive. |
+| **Cancel it, and make the driver discard the transfer** | The put is stored. The sender is not told, so older peers work. |
+
+It is the last resort, after all cache, and takes the latest grants first. The discarded bytes still use their air time.
 
 ## Where a put's time goes
 
@@ -69,6 +84,45 @@ takes 0.3 to 0.7 ms and the index is committed before the response, which a read
 
 Memory did improve. With 16 clients of 1 MB the peak was 57 to 62 MB, 58 with the smaller buffers and reading ahead, and 50 to
 51 once only four puts at a time got large batches.
+
+## A pipeline, and three ways to shorten a sync
+
+A system-call trace of one 50 KB put on a busy machine gave the sync 29% of the time, wake-ups about 25%, HTTP and the client
+22%, and the index 10%. A 1 MB put stopped at every batch, and one thread both wrote and hashed. On that disk, a synced 52 KB
+append took 1.15 ms, one into allocated space 0.79, and an overwrite 0.34.
+
+Nodes with one more change each took puts in turn from one client, at a load average of 30. Medians in milliseconds:
+
+| | 50 KB | 1 MB |
+| --- | --- | --- |
+| Before | 2.14 | 4.27 |
+| The request's task hashes, and a queue feeds the writer | 2.14 | 3.52 |
+| The writer commits, if the store's thread is idle | 1.96 | 3.19 |
+| Zeros are written ahead of a run of small puts | 1.54 | 3.43 |
+| The index is updated while the disk writes | 1.31 | 3.12 |
+
+We expected the same 39% on an idle machine, where a raw sync takes 0.33 ms. Three alternating runs there, puts per second:
+
+| | 50 KB, 1 client | 50 KB, 16 | 1 MB, 1 | 1 MB, 16 |
+| --- | --- | --- | --- | --- |
+| Before | 893, 808, 1,024 | 5,647, 5,128, 5,518 | 420, 320, 384 | 1,448, 1,234, 1,328 |
+| All four | 1,126, 994, 1,036 | 5,254, 4,386, 5,056 | 450, 414, 482 | 1,271, 1,055, 1,313 |
+| **Without the writer's commit** | 1,099, 954, 995 | 5,795, 5,087, 5,292 | 538, 453, 520 | 1,282, 1,166, 1,249 |
+| Without zeros | 1,037, 1,056, 995 | 4,267, 4,497, 5,129 | 408, 496, 501 | 1,118, 1,263, 1,222 |
+| Without the overlap | 1,123, 1,185, 964 | 5,087, 4,813, 6,376 | 505, 469, 464 | 1,206, 1,143, 1,188 |
+| All four, and checkpoints every 4 MiB | 958, 1,166, 1,125 | 4,453, 4,652, 5,283 | 396, 511, 543 | 1,237, 1,142, 1,213 |
+
+- The writer's commit was removed: it seems to cost 16 clients more than it gains one.
+- The pipeline gains one client a third with 1 MB, and lowers the peak memory from 49 MB to 40. It costs 16 clients about 6%.
+  We suspect that the one API thread, which now hashes for all of them, is the limit; that was not tested.
+- The zeros and the overlap gain nothing above the noise on a fast disk. They stay for slow syncs, where they gained 22 and 15%.
+  At first, concurrent puts got zeros too, and 16 clients fell to 3,906 to 4,402. Now only a put that is written alone does.
+- A multi-threaded runtime with `block_in_place` was 9 to 21% slower for 50 KB, and raised the peak memory of queries to 74 MB.
+- In a probe, direct I/O wrote and synced 1 MB in 2.6 ms against 3.2 to 3.5. It needs aligned copies, and was not built.
+
+A put has one sync and five changes of thread. The payload is copied from the socket and into the page cache, and a chunk that
+spans two network buffers once more for hashing. The store alone, without HTTP or a signature, takes 1,400 to 1,700 writes of
+50 KB a second from one client. So 2,000 would need the index commit after the response, and every read to wait for it.
 
 ## A bug that the tests found
 

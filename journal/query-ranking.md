@@ -102,3 +102,34 @@ on two threads, and link-time optimization, were not tried.
 
 The robot's peak memory fell from 65 to 67 MB to 63 with a 1 MiB cache for the index's writer, and to 60 or 61 with the same for
 its readers. Making the allocator return memory at once saved 17 MB, but slowed the large watershed by a fifth.
+
+## Less work per item
+
+Robots with one more change each answered in turn, without a pass, at a load average near 20. Medians in milliseconds:
+
+| | 1,783 listed | 26,689 listed | Peak MB |
+| --- | --- | --- | --- |
+| Before | 7.7 | 109 | 60 |
+| JSON straight from the encoded header, with integer decimals | 7.5 | 99 | 61 |
+| Rows decoded in place, one hash set, and only listed headers hashed | 7.0 | 100 | 63 |
+| Candidates copy their fields, and are sorted in place | 6.9 | 83 | 65 |
+
+Then the scan fed the ranking directly, without keeping items. In a later run, that left the valley at 5.0, took the watershed
+from 97 to 75, and the peak from 67 MB to 61. On an idle machine during a pass, three alternating runs of all four gave:
+
+| Listed | p50 before | After | p99 before | After |
+| --- | --- | --- | --- | --- |
+| 1,040 | 3.2, 2.9, 3.6 | 3.1, 2.9, 3.6 | 5.0, 4.2, 4.9 | 4.6, 4.1, 11.8 |
+| 1,783 | 6.3, 6.0, 5.9 | 5.7, 4.8, 5.2 | 14.0, 14.9, 14.7 | 8.5, 7.2, 13.7 |
+| 26,689 | 74, 84, 82 | 64, 69, 66 | 99, 109, 118 | 89, 96, 89 |
+
+We expected half the time, and got 14 to 19% less. The valley's profile is flat: BLAKE3 and copying take 8% each, SQLite about
+12%, decoding rows 10%, ranking 10%, and JSON with its sending 28%.
+
+| Further option | Result |
+| --- | --- |
+| Reserve the scan's vectors | 2%; not kept |
+| Encode JSON on three blocking threads | 9 to 12% faster, for 7 MB more than a robot can spare |
+| Run the query on the connection's thread | No gain, and a peak of 74 MB |
+| Scan on several threads | Not built: the profile promises a quarter, for a connection and a heap each |
+| Keep verified headers in memory, by tile | Not built: about half, but 170 bytes per item would take a robot past 64 MB |

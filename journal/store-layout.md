@@ -24,6 +24,20 @@ Grouping helps files little, because each still needs its own sync. The probe un
 writeback early or sync from several threads. But threads and descriptors are what a store cannot spend here, so all
 roles use segments, and there is one code path. Eviction punches a hole, and no compaction is needed.
 
+The probe is not in the repository. `cargo run --release -p cairn-store --example store_benchmark -- layouts` compares a station's
+real store, which also verifies and indexes, with bare files that are each synced with their directory. Three runs on an idle
+machine with ext4, in payloads per second:
+
+| Size | Threads | Segments | One file each |
+| --- | --- | --- | --- |
+| 10 KB | 16 | 6,929, 8,266, 8,749 | 3,732, 3,105, 3,324 |
+| 50 KB | 1 | 1,398, 1,452, 1,700 | 548, 1,349, 621 |
+| 50 KB | 16 | 6,683, 6,868, 7,273 | 2,387, 2,502, 2,620 |
+| 1 MB | 1 | 609, 574, 596 | 470, 471, 442 |
+| 1 MB | 16 | 1,293, 1,516, 1,370 | 1,382, 1,546, 1,797 |
+
+Each run starts with an empty directory, which favours files.
+
 The costs:
 
 - With 16 threads and 1 MB payloads, plain files without an index or hashing did 655 to 743 a second, and the store 575 to 950.
