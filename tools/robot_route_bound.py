@@ -71,7 +71,8 @@ def compute_profiles(contacts: list[Contact], roles: dict[str, str], stations: l
 
 def find_arrivals(profiles: Profiles, holders: list[str], time_s: float) -> list[float]:
     """Return the earliest arrivals from `holders` at `time_s`, by upload limit and station."""
-    rows = [rows[bisect.bisect_left(departures, -time_s) - 1] for departures, rows in map(profiles.get, holders)]
+    held = (profiles[holder] for holder in holders)
+    rows = [rows[bisect.bisect_left(departures, -time_s) - 1] for departures, rows in held]
     return [max(time_s, min(column)) for column in zip(*rows, strict=True)]
 
 
@@ -118,7 +119,7 @@ def main() -> None:
         for sender, receiver, rate in [(node_a, node_b, "rate_ab_bps"), (node_b, node_a, "rate_ba_bps")]:
             if roles[sender] == "robot":
                 for capacity, arrival_s in zip(capacities, find_arrivals(profiles, [receiver], start_s), strict=False):
-                    capacity[to_step(end_s), to_step(arrival_s)] += (end_s - start_s) * float(row[rate]) / 8
+                    capacity[to_step(end_s), to_step(arrival_s)] += math.ceil((end_s - start_s) * float(row[rate]) / 8)
     late_count = 0
     for size_bytes, saved_s, holders, stored_s in iter_saved(arguments.scenario, arguments.run):
         arrivals_s = find_arrivals(profiles, holders, saved_s)

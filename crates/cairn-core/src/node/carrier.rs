@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 
 use super::Node;
 use super::leases::MAX_LEASE_CYCLES;
+use super::persistence::EntryKey;
 use crate::Timestamp;
 use crate::alias::{Alias, AliasSet, EncodedAliasSet};
 use crate::chunk::get_chunk_indexes;
@@ -25,11 +26,14 @@ use crate::session::Session;
 use crate::timer::has_elapsed;
 
 const INVENTORY_PART_BYTES: usize = 8192;
+/// After a crash in mid-pass, up to this many delivered items are offered again, which delays the first payload.
+const DELIVERY_BATCH_COUNT: u64 = 128;
 
 #[derive(Default)]
 pub struct Carrier {
     /// What the satellite carries towards the stations and has not yet handed to one.
     pub undelivered: AliasSet,
+    delivered_count: u64,
     /// The start of the previous contact with a station, and `undelivered` then.
     previous_backlog: Option<(Timestamp, AliasSet)>,
     /// The score of the offer in which a station loaded each item for others. A full downlink takes the highest first.
@@ -164,6 +168,16 @@ impl Node {
                 session
                     .queue
                     .push(Transfer { range, ..self.create_transfer(&partial.item, class, score, eligible_at) });
+            }
+        }
+    }
+
+    /// Notes that a station holds, or is being sent, `alias`.
+    pub(super) fn record_delivery(&mut self, alias: Alias) {
+        if self.carrier.undelivered.remove(alias) {
+            self.carrier.delivered_count += 1;
+            if self.carrier.delivered_count.is_multiple_of(DELIVERY_BATCH_COUNT) {
+                self.persistence.write_entry(EntryKey::Delivered);
             }
         }
     }

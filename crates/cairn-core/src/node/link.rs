@@ -223,7 +223,7 @@ impl Node {
                 session.relay.carried.insert(transfer.item.alias);
             }
             if session.peer_role == Role::Station {
-                self.carrier.undelivered.remove(transfer.item.alias);
+                self.record_delivery(transfer.item.alias);
             }
         }
     }

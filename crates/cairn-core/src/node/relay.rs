@@ -154,9 +154,9 @@ impl Node {
         let saved = if has_neighbor { held } else { &receipted };
         let end_at = session.budget.end_at.unwrap_or(self.now).clamp(self.now, self.now + self.get_cycle_ms() / 4);
         let schedule = self.relay.schedule.get_or_insert_default();
-        schedule.remove_finished(&held.difference(&unreplicated), self.now, self.config.fleet.cycle_ms);
+        schedule.remove_finished(&held.difference(unreplicated), self.now, self.config.fleet.cycle_ms);
         let pass = Pass { satellite: session.peer, now: self.now, end_at };
-        session.relay.urgencies = schedule.rank_items(&self.config, &pass, &backlogs, saved);
+        session.relay.urgencies = schedule.rank_items(&self.config, &pass, backlogs, saved);
         if unreplicated.len() <= MAX_SPARE_COUNT {
             // Every satellite can take so few items, which covers faults that no plan shows.
             let aliases: BTreeSet<_> = backlogs.iter().flat_map(|backlog| backlog.missing.iter()).collect();

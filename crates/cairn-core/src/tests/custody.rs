@@ -284,3 +284,19 @@ fn clean_restart_revokes_nothing_and_adds_eight_bytes() {
     assert!(read_incarnations(&station).revoked.is_empty());
     assert_eq!((count_bytes(&station) - initial_bytes) / 300, 8);
 }
+
+#[test]
+fn satellite_that_crashes_in_mid_pass_remembers_a_full_batch_of_deliveries() {
+    let mut satellite = Harness::new(SATELLITE);
+    (0..128).for_each(|sequence| satellite.store_in_custody(sequence));
+    satellite.open_link(STATION);
+    while !satellite.sent.is_empty() {
+        if let Message::Offer(offer) = satellite.sent.remove(0) {
+            let verdicts = vec![Verdict::Held.into(); offer.entries.len()];
+            satellite.pass_message(STATION, Message::Reply(crate::message::Reply { verdicts, ..Default::default() }));
+        }
+    }
+    satellite.restart_node();
+    satellite.open_link(STATION);
+    assert_eq!(satellite.list_offered(), []);
+}
