@@ -234,6 +234,10 @@ them one by one; truncating the bitmaps instead gave 0.70 s. Items without a boo
 32,768 of them per station, and the next plan follows once half as many are loaded. The slowest of 32 starts then took 0.38 s,
 of which the plan was 73 ms. Bounding by the pass's volume would need sizes, which a station keeps only in its index.
 
+A run of 64 then had one start of 0.83 s, from a restarted satellite at 2 Mbit/s. The benchmark kills it before its link times out,
+and so before it stores what it has delivered. That run's logs were not kept, so we inferred this cause. Storing the set after every
+128 deliveries too brought the same start to 0.21 s, and the slowest of 64 to 0.48 s, in one run.
+
 400 dials with a full satellite had no figure on a large idle machine. On 8 cores, the old and new builds had a p99 of
 1.00 and 0.49 s up, and 2.23 and 1.88 s down. With 150 robots, which that machine can carry, they had 0.38 and 0.26 s up, and
 0.61 and 0.33 s down, at equal goodput. Two runs on 32 cores that other work already filled gave the satellite one core,
