@@ -122,3 +122,8 @@ Two records of the testbed were wrong. `ready_s` came from a connection that a c
 And a copy that a wipe erased and a later rollback restored counted as held throughout (17626).
 
 Seeds 0 to 9,999 passed again at e306bf0 and, after the last change to the state machine, at 367a187.
+
+At 9011d9d, seed 430 failed, alone among those 10,000: a robot ended with a saved observation in custody. It had evicted all of that
+stream, forgotten the stream's receipts after 24 cycles, and then downloaded its own observation again. Without receipts that counts as
+unsaved until a new round trip, which the run's end cut off. Faster code had only changed the timing. A robot now keeps the receipts of
+its own streams.

@@ -368,8 +368,11 @@ impl Node {
                 self.role == Role::Satellite && has_elapsed(self.now, heard.heard_at, 8 * lifetime_ms)
             }
             RecordKind::RECEIPT if self.role != Role::Station => {
+                // A robot may download its own evicted observation again, and would take custody without its receipts.
+                let stream = StreamId(heard.record.key.subject);
                 has_elapsed(self.now, heard.heard_at, 8 * lifetime_ms)
-                    && self.holdings.held.get_stream(StreamId(heard.record.key.subject)).is_none()
+                    && stream.source() != self.config.id
+                    && self.holdings.held.get_stream(stream).is_none()
             }
             kind => self.has_expired(kind, heard.record.version),
         });

@@ -48,6 +48,19 @@ fn release_needs_receipts_of_two_distinct_stations() {
 }
 
 #[test]
+fn own_saved_observation_stays_cache_when_downloaded_a_year_later() {
+    let mut robot = Harness::new(ROBOT);
+    robot.open_link(SATELLITE);
+    for station in [STATION, SECOND_STATION] {
+        robot.pass_record(SATELLITE, &sign_incarnations(station, 1, &[1], &[]));
+    }
+    save_observation(&mut robot, 0);
+    robot.reopen_link(SATELLITE, YEAR_MS);
+    (0..2).for_each(|sequence| robot.store_range(sequence, 0..SIZE_BYTES, StorageClass::Cache, Some(SATELLITE)));
+    assert_eq!(robot.list_custody(), [1]);
+}
+
+#[test]
 fn forged_receipts_are_refused() {
     let genuine = sign_receipt(SECOND_STATION, 1, &[0]);
     let mut altered = sign_receipt(SECOND_STATION, 1, &[1]).as_bytes().to_vec();
