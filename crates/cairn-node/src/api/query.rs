@@ -148,8 +148,7 @@ fn rank_stored_items(
             (is_match && candidate_count <= MAX_CANDIDATE_COUNT).then(|| candidates.add_item(item)).is_some()
         })?;
         if candidate_count > MAX_CANDIDATE_COUNT {
-            let detail =
-                format!("{candidate_count} observations match, above the limit {MAX_CANDIDATE_COUNT}; set since");
+            let detail = format!("more observations match than the limit {MAX_CANDIDATE_COUNT}; set since");
             return Err(ApiError::new(StatusCode::BAD_REQUEST, detail).with_field("since", None));
         }
         let ranking = rank_candidates(candidates);
