@@ -20,7 +20,7 @@ from .scenario import (
     UPGRADE_START_S,
     build_contacts,
     draw_faults,
-    draw_upgrade_restarts,
+    draw_upgrade_faults,
     write_scenario,
 )
 
@@ -30,7 +30,7 @@ def record_run(
 ) -> Record:
     record = Record(backbone != "none", build_contacts(backbone), draw_faults(Random(seed)))
     if previous_executable:
-        faults = sorted(record.faults + draw_upgrade_restarts(Random(seed)), key=lambda fault: fault.start_s)
+        faults = sorted(record.faults + draw_upgrade_faults(Random(seed)), key=lambda fault: fault.start_s)
         record = replace(record, faults=faults, has_upgrade=True)
     scenario_directory, state_directory = output_directory / "scenario", output_directory / "state"
     write_scenario(scenario_directory, record)

@@ -103,13 +103,17 @@ def check_put_responses(history: History) -> Verdicts:
 
 
 def check_refusals(history: History) -> Verdicts:
-    """By the figures in its refusal, a robot could not have stored a put even without its cache."""
+    """By the figures in its refusal, a robot could not have stored a put even without its cache and downloads."""
+    previous_statuses: dict[str, int] = {}
     for put in history.record.select_exchanges("put"):
         if put.status == 507 and history.is_upgraded(put):
             size_bytes, custody_bytes, capacity_bytes, incomplete_bytes = map(
                 int, re.findall(r"\d+", put.response["detail"])
             )
-            yield size_bytes + MAX_OVERHEAD_BYTES + custody_bytes + incomplete_bytes > capacity_bytes, put
+            # A robot has one client, so only a put that timed out can still be in progress.
+            other_put_bytes = incomplete_bytes if previous_statuses.get(put.node) == NO_RESPONSE else 0
+            yield size_bytes + MAX_OVERHEAD_BYTES + custody_bytes + other_put_bytes > capacity_bytes, put
+        previous_statuses[put.node] = put.status
 
 
 def check_queries_answer(history: History) -> Verdicts:
@@ -231,6 +235,13 @@ def check_intents_persist(history: History) -> Verdicts:
             for name, time_s in declared_s[exchange.node].items():
                 if not history.list_losses(exchange.node, name, time_s, exchange.end_s):
                     yield any(intent["name"] == name for intent in exchange.response["intents"]), (name, exchange)
+
+
+def check_intents_answer(history: History) -> Verdicts:
+    """A change to an intent does not wait for pins: a running robot confirms it within half of their duration."""
+    for change in history.record.select_exchanges("put_intent", "delete_intent"):
+        if history.is_upgraded(change) and not history.was_stopped(change):
+            yield change.status in (200, 204) and change.end_s - change.start_s <= PIN_DURATION_S / 2, change
 
 
 def check_full_robots_recover(history: History) -> Verdicts:

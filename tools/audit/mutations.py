@@ -6,7 +6,7 @@ from dataclasses import replace
 
 from . import checks
 from .record import NO_RESPONSE, Exchange, Json
-from .scenario import LOAD_END_S, SATELLITES, STATIONS
+from .scenario import LOAD_END_S, PIN_DURATION_S, SATELLITES, STATIONS
 
 Mutation = Callable[[Exchange], Exchange]
 
@@ -54,6 +54,9 @@ MUTATIONS: dict[checks.Check, Mutation] = {
     checks.check_complete_listings: update_response("list", lambda item: {"headers": item.response["headers"][:100]}),
     checks.check_intents_persist: update_response(
         "list_intents", lambda item: {"intents": item.response["intents"][1:]}
+    ),
+    checks.check_intents_answer: lambda item: (
+        replace(item, end_s=item.end_s + PIN_DURATION_S) if item.operation == "put_intent" else item
     ),
     checks.check_full_robots_recover: replace_status("put", 507, lambda item: item.start_s > LOAD_END_S / 2),
     checks.check_final_status: update_response("final_status", lambda _: {"catching_up": True}),

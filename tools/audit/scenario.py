@@ -75,12 +75,14 @@ def draw_faults(random: Random) -> list[Fault]:
     return sorted(faults, key=lambda fault: fault.start_s)
 
 
-def draw_upgrade_restarts(random: Random) -> list[Fault]:
+def draw_upgrade_faults(random: Random) -> list[Fault]:
     """Kills each node once. In a random order, old nodes dial new ones and new nodes dial old ones."""
     period_s = (UPGRADE_END_S - UPGRADE_START_S) // len(NODES)
     starts_s = range(UPGRADE_START_S + period_s // 2, UPGRADE_END_S, period_s)
     nodes = random.sample(NODES, len(NODES))
-    return [Fault(start_s, start_s + 10, "kill", node) for start_s, node in zip(starts_s, nodes, strict=True)]
+    kills = [Fault(start_s, start_s + 10, "kill", node) for start_s, node in zip(starts_s, nodes, strict=True)]
+    # The other outages can all precede the upgrade of robot-0, which would then refuse no put on the audited release.
+    return [*kills, Fault(UPGRADE_END_S, LOAD_END_S, "link_down", ROBOTS[0])]
 
 
 def write_scenario(directory: Path, record: Record) -> None:
