@@ -80,3 +80,23 @@ One workload runs with six crash images before every durable step: the segment a
 the index as written or as last synced. Each of these deliberate defects failed a test: no segment sync, no index sync,
 no sync when tombstones are cleared, no generation check, and no freeing of a station's tombstones. The last was a real
 leak, found by reading. The first workload had hidden it behind the unused space of a partial payload.
+
+## Power losses during puts
+
+After the zero fill, the overlapped index update and the pipeline ([http-api.md](http-api.md)), robots on three 2-core virtual
+machines lost power 174 times in all, about 2 s after each start. A power loss dropped ext4's unsynced writes, and tore no block.
+Clients on a fourth machine sent small puts (40 to 60 KB) and large ones (1 to 5 MB), and recorded each id and payload hash.
+The robots had no links, so nothing was evicted. The scripts are not in the repository.
+
+| Clients | Power losses | Acknowledged puts | Lost or altered | Lost in the control |
+| --- | --- | --- | --- | --- |
+| 1 small | 30 | 6,879 | 0 | 790 of 1,360 |
+| 16 small | 30 | 33,181 | 0 | 844 of 6,952 |
+| 1 large | 30 | 856 | 0 | 33 of 151 |
+| 1 small, on a disk capped at 300 IOPS | 28 | 2,814 | 0 | Not run |
+| 1 small, and occasional small and large puts from 2 more | 28 | 5,175 | 0 | Not run |
+| 10 small and 6 large; the quota was reached before the last power loss | 28 | 12,070 | 0 | Not run |
+
+The robots also listed 270 unacknowledged puts, all intact. Recovery found 18,626 whole records that the index lacked, and never
+rebuilt an index. Every power loss destroyed an unsynced test file. The control ran the same binary with the segments' `fdatasync`
+disabled through `LD_PRELOAD`, for 5 power losses per robot.
