@@ -51,7 +51,7 @@ class Client:
             timeout=timeout_s,
             # Loading the system's certificates is slow, so plain HTTP gets a context that trusts none.
             verify=ssl.create_default_context(cafile=ca_certificate)
-            if url.startswith("https://")
+            if url.lower().startswith("https://")
             else ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT),
             # A proxy from the environment must not receive requests for this machine, or their token.
             trust_env=httpx.URL(url).host not in LOOPBACK_HOSTS,

@@ -43,7 +43,7 @@ use hosts::{BUNDLES_DIRECTORY, load_disk_id};
 pub use hosts::{HostShare, prepare_hosts};
 pub use merge::merge_hosts;
 pub use node::ClusterNode;
-pub use prefill::{History, PrefillTarget};
+pub use prefill::{CaptureHistory, PrefillTarget};
 use process::{Spawner, raise_open_file_limit};
 pub use run::ClusterOutcome;
 

@@ -31,12 +31,12 @@ const INDEX_CACHE_BYTES: u64 = 2 << 30;
 pub type PrefillTarget<'a> = (&'a str, &'a (dyn Fn(usize) -> Option<TransferClass> + Sync));
 
 /// Observations that were captured before a cluster starts, in one stream per robot.
-pub struct History {
+pub struct CaptureHistory {
     pub scenario: Scenario,
     sequences: Vec<u32>,
 }
 
-impl History {
+impl CaptureHistory {
     /// Moves the observations out of `scenario`, and back in time by its duration.
     pub fn split_from(scenario: &mut Scenario) -> Self {
         let observations = std::mem::take(&mut scenario.observations);

@@ -8,7 +8,7 @@ use cairn_core::fleet::Area;
 use cairn_core::grid::{Cell, compute_coverage};
 use cairn_core::observation::Metadata;
 use cairn_core::value::{KindId, ValueModel};
-use cairn_testbed::cluster::History;
+use cairn_testbed::cluster::CaptureHistory;
 use rayon::prelude::*;
 
 /// A degree of longitude is longer than this below 80 degrees of latitude.
@@ -21,7 +21,7 @@ pub struct AreaHoldings {
 }
 
 impl AreaHoldings {
-    pub fn new(history: &History, area: &Area, is_held: impl Fn(usize) -> bool + Sync) -> Result<Self> {
+    pub fn new(history: &CaptureHistory, area: &Area, is_held: impl Fn(usize) -> bool + Sync) -> Result<Self> {
         let (min, max) = (area.bounds.min(), area.bounds.max());
         let rows = history.scenario.observations.par_iter().enumerate().filter(|(index, row)| {
             let margin = (f64::from(row.radius_m) + 100.0) / MIN_DEGREE_M;

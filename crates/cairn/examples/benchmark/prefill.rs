@@ -6,7 +6,7 @@ use std::time::Instant;
 use anyhow::Result;
 use cairn_core::driver::TransferClass::{Archive, Delivery};
 use cairn_core::fleet::{NodeId, Role};
-use cairn_testbed::cluster::{History, PrefillTarget};
+use cairn_testbed::cluster::{CaptureHistory, PrefillTarget};
 use cairn_testbed::generate::{GenerateOptions, generate_scenario};
 use cairn_testbed::scenario::Scenario;
 use serde::{Deserialize, Serialize};
@@ -50,13 +50,13 @@ pub struct Holders {
 }
 
 /// The same arguments always give the same result.
-pub fn generate_history(arguments: &Arguments) -> Result<(Scenario, History, Vec<Holders>)> {
+pub fn generate_history(arguments: &Arguments) -> Result<(Scenario, CaptureHistory, Vec<Holders>)> {
     let &Arguments { station_items, satellite_items, hours, .. } = arguments;
     let uploaded_count = station_items + satellite_items / 20;
     let mut options = GenerateOptions { hours, ..Default::default() };
     options.gb_per_day = uploaded_count as f64 / CAPTURES_PER_GIGABYTE / options.robots as f64 / (hours / 24.0);
     let mut scenario = generate_scenario(&options)?;
-    let mut history = History::split_from(&mut scenario);
+    let mut history = CaptureHistory::split_from(&mut scenario);
     scenario.settings.duration_s = scenario.settings.duration_s.min(3.0 * scenario.settings.cycle_s);
     scenario.settings.warmup_s = 0.0;
     scenario.contacts.retain(|contact| contact.start_s < scenario.settings.duration_s);

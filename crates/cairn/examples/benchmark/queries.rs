@@ -13,7 +13,7 @@ use cairn_core::fleet::{Area, NodeId};
 use cairn_core::geometry::parse_geometry;
 use cairn_core::grid::Position;
 use cairn_core::value::KindId;
-use cairn_testbed::cluster::{Cluster, ClusterOptions, History, StateLocation};
+use cairn_testbed::cluster::{CaptureHistory, Cluster, ClusterOptions, StateLocation};
 use cairn_testbed::scenario::{Observation, Scenario};
 use rand::prelude::*;
 use reqwest::Method;
@@ -68,7 +68,7 @@ fn build_scenario() -> Result<Scenario> {
 
 pub async fn measure_queries(executable: &Path) -> Result<()> {
     let (mut scenario, directory) = (build_scenario()?, tempfile::tempdir()?);
-    let history = History::split_from(&mut scenario);
+    let history = CaptureHistory::split_from(&mut scenario);
     let rows = &history.scenario.observations;
     let is_download = |row: usize| (rows[row].robot, rows[row].size_bytes) == (NodeId(1), TRANSFERRED_BYTES);
     let select_for_robot = |row| (!is_download(row)).then_some(Delivery);

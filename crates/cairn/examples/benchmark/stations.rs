@@ -10,7 +10,7 @@ use cairn_core::fleet::Role;
 use cairn_core::storage::Transaction;
 use cairn_node::fleet::{Bundle, Operator};
 use cairn_store::{Store, StoreConfig};
-use cairn_testbed::cluster::{Cluster, ClusterNode, ClusterOptions, History, StateLocation};
+use cairn_testbed::cluster::{CaptureHistory, Cluster, ClusterNode, ClusterOptions, StateLocation};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use rand::prelude::*;
 
@@ -151,7 +151,7 @@ async fn reconcile_stations(cluster: &Cluster, label: &str, expected_count: u64)
     Ok(())
 }
 
-async fn check_payloads(station: &ClusterNode, history: &History, rows: &[usize]) -> Result<()> {
+async fn check_payloads(station: &ClusterNode, history: &CaptureHistory, rows: &[usize]) -> Result<()> {
     let check_payload = async |row: &usize| {
         let (client, (header, expected)) = (station.get_client(), history.build_observation(*row)?);
         let observation = client.get_observation(&header.compute_id()?.to_string()).await?;

@@ -11,7 +11,7 @@ use cairn_core::fleet::{NodeId, Role};
 use cairn_core::grid::Position;
 use cairn_core::storage::get_footprint_bytes;
 use cairn_node::event_log::NodeEvent;
-use cairn_testbed::cluster::{Cluster, ClusterOptions, History, PrefillTarget, StateLocation};
+use cairn_testbed::cluster::{CaptureHistory, Cluster, ClusterOptions, PrefillTarget, StateLocation};
 use cairn_testbed::generate::{GenerateOptions, generate_scenario};
 use cairn_testbed::scenario::{ContactRow, Scenario};
 use futures_util::future::try_join_all;
@@ -92,7 +92,7 @@ pub async fn measure_goodput(arguments: &Arguments, mut options: ClusterOptions)
 
     let (directory, satellite_directory) =
         (tempfile::tempdir()?, tempfile::tempdir_in(&arguments.satellite_directory)?);
-    let mut history = History::split_from(&mut scenario);
+    let mut history = CaptureHistory::split_from(&mut scenario);
     let holders = &assign_holders(arguments, &mut scenario, &mut history)?;
     for row in &mut history.scenario.observations {
         row.size_bytes = (f64::from(row.size_bytes) * arguments.payload_scale).ceil() as u32;
@@ -129,7 +129,7 @@ fn relocate_directory(source: &Path, destination: &Path) -> Result<()> {
 }
 
 /// Gives each robot its newest captures, and the satellite a sample of the others. Returns the holder of each row.
-fn assign_holders(arguments: &Arguments, scenario: &mut Scenario, history: &mut History) -> Result<Vec<Holder>> {
+fn assign_holders(arguments: &Arguments, scenario: &mut Scenario, history: &mut CaptureHistory) -> Result<Vec<Holder>> {
     let (rows, satellite) = (&mut history.scenario.observations, scenario.contacts[0].node_b);
     let mut holders = vec![None; rows.len()];
     let factor = arguments.backlog_factor * arguments.rate_factor;
@@ -159,7 +159,7 @@ fn assign_holders(arguments: &Arguments, scenario: &mut Scenario, history: &mut 
     Ok(holders)
 }
 
-async fn declare_demand(cluster: &Cluster, history: &History, robot: NodeId, areas: &[usize]) -> Result<()> {
+async fn declare_demand(cluster: &Cluster, history: &CaptureHistory, robot: NodeId, areas: &[usize]) -> Result<()> {
     let (scenario, client) = (cluster.get_scenario(), cluster.get_nodes()[robot.index()].get_client());
     if let Some(row) = history.scenario.observations.iter().rfind(|row| row.robot == robot) {
         client.put_position(cairn_client::Position { lat: row.position.lat(), lon: row.position.lon() }).await?;
