@@ -86,11 +86,46 @@ Of two earlier rolling upgrades, seed 201 passed. Seed 202 failed `listed_payloa
 states, storage classes, backlogs, intents and the order of answers were equal, every payload matched its hash, and none of the
 434 and 606 accepted puts was missing.
 
+It left two findings, since fixed ([http-api.md](http-api.md)): a download in progress could make a robot refuse a put, and an
+intent waited up to 6.05 s behind pins. Seed 501 then passed with a rolling upgrade.
+
+## Fourth audit
+
+A review of the store, the daemon and the state machine since b7a55a7 found nothing that loses data, hangs or lists a wrong
+observation. One error text was wrong: beyond 2,000,000 matches, a query counted an item once per tile. It now states only the limit.
+
+Those two fixes are new promises. `intents_answer` allows a change to an intent 1.5 s. `refusals` trusted the node's figure for
+puts in progress, so a node that counted downloads there passed; it now allows that figure only after a put that timed out.
+
+Commit 48be32e, six runs on eight shared cores. All 17 checks passed, and each detected its planted defect.
+
+| Seed | Terrestrial links | Puts accepted, refused | Releases checked | Queries | Payloads verified | Pass starts | Longest put, intent |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 611 | All | 1,577, 106 | 1,457 | 5,020 | 31,306 | 79 | 3.2 s, 0.43 s |
+| 612 | Two | 1,620, 80 | 1,569 | 5,056 | 32,240 | 86 | 2.0 s, 0.28 s |
+| 613 | None | 1,594, 120 | 1,480 | 5,080 | 31,908 | 90 | 2.6 s, 0.28 s |
+| 614, upgrading from b7a55a7 | Two | 1,563, 101 | 1,395 | 5,010 | 31,838 | 60 | 2.9 s, 0.64 s |
+| 604 again, upgrading from b7a55a7 | None | 1,532, 150 | 1,449 | 5,055 | 31,157 | 77 | 0.6 s, 0.51 s |
+| 620, robots of 4 to 6 MB, 8% of puts 300 to 900 KB | All | 1,440, 151 | 1,381 | 5,138 | 31,158 | 73 | 4.5 s, 0.31 s |
+
+At 9011d9d, seeds 601 to 603 had passed too. Two runs failed, both through faults of the audit:
+
+- Seed 604 had no violation, but its 92 refusals all preceded the upgrade, so `refusals` examined nothing. An upgrade run now
+  ends with a further outage of the small robot, and the same seed examines 68.
+- Seed 621 ran with robots of 3 MB and 30% of puts at 150 to 330 KB. One repeated put got 201, not 200. The audit had flipped a byte of
+  the first copy meanwhile, so storing it again was right. `put_responses` now expects that, and the same record passes.
+  On that workload b7a55a7 fails `refusals` in 2 of 420 cases and `intents_answer` in 64 of 230; 48be32e in none of 427 and 415.
+
+**Data directories.** A robot on b7a55a7 took 500 puts and was killed; 9011d9d opened its directory, took 500 more and was killed;
+b7a55a7 opened it again. The puts had quotes, backslashes and non-ASCII text, coordinates around zero, times from the year 1, radii
+up to 3 km and sizes drawn up to 9 MiB. At each change, 200 random queries and four listings had the same features in the same order,
+values agreed within 1e-6 (the clock ran), and every payload matched its hash.
+
 Still open:
 
-- Since fixed ([http-api.md](http-api.md)): a download in progress could make a robot refuse a put, and an intent waited up to
-  6.05 s behind pins. `refusals` no longer allows the first, and seed 501 passed with a rolling upgrade.
+- No run logged a discarded transfer, so only `put_displaces_a_download_in_progress` cancels one in mid-flight on real processes.
 - The audit's stations never go two cycles with a link and without progress. Only a unit test shows that they then keep catching up.
+- Its archives are too small for the summaries that narrow a filtered listing.
 
 ## Tests and checks that changed after failing
 
@@ -119,3 +154,7 @@ Judged from the diffs and the journal. A change made before a test's first commi
 | 85b655b | A copy that a wipe erased and a rollback restored counts as lost in between. | Yes. The record was wrong. |
 | 579b42a | `check_revocation` fails the station's payload syncs until the robot has taken custody. | Same three assertions. It now excludes the race that made it fail, which was a bug; that is fixed, and a unit test forces the order. |
 | 4fc5d98 | A robot's store returns headers of payloads deleted since the scan. | Yes. The satellite's case is unchanged, and the query now checks for deletions itself, which `pinned_payloads` covers. |
+| 1a6b8e9 | A new test of a satellite's crash expected 2 repeats of 130 deliveries, and now none of 128. | Yes. The expectation was wrong: the entry is encoded after the whole reply, so 130 also gives none. It fails with a batch of 129. |
+| de03ff0 | The feature writer is compared with serde as JSON values, not as text. | For clients, yes. It no longer fixes the order of members or the spelling of numbers; a new test covers decimals. |
+| 2edea33 | Not after a failure: regression seeds and cluster tests run in parallel, and Clippy and the command line build unoptimized. | Yes: the same seeds, limits, assertions and lints. |
+| 49893c6 | Not after a failure: ready times skip a backlog when the receiver has no free byte. | Yes. None of it passed the test of size before. |

@@ -91,12 +91,15 @@ def check_headers(history: History) -> Verdicts:
 
 
 def check_put_responses(history: History) -> Verdicts:
-    """A running robot answers 201 with the content hash, 200 for a repeat, or 507."""
+    """A running robot answers 201 with the content hash, 200 for a repeat of an intact copy, or 507."""
     stored_ids = set()
     for put in history.record.select_exchanges("put"):
         if not history.was_stopped(put) and not history.was_stopped(history.puts[put.subject]):
-            expected_status = 200 if put.subject in stored_ids else 201
-            is_stored = put.status == expected_status and put.response["id"] == put.subject
+            expected_statuses = {200 if put.subject in stored_ids else 201}
+            for fault in history.list_faults(put.node, 0, put.end_s, ("corrupt",)):
+                if fault.corrupted_id == put.subject:
+                    expected_statuses = {201} if fault.end_s < put.start_s else expected_statuses | {201}
+            is_stored = put.status in expected_statuses and put.response["id"] == put.subject
             yield is_stored or (put.status == 507 and put.subject not in stored_ids), put
         if put.status == 201:
             stored_ids.add(put.subject)
