@@ -129,3 +129,81 @@ each cell lists the three runs in order. Raw and dtn7 (acknowledgements of its f
 | 1 MB, 16 | 1,381, 1,305, 1,102 | 1,211, 1,258, 1,199 | 1,878, 1,753, 1,897 | 196, 218, 233 | 56, 58, 58 | 48, 47, 48 |
 
 Only memory improved clearly. The first row's gain may be the disk's: its raw rate was 1,527 to 2,442 in the runs of `db0751a`.
+
+## Commit `745fd9c` against the baseline
+
+The simulator takes 0.37 to 0.39 of the wall time, with twice the default threads and 1.4 to 1.5 times the CPU time. Every query p99 is
+lower, downloads start 0.03 to 0.04 s sooner, and entry recall is 0.0013 to 0.0014 higher. Link share is unchanged. Tail recall is lower on two
+seeds, hazard recall on one, and saved share on all three, by less than 0.0001. The simulated p99 of the first payload is still twice
+the baseline's.
+
+The commands, the order and the kind of machine are those of `4e8cbf2` above, on the new seeds 41, 42 and 43. Each cell lists the three
+runs in that order, and no run was discarded.
+
+**The load was unequal.** The baseline's passes and queries ran beside a simulation with 4 threads, those of `745fd9c` beside one
+with 8. Its 48-hour simulation followed the 24-hour one on cores 0 to 7, and the independent scorer ran on cores 28 to 31 for about
+10 s of it. The host was not contended: the virtual CPUs waited 0.27 to 0.45 s in all per run.
+
+### Simulator
+
+The independent generator's `reference`, untraced, with the default threads. The independent scorer found no violation in the three
+24-hour runs of `745fd9c`, and agreed with their four recall figures and saved share within 0.0001. It did not score the other runs.
+
+| Figure | Baseline, 24 hours | `745fd9c`, 24 hours | `745fd9c`, 48 hours |
+| --- | --- | --- | --- |
+| Threads | 4 | 8 | 8 |
+| Entries | 679, 717, 693 | 679, 717, 693 | 1,580, 1,588, 1,534 |
+| Entry recall | 0.9143, 0.9275, 0.9143 | 0.9158, 0.9288, 0.9157 | 0.9599, 0.9587, 0.9524 |
+| Tail | 0.7951, 0.8334, 0.7974 | 0.7962, 0.8287, 0.7961 | 0.9161, 0.9149, 0.9053 |
+| Without notice | 0.9356, 0.9444, 0.9064 | 0.9362, 0.9461, 0.9078 | 0.9556, 0.9436, 0.9468 |
+| Hazards | 0.9529, 0.9643, 0.9580 | 0.9529, 0.9648, 0.9568 | 0.9829, 0.9850, 0.9826 |
+| Saved share | 0.98280, 0.98346, 0.98376 | 0.98277, 0.98340, 0.98370 | 0.99148, 0.99163, 0.99075 |
+| Save latency p50, s | 899, 895, 897 | 901, 896, 897 | 1,015, 987, 1,012 |
+| Save latency p99, s | 7,591, 7,599, 7,624 | 7,592, 7,599, 7,626 | 8,351, 8,125, 8,164 |
+| Duplicate share, per million | 1.2, 1.2, 1.7 | 1.3, 2.7, 0.8 | 0.8, 1.0, 1.2 |
+| Goodput share | 0.9572, 0.9572, 0.9572 | 0.9573, 0.9573, 0.9573 | 0.9572, 0.9572, 0.9572 |
+| First payload p99, s | 0.72, 0.74, 0.75 | 1.47, 1.47, 1.42 | 0.78, 0.77, 0.78 |
+| First payload, worst, s | 4.99, 4.99, 4.99 | 5.97, 5.47, 5.97 | 4.99, 4.99, 5.97 |
+| Promises; refused puts | All kept; 0 | All kept; 0 | All kept; 0 |
+| Wall time, s | 248, 249, 247 | 91, 95, 98 | 222, 202, 216 |
+| User CPU, s | 477, 487, 481 | 432, 448, 459 | 1,020, 938, 1,001 |
+| System CPU, s | 38, 28, 27 | 282, 297, 305 | 713, 638, 689 |
+| Peak memory, GB | 4.17, 4.11, 4.22 | 4.09, 4.22, 4.32 | 7.70, 7.43, 7.79 |
+
+The 48-hour run meets its targets of 300 s and 16 GB. The kernel accounts for 40 to 41% of its CPU time, against 5 to 7% of the
+baseline's 24-hour runs. The baseline was not run with 8 threads, so the thread count's share of the gain was not isolated, and neither
+was the cause of the later first payload. These runs were not profiled.
+
+### Passes
+
+Real processes, as above. Every received payload was verified, and the emulator had no unplanned drop.
+
+| Figure | Baseline | `745fd9c` |
+| --- | --- | --- |
+| Goodput up, % | 94.71, 94.71, 94.74 | 94.71, 94.71, 94.74 |
+| The same, worst pass | 93.97, 92.59, 93.24 | 93.97, 92.59, 93.24 |
+| Goodput down, % | 95.50, 95.54, 95.54 | 95.51, 95.55, 95.55 |
+| First payload up, median, s | 0.09, 0.09, 0.09 | 0.08, 0.08, 0.08 |
+| The same, worst | 0.10, 0.10, 0.10 | 0.08, 0.09, 0.09 |
+| First payload down, median, s | 0.17, 0.17, 0.17 | 0.13, 0.14, 0.14 |
+| The same, worst | 0.19, 0.18, 0.18 | 0.14, 0.14, 0.14 |
+| Satellite, cores | 0.24, 0.21, 0.21 | 0.20, 0.22, 0.22 |
+| Satellite, peak MB | 49, 49, 49 | 55, 51, 53 |
+| Largest robot, peak MB | 31, 31, 30 | 30, 30, 31 |
+
+With every pass at the minimum of 3 minutes, both commits still **miss** the upload target of 95%. The satellite needs 2 to 6 MB more.
+
+### Queries
+
+Real processes, as above, in milliseconds, with the same data in all runs.
+
+| Area, observations listed | Baseline p50 | `745fd9c` p50 | Baseline p99 | `745fd9c` p99 | Target p99 |
+| --- | --- | --- | --- | --- | --- |
+| Valley, 290 | 1.44, 1.26, 1.72 | 1.16, 1.31, 1.27 | 2.46, 2.49, 2.54 | 1.60, 1.67, 1.83 | 5 |
+| Valley, 1,040 | 6.80, 5.99, 6.76 | 2.62, 2.86, 2.77 | 9.41, 8.32, 9.15 | 3.38, 3.88, 3.78 | 5 |
+| Valley, 1,783 | 9.82, 9.38, 11.81 | 5.53, 5.41, 5.55 | 13.11, 15.27, 15.19 | 12.99, 7.63, 7.70 | 5, **missed** |
+| Watershed, 2,964 | 15.5, 13.6, 17.1 | 7.2, 7.2, 6.4 | 18.9, 18.0, 23.7 | 10.3, 10.5, 8.7 | 100 |
+| Watershed, 156 with radii of 1.5 to 5 km | 26.7, 27.5, 27.8 | 20.0, 19.8, 20.4 | 34.8, 36.1, 36.5 | 29.1, 28.6, 28.7 | 100 |
+| Watershed, 26,689 | 95, 91, 100 | 62, 64, 67 | 122, 136, 135 | 84, 84, 83 | 100 |
+
+The robot's peak memory fell from 65 MB in all three runs to 58, 58 and 59 MB, against a target of 64.
