@@ -158,3 +158,5 @@ Judged from the diffs and the journal. A change made before a test's first commi
 | de03ff0 | The feature writer is compared with serde as JSON values, not as text. | For clients, yes. It no longer fixes the order of members or the spelling of numbers; a new test covers decimals. |
 | 2edea33 | Not after a failure: regression seeds and cluster tests run in parallel, and Clippy and the command line build unoptimized. | Yes: the same seeds, limits, assertions and lints. |
 | 49893c6 | Not after a failure: ready times skip a backlog when the receiver has no free byte. | Yes. None of it passed the test of size before. |
+| 48be32e | The audit's upgrade runs gain a later outage, because `refusals` examined nothing. | Yes, by the review of someone other than the auditor: it only adds a fault. |
+| 217d6f5 | The audit expects 201 for a repeated put whose first copy it had corrupted. | Yes, by the same review. It applies only to that id, and accepts either status only while the fault overlaps the put. |

@@ -139,5 +139,8 @@ Wall seconds for 8 hours on the idle machine, afterwards:
 
 The default is now 8, since the later days have more parallel planning. Thin LTO is within the noise, and was not taken.
 
+The whole of `reference` then took 202 to 222 s. `week` took 49 minutes on 6 threads that shared their cores with builds, before the
+last row above, and 28.9 minutes on 8 threads of a mostly busy machine after it.
+
 Not built: longer steps, because a round trip above 1.5 s trips the send queue's overtaking limit and would idle links; and a
 frontier per group in place of the barrier, because all stations are one step apart, and a plan lasts about fifteen steps.

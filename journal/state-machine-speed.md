@@ -62,7 +62,7 @@ The first run that finished **broke promise 4** on 55 of 312,624 link directions
 station after the outage. A station whose terrestrial links are congested refused every offer, so that it would not save what it
 could not replicate in two cycles. It now grants a pass's first offer, which holds
 the satellite's best items. The rest of such a pass may still idle. Dropping the limit was not tried: the slowest replication already took
-170 of the 200 minutes allowed.
+170 of the 200 minutes allowed. The next run, on the same seed, kept every promise.
 
 What remains in the recovery is evidence, 27%, and a satellite that defers and retries its whole queue every 8 s while a
 congested station refuses it, 16%.
