@@ -120,6 +120,9 @@ We expected the same 39% on an idle machine, where a raw sync takes 0.33 ms. Thr
 - A multi-threaded runtime with `block_in_place` was 9 to 21% slower for 50 KB, and raised the peak memory of queries to 74 MB.
 - In a probe, direct I/O wrote and synced 1 MB in 2.6 ms against 3.2 to 3.5. It needs aligned copies, and was not built.
 
+At first, an interrupted body got its 400 while the writer still held the put's space. An existing test caught that race, once. The
+response now waits for the writer.
+
 A put has one sync and five changes of thread. The payload is copied from the socket and into the page cache, and a chunk that
 spans two network buffers once more for hashing. The store alone, without HTTP or a signature, takes 1,400 to 1,700 writes of
 50 KB a second from one client. So 2,000 would need the index commit after the response, and every read to wait for it.

@@ -45,7 +45,10 @@ pub async fn store_body(
         }
         Ok(())
     };
-    tokio::try_join!(biased; read_batches(body, size_bytes, batch_sender), write_batches)?;
+    // A failed read waits for the writer, so that the put's space is free before the client hears of it.
+    let read_body = async { Ok::<_, NodeError>(read_batches(body, size_bytes, batch_sender).await) };
+    let (read_result, ()) = tokio::try_join!(biased; read_body, write_batches)?;
+    read_result?;
     Ok(result.await.map_err(|_| NodeError::Stopping)??)
 }
 
