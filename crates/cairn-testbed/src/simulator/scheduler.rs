@@ -136,7 +136,6 @@ fn form_components<'h, 'a>(
 }
 
 /// Runs the groups of one component.
-#[inline(never)]
 fn run_epoch(groups: &mut [Group], group_indexes: &[usize], from_s: f64) -> Result<()> {
     let first_step = if groups.len() == 1 { STEP_COUNT } else { 1 };
     for until_s in (first_step..=STEP_COUNT).map(|step| from_s + step as f64 * STEP_S) {

@@ -162,7 +162,7 @@ impl<'a> Host<'a> {
         self.next_s = self.next_s.min(time_s);
     }
 
-    /// Returns whether this is a robot whose next step may plan a pass, which takes a hundred times as long as another step.
+    /// Returns whether this is a robot whose next step may plan a pass, which takes far longer than another step.
     pub fn is_starting_pass(&self) -> bool {
         let is_opening = || matches!(self.planned_events.peek_due(self.next_s), Some(PlannedEvent::LinkOpened(_)));
         self.role == Role::Robot && (self.next_s < self.link_opened_s + PASS_START_S || is_opening())
