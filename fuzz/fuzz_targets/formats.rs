@@ -6,10 +6,10 @@ mod fixtures;
 
 use std::sync::LazyLock;
 
-use cairn_core::driver::TransferClass;
-use cairn_core::envelope::Envelope;
-use cairn_core::frame::{FRAME_PREFIX_BYTES, Frame};
-use cairn_core::record::Record;
+use cairn_model::envelope::Envelope;
+use cairn_model::frame::{FRAME_PREFIX_BYTES, Frame};
+use cairn_model::record::Record;
+use cairn_model::transfer::TransferClass;
 use fixtures::*;
 
 static VALID_FRAME: LazyLock<Frame> = LazyLock::new(|| {

@@ -8,14 +8,15 @@ use std::sync::{Arc, LazyLock};
 
 use arbitrary::Arbitrary;
 use cairn_core::Node;
-use cairn_core::driver::{Action, Event, MAX_MESSAGE_BYTES};
-use cairn_core::fleet::NodeId;
-use cairn_core::frame::validate_range;
-use cairn_core::item::Item;
-use cairn_core::message::Message;
-use cairn_core::plan::{Contact, ContactPlan};
-use cairn_core::record::{Record, RecordKey, RecordKind};
-use cairn_core::storage::StorageClass;
+use cairn_core::driver::{Action, Event};
+use cairn_model::fleet::NodeId;
+use cairn_model::frame::validate_range;
+use cairn_model::item::Item;
+use cairn_model::message::MAX_MESSAGE_BYTES;
+use cairn_model::message::Message;
+use cairn_model::plan::{Contact, ContactPlan};
+use cairn_model::record::{Record, RecordKey, RecordKind};
+use cairn_model::storage::StorageClass;
 use fixtures::*;
 use prost::encoding;
 

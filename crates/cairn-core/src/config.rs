@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
+use cairn_model::fleet::{Fleet, NodeId};
+use cairn_model::plan::ContactPlan;
+use cairn_model::record::Signer;
 use serde::{Deserialize, Serialize};
 
-use crate::fleet::{Fleet, NodeId};
-use crate::plan::ContactPlan;
-use crate::record::Signer;
 pub use crate::tuning::Tuning;
 
 #[derive(Clone)]

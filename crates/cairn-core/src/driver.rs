@@ -9,19 +9,16 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::fleet::{Fleet, NodeId};
+use cairn_model::grid::{Position, Region};
+use cairn_model::item::{ByteRange, Item};
+use cairn_model::plan::ContactPlan;
+use cairn_model::record::Record;
+use cairn_model::storage::{StorageClass, Transaction};
+use cairn_model::transfer::TransferClass;
 
-use crate::Timestamp;
-use crate::alias::{Alias, AliasSet};
-use crate::fleet::{Fleet, NodeId, Role};
-use crate::grid::{Position, Region};
-use crate::item::{ByteRange, Item};
-use crate::plan::ContactPlan;
-use crate::record::Record;
-use crate::storage::{StorageClass, Transaction};
-
-/// Decoding can take 16 times as much memory, for a list of empty entries.
-pub const MAX_MESSAGE_BYTES: usize = 2 << 20;
 pub const MAX_INTENT_COUNT: usize = 256;
 
 /// Chosen by the driver, to match a client's request with its result.
@@ -197,29 +194,6 @@ pub enum RequestError {
     InvalidOperatorRecord(usize),
     #[error("only a robot takes this request, and this node is not one")]
     NotRobot,
-}
-
-/// Why a payload is sent. Lower classes leave first; within a class, higher scores do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum TransferClass {
-    /// Towards the first two stations.
-    Archive,
-    /// Towards the other stations.
-    Replication,
-    /// Towards a robot that may need it.
-    Delivery,
-    /// A further copy, in air time that nothing else needs.
-    Spare,
-}
-
-impl TransferClass {
-    pub fn get_storage_class(self, receiver: Role) -> StorageClass {
-        match (receiver, self) {
-            (Role::Station, _) | (Role::Satellite, Self::Archive) => StorageClass::Custody,
-            _ => StorageClass::Cache,
-        }
-    }
 }
 
 /// A payload, or a range of one, that the receiver has granted. The driver sends transfers in the order polled.

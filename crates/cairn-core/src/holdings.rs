@@ -3,15 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::chunk::get_chunk_indexes;
+use cairn_model::fleet::NodeId;
+use cairn_model::item::{ByteRange, CHUNK_BYTES, Item};
+use cairn_model::storage::{StorageClass, get_footprint_bytes};
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
-
-use crate::Timestamp;
-use crate::alias::{Alias, AliasSet};
-use crate::chunk::get_chunk_indexes;
-use crate::fleet::NodeId;
-use crate::item::{ByteRange, CHUNK_BYTES, Item};
-use crate::storage::{StorageClass, get_footprint_bytes};
 
 /// Returns the maximal byte ranges that `chunks` cover in a payload of `size_bytes`.
 pub fn list_byte_ranges(chunks: &RoaringBitmap, size_bytes: u32) -> Vec<ByteRange> {

@@ -1,13 +1,12 @@
 //! Reading a robot's forecast from its outgoing messages, for the analysis of a run. No decision depends on it.
 
 use bytes::Bytes;
+use cairn_model::fleet::NodeId;
+use cairn_model::grid::Region;
+use cairn_model::message::Message;
+use cairn_model::record::{Record, RecordKind, SIGNATURE_BYTES};
+use cairn_model::record_body::{Demand, EncodedTile};
 use prost::Message as _;
-
-use crate::fleet::NodeId;
-use crate::grid::Region;
-use crate::message::Message;
-use crate::record::{Record, RecordKind, SIGNATURE_BYTES};
-use crate::record_body::{Demand, EncodedTile};
 
 /// Returns each target's region and probability if `message` is a demand record of `robot`.
 pub fn decode_forecast(robot: NodeId, message: &Bytes) -> Option<Vec<(Region, f32)>> {

@@ -1,9 +1,10 @@
 //! How much one direction of an open link can still carry.
 
-use crate::Timestamp;
+use cairn_model::Timestamp;
+use cairn_model::fleet::NodeId;
+use cairn_model::plan::{Contact, UNPLANNED_RATE_BPS};
+
 use crate::config::NodeConfig;
-use crate::fleet::NodeId;
-use crate::plan::{Contact, UNPLANNED_RATE_BPS};
 use crate::send_queue::LinkLimits;
 
 /// The share of the wire rate that is left after packet headers and acknowledgements.

@@ -3,16 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
+use cairn_model::Timestamp;
+use cairn_model::alias::{AliasSet, StreamId};
+use cairn_model::fleet::{Fleet, NodeId, Role};
+use cairn_model::record::{Record, RecordKey, RecordKind};
+use cairn_model::record_body::{Incarnations, Receipt};
 use prost::Message;
 use roaring::{MultiOps, RoaringBitmap};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-
-use crate::Timestamp;
-use crate::alias::{AliasSet, StreamId};
-use crate::fleet::{Fleet, NodeId, Role};
-use crate::record::{Record, RecordKey, RecordKind};
-use crate::record_body::{Incarnations, Receipt};
 
 pub struct HeardRecord {
     pub record: Record,

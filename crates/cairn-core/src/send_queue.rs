@@ -3,12 +3,14 @@
 use std::cmp::Ordering;
 use std::collections::{BinaryHeap, VecDeque};
 
-use crate::Timestamp;
-use crate::alias::AliasSet;
-use crate::driver::{Transfer, TransferClass};
-use crate::item::CHUNK_BYTES;
-use crate::message::{Offer, OfferEntry, ProtocolError, Reply, Verdict, validate_range};
-use crate::priority_queue::PriorityQueue;
+use cairn_model::Timestamp;
+use cairn_model::alias::AliasSet;
+use cairn_model::item::CHUNK_BYTES;
+use cairn_model::message::{Offer, OfferEntry, ProtocolError, Reply, Verdict, validate_range};
+use cairn_model::priority_queue::PriorityQueue;
+use cairn_model::transfer::TransferClass;
+
+use crate::driver::Transfer;
 use crate::timer::has_elapsed;
 
 /// An upper estimate of the envelope and framing that accompany each transfer.

@@ -4,20 +4,21 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet, StreamId};
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::item::Item;
+use cairn_model::message::{Hello, Message, Offer, OfferEntry, ProtocolError};
+use cairn_model::record::RecordKey;
+use cairn_model::record_body::Demand;
+use cairn_model::transfer::TransferClass;
 use rustc_hash::FxHashMap;
 
-use crate::Timestamp;
-use crate::alias::{Alias, AliasSet, StreamId};
 use crate::config::{Defect, NodeConfig};
-use crate::driver::{Action, TransferClass};
-use crate::fleet::{NodeId, Role};
-use crate::item::Item;
+use crate::driver::Action;
 use crate::link_budget::LinkBudget;
-use crate::message::{Hello, Message, Offer, OfferEntry, ProtocolError};
 use crate::node::RelayLink;
 use crate::planner::demand::RobotDemand;
-use crate::record::RecordKey;
-use crate::record_body::Demand;
 use crate::send_queue::{MAX_OFFER_ENTRY_COUNT, MAX_OUTSTANDING_OFFER_COUNT, SendQueue};
 use crate::timer::Timer;
 

@@ -1,6 +1,7 @@
 //! A node's open links. A satellite has hundreds, so scans by role and for pending work read one compact array.
 
-use crate::fleet::{NodeId, Role};
+use cairn_model::fleet::{NodeId, Role};
+
 use crate::session::Session;
 
 struct Slot {

@@ -1,10 +1,10 @@
 //! Read-only views of a node, for the API and for checks.
 
-use crate::Timestamp;
-use crate::alias::Alias;
-use crate::fleet::NodeId;
-use crate::grid::Position;
-use crate::storage::StorageClass;
+use cairn_model::Timestamp;
+use cairn_model::alias::Alias;
+use cairn_model::fleet::NodeId;
+use cairn_model::grid::Position;
+use cairn_model::storage::StorageClass;
 
 /// How far an observation has come, as far as one node knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

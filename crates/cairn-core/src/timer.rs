@@ -1,6 +1,6 @@
 //! Timeouts on a wall clock that may step.
 
-use crate::Timestamp;
+use cairn_model::Timestamp;
 
 /// Returns whether `duration_ms` has passed since `since`. A step back by that much counts too, so no step delays a
 /// timeout by more than twice its duration.

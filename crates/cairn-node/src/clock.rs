@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
-use cairn_core::Timestamp;
+use cairn_model::Timestamp;
 use tokio::sync::watch;
 
 use crate::emulation::{ClockSetting, EmulationConfig, get_real_time_us};

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use cairn_core::config::{Policy, Tuning};
-use cairn_core::observation::MAX_PAYLOAD_BYTES;
+use cairn_model::observation::MAX_PAYLOAD_BYTES;
 use serde::{Deserialize, Serialize};
 use toml::de::{DeTable, DeValue};
 

@@ -11,7 +11,7 @@ use arc_swap::ArcSwap;
 use cairn_core::Node;
 use cairn_core::config::NodeConfig;
 use cairn_core::driver::Event;
-use cairn_core::fleet::Role;
+use cairn_model::fleet::Role;
 use cairn_store::{Notice, Store, StoreConfig};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Notify, Semaphore, oneshot};

@@ -4,11 +4,13 @@ use std::collections::HashMap;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use cairn_core::alias::AliasSet;
-use cairn_core::driver::{Action, Event, MAX_MESSAGE_BYTES, RequestError, RequestId, Transfer};
-use cairn_core::fleet::NodeId;
-use cairn_core::storage::Transaction;
-use cairn_core::{Node, Timestamp};
+use cairn_core::Node;
+use cairn_core::driver::{Action, Event, RequestError, RequestId, Transfer};
+use cairn_model::Timestamp;
+use cairn_model::alias::AliasSet;
+use cairn_model::fleet::NodeId;
+use cairn_model::message::MAX_MESSAGE_BYTES;
+use cairn_model::storage::Transaction;
 use cairn_store::StoreError;
 use tokio::sync::oneshot;
 

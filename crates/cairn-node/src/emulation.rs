@@ -5,7 +5,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use cairn_core::Timestamp;
+use cairn_model::Timestamp;
 use serde::{Deserialize, Serialize};
 
 /// The `[emulation]` section of a node's configuration.

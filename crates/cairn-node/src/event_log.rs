@@ -7,11 +7,11 @@ use std::io::{self, BufRead, BufReader, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
-use cairn_core::Timestamp;
-use cairn_core::alias::{Alias, StreamId};
-use cairn_core::driver::TransferClass;
-use cairn_core::fleet::NodeId;
-use cairn_core::item::ByteRange;
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, StreamId};
+use cairn_model::fleet::NodeId;
+use cairn_model::item::ByteRange;
+use cairn_model::transfer::TransferClass;
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
 use serde::de::DeserializeOwned;
@@ -30,7 +30,7 @@ pub struct LoggedEvent {
     pub event: NodeEvent,
 }
 
-/// `id_prefix` is [`cairn_core::item::Item::id_prefix`]: the first eight bytes of the id, big-endian.
+/// `id_prefix` is [`cairn_model::item::Item::id_prefix`]: the first eight bytes of the id, big-endian.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum NodeEvent {

@@ -3,15 +3,16 @@
 use std::sync::{Arc, mpsc};
 
 use arc_swap::ArcSwap;
-use cairn_core::alias::{Alias, AliasSet};
+use cairn_core::Node;
 use cairn_core::driver::{Event, Intent, RequestError, RequestId};
-use cairn_core::fleet::{Fleet, NodeId};
-use cairn_core::grid::Position;
-use cairn_core::item::Item;
-use cairn_core::plan::ContactPlan;
-use cairn_core::record::Record;
 use cairn_core::status::{CustodyState, Explanation, Health, Status};
-use cairn_core::{Node, Timestamp};
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::fleet::{Fleet, NodeId};
+use cairn_model::grid::Position;
+use cairn_model::item::Item;
+use cairn_model::plan::ContactPlan;
+use cairn_model::record::Record;
 use cairn_store::{Store, StoreError};
 use tokio::sync::{Semaphore, oneshot};
 

@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use cairn_core::alias::AliasSet;
+use cairn_model::alias::AliasSet;
 use parking_lot::Mutex;
 
 /// In real time. It also bounds how long a pin delays a deletion, and with it a put.

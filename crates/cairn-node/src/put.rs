@@ -7,11 +7,11 @@ use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use cairn_core::alias::Alias;
 use cairn_core::driver::{Event, RequestError};
-use cairn_core::grid::{Cell, Region};
-use cairn_core::observation::{Metadata, ObservationId, validate_size};
 use cairn_core::status::CustodyState;
+use cairn_model::alias::Alias;
+use cairn_model::grid::{Cell, Region};
+use cairn_model::observation::{Metadata, ObservationId, validate_size};
 use cairn_store::{Store, StoreError, StoredPayload};
 use futures_util::{Stream, TryStreamExt};
 

@@ -3,11 +3,11 @@
 use std::io;
 use std::sync::Arc;
 
-use cairn_core::alias::AliasSet;
-use cairn_core::chunk::get_chunk_indexes;
-use cairn_core::envelope::Envelope;
-use cairn_core::item::{ByteRange, CHUNK_BYTES, Item};
-use cairn_core::storage::{StorageClass, Transaction};
+use cairn_model::alias::AliasSet;
+use cairn_model::chunk::get_chunk_indexes;
+use cairn_model::envelope::Envelope;
+use cairn_model::item::{ByteRange, CHUNK_BYTES, Item};
+use cairn_model::storage::{StorageClass, Transaction};
 
 use crate::error::{Result, StoreError};
 use crate::index::row::{PayloadRow, find_row, find_whole_rows};

@@ -2,8 +2,8 @@
 
 use std::convert::Infallible;
 
-use cairn_core::chunk::{ChunkHashes, hash_chunk};
-use cairn_core::item::{ByteRange, CHUNK_BYTES};
+use cairn_model::chunk::{ChunkHashes, hash_chunk};
+use cairn_model::item::{ByteRange, CHUNK_BYTES};
 
 /// Buffers less than one chunk.
 pub struct ChunkSplitter {

@@ -8,9 +8,9 @@ use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Duration;
 
-use cairn_core::alias::Alias;
-use cairn_core::fleet::Role;
-use cairn_core::item::CHUNK_BYTES;
+use cairn_model::alias::Alias;
+use cairn_model::fleet::Role;
+use cairn_model::item::CHUNK_BYTES;
 
 use crate::change::{Change, Effect, Group, Outcome};
 use crate::error::{Result, StoreError};

@@ -4,9 +4,9 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use cairn_core::alias::Alias;
-use cairn_core::fleet::{Fleet, NodeId, Role};
-use cairn_core::storage::get_capacity_bytes;
+use cairn_model::alias::Alias;
+use cairn_model::fleet::{Fleet, NodeId, Role};
+use cairn_model::storage::get_capacity_bytes;
 
 #[derive(Clone)]
 pub struct StoreConfig {

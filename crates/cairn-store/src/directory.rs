@@ -5,8 +5,8 @@ use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
-use cairn_core::alias::Alias;
-use cairn_core::fleet::Role;
+use cairn_model::alias::Alias;
+use cairn_model::fleet::Role;
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate};
 use serde::{Deserialize, Serialize};

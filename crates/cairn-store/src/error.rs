@@ -4,8 +4,8 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use cairn_core::alias::Alias;
-use cairn_core::observation::{FieldError, ObservationId};
+use cairn_model::alias::Alias;
+use cairn_model::observation::{FieldError, ObservationId};
 use rusqlite::ErrorCode;
 
 pub(crate) type Result<T, E = StoreError> = std::result::Result<T, E>;

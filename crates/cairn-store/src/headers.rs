@@ -1,6 +1,6 @@
 //! The headers of one query, packed into blocks, because an allocation for each costs more than reading it.
 
-use cairn_core::observation::{MAX_HEADER_BYTES, ObservationId};
+use cairn_model::observation::{MAX_HEADER_BYTES, ObservationId};
 
 const BLOCK_BYTES: usize = 32 << 10;
 const ID_BYTES: usize = size_of::<ObservationId>();

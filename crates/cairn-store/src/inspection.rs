@@ -2,9 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
-use cairn_core::alias::Alias;
-use cairn_core::envelope::Envelope;
-use cairn_core::storage::StorageClass;
+use cairn_model::alias::Alias;
+use cairn_model::envelope::Envelope;
+use cairn_model::storage::StorageClass;
 
 use crate::directory::Identity;
 use crate::error::{Result, StoreError};

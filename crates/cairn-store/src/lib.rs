@@ -1,4 +1,4 @@
-//! Durable payloads and index of a Cairn node: the real side of [`cairn_core::storage`].
+//! Durable payloads and index of a Cairn node: the real side of [`cairn_model::storage`].
 //!
 //! Payloads are self-describing records in sparse segment files, and SQLite indexes them; docs/formats.md gives the
 //! layout. Callers read and write on their own threads. The store's one thread syncs all finished writes as a group,

@@ -2,10 +2,10 @@
 
 use std::ops::RangeInclusive;
 
-use cairn_core::Timestamp;
-use cairn_core::envelope::Envelope;
-use cairn_core::fleet::NodeId;
-use cairn_core::grid::Position;
+use cairn_model::Timestamp;
+use cairn_model::envelope::Envelope;
+use cairn_model::fleet::NodeId;
+use cairn_model::grid::Position;
 use rusqlite::named_params;
 
 use crate::error::Result;

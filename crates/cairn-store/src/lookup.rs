@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use cairn_core::alias::{Alias, AliasSet};
-use cairn_core::envelope::Envelope;
-use cairn_core::item::Item;
-use cairn_core::observation::ObservationId;
+use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::envelope::Envelope;
+use cairn_model::item::Item;
+use cairn_model::observation::ObservationId;
 
 use crate::error::{Result, StoreError};
 use crate::index::row::{PayloadRow, find_row, find_whole_rows};

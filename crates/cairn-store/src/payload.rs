@@ -8,15 +8,15 @@ use std::sync::atomic::Ordering;
 use std::sync::mpsc;
 
 use bytes::Bytes;
-use cairn_core::alias::Alias;
-use cairn_core::chunk::get_chunk_indexes;
-use cairn_core::driver::TransferClass;
-use cairn_core::envelope::Envelope;
-use cairn_core::fleet::Role;
-use cairn_core::frame::{Frame, validate_range};
-use cairn_core::item::ByteRange;
-use cairn_core::observation::ObservationId;
-use cairn_core::storage::get_footprint_bytes;
+use cairn_model::alias::Alias;
+use cairn_model::chunk::get_chunk_indexes;
+use cairn_model::envelope::Envelope;
+use cairn_model::fleet::Role;
+use cairn_model::frame::{Frame, validate_range};
+use cairn_model::item::ByteRange;
+use cairn_model::observation::ObservationId;
+use cairn_model::storage::get_footprint_bytes;
+use cairn_model::transfer::TransferClass;
 use rustix::io::Errno;
 
 use crate::change::Change;

@@ -4,12 +4,12 @@ use std::io;
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
-use cairn_core::alias::Alias;
-use cairn_core::chunk::{ChunkHashes, get_table_bytes};
-use cairn_core::envelope::{Envelope, MAX_ENVELOPE_BYTES};
-use cairn_core::fleet::Role;
-use cairn_core::item::CHUNK_BYTES;
-use cairn_core::storage::StorageClass;
+use cairn_model::alias::Alias;
+use cairn_model::chunk::{ChunkHashes, get_table_bytes};
+use cairn_model::envelope::{Envelope, MAX_ENVELOPE_BYTES};
+use cairn_model::fleet::Role;
+use cairn_model::item::CHUNK_BYTES;
+use cairn_model::storage::StorageClass;
 
 use crate::directory::Identity;
 use crate::error::{Result, StoreError};

@@ -7,11 +7,11 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use bytes::Bytes;
-use cairn_core::alias::AliasSet;
-use cairn_core::envelope::Envelope;
-use cairn_core::fleet::Role;
-use cairn_core::item::Item;
-use cairn_core::storage::{PartialPayload, RestoredState, StorageClass, get_footprint_bytes};
+use cairn_model::alias::AliasSet;
+use cairn_model::envelope::Envelope;
+use cairn_model::fleet::Role;
+use cairn_model::item::Item;
+use cairn_model::storage::{PartialPayload, RestoredState, StorageClass, get_footprint_bytes};
 
 use crate::committer::Committer;
 use crate::config::StoreConfig;

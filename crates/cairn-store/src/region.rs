@@ -1,9 +1,9 @@
 //! Region queries: the items that cover an area, and their headers.
 
-use cairn_core::alias::Alias;
-use cairn_core::envelope::find_header_bytes;
-use cairn_core::grid::{Cell, Region};
-use cairn_core::item::Item;
+use cairn_model::alias::Alias;
+use cairn_model::envelope::find_header_bytes;
+use cairn_model::grid::{Cell, Region};
+use cairn_model::item::Item;
 use rustc_hash::FxHashSet;
 
 use crate::error::Result;

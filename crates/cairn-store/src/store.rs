@@ -5,8 +5,8 @@ use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
-use cairn_core::fleet::{Fleet, Role};
-use cairn_core::storage::{RestoredState, Transaction};
+use cairn_model::fleet::{Fleet, Role};
+use cairn_model::storage::{RestoredState, Transaction};
 use rusqlite::Connection;
 
 use crate::change::{Change, Outcome};

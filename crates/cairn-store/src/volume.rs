@@ -6,10 +6,10 @@ use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use cairn_core::alias::Alias;
-use cairn_core::envelope::Envelope;
-use cairn_core::fleet::Fleet;
-use cairn_core::storage::{get_capacity_bytes, get_footprint_bytes};
+use cairn_model::alias::Alias;
+use cairn_model::envelope::Envelope;
+use cairn_model::fleet::Fleet;
+use cairn_model::storage::{get_capacity_bytes, get_footprint_bytes};
 use parking_lot::{Condvar, Mutex, RwLock};
 
 use crate::config::{Notice, StoreConfig};

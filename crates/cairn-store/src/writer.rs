@@ -2,16 +2,16 @@
 
 use std::sync::Arc;
 
-use cairn_core::alias::{Alias, StreamId};
-use cairn_core::chunk::ChunkHashes;
 use cairn_core::driver::Event;
-use cairn_core::envelope::{Envelope, get_envelope_bytes};
-use cairn_core::fleet::NodeId;
-use cairn_core::frame::{Frame, validate_range};
-use cairn_core::item::{ByteRange, Item};
-use cairn_core::observation::{Header, Metadata, ObservationId, validate_size};
-use cairn_core::record::Signer;
-use cairn_core::storage::StorageClass;
+use cairn_model::alias::{Alias, StreamId};
+use cairn_model::chunk::ChunkHashes;
+use cairn_model::envelope::{Envelope, get_envelope_bytes};
+use cairn_model::fleet::NodeId;
+use cairn_model::frame::{Frame, validate_range};
+use cairn_model::item::{ByteRange, Item};
+use cairn_model::observation::{Header, Metadata, ObservationId, validate_size};
+use cairn_model::record::Signer;
+use cairn_model::storage::StorageClass;
 
 use crate::change::{Change, FinishedWrite, Outcome};
 use crate::chunking::{ChunkSplitter, PayloadHasher};

@@ -6,8 +6,8 @@ use std::net::UdpSocket;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use cairn_core::fleet::NodeId;
-use cairn_core::plan::Contact;
+use cairn_model::fleet::NodeId;
+use cairn_model::plan::Contact;
 use cairn_testbed::emulator::{Emulator, HEADER_BYTES, MTU_BYTES, ScenarioClock};
 use quinn_udp::{Transmit, UdpSocketState};
 

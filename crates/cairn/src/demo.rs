@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cairn_client::{Answer, RankedHeader};
-use cairn_core::fleet::Role;
+use cairn_model::fleet::Role;
 use cairn_node::config::{Config, Scope};
 use cairn_node::fleet::CONFIG_FILE;
 use cairn_testbed::cluster::{Cluster, ClusterOptions, ClusterOutcome, build_demo_scenario};

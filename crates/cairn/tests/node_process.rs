@@ -4,9 +4,9 @@ use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
-use cairn_core::fleet::Role;
-use cairn_core::grid::Resolution;
-use cairn_core::value::{Kind, ValueModel};
+use cairn_model::fleet::Role;
+use cairn_model::grid::Resolution;
+use cairn_model::value::{Kind, ValueModel};
 use cairn_node::ReadyMessage;
 use cairn_node::config::{Config, LogFormat};
 use cairn_node::fleet::{Enrolment, FleetSettings, Operator};

@@ -2,15 +2,15 @@
 
 use std::collections::BTreeMap;
 
+use cairn_model::fleet::Role;
+use cairn_model::record::RecordKind;
+use cairn_model::record_body::{Activity, AreaActivity, Demand, EncodedTile};
 use prost::Message as _;
 
 use super::Node;
 use crate::config::Policy;
-use crate::fleet::Role;
 use crate::planner::demand::{compute_region_value, compute_weight};
 use crate::planner::track::LocalFrame;
-use crate::record::RecordKind;
-use crate::record_body::{Activity, AreaActivity, Demand, EncodedTile};
 use crate::record_table::get_robot_subjects;
 
 const ACTIVITY_PERIOD_MS: i64 = 1_800_000;

@@ -3,11 +3,12 @@
 //! The robot tracks the backlog that it would have if it never downloaded. Its real backlog may exceed that by a
 //! bounded allowance. The less of the allowance is left, the higher a download must score to take the air time.
 
+use cairn_model::Timestamp;
+use cairn_model::fleet::Role;
+use cairn_model::message::Message;
+use cairn_model::transfer::TransferClass;
+
 use super::Node;
-use crate::Timestamp;
-use crate::driver::TransferClass;
-use crate::fleet::Role;
-use crate::message::Message;
 use crate::planner::score::get_value_unit;
 use crate::session::Session;
 

@@ -3,24 +3,25 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet, EncodedAliasSet};
+use cairn_model::chunk::get_chunk_indexes;
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::item::Item;
+use cairn_model::message::{Hello, Inventory, Message, Offer};
+use cairn_model::plan::Contact;
+use cairn_model::record::RecordKind;
+use cairn_model::record_body::LeaseRenewal;
+use cairn_model::transfer::TransferClass;
 use prost::Message as _;
 use rustc_hash::FxHashMap;
 
 use super::Node;
 use super::leases::MAX_LEASE_CYCLES;
 use super::persistence::EntryKey;
-use crate::Timestamp;
-use crate::alias::{Alias, AliasSet, EncodedAliasSet};
-use crate::chunk::get_chunk_indexes;
-use crate::driver::{Transfer, TransferClass};
-use crate::fleet::{NodeId, Role};
+use crate::driver::Transfer;
 use crate::holdings::list_byte_ranges;
-use crate::item::Item;
-use crate::message::{Hello, Inventory, Message, Offer};
-use crate::plan::Contact;
 use crate::planner::score::compute_archive_score;
-use crate::record::RecordKind;
-use crate::record_body::LeaseRenewal;
 use crate::record_table::get_robot_subjects;
 use crate::session::Session;
 use crate::timer::has_elapsed;

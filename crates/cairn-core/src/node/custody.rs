@@ -2,18 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet, StreamId};
+use cairn_model::fleet::Role;
+use cairn_model::record::Record;
+use cairn_model::record_body::Incarnations;
+use cairn_model::storage::StorageClass;
 use prost::Message as _;
 
 use super::Node;
 use super::persistence::EntryKey;
 use super::receipts::AUDIT_CYCLES;
-use crate::Timestamp;
-use crate::alias::{Alias, AliasSet, StreamId};
 use crate::config::Defect;
-use crate::fleet::Role;
-use crate::record::Record;
-use crate::record_body::Incarnations;
-use crate::storage::StorageClass;
 use crate::timer::has_elapsed;
 
 /// A robot's request for receipts is normally answered within this many cycles.

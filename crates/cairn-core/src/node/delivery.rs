@@ -4,24 +4,24 @@ use std::cell::LazyCell;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
+use cairn_model::Timestamp;
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::grid::Tile;
+use cairn_model::item::Item;
+use cairn_model::record::RecordKind;
+use cairn_model::record_body::Booking;
+use cairn_model::transfer::TransferClass;
 use prost::Message as _;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::Node;
 use super::upload::LONG_LINK_PERIOD_MS;
-use crate::Timestamp;
 use crate::config::Policy;
-use crate::driver::TransferClass;
-use crate::fleet::{NodeId, Role};
-use crate::grid::Tile;
-use crate::item::Item;
 use crate::planner::bookings::encode_delivery;
 use crate::planner::demand::RobotDemand;
 use crate::planner::index::{TileIndex, iter_tiles};
 use crate::planner::selection::{HeldItems, SelectionBuilder};
-use crate::record::RecordKind;
-use crate::record_body::Booking;
 use crate::session::Session;
 use crate::timer::has_elapsed;
 

@@ -5,15 +5,16 @@ mod ranking;
 
 use std::collections::VecDeque;
 
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::fleet::Role;
+use cairn_model::storage::{StorageClass, get_footprint_bytes};
+use cairn_model::transfer::TransferClass;
+
 use self::ranking::Victim;
 use super::Node;
-use crate::Timestamp;
-use crate::alias::{Alias, AliasSet};
 use crate::config::Defect;
-use crate::driver::TransferClass;
-use crate::fleet::Role;
 use crate::session::Session;
-use crate::storage::{StorageClass, get_footprint_bytes};
 use crate::timer::{Timer, has_elapsed};
 
 const PIN_MS: i64 = 120_000;

@@ -5,18 +5,18 @@
 
 use std::collections::BTreeSet;
 
+use cairn_model::Timestamp;
+use cairn_model::alias::StreamId;
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::message::{Message, RecordList, RecordVersion};
+use cairn_model::record::{Audience, MAX_RECORD_BYTES, Record, RecordKey, RecordKind};
+use cairn_model::record_body::{Demand, LeaseRenewal};
 use prost::Message as _;
 
 use super::Node;
 use super::persistence::EntryKey;
 use super::receipts::AUDIT_CYCLES;
-use crate::Timestamp;
-use crate::alias::StreamId;
 use crate::driver::{Action, RequestError, RequestId};
-use crate::fleet::{NodeId, Role};
-use crate::message::{Message, RecordList, RecordVersion};
-use crate::record::{Audience, MAX_RECORD_BYTES, Record, RecordKey, RecordKind};
-use crate::record_body::{Demand, LeaseRenewal};
 use crate::record_table::{HeardRecord, get_robot_subjects};
 use crate::session::Session;
 use crate::timer::has_elapsed;

@@ -2,20 +2,20 @@
 
 use std::collections::BTreeMap;
 
+use cairn_model::Timestamp;
+use cairn_model::fleet::Role;
+use cairn_model::grid::Position;
+use cairn_model::message::Message;
+use cairn_model::record::RecordKind;
+use cairn_model::record_body::Demand;
 use prost::Message as _;
 
 use super::Node;
 use super::persistence::EntryKey;
-use crate::Timestamp;
 use crate::config::Policy;
 use crate::driver::{Action, Intent, MAX_INTENT_COUNT, RequestError, RequestId};
-use crate::fleet::Role;
-use crate::grid::Position;
-use crate::message::Message;
 use crate::planner::demand::{Target, build_forecast, compute_weight};
 use crate::planner::prediction::Predictor;
-use crate::record::RecordKind;
-use crate::record_body::Demand;
 use crate::session::Session;
 
 /// A forecast delays the first download, so it is limited to this much link time and this size.

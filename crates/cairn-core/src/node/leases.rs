@@ -2,16 +2,16 @@
 
 use std::collections::BTreeMap;
 
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::chunk::get_chunk_indexes;
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::item::ByteRange;
+use cairn_model::record_body::{LeaseRenewal, StoredLease};
 use roaring::RoaringBitmap;
 
 use super::Node;
 use super::persistence::EntryKey;
-use crate::Timestamp;
-use crate::alias::{Alias, AliasSet};
-use crate::chunk::get_chunk_indexes;
-use crate::fleet::{NodeId, Role};
-use crate::item::ByteRange;
-use crate::record_body::{LeaseRenewal, StoredLease};
 use crate::session::Session;
 
 /// A satellite promises no delivery later than this.

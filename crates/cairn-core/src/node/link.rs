@@ -3,15 +3,16 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cairn_model::Timestamp;
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::item::Item;
+use cairn_model::message::{Message, OfferEntry, ProtocolError, Verdict};
+use cairn_model::record::Record;
+use cairn_model::transfer::TransferClass;
 
 use super::Node;
 use super::persistence::EntryKey;
-use crate::Timestamp;
-use crate::driver::{Action, Transfer, TransferClass};
-use crate::fleet::{NodeId, Role};
-use crate::item::Item;
-use crate::message::{Message, OfferEntry, ProtocolError, Verdict};
-use crate::record::Record;
+use crate::driver::{Action, Transfer};
 use crate::send_queue::get_link_bytes;
 use crate::session::Session;
 use crate::timer::{Timer, has_elapsed};

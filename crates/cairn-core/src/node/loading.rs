@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
+use cairn_model::Timestamp;
+use cairn_model::alias::AliasSet;
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::item::Item;
+use cairn_model::transfer::TransferClass;
+
 use super::Node;
-use crate::Timestamp;
-use crate::alias::AliasSet;
-use crate::driver::{Action, TransferClass};
-use crate::fleet::{NodeId, Role};
-use crate::item::Item;
+use crate::driver::Action;
 use crate::planner::level::{LevelScale, compute_key};
 use crate::planner::score::compute_archive_score;
 use crate::timer::has_elapsed;

@@ -23,11 +23,13 @@ mod views;
 
 use std::sync::Arc;
 
+use cairn_model::Timestamp;
+use cairn_model::fleet::{Fleet, NodeId, Role};
+use cairn_model::storage::{RestoredState, get_capacity_bytes};
+
 pub(crate) use self::relay::RelayLink;
-use crate::Timestamp;
 use crate::config::NodeConfig;
 use crate::driver::{Action, Event, Job, JobRunner};
-use crate::fleet::{Fleet, NodeId, Role};
 use crate::holdings::Holdings;
 use crate::planner::bookings::Bookings;
 use crate::planner::flood::FloodOrder;
@@ -36,7 +38,6 @@ use crate::record_table::RecordTable;
 use crate::session::Session;
 use crate::session_table::SessionTable;
 use crate::status::Counters;
-use crate::storage::{RestoredState, get_capacity_bytes};
 use crate::timer::Timer;
 
 const MAINTENANCE_PERIOD_MS: i64 = 600_000;

@@ -3,20 +3,20 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet, EncodedAliasSet, StreamId};
+use cairn_model::fleet::Role;
+use cairn_model::grid::Region;
+use cairn_model::record::{Record, RecordKey};
+use cairn_model::record_body::{EncodedTile, StoredIntent, StoredLease, StoredPosition, encode_region};
+use cairn_model::storage::{RestoredState, Transaction};
 use prost::Message as _;
 use rustc_hash::FxHashSet;
 
 use super::Node;
 use super::leases::Lease;
-use crate::Timestamp;
-use crate::alias::{Alias, AliasSet, EncodedAliasSet, StreamId};
 use crate::driver::{Action, Intent, RequestError, RequestId};
-use crate::fleet::Role;
-use crate::grid::Region;
-use crate::record::{Record, RecordKey};
-use crate::record_body::{EncodedTile, StoredIntent, StoredLease, StoredPosition, encode_region};
 use crate::record_table::HeardRecord;
-use crate::storage::{RestoredState, Transaction};
 use crate::timer::{Timer, has_elapsed};
 
 /// Entries that can be recomputed or heard again wait this long for a transaction.

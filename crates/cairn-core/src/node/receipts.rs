@@ -2,15 +2,15 @@
 
 use std::collections::BTreeSet;
 
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet, EncodedStream, StreamId};
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::record::{Record, RecordKind};
+use cairn_model::record_body::{Incarnations, Receipt};
 use prost::Message as _;
 use roaring::RoaringBitmap;
 
 use super::Node;
-use crate::Timestamp;
-use crate::alias::{Alias, AliasSet, EncodedStream, StreamId};
-use crate::fleet::{NodeId, Role};
-use crate::record::{Record, RecordKind};
-use crate::record_body::{Incarnations, Receipt};
 use crate::timer::{Timer, has_elapsed};
 
 /// After a start, a station with a planned terrestrial link waits this long for it before it compares with other peers.

@@ -3,20 +3,21 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, SEQUENCE_LIMIT, StreamId};
+use cairn_model::chunk::get_chunk_indexes;
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::item::{ByteRange, Item};
+use cairn_model::message::{GrantedRange, Message, OfferEntry, Reply, Verdict};
+use cairn_model::storage::{StorageClass, get_footprint_bytes};
+use cairn_model::transfer::TransferClass;
 use rustc_hash::FxHashMap;
 
 use super::Node;
-use crate::Timestamp;
-use crate::alias::{Alias, SEQUENCE_LIMIT, StreamId};
-use crate::chunk::get_chunk_indexes;
 use crate::config::Defect;
-use crate::driver::{Action, RequestError, RequestId, TransferClass};
-use crate::fleet::{NodeId, Role};
+use crate::driver::{Action, RequestError, RequestId};
 use crate::holdings::list_missing_ranges;
-use crate::item::{ByteRange, Item};
-use crate::message::{GrantedRange, Message, OfferEntry, Reply, Verdict};
 use crate::session::{GRANT_EXCLUSION_MS, Session};
-use crate::storage::{StorageClass, get_footprint_bytes};
 use crate::timer::has_elapsed;
 
 const RACE_DELAY_MS: i64 = 3000;

@@ -10,19 +10,19 @@ mod schedule;
 
 use std::collections::BTreeSet;
 
+use cairn_model::Timestamp;
+use cairn_model::alias::AliasSet;
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::record::{Record, RecordKind};
+use cairn_model::record_body::Booking;
+use cairn_model::transfer::TransferClass;
 use prost::Message as _;
 
 pub use self::link::RelayLink;
 use self::schedule::{Backlog, Holding, Pass, Schedule, Urgency};
 use super::Node;
-use crate::Timestamp;
-use crate::alias::AliasSet;
-use crate::driver::TransferClass;
-use crate::fleet::{NodeId, Role};
 use crate::planner::bookings::{decode_aliases, encode_delivery};
 use crate::planner::score::compute_archive_score;
-use crate::record::{Record, RecordKind};
-use crate::record_body::Booking;
 use crate::session::Session;
 use crate::timer::{Timer, has_elapsed};
 

@@ -4,18 +4,18 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cairn_model::Timestamp;
+use cairn_model::alias::{AliasSet, EncodedAliasSet, StreamId};
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::item::Item;
+use cairn_model::message::{Digest, Inventory, Message, Neighbors, ProtocolError, RecordVersion};
+use cairn_model::record::{Record, SIGNATURE_BYTES};
+use cairn_model::transfer::TransferClass;
 use prost::Message as _;
 
 use super::Node;
-use crate::Timestamp;
-use crate::alias::{AliasSet, EncodedAliasSet, StreamId};
 use crate::config::NodeConfig;
-use crate::driver::TransferClass;
-use crate::fleet::{NodeId, Role};
-use crate::item::Item;
-use crate::message::{Digest, Inventory, Message, Neighbors, ProtocolError, RecordVersion};
 use crate::planner::score::compute_archive_score;
-use crate::record::{Record, SIGNATURE_BYTES};
 use crate::session::Session;
 
 const BUCKET_COUNT: usize = 64;

@@ -2,24 +2,24 @@
 
 use std::cell::LazyCell;
 
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet, StreamId};
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::message::{Inventory, Message, ProtocolError};
+use cairn_model::plan::Contact;
+use cairn_model::record::RecordKind;
+use cairn_model::record_body::{BookedDelivery, Booking, Demand};
+use cairn_model::transfer::TransferClass;
 use prost::Message as _;
 use rustc_hash::FxHashSet;
 
 use super::Node;
-use crate::Timestamp;
-use crate::alias::{Alias, AliasSet, StreamId};
 use crate::config::Policy;
-use crate::driver::TransferClass;
-use crate::fleet::{NodeId, Role};
 use crate::link_budget::get_payload_rate;
-use crate::message::{Inventory, Message, ProtocolError};
-use crate::plan::Contact;
 use crate::planner::bookings::encode_delivery;
 use crate::planner::demand::RobotDemand;
 use crate::planner::score::compute_baseline_score;
 use crate::planner::selection::{HeldItems, SelectionBuilder};
-use crate::record::RecordKind;
-use crate::record_body::{BookedDelivery, Booking, Demand};
 use crate::send_queue::get_link_bytes;
 use crate::session::Session;
 

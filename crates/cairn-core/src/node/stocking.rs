@@ -7,20 +7,21 @@
 use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
 
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::grid::Tile;
+use cairn_model::item::Item;
+use cairn_model::record::RecordKind;
+use cairn_model::record_body::Demand;
+use cairn_model::transfer::TransferClass;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::Node;
-use crate::Timestamp;
-use crate::alias::{Alias, AliasSet};
 use crate::config::Policy;
-use crate::driver::{Transfer, TransferClass};
-use crate::fleet::{NodeId, Role};
-use crate::grid::Tile;
-use crate::item::Item;
+use crate::driver::Transfer;
 use crate::planner::demand::RobotDemand;
 use crate::planner::selection::{HeldItems, SelectionBuilder};
-use crate::record::RecordKind;
-use crate::record_body::Demand;
 use crate::send_queue::get_link_bytes;
 use crate::timer::Timer;
 

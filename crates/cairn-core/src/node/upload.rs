@@ -2,24 +2,25 @@
 
 use std::sync::Arc;
 
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::fleet::Role;
+use cairn_model::grid::{CellMask, Position, Tile};
+use cairn_model::item::Item;
+use cairn_model::record_body::Activity;
+use cairn_model::transfer::TransferClass;
 use rustc_hash::FxHashMap;
 
 use super::Node;
-use crate::Timestamp;
-use crate::alias::{Alias, AliasSet};
 use crate::config::Policy;
-use crate::driver::{Transfer, TransferClass};
-use crate::fleet::Role;
-use crate::grid::{CellMask, Position, Tile};
+use crate::driver::Transfer;
 use crate::holdings::list_missing_ranges;
-use crate::item::Item;
 use crate::planner::demand::TileWeights;
 use crate::planner::index::TileIndex;
 use crate::planner::need::TileNeed;
 use crate::planner::score::compute_archive_score;
 use crate::planner::selection::{HeldItems, SelectionBuilder};
 use crate::planner::track::LocalFrame;
-use crate::record_body::Activity;
 use crate::session::Session;
 
 /// On a link that outlasts a pass, the robot repeats its demand and reviews its leases this often.

@@ -3,18 +3,18 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::item::Item;
+use cairn_model::record::RecordKind;
+use cairn_model::storage::StorageClass;
 use prost::Message as _;
 
 use super::Node;
-use crate::Timestamp;
-use crate::alias::{Alias, AliasSet};
-use crate::fleet::{NodeId, Role};
-use crate::item::Item;
 use crate::planner::index::iter_tiles;
 use crate::planner::score::{compute_archive_term, compute_own_value, to_score};
-use crate::record::RecordKind;
 use crate::status::{CustodyState, Explanation, Health, Status};
-use crate::storage::StorageClass;
 
 const HEALTH_PERIOD_MS: i64 = 600_000;
 

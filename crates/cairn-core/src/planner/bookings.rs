@@ -4,13 +4,12 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
+use cairn_model::Timestamp;
+use cairn_model::alias::{AliasSet, EncodedAliasSet};
+use cairn_model::fleet::NodeId;
+use cairn_model::record::Record;
+use cairn_model::record_body::{BookedDelivery, Booking};
 use prost::Message;
-
-use crate::Timestamp;
-use crate::alias::{AliasSet, EncodedAliasSet};
-use crate::fleet::NodeId;
-use crate::record::Record;
-use crate::record_body::{BookedDelivery, Booking};
 
 pub fn encode_delivery(receiver: NodeId, delivered_at: Timestamp, aliases: &AliasSet) -> BookedDelivery {
     BookedDelivery { receiver: receiver.0.into(), delivered_at, aliases: aliases.to_encoded().encode_to_vec().into() }

@@ -3,16 +3,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use cairn_model::Timestamp;
+use cairn_model::fleet::Fleet;
+use cairn_model::grid::{CellMask, Region, TILE_CELL_COUNT, Tile};
+use cairn_model::record_body::{Demand, EncodedTarget, EncodedTile, Forecast, HeldLevels};
 use prost::Message;
 
 use super::index::TileIndex;
 use super::level::{LevelScale, get_level_values};
 use super::need::TileNeed;
-use crate::Timestamp;
 use crate::config::Tuning;
-use crate::fleet::Fleet;
-use crate::grid::{CellMask, Region, TILE_CELL_COUNT, Tile};
-use crate::record_body::{Demand, EncodedTarget, EncodedTile, Forecast, HeldLevels};
 
 /// Bounds the planning work and memory that one robot can cause: 20,000 km² at resolution 10.
 const MAX_TILE_COUNT: usize = 4096;

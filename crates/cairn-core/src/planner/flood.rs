@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::item::Item;
+use cairn_model::value::KindId;
+
 use super::score::compute_baseline_score;
-use crate::Timestamp;
-use crate::alias::{Alias, AliasSet};
 use crate::config::{NodeConfig, Policy};
-use crate::item::Item;
 use crate::send_queue::get_link_bytes;
-use crate::value::KindId;
 
 const MAX_ITEM_COUNT_PER_KIND: usize = 200_000;
 

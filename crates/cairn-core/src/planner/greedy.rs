@@ -5,16 +5,16 @@
 
 use std::sync::Arc;
 
+use cairn_model::Timestamp;
+use cairn_model::alias::Alias;
+use cairn_model::item::Item;
+use cairn_model::priority_queue::PriorityQueue;
 use smallvec::SmallVec;
 
 use super::index::Candidate;
 use super::level::get_level_values;
 use super::score::{compute_baseline_score, to_score};
-use crate::Timestamp;
-use crate::alias::Alias;
 use crate::config::{NodeConfig, Policy};
-use crate::item::Item;
-use crate::priority_queue::PriorityQueue;
 use crate::send_queue::get_link_bytes;
 
 /// A cell of one receiver that an item could improve.

@@ -4,14 +4,14 @@ use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use cairn_model::alias::{Alias, AliasSet, StreamId};
+use cairn_model::fleet::Fleet;
+use cairn_model::grid::{TILE_CELL_COUNT, Tile};
+use cairn_model::item::Item;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::level::{LevelScale, compute_key};
-use crate::alias::{Alias, AliasSet, StreamId};
-use crate::fleet::Fleet;
-use crate::grid::{TILE_CELL_COUNT, Tile};
-use crate::item::Item;
 
 const INLINE_CELL_COUNT: usize = 9;
 const SPANS_TILES: u8 = 0x80;

@@ -2,9 +2,9 @@
 
 use std::sync::LazyLock;
 
-use crate::Timestamp;
-use crate::fleet::Fleet;
-use crate::value::Kind;
+use cairn_model::Timestamp;
+use cairn_model::fleet::Fleet;
+use cairn_model::value::Kind;
 
 /// One step is 2.9%, and the 255 levels span 10.6 half-lives.
 const STEPS_PER_HALF_LIFE: f64 = 24.0;

@@ -1,8 +1,9 @@
 //! What one receiver needs in one tile.
 
+use cairn_model::grid::{CellMask, TILE_CELL_COUNT, Tile};
+
 use super::index::Candidate;
 use super::level::LevelScale;
-use crate::grid::{CellMask, TILE_CELL_COUNT, Tile};
 
 pub struct TileNeed {
     /// By cell: the chance that this copy is what puts the cell on board before an entry.

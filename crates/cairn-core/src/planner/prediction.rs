@@ -7,15 +7,15 @@ use std::collections::{BTreeMap, VecDeque};
 use std::f64::consts::TAU;
 use std::sync::Arc;
 
+use cairn_model::Timestamp;
+use cairn_model::fleet::{Area, Fleet};
+use cairn_model::grid::{Cell, CellMask, Position, Region};
+use cairn_model::record_body::Activity;
 use geo::{Coord, CoordsIter, Vector2DOps};
 
 use super::demand::Target;
 use super::track::{Course, LocalFrame, Track, to_coord};
-use crate::Timestamp;
 use crate::config::NodeConfig;
-use crate::fleet::{Area, Fleet};
-use crate::grid::{Cell, CellMask, Position, Region};
-use crate::record_body::Activity;
 
 const DEFAULT_SPEED_M_PER_S: f64 = 1.0;
 const MAX_OUTLINE_VERTEX_COUNT: usize = 64;

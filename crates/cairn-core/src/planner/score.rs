@@ -1,8 +1,9 @@
 //! The score of a copy: `(expected gain + archive term) / size_bytes`.
 
-use crate::Timestamp;
+use cairn_model::Timestamp;
+use cairn_model::item::Item;
+
 use crate::config::{NodeConfig, Policy};
-use crate::item::Item;
 use crate::send_queue::get_link_bytes;
 
 /// Returns the value of `item` summed over its cells, whatever else exists.

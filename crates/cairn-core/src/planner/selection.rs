@@ -5,16 +5,16 @@
 
 use std::ops::Range;
 
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::grid::{TILE_CELL_COUNT, Tile};
 use rustc_hash::FxHashMap;
 
 use super::greedy::{Choice, GreedyOrder, Slot};
 use super::index::{Candidate, TileIndex};
 use super::level::LevelScale;
 use super::need::TileNeed;
-use crate::Timestamp;
-use crate::alias::{Alias, AliasSet};
 use crate::config::NodeConfig;
-use crate::grid::{TILE_CELL_COUNT, Tile};
 
 const NO_CHOICE: u32 = u32::MAX;
 

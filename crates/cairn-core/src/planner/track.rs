@@ -2,11 +2,10 @@
 
 use std::collections::VecDeque;
 
+use cairn_model::Timestamp;
+use cairn_model::fleet::Areas;
+use cairn_model::grid::{EARTH_RADIUS_M, Position};
 use geo::{Coord, Rect, Vector2DOps};
-
-use crate::Timestamp;
-use crate::fleet::Areas;
-use crate::grid::{EARTH_RADIUS_M, Position};
 
 const METRES_PER_DEGREE: f64 = EARTH_RADIUS_M * std::f64::consts::PI / 180.0;
 const FIRST_SEARCH_RADIUS_M: f64 = 25_000.0;

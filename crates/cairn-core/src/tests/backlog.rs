@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use cairn_model::item::Item;
+use cairn_model::message::{Message, Verdict};
+use cairn_model::record::{Record, RecordKind};
+use cairn_model::storage::StorageClass;
+
 use super::harness::*;
 use crate::driver::Event;
-use crate::item::Item;
-use crate::message::{Message, Verdict};
-use crate::record::{Record, RecordKind};
-use crate::storage::StorageClass;
 
 fn read_item_hashes(station: &mut Harness) -> Vec<u64> {
     station.reopen_link(SECOND_STATION, 0);

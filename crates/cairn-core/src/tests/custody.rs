@@ -1,15 +1,16 @@
 //! Receipts, incarnations and leases.
 
+use cairn_model::alias::{AliasSet, StreamId};
+use cairn_model::fleet::NodeId;
+use cairn_model::item::CHUNK_BYTES;
+use cairn_model::message::{Message, Verdict};
+use cairn_model::record::{Record, RecordKind};
+use cairn_model::record_body::{Incarnations, LeaseRenewal, Receipt};
+use cairn_model::storage::StorageClass;
+use cairn_model::transfer::TransferClass::{Archive, Spare};
+
 use super::harness::*;
-use crate::alias::{AliasSet, StreamId};
 use crate::driver::Event;
-use crate::driver::TransferClass::{Archive, Spare};
-use crate::fleet::NodeId;
-use crate::item::CHUNK_BYTES;
-use crate::message::{Message, Verdict};
-use crate::record::{Record, RecordKind};
-use crate::record_body::{Incarnations, LeaseRenewal, Receipt};
-use crate::storage::StorageClass;
 
 const YEAR_MS: i64 = 365 * 86_400_000;
 
@@ -306,7 +307,8 @@ fn satellite_that_crashes_in_mid_pass_remembers_a_full_batch_of_deliveries() {
     while !satellite.sent.is_empty() {
         if let Message::Offer(offer) = satellite.sent.remove(0) {
             let verdicts = vec![Verdict::Held.into(); offer.entries.len()];
-            satellite.pass_message(STATION, Message::Reply(crate::message::Reply { verdicts, ..Default::default() }));
+            satellite
+                .pass_message(STATION, Message::Reply(cairn_model::message::Reply { verdicts, ..Default::default() }));
         }
     }
     satellite.restart_node();

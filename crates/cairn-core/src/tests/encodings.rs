@@ -1,14 +1,14 @@
 //! Frozen encodings. Disks and mixed releases depend on them, so a vector may be added but never changed.
 
+use cairn_model::alias::AliasSet;
+use cairn_model::grid::Position;
+use cairn_model::message::Message;
+use cairn_model::record::{Audience, Record, RecordKey, RecordKind};
+use cairn_model::record_body::LeaseRenewal;
+use cairn_model::transfer::TransferClass;
 use prost::Message as _;
 
 use super::harness::*;
-use crate::alias::AliasSet;
-use crate::driver::TransferClass;
-use crate::grid::Position;
-use crate::message::Message;
-use crate::record::{Audience, Record, RecordKey, RecordKind};
-use crate::record_body::LeaseRenewal;
 use crate::status::CustodyState;
 
 // Spaces separate the fields. A record's signature follows its vector.

@@ -1,11 +1,13 @@
+use cairn_model::fleet::NodeId;
+use cairn_model::item::CHUNK_BYTES;
+use cairn_model::message::{Message, Offer, OfferEntry, Reply, Verdict};
+use cairn_model::storage::{RestoredState, StorageClass, get_capacity_bytes, get_footprint_bytes};
+use cairn_model::transfer::TransferClass;
+
 use super::harness::*;
 use crate::Node;
 use crate::config::NodeConfig;
-use crate::driver::{Action, Event, Intent, TransferClass};
-use crate::fleet::NodeId;
-use crate::item::CHUNK_BYTES;
-use crate::message::{Message, Offer, OfferEntry, Reply, Verdict};
-use crate::storage::{RestoredState, StorageClass, get_capacity_bytes, get_footprint_bytes};
+use crate::driver::{Action, Event, Intent};
 
 #[test]
 fn nearly_full_satellite_evicts_cache_ahead_of_any_offer() {
@@ -86,7 +88,7 @@ fn full_robot_declines_what_it_evicted_until_its_intents_change() {
     };
     declare_intent(&mut robot, "first");
     // Its own observations would return to custody.
-    let stream = crate::alias::StreamId::new(SECOND_ROBOT, 1);
+    let stream = cairn_model::alias::StreamId::new(SECOND_ROBOT, 1);
     let offer_delivery = |robot: &mut Harness, sequence| {
         let mut item = create_item(sequence);
         std::sync::Arc::make_mut(&mut item).alias.stream = stream;

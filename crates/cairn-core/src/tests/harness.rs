@@ -4,18 +4,20 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cairn_model::Timestamp;
+use cairn_model::alias::{AliasSet, EncodedStream};
+use cairn_model::fleet::{Member, NodeId, Role};
+use cairn_model::item::{ByteRange, Item};
+use cairn_model::message::{Message, Offer, OfferEntry, RecordList, Reply, Verdict};
+use cairn_model::record::{Record, RecordKey, RecordKind};
+use cairn_model::record_body::{Incarnations, Receipt};
+use cairn_model::storage::{RestoredState, StorageClass};
+use cairn_model::transfer::TransferClass;
 
 pub use super::fixtures::*;
-use crate::alias::{AliasSet, EncodedStream};
+use crate::Node;
 use crate::config::NodeConfig;
-use crate::driver::{Action, Event, TransferClass};
-use crate::fleet::{Member, NodeId, Role};
-use crate::item::{ByteRange, Item};
-use crate::message::{Message, Offer, OfferEntry, RecordList, Reply, Verdict};
-use crate::record::{Record, RecordKey, RecordKind};
-use crate::record_body::{Incarnations, Receipt};
-use crate::storage::{RestoredState, StorageClass};
-use crate::{Node, Timestamp};
+use crate::driver::{Action, Event};
 
 pub const SECOND_STATION: NodeId = NodeId(3);
 pub const SECOND_ROBOT: NodeId = NodeId(4);

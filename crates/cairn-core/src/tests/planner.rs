@@ -2,22 +2,22 @@
 
 use std::sync::Arc;
 
+use cairn_model::alias::AliasSet;
+use cairn_model::fleet::Area;
+use cairn_model::grid::{CellMask, Position, Region, compute_coverage};
+use cairn_model::item::Item;
+use cairn_model::record_body::{Activity, AreaActivity, Demand};
+use cairn_model::value::KindId;
 use geo::{Coord, Rect};
 use prost::Message as _;
 
 use super::harness::*;
-use crate::alias::AliasSet;
 use crate::config::NodeConfig;
-use crate::fleet::Area;
-use crate::grid::{CellMask, Position, Region, compute_coverage};
-use crate::item::Item;
 use crate::planner::demand::{RobotDemand, Target, build_forecast, compute_weight};
 use crate::planner::index::TileIndex;
 use crate::planner::prediction::Predictor;
 use crate::planner::selection::{HeldItems, SelectionBuilder};
 use crate::planner::track::{LocalFrame, to_coord};
-use crate::record_body::{Activity, AreaActivity, Demand};
-use crate::value::KindId;
 
 fn create_position(east_m: f64, north_m: f64) -> Position {
     LocalFrame::new(Position::from_degrees(68.0, -150.0).unwrap()).unproject(Coord { x: east_m, y: north_m }).unwrap()

@@ -1,12 +1,14 @@
 //! What a node does with unexpected, excessive or misattributed messages.
 
 use bytes::Bytes;
+use cairn_model::message::MAX_MESSAGE_BYTES;
+use cairn_model::message::{Inventory, Message, Offer, OfferEntry, RecordList, RecordVersion, Reply, Verdict};
+use cairn_model::record::{Record, RecordKind};
+use cairn_model::record_body::Demand;
+use cairn_model::transfer::TransferClass;
 
 use super::harness::*;
-use crate::driver::{Event, MAX_MESSAGE_BYTES, TransferClass};
-use crate::message::{Inventory, Message, Offer, OfferEntry, RecordList, RecordVersion, Reply, Verdict};
-use crate::record::{Record, RecordKind};
-use crate::record_body::Demand;
+use crate::driver::Event;
 use crate::status::Health;
 
 #[track_caller]
@@ -98,7 +100,7 @@ fn restarted_satellite_offers_what_it_has_delivered_only_on_request() {
     harness.open_link(STATION);
     harness.pass_verdict(STATION, Verdict::Held);
     // Incomplete at the end of the contact, and therefore not delivered.
-    harness.store_range(1, 0..crate::item::CHUNK_BYTES, crate::storage::StorageClass::Custody, Some(ROBOT));
+    harness.store_range(1, 0..cairn_model::item::CHUNK_BYTES, cairn_model::storage::StorageClass::Custody, Some(ROBOT));
     harness.pass_event(Event::LinkClosed { peer: STATION });
     harness.store_in_custody(1);
     harness.restart_node();

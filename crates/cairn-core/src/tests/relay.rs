@@ -2,21 +2,22 @@
 
 use std::sync::Arc;
 
+use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::fleet::{Area, NodeId};
+use cairn_model::item::Item;
+use cairn_model::message::{Hello, Inventory, Message, Reply, Verdict};
+use cairn_model::plan::{Contact, ContactPlan};
+use cairn_model::record::RecordKind;
+use cairn_model::record_body::{Activity, AreaActivity};
+use cairn_model::storage::{RestoredState, StorageClass};
+use cairn_model::transfer::TransferClass;
 use geo::{Coord, Rect};
 
 use super::harness::*;
 use crate::Node;
-use crate::alias::{Alias, AliasSet};
-use crate::driver::{Action, Event, TransferClass};
-use crate::fleet::{Area, NodeId};
-use crate::item::Item;
-use crate::message::{Hello, Inventory, Message, Reply, Verdict};
-use crate::plan::{Contact, ContactPlan};
+use crate::driver::{Action, Event};
 use crate::planner::track::to_coord;
-use crate::record::RecordKind;
-use crate::record_body::{Activity, AreaActivity};
 use crate::record_table::get_robot_subjects;
-use crate::storage::{RestoredState, StorageClass};
 
 /// Returns how many items a robot offers from a cache of one, of `age_ms`, in an area that other robots demand.
 fn count_reseeded(age_ms: i64, is_relaying: bool) -> usize {

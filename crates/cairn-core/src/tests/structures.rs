@@ -3,26 +3,27 @@
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::sync::Arc;
 
+use cairn_model::alias::{Alias, AliasSet, AliasSetError, EncodedStream, SEQUENCE_LIMIT, StreamId};
+use cairn_model::fleet::{Area, Areas, NodeId};
+use cairn_model::grid::{Position, Resolution};
+use cairn_model::item::Item;
+use cairn_model::message::{Reply, Verdict};
+use cairn_model::plan::{Contact, ContactPlan};
+use cairn_model::priority_queue::PriorityQueue;
+use cairn_model::storage::{StorageClass, get_footprint_bytes};
+use cairn_model::transfer::TransferClass;
 use geo::Rect;
 use proptest::collection::{btree_set, vec};
 use proptest::prelude::*;
 use roaring::RoaringBitmap;
 
 use super::harness::*;
-use crate::alias::{Alias, AliasSet, AliasSetError, EncodedStream, SEQUENCE_LIMIT, StreamId};
-use crate::driver::{Transfer, TransferClass};
-use crate::fleet::{Area, Areas, NodeId};
-use crate::grid::{Position, Resolution};
+use crate::driver::Transfer;
 use crate::holdings::Holdings;
-use crate::item::Item;
 use crate::link_budget::LinkBudget;
-use crate::message::{Reply, Verdict};
-use crate::plan::{Contact, ContactPlan};
 use crate::planner::track::LocalFrame;
-use crate::priority_queue::PriorityQueue;
 use crate::record_table::{HeardRecord, RecordTable};
 use crate::send_queue::{LinkLimits, SendQueue};
-use crate::storage::{StorageClass, get_footprint_bytes};
 
 const LIMITS: LinkLimits = LinkLimits {
     window_bytes: 300_000,

@@ -3,19 +3,19 @@
 
 use std::sync::Arc;
 
-use cairn_core::Timestamp;
-use cairn_core::alias::{Alias, StreamId};
-use cairn_core::chunk::ChunkHashes;
 use cairn_core::config::NodeConfig;
-use cairn_core::driver::TransferClass;
-use cairn_core::envelope::Envelope;
-use cairn_core::fleet::{Fleet, Member, NodeId, Role};
-use cairn_core::frame::Frame;
-use cairn_core::grid::{Position, Resolution};
-use cairn_core::item::ByteRange;
-use cairn_core::observation::{DEFAULT_MEDIA_TYPE, Header, Metadata};
-use cairn_core::record::Signer;
-use cairn_core::value::{Kind, ValueModel};
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, StreamId};
+use cairn_model::chunk::ChunkHashes;
+use cairn_model::envelope::Envelope;
+use cairn_model::fleet::{Fleet, Member, NodeId, Role};
+use cairn_model::frame::Frame;
+use cairn_model::grid::{Position, Resolution};
+use cairn_model::item::ByteRange;
+use cairn_model::observation::{DEFAULT_MEDIA_TYPE, Header, Metadata};
+use cairn_model::record::Signer;
+use cairn_model::transfer::TransferClass;
+use cairn_model::value::{Kind, ValueModel};
 
 pub const ROBOT: NodeId = NodeId(0);
 pub const SATELLITE: NodeId = NodeId(1);

@@ -2,14 +2,14 @@
 
 mod fixtures;
 
-use cairn_core::alias::{Alias, StreamId};
-use cairn_core::chunk::ChunkHashes;
-use cairn_core::driver::TransferClass;
-use cairn_core::envelope::{Envelope, MAX_ENVELOPE_BYTES};
-use cairn_core::frame::{FRAME_PREFIX_BYTES, Frame, get_frame_bytes};
-use cairn_core::grid::Resolution;
-use cairn_core::item::CHUNK_BYTES;
-use cairn_core::observation::*;
+use cairn_model::alias::{Alias, StreamId};
+use cairn_model::chunk::ChunkHashes;
+use cairn_model::envelope::{Envelope, MAX_ENVELOPE_BYTES};
+use cairn_model::frame::{FRAME_PREFIX_BYTES, Frame, get_frame_bytes};
+use cairn_model::grid::Resolution;
+use cairn_model::item::CHUNK_BYTES;
+use cairn_model::observation::*;
+use cairn_model::transfer::TransferClass;
 use fixtures::*;
 
 // Frozen: stored data depends on these. They were computed by a second implementation, in Python.

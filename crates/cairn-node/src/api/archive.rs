@@ -3,10 +3,10 @@
 use std::ops::RangeInclusive;
 
 use axum::http::StatusCode;
-use cairn_core::Timestamp;
-use cairn_core::envelope::Envelope;
-use cairn_core::fleet::Fleet;
-use cairn_core::grid::Position;
+use cairn_model::Timestamp;
+use cairn_model::envelope::Envelope;
+use cairn_model::fleet::Fleet;
+use cairn_model::grid::Position;
 
 use super::problem::{ApiError, ApiResult};
 use crate::Snapshot;

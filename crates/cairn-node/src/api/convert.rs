@@ -1,10 +1,10 @@
 //! Conversions from the core's types to the API's.
 
 use cairn_client::{Feature, GeoJsonType, Header, PointGeometry};
-use cairn_core::Timestamp;
-use cairn_core::envelope::Envelope;
-use cairn_core::fleet::{Fleet, NodeId, Role};
-use cairn_core::grid::Position;
+use cairn_model::Timestamp;
+use cairn_model::envelope::Envelope;
+use cairn_model::fleet::{Fleet, NodeId, Role};
+use cairn_model::grid::Position;
 
 /// Saturates, because a peer's clock can report any time.
 pub fn convert_time(time: Timestamp) -> jiff::Timestamp {

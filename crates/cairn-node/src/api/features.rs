@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use cairn_core::observation::{HeaderFields, ObservationId};
+use cairn_model::observation::{HeaderFields, ObservationId};
 use jiff::fmt::temporal::DateTimePrinter;
 
 use super::convert::convert_time;
@@ -82,12 +82,12 @@ pub fn append_feature(buffer: &mut Vec<u8>, id: ObservationId, header_bytes: &[u
 #[cfg(test)]
 mod tests {
     use cairn_client::RankedHeader;
-    use cairn_core::alias::{Alias, StreamId};
-    use cairn_core::envelope::Envelope;
-    use cairn_core::fleet::NodeId;
-    use cairn_core::grid::Position;
-    use cairn_core::observation::{Header, Metadata};
-    use cairn_core::record::{SIGNATURE_BYTES, Signer};
+    use cairn_model::alias::{Alias, StreamId};
+    use cairn_model::envelope::Envelope;
+    use cairn_model::fleet::NodeId;
+    use cairn_model::grid::Position;
+    use cairn_model::observation::{Header, Metadata};
+    use cairn_model::record::{SIGNATURE_BYTES, Signer};
     use serde_json::Value;
 
     use super::*;

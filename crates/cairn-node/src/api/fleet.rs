@@ -6,8 +6,8 @@ use axum::response::{IntoResponse, Response};
 use cairn_client::{
     AreaCollection, AreaFeature, AreaProperties, Fleet, FleetNode, GeoJsonType, Health, Kind, OperatorRecords,
 };
-use cairn_core::geometry::format_geometry;
-use cairn_core::record::Record;
+use cairn_model::geometry::format_geometry;
+use cairn_model::record::Record;
 use cairn_store::Store;
 
 use super::Api;

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::http::StatusCode;
 use cairn_client::{Intent, IntentList, Position};
 use cairn_core::driver::{self, RequestError};
-use cairn_core::observation::{FieldError, validate_name};
+use cairn_model::observation::{FieldError, validate_name};
 
 use super::Api;
 use super::extract::{JsonBody, Segment};
@@ -70,7 +70,7 @@ pub async fn delete_intent(api: Api, Segment(name): Segment) -> ApiResult<Status
 /// Without it, the position is that of the latest capture.
 #[utoipa::path(put, path = "/v1/position", request_body = Position, responses((status = 204, description = "Durable")))]
 pub async fn put_position(api: Api, JsonBody(position): JsonBody<Position>) -> ApiResult<StatusCode> {
-    let position = cairn_core::grid::Position::from_degrees(position.lat, position.lon).map_err(FieldError::from)?;
+    let position = cairn_model::grid::Position::from_degrees(position.lat, position.lon).map_err(FieldError::from)?;
     api.node.report_position(position).await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use cairn_client::{GeoJsonType, ListParameters, Page};
-use cairn_core::fleet::{Fleet, NodeId};
+use cairn_model::fleet::{Fleet, NodeId};
 use cairn_store::{ListingFilter, Store};
 
 use super::Api;

@@ -8,13 +8,13 @@ use axum::extract::Request;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use cairn_client::{Explanation, Observation, PutParameters, PutResponse, State};
-use cairn_core::envelope::Envelope;
-use cairn_core::grid::Position;
-use cairn_core::observation::{
+use cairn_core::status::CustodyState;
+use cairn_model::envelope::Envelope;
+use cairn_model::grid::Position;
+use cairn_model::observation::{
     DEFAULT_MEDIA_TYPE, FieldError, Metadata, ObservationId, convert_importance, convert_radius,
 };
-use cairn_core::status::CustodyState;
-use cairn_core::storage::StorageClass;
+use cairn_model::storage::StorageClass;
 use cairn_store::{PayloadReader, Store, StoreError};
 
 use super::Api;

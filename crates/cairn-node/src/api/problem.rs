@@ -8,7 +8,7 @@ use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use cairn_client::Problem;
 use cairn_core::driver::RequestError;
-use cairn_core::observation::FieldError;
+use cairn_model::observation::FieldError;
 use cairn_store::StoreError;
 
 use crate::NodeError;

@@ -8,12 +8,12 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use cairn_client::{Answer, GeoJsonType, KindCoverage, QueryRequest, Select};
-use cairn_core::Timestamp;
-use cairn_core::alias::{Alias, AliasSet};
-use cairn_core::fleet::Fleet;
-use cairn_core::geometry::parse_region;
-use cairn_core::grid::Region;
-use cairn_core::ranking::{Candidates, Query, Ranking, Selection, rank_candidates};
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::fleet::Fleet;
+use cairn_model::geometry::parse_region;
+use cairn_model::grid::Region;
+use cairn_model::ranking::{Candidates, Query, Ranking, Selection, rank_candidates};
 use cairn_store::{HeaderArena, HeaderKey};
 use serde_json::Value;
 

@@ -2,7 +2,7 @@
 
 use axum::Json;
 use cairn_client::{Backlog, Counters, Pass, Removals, Status, Storage};
-use cairn_core::Timestamp;
+use cairn_model::Timestamp;
 
 use super::Api;
 use super::convert::{compute_age_s, convert_position, convert_role, convert_time, get_node_name, list_node_names};

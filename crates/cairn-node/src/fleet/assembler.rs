@@ -4,9 +4,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use cairn_core::fleet::{Fleet, NodeId};
-use cairn_core::plan::ContactPlan;
-use cairn_core::record::{Audience, Record, RecordKind};
+use cairn_model::fleet::{Fleet, NodeId};
+use cairn_model::plan::ContactPlan;
+use cairn_model::record::{Audience, Record, RecordKind};
 
 use super::Keyring;
 use super::manifest::Manifest;

@@ -4,8 +4,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use cairn_core::fleet::NodeId;
-use cairn_core::record::Record;
+use cairn_model::fleet::NodeId;
+use cairn_model::record::Record;
 use cairn_store::Store;
 use rustls_pki_types::pem::PemObject;
 use rustls_pki_types::{CertificateDer, PrivateKeyDer};

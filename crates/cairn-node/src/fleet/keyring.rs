@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::sync::OnceLock;
 
 use anyhow::{Context, Result, ensure};
-use cairn_core::fleet::NodeId;
-use cairn_core::record::{SIGNATURE_BYTES, Signer};
+use cairn_model::fleet::NodeId;
+use cairn_model::record::{SIGNATURE_BYTES, Signer};
 use ed25519_dalek::{Signature, SigningKey, VerifyingKey};
 use parking_lot::RwLock;
 use rustls_pki_types::CertificateDer;

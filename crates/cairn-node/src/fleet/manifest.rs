@@ -5,11 +5,11 @@ use std::collections::HashSet;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use cairn_core::Timestamp;
-use cairn_core::fleet::{Area, Fleet, Member, NodeId, Retractions, Role};
-use cairn_core::grid::{Position, Resolution};
-use cairn_core::record::{Audience, MAX_RECORD_BYTES};
-use cairn_core::value::{Kind, MAX_KIND_COUNT, ValueModel};
+use cairn_model::Timestamp;
+use cairn_model::fleet::{Area, Fleet, Member, NodeId, Retractions, Role};
+use cairn_model::grid::{Position, Resolution};
+use cairn_model::record::{Audience, MAX_RECORD_BYTES};
+use cairn_model::value::{Kind, MAX_KIND_COUNT, ValueModel};
 use geo::{LineString, Polygon};
 use prost::Message;
 

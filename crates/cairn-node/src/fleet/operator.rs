@@ -10,11 +10,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use cairn_core::Timestamp;
-use cairn_core::fleet::{Area, Fleet, MAX_NODE_COUNT, NodeId, Role};
-use cairn_core::plan::{Contact, ContactPlan};
-use cairn_core::record::{Audience, Record};
-use cairn_core::value::Kind;
+use cairn_model::Timestamp;
+use cairn_model::fleet::{Area, Fleet, MAX_NODE_COUNT, NodeId, Role};
+use cairn_model::plan::{Contact, ContactPlan};
+use cairn_model::record::{Audience, Record};
+use cairn_model::value::Kind;
 use cairn_store::Store;
 use ed25519_dalek::SigningKey;
 use rayon::prelude::*;

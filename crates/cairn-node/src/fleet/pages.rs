@@ -8,7 +8,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use cairn_core::record::{Audience, Record, RecordKey, Signer};
+use cairn_model::record::{Audience, Record, RecordKey, Signer};
 use prost::Message;
 
 const FILE_MAGIC: &[u8] = b"cairn records 1\n";

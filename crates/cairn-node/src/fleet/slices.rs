@@ -3,10 +3,10 @@
 use std::collections::HashMap;
 
 use anyhow::{Context, Result, ensure};
-use cairn_core::Timestamp;
-use cairn_core::fleet::{NodeId, Role};
-use cairn_core::plan::Contact;
-use cairn_core::record::Audience;
+use cairn_model::Timestamp;
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::plan::Contact;
+use cairn_model::record::Audience;
 use prost::Message;
 
 use super::pages::{PageSet, Section};

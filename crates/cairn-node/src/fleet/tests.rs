@@ -1,10 +1,10 @@
 use std::os::unix::fs::PermissionsExt;
 
-use cairn_core::fleet::{Area, NodeId, Role};
-use cairn_core::grid::Resolution;
-use cairn_core::plan::Contact;
-use cairn_core::record::{Record, Signer};
-use cairn_core::value::{Kind, ValueModel};
+use cairn_model::fleet::{Area, NodeId, Role};
+use cairn_model::grid::Resolution;
+use cairn_model::plan::Contact;
+use cairn_model::record::{Record, Signer};
+use cairn_model::value::{Kind, ValueModel};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use tempfile::TempDir;

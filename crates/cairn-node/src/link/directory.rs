@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use cairn_core::Timestamp;
-use cairn_core::fleet::NodeId;
-use cairn_core::plan::Contact;
+use cairn_model::Timestamp;
+use cairn_model::fleet::NodeId;
+use cairn_model::plan::Contact;
 
 use super::profile::LinkProfile;
 use crate::handle::{NodeHandle, Snapshot};

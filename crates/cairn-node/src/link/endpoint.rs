@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use cairn_core::fleet::NodeId;
+use cairn_model::fleet::NodeId;
 use quinn::{Connection, ConnectionError, EndpointConfig, Incoming, TokioRuntime, TransportConfig, TransportErrorCode};
 use quinn_proto::RandomConnectionIdGenerator;
 use tokio::runtime;

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use cairn_core::Timestamp;
-use cairn_core::fleet::NodeId;
+use cairn_model::Timestamp;
+use cairn_model::fleet::NodeId;
 use quinn::Connection;
 use tokio::runtime;
 use tokio::sync::{Semaphore, mpsc};

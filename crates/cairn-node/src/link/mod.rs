@@ -17,9 +17,9 @@ mod tls;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cairn_core::alias::{Alias, AliasSet};
-use cairn_core::fleet::NodeId;
-use cairn_core::plan::Contact;
+use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::fleet::NodeId;
+use cairn_model::plan::Contact;
 pub(crate) use manager::LinkManager;
 use outbox::Outbox;
 use profile::LinkProfile;

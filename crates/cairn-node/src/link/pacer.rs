@@ -148,7 +148,7 @@ impl Pacer {
 
 #[cfg(test)]
 mod tests {
-    use cairn_core::fleet::NodeId;
+    use cairn_model::fleet::NodeId;
 
     use super::*;
 

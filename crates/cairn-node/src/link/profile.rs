@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use cairn_core::fleet::NodeId;
-use cairn_core::plan::{Contact, UNPLANNED_RATE_BPS};
+use cairn_model::fleet::NodeId;
+use cairn_model::plan::{Contact, UNPLANNED_RATE_BPS};
 use quinn::congestion::{Controller, ControllerFactory};
 use quinn::{AckFrequencyConfig, MtuDiscoveryConfig, TransportConfig, VarInt};
 use quinn_proto::RttEstimator;

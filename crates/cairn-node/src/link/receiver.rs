@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use cairn_core::driver::{Event, MAX_MESSAGE_BYTES};
-use cairn_core::fleet::{NodeId, Role};
-use cairn_core::frame::{FRAME_PREFIX_BYTES, Frame};
-use cairn_core::item::CHUNK_BYTES;
+use cairn_core::driver::Event;
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::frame::{FRAME_PREFIX_BYTES, Frame};
+use cairn_model::item::CHUNK_BYTES;
+use cairn_model::message::MAX_MESSAGE_BYTES;
 use cairn_store::{ReceptionWriter, StoreError, StoredPayload};
 use quinn::RecvStream;
 use tokio::io::AsyncReadExt;

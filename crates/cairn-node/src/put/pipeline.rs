@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cairn_core::observation::{Metadata, ObservationId};
+use cairn_model::observation::{Metadata, ObservationId};
 use cairn_store::{PayloadHasher, PutWriter, Store, StoreError};
 use futures_util::{Stream, TryStreamExt};
 use tokio::sync::{mpsc, oneshot};

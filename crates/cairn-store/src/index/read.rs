@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use cairn_core::alias::{AliasSet, SEQUENCE_LIMIT, StreamId};
+use cairn_model::alias::{AliasSet, SEQUENCE_LIMIT, StreamId};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use rusqlite::{Connection, OpenFlags};

@@ -1,10 +1,10 @@
 //! A row of the `payloads` table.
 
 use bytes::{BufMut, Bytes};
-use cairn_core::alias::{Alias, StreamId};
-use cairn_core::chunk::get_chunk_indexes;
-use cairn_core::envelope::Envelope;
-use cairn_core::item::ByteRange;
+use cairn_model::alias::{Alias, StreamId};
+use cairn_model::chunk::get_chunk_indexes;
+use cairn_model::envelope::Envelope;
+use cairn_model::item::ByteRange;
 use roaring::RoaringBitmap;
 use rusqlite::{Connection, Params};
 

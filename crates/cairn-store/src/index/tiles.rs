@@ -6,12 +6,12 @@
 use std::collections::BTreeSet;
 
 use bytes::Buf;
-use cairn_core::alias::{Alias, StreamId};
-use cairn_core::envelope::{Envelope, find_header_bytes};
-use cairn_core::grid::{Cell, Coverage, Position, Region, Tile, compute_coverage};
-use cairn_core::item::Item;
-use cairn_core::observation::convert_radius;
-use cairn_core::value::ValueModel;
+use cairn_model::alias::{Alias, StreamId};
+use cairn_model::envelope::{Envelope, find_header_bytes};
+use cairn_model::grid::{Cell, Coverage, Position, Region, Tile, compute_coverage};
+use cairn_model::item::Item;
+use cairn_model::observation::convert_radius;
+use cairn_model::value::ValueModel;
 use prost::Message;
 
 use crate::error::{Result, StoreError};

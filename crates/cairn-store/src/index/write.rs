@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
-use cairn_core::alias::{Alias, AliasSet, StreamId};
-use cairn_core::envelope::Envelope;
-use cairn_core::fleet::Role;
-use cairn_core::item::Item;
-use cairn_core::storage::{StorageClass, get_footprint_bytes};
-use cairn_core::value::ValueModel;
+use cairn_model::alias::{Alias, AliasSet, StreamId};
+use cairn_model::envelope::Envelope;
+use cairn_model::fleet::Role;
+use cairn_model::item::Item;
+use cairn_model::storage::{StorageClass, get_footprint_bytes};
+use cairn_model::value::ValueModel;
 use roaring::RoaringBitmap;
 use rusqlite::{Connection, OptionalExtension, Params, TransactionBehavior, params};
 

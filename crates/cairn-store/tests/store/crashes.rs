@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::{fs, io};
 
-use cairn_core::driver::TransferClass::Archive;
-use cairn_core::fleet::NodeId;
-use cairn_core::item::CHUNK_BYTES;
-use cairn_core::storage::{RestoredState, Transaction, get_footprint_bytes};
+use cairn_model::fleet::NodeId;
+use cairn_model::item::CHUNK_BYTES;
+use cairn_model::storage::{RestoredState, Transaction, get_footprint_bytes};
+use cairn_model::transfer::TransferClass::Archive;
 use cairn_store::{DurableStep, Store};
 
 use crate::support::*;

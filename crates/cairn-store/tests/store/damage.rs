@@ -3,9 +3,9 @@
 use std::fs;
 use std::path::Path;
 
-use cairn_core::driver::TransferClass;
-use cairn_core::item::CHUNK_BYTES;
-use cairn_core::storage::Transaction;
+use cairn_model::item::CHUNK_BYTES;
+use cairn_model::storage::Transaction;
+use cairn_model::transfer::TransferClass;
 use cairn_store::{Inspector, Notice, StoreError};
 
 use crate::support::*;

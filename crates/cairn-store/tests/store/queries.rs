@@ -1,11 +1,11 @@
 //! Lookups, region queries and the archive listing.
 
-use cairn_core::alias::AliasSet;
-use cairn_core::fleet::NodeId;
-use cairn_core::grid::{Position, Region, Resolution, compute_coverage};
-use cairn_core::item::Item;
-use cairn_core::observation::{Header, Metadata};
-use cairn_core::value::{Kind, KindId};
+use cairn_model::alias::AliasSet;
+use cairn_model::fleet::NodeId;
+use cairn_model::grid::{Position, Region, Resolution, compute_coverage};
+use cairn_model::item::Item;
+use cairn_model::observation::{Header, Metadata};
+use cairn_model::value::{Kind, KindId};
 use cairn_store::{ListingFilter, Store};
 use rand::prelude::*;
 

@@ -3,10 +3,10 @@
 use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use cairn_core::driver::TransferClass;
-use cairn_core::item::CHUNK_BYTES;
-use cairn_core::observation::Metadata;
-use cairn_core::storage::{get_capacity_bytes, get_footprint_bytes};
+use cairn_model::item::CHUNK_BYTES;
+use cairn_model::observation::Metadata;
+use cairn_model::storage::{get_capacity_bytes, get_footprint_bytes};
+use cairn_model::transfer::TransferClass;
 use cairn_store::StoreError;
 use rand::prelude::*;
 
@@ -30,7 +30,7 @@ fn the_disk_stays_within_the_quota_and_admits_what_the_accounting_does() {
             free_bytes += footprint_bytes;
         }
         // The reception does not wait for the deletion's callback.
-        let transaction = cairn_core::storage::Transaction { deletions: create_set(evicted), ..Default::default() };
+        let transaction = cairn_model::storage::Transaction { deletions: create_set(evicted), ..Default::default() };
         store.commit_transaction(transaction, drop);
         receive_sample(&store, &Sample::with_metadata(sequence, size_bytes, metadata)).unwrap();
         held.push((sequence, get_footprint_bytes(size_bytes)));

@@ -10,11 +10,11 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 
-use cairn_core::alias::AliasSet;
-use cairn_core::driver::TransferClass;
-use cairn_core::fleet::NodeId;
-use cairn_core::item::ByteRange;
-use cairn_core::storage::{RestoredState, Transaction};
+use cairn_model::alias::AliasSet;
+use cairn_model::fleet::NodeId;
+use cairn_model::item::ByteRange;
+use cairn_model::storage::{RestoredState, Transaction};
+use cairn_model::transfer::TransferClass;
 use cairn_store::{
     DurableStep, Inspector, Notice, PayloadHasher, PutWriter, Store, StoreConfig, StoreError, StoredPayload,
 };

@@ -2,9 +2,9 @@
 
 use std::fs;
 
-use cairn_core::driver::TransferClass::{Archive, Delivery};
-use cairn_core::item::CHUNK_BYTES;
-use cairn_core::storage::{StorageClass, Transaction, get_footprint_bytes};
+use cairn_model::item::CHUNK_BYTES;
+use cairn_model::storage::{StorageClass, Transaction, get_footprint_bytes};
+use cairn_model::transfer::TransferClass::{Archive, Delivery};
 use cairn_store::{ListingFilter, Store, StoreConfig, StoreError};
 
 use crate::support::*;
@@ -23,7 +23,7 @@ fn open_refuses_directories_that_it_must_not_use() {
 
     let store = disk.open_store();
     check_refusal(&disk.config, "in use by another process");
-    let repeated = Store::initialize(disk.path(), "robot-0", cairn_core::fleet::Role::Robot);
+    let repeated = Store::initialize(disk.path(), "robot-0", cairn_model::fleet::Role::Robot);
     assert!(matches!(repeated, Err(StoreError::AlreadyInitialized(_))));
     drop(store);
 

@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use cairn_core::fleet::NodeId;
-use cairn_core::plan::Contact;
-use cairn_core::storage::{get_capacity_bytes, get_footprint_bytes};
+use cairn_model::fleet::NodeId;
+use cairn_model::plan::Contact;
+use cairn_model::storage::{get_capacity_bytes, get_footprint_bytes};
 
 use super::{FIRST_PAYLOAD_LIMIT_S, Input};
 use crate::run::Time;

@@ -1,7 +1,7 @@
 //! Checks that the schedule allows what a run reports, and that a trace accounts for every answer and save.
 
-use cairn_core::fleet::{NodeId, Role};
-use cairn_core::item::ByteRange;
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::item::ByteRange;
 use rayon::prelude::*;
 
 use super::{Input, Verdict};

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use cairn_core::fleet::NodeId;
-use cairn_core::plan::{Contact, ContactPlan};
+use cairn_model::fleet::NodeId;
+use cairn_model::plan::{Contact, ContactPlan};
 
 use crate::run::{CopyState, StoredCopy, Time};
 use crate::scenario::{Availability, Scenario};

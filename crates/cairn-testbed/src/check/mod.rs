@@ -12,7 +12,7 @@ mod verdict;
 
 use std::sync::LazyLock;
 
-use cairn_core::fleet::{NodeId, Role};
+use cairn_model::fleet::{NodeId, Role};
 use rayon::prelude::*;
 
 pub use twenty_seconds::FIRST_PAYLOAD_LIMIT_S;

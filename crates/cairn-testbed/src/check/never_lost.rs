@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use cairn_core::fleet::{NodeId, Role};
+use cairn_model::fleet::{NodeId, Role};
 
 use super::{Input, Verdict};
 use crate::run::{CopyState, MismatchKind, StoredCopy, Time};

@@ -1,6 +1,6 @@
 //! Promise 5: a saved observation reaches each station within two cycles of its earliest possible arrival there.
 
-use cairn_core::fleet::{NodeId, Role};
+use cairn_model::fleet::{NodeId, Role};
 
 use super::{Deadlines, Input, Verdict};
 use crate::run::{CopyState, Outcome, StoredCopy, Time};

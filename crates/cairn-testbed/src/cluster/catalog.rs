@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use cairn_client::PutParameters;
-use cairn_core::observation::{
+use cairn_model::observation::{
     DEFAULT_MEDIA_TYPE, Header, Metadata, ObservationId, convert_importance, convert_radius,
 };
 use rayon::prelude::*;

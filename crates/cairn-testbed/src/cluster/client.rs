@@ -5,8 +5,8 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use cairn_client::{Error, Header, Intent, QueryRequest};
-use cairn_core::fleet::NodeId;
-use cairn_core::observation::DEFAULT_MEDIA_TYPE;
+use cairn_model::fleet::NodeId;
+use cairn_model::observation::DEFAULT_MEDIA_TYPE;
 use tokio::task::JoinSet;
 
 use super::catalog::{build_put_parameters, generate_payload, to_api_time};

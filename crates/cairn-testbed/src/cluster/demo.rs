@@ -3,9 +3,9 @@
 //! Rates, pass lengths and payload sizes are those of a real survey, but a satellite comes every six minutes. Real
 //! orbits would need a speed of several hundred, at which the 20 seconds to the first payload are less than one sync.
 
-use cairn_core::fleet::{Area, NodeId, Role};
-use cairn_core::grid::{Position, Resolution};
-use cairn_core::value::{Kind, KindId, ValueModel};
+use cairn_model::fleet::{Area, NodeId, Role};
+use cairn_model::grid::{Position, Resolution};
+use cairn_model::value::{Kind, KindId, ValueModel};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use cairn_core::observation::ObservationId;
+use cairn_model::observation::ObservationId;
 use cairn_node::fleet::initialize_data_directory;
 use cairn_store::{InspectedPayload, Inspector};
 use rayon::prelude::*;

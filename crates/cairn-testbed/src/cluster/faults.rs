@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use cairn_core::fleet::NodeId;
+use cairn_model::fleet::NodeId;
 use futures_util::future::try_join_all;
 
 use super::{Cluster, ClusterNode};

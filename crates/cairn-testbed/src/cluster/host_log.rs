@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
 use anyhow::{Context, Result, anyhow, bail};
-use cairn_core::fleet::NodeId;
+use cairn_model::fleet::NodeId;
 use cairn_node::emulation::get_real_time_us;
 use cairn_node::event_log::{open_log_file, read_lines};
 use serde::{Deserialize, Serialize};

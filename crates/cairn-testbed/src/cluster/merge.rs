@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
-use cairn_core::fleet::NodeId;
+use cairn_model::fleet::NodeId;
 use cairn_node::event_log::{LoggedEvent, read_events};
 use rayon::prelude::*;
 use serde_json::json;

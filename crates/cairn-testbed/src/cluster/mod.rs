@@ -27,7 +27,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{Result, ensure};
 use cairn_client::Answer;
 use cairn_core::config::Policy;
-use cairn_core::fleet::NodeId;
+use cairn_model::fleet::NodeId;
 use cairn_node::config::Config;
 use cairn_node::emulation::ClockSetting;
 use futures_util::{StreamExt, TryStreamExt, future, stream};

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use cairn_client::Client;
-use cairn_core::fleet::NodeId;
+use cairn_model::fleet::NodeId;
 use cairn_node::emulation::ClockSetting;
 use cairn_node::event_log::{LoggedEvent, read_events};
 use parking_lot::Mutex;

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use cairn_client::{Client, ClientOptions};
-use cairn_core::plan::Contact;
+use cairn_model::plan::Contact;
 use cairn_node::config::{Config, Scope};
 use cairn_node::emulation::EmulationConfig;
 use cairn_node::fleet::{CONFIG_FILE, Enrolment, FleetSettings, Operator};

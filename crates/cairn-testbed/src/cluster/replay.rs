@@ -3,10 +3,10 @@
 //! A node logs a change after it is durable, so a kill can fall between the two. Such a change is recorded at the
 //! time of the kill, but only if a later fact proves that it happened.
 
-use cairn_core::alias::Alias;
-use cairn_core::fleet::{NodeId, Role};
-use cairn_core::item::ByteRange;
-use cairn_core::storage::StorageClass;
+use cairn_model::alias::Alias;
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::item::ByteRange;
+use cairn_model::storage::StorageClass;
 use cairn_node::event_log::{LoggedEvent, NodeEvent};
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};

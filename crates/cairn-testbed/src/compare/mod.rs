@@ -9,7 +9,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use cairn_core::config::Policy;
-use cairn_core::fleet::Role;
+use cairn_model::fleet::Role;
 use serde_json::Value;
 
 pub use self::page::render_page;

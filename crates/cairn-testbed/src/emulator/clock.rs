@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use cairn_core::Timestamp;
+use cairn_model::Timestamp;
 
 /// Scenario time as a function of the host's wall clock, which processes and kernel packet timestamps share.
 #[derive(Clone, Copy, Debug, PartialEq)]

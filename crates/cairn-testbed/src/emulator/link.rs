@@ -4,8 +4,8 @@
 
 use std::collections::VecDeque;
 
-use cairn_core::fleet::NodeId;
-use cairn_core::plan::Contact;
+use cairn_model::fleet::NodeId;
+use cairn_model::plan::Contact;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

@@ -23,8 +23,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::{self, JoinHandle};
 
-use cairn_core::fleet::NodeId;
-use cairn_core::plan::Contact;
+use cairn_model::fleet::NodeId;
+use cairn_model::plan::Contact;
 use mio::unix::SourceFd;
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;

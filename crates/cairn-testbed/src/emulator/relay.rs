@@ -11,7 +11,7 @@ use std::sync::mpsc::{Receiver, Sender};
 use std::time::Duration;
 
 use bytes::Bytes;
-use cairn_core::fleet::NodeId;
+use cairn_model::fleet::NodeId;
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit};
 
 use super::tunnel::{decode_datagram, encode_header};

@@ -2,7 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 
-use cairn_core::fleet::NodeId;
+use cairn_model::fleet::NodeId;
 
 /// The sender's and the receiver's index, big-endian, before each datagram.
 const TUNNEL_HEADER_BYTES: usize = 4;

@@ -1,8 +1,8 @@
 //! What robots capture along their routes.
 
 use anyhow::{Context, Result, ensure};
-use cairn_core::grid::Position;
-use cairn_core::value::{KindId, ValueModel};
+use cairn_model::grid::Position;
+use cairn_model::value::{KindId, ValueModel};
 use geo::{Destination, Haversine};
 use rand::RngExt;
 use rand::distr::weighted::WeightedIndex;

@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use cairn_core::grid::{Resolution, get_max_radius_m};
-use cairn_core::value::ValueModel;
+use cairn_model::grid::{Resolution, get_max_radius_m};
+use cairn_model::value::ValueModel;
 use rand_distr::Beta;
 use serde::Deserialize;
 

@@ -9,9 +9,9 @@ mod terrain;
 mod tests;
 
 use anyhow::{Result, ensure};
-use cairn_core::Timestamp;
-use cairn_core::fleet::{NodeId, Role};
-use cairn_core::grid::Resolution;
+use cairn_model::Timestamp;
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::grid::Resolution;
 use geo::Point;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;

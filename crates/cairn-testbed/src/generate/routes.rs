@@ -1,6 +1,6 @@
 //! Where each robot drives, and which entries it announces.
 
-use cairn_core::fleet::NodeId;
+use cairn_model::fleet::NodeId;
 use geo::{Bearing, Destination, Distance, Haversine, InterpolatePoint, Point};
 use rand::RngExt;
 use rand::seq::IndexedRandom;

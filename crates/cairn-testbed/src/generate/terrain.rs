@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result, ensure};
-use cairn_core::fleet::Area;
-use cairn_core::geometry::DuplicateNames;
-use cairn_core::grid::{Cell, Position, Resolution};
+use cairn_model::fleet::Area;
+use cairn_model::geometry::DuplicateNames;
+use cairn_model::grid::{Cell, Position, Resolution};
 use geo::{Bearing, Contains, CoordsIter, Destination, Haversine, InteriorPoint, Point, Polygon};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use cairn_core::Timestamp;
+use cairn_model::Timestamp;
 use serde_json::{Map, Value};
 use sgp4::{Constants, Elements, MinutesSinceEpoch};
 

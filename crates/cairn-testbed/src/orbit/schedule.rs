@@ -4,8 +4,8 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
 use anyhow::{Result, ensure};
-use cairn_core::Timestamp;
-use cairn_core::fleet::NodeId;
+use cairn_model::Timestamp;
+use cairn_model::fleet::NodeId;
 use geo::Point;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;

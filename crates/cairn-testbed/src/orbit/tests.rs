@@ -1,4 +1,4 @@
-use cairn_core::fleet::NodeId;
+use cairn_model::fleet::NodeId;
 use geo::Point;
 
 use super::elements::parse_orbits;

@@ -1,7 +1,7 @@
 //! The periods in which a satellite is above a site's elevation mask.
 
 use anyhow::Result;
-use cairn_core::Timestamp;
+use cairn_model::Timestamp;
 use geo::Point;
 use rayon::prelude::*;
 

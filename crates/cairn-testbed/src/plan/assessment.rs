@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use cairn_core::Timestamp;
-use cairn_core::fleet::{Fleet, NodeId, Role};
-use cairn_core::plan::{Contact, ContactPlan};
+use cairn_model::Timestamp;
+use cairn_model::fleet::{Fleet, NodeId, Role};
+use cairn_model::plan::{Contact, ContactPlan};
 
 /// Headers and retransmissions use the rest of a link.
 pub const MAX_LOAD: f64 = 0.94;

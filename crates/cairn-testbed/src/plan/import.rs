@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use cairn_core::fleet::{MAX_NODE_COUNT, NodeId};
+use cairn_model::fleet::{MAX_NODE_COUNT, NodeId};
 use jiff::Timestamp;
 
 use super::{hdtn, ion};

@@ -4,8 +4,8 @@
 
 use std::ops::Range;
 
-use cairn_core::fleet::Area;
-use cairn_core::grid::{Cell, EARTH_RADIUS_M};
+use cairn_model::fleet::Area;
+use cairn_model::grid::{Cell, EARTH_RADIUS_M};
 use h3o::LatLng;
 use h3o::geom::TilerBuilder;
 use rayon::prelude::*;

@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use cairn_core::driver::TransferClass;
+use cairn_model::transfer::TransferClass;
 
 use super::*;
 use crate::scenario::{MAX_DURATION_S, NameIndex, Scenario};

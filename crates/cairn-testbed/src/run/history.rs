@@ -6,11 +6,11 @@
 
 use std::ops::Range;
 
-use cairn_core::driver::TransferClass;
-use cairn_core::fleet::{NodeId, Role};
-use cairn_core::grid::Region;
-use cairn_core::item::ByteRange;
-use cairn_core::storage::StorageClass;
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::grid::Region;
+use cairn_model::item::ByteRange;
+use cairn_model::storage::StorageClass;
+use cairn_model::transfer::TransferClass;
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
 

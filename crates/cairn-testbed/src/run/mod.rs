@@ -20,7 +20,7 @@ mod timeline;
 
 use std::ops::Range;
 
-use cairn_core::fleet::NodeId;
+use cairn_model::fleet::NodeId;
 use serde::{Deserialize, Serialize};
 
 pub use analysis::{Analysis, Cause, NoticeGroup, RecallAnalysis, StoreFill};

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use cairn_core::config::Policy;
-use cairn_core::fleet::{NodeId, Role};
+use cairn_model::fleet::{NodeId, Role};
 use rustc_hash::FxHashMap;
 
 use super::facts::Facts;

@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use cairn_core::fleet::{NodeId, Role};
-use cairn_core::storage::{get_capacity_bytes, get_footprint_bytes};
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::storage::{get_capacity_bytes, get_footprint_bytes};
 use rustc_hash::FxHashMap;
 
 use super::facts::Facts;

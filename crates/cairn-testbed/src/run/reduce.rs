@@ -1,6 +1,6 @@
 //! Reduces a [`History`] to a [`Run`].
 
-use cairn_core::fleet::{NodeId, Role};
+use cairn_model::fleet::{NodeId, Role};
 use rayon::prelude::*;
 use roaring::{MultiOps, RoaringBitmap};
 

@@ -1,7 +1,8 @@
 //! The order in which a sender polled its transfers.
 
-use cairn_core::Timestamp;
-use cairn_core::driver::{Transfer, TransferClass};
+use cairn_core::driver::Transfer;
+use cairn_model::Timestamp;
+use cairn_model::transfer::TransferClass;
 
 use super::Overtaking;
 

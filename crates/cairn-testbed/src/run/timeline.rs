@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use cairn_core::fleet::{NodeId, Role};
-use cairn_core::storage::{StorageClass, get_footprint_bytes};
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::storage::{StorageClass, get_footprint_bytes};
 use roaring::RoaringBitmap;
 
 use super::gauge::Gauge;

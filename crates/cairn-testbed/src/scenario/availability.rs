@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use cairn_core::fleet::NodeId;
-use cairn_core::plan::ContactPlan;
+use cairn_model::fleet::NodeId;
+use cairn_model::plan::ContactPlan;
 
 use super::{ContactRow, Fault, Scenario};
 

@@ -10,11 +10,11 @@ mod write;
 
 use std::ops::Range;
 
-use cairn_core::Timestamp;
-use cairn_core::fleet::{Area, Fleet, Member, NodeId, Retractions, Role};
-use cairn_core::grid::Position;
-use cairn_core::plan::{Contact, ContactPlan};
-use cairn_core::value::KindId;
+use cairn_model::Timestamp;
+use cairn_model::fleet::{Area, Fleet, Member, NodeId, Retractions, Role};
+use cairn_model::grid::Position;
+use cairn_model::plan::{Contact, ContactPlan};
+use cairn_model::value::KindId;
 
 pub use availability::Availability;
 pub use read::{NameIndex, read_areas, read_contacts, read_nodes};

@@ -4,10 +4,10 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use cairn_core::fleet::{Area, MAX_NODE_COUNT, NodeId, Role};
-use cairn_core::geometry::{DuplicateNames, parse_areas};
-use cairn_core::grid::{Position, Resolution, get_max_radius_m};
-use cairn_core::value::KindId;
+use cairn_model::fleet::{Area, MAX_NODE_COUNT, NodeId, Role};
+use cairn_model::geometry::{DuplicateNames, parse_areas};
+use cairn_model::grid::{Position, Resolution, get_max_radius_m};
+use cairn_model::value::KindId;
 use rustc_hash::FxHashMap;
 
 use super::*;

@@ -3,9 +3,9 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use cairn_core::Timestamp;
-use cairn_core::grid::Resolution;
-use cairn_core::value::{Kind, MAX_KIND_COUNT, ValueModel};
+use cairn_model::Timestamp;
+use cairn_model::grid::Resolution;
+use cairn_model::value::{Kind, MAX_KIND_COUNT, ValueModel};
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 

@@ -22,7 +22,7 @@ impl Scenario {
         }
         fs::write(directory.join("scenario.toml"), self.settings.to_toml()?)?;
         let to_feature = |area: &Area| {
-            let geometry = cairn_core::geometry::format_geometry(&area.geometry);
+            let geometry = cairn_model::geometry::format_geometry(&area.geometry);
             json!({"type": "Feature", "properties": {"name": area.name}, "geometry": geometry})
         };
         let features: Vec<_> = self.areas.iter().map(to_feature).collect();

@@ -1,6 +1,6 @@
 //! What must hold once faults and captures have long ended. It is read from the disks, not from the nodes' claims.
 
-use cairn_core::fleet::Role;
+use cairn_model::fleet::Role;
 use roaring::{MultiOps, RoaringBitmap};
 
 use crate::scenario::Scenario;

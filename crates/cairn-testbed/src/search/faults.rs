@@ -1,6 +1,6 @@
 //! The random faults of a trial.
 
-use cairn_core::fleet::Role;
+use cairn_model::fleet::Role;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, RngExt};
 

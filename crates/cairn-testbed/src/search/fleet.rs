@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use cairn_core::fleet::{Area, NodeId, Role};
-use cairn_core::grid::{Position, Resolution};
-use cairn_core::value::{Kind, KindId, ValueModel};
+use cairn_model::fleet::{Area, NodeId, Role};
+use cairn_model::grid::{Position, Resolution};
+use cairn_model::value::{Kind, KindId, ValueModel};
 use geo::Rect;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;

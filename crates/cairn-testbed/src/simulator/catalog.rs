@@ -4,9 +4,9 @@
 
 use std::sync::{Arc, OnceLock};
 
-use cairn_core::alias::{Alias, AliasSet, StreamId};
-use cairn_core::grid::{Region, Resolution, Tile, compute_coverage};
-use cairn_core::item::Item;
+use cairn_model::alias::{Alias, AliasSet, StreamId};
+use cairn_model::grid::{Region, Resolution, Tile, compute_coverage};
+use cairn_model::item::Item;
 use parking_lot::RwLock;
 use roaring::{MultiOps, RoaringBitmap};
 use rustc_hash::FxHashMap;

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use anyhow::Result;
-use cairn_core::fleet::NodeId;
+use cairn_model::fleet::NodeId;
 use rayon::prelude::*;
 
 use super::host::{Host, Transmission};

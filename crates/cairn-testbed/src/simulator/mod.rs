@@ -17,10 +17,10 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use anyhow::Result;
-use cairn_core::Timestamp;
 use cairn_core::config::{Defect, NodeConfig, Policy, Tuning};
-use cairn_core::fleet::{Fleet, NodeId, Role};
-use cairn_core::plan::ContactPlan;
+use cairn_model::Timestamp;
+use cairn_model::fleet::{Fleet, NodeId, Role};
+use cairn_model::plan::ContactPlan;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;

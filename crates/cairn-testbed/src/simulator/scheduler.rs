@@ -10,7 +10,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use cairn_core::fleet::Role;
+use cairn_model::fleet::Role;
 use petgraph::unionfind::UnionFind;
 
 use super::connection::Connection;

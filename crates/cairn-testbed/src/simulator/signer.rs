@@ -2,9 +2,9 @@
 
 use std::hash::BuildHasher;
 
-use cairn_core::alias::AliasSet;
-use cairn_core::fleet::NodeId;
-use cairn_core::record::{Record, SIGNATURE_BYTES, Signer};
+use cairn_model::alias::AliasSet;
+use cairn_model::fleet::NodeId;
+use cairn_model::record::{Record, SIGNATURE_BYTES, Signer};
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 

@@ -1,14 +1,14 @@
-//! The durable state of one simulated node, following [`cairn_core::storage`]. Payloads are lengths, not bytes.
+//! The durable state of one simulated node, following [`cairn_model::storage`]. Payloads are lengths, not bytes.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cairn_core::alias::AliasSet;
-use cairn_core::chunk::get_chunk_indexes;
-use cairn_core::grid::Region;
-use cairn_core::item::{ByteRange, CHUNK_BYTES, Item};
-use cairn_core::storage::{
+use cairn_model::alias::AliasSet;
+use cairn_model::chunk::get_chunk_indexes;
+use cairn_model::grid::Region;
+use cairn_model::item::{ByteRange, CHUNK_BYTES, Item};
+use cairn_model::storage::{
     PartialPayload, RestoredState, StorageClass, Transaction, get_capacity_bytes, get_footprint_bytes,
 };
 use roaring::RoaringBitmap;

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use cairn_core::driver::Transfer;
-use cairn_core::fleet::NodeId;
-use cairn_core::item::CHUNK_BYTES;
+use cairn_model::fleet::NodeId;
+use cairn_model::item::CHUNK_BYTES;
 use rand::RngExt;
 
 use super::connection::{Connection, HANDSHAKE_BYTES, get_idle_timeout_s};

@@ -8,7 +8,7 @@ mod transport;
 
 use std::time::{Duration, Instant};
 
-use cairn_core::fleet::{NodeId, Role};
+use cairn_model::fleet::{NodeId, Role};
 
 const ROBOT: NodeId = NodeId(0);
 const SATELLITE: NodeId = NodeId(1);

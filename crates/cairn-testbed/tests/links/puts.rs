@@ -2,7 +2,7 @@ use std::task::Poll;
 
 use bytes::Bytes;
 use cairn_core::driver::RequestError;
-use cairn_core::fleet::Role;
+use cairn_model::fleet::Role;
 use cairn_node::NodeError;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};

@@ -1,9 +1,9 @@
 use std::os::unix::fs::FileExt;
 
-use cairn_core::fleet::NodeId;
-use cairn_core::item::ByteRange;
-use cairn_core::observation::ObservationId;
-use cairn_core::plan::Contact;
+use cairn_model::fleet::NodeId;
+use cairn_model::item::ByteRange;
+use cairn_model::observation::ObservationId;
+use cairn_model::plan::Contact;
 use cairn_node::Daemon;
 use cairn_node::event_log::NodeEvent;
 use cairn_node::fleet::Bundle;

@@ -4,9 +4,9 @@
 
 use std::ops::Range;
 
-use cairn_core::fleet::NodeId;
-use cairn_core::grid::{Position, Region};
-use cairn_core::storage::{get_capacity_bytes, get_footprint_bytes};
+use cairn_model::fleet::NodeId;
+use cairn_model::grid::{Position, Region};
+use cairn_model::storage::{get_capacity_bytes, get_footprint_bytes};
 use cairn_testbed::run::{Analysis, Cause, PutStatus, RecallAnalysis, Report, Run};
 use cairn_testbed::scenario::{Observation, Scenario};
 use rand::{RngExt, SeedableRng};

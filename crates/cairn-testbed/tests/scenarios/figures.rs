@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use cairn_core::grid::{Position, compute_coverage};
-use cairn_core::value::KindId;
+use cairn_model::grid::{Position, compute_coverage};
+use cairn_model::value::KindId;
 use cairn_testbed::run::{Arrival, PutStatus, Report, Run};
 use cairn_testbed::scenario::{Observation, Scenario};
 use rand::{RngExt, SeedableRng};

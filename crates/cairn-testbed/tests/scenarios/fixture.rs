@@ -2,9 +2,9 @@
 
 use std::fs;
 
-use cairn_core::driver::TransferClass;
-use cairn_core::fleet::NodeId;
-use cairn_core::storage::StorageClass;
+use cairn_model::fleet::NodeId;
+use cairn_model::storage::StorageClass;
+use cairn_model::transfer::TransferClass;
 use cairn_testbed::run::{Answer, Arrival, Departure, History, NodeRecorder, PutStatus, Report, Run, RunSettings};
 use cairn_testbed::scenario::Scenario;
 use tempfile::TempDir;

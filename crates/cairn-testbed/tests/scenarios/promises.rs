@@ -1,7 +1,7 @@
 //! Each validator against a broken history, and against the nearest history that is not broken.
 
-use cairn_core::driver::TransferClass;
-use cairn_core::storage::StorageClass;
+use cairn_model::storage::StorageClass;
+use cairn_model::transfer::TransferClass;
 use cairn_testbed::check::{Promise, check_run};
 use cairn_testbed::run::{Departure, Mismatch, MismatchKind, PutStatus, Run, Time};
 

@@ -1,6 +1,6 @@
 //! `ready_s` against senders that stay idle, or that claim to have had nothing to send.
 
-use cairn_core::fleet::NodeId;
+use cairn_model::fleet::NodeId;
 use cairn_testbed::check::{Promise, check_run};
 use cairn_testbed::run::Departure;
 

@@ -3,10 +3,10 @@
 #[path = "../../../cairn-store/tests/store/support.rs"]
 mod support;
 
-use cairn_core::driver::TransferClass;
-use cairn_core::fleet::{NodeId, Role};
-use cairn_core::item::{ByteRange, CHUNK_BYTES};
-use cairn_core::storage::{RestoredState, StorageClass, Transaction};
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::item::{ByteRange, CHUNK_BYTES};
+use cairn_model::storage::{RestoredState, StorageClass, Transaction};
+use cairn_model::transfer::TransferClass;
 use cairn_store::Store;
 use cairn_testbed::simulator::catalog::Catalog;
 use cairn_testbed::simulator::store::{SimulatedStore, WriteOutcome};

@@ -1,7 +1,7 @@
 //! Each fault has its effect, and the promises hold through it.
 
-use cairn_core::fleet::NodeId;
-use cairn_core::item::CHUNK_BYTES;
+use cairn_model::fleet::NodeId;
+use cairn_model::item::CHUNK_BYTES;
 use cairn_testbed::run::{CopyState, PutStatus, Time};
 use cairn_testbed::scenario::FaultKind;
 use cairn_testbed::simulator::{Simulation, SimulationOptions, simulate_scenario};

@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use cairn_core::fleet::{Area, NodeId, Role};
-use cairn_core::grid::{Position, Resolution};
-use cairn_core::value::{Kind, KindId, ValueModel};
+use cairn_model::fleet::{Area, NodeId, Role};
+use cairn_model::grid::{Position, Resolution};
+use cairn_model::value::{Kind, KindId, ValueModel};
 use cairn_testbed::run::{Arrival, LinkRow};
 use cairn_testbed::scenario::{ContactRow, Fault, FaultKind, NodeRow, Notice, Observation, Scenario, Settings, Visit};
 use cairn_testbed::simulator::{Simulation, SimulationOptions, simulate_scenario};

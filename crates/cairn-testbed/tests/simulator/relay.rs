@@ -1,6 +1,6 @@
 //! Replication to a station that no terrestrial link reaches.
 
-use cairn_core::fleet::{NodeId, Role};
+use cairn_model::fleet::{NodeId, Role};
 use cairn_testbed::check::{ROBOT_ROUTE_DEADLINE_RULE, check_run, check_run_within_capacity};
 use cairn_testbed::run::Time;
 use cairn_testbed::scenario::{ContactRow, NodeRow, Scenario};

@@ -1,7 +1,7 @@
 //! Whole runs: the main job, determinism and the options.
 
 use cairn_core::config::{Defect, Policy};
-use cairn_core::fleet::NodeId;
+use cairn_model::fleet::NodeId;
 use cairn_testbed::check::Promise;
 use cairn_testbed::generate::{GenerateOptions, generate_scenario};
 use cairn_testbed::run::{Cause, PutStatus, Run};

@@ -1,11 +1,11 @@
-//! The simulated store against the contract in `cairn_core::storage`.
+//! The simulated store against the contract in `cairn_model::storage`.
 
 use std::sync::Arc;
 
-use cairn_core::alias::{Alias, AliasSet, StreamId};
-use cairn_core::item::{CHUNK_BYTES, Item};
-use cairn_core::storage::StorageClass::{Cache, Custody};
-use cairn_core::storage::{RestoredState, Transaction};
+use cairn_model::alias::{Alias, AliasSet, StreamId};
+use cairn_model::item::{CHUNK_BYTES, Item};
+use cairn_model::storage::StorageClass::{Cache, Custody};
+use cairn_model::storage::{RestoredState, Transaction};
 use cairn_testbed::simulator::catalog::Catalog;
 use cairn_testbed::simulator::store::{SimulatedStore, WriteOutcome};
 

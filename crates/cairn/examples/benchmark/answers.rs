@@ -4,10 +4,10 @@ use std::collections::HashMap;
 
 use anyhow::{Context, Result, ensure};
 use cairn_client::Answer;
-use cairn_core::fleet::Area;
-use cairn_core::grid::{Cell, compute_coverage};
-use cairn_core::observation::Metadata;
-use cairn_core::value::{KindId, ValueModel};
+use cairn_model::fleet::Area;
+use cairn_model::grid::{Cell, compute_coverage};
+use cairn_model::observation::Metadata;
+use cairn_model::value::{KindId, ValueModel};
 use cairn_testbed::cluster::CaptureHistory;
 use rayon::prelude::*;
 

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use cairn_client::QueryRequest;
-use cairn_core::fleet::Area;
+use cairn_model::fleet::Area;
 use cairn_testbed::cluster::ClusterNode;
 use reqwest::Method;
 

@@ -4,8 +4,8 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::Result;
-use cairn_core::driver::TransferClass::{Archive, Delivery};
-use cairn_core::fleet::{NodeId, Role};
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::transfer::TransferClass::{Archive, Delivery};
 use cairn_testbed::cluster::{CaptureHistory, PrefillTarget};
 use cairn_testbed::generate::{GenerateOptions, generate_scenario};
 use cairn_testbed::scenario::Scenario;

@@ -8,11 +8,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use cairn_client::{Answer, Intent, QueryRequest, Timestamp};
-use cairn_core::driver::TransferClass::Delivery;
-use cairn_core::fleet::{Area, NodeId};
-use cairn_core::geometry::parse_geometry;
-use cairn_core::grid::Position;
-use cairn_core::value::KindId;
+use cairn_model::fleet::{Area, NodeId};
+use cairn_model::geometry::parse_geometry;
+use cairn_model::grid::Position;
+use cairn_model::transfer::TransferClass::Delivery;
+use cairn_model::value::KindId;
 use cairn_testbed::cluster::{CaptureHistory, Cluster, ClusterOptions, StateLocation};
 use cairn_testbed::scenario::{Observation, Scenario};
 use rand::prelude::*;

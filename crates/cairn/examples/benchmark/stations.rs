@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use cairn_client::QueryRequest;
-use cairn_core::alias::AliasSet;
-use cairn_core::fleet::Role;
-use cairn_core::storage::Transaction;
+use cairn_model::alias::AliasSet;
+use cairn_model::fleet::Role;
+use cairn_model::storage::Transaction;
 use cairn_node::fleet::{Bundle, Operator};
 use cairn_store::{Store, StoreConfig};
 use cairn_testbed::cluster::{CaptureHistory, Cluster, ClusterNode, ClusterOptions, StateLocation};
@@ -41,7 +41,7 @@ pub async fn measure_stations(arguments: &Arguments, executable: &Path) -> Resul
         reset_store(directory, name, &collect_aliases(&archived).difference(&collect_aliases(rows)))?;
     }
     let newest = history.scenario.observations[archived[archived.len() - 1]].position;
-    let get_distance = |area: &cairn_core::fleet::Area| {
+    let get_distance = |area: &cairn_model::fleet::Area| {
         (area.bounds.center().x - newest.lon()).hypot(area.bounds.center().y - newest.lat())
     };
     let area = history.scenario.areas.iter().min_by_key(|area| get_distance(area).to_bits()).expect("there are areas");

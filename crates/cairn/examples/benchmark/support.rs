@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use cairn_core::fleet::NodeId;
+use cairn_model::fleet::NodeId;
 use cairn_testbed::cluster::ClusterNode;
 use cairn_testbed::generate::{GenerateOptions, generate_scenario};
 use cairn_testbed::scenario::{ContactRow, Scenario};

@@ -6,10 +6,10 @@ use std::process::Command;
 
 use anyhow::{Result, ensure};
 use cairn_client::Intent;
-use cairn_core::driver::TransferClass::{self, Archive, Delivery};
-use cairn_core::fleet::{NodeId, Role};
-use cairn_core::grid::Position;
-use cairn_core::storage::get_footprint_bytes;
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::grid::Position;
+use cairn_model::storage::get_footprint_bytes;
+use cairn_model::transfer::TransferClass::{self, Archive, Delivery};
 use cairn_node::event_log::NodeEvent;
 use cairn_testbed::cluster::{CaptureHistory, Cluster, ClusterOptions, PrefillTarget, StateLocation};
 use cairn_testbed::generate::{GenerateOptions, generate_scenario};

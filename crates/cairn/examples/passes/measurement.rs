@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
-use cairn_core::fleet::NodeId;
+use cairn_model::fleet::NodeId;
 use cairn_node::event_log::NodeEvent;
 use cairn_testbed::cluster::{Cluster, ClusterNode};
 use cairn_testbed::scenario::ContactRow;

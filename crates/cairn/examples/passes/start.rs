@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use cairn_client::{Intent, QueryRequest};
-use cairn_core::fleet::Role;
+use cairn_model::fleet::Role;
 use cairn_node::event_log::NodeEvent;
 use cairn_testbed::cluster::{Cluster, ClusterNode, ClusterOptions, StateLocation};
 use cairn_testbed::scenario::{ContactRow, Scenario};

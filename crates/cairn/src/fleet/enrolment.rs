@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use cairn_core::fleet::{NodeId, Role};
+use cairn_model::fleet::{NodeId, Role};
 use cairn_node::config::{Config, DEFAULT_API_ADDRESS};
 use cairn_node::fleet::{Enrolment, Operator};
 use cairn_testbed::options::parse_within;

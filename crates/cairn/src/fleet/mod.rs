@@ -6,9 +6,9 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use cairn_core::geometry::DuplicateNames;
-use cairn_core::grid::Resolution;
-use cairn_core::observation::ObservationId;
+use cairn_model::geometry::DuplicateNames;
+use cairn_model::grid::Resolution;
+use cairn_model::observation::ObservationId;
 use cairn_node::config::Scope;
 use cairn_node::fleet::{FleetSettings, Operator, initialize_data_directory, split_by_size};
 use cairn_testbed::generate::read_value_model;
@@ -141,7 +141,7 @@ pub fn run_command(Arguments { directory: FleetDirectory { path }, command }: Ar
 }
 
 impl SettingsFiles {
-    fn read_areas(&self, resolution: Resolution) -> Result<Option<Vec<cairn_core::fleet::Area>>> {
+    fn read_areas(&self, resolution: Resolution) -> Result<Option<Vec<cairn_model::fleet::Area>>> {
         self.areas.as_ref().map(|path| read_areas(path, resolution, DuplicateNames::AppendId)).transpose()
     }
 }

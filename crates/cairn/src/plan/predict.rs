@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use cairn_core::fleet::{MAX_NODE_COUNT, NodeId, Role};
+use cairn_model::fleet::{MAX_NODE_COUNT, NodeId, Role};
 use cairn_testbed::generate::MAX_HOURS;
 use cairn_testbed::options::parse_within;
 use cairn_testbed::orbit::{LinkOptions, Site, predict_contacts, read_orbits};

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use cairn_core::fleet::{Fleet, NodeId};
+use cairn_model::fleet::{Fleet, NodeId};
 use cairn_testbed::options::parse_within;
 use cairn_testbed::plan::{Assessment, MAX_LOAD, assess_plan};
 use cairn_testbed::scenario::{NameIndex, read_contacts};

@@ -216,7 +216,7 @@ async fn build_rows(
 /// Returns the path below `directory`, or `None` if the node has evicted or quarantined the payload since listing it.
 async fn download_payload(client: &Client, header: &Header, directory: &Path) -> Result<Option<String>> {
     // Parsing keeps a faulty node from choosing the path.
-    let id = header.id.parse::<cairn_core::observation::ObservationId>()?.to_string();
+    let id = header.id.parse::<cairn_model::observation::ObservationId>()?.to_string();
     let relative_path = format!("{}/{id}", &id[..2]);
     let path = directory.join(&relative_path);
     if tokio::fs::read(&path).await.is_ok_and(|payload| *blake3::hash(&payload).to_hex() == header.payload_hash) {

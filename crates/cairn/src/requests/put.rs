@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use cairn_client::PutParameters;
-use cairn_core::observation::DEFAULT_MEDIA_TYPE;
+use cairn_model::observation::DEFAULT_MEDIA_TYPE;
 use cairn_node::config::Scope;
 use jiff::Timestamp;
 

@@ -1,7 +1,7 @@
 //! Tokens, scopes and TLS.
 
 use cairn_client::{Client, ClientOptions, Error};
-use cairn_core::fleet::Role;
+use cairn_model::fleet::Role;
 use cairn_node::config::{Scope, TlsFiles};
 use serde_json::Value;
 

@@ -1,6 +1,6 @@
 //! Bad requests get a problem document that names the field, and change nothing.
 
-use cairn_core::fleet::Role;
+use cairn_model::fleet::Role;
 use cairn_node::config::Scope;
 use serde_json::json;
 

@@ -71,7 +71,7 @@ fn intents_are_set_listed_and_deleted() {
 #[test]
 fn config_overrides_the_environment() {
     let (robot, mut station) =
-        (TestNode::start_robot(), TestNode::start_with(cairn_core::fleet::Role::Station, |_| {}));
+        (TestNode::start_robot(), TestNode::start_with(cairn_model::fleet::Role::Station, |_| {}));
     station.config.api.listen = station.address;
     station.config.save(&robot.directory.path().join("node.toml")).unwrap();
     assert_eq!(run_for_json(&robot, "status --config .")["role"], "station");

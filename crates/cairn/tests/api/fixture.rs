@@ -4,10 +4,10 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::thread::JoinHandle;
 
 use cairn_client::{Client, ClientOptions, Problem, PutParameters, Timestamp};
-use cairn_core::fleet::{Area, Role};
-use cairn_core::geometry::parse_geometry;
-use cairn_core::grid::Resolution;
-use cairn_core::value::{Kind, ValueModel};
+use cairn_model::fleet::{Area, Role};
+use cairn_model::geometry::parse_geometry;
+use cairn_model::grid::Resolution;
+use cairn_model::value::{Kind, ValueModel};
 use cairn_node::Daemon;
 use cairn_node::api::Server;
 use cairn_node::config::{Config, Scope};

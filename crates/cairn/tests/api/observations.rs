@@ -3,7 +3,7 @@
 use std::os::unix::fs::FileExt;
 
 use cairn_client::{Client, Error, ListParameters, PutParameters, QueryRequest, State, StorageClass};
-use cairn_core::fleet::Role;
+use cairn_model::fleet::Role;
 use cairn_node::config::Scope;
 use cairn_store::Inspector;
 use serde_json::{Value, json};

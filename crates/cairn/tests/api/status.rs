@@ -1,10 +1,10 @@
 //! Status, metrics, the OpenAPI document and operator records.
 
 use cairn_client::{QueryRequest, Timestamp};
-use cairn_core::fleet::NodeId;
-use cairn_core::observation::ObservationId;
-use cairn_core::plan::Contact;
-use cairn_core::record::Record;
+use cairn_model::fleet::NodeId;
+use cairn_model::observation::ObservationId;
+use cairn_model::plan::Contact;
+use cairn_model::record::Record;
 use cairn_node::config::Scope;
 use serde_json::Value;
 

@@ -52,7 +52,7 @@ async fn shares_survive_a_crash_and_a_lost_disk_and_merge_into_one_run() {
     scenario.observations.retain(|observation| observation.time_s < 740.0);
     // This fault is active when its host restarts.
     scenario.faults =
-        vec![Fault { start_s: 50.0, end_s: Some(400.0), node: cairn_core::fleet::NodeId(4), kind: FaultKind::Kill }];
+        vec![Fault { start_s: 50.0, end_s: Some(400.0), node: cairn_model::fleet::NodeId(4), kind: FaultKind::Kill }];
     scenario.write(&directory.join("scenario")).unwrap();
     // While these sockets are open, the kernel assigns their port numbers to no other test.
     let sockets = [(); HOST_COUNT].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());

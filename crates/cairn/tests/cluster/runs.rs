@@ -1,6 +1,6 @@
 //! Whole scenarios on real processes.
 
-use cairn_core::fleet::NodeId;
+use cairn_model::fleet::NodeId;
 use cairn_node::event_log::NodeEvent;
 use cairn_testbed::cluster::{Cluster, ClusterOptions, build_demo_scenario};
 use cairn_testbed::run::PutStatus;

@@ -6,7 +6,7 @@ use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 
 use cairn_client::State;
-use cairn_core::fleet::Role;
+use cairn_model::fleet::Role;
 use cairn_node::event_log::NodeEvent;
 use futures_util::{StreamExt, stream};
 use rustix::process::{Resource, Rlimit, setrlimit};

@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
-use cairn_core::fleet::Role;
+use cairn_model::fleet::Role;
 use cairn_node::event_log::NodeEvent;
 use cairn_testbed::cluster::generate_payload;
 

@@ -8,11 +8,11 @@ use std::time::{Duration, Instant};
 use cairn_client::{
     Error, Explanation, Intent, ListParameters, Pass, PutParameters, PutResponse, QueryRequest, Select, State, Status,
 };
-use cairn_core::alias::Alias;
-use cairn_core::fleet::{Area, NodeId, Role};
-use cairn_core::grid::Resolution;
-use cairn_core::observation::{DEFAULT_MEDIA_TYPE, ObservationId};
-use cairn_core::value::{Kind, ValueModel};
+use cairn_model::alias::Alias;
+use cairn_model::fleet::{Area, NodeId, Role};
+use cairn_model::grid::Resolution;
+use cairn_model::observation::{DEFAULT_MEDIA_TYPE, ObservationId};
+use cairn_model::value::{Kind, ValueModel};
 use cairn_node::event_log::NodeEvent;
 use cairn_testbed::cluster::{Cluster, ClusterNode, ClusterOptions, generate_payload};
 use cairn_testbed::scenario::{ContactRow, NodeRow, ROLES, Scenario, Settings};

@@ -1,10 +1,10 @@
 //! Peers that are not who they claim to be. A node trusts its own disk, so editing that makes it send forgeries.
 
 use cairn_client::{Client, State};
-use cairn_core::alias::{Alias, EncodedStream, StreamId};
-use cairn_core::record::{Record, RecordKey, RecordKind};
-use cairn_core::record_body::{Incarnations, Receipt};
-use cairn_core::storage::{RestoredState, Transaction};
+use cairn_model::alias::{Alias, EncodedStream, StreamId};
+use cairn_model::record::{Record, RecordKey, RecordKind};
+use cairn_model::record_body::{Incarnations, Receipt};
+use cairn_model::storage::{RestoredState, Transaction};
 use cairn_node::config::Scope;
 use cairn_node::fleet::Bundle;
 use cairn_store::{Store, StoreConfig};

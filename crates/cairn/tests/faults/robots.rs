@@ -1,7 +1,7 @@
 //! Robots that lose data, and uploads that cannot proceed as usual.
 
 use cairn_client::State;
-use cairn_core::fleet::Role;
+use cairn_model::fleet::Role;
 use cairn_node::event_log::NodeEvent;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 

@@ -1,7 +1,7 @@
 //! A satellite that dies with acknowledged uploads on board.
 
 use cairn_client::State;
-use cairn_core::fleet::Role;
+use cairn_model::fleet::Role;
 
 use crate::fleet::{CYCLE_S, Capture, Fleet, PASS_BYTES, PAYLOAD_BYTES, build_scenario};
 

@@ -1,7 +1,7 @@
 //! Stations that lose data or each other.
 
 use cairn_client::{ListParameters, QueryRequest};
-use cairn_core::fleet::Role;
+use cairn_model::fleet::Role;
 
 use crate::disks::damage_index;
 use crate::disks::{PAYLOAD_FILE_PREFIX, prepare_sync_fault};

@@ -2,8 +2,9 @@
 
 use std::cmp::Reverse;
 
+use cairn_model::alias::AliasSet;
+
 use super::Node;
-use crate::alias::AliasSet;
 use crate::driver::Action;
 
 impl Node {

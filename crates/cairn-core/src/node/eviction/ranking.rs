@@ -2,22 +2,22 @@
 
 use std::collections::BTreeSet;
 
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::fleet::Role;
+use cairn_model::grid::{CellMask, Tile};
+use cairn_model::item::Item;
+use cairn_model::record::RecordKind;
+use cairn_model::record_body::{Activity, Demand};
+use cairn_model::transfer::TransferClass;
 use prost::Message as _;
 use rustc_hash::FxHashMap;
 
 use super::{BATCH_DIVISOR, Node, Tier};
-use crate::Timestamp;
-use crate::alias::{Alias, AliasSet};
 use crate::config::Policy;
-use crate::driver::TransferClass;
-use crate::fleet::Role;
-use crate::grid::{CellMask, Tile};
-use crate::item::Item;
 use crate::planner::demand::{RobotDemand, TileWeights, compute_weight};
 use crate::planner::score::{compute_archive_term, compute_baseline_score, to_score};
 use crate::planner::selection::{HeldItems, SelectionBuilder};
-use crate::record::RecordKind;
-use crate::record_body::{Activity, Demand};
 use crate::timer::has_elapsed;
 
 /// A partial payload written this recently may get further ranges, so only custody displaces it.

@@ -3,15 +3,15 @@
 //! Robots have no plan but their own and little spare air time, so they relay only while the fleet's backlog is small.
 //! Stations then publish what all of them hold, and every link of a robot carries spare copies of anything else.
 
+use cairn_model::alias::AliasSet;
+use cairn_model::fleet::Role;
+use cairn_model::message::Message;
+use cairn_model::record::RecordKind;
+use cairn_model::record_body::RelayRequest;
 use prost::Message as _;
 
 use super::MAX_SPARE_COUNT;
-use crate::alias::AliasSet;
-use crate::fleet::Role;
-use crate::message::Message;
 use crate::node::Node;
-use crate::record::RecordKind;
-use crate::record_body::RelayRequest;
 use crate::session::Session;
 use crate::timer::has_elapsed;
 

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
+use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::fleet::NodeId;
+use cairn_model::item::Item;
 use rustc_hash::FxBuildHasher;
 
 use super::schedule::Urgency;
-use crate::alias::{Alias, AliasSet};
-use crate::fleet::NodeId;
-use crate::item::Item;
 use crate::timer::Timer;
 
 /// An item of under half the mean size costs little, so it counts as if it gained eight times as much.

@@ -5,11 +5,11 @@
 
 use std::hash::BuildHasher;
 
+use cairn_model::Timestamp;
+use cairn_model::fleet::{NodeId, Role};
 use rustc_hash::FxBuildHasher;
 
-use crate::Timestamp;
 use crate::config::NodeConfig;
-use crate::fleet::{NodeId, Role};
 
 pub const NEVER: Timestamp = Timestamp::MAX / 2;
 

@@ -6,13 +6,13 @@
 
 use std::sync::Arc;
 
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::fleet::{NodeId, Role};
 use rustc_hash::FxHashMap;
 
 use super::routes::{Arrivals, BOOKED_SAMPLE, NEVER, Profile, Routes, Samples, find_samples};
-use crate::Timestamp;
-use crate::alias::{Alias, AliasSet};
 use crate::config::NodeConfig;
-use crate::fleet::{NodeId, Role};
 use crate::timer::has_elapsed;
 
 /// Routes are followed, and bookings kept, for this long.

@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::http::StatusCode;
-use cairn_core::value::Kind;
+use cairn_model::value::Kind;
 use serde_json::{Value, json};
 
 use super::{GEOJSON, JSON, Link, Origin, STAC_VERSION, format_collection_path};

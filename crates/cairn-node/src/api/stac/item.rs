@@ -1,8 +1,8 @@
 //! An observation as a STAC Item.
 
 use cairn_client::Feature;
-use cairn_core::envelope::Envelope;
-use cairn_core::fleet::Fleet;
+use cairn_model::envelope::Envelope;
+use cairn_model::fleet::Fleet;
 use serde::Serialize;
 use serde_json::{Map, Value};
 

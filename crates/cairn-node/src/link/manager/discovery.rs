@@ -8,8 +8,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cairn_core::Timestamp;
-use cairn_core::fleet::{NodeId, Role};
+use cairn_model::Timestamp;
+use cairn_model::fleet::{NodeId, Role};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::ops::Range;
 
-use cairn_core::fleet::{NodeId, Role};
+use cairn_model::fleet::{NodeId, Role};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};

@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use cairn_core::fleet::{NodeId, Role};
-use cairn_core::plan::{Contact, ContactPlan};
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::plan::{Contact, ContactPlan};
 
 use crate::run::Time;
 use crate::scenario::{Availability, Observation, Scenario};

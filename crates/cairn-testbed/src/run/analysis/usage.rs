@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use cairn_core::fleet::{NodeId, Role};
-use cairn_core::storage::{get_capacity_bytes, get_footprint_bytes};
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::storage::{get_capacity_bytes, get_footprint_bytes};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};

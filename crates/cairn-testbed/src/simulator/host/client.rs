@@ -2,9 +2,9 @@
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use cairn_core::alias::Alias;
 use cairn_core::driver::{Event, Intent, RequestId};
-use cairn_core::ranking::{Query, rank_items};
+use cairn_model::alias::Alias;
+use cairn_model::ranking::{Query, rank_items};
 
 use super::Host;
 use super::disk::DiskOperation;

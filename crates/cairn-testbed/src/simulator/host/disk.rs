@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use cairn_core::alias::AliasSet;
 use cairn_core::config::Defect;
 use cairn_core::driver::Event;
-use cairn_core::fleet::Role;
-use cairn_core::item::{ByteRange, CHUNK_BYTES, Item};
-use cairn_core::storage::{StorageClass, Transaction};
+use cairn_model::alias::AliasSet;
+use cairn_model::fleet::Role;
+use cairn_model::item::{ByteRange, CHUNK_BYTES, Item};
+use cairn_model::storage::{StorageClass, Transaction};
 use rand::RngExt;
 
 use super::Host;

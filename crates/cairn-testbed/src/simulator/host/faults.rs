@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use cairn_core::Node;
-use cairn_core::fleet::{NodeId, Role};
-use cairn_core::storage::StorageClass;
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::storage::StorageClass;
 use rand::RngExt;
 use rayon::prelude::*;
 

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use cairn_core::fleet::Role;
+use cairn_model::fleet::Role;
 
 use super::Host;
 

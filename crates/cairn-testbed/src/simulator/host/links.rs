@@ -4,14 +4,15 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use cairn_core::alias::AliasSet;
-use cairn_core::driver::{Event, MAX_MESSAGE_BYTES, Transfer};
-use cairn_core::fleet::{NodeId, Role};
-use cairn_core::frame::{get_frame_bytes, validate_range};
+use cairn_core::driver::{Event, Transfer};
 use cairn_core::inspection::decode_forecast;
-use cairn_core::item::Item;
-use cairn_core::observation::{DEFAULT_MEDIA_TYPE, get_header_bytes};
-use cairn_core::storage::StorageClass;
+use cairn_model::alias::AliasSet;
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::frame::{get_frame_bytes, validate_range};
+use cairn_model::item::Item;
+use cairn_model::message::MAX_MESSAGE_BYTES;
+use cairn_model::observation::{DEFAULT_MEDIA_TYPE, get_header_bytes};
+use cairn_model::storage::StorageClass;
 
 use super::disk::DiskOperation;
 use super::{Host, Transmission};

@@ -12,10 +12,11 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, bail};
-use cairn_core::alias::AliasSet;
+use cairn_core::Node;
 use cairn_core::driver::{Action, Event};
-use cairn_core::fleet::{NodeId, Role};
-use cairn_core::{Node, Timestamp};
+use cairn_model::Timestamp;
+use cairn_model::alias::AliasSet;
+use cairn_model::fleet::{NodeId, Role};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use roaring::RoaringBitmap;

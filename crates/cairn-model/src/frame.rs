@@ -1,14 +1,14 @@
-//! The frame that precedes the payload bytes of each [`crate::driver::Transfer`] on the wire.
+//! The frame that precedes the payload bytes of each transfer on the wire.
 //!
 //! A receiver reads [`FRAME_PREFIX_BYTES`], then [`Frame::get_body_bytes`] more, then `range.len()` payload bytes.
 
 use bytes::{Buf, BufMut, Bytes, TryGetError};
 
 use crate::chunk::{ChunkHashes, get_chunk_indexes, get_table_bytes};
-use crate::driver::TransferClass;
 use crate::envelope::{Envelope, MAX_ENVELOPE_BYTES, get_envelope_bytes};
 use crate::item::{ByteRange, CHUNK_BYTES};
 use crate::observation::{FieldError, MAX_PAYLOAD_BYTES, check_format};
+use crate::transfer::TransferClass;
 
 pub const FRAME_PREFIX_BYTES: usize = 4;
 const FRAME_FORMAT: u8 = 0xF1;

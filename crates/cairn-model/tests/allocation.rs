@@ -1,8 +1,8 @@
 //! The memory that decoding the costliest messages takes. It has its own binary, because it replaces the allocator.
 
-use cairn_core::alias::{EncodedAliasSet, EncodedStream};
-use cairn_core::driver::MAX_MESSAGE_BYTES;
-use cairn_core::message::{Digest, Message, Offer, RecordList};
+use cairn_model::alias::{EncodedAliasSet, EncodedStream};
+use cairn_model::message::MAX_MESSAGE_BYTES;
+use cairn_model::message::{Digest, Message, Offer, RecordList};
 use peak_alloc::PeakAlloc;
 use prost::Message as _;
 

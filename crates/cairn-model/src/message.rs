@@ -4,10 +4,13 @@ use bytes::Bytes;
 use prost::Message as _;
 
 use crate::alias::{Alias, AliasSetError, EncodedAliasSet, SEQUENCE_LIMIT, StreamId};
-use crate::driver::{MAX_MESSAGE_BYTES, TransferClass};
 use crate::fleet::NodeId;
 use crate::item::{ByteRange, CHUNK_BYTES};
 use crate::record::{RecordError, RecordKey, RecordKind};
+use crate::transfer::TransferClass;
+
+/// Decoding can take 16 times as much memory, for a list of empty entries.
+pub const MAX_MESSAGE_BYTES: usize = 2 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ProtocolError {

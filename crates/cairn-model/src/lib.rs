@@ -1,0 +1,25 @@
+//! Cairn's data model: ids, headers, records, messages, the grid, geometry, the value rule and query ranking.
+//!
+//! Everything here is a value type or a pure function. The crate holds no node state and performs no I/O.
+
+pub mod alias;
+pub mod chunk;
+pub mod envelope;
+pub mod fleet;
+pub mod frame;
+pub mod geometry;
+pub mod grid;
+pub mod item;
+pub mod message;
+pub mod observation;
+pub mod plan;
+pub mod priority_queue;
+pub mod ranking;
+pub mod record;
+pub mod record_body;
+pub mod storage;
+pub mod transfer;
+pub mod value;
+
+/// Milliseconds since the Unix epoch, on a wall clock that may be wrong and may step in either direction.
+pub type Timestamp = i64;

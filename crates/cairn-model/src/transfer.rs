@@ -1,0 +1,29 @@
+//! The classes that order payload transfers on a link.
+
+use serde::{Deserialize, Serialize};
+
+use crate::fleet::Role;
+use crate::storage::StorageClass;
+
+/// Why a payload is sent. Lower classes leave first; within a class, higher scores do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TransferClass {
+    /// Towards the first two stations.
+    Archive,
+    /// Towards the other stations.
+    Replication,
+    /// Towards a robot that may need it.
+    Delivery,
+    /// A further copy, in air time that nothing else needs.
+    Spare,
+}
+
+impl TransferClass {
+    pub fn get_storage_class(self, receiver: Role) -> StorageClass {
+        match (receiver, self) {
+            (Role::Station, _) | (Role::Satellite, Self::Archive) => StorageClass::Custody,
+            _ => StorageClass::Cache,
+        }
+    }
+}
