@@ -5,6 +5,9 @@ use crate::grid::Resolution;
 use crate::item::Item;
 
 pub const MAX_KIND_COUNT: usize = 64;
+/// The only kind that is not distinct by default.
+const DEFAULT_REDUNDANT_KIND: &str = "terrain_scan";
+const DEFAULT_MAX_AGE_HALF_LIVES: f64 = 4.0;
 
 /// An index into [`ValueModel::kinds`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -15,9 +18,31 @@ pub struct Kind {
     pub name: String,
     pub weight: f64,
     pub half_life_s: f64,
+    /// An observation of a distinct kind is never hidden by another: two thaw holes in one cell are two holes. For
+    /// other kinds, only the most valuable observation of each cell counts.
+    pub is_distinct: bool,
+    /// Headers older than this are not sent speculatively. A declared or occupied area still gets them.
+    pub max_age_s: f64,
 }
 
 impl Kind {
+    /// Returns a kind with the defaults: distinct unless `name` is `terrain_scan`, and `max_age_s` of four half-lives.
+    pub fn new(name: impl Into<String>, weight: f64, half_life_s: f64) -> Self {
+        let name = name.into();
+        let is_distinct = name != DEFAULT_REDUNDANT_KIND;
+        Self { name, weight, half_life_s, is_distinct, max_age_s: DEFAULT_MAX_AGE_HALF_LIVES * half_life_s }
+    }
+
+    /// Replaces the defaults with the values that a file or the manifest gives.
+    #[must_use]
+    pub fn with_overrides(self, is_distinct: Option<bool>, max_age_s: Option<f64>) -> Self {
+        Self {
+            is_distinct: is_distinct.unwrap_or(self.is_distinct),
+            max_age_s: max_age_s.unwrap_or(self.max_age_s),
+            ..self
+        }
+    }
+
     /// Returns the value per covered cell of an observation. A negative `age_s` counts as zero.
     pub fn compute_value(&self, importance: f64, age_s: f64) -> f64 {
         self.weight * importance * (-age_s.max(0.0) / self.half_life_s).exp2()
@@ -39,6 +64,11 @@ impl ValueModel {
 
     pub fn get_kind(&self, kind: Option<KindId>) -> Option<&Kind> {
         self.kinds.get(usize::from(kind?.0))
+    }
+
+    /// Returns false for an unknown kind.
+    pub fn is_distinct(&self, kind: Option<KindId>) -> bool {
+        self.get_kind(kind).is_some_and(|kind| kind.is_distinct)
     }
 
     /// Returns the value per covered cell of `item` at `now`; zero for an unknown kind.

@@ -27,7 +27,7 @@ fn wait_until_ready(child: &mut Child) -> ReadyMessage {
 #[test]
 fn node_excludes_a_second_process_and_stops_cleanly() {
     let directory = tempfile::tempdir().unwrap();
-    let kinds = vec![Kind { name: "scan".into(), weight: 1.0, half_life_s: 3600.0 }];
+    let kinds = vec![Kind::new("scan", 1.0, 3600.0)];
     let model = ValueModel { resolution: Resolution::Ten, kinds };
     let settings = FleetSettings { created_at: 0, cycle_ms: 6_000_000, model, areas: Vec::new() };
     let mut operator = Operator::create(directory.path(), settings).unwrap();

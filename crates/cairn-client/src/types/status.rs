@@ -109,6 +109,12 @@ pub struct Kind {
     pub name: String,
     pub weight: f64,
     pub half_life_s: f64,
+    /// An observation of a distinct kind is never hidden by another, and its header travels ahead of its payload.
+    #[serde(default)]
+    pub distinct: bool,
+    /// Older headers are sent only for a declared or occupied area.
+    #[serde(default)]
+    pub max_age_s: Option<f64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

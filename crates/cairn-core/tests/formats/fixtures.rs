@@ -39,7 +39,7 @@ impl Signer for HashSigner {
 
 pub fn create_fleet() -> Arc<Fleet> {
     let nodes = [("robot-0", Role::Robot), ("satellite-0", Role::Satellite), ("station-0", Role::Station)];
-    let kinds = vec![Kind { name: "thaw_hole".into(), weight: 8.0, half_life_s: 3600.0 }];
+    let kinds = vec![Kind::new("thaw_hole", 8.0, 3600.0)];
     Arc::new(Fleet {
         created_at: START,
         cycle_ms: 6_000_000,

@@ -13,8 +13,7 @@ const HALF_LIFE_MS: i64 = 3_600_000;
 const REGION_CELL_COUNT: usize = 12;
 
 fn make_fleet() -> Fleet {
-    let kinds =
-        [("scan", 1.0), ("hole", 8.0)].map(|(name, weight)| Kind { name: name.into(), weight, half_life_s: 3600.0 });
+    let kinds = [("scan", 1.0), ("hole", 8.0)].map(|(name, weight)| Kind::new(name, weight, 3600.0));
     let model = ValueModel { resolution: Resolution::Ten, kinds: kinds.into() };
     Fleet {
         created_at: 0,

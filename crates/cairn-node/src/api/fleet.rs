@@ -48,6 +48,8 @@ pub async fn get_fleet(api: Api) -> ApiResult<Json<Fleet>> {
         name: kind.name.clone(),
         weight: kind.weight,
         half_life_s: kind.half_life_s,
+        distinct: kind.is_distinct,
+        max_age_s: Some(kind.max_age_s),
     });
     Ok(Json(Fleet { cell_resolution: fleet.model.resolution.into(), kinds: kinds.collect(), nodes }))
 }

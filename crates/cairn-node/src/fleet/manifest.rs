@@ -62,6 +62,17 @@ struct KindEntry {
     weight: f64,
     #[prost(double, tag = "3")]
     half_life_s: f64,
+    /// Absent in a manifest of the first release, as is `max_age_s`; the defaults of [`Kind::new`] then apply.
+    #[prost(bool, optional, tag = "4")]
+    is_distinct: Option<bool>,
+    #[prost(double, optional, tag = "5")]
+    max_age_s: Option<f64>,
+}
+
+impl KindEntry {
+    fn into_kind(self) -> Kind {
+        Kind::new(self.name, self.weight, self.half_life_s).with_overrides(self.is_distinct, self.max_age_s)
+    }
 }
 
 /// A page of members, retractions or areas.
@@ -194,8 +205,9 @@ impl Manifest {
     /// Updates the kinds with the same names and appends the others. None is removed, so a `KindId` is stable.
     pub fn merge_kinds(&mut self, kinds: &[Kind]) -> Result<()> {
         let entries = &mut self.settings.kinds;
-        for Kind { name, weight, half_life_s } in kinds.iter().cloned() {
-            let entry = KindEntry { name, weight, half_life_s };
+        for Kind { name, weight, half_life_s, is_distinct, max_age_s } in kinds.iter().cloned() {
+            let entry =
+                KindEntry { name, weight, half_life_s, is_distinct: Some(is_distinct), max_age_s: Some(max_age_s) };
             match entries.iter_mut().find(|existing| existing.name == entry.name) {
                 Some(existing) => *existing = entry,
                 None => entries.push(entry),
@@ -254,7 +266,7 @@ impl Manifest {
     pub fn to_fleet(&self) -> Result<Fleet> {
         let SettingsPage { created_at, cycle_ms, cell_resolution, kinds } = self.settings.clone();
         let resolution = Resolution::try_from(u8::try_from(cell_resolution)?)?;
-        let kinds = kinds.into_iter().map(|KindEntry { name, weight, half_life_s }| Kind { name, weight, half_life_s });
+        let kinds = kinds.into_iter().map(KindEntry::into_kind);
         let mut retractions = Retractions::default();
         for entry in &self.retractions {
             if let Some(prefix) = entry.id.first_chunk() {

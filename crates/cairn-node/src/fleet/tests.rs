@@ -17,7 +17,7 @@ const SATELLITE: NodeId = NodeId(1);
 const ROBOT: NodeId = NodeId(2);
 
 fn build_kind(name: &str, weight: f64) -> Kind {
-    Kind { name: name.into(), weight, half_life_s: 3600.0 }
+    Kind::new(name, weight, 3600.0)
 }
 
 fn build_areas(indexes: std::ops::Range<u32>) -> Vec<Area> {

@@ -95,7 +95,7 @@ fn a_kind_gains_its_value_when_the_manifest_adds_it() {
     let (store, metadata) = (disk.open_store(), Metadata { kind: "gas".into(), ..create_metadata(0) });
     assert_eq!(receive_sample(&store, &Sample::with_metadata(0, 9, metadata)).unwrap().item.kind, None);
     let mut fleet = (*create_fleet()).clone();
-    fleet.model.kinds.push(Kind { name: "gas".into(), weight: 1.0, half_life_s: 1.0 });
+    fleet.model.kinds.push(Kind::new("gas", 1.0, 1.0));
     store.set_fleet(fleet.into());
     assert_eq!(store.load_items(&create_set([0])).unwrap()[0].kind, Some(KindId(1)));
 }

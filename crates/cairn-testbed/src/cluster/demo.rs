@@ -28,7 +28,7 @@ const KINDS: [(&str, f64, f64, f32, u32); 3] = [
 ];
 
 pub fn build_demo_scenario() -> Scenario {
-    let kinds = KINDS.map(|(name, weight, half_life_s, ..)| Kind { name: name.into(), weight, half_life_s });
+    let kinds = KINDS.map(|(name, weight, half_life_s, ..)| Kind::new(name, weight, half_life_s));
     let model = ValueModel { resolution: Resolution::Ten, kinds: kinds.into() };
     let areas = (0..).zip(VALLEY_NAMES).map(|(index, name)| {
         let west = -150.0 + 0.04 * f64::from(index);

@@ -43,6 +43,21 @@ struct SettingsFile {
 struct KindTable {
     weight: f64,
     half_life_s: f64,
+    distinct: Option<bool>,
+    max_age_s: Option<f64>,
+}
+
+impl KindTable {
+    /// Leaves out the keys that have their default values.
+    fn from_kind(kind: &Kind) -> Self {
+        let default = Kind::new(&kind.name, kind.weight, kind.half_life_s);
+        Self {
+            weight: kind.weight,
+            half_life_s: kind.half_life_s,
+            distinct: Some(kind.is_distinct).filter(|is_distinct| *is_distinct != default.is_distinct),
+            max_age_s: Some(kind.max_age_s).filter(|max_age_s| *max_age_s != default.max_age_s),
+        }
+    }
 }
 
 impl Settings {
@@ -69,8 +84,7 @@ impl Settings {
     }
 
     pub fn to_toml(&self) -> Result<String> {
-        let to_table =
-            |kind: &Kind| (kind.name.clone(), KindTable { weight: kind.weight, half_life_s: kind.half_life_s });
+        let to_table = |kind: &Kind| (kind.name.clone(), KindTable::from_kind(kind));
         Ok(toml::to_string(&SettingsFile {
             name: self.name.clone(),
             start: jiff::Timestamp::from_millisecond(self.start_at)?.to_string().into(),
@@ -108,10 +122,13 @@ pub fn parse_kinds(text: &str) -> Result<Vec<Kind>> {
 fn validate_kinds(kinds: IndexMap<String, KindTable>) -> Result<Vec<Kind>> {
     let kind_count = kinds.len();
     ensure!((1..=MAX_KIND_COUNT).contains(&kind_count), "kinds has {kind_count} tables, not 1 to {MAX_KIND_COUNT}");
-    let parse_kind = |(name, KindTable { weight, half_life_s })| {
+    let parse_kind = |(name, KindTable { weight, half_life_s, distinct, max_age_s })| {
         ensure!(weight.is_finite() && weight >= 0.0, "weight {weight} of kind {name:?} is negative or not finite");
         ensure!(half_life_s > 0.0, "half_life_s {half_life_s} of kind {name:?} is not a positive number");
-        Ok(Kind { name, weight, half_life_s })
+        if let Some(max_age_s) = max_age_s {
+            ensure!(max_age_s >= 0.0, "max_age_s {max_age_s} of kind {name:?} is not a non-negative number");
+        }
+        Ok(Kind::new(name, weight, half_life_s).with_overrides(distinct, max_age_s))
     };
     kinds.into_iter().map(parse_kind).collect()
 }

@@ -68,10 +68,8 @@ impl Builder {
     fn new(seed: u64) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let cycle_s = f64::from(random.random_range(1000..2000));
-        let kinds = [("scan", 1.0, 200_000.0), ("hazard", 6.0, 20_000.0)].map(|(name, weight, half_life_s)| Kind {
-            name: name.into(),
-            weight,
-            half_life_s,
+        let kinds = [("scan", 1.0, 200_000.0), ("hazard", 6.0, 20_000.0)].map(|(name, weight, half_life_s)| {
+            Kind::new(name, weight, half_life_s).with_overrides(Some(name != "scan"), None)
         });
         let areas = [20.0, 20.1, 20.4].map(|lon| {
             let polygon = Rect::new((lon, 70.0), (lon + 0.06, 70.02)).to_polygon();

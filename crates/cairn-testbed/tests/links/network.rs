@@ -59,7 +59,7 @@ impl Network {
     /// Enrols one node per role and storage size, and publishes `contacts`, which the emulator follows.
     pub fn create(nodes: &[(Role, u64)], contacts: &[Contact], speed: f64) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let kinds = vec![Kind { name: KIND.into(), weight: 1.0, half_life_s: 86_400.0 }];
+        let kinds = vec![Kind::new(KIND, 1.0, 86_400.0)];
         let valley = geo::Rect::new((-150.3, 68.0), (-150.0, 68.1)).to_polygon().into();
         let settings = FleetSettings {
             created_at: START,

@@ -26,7 +26,7 @@ pub const RESOLUTION: Resolution = Resolution::Ten;
 /// The scout captures one observation a second from time zero, each in a cell of its own. Its first pass lasts from
 /// 200 to 300 s at 1 Mbit/s, and the schedule repeats every 1,000 s. The rover enters the area at 900 s.
 pub fn build_scenario(observation_count: u32, size_bytes: u32) -> Scenario {
-    let kinds = vec![Kind { name: "scan".into(), weight: 1.0, half_life_s: 50_000.0 }];
+    let kinds = vec![Kind::new("scan", 1.0, 50_000.0)];
     let roles = [Role::Robot, Role::Robot, Role::Satellite, Role::Station, Role::Station];
     let to_node = |(name, role): (&str, Role)| NodeRow { name: name.into(), role, storage_bytes: 1 << 40 };
     let mut contacts = vec![build_contact(0.0..8000.0, NORTH, SOUTH, 50_000_000)];

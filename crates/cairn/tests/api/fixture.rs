@@ -50,11 +50,8 @@ impl TestNode {
     /// The node is named `local`, and the fleet also has a station named `remote`.
     pub fn start_with(role: Role, configure: impl FnOnce(&mut Config)) -> Self {
         let (directory, resolution) = (tempfile::tempdir().unwrap(), Resolution::Ten);
-        let kinds = [("scan", 1.0), ("hole", 8.0), ("note", 3.0)].map(|(name, weight)| Kind {
-            name: name.into(),
-            weight,
-            half_life_s: 86_400.0,
-        });
+        let kinds = [("scan", 1.0), ("hole", 8.0), ("note", 3.0)]
+            .map(|(name, weight)| Kind::new(name, weight, 86_400.0).with_overrides(Some(name != "scan"), None));
         let areas = AREAS.map(|(name, bounds)| {
             Area::new(name.into(), parse_geometry(&build_polygon(bounds), resolution).unwrap(), resolution)
         });

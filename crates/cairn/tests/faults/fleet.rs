@@ -36,7 +36,7 @@ pub fn build_scenario(robot_count: usize, satellite_count: usize, station_count:
     let nodes = roles.flat_map(|((prefix, role), count)| {
         (0..count).map(move |index| NodeRow { name: format!("{prefix}-{index}"), role, storage_bytes: 1 << 30 })
     });
-    let kinds = vec![Kind { name: KIND.into(), weight: 1.0, half_life_s: 86_400.0 }];
+    let kinds = vec![Kind::new(KIND, 1.0, 86_400.0)];
     let model = ValueModel { resolution: Resolution::Ten, kinds };
     let area =
         Area::new(AREA.into(), geo::Rect::new((-150.2, 68.0), (-150.0, 68.1)).to_polygon().into(), model.resolution);
