@@ -8,6 +8,8 @@ use crate::fleet::NodeId;
 
 /// Assumed for a pair of nodes that the plan never joins.
 pub const UNPLANNED_RATE_BPS: u64 = 2_000_000;
+/// The interval between a node's beacons to peers that the plan does not announce.
+pub const DISCOVERY_INTERVAL_MS: i64 = 4000;
 
 /// A link that is open in `[start_at, end_at)`. Rates are wire bits per second, IP and UDP headers included.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -80,6 +80,7 @@ fn build_contacts() -> Vec<ContactRow> {
             is_half_duplex,
             delay_ms,
             loss,
+            is_published: true,
         });
     };
     let get_station = |index| NodeId(ROBOT_COUNT + SATELLITE_COUNT + index % STATION_COUNT);

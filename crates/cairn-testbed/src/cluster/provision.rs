@@ -37,7 +37,8 @@ pub(super) fn provision_fleet(
         ..row.to_contact(scenario.settings.start_at)
     };
     let published_contacts = options.published_contacts.as_ref().unwrap_or(&scenario.contacts);
-    operator.set_plan(&published_contacts.iter().map(to_contact).collect::<Vec<_>>())?;
+    let plan: Vec<_> = published_contacts.iter().filter(|row| row.is_published).map(to_contact).collect();
+    operator.set_plan(&plan)?;
     Ok(operator.get_bundle_directory(""))
 }
 

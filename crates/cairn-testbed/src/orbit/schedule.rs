@@ -107,6 +107,7 @@ pub fn predict_contacts(
         is_half_duplex: false,
         delay_ms,
         loss: 0.0,
+        is_published: true,
     };
     let robot_service = Service {
         link: ContactRow {

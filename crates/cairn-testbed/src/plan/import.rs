@@ -178,6 +178,7 @@ fn merge_pair(
             is_half_duplex: false,
             delay_ms,
             loss: 0.0,
+            is_published: true,
         };
         match rows.last_mut() {
             Some(last) if (ContactRow { start_s: last.end_s, end_s, ..*last }) == row => last.end_s = end_s,

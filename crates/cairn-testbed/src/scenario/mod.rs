@@ -33,10 +33,21 @@ pub(crate) const MAX_DELAY_S: u64 = 3600;
 pub const ROLES: [(&str, Role); 3] =
     [("robot", Role::Robot), ("satellite", Role::Satellite), ("station", Role::Station)];
 const DUPLEX_MODES: [(&str, bool); 2] = [("full", false), ("half", true)];
+const BOOLEANS: [(&str, bool); 4] = [("true", true), ("false", false), ("1", true), ("0", false)];
 
 const NODE_COLUMNS: [&str; 3] = ["node", "role", "storage_bytes"];
-const CONTACT_COLUMNS: [&str; 9] =
-    ["start_s", "end_s", "node_a", "node_b", "rate_ab_bps", "rate_ba_bps", "duplex", "delay_ms", "loss"];
+const CONTACT_COLUMNS: [&str; 10] = [
+    "start_s",
+    "end_s",
+    "node_a",
+    "node_b",
+    "rate_ab_bps",
+    "rate_ba_bps",
+    "duplex",
+    "delay_ms",
+    "loss",
+    "is_published?",
+];
 const OBSERVATION_COLUMNS: [&str; 8] =
     ["time_s", "robot", "kind", "lat", "lon", "radius_m", "importance", "size_bytes"];
 const VISIT_COLUMNS: [&str; 5] = ["robot", "area", "declared_s", "expected_s", "entry_s"];
@@ -73,6 +84,8 @@ pub struct ContactRow {
     pub is_half_duplex: bool,
     pub delay_ms: f32,
     pub loss: f32,
+    /// `false` for a contact that no node is told of, such as two robots that come into radio range.
+    pub is_published: bool,
 }
 
 impl ContactRow {
@@ -228,7 +241,13 @@ impl Scenario {
         }
     }
 
-    /// Returns the published schedule. Its contacts have the same indexes as [`Self::contacts`].
+    /// Returns the plan that nodes are given: the contacts with `is_published`.
+    pub fn to_published_plan(&self) -> ContactPlan {
+        let published = self.contacts.iter().filter(|contact| contact.is_published);
+        ContactPlan::new(published.map(|contact| contact.to_contact(self.settings.start_at)).collect())
+    }
+
+    /// Returns every contact, published or not, at the same index as in [`Self::contacts`].
     pub fn to_contact_plan(&self) -> ContactPlan {
         ContactPlan::new(self.contacts.iter().map(|contact| contact.to_contact(self.settings.start_at)).collect())
     }

@@ -76,7 +76,8 @@ pub fn read_contacts(path: &Path, node_names: &NameIndex<'_>, must_be_sorted: bo
     let mut previous_start_s = f64::NEG_INFINITY;
     // Per pair of nodes, sorted by start: the start, end and line of each contact.
     let mut periods_by_pair: FxHashMap<_, Vec<(f64, f64, u64)>> = FxHashMap::default();
-    Ok(read_table(path, CONTACT_COLUMNS, |[start, end, name_a, name_b, rate_ab, rate_ba, duplex, delay, loss]| {
+    Ok(read_table(path, CONTACT_COLUMNS, |fields| {
+        let [start, end, name_a, name_b, rate_ab, rate_ba, duplex, delay, loss, published] = fields;
         let (start_s, end_s) = (start.parse_number_in(-TIME_RANGE_S.end()..=*TIME_RANGE_S.end())?, parse_time(end)?);
         end.require(end_s > start_s, format_args!("is not after start_s {start_s}"))?;
         if must_be_sorted {
@@ -100,6 +101,7 @@ pub fn read_contacts(path: &Path, node_names: &NameIndex<'_>, must_be_sorted: bo
             is_half_duplex: duplex.parse_keyword(&DUPLEX_MODES)?,
             delay_ms: delay.parse_number_in(0.0..=MAX_DELAY_S as f64 * 1000.0)? as f32,
             loss: loss.parse_number_in(0.0..=1.0)? as f32,
+            is_published: published.parse_optional(|field| field.parse_keyword(&BOOLEANS))?.unwrap_or(true),
         })
     })?)
 }

@@ -84,10 +84,15 @@ pub fn write_contacts<'a>(
     contacts: &[ContactRow],
     get_name: impl Fn(NodeId) -> &'a str + Sync,
 ) -> table::Result<()> {
-    write_table(path, &CONTACT_COLUMNS, contacts, |row, _, contact| {
+    let has_unpublished = contacts.iter().any(|contact| !contact.is_published);
+    let columns = CONTACT_COLUMNS.into_iter().filter(|column| has_unpublished || *column != "is_published?");
+    write_table(path, &columns.collect::<Vec<_>>(), contacts, |row, _, contact| {
         row.add_number(contact.start_s).add_number(contact.end_s);
         row.add_text(get_name(contact.node_a)).add_text(get_name(contact.node_b));
         row.add_number(contact.rate_ab_bps).add_number(contact.rate_ba_bps);
         row.add_keyword(&DUPLEX_MODES, contact.is_half_duplex).add_number(contact.delay_ms).add_number(contact.loss);
+        if has_unpublished {
+            row.add_keyword(&BOOLEANS, contact.is_published);
+        }
     })
 }

@@ -145,6 +145,7 @@ impl Builder {
             is_half_duplex: self.random.random_bool(if has_robot { 0.3 } else { 0.05 }),
             delay_ms: self.choose_value(&[5.0, 20.0, 120.0]),
             loss: self.choose_value(&[0.0, 0.01, 0.05]),
+            is_published: true,
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use cairn_model::plan::DISCOVERY_INTERVAL_MS;
 use rand::RngExt;
 
 use super::scheduler::assign_stepped_periods;
@@ -106,12 +107,19 @@ fn split_by_rate(availability: &Availability, contact: &ContactRow, period: &Ran
         .collect()
 }
 
-/// Nodes dial at a contact's start, so only the end of a fault waits for a redial. A lost packet costs a retry.
+/// Nodes dial at a published contact's start, so only the end of a fault waits for a redial. An unpublished contact
+/// waits for the next discovery beacon. A lost packet costs a retry.
 fn compute_handshake_end_s(connection: &Connection, random: &mut impl rand::Rng) -> f64 {
     let contact = &connection.contact;
     let attempt_s = 3.0 * connection.get_delay_s().max(0.005);
     let success_probability = f64::from(1.0 - contact.loss).powi(HANDSHAKE_PACKET_COUNT);
-    let redial_s = if connection.open_s > contact.start_s { random.random_range(0.0..DIAL_INTERVAL_S) } else { 0.0 };
+    let redial_s = if !contact.is_published {
+        random.random_range(0.0..DISCOVERY_INTERVAL_MS as f64 / 1000.0)
+    } else if connection.open_s > contact.start_s {
+        random.random_range(0.0..DIAL_INTERVAL_S)
+    } else {
+        0.0
+    };
     let mut time_s = connection.open_s + redial_s + attempt_s;
     while time_s < connection.cut_s && !random.random_bool(success_probability) {
         time_s += 2.0 * attempt_s;

@@ -116,7 +116,7 @@ impl<'a> Environment<'a> {
             catalog: Catalog::new(scenario.nodes.len(), scenario.observations.len(), fleet.model.resolution),
             is_at_station: scenario.observations.iter().map(|_| AtomicBool::new(false)).collect(),
             fleet: Arc::new(fleet),
-            plan: Arc::new(scenario.to_contact_plan()),
+            plan: Arc::new(scenario.to_published_plan()),
             connections: list_connections(scenario, random),
         }
     }

@@ -68,6 +68,7 @@ fn build_contact(period: Range<f64>, node_a: NodeId, node_b: NodeId, rate_bps: u
         is_half_duplex: false,
         delay_ms: 10.0,
         loss: 0.0,
+        is_published: true,
     }
 }
 

@@ -1,7 +1,7 @@
 //! What links charge. The first pass of the fixture carries 12,500,000 wire bytes in each direction.
 
 use cairn_testbed::run::Time;
-use cairn_testbed::scenario::{ContactRow, Observation};
+use cairn_testbed::scenario::{ContactRow, Observation, Scenario};
 use cairn_testbed::simulator::{Simulation, SimulationOptions, simulate_scenario};
 
 use crate::fixture::*;
@@ -85,4 +85,19 @@ fn tail_range_fills_the_end_of_a_pass_and_its_item_is_saved() {
         assert_within(get_link(&simulation, UPLOAD, SCOUT).new_payload_bytes as f64 / PASS_BYTES, expected_share);
         assert!(simulation.run.outcomes.iter().all(|outcome| outcome.released != Time::NEVER));
     }
+}
+
+#[test]
+fn unpublished_contact_is_absent_from_the_plan_and_opens_after_discovery() {
+    let mut scenario = build_scenario(100, 150_000);
+    scenario.contacts[UPLOAD].is_published = false;
+    let directory = tempfile::tempdir().unwrap();
+    scenario.write(directory.path()).unwrap();
+    let scenario = Scenario::load(directory.path()).unwrap();
+    assert_eq!(scenario.to_published_plan().contacts().len(), scenario.contacts.len() - 1);
+
+    let [published, unpublished] =
+        [simulate_backlog(|_| {}), simulate_valid(&scenario)].map(|simulation| get_link(&simulation, UPLOAD, SCOUT));
+    assert_within(unpublished.first_payload_s.unwrap() - published.first_payload_s.unwrap(), 0.001..4.1);
+    assert_within(unpublished.new_payload_bytes as f64 / published.new_payload_bytes as f64, 0.9..1.01);
 }

@@ -21,7 +21,18 @@ pub fn build_small_scenario() -> Result<Scenario> {
 /// Returns a lossless contact that opens after a second and lasts an hour.
 pub fn build_contact(node_a: NodeId, node_b: NodeId, rate_bps: u64) -> ContactRow {
     let (start_s, end_s, rate_ab_bps, rate_ba_bps, delay_ms) = (1.0, 3600.0, rate_bps, rate_bps, 15.0);
-    ContactRow { start_s, end_s, node_a, node_b, rate_ab_bps, rate_ba_bps, is_half_duplex: false, delay_ms, loss: 0.0 }
+    ContactRow {
+        start_s,
+        end_s,
+        node_a,
+        node_b,
+        rate_ab_bps,
+        rate_ba_bps,
+        is_half_duplex: false,
+        delay_ms,
+        loss: 0.0,
+        is_published: true,
+    }
 }
 
 /// A cluster must have started, because its clients install the TLS provider that reqwest requires.

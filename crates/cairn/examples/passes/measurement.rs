@@ -21,6 +21,7 @@ pub fn build_contact(node_a: NodeId, node_b: NodeId, period_s: Range<f64>) -> Co
         is_half_duplex: false,
         delay_ms: 8.0,
         loss: 0.0,
+        is_published: true,
     }
 }
 

@@ -42,8 +42,8 @@ pub fn publish_plan(arguments: PublishArguments) -> Result<()> {
     let mut operator = cairn_node::fleet::Operator::open(&arguments.directory.path)?;
     let (fleet, start_at) = (operator.get_fleet()?, arguments.start.as_millisecond());
     let names = NameIndex::new("the manifest", fleet.nodes.iter().map(|member| member.name.as_str()));
-    let contacts: Vec<_> =
-        read_contacts(&arguments.file, &names, false)?.iter().map(|row| row.to_contact(start_at)).collect();
+    let rows = read_contacts(&arguments.file, &names, false)?;
+    let contacts: Vec<_> = rows.iter().filter(|row| row.is_published).map(|row| row.to_contact(start_at)).collect();
     ensure!(!contacts.is_empty(), "{} has no contacts", arguments.file.display());
     let assessment = assess_plan(&fleet, &contacts, arguments.gb_per_day * 1e9);
     write_stdout(format_assessment(&fleet, &assessment, arguments.dry_run)?.as_bytes())?;

@@ -77,6 +77,7 @@ pub fn build_scenario(robot_count: usize, satellite_count: usize, station_count:
                 is_half_duplex: false,
                 delay_ms: 8.0,
                 loss: 0.0,
+                is_published: true,
             }));
         }
     }
