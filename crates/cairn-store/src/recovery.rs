@@ -40,7 +40,7 @@ pub fn recover_store(config: &StoreConfig) -> Result<(Committer, RestoredState)>
     let recover_index = |min_generation, entries: &[_]| {
         directory.retry_without_ballast(|| {
             let role = directory.identity.role;
-            let recovery = Recovery { config, role, records: &records, index: Index::open(config)? };
+            let recovery = Recovery { config, role, records: &records, index: Index::open(config, &records)? };
             recovery.run_steps(min_generation, entries)
         })
     };

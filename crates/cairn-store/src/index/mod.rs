@@ -1,5 +1,6 @@
 //! The SQLite index. Everything in it except the entries can be rebuilt from the records.
 
+mod migrations;
 pub mod read;
 pub mod row;
 pub mod summaries;

@@ -16,16 +16,6 @@ const MAY_MATCH: &str = "max_time >= :start AND min_time <= :end AND max_lat >= 
     AND (:source IS NULL OR (summaries.stream >> 48) & 65535 = :source)
     AND (:kinds IS NULL OR summaries.kind IN (SELECT value FROM json_each(:kinds)))";
 
-/// The table is not in the schema, because an index of the first release lacks it.
-pub fn create_summary_table(connection: &Connection) -> Result<()> {
-    Ok(connection.execute_batch(
-        "CREATE TABLE IF NOT EXISTS summaries (
-             last_arrival, stream, kind, first_arrival, min_time, max_time, min_lat, max_lat, min_lon, max_lon,
-             min_sequence, max_sequence, PRIMARY KEY (last_arrival, stream, kind)
-         ) WITHOUT ROWID",
-    )?)
-}
-
 /// Summarizes the oldest window that lacks a summary, if it is complete.
 pub fn summarize_window(change: &IndexChange) -> Result<()> {
     let sql = "SELECT min(arrival) FROM payloads WHERE arrival > (SELECT ifnull(max(last_arrival), 0) FROM summaries)";

@@ -13,13 +13,13 @@ use cairn_model::value::ValueModel;
 use roaring::RoaringBitmap;
 use rusqlite::{Connection, OptionalExtension, Params, TransactionBehavior, params};
 
+use super::migrations::migrate_schema;
 use super::row::PayloadRow;
-use super::summaries::create_summary_table;
 use super::tiles::encode_item;
 use super::{INDEX_FILE, LOG_FILE};
 use crate::config::{DurableStep, FaultInjector, StoreConfig};
 use crate::error::{Result, StoreError};
-use crate::record::Location;
+use crate::record::{Location, Records};
 
 /// A longer envelope would overflow the index's share of the footprint, and is read from its record.
 const MAX_INLINE_ENVELOPE_BYTES: usize = 384;
@@ -64,8 +64,8 @@ pub struct Index {
 }
 
 impl Index {
-    /// Opens the index, and creates it if it is missing or empty.
-    pub fn open(config: &StoreConfig) -> Result<Self> {
+    /// Opens the index, creates it if it is missing or empty, and migrates it to the latest schema.
+    pub fn open(config: &StoreConfig, records: &Records) -> Result<Self> {
         let connection = Connection::open(config.directory.join(INDEX_FILE))?;
         let checkpoint_bytes = config.get_reserve_share_bytes().clamp(PAGE_BYTES, MAX_CHECKPOINT_BYTES);
         let is_new = connection.pragma_query_value(None, "user_version", |row| row.get::<_, u32>(0))? == 0;
@@ -80,10 +80,7 @@ impl Index {
             checkpoint_pages = checkpoint_bytes / PAGE_BYTES,
             kept_log_bytes = checkpoint_bytes * 3 / 2,
         ))?;
-        if is_new {
-            connection.execute_batch(concat!("BEGIN;", include_str!("schema.sql"), "COMMIT;"))?;
-        }
-        create_summary_table(&connection)?;
+        migrate_schema(&connection, config, records)?;
         connection.busy_timeout(BUSY_TIMEOUT)?;
         connection.set_prepared_statement_cache_capacity(32);
         let state = connection.query_row("SELECT * FROM state", [], |row| {
@@ -258,7 +255,6 @@ impl IndexChange<'_> {
 
     /// Notes that the store was opened, for the listing cursors that it issues from now on.
     pub fn start_epoch(&self) -> Result<()> {
-        self.execute("CREATE TABLE IF NOT EXISTS epochs (first_arrival INTEGER PRIMARY KEY, id INTEGER NOT NULL)", [])?;
         self.execute("INSERT INTO epochs VALUES (?, ?)", [self.state.generation + 1, rand::random()])
     }
 

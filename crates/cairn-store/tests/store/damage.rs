@@ -120,3 +120,14 @@ fn a_record_inside_a_payload_is_not_adopted() {
     assert!(fs::read(image.path().join("segments/00000000")).unwrap()[4096..].starts_with(&record));
     assert_eq!(image.restore_store().1, Default::default());
 }
+
+#[test]
+fn an_index_of_a_newer_release_is_refused_and_left_unchanged() {
+    let (disk, sample) = (Disk::new(ROBOT), Sample::new(0, 900));
+    put_sample(&disk.open_store(), &sample).unwrap();
+    alter_index(disk.path(), "PRAGMA user_version = 1000");
+    let index_bytes = fs::read(disk.path().join("index.sqlite")).unwrap();
+    let error = cairn_store::Store::open(&disk.config).err().unwrap();
+    assert!(error.to_string().contains("schema version 1000"), "{error}");
+    assert!(fs::read(disk.path().join("index.sqlite")).unwrap() == index_bytes);
+}

@@ -46,5 +46,3 @@ CREATE TABLE alias_words (
 CREATE TABLE tombstones (address INTEGER PRIMARY KEY, end_address INTEGER NOT NULL);
 
 CREATE TABLE entries (key BLOB PRIMARY KEY NOT NULL, value BLOB NOT NULL);
-
-PRAGMA user_version = 1;
