@@ -144,3 +144,23 @@ last row above, and 28.9 minutes on 8 threads of a mostly busy machine after it.
 
 Not built: longer steps, because a round trip above 1.5 s trips the send queue's overtaking limit and would idle links; and a
 frontier per group in place of the barrier, because all stations are one step apart, and a plan lasts about fifteen steps.
+
+
+## Idle threads sleep again
+
+Polling bought wall time with CPU time: eight threads used three times the CPU time of one, which slows everything else on a
+shared machine. Idle threads now sleep. To keep wake-ups few, the thread that starts a step wakes one helper, and each helper wakes
+the next only if it still finds an unclaimed group after taking its own.
+
+400 robots for 2 hours, optimized dev profile, alternately, on 32 cores at a load average of about 10. `answers.jsonl`,
+`outcomes.csv` and `links.csv` were identical.
+
+| Version | Threads | Wall s | CPU s, user and system |
+| --- | --- | --- | --- |
+| Polling | 8 | 5.1, 5.8, 5.0 | 39.5, 44.6, 38.9 |
+| **Sleeping** | **8** | **5.9, 7.1, 5.8** | **23.1, 27.0, 22.9** |
+| Sleeping | 4 | 6.7 | 18.9 |
+| Either | 1 | 12.7 | 12.7 |
+
+The price is 17% more wall time. The chain of helpers was not measured apart from sleeping. The remaining excess over one thread
+was not profiled; Rayon yields a few dozen times before it sleeps, and groups move between cores.

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use cairn_core::config::{Policy, Tuning};
 use cairn_testbed::run::check_output_directory;
 use cairn_testbed::scenario::Scenario;
-use cairn_testbed::simulator::{SimulationOptions, run_with_polling_workers, simulate_with_progress};
+use cairn_testbed::simulator::{SimulationOptions, simulate_with_progress};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::check::print_report;
@@ -67,7 +67,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
 
     let progress = create_progress_bar(&scenario, arguments.policy)?;
     let report_progress = |done_s| progress.set_position(done_s as u64);
-    let simulation = run_with_polling_workers(|| simulate_with_progress(&scenario, &options, &report_progress))?;
+    let simulation = simulate_with_progress(&scenario, &options, &report_progress)?;
     simulation.run.write(&scenario, &simulation.report, &arguments.output)?;
     progress.finish_and_clear();
 

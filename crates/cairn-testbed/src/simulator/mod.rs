@@ -31,7 +31,6 @@ use self::host::{Host, create_hosts};
 use self::signer::TagSigner;
 use self::store::SimulatedStore;
 pub use self::summary::{NodeSummary, Traffic};
-pub use self::workers::run_with_polling_workers;
 use crate::run::{History, Report, Run, RunSettings};
 use crate::scenario::Scenario;
 
