@@ -155,7 +155,7 @@ impl Config {
         replace_file(path, self.to_toml()?.as_bytes())
     }
 
-    pub(crate) fn to_toml(&self) -> Result<String> {
+    pub fn to_toml(&self) -> Result<String> {
         self.validate().with_context(|| format!("node {:?}", self.name))?;
         Ok(toml::to_string(self)?)
     }

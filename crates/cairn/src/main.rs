@@ -1,18 +1,25 @@
 //! The `cairn` command line. Each subcommand lives in its own module.
 
+#[cfg(feature = "testbed")]
 mod check;
+#[cfg(feature = "testbed")]
 mod cluster;
+#[cfg(feature = "testbed")]
 mod compare;
 mod connection;
+#[cfg(feature = "testbed")]
 mod demo;
 mod fleet;
 mod node;
 mod output;
 mod plan;
 mod requests;
+#[cfg(feature = "testbed")]
 mod scenario;
+#[cfg(feature = "testbed")]
 mod search_faults;
 mod signals;
+#[cfg(feature = "testbed")]
 mod simulate;
 
 use std::process::ExitCode;
@@ -27,10 +34,13 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(name = "cairn", version)]
 enum Command {
     /// Watch a small fleet of real processes for a minute
+    #[cfg(feature = "testbed")]
     Demo(demo::Arguments),
     /// Run a scenario on real processes behind emulated links
+    #[cfg(feature = "testbed")]
     Cluster(cluster::Arguments),
     /// Score a run directory and give a verdict per promise
+    #[cfg(feature = "testbed")]
     Check(check::Arguments),
     /// Create a fleet, and enrol or revoke nodes
     Fleet(fleet::Arguments),
@@ -41,12 +51,16 @@ enum Command {
     Plan(plan::Command),
     /// Generate scenarios for the simulator and the test cluster
     #[command(subcommand)]
+    #[cfg(feature = "testbed")]
     Scenario(scenario::Command),
     /// Run a scenario in virtual time and check the promises
+    #[cfg(feature = "testbed")]
     Simulate(simulate::Arguments),
     /// Simulate small random fleets under random faults, and check promises, invariants and convergence
+    #[cfg(feature = "testbed")]
     SearchFaults(search_faults::Arguments),
     /// Run the policies on a scenario and write an HTML report
+    #[cfg(feature = "testbed")]
     Compare(compare::Arguments),
     /// Store an observation on a node and print its id
     Put(requests::put::Arguments),
@@ -66,15 +80,22 @@ enum Command {
 
 fn main() -> ExitCode {
     let result = match Command::parse() {
+        #[cfg(feature = "testbed")]
         Command::Demo(arguments) => demo::run_command(arguments),
+        #[cfg(feature = "testbed")]
         Command::Cluster(arguments) => cluster::run_command(arguments),
+        #[cfg(feature = "testbed")]
         Command::Check(arguments) => check::run_command(arguments),
         Command::Fleet(arguments) => fleet::run_command(arguments),
         Command::Node(arguments) => node::run_command(arguments),
         Command::Plan(command) => plan::run_command(command),
+        #[cfg(feature = "testbed")]
         Command::Scenario(command) => scenario::run_command(command),
+        #[cfg(feature = "testbed")]
         Command::Simulate(arguments) => simulate::run_command(arguments),
+        #[cfg(feature = "testbed")]
         Command::SearchFaults(arguments) => search_faults::run_command(arguments),
+        #[cfg(feature = "testbed")]
         Command::Compare(arguments) => compare::run_command(arguments),
         Command::Put(arguments) => requests::put::run_command(arguments),
         Command::Get(arguments) => requests::get::run_command(arguments),

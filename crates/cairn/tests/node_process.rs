@@ -9,7 +9,8 @@ use cairn_model::grid::Resolution;
 use cairn_model::value::{Kind, ValueModel};
 use cairn_node::ReadyMessage;
 use cairn_node::config::{Config, LogFormat};
-use cairn_node::fleet::{Enrolment, FleetSettings, Operator};
+use cairn_node::fleet::FleetSettings;
+use cairn_operator::{Enrolment, Operator};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 

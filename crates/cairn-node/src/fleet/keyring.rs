@@ -33,7 +33,7 @@ impl Peer {
 }
 
 impl Keyring {
-    pub(super) fn new(own_key: SigningKey, operator_key: VerifyingKey) -> Self {
+    pub fn new(own_key: SigningKey, operator_key: VerifyingKey) -> Self {
         Self { own_key, operator_key, peers: RwLock::default() }
     }
 

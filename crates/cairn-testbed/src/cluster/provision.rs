@@ -9,7 +9,8 @@ use cairn_client::{Client, ClientOptions};
 use cairn_model::plan::Contact;
 use cairn_node::config::{Config, Scope};
 use cairn_node::emulation::EmulationConfig;
-use cairn_node::fleet::{CONFIG_FILE, Enrolment, FleetSettings, Operator};
+use cairn_node::fleet::{CONFIG_FILE, FleetSettings};
+use cairn_operator::{Enrolment, Operator};
 use rayon::prelude::*;
 use tokio::net::TcpSocket;
 

@@ -1,6 +1,7 @@
 //! The sections of the comparison page. `html!` escapes every interpolated string.
 
 use anyhow::Result;
+use cairn_operator::nodes::ROLES;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use plotters::prelude::IntoLogRange;
 use serde_json::Value;
@@ -9,7 +10,6 @@ use super::charts::{Bar, Segment, Series, render_bars, render_legend, render_lin
 use super::{ComparedRun, Comparison};
 use crate::check::Promise;
 use crate::run::{Analysis, Cause, NoticeGroup, RecallAnalysis, format_hours, format_share};
-use crate::scenario::ROLES;
 
 pub(super) const GENERATOR_TAG: &str = r#"<meta name="generator" content="cairn compare">"#;
 

@@ -4,28 +4,14 @@ use std::collections::HashMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use cairn_model::grid::{Resolution, get_max_radius_m};
+use cairn_model::grid::get_max_radius_m;
 use cairn_model::value::ValueModel;
+use cairn_operator::kinds::parse_kinds_file;
 use rand_distr::Beta;
 use serde::Deserialize;
 
-use crate::scenario::parse_kinds;
-use crate::table::read_text;
-
 /// The sum of the parameters of the beta distribution of importance.
 const IMPORTANCE_CONCENTRATION: f64 = 4.0;
-
-/// Reads the `[kinds.NAME]` tables of `path`, or the default kinds.
-pub fn read_value_model(path: Option<&Path>, resolution: Resolution) -> Result<ValueModel> {
-    Ok(ValueModel { resolution, kinds: parse_kinds_file(path, parse_kinds)? })
-}
-
-fn parse_kinds_file<T>(path: Option<&Path>, parse: impl Fn(&str) -> Result<T>) -> Result<T> {
-    match path {
-        Some(path) => parse(&read_text(path)?).with_context(|| path.display().to_string()),
-        None => parse(include_str!("kinds.toml")),
-    }
-}
 
 #[derive(Deserialize)]
 struct ProfileFile {

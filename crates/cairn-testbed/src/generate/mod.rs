@@ -12,15 +12,15 @@ use anyhow::{Result, ensure};
 use cairn_model::Timestamp;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::grid::Resolution;
+use cairn_operator::kinds::read_value_model;
+use cairn_operator::orbit::{Orbit, Site, build_walker_star, predict_contacts, read_orbits};
 use geo::Point;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
-pub use kinds::read_value_model;
-pub use options::{GenerateOptions, MAX_HOURS};
+pub use options::GenerateOptions;
 
-use crate::orbit::{Orbit, Site, build_walker_star, predict_contacts, read_orbits};
 use crate::scenario::{Fault, FaultKind, NodeRow, Scenario, Settings};
 use captures::CaptureModel;
 use routes::{Route, generate_route};

@@ -2,13 +2,11 @@
 
 use std::path::PathBuf;
 
+use cairn_operator::options::parse_within;
+use cairn_operator::orbit::{LinkOptions, MAX_HOURS, MAX_SATELLITE_COUNT};
 use clap::Parser;
 
-use crate::options::parse_within;
-use crate::orbit::{LinkOptions, MAX_SATELLITE_COUNT};
 use crate::scenario::MAX_DURATION_S;
-
-pub const MAX_HOURS: f64 = (MAX_DURATION_S / 3600.0).floor();
 
 /// The parser checks each range; code that sets a field directly must stay within it.
 #[derive(Clone, Debug, Parser)]

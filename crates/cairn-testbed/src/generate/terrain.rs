@@ -6,12 +6,12 @@ use anyhow::{Context, Result, ensure};
 use cairn_model::fleet::Area;
 use cairn_model::geometry::DuplicateNames;
 use cairn_model::grid::{Cell, Position, Resolution};
+use cairn_operator::areas::read_areas;
 use geo::{Bearing, Contains, CoordsIter, Destination, Haversine, InteriorPoint, Point, Polygon};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 use super::{GenerateOptions, Purpose, create_rng, round_to_decimals};
-use crate::scenario::read_areas;
 
 const REGION_CENTRE: (f64, f64) = (-100.0, 65.5);
 /// 900,000 km² for 400 robots.

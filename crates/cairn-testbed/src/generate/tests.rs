@@ -5,7 +5,9 @@ use geo::Contains;
 use serde_json::json;
 
 use super::*;
-use crate::orbit::tests::{EPOCH, format_tle};
+
+/// 2027-01-01T00:00:00Z.
+const EPOCH: i64 = 1_798_761_600_000;
 
 fn parse_options(arguments: &str) -> Result<GenerateOptions> {
     Ok(GenerateOptions::try_parse_from(["generate"].into_iter().chain(arguments.split_whitespace()))?)
@@ -29,9 +31,14 @@ fn count_scored_entries(scenario: &Scenario) -> usize {
 
 /// Writes 24 polar orbits, and a grid of 800 km² areas that share one name and straddle the antimeridian.
 fn write_input_files(directory: &Path) -> String {
-    let format_orbit =
-        |index: u32| format_tle(index + 1, 87.0, f64::from(index % 4) * 45.0, f64::from(index) * 15.0, 14.2);
-    std::fs::write(directory.join("orbits.tle"), (0..24).map(format_orbit).collect::<String>()).unwrap();
+    let build_orbit = |index: u32| {
+        json!({"NORAD_CAT_ID": index + 1, "EPOCH": "2027-01-01T00:00:00", "MEAN_MOTION": 14.2, "ECCENTRICITY": 0.0001,
+            "INCLINATION": 87, "RA_OF_ASC_NODE": index % 4 * 45, "ARG_OF_PERICENTER": 0, "MEAN_ANOMALY": index * 15,
+            "EPHEMERIS_TYPE": 0, "CLASSIFICATION_TYPE": "U", "ELEMENT_SET_NO": 999, "REV_AT_EPOCH": 1, "BSTAR": 0,
+            "MEAN_MOTION_DOT": 0, "MEAN_MOTION_DDOT": 0})
+    };
+    let orbits: serde_json::Value = (0..24).map(build_orbit).collect();
+    std::fs::write(directory.join("orbits.json"), orbits.to_string()).unwrap();
     let build_feature = |index: u32| {
         let [west, east] = [0, 1].map(|side| (f64::from(index % 6 + side) * 0.75 + 358.0) % 360.0 - 180.0);
         let [south, north] = [0, 1].map(|side| 68.0 + f64::from(index / 6 + side) * 0.25);
@@ -40,7 +47,7 @@ fn write_input_files(directory: &Path) -> String {
     };
     let collection = json!({"type": "FeatureCollection", "features": (0..36).map(build_feature).collect::<Vec<_>>()});
     std::fs::write(directory.join("input.geojson"), collection.to_string()).unwrap();
-    format!("--orbits {0}/orbits.tle --areas {0}/input.geojson", directory.display())
+    format!("--orbits {0}/orbits.json --areas {0}/input.geojson", directory.display())
 }
 
 #[test]

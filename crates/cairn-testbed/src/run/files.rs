@@ -6,10 +6,11 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use cairn_model::transfer::TransferClass;
+use cairn_operator::nodes::NameIndex;
+use cairn_operator::table::{self, Field, find_table, read_large_table, read_table, read_text, write_table};
 
 use super::*;
-use crate::scenario::{MAX_DURATION_S, NameIndex, Scenario};
-use crate::table::{self, Field, find_table, read_large_table, read_table, read_text, write_table};
+use crate::scenario::{MAX_DURATION_S, Scenario};
 
 const REPORT_FILE: &str = "report.json";
 const ANSWERS_FILE: &str = "answers.jsonl";

@@ -10,44 +10,22 @@ mod write;
 
 use std::ops::Range;
 
-use cairn_model::Timestamp;
 use cairn_model::fleet::{Area, Fleet, Member, NodeId, Retractions, Role};
 use cairn_model::grid::Position;
-use cairn_model::plan::{Contact, ContactPlan};
+use cairn_model::plan::ContactPlan;
 use cairn_model::value::KindId;
+use cairn_operator::contacts::add_seconds;
 
 pub use availability::Availability;
-pub use read::{NameIndex, read_areas, read_contacts, read_nodes};
-pub use settings::{Settings, parse_kinds};
-pub use write::write_contacts;
+pub use cairn_operator::contacts::ContactRow;
+pub use cairn_operator::nodes::NodeRow;
+pub use settings::Settings;
 
 /// About 46 days. Histories store times as 32-bit milliseconds.
-pub const MAX_DURATION_S: f64 = 4_000_000.0;
+pub const MAX_DURATION_S: f64 = cairn_operator::orbit::MAX_DURATION_S;
 /// Histories store an observation's index in 28 bits.
 pub const MAX_OBSERVATION_COUNT: usize = 1 << 28;
-/// The limits of `contacts.csv`.
-pub(crate) const MAX_TIME_S: u64 = 10_000_000_000;
-pub(crate) const MAX_RATE_BPS: u64 = 10_u64.pow(15);
-pub(crate) const MAX_DELAY_S: u64 = 3600;
 
-pub const ROLES: [(&str, Role); 3] =
-    [("robot", Role::Robot), ("satellite", Role::Satellite), ("station", Role::Station)];
-const DUPLEX_MODES: [(&str, bool); 2] = [("full", false), ("half", true)];
-const BOOLEANS: [(&str, bool); 4] = [("true", true), ("false", false), ("1", true), ("0", false)];
-
-const NODE_COLUMNS: [&str; 3] = ["node", "role", "storage_bytes"];
-const CONTACT_COLUMNS: [&str; 10] = [
-    "start_s",
-    "end_s",
-    "node_a",
-    "node_b",
-    "rate_ab_bps",
-    "rate_ba_bps",
-    "duplex",
-    "delay_ms",
-    "loss",
-    "is_published?",
-];
 const OBSERVATION_COLUMNS: [&str; 8] =
     ["time_s", "robot", "kind", "lat", "lon", "radius_m", "importance", "size_bytes"];
 const VISIT_COLUMNS: [&str; 5] = ["robot", "area", "declared_s", "expected_s", "entry_s"];
@@ -64,53 +42,6 @@ pub struct Scenario {
     pub areas: Vec<Area>,
     pub visits: Vec<Visit>,
     pub faults: Vec<Fault>,
-}
-
-#[derive(Clone, Debug, PartialEq)]
-pub struct NodeRow {
-    pub name: String,
-    pub role: Role,
-    pub storage_bytes: u64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct ContactRow {
-    pub start_s: f64,
-    pub end_s: f64,
-    pub node_a: NodeId,
-    pub node_b: NodeId,
-    pub rate_ab_bps: u64,
-    pub rate_ba_bps: u64,
-    pub is_half_duplex: bool,
-    pub delay_ms: f32,
-    pub loss: f32,
-    /// `false` for a contact that no node is told of, such as two robots that come into radio range.
-    pub is_published: bool,
-}
-
-impl ContactRow {
-    pub fn get_peer(&self, node: NodeId) -> NodeId {
-        self.to_contact(0).get_peer(node)
-    }
-
-    pub fn get_rate_bps(&self, sender: NodeId) -> u64 {
-        self.to_contact(0).get_rate_bps(sender)
-    }
-
-    pub fn has_node(&self, node: NodeId) -> bool {
-        self.node_a == node || self.node_b == node
-    }
-
-    /// `origin` is the time at which `start_s` would be zero.
-    pub fn to_contact(&self, origin: Timestamp) -> Contact {
-        let Self { node_a, node_b, rate_ab_bps, rate_ba_bps, is_half_duplex, delay_ms, loss, .. } = *self;
-        let [start_at, end_at] = [self.start_s, self.end_s].map(|time_s| add_seconds(origin, time_s));
-        Contact { start_at, end_at, node_a, node_b, rate_ab_bps, rate_ba_bps, is_half_duplex, delay_ms, loss }
-    }
-}
-
-fn add_seconds(origin: Timestamp, time_s: f64) -> Timestamp {
-    origin.saturating_add((time_s * 1000.0).round() as i64)
 }
 
 /// One capture, in 32 bytes.

@@ -1,20 +1,18 @@
 //! Validated loading of a scenario directory.
 
-use std::ops::RangeInclusive;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
-use cairn_model::fleet::{Area, MAX_NODE_COUNT, NodeId, Role};
-use cairn_model::geometry::{DuplicateNames, parse_areas};
-use cairn_model::grid::{Position, Resolution, get_max_radius_m};
+use anyhow::{Result, ensure};
+use cairn_model::fleet::{Area, NodeId, Role};
+use cairn_model::geometry::DuplicateNames;
+use cairn_model::grid::{Position, get_max_radius_m};
 use cairn_model::value::KindId;
-use rustc_hash::FxHashMap;
+use cairn_operator::areas::read_areas;
+use cairn_operator::contacts::{parse_time, read_contacts, require_sorted};
+use cairn_operator::nodes::{NameIndex, read_nodes};
+use cairn_operator::table::{self, Field, find_table, read_large_table, read_table};
 
 use super::*;
-use crate::table::{self, Field, find_table, read_large_table, read_table, read_text};
-
-/// Rows may lie beyond `duration_s`, where they have no effect.
-const TIME_RANGE_S: RangeInclusive<f64> = 0.0..=MAX_TIME_S as f64;
 
 impl Scenario {
     pub fn load(directory: &Path) -> Result<Self> {
@@ -31,103 +29,6 @@ impl Scenario {
         let observations = reader.read_observations(&find_table(directory, "observations"))?;
         Ok(Self { settings, nodes, contacts, observations, areas, visits, faults })
     }
-}
-
-/// Resolves the names that one file defines and others refer to.
-pub struct NameIndex<'a> {
-    source: &'a str,
-    indexes: FxHashMap<&'a str, usize>,
-}
-
-impl<'a> NameIndex<'a> {
-    /// `source` says in error messages where `names` are defined.
-    pub fn new(source: &'a str, names: impl IntoIterator<Item = &'a str>) -> Self {
-        Self { source, indexes: names.into_iter().map(str::trim).zip(0..).collect() }
-    }
-
-    pub fn parse_index(&self, field: Field<'_>) -> table::Result<usize> {
-        self.indexes.get(field.text()).copied().ok_or_else(|| field.reject(format_args!("is not in {}", self.source)))
-    }
-
-    pub fn parse_node(&self, field: Field<'_>) -> table::Result<NodeId> {
-        Ok(NodeId(self.parse_index(field)? as u16))
-    }
-}
-
-pub fn read_nodes(path: &Path) -> Result<Vec<NodeRow>> {
-    let mut lines = FxHashMap::default();
-    let nodes = read_table(path, NODE_COLUMNS, |[name, role, storage]| {
-        name.require(!name.is_empty(), "is empty")?;
-        name.require(!name.text().contains(char::is_control), "contains a control character")?;
-        if let Some(line) = lines.insert(name.text().to_owned(), name.line()) {
-            return Err(name.reject(format_args!("is already defined on line {line}")));
-        }
-        name.require(lines.len() <= MAX_NODE_COUNT, format_args!("exceeds the limit of {MAX_NODE_COUNT} nodes"))?;
-        let (role, storage_bytes) = (role.parse_keyword(&ROLES)?, storage.parse_integer()?);
-        storage.require(storage_bytes > 0, "is not positive")?;
-        Ok(NodeRow { name: name.text().to_owned(), role, storage_bytes })
-    })?;
-    ensure!(!nodes.is_empty(), "{} has no data rows", path.display());
-    Ok(nodes)
-}
-
-/// Returns the contacts in file order. A scenario sets `must_be_sorted`, because it identifies contacts by row index.
-pub fn read_contacts(path: &Path, node_names: &NameIndex<'_>, must_be_sorted: bool) -> Result<Vec<ContactRow>> {
-    let mut previous_start_s = f64::NEG_INFINITY;
-    // Per pair of nodes, sorted by start: the start, end and line of each contact.
-    let mut periods_by_pair: FxHashMap<_, Vec<(f64, f64, u64)>> = FxHashMap::default();
-    Ok(read_table(path, CONTACT_COLUMNS, |fields| {
-        let [start, end, name_a, name_b, rate_ab, rate_ba, duplex, delay, loss, published] = fields;
-        let (start_s, end_s) = (start.parse_number_in(-TIME_RANGE_S.end()..=*TIME_RANGE_S.end())?, parse_time(end)?);
-        end.require(end_s > start_s, format_args!("is not after start_s {start_s}"))?;
-        if must_be_sorted {
-            require_sorted(start, &mut previous_start_s)?;
-        }
-        let (node_a, node_b) = (node_names.parse_node(name_a)?, node_names.parse_node(name_b)?);
-        name_b.require(node_a != node_b, "equals node_a")?;
-        let periods = periods_by_pair.entry((node_a.min(node_b), node_a.max(node_b))).or_default();
-        let index = periods.partition_point(|(_, other_end_s, _)| *other_end_s <= start_s);
-        if let Some((_, _, line)) = periods.get(index).filter(|(other_start_s, _, _)| *other_start_s < end_s) {
-            return Err(start.reject(format_args!("starts a contact that overlaps the same pair's on line {line}")));
-        }
-        periods.insert(index, (start_s, end_s, start.line()));
-        Ok(ContactRow {
-            start_s,
-            end_s,
-            node_a,
-            node_b,
-            rate_ab_bps: parse_rate(rate_ab)?,
-            rate_ba_bps: parse_rate(rate_ba)?,
-            is_half_duplex: duplex.parse_keyword(&DUPLEX_MODES)?,
-            delay_ms: delay.parse_number_in(0.0..=MAX_DELAY_S as f64 * 1000.0)? as f32,
-            loss: loss.parse_number_in(0.0..=1.0)? as f32,
-            is_published: published.parse_optional(|field| field.parse_keyword(&BOOLEANS))?.unwrap_or(true),
-        })
-    })?)
-}
-
-pub fn read_areas(path: &Path, resolution: Resolution, duplicate_names: DuplicateNames) -> Result<Vec<Area>> {
-    let areas =
-        parse_areas(&read_text(path)?, resolution, duplicate_names).with_context(|| path.display().to_string())?;
-    Ok(areas.into_iter().map(|(name, geometry)| Area::new(name, geometry, resolution)).collect())
-}
-
-fn parse_time(field: Field<'_>) -> table::Result<f64> {
-    field.parse_number_in(TIME_RANGE_S)
-}
-
-/// A rate may have a fraction, which is rounded.
-fn parse_rate(field: Field<'_>) -> table::Result<u64> {
-    let rate_bps = field.parse_number_in(0.0..=MAX_RATE_BPS as f64)?;
-    if rate_bps < 1000.0 { field.parse_integer() } else { Ok(rate_bps.round() as u64) }
-}
-
-fn require_sorted(field: Field<'_>, previous_s: &mut f64) -> table::Result<()> {
-    let time_s = field.parse_number()?;
-    let reason = format_args!("is before the previous row's {previous_s}; sort the rows by this column");
-    field.require(time_s >= *previous_s, reason)?;
-    *previous_s = time_s;
-    Ok(())
 }
 
 struct WorkloadReader<'a> {

@@ -5,12 +5,13 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use cairn_model::Timestamp;
 use cairn_model::grid::Resolution;
-use cairn_model::value::{Kind, MAX_KIND_COUNT, ValueModel};
+use cairn_model::value::{Kind, ValueModel};
+use cairn_operator::kinds::{KindTable, validate_kinds};
+use cairn_operator::table::read_text;
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 
 use super::{MAX_DURATION_S, add_seconds};
-use crate::table::read_text;
 
 const DEFAULT_CYCLE_S: f64 = 6000.0;
 
@@ -37,27 +38,6 @@ struct SettingsFile {
     cell_resolution: u8,
     cycle_s: Option<f64>,
     kinds: IndexMap<String, KindTable>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct KindTable {
-    weight: f64,
-    half_life_s: f64,
-    distinct: Option<bool>,
-    max_age_s: Option<f64>,
-}
-
-impl KindTable {
-    /// Leaves out the keys that have their default values.
-    fn from_kind(kind: &Kind) -> Self {
-        let default = Kind::new(&kind.name, kind.weight, kind.half_life_s);
-        Self {
-            weight: kind.weight,
-            half_life_s: kind.half_life_s,
-            distinct: Some(kind.is_distinct).filter(|is_distinct| *is_distinct != default.is_distinct),
-            max_age_s: Some(kind.max_age_s).filter(|max_age_s| *max_age_s != default.max_age_s),
-        }
-    }
 }
 
 impl Settings {
@@ -108,27 +88,4 @@ impl Settings {
     pub fn to_seconds(&self, time: Timestamp) -> f64 {
         time.saturating_sub(self.start_at) as f64 / 1000.0
     }
-}
-
-/// Parses the `[kinds.NAME]` tables of a TOML document, and ignores its other keys.
-pub fn parse_kinds(text: &str) -> Result<Vec<Kind>> {
-    #[derive(Deserialize)]
-    struct KindsFile {
-        kinds: IndexMap<String, KindTable>,
-    }
-    validate_kinds(toml::from_str::<KindsFile>(text)?.kinds)
-}
-
-fn validate_kinds(kinds: IndexMap<String, KindTable>) -> Result<Vec<Kind>> {
-    let kind_count = kinds.len();
-    ensure!((1..=MAX_KIND_COUNT).contains(&kind_count), "kinds has {kind_count} tables, not 1 to {MAX_KIND_COUNT}");
-    let parse_kind = |(name, KindTable { weight, half_life_s, distinct, max_age_s })| {
-        ensure!(weight.is_finite() && weight >= 0.0, "weight {weight} of kind {name:?} is negative or not finite");
-        ensure!(half_life_s > 0.0, "half_life_s {half_life_s} of kind {name:?} is not a positive number");
-        if let Some(max_age_s) = max_age_s {
-            ensure!(max_age_s >= 0.0, "max_age_s {max_age_s} of kind {name:?} is not a non-negative number");
-        }
-        Ok(Kind::new(name, weight, half_life_s).with_overrides(distinct, max_age_s))
-    };
-    kinds.into_iter().map(parse_kind).collect()
 }

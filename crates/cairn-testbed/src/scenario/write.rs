@@ -4,10 +4,12 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use cairn_operator::contacts::write_contacts;
+use cairn_operator::nodes::write_nodes;
+use cairn_operator::table::{self, write_table};
 use serde_json::json;
 
 use super::*;
-use crate::table::{self, write_table};
 
 impl Scenario {
     /// Writes the scenario's files into `directory`, replacing those of any scenario that is there.
@@ -71,28 +73,4 @@ impl Scenario {
             row.add_text(peer.map_or("", |peer| self.get_name(peer))).add_optional(value);
         })
     }
-}
-
-fn write_nodes(path: &Path, nodes: &[NodeRow]) -> table::Result<()> {
-    write_table(path, &NODE_COLUMNS, nodes, |row, _, node| {
-        row.add_text(&node.name).add_keyword(&ROLES, node.role).add_number(node.storage_bytes);
-    })
-}
-
-pub fn write_contacts<'a>(
-    path: &Path,
-    contacts: &[ContactRow],
-    get_name: impl Fn(NodeId) -> &'a str + Sync,
-) -> table::Result<()> {
-    let has_unpublished = contacts.iter().any(|contact| !contact.is_published);
-    let columns = CONTACT_COLUMNS.into_iter().filter(|column| has_unpublished || *column != "is_published?");
-    write_table(path, &columns.collect::<Vec<_>>(), contacts, |row, _, contact| {
-        row.add_number(contact.start_s).add_number(contact.end_s);
-        row.add_text(get_name(contact.node_a)).add_text(get_name(contact.node_b));
-        row.add_number(contact.rate_ab_bps).add_number(contact.rate_ba_bps);
-        row.add_keyword(&DUPLEX_MODES, contact.is_half_duplex).add_number(contact.delay_ms).add_number(contact.loss);
-        if has_unpublished {
-            row.add_keyword(&BOOLEANS, contact.is_published);
-        }
-    })
 }

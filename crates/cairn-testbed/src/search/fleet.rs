@@ -5,12 +5,13 @@ use std::collections::BTreeSet;
 use cairn_model::fleet::{Area, NodeId, Role};
 use cairn_model::grid::{Position, Resolution};
 use cairn_model::value::{Kind, KindId, ValueModel};
+use cairn_operator::nodes::ROLES;
 use geo::Rect;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::faults::generate_faults;
-use crate::scenario::{ContactRow, Fault, FaultKind, NodeRow, Notice, Observation, ROLES, Scenario, Settings, Visit};
+use crate::scenario::{ContactRow, Fault, FaultKind, NodeRow, Notice, Observation, Scenario, Settings, Visit};
 
 /// Captures, entries and faults start within this many cycles.
 const ACTIVE_CYCLES: f64 = 6.0;

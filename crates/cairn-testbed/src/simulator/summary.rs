@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use cairn_core::status::{Counters, Status};
+use cairn_operator::nodes::ROLES;
 use roaring::RoaringBitmap;
 use serde_json::{Map, Value, json};
 
 use super::SimulationOptions;
-use crate::scenario::{ROLES, Scenario};
+use crate::scenario::Scenario;
 
 /// What one node sent to the nodes of one role.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

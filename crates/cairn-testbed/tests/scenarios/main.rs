@@ -1,10 +1,10 @@
 //! Tests of scenario files, run directories and the promise validators, on histories that no node produced.
 
 mod analysis;
+mod assessment;
 mod figures;
 mod fixture;
 mod promises;
 mod ready_times;
 mod run_files;
 mod scenario_files;
-mod tables;

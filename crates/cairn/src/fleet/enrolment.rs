@@ -7,10 +7,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_node::config::{Config, DEFAULT_API_ADDRESS};
-use cairn_node::fleet::{Enrolment, Operator};
-use cairn_testbed::options::parse_within;
-use cairn_testbed::scenario::{NodeRow, ROLES, read_nodes};
-use cairn_testbed::table::{Field, read_table};
+use cairn_operator::nodes::{NodeRow, ROLES, read_nodes};
+use cairn_operator::options::parse_within;
+use cairn_operator::table::{Field, read_table};
+use cairn_operator::{Enrolment, Operator};
 
 use crate::output::print_line;
 

@@ -10,10 +10,12 @@ use cairn_model::geometry::DuplicateNames;
 use cairn_model::grid::Resolution;
 use cairn_model::observation::ObservationId;
 use cairn_node::config::Scope;
-use cairn_node::fleet::{FleetSettings, Operator, initialize_data_directory, split_by_size};
-use cairn_testbed::generate::read_value_model;
-use cairn_testbed::options::parse_within;
-use cairn_testbed::scenario::read_areas;
+use cairn_node::fleet::pages::split_by_size;
+use cairn_node::fleet::{FleetSettings, initialize_data_directory};
+use cairn_operator::Operator;
+use cairn_operator::areas::read_areas;
+use cairn_operator::kinds::read_value_model;
+use cairn_operator::options::parse_within;
 use jiff::Timestamp;
 
 use self::enrolment::{AddArguments, add_nodes, check_addresses};

@@ -6,8 +6,8 @@ mod publish;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use cairn_testbed::plan::{ImportOptions, import_plan};
-use cairn_testbed::scenario::write_contacts;
+use cairn_operator::contacts::write_contacts;
+use cairn_operator::plan::{ImportOptions, import_plan};
 use jiff::Timestamp;
 
 use self::predict::{PredictArguments, predict_plan};

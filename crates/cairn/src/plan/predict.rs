@@ -5,11 +5,11 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use cairn_model::fleet::{MAX_NODE_COUNT, NodeId, Role};
-use cairn_testbed::generate::MAX_HOURS;
-use cairn_testbed::options::parse_within;
-use cairn_testbed::orbit::{LinkOptions, Site, predict_contacts, read_orbits};
-use cairn_testbed::scenario::{ROLES, write_contacts};
-use cairn_testbed::table::read_table;
+use cairn_operator::contacts::write_contacts;
+use cairn_operator::nodes::ROLES;
+use cairn_operator::options::parse_within;
+use cairn_operator::orbit::{LinkOptions, MAX_HOURS, Site, predict_contacts, read_orbits};
+use cairn_operator::table::read_table;
 use jiff::Timestamp;
 
 use super::print_start;

@@ -4,9 +4,10 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use cairn_model::fleet::{Fleet, NodeId};
-use cairn_testbed::options::parse_within;
-use cairn_testbed::plan::{Assessment, MAX_LOAD, assess_plan};
-use cairn_testbed::scenario::{NameIndex, read_contacts};
+use cairn_operator::contacts::read_contacts;
+use cairn_operator::nodes::NameIndex;
+use cairn_operator::options::parse_within;
+use cairn_operator::plan::{Assessment, MAX_LOAD, assess_plan};
 use jiff::Timestamp;
 
 use crate::connection::Connection;
@@ -39,7 +40,7 @@ pub struct PublishArguments {
 }
 
 pub fn publish_plan(arguments: PublishArguments) -> Result<()> {
-    let mut operator = cairn_node::fleet::Operator::open(&arguments.directory.path)?;
+    let mut operator = cairn_operator::Operator::open(&arguments.directory.path)?;
     let (fleet, start_at) = (operator.get_fleet()?, arguments.start.as_millisecond());
     let names = NameIndex::new("the manifest", fleet.nodes.iter().map(|member| member.name.as_str()));
     let rows = read_contacts(&arguments.file, &names, false)?;

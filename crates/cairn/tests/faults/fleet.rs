@@ -14,8 +14,9 @@ use cairn_model::grid::Resolution;
 use cairn_model::observation::{DEFAULT_MEDIA_TYPE, ObservationId};
 use cairn_model::value::{Kind, ValueModel};
 use cairn_node::event_log::NodeEvent;
+use cairn_operator::nodes::ROLES;
 use cairn_testbed::cluster::{Cluster, ClusterNode, ClusterOptions, generate_payload};
-use cairn_testbed::scenario::{ContactRow, NodeRow, ROLES, Scenario, Settings};
+use cairn_testbed::scenario::{ContactRow, NodeRow, Scenario, Settings};
 
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_cairn");
 /// 2027-07-01T00:00:00Z.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::storage::{get_capacity_bytes, get_footprint_bytes};
+use cairn_operator::nodes::ROLES;
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -13,7 +14,7 @@ use crate::run::gauge::Gauge;
 use crate::run::history::{Delivery, NodeRecorder};
 use crate::run::timeline::Timeline;
 use crate::run::{Run, Time};
-use crate::scenario::{ROLES, Scenario};
+use crate::scenario::Scenario;
 
 const FILL_INTERVAL_COUNT: u32 = 48;
 /// Eviction keeps some space free, so a store counts as full from this share of its capacity.

@@ -8,7 +8,7 @@ use jiff::civil::DateTime;
 use jiff::tz::Offset;
 
 use super::import::{Notes, OneWayContact, SourcePlan};
-use crate::scenario::{MAX_DELAY_S, MAX_TIME_S};
+use crate::contacts::{MAX_DELAY_S, MAX_TIME_S};
 
 /// The start times that register a node in a region, as typed and as exported.
 const REGISTRATION_STARTS: [&str; 2] = ["-1", "2038/01/19-03:14:07"];

@@ -6,15 +6,19 @@ use std::collections::{BinaryHeap, VecDeque};
 use anyhow::{Result, ensure};
 use cairn_model::Timestamp;
 use cairn_model::fleet::NodeId;
+use clap::{Args, FromArgMatches};
 use geo::Point;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::Orbit;
 use super::visibility::{Observer, Window, compute_windows};
+use crate::contacts::ContactRow;
 use crate::options::parse_within;
-use crate::scenario::{ContactRow, MAX_DURATION_S};
 
+/// The longest prediction: about 46 days.
+pub const MAX_DURATION_S: f64 = 4_000_000.0;
+pub const MAX_HOURS: f64 = (MAX_DURATION_S / 3600.0).floor();
 /// An antenna may stay idle this long for a better window than the first that opens.
 const LOOKAHEAD_S: f64 = 30.0;
 const SATELLITE_DELAY_MS: f32 = 8.0;
@@ -76,6 +80,13 @@ pub struct LinkOptions {
     /// Rate of the terrestrial link between each pair of stations; 0 for none
     #[arg(long, default_value_t = 100.0, value_parser = parse_within(0.0..=1e6))]
     pub backbone_mbps: f64,
+}
+
+impl Default for LinkOptions {
+    fn default() -> Self {
+        let matches = Self::augment_args(clap::Command::new("links")).get_matches_from(["links"]);
+        Self::from_arg_matches(&matches).expect("every option has a default")
+    }
 }
 
 /// A robot or a station. A robot's own movement is negligible beside a satellite's footprint.

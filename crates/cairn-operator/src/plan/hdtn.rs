@@ -5,7 +5,7 @@ use serde::Deserialize;
 use serde_json::{Map, Value};
 
 use super::import::{Notes, OneWayContact, SourcePlan};
-use crate::scenario::{MAX_DELAY_S, MAX_RATE_BPS, MAX_TIME_S};
+use crate::contacts::{MAX_DELAY_S, MAX_RATE_BPS, MAX_TIME_S};
 
 /// The rate with which HDTN routes an unlimited contact.
 const UNLIMITED_RATE_BPS: u64 = 1_000_000_000;

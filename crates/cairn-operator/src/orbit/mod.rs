@@ -3,8 +3,8 @@
 mod elements;
 mod schedule;
 #[cfg(test)]
-pub(crate) mod tests;
+mod tests;
 mod visibility;
 
 pub use elements::{MAX_SATELLITE_COUNT, Orbit, build_walker_star, read_orbits};
-pub use schedule::{Duplex, LinkOptions, Site, predict_contacts};
+pub use schedule::{Duplex, LinkOptions, MAX_DURATION_S, MAX_HOURS, Site, predict_contacts};

@@ -1,3 +1,5 @@
+//! What the operator signs, as nodes read it from their bundles and from records.
+
 use std::os::unix::fs::PermissionsExt;
 
 use cairn_model::fleet::{Area, NodeId, Role};
@@ -5,12 +7,12 @@ use cairn_model::grid::Resolution;
 use cairn_model::plan::Contact;
 use cairn_model::record::{Record, Signer};
 use cairn_model::value::{Kind, ValueModel};
+use cairn_node::config::Config;
+use cairn_node::fleet::{Bundle, Changes, FleetSettings, manifest, pages, slices};
+use cairn_operator::{Enrolment, Operator};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use tempfile::TempDir;
-
-use super::*;
-use crate::config::Config;
 
 const STATION: NodeId = NodeId(0);
 const SATELLITE: NodeId = NodeId(1);

@@ -4,14 +4,13 @@ use geo::Point;
 use super::elements::parse_orbits;
 use super::visibility::{Observer, compute_windows};
 use super::*;
-use crate::generate::GenerateOptions;
-use crate::scenario::ContactRow;
+use crate::contacts::ContactRow;
 
 /// 2027-01-01T00:00:00Z.
-pub const EPOCH: i64 = 1_798_761_600_000;
+const EPOCH: i64 = 1_798_761_600_000;
 
 /// Returns the two lines of a fictional satellite with its epoch at [`EPOCH`].
-pub fn format_tle(id: u32, inclination_deg: f64, node_deg: f64, anomaly_deg: f64, orbits_per_day: f64) -> String {
+fn format_tle(id: u32, inclination_deg: f64, node_deg: f64, anomaly_deg: f64, orbits_per_day: f64) -> String {
     let first = format!("1 {id:05}U 26001A   27001.00000000  .00000000  00000+0  00000+0 0  999");
     let second = format!(
         "2 {id:05} {inclination_deg:8.4} {node_deg:8.4} 0001000   0.0000 {anomaly_deg:8.4} {orbits_per_day:11.8}    1"
@@ -93,7 +92,7 @@ fn tle_spellings_and_omm_give_the_same_orbit() {
 fn schedule_reaches_and_respects_antenna_and_channel_limits() {
     let build_site = |index: u16| Site { node: NodeId(index), location: Point::new(f64::from(index), 78.0) };
     let sites: Vec<_> = (0..43).map(build_site).collect();
-    let defaults = GenerateOptions::default().links;
+    let defaults = LinkOptions::default();
     let options =
         LinkOptions { robot_channels: 3, station_antennas: 2, feeder_channels: 2, backbone_mbps: 0.0, ..defaults };
     let orbits = build_walker_star(48, EPOCH).unwrap();

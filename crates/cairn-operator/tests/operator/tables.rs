@@ -1,8 +1,8 @@
 //! The CSV reader on files as people save them.
 
-use cairn_testbed::table::{self, read_large_table, read_table, write_table};
+use cairn_operator::table::{self, read_large_table, read_table, write_table};
 
-use crate::fixture::assert_error;
+use crate::assert_error;
 
 fn parse_table(bytes: impl AsRef<[u8]>) -> table::Result<Vec<(String, f64, u64)>> {
     let file = tempfile::NamedTempFile::new().unwrap();

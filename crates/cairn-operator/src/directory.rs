@@ -15,18 +15,19 @@ use cairn_model::fleet::{Area, Fleet, MAX_NODE_COUNT, NodeId, Role};
 use cairn_model::plan::{Contact, ContactPlan};
 use cairn_model::record::{Audience, Record};
 use cairn_model::value::Kind;
+use cairn_node::config::Config;
+use cairn_node::fleet::Keyring;
+use cairn_node::fleet::bundle::{CA_FILE, CERTIFICATE_FILE, CONFIG_FILE, KEY_FILE, MANIFEST_FILE, PLAN_FILE};
+use cairn_node::fleet::certificates::read_key;
+use cairn_node::fleet::files::{create_private_file, link_file, replace_file, replace_with};
+use cairn_node::fleet::manifest::{FleetSettings, Manifest, MemberEntry, RetractionEntry};
+use cairn_node::fleet::pages::{PageSet, Section, encode_record_file};
+use cairn_node::fleet::slices::{decode_slice, encode_slice, get_plan_audience};
 use cairn_store::Store;
 use ed25519_dalek::SigningKey;
 use rayon::prelude::*;
 
-use super::Keyring;
-use super::bundle::{CA_FILE, CERTIFICATE_FILE, CONFIG_FILE, KEY_FILE, MANIFEST_FILE, PLAN_FILE};
-use super::certificates::{CertificateAuthority, encode_key, generate_key, read_key};
-use super::files::{create_private_file, link_file, replace_file, replace_with};
-use super::manifest::{FleetSettings, Manifest, MemberEntry, RetractionEntry};
-use super::pages::{PageSet, Section, encode_record_file};
-use super::slices::{decode_slice, encode_slice, get_plan_audience};
-use crate::config::Config;
+use crate::authority::{CertificateAuthority, encode_key, generate_key};
 
 const OPERATOR_KEY_FILE: &str = "operator.key";
 const BUNDLES_DIRECTORY: &str = "bundles";
@@ -125,7 +126,7 @@ impl Operator {
     /// Appends the nodes in order and writes their bundles. An invalid enrolment adds none of them.
     ///
     /// A data directory inside the bundle is initialised. Any other is a path on the node's own machine, and needs
-    /// [`super::initialize_data_directory`] there.
+    /// [`cairn_node::fleet::initialize_data_directory`] there.
     pub fn add_nodes(&mut self, enrolments: Vec<Enrolment>) -> Result<()> {
         let mut manifest = self.manifest.clone();
         let nodes = manifest.members.len()..manifest.members.len() + enrolments.len();

@@ -1,8 +1,5 @@
-use clap::Parser;
-
 use super::import::convert_plan;
 use super::*;
-use crate::generate::{GenerateOptions, generate_scenario};
 
 const ION: ImportOptions =
     ImportOptions { format: PlanFormat::Ion, start: None, unix_times: false, return_rate_bps: 0, names: None };
@@ -87,35 +84,6 @@ fn hdtn_units_and_overlaps() {
     check_refusal(unix, &options, "--unix-times");
     let plan = check_import(unix, &ImportOptions { unix_times: true, ..options }, &["0 60 1 2 1000000 0 0"]);
     assert_eq!(plan.start, "2027-07-01T00:00:00Z".parse().ok());
-}
-
-#[test]
-fn assessment_finds_gaps_overload_and_isolation() {
-    let arguments = "generate --robots 4 --stations 3 --hours 12 --gb-per-day 0.001 --feeder-up-mbps 0.1";
-    let scenario = generate_scenario(&GenerateOptions::parse_from(arguments.split(' '))).unwrap();
-    let (fleet, mut contacts) = (scenario.to_fleet(), scenario.to_contact_plan().contacts().to_vec());
-    let healthy = assess_plan(&fleet, &contacts, 4e9);
-    assert!(
-        healthy.robots.iter().all(|robot| (0.75..0.92).contains(&robot.uplink_load) && robot.longest_gap_s <= 2400.0)
-    );
-    assert!(healthy.stations.iter().all(|station| station.can_replicate() && station.longest_path_s == Some(0.0)));
-
-    let (robot, station) = (healthy.robots[0].node, healthy.stations[0].node);
-    contacts.retain(|contact| contact.node_a != robot && contact.node_b < station);
-    let without_backbone = assess_plan(&fleet, &contacts, 4e9);
-    assert!(
-        without_backbone.robots[0].uplink_load.is_infinite() && without_backbone.robots[0].longest_gap_s > 40_000.0
-    );
-    assert!(
-        without_backbone
-            .stations
-            .iter()
-            .all(|station| station.replication_load > 2.0 && station.longest_path_s > Some(0.0))
-    );
-
-    contacts.iter_mut().filter(|contact| contact.node_a == station).for_each(|contact| contact.rate_ab_bps = 0);
-    let isolated = assess_plan(&fleet, &contacts, 1.0);
-    assert!(isolated.unusable_contact_count > 0 && isolated.stations.iter().all(|station| !station.can_replicate()));
 }
 
 #[test]

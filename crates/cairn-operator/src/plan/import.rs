@@ -8,8 +8,8 @@ use cairn_model::fleet::{MAX_NODE_COUNT, NodeId};
 use jiff::Timestamp;
 
 use super::{hdtn, ion};
+use crate::contacts::{ContactRow, MAX_RATE_BPS};
 use crate::options::parse_within;
-use crate::scenario::{ContactRow, MAX_RATE_BPS};
 use crate::table::{read_table, read_text};
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]

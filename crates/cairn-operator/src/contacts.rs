@@ -1,0 +1,145 @@
+//! `contacts.csv`: a contact plan as a table, with times in seconds from a start that is given separately.
+
+use std::ops::RangeInclusive;
+use std::path::Path;
+
+use anyhow::Result;
+use cairn_model::Timestamp;
+use cairn_model::fleet::NodeId;
+use cairn_model::plan::Contact;
+use rustc_hash::FxHashMap;
+
+use crate::nodes::NameIndex;
+use crate::table::{self, Field, read_table, write_table};
+
+/// The limits of `contacts.csv`.
+pub const MAX_TIME_S: u64 = 10_000_000_000;
+pub const MAX_RATE_BPS: u64 = 10_u64.pow(15);
+pub const MAX_DELAY_S: u64 = 3600;
+const TIME_RANGE_S: RangeInclusive<f64> = 0.0..=MAX_TIME_S as f64;
+
+const DUPLEX_MODES: [(&str, bool); 2] = [("full", false), ("half", true)];
+const BOOLEANS: [(&str, bool); 4] = [("true", true), ("false", false), ("1", true), ("0", false)];
+const CONTACT_COLUMNS: [&str; 10] = [
+    "start_s",
+    "end_s",
+    "node_a",
+    "node_b",
+    "rate_ab_bps",
+    "rate_ba_bps",
+    "duplex",
+    "delay_ms",
+    "loss",
+    "is_published?",
+];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct ContactRow {
+    pub start_s: f64,
+    pub end_s: f64,
+    pub node_a: NodeId,
+    pub node_b: NodeId,
+    pub rate_ab_bps: u64,
+    pub rate_ba_bps: u64,
+    pub is_half_duplex: bool,
+    pub delay_ms: f32,
+    pub loss: f32,
+    /// `false` for a contact that no node is told of, such as two robots that come into radio range.
+    pub is_published: bool,
+}
+
+impl ContactRow {
+    pub fn get_peer(&self, node: NodeId) -> NodeId {
+        self.to_contact(0).get_peer(node)
+    }
+
+    pub fn get_rate_bps(&self, sender: NodeId) -> u64 {
+        self.to_contact(0).get_rate_bps(sender)
+    }
+
+    pub fn has_node(&self, node: NodeId) -> bool {
+        self.node_a == node || self.node_b == node
+    }
+
+    /// `origin` is the time at which `start_s` would be zero.
+    pub fn to_contact(&self, origin: Timestamp) -> Contact {
+        let Self { node_a, node_b, rate_ab_bps, rate_ba_bps, is_half_duplex, delay_ms, loss, .. } = *self;
+        let [start_at, end_at] = [self.start_s, self.end_s].map(|time_s| add_seconds(origin, time_s));
+        Contact { start_at, end_at, node_a, node_b, rate_ab_bps, rate_ba_bps, is_half_duplex, delay_ms, loss }
+    }
+}
+
+pub fn add_seconds(origin: Timestamp, time_s: f64) -> Timestamp {
+    origin.saturating_add((time_s * 1000.0).round() as i64)
+}
+
+/// Returns the contacts in file order. A scenario sets `must_be_sorted`, because it identifies contacts by row index.
+pub fn read_contacts(path: &Path, node_names: &NameIndex<'_>, must_be_sorted: bool) -> Result<Vec<ContactRow>> {
+    let mut previous_start_s = f64::NEG_INFINITY;
+    // Per pair of nodes, sorted by start: the start, end and line of each contact.
+    let mut periods_by_pair: FxHashMap<_, Vec<(f64, f64, u64)>> = FxHashMap::default();
+    Ok(read_table(path, CONTACT_COLUMNS, |fields| {
+        let [start, end, name_a, name_b, rate_ab, rate_ba, duplex, delay, loss, published] = fields;
+        let (start_s, end_s) = (start.parse_number_in(-TIME_RANGE_S.end()..=*TIME_RANGE_S.end())?, parse_time(end)?);
+        end.require(end_s > start_s, format_args!("is not after start_s {start_s}"))?;
+        if must_be_sorted {
+            require_sorted(start, &mut previous_start_s)?;
+        }
+        let (node_a, node_b) = (node_names.parse_node(name_a)?, node_names.parse_node(name_b)?);
+        name_b.require(node_a != node_b, "equals node_a")?;
+        let periods = periods_by_pair.entry((node_a.min(node_b), node_a.max(node_b))).or_default();
+        let index = periods.partition_point(|(_, other_end_s, _)| *other_end_s <= start_s);
+        if let Some((_, _, line)) = periods.get(index).filter(|(other_start_s, _, _)| *other_start_s < end_s) {
+            return Err(start.reject(format_args!("starts a contact that overlaps the same pair's on line {line}")));
+        }
+        periods.insert(index, (start_s, end_s, start.line()));
+        Ok(ContactRow {
+            start_s,
+            end_s,
+            node_a,
+            node_b,
+            rate_ab_bps: parse_rate(rate_ab)?,
+            rate_ba_bps: parse_rate(rate_ba)?,
+            is_half_duplex: duplex.parse_keyword(&DUPLEX_MODES)?,
+            delay_ms: delay.parse_number_in(0.0..=MAX_DELAY_S as f64 * 1000.0)? as f32,
+            loss: loss.parse_number_in(0.0..=1.0)? as f32,
+            is_published: published.parse_optional(|field| field.parse_keyword(&BOOLEANS))?.unwrap_or(true),
+        })
+    })?)
+}
+
+pub fn parse_time(field: Field<'_>) -> table::Result<f64> {
+    field.parse_number_in(TIME_RANGE_S)
+}
+
+/// A rate may have a fraction, which is rounded.
+fn parse_rate(field: Field<'_>) -> table::Result<u64> {
+    let rate_bps = field.parse_number_in(0.0..=MAX_RATE_BPS as f64)?;
+    if rate_bps < 1000.0 { field.parse_integer() } else { Ok(rate_bps.round() as u64) }
+}
+
+pub fn require_sorted(field: Field<'_>, previous_s: &mut f64) -> table::Result<()> {
+    let time_s = field.parse_number()?;
+    let reason = format_args!("is before the previous row's {previous_s}; sort the rows by this column");
+    field.require(time_s >= *previous_s, reason)?;
+    *previous_s = time_s;
+    Ok(())
+}
+
+pub fn write_contacts<'a>(
+    path: &Path,
+    contacts: &[ContactRow],
+    get_name: impl Fn(NodeId) -> &'a str + Sync,
+) -> table::Result<()> {
+    let has_unpublished = contacts.iter().any(|contact| !contact.is_published);
+    let columns = CONTACT_COLUMNS.into_iter().filter(|column| has_unpublished || *column != "is_published?");
+    write_table(path, &columns.collect::<Vec<_>>(), contacts, |row, _, contact| {
+        row.add_number(contact.start_s).add_number(contact.end_s);
+        row.add_text(get_name(contact.node_a)).add_text(get_name(contact.node_b));
+        row.add_number(contact.rate_ab_bps).add_number(contact.rate_ba_bps);
+        row.add_keyword(&DUPLEX_MODES, contact.is_half_duplex).add_number(contact.delay_ms).add_number(contact.loss);
+        if has_unpublished {
+            row.add_keyword(&BOOLEANS, contact.is_published);
+        }
+    })
+}

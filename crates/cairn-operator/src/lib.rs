@@ -1,0 +1,16 @@
+//! The operator's tools: the directory that signs manifests and plans, the files that operators write, contact
+//! prediction from orbits, and the import and assessment of plans. Nothing here runs on a node, or uses the testbed.
+
+pub mod areas;
+pub mod contacts;
+pub mod kinds;
+pub mod nodes;
+pub mod options;
+pub mod orbit;
+pub mod plan;
+pub mod table;
+
+mod authority;
+mod directory;
+
+pub use directory::{Enrolment, Operator};

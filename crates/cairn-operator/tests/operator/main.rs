@@ -1,0 +1,10 @@
+//! The operator's directory and files.
+
+mod bundles;
+mod tables;
+
+#[track_caller]
+fn assert_error<T>(result: Result<T, impl std::fmt::Display>, expected: &str) {
+    let message = result.err().map(|error| format!("{error:#}"));
+    assert!(message.as_ref().is_some_and(|text| text.contains(expected)), "expected {expected:?}, got {message:?}");
+}
