@@ -62,7 +62,7 @@ struct KindEntry {
     weight: f64,
     #[prost(double, tag = "3")]
     half_life_s: f64,
-    /// Absent in a manifest of the first release, as is `max_age_s`; the defaults of [`Kind::new`] then apply.
+    /// This and `max_age_s` are absent where the defaults of [`Kind::new`] apply.
     #[prost(bool, optional, tag = "4")]
     is_distinct: Option<bool>,
     #[prost(double, optional, tag = "5")]
@@ -70,6 +70,17 @@ struct KindEntry {
 }
 
 impl KindEntry {
+    fn from_kind(kind: &Kind) -> Self {
+        let default = Kind::new(&kind.name, kind.weight, kind.half_life_s);
+        Self {
+            name: kind.name.clone(),
+            weight: kind.weight,
+            half_life_s: kind.half_life_s,
+            is_distinct: Some(kind.is_distinct).filter(|is_distinct| *is_distinct != default.is_distinct),
+            max_age_s: Some(kind.max_age_s).filter(|max_age_s| *max_age_s != default.max_age_s),
+        }
+    }
+
     fn into_kind(self) -> Kind {
         Kind::new(self.name, self.weight, self.half_life_s).with_overrides(self.is_distinct, self.max_age_s)
     }
@@ -205,9 +216,7 @@ impl Manifest {
     /// Updates the kinds with the same names and appends the others. None is removed, so a `KindId` is stable.
     pub fn merge_kinds(&mut self, kinds: &[Kind]) -> Result<()> {
         let entries = &mut self.settings.kinds;
-        for Kind { name, weight, half_life_s, is_distinct, max_age_s } in kinds.iter().cloned() {
-            let entry =
-                KindEntry { name, weight, half_life_s, is_distinct: Some(is_distinct), max_age_s: Some(max_age_s) };
+        for entry in kinds.iter().map(KindEntry::from_kind) {
             match entries.iter_mut().find(|existing| existing.name == entry.name) {
                 Some(existing) => *existing = entry,
                 None => entries.push(entry),
