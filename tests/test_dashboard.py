@@ -15,6 +15,7 @@ from support import (
     MARKUP,
     MARKUP_AREA,
     REPOSITORY,
+    START,
     TIMEOUT_S,
     Capture,
     Endpoint,
@@ -54,13 +55,28 @@ def test_the_fleet_and_its_passes_are_shown(page: Page, station: Endpoint) -> No
     expect(rows).to_have_count(7)
     expect(page.locator("#figures dd").first).to_have_text("30")
     expect(page.locator("#warnings")).to_contain_text("the contact plan ends within")
-    expect(rows.filter(has_text="offline")).to_contain_text("never")
+    expect(rows.filter(has_text="offline")).to_contain_text("no report")
     expect(rows.filter(has_text="rover")).to_have_text(re.compile(r"robot\d+ (s|min) ago.*B \(\d+\).*B of \d+ MB"))
     expect(rows.filter(has_text="relay").locator("path")).to_have_class(["station", "robot", "now"])
     expect(page.locator("#map-areas .age-0")).to_have_attribute("data-area", "alder")
     expect(page.locator("#map-areas .age-none")).to_have_attribute("data-area", MARKUP_AREA)
     page.get_by_label("Filter nodes").fill("stat")
     expect(rows).to_contain_text(["north", "south"])
+
+
+def test_a_robot_shows_its_unsaved_data_before_any_pass(page: Page, endpoints: dict[str, Endpoint]) -> None:
+    client = endpoints["offline"].create_client()
+    client.put_observation(bytes(7_500_000), kind="thaw_hole", lat=60, lon=10, captured_at=START)
+    backlog = client.get_status().backlog
+    expected_text = f"{backlog.bytes / 1e6:.3g} MB ({backlog.count})"
+    open_dashboard(page, endpoints["offline"])
+    expect(page.locator("#figures div", has_text="Unsaved on this node")).to_contain_text(expected_text)
+    expect(page.locator("#nodes tbody tr", has_text="offline")).to_contain_text(expected_text)
+
+
+def test_robots_without_a_report_never_count_as_empty(page: Page, station: Endpoint) -> None:
+    open_dashboard(page, station)
+    expect(page.locator("#figures div", has_text="Unsaved on robots")).to_contain_text("and 2 unknown")
 
 
 def test_a_click_queries_an_area(page: Page, station: Endpoint, captures: list[Capture]) -> None:

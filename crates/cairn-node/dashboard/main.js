@@ -38,18 +38,33 @@ async function queryArea(name) {
 }
 
 /**
+ * A robot without a report may hold anything, so it never counts as zero.
+ * @param {FleetNode[]} nodes
+ */
+function formatRobotBacklog(nodes) {
+  const robots = nodes.filter((node) => node.role === "robot" && !node.revoked);
+  const reports = robots.flatMap((robot) => robot.health ?? []);
+  const total = formatBytes(reports.reduce((sum, health) => sum + health.backlog_bytes, 0));
+  if (reports.length === robots.length) return total;
+  return reports.length === 0 ? "unknown" : `${total}, and ${robots.length - reports.length} unknown`;
+}
+
+/**
  * @param {Status} status
  * @param {FleetNode[]} nodes
  */
 function drawSummary(status, nodes) {
   const members = nodes.filter((node) => !node.revoked);
-  const robotReports = members.flatMap(({ role, health }) => (role === "robot" && health ? [health] : []));
   const heardNodes = members.filter(({ health }) => health && computeAgeS(health.reported_at, status.time) < 3 * 3600);
   const planRemainingS = computeAgeS(status.time, status.plan_expires_at ?? status.time);
   const figures = {
     "Observations held here": formatCount(status.observation_count),
-    "Unsaved on robots": formatBytes(robotReports.reduce((sum, health) => sum + health.backlog_bytes, 0)),
-    "Nodes heard within 3 h": `${heardNodes.length} of ${members.length}`,
+    ...(status.role === "station"
+      ? {
+          "Unsaved on robots, at their last reports": formatRobotBacklog(nodes),
+          "Nodes heard within 3 h": `${heardNodes.length} of ${members.length}`,
+        }
+      : { "Unsaved on this node": `${formatBytes(status.backlog.bytes)} (${formatCount(status.backlog.count)})` }),
     "Open links": formatCount(status.open_links.length),
     "Contact plan": planRemainingS > 0 ? `${formatDuration(planRemainingS)} left` : "expired",
   };

@@ -85,7 +85,7 @@ export class NodeTable {
  * @param {string} now
  */
 function createHealthCells(node, now) {
-  if (!node.health) return [createElement("span", { class: "warning" }, "never"), "–", "–"];
+  if (!node.health) return [createElement("span", { class: "warning" }, "no report"), "unknown", "unknown"];
   const { reported_at, backlog_bytes, backlog_count, used_bytes, capacity_bytes } = node.health;
   return [
     `${formatDuration(computeAgeS(reported_at, now))} ago`,

@@ -4,6 +4,8 @@ export type Point = [x: number, y: number];
 
 export interface Status {
   node: string;
+  role: FleetNode["role"];
+  backlog: { count: number; bytes: number };
   time: string;
   observation_count: number;
   open_links: string[];

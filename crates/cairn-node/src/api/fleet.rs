@@ -4,7 +4,8 @@ use axum::Json;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use cairn_client::{
-    AreaCollection, AreaFeature, AreaProperties, Fleet, FleetNode, GeoJsonType, Health, Kind, OperatorRecords,
+    AreaCollection, AreaFeature, AreaProperties, Fleet, FleetNode, GeoJsonType, Health, Kind, OperatorRecords, Status,
+    Storage,
 };
 use cairn_model::geometry::format_geometry;
 use cairn_model::record::Record;
@@ -14,14 +15,18 @@ use super::Api;
 use super::convert::{convert_position, convert_role, convert_time};
 use super::extract::JsonBody;
 use super::problem::{ApiError, ApiResult};
+use super::status::get_status;
 
 /// Holds 8 MiB of records in hexadecimal, with room for one more record.
 type RecordsBody = JsonBody<OperatorRecords, { 20 << 20 }>;
 
 /// Get the fleet's kinds, and each node's last report
+///
+/// The answering node's own entry is current.
 #[utoipa::path(get, path = "/v1/fleet", responses((status = 200, description = "As heard here", body = Fleet)))]
 pub async fn get_fleet(api: Api) -> ApiResult<Json<Fleet>> {
     let reports = api.node.list_fleet_health().await?;
+    let own_status = get_status(api.clone()).await?;
     let fleet = &api.node.get_snapshot().fleet;
     let nodes = fleet.nodes.iter().map(|member| FleetNode {
         name: member.name.clone(),
@@ -44,6 +49,7 @@ pub async fn get_fleet(api: Api) -> ApiResult<Json<Fleet>> {
             plan_expires_at: health.plan_expires_at.map(convert_time),
         });
     }
+    nodes[api.node.id().index()].health = Some(convert_own_status(&own_status));
     let kinds = (fleet.model.kinds.iter()).map(|kind| Kind {
         name: kind.name.clone(),
         weight: kind.weight,
@@ -52,6 +58,22 @@ pub async fn get_fleet(api: Api) -> ApiResult<Json<Fleet>> {
         max_age_s: Some(kind.max_age_s),
     });
     Ok(Json(Fleet { cell_resolution: fleet.model.resolution.into(), kinds: kinds.collect(), nodes }))
+}
+
+/// A node's own health record is as old as its last link, so it omits the captures since then.
+fn convert_own_status(status: &Status) -> Health {
+    let Storage { capacity_bytes, custody_bytes, cache_bytes, partial_bytes, .. } = status.storage;
+    Health {
+        reported_at: status.time,
+        observation_count: status.observation_count,
+        backlog_count: status.backlog.count,
+        backlog_bytes: status.backlog.bytes,
+        used_bytes: custody_bytes + cache_bytes + partial_bytes,
+        capacity_bytes,
+        position: status.position,
+        lost_count: status.lost.len() as u64,
+        plan_expires_at: status.plan_expires_at,
+    }
 }
 
 /// List the fleet's named areas
