@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use roaring::RoaringBitmap;
 
-use crate::alias::AliasSet;
+use crate::alias::{AliasSet, StreamId};
 use crate::item::Item;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,6 +37,34 @@ pub struct Transaction {
     /// Whole or partial payloads to delete. A store fails the transaction rather than delete one in custody.
     /// In all three sets, aliases that the store lacks are ignored.
     pub deletions: AliasSet,
+    /// Streams of a station that are no longer retired. Those that were not retired are ignored.
+    pub revived: Vec<StreamId>,
+    /// Each replaces any earlier retirement of its stream.
+    pub retired: Vec<RetiredStream>,
+}
+
+/// A stream that a station keeps on disk only. Its payloads stay readable, and a start does not report them.
+///
+/// The value never changes once stored. If a payload of the stream is added or removed afterwards, or `sequences` was
+/// already outdated at the commit, the next start reports the stream in [`RestoredState::changed_retired_streams`].
+#[derive(Clone, Debug, PartialEq)]
+pub struct RetiredStream {
+    /// Assigned by the store, from 1 in order of retirement. The value in a [`Transaction`] is ignored.
+    pub number: u64,
+    pub stream: StreamId,
+    /// The whole payloads held at the retirement.
+    pub sequences: RoaringBitmap,
+    /// Opaque to the store.
+    pub receipts: Bytes,
+}
+
+/// The retired streams to read from a store.
+#[derive(Clone, Debug, PartialEq)]
+pub enum RetiredSelection {
+    /// Those of these streams that are retired.
+    Streams(Vec<StreamId>),
+    /// The `limit` highest below `number`, in descending order of [`RetiredStream::number`].
+    Before { number: u64, limit: u32 },
 }
 
 /// The verified, durable chunks of an incomplete payload.
@@ -49,14 +77,18 @@ pub struct PartialPayload {
 /// What a store holds durably at a start.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct RestoredState {
-    /// Whole payloads.
+    /// Whole payloads. This set and `custody` omit retired streams, except `changed_retired_streams`.
     pub held: AliasSet,
     /// The whole and partial payloads in the custody class.
     pub custody: AliasSet,
-    /// The sum of [`get_footprint_bytes`] over `held`.
+    /// The sum of [`get_footprint_bytes`] over the whole payloads, those of retired streams included.
     pub held_footprint_bytes: u64,
     /// The items of `held` on a robot or satellite. Empty on a station, which loads what it needs after the start.
     pub items: Vec<Arc<Item>>,
     pub partials: Vec<PartialPayload>,
     pub entries: Vec<(Bytes, Bytes)>,
+    /// The total length of [`RetiredStream::sequences`] over all retired streams, changed or not.
+    pub retired_item_count: u64,
+    /// Retired streams whose payloads differ from their `sequences`, or did at some time. `held` has the present ones.
+    pub changed_retired_streams: Vec<RetiredStream>,
 }

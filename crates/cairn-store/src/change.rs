@@ -11,6 +11,7 @@ use cairn_model::storage::{StorageClass, Transaction};
 
 use crate::error::{Result, StoreError};
 use crate::index::row::{PayloadRow, find_row, find_whole_rows};
+use crate::index::streams::{retire_stream, revive_stream};
 use crate::index::write::IndexChange;
 use crate::record::Location;
 use crate::volume::{Extent, Volume};
@@ -151,6 +152,8 @@ impl Group<'_, '_> {
                 self.effects.push(Effect::Deleted(row));
             }
         }
+        transaction.revived.iter().try_for_each(|stream| revive_stream(index.connection, *stream))?;
+        transaction.retired.iter().try_for_each(|retired| retire_stream(index.connection, retired))?;
         Ok(Ok(Outcome::default()))
     }
 

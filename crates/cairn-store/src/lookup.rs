@@ -6,9 +6,11 @@ use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::envelope::Envelope;
 use cairn_model::item::Item;
 use cairn_model::observation::ObservationId;
+use cairn_model::storage::{RetiredSelection, RetiredStream};
 
 use crate::error::{Result, StoreError};
 use crate::index::row::{PayloadRow, find_row, find_whole_rows};
+use crate::index::streams::read_retired_streams;
 use crate::index::tiles::decode_item;
 use crate::index::write::locate_bit;
 use crate::store::Store;
@@ -33,6 +35,13 @@ impl Store {
                 }
             }
             Ok(items)
+        })
+    }
+
+    pub fn load_retired_streams(&self, selection: &RetiredSelection) -> Result<Vec<RetiredStream>> {
+        self.read_index(|connection| {
+            let snapshot = connection.unchecked_transaction()?;
+            read_retired_streams(&snapshot, selection)
         })
     }
 

@@ -19,6 +19,7 @@ use crate::directory::{Directory, sync_directory};
 use crate::error::{Result, StoreError};
 use crate::index::read::{open_read_only, read_alias_set, read_entries};
 use crate::index::row::{PayloadRow, find_row, select_rows, visit_rows};
+use crate::index::streams::{read_changed_streams, read_live_alias_set, read_retired_item_count};
 use crate::index::tiles::decode_item;
 use crate::index::write::{Durability, Index};
 use crate::index::{INDEX_FILE, LOG_FILE, SHARED_MEMORY_FILE};
@@ -195,9 +196,12 @@ impl Recovery<'_> {
 
     fn read_state(&self, partials: &[(PayloadRow, Envelope)]) -> Result<RestoredState> {
         let connection = &self.index.connection;
+        let read_aliases = if self.role == Role::Station { read_live_alias_set } else { read_alias_set };
         let mut state = RestoredState {
-            held: read_alias_set(connection, "stored")?,
-            custody: read_alias_set(connection, "custody")?,
+            held: read_aliases(connection, "stored")?,
+            custody: read_aliases(connection, "custody")?,
+            retired_item_count: read_retired_item_count(connection)?,
+            changed_retired_streams: read_changed_streams(connection)?,
             held_footprint_bytes: self.index.state.footprint_bytes,
             entries: read_entries(connection)?,
             ..RestoredState::default()

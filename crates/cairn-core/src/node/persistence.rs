@@ -143,6 +143,7 @@ impl Node {
             },
             to_custody: changes.reclassified.intersection(&self.holdings.custody),
             deletions: changes.deletions.clone(),
+            ..Transaction::default()
         }));
         self.persistence.in_progress = Some(changes);
     }

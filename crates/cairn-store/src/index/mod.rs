@@ -3,6 +3,7 @@
 mod migrations;
 pub mod read;
 pub mod row;
+pub mod streams;
 pub mod summaries;
 pub mod tiles;
 pub mod write;

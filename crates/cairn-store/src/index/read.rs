@@ -50,8 +50,13 @@ impl ConnectionPool {
 
 /// Returns the aliases whose bits are set in `column` of `alias_words`.
 pub fn read_alias_set(connection: &Connection, column: &str) -> Result<AliasSet> {
-    let mut statement = connection.prepare(&format!("SELECT stream, word, {column} FROM alias_words"))?;
-    let mut rows = statement.query([])?;
+    select_alias_set(connection, &format!("SELECT stream, word, {column} FROM alias_words"), [])
+}
+
+/// Returns the aliases in the rows of `sql`, which selects a stream, a word index and that word's bits.
+pub fn select_alias_set(connection: &Connection, sql: &str, parameters: impl rusqlite::Params) -> Result<AliasSet> {
+    let mut statement = connection.prepare_cached(sql)?;
+    let mut rows = statement.query(parameters)?;
     let (mut set, mut stream, mut sequences) = (AliasSet::new(), StreamId(0), RoaringBitmap::new());
     while let Some(row) = rows.next()? {
         let (row_stream, word, bits): (i64, u32, i64) = row.try_into()?;

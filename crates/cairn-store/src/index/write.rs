@@ -82,7 +82,7 @@ impl Index {
         ))?;
         migrate_schema(&connection, config, records)?;
         connection.busy_timeout(BUSY_TIMEOUT)?;
-        connection.set_prepared_statement_cache_capacity(32);
+        connection.set_prepared_statement_cache_capacity(48);
         let state = connection.query_row("SELECT * FROM state", [], |row| {
             let (generation, footprint_bytes, recovery_address, scrub_cursor): (_, i64, i64, _) = row.try_into()?;
             let (footprint_bytes, recovery_address) = (footprint_bytes as u64, recovery_address as u64);
@@ -224,10 +224,15 @@ impl IndexChange<'_> {
         for tile in tiles {
             self.execute("INSERT INTO tiles VALUES (?, ?, ?)", (tile.0 as i64, arrival, &encoded_item))?;
         }
+        self.mark_stream_changed(item.alias.stream)?;
         self.execute(
             "INSERT INTO alias_words VALUES (?1, ?2, ?3, 0) ON CONFLICT DO UPDATE SET stored = stored | ?3",
             locate_bit(item.alias),
         )
+    }
+
+    fn mark_stream_changed(&self, stream: StreamId) -> Result<()> {
+        if self.role == Role::Station { super::streams::mark_live(self.connection, stream) } else { Ok(()) }
     }
 
     /// Removes `row` and keeps its alias's class, for a row that is about to be replaced.
@@ -243,6 +248,7 @@ impl IndexChange<'_> {
 
     pub fn delete_payload(&mut self, row: &PayloadRow) -> Result<()> {
         self.remove_row(row)?;
+        self.mark_stream_changed(row.location.alias.stream)?;
         let (stream, word, bit) = locate_bit(row.location.alias);
         self.execute(
             "UPDATE alias_words SET stored = stored & ~?3, custody = custody & ~?3 WHERE stream = ?1 AND word = ?2",

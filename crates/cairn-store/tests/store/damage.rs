@@ -77,7 +77,7 @@ fn a_damaged_index_is_rebuilt_from_the_records() {
         let store = disk.open_store();
         samples[2..4].iter().for_each(|sample| drop(receive_sample(&store, sample).unwrap()));
         let (to_cache, to_custody, deletions) = (create_set([0]), create_set([3]), create_set([0]));
-        commit_transaction(&store, Transaction { entries: Vec::new(), to_cache, to_custody, deletions }).unwrap();
+        commit_transaction(&store, Transaction { to_cache, to_custody, deletions, ..Default::default() }).unwrap();
         put_sample(&store, &samples[4]).unwrap();
         for (index, damage) in damages.iter().enumerate() {
             let image = Disk::new(node);

@@ -4,5 +4,6 @@ mod crashes;
 mod damage;
 mod queries;
 mod quota;
+mod retirement;
 mod support;
 mod writes;

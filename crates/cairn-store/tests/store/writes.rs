@@ -153,6 +153,7 @@ fn transactions_are_atomic_and_never_delete_custody() {
         to_cache: create_set([0, 63, 64]),
         to_custody: create_set([63]),
         deletions: create_set([0, 63]),
+        ..Transaction::default()
     };
     let result = commit_transaction(&store, refused);
     assert!(matches!(result, Err(StoreError::CustodyDeletion(alias)) if alias.sequence == 63));
@@ -161,6 +162,7 @@ fn transactions_are_atomic_and_never_delete_custody() {
         to_cache: create_set([63]),
         to_custody: create_set([1]),
         deletions: create_set([63, 999]),
+        ..Transaction::default()
     };
     commit_transaction(&store, accepted).unwrap();
     drop(store);

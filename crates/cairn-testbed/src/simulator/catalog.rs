@@ -78,6 +78,11 @@ impl Catalog {
         result
     }
 
+    /// Returns the observation indexes that are registered in `stream`.
+    pub fn list_stream(&self, stream: StreamId) -> Vec<u32> {
+        self.streams[stream.source().index()].read().get(&stream).into_iter().flatten().flatten().copied().collect()
+    }
+
     /// Returns the observations that cover a cell in any tile of `region`.
     pub fn find_candidates(&self, region: &Region) -> RoaringBitmap {
         let tiles = self.tiles.read();

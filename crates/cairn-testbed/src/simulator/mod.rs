@@ -7,6 +7,7 @@ mod connection;
 mod group;
 mod host;
 mod queue;
+mod retired;
 mod scheduler;
 mod signer;
 mod summary;

@@ -4,17 +4,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cairn_model::alias::AliasSet;
+use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::chunk::get_chunk_indexes;
 use cairn_model::grid::Region;
 use cairn_model::item::{ByteRange, CHUNK_BYTES, Item};
 use cairn_model::storage::{
-    PartialPayload, RestoredState, StorageClass, Transaction, get_capacity_bytes, get_footprint_bytes,
+    PartialPayload, RestoredState, RetiredSelection, RetiredStream, StorageClass, Transaction, get_capacity_bytes,
+    get_footprint_bytes,
 };
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
 
 use super::catalog::{Catalog, get_observation_index};
+use super::retired::RetiredStreams;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct WriteOutcome {
@@ -46,6 +48,7 @@ pub struct SimulatedStore<'a> {
     /// Items that differ from the catalog's, because a custodian with a slow clock stamped them.
     restamped: FxHashMap<u32, Arc<Item>>,
     entries: FxHashMap<Bytes, Bytes>,
+    retired: RetiredStreams,
 }
 
 impl<'a> SimulatedStore<'a> {
@@ -60,6 +63,7 @@ impl<'a> SimulatedStore<'a> {
             corrupt: RoaringBitmap::new(),
             restamped: FxHashMap::default(),
             entries: FxHashMap::default(),
+            retired: RetiredStreams::default(),
         }
     }
 
@@ -81,6 +85,9 @@ impl<'a> SimulatedStore<'a> {
             self.custody.insert(index);
         }
         let duplicate_bytes = self.count_held_bytes(index, range);
+        if !self.whole.contains(index) {
+            self.retired.mark_changed(item.alias.stream);
+        }
         let is_complete = *range == (0..item.size_bytes) || self.whole.contains(index) || {
             let chunks = self.partials.entry(index).or_default();
             chunks.insert_range(get_chunk_indexes(range));
@@ -126,6 +133,12 @@ impl<'a> SimulatedStore<'a> {
         moved_to_cache.retain(|index| self.custody.remove(*index));
         moved_to_custody.retain(|index| self.custody.insert(*index));
         deleted.iter().for_each(|index| self.remove_payload(*index));
+        transaction.revived.into_iter().for_each(|stream| self.retired.revive_stream(stream));
+        for retired in transaction.retired {
+            let stored = self.catalog.list_stream(retired.stream).into_iter().filter(|index| self.contains(*index));
+            let sequences = stored.map(|index| self.get_item(index).alias.sequence).collect();
+            self.retired.retire_stream(retired, &sequences);
+        }
         Some(CommitOutcome { moved_to_cache, moved_to_custody, deleted })
     }
 
@@ -141,6 +154,10 @@ impl<'a> SimulatedStore<'a> {
     /// Returns the items of those `aliases` whose payloads are whole.
     pub fn load_items(&self, aliases: &AliasSet) -> Vec<Arc<Item>> {
         self.iter_whole(aliases).map(|index| self.get_item(index).clone()).collect()
+    }
+
+    pub fn load_retired_streams(&self, selection: &RetiredSelection) -> Vec<RetiredStream> {
+        self.retired.select_streams(selection)
     }
 
     /// Returns the observation indexes of those `aliases` whose payloads are whole.
@@ -191,9 +208,12 @@ impl<'a> SimulatedStore<'a> {
         let items = || self.whole.iter().map(|index| self.get_item(index));
         let mut entries: Vec<_> = self.entries.clone().into_iter().collect();
         entries.sort_unstable();
+        let is_live = |alias: &Alias| self.retired.is_live(alias.stream);
         RestoredState {
-            held: items().map(|item| item.alias).collect(),
-            custody: self.custody.iter().map(|index| self.get_item(index).alias).collect(),
+            held: items().map(|item| item.alias).filter(is_live).collect(),
+            custody: self.custody.iter().map(|index| self.get_item(index).alias).filter(is_live).collect(),
+            retired_item_count: self.retired.count_items(),
+            changed_retired_streams: self.retired.list_changed(),
             held_footprint_bytes: items().map(|item| get_footprint_bytes(item.size_bytes)).sum(),
             items: if includes_items { items().cloned().collect() } else { Vec::new() },
             partials: (self.partials.iter())
@@ -212,6 +232,7 @@ impl<'a> SimulatedStore<'a> {
     }
 
     fn remove_payload(&mut self, index: u32) {
+        self.retired.mark_changed(self.get_item(index).alias.stream);
         self.used_bytes -= get_footprint_bytes(self.get_item(index).size_bytes);
         for set in [&mut self.whole, &mut self.custody, &mut self.corrupt] {
             set.remove(index);

@@ -5,7 +5,7 @@ mod support;
 
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::item::{ByteRange, CHUNK_BYTES};
-use cairn_model::storage::{RestoredState, StorageClass, Transaction};
+use cairn_model::storage::{RestoredState, RetiredStream, StorageClass, Transaction};
 use cairn_model::transfer::TransferClass;
 use cairn_store::Store;
 use cairn_testbed::simulator::catalog::Catalog;
@@ -48,7 +48,13 @@ fn generate_operation(model: &SimulatedStore, role: Role, random: &mut ChaCha8Rn
                 (0..SAMPLE_COUNT).filter(|index| role != Role::Station || !model.list_intact().contains(*index));
             let [to_cache, to_custody, deletions] =
                 [0.5, 0.2, 0.3].map(|share| create_set(movable.clone().filter(|_| random.random_bool(share))));
+            let stream = create_alias(0).stream;
+            let sequences = model.list_intact();
+            let retired = RetiredStream { number: 0, stream, sequences, receipts: end.to_string().into() };
+            let is_retiring = role == Role::Station && !retired.sequences.is_empty() && random.random_bool(0.5);
             Operation::Commit(Transaction {
+                revived: if role == Role::Station && first_chunk == 0 { vec![stream] } else { Vec::new() },
+                retired: if is_retiring { vec![retired] } else { Vec::new() },
                 entries: vec![(sequence.to_string().into(), value)],
                 to_cache,
                 to_custody,
