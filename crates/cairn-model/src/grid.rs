@@ -50,7 +50,7 @@ impl Position {
         f64::from(self.lon_e7) / 1e7
     }
 
-    fn to_lat_lng(self) -> LatLng {
+    pub(crate) fn to_lat_lng(self) -> LatLng {
         LatLng::new(self.lat(), self.lon()).expect("integer coordinates are finite")
     }
 }

@@ -4,11 +4,14 @@
 
 pub mod alias;
 pub mod chunk;
+pub mod completeness;
 pub mod envelope;
 pub mod fleet;
 pub mod frame;
 pub mod geometry;
 pub mod grid;
+pub mod header_message;
+pub mod header_storage;
 pub mod item;
 pub mod message;
 pub mod observation;
@@ -20,6 +23,7 @@ pub mod record_body;
 pub mod storage;
 pub mod transfer;
 pub mod value;
+pub mod zone;
 
 /// Milliseconds since the Unix epoch, on a wall clock that may be wrong and may step in either direction.
 pub type Timestamp = i64;

@@ -5,6 +5,7 @@ use prost::Message as _;
 
 use crate::alias::{Alias, AliasSetError, EncodedAliasSet, SEQUENCE_LIMIT, StreamId};
 use crate::fleet::NodeId;
+use crate::header_message::HeaderMessage;
 use crate::item::{ByteRange, CHUNK_BYTES};
 use crate::record::{RecordError, RecordKey, RecordKind};
 use crate::transfer::TransferClass;
@@ -32,7 +33,7 @@ pub enum ProtocolError {
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Container {
-    #[prost(oneof = "Message", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14")]
+    #[prost(oneof = "Message", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 21")]
     message: Option<Message>,
 }
 
@@ -72,6 +73,8 @@ pub enum Message {
     /// The sender relays through robots, and already holds these of the requested items.
     #[prost(message, tag = "14")]
     Relaying(EncodedAliasSet),
+    #[prost(message, tag = "21")]
+    Headers(HeaderMessage),
 }
 
 impl Message {

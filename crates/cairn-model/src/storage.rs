@@ -6,6 +6,7 @@ use bytes::Bytes;
 use roaring::RoaringBitmap;
 
 use crate::alias::{AliasSet, StreamId};
+use crate::header_storage::RestoredHeaders;
 use crate::item::Item;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -91,4 +92,5 @@ pub struct RestoredState {
     pub retired_item_count: u64,
     /// Retired streams whose payloads differ from their `sequences`, or did at some time. `held` has the present ones.
     pub changed_retired_streams: Vec<RetiredStream>,
+    pub headers: RestoredHeaders,
 }

@@ -10,6 +10,7 @@ use cairn_model::item::{ByteRange, CHUNK_BYTES, Item};
 use cairn_model::storage::{StorageClass, Transaction};
 
 use crate::error::{Result, StoreError};
+use crate::index::headers::{HeaderChange, apply_header_change};
 use crate::index::row::{PayloadRow, find_row, find_whole_rows};
 use crate::index::streams::{retire_stream, revive_stream};
 use crate::index::write::IndexChange;
@@ -31,6 +32,7 @@ pub struct FinishedWrite {
 pub enum Change {
     Write(Box<FinishedWrite>),
     Transaction(Transaction),
+    Headers(HeaderChange),
     /// Removes the row, unless it has been deleted or replaced since it was read.
     Quarantine(PayloadRow),
 }
@@ -66,6 +68,7 @@ impl Group<'_, '_> {
         match change {
             Change::Write(write) => self.apply_write(write),
             Change::Transaction(transaction) => self.apply_transaction(transaction),
+            Change::Headers(change) => apply_header_change(self.index, change).map(|()| Ok(Outcome::default())),
             Change::Quarantine(row) => self.apply_quarantine(row),
         }
     }

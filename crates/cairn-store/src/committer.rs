@@ -121,7 +121,8 @@ impl Committer {
 
     /// A group that only adds new, whole records needs no sync of the index, because recovery would adopt them.
     fn choose_durability(&self, changes: &[Change]) -> Result<Durability> {
-        for change in changes {
+        // Peers supply headers again after a crash.
+        for change in changes.iter().filter(|change| !matches!(change, Change::Headers(_))) {
             let Change::Write(write) = change else { return Ok(Durability::Synced) };
             // Another reception of the same alias would write its own class into the record.
             let is_sole_writer = write.extent.as_ref().is_some_and(|extent| Arc::strong_count(extent) == 1);

@@ -36,7 +36,7 @@ impl StoreConfig {
     }
 
     /// Returns an eighth of the space that payloads may not use. The index's log gets two such shares, the ballast and
-    /// the quarantine one each, the zeros ahead of puts a half, and control records the rest.
+    /// the quarantine one each, headers two, the zeros ahead of puts a half, and control records the rest.
     pub(crate) fn get_reserve_share_bytes(&self) -> u64 {
         (self.storage_bytes - get_capacity_bytes(self.storage_bytes)) / 8
     }

@@ -12,6 +12,7 @@ mod committer;
 mod config;
 mod directory;
 mod error;
+mod header_table;
 mod headers;
 mod index;
 mod inspection;

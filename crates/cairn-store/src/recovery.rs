@@ -17,6 +17,7 @@ use crate::committer::Committer;
 use crate::config::StoreConfig;
 use crate::directory::{Directory, sync_directory};
 use crate::error::{Result, StoreError};
+use crate::index::headers::read_restored_headers;
 use crate::index::read::{open_read_only, read_alias_set, read_entries};
 use crate::index::row::{PayloadRow, find_row, select_rows, visit_rows};
 use crate::index::streams::{read_changed_streams, read_live_alias_set, read_retired_item_count};
@@ -204,6 +205,7 @@ impl Recovery<'_> {
             changed_retired_streams: read_changed_streams(connection)?,
             held_footprint_bytes: self.index.state.footprint_bytes,
             entries: read_entries(connection)?,
+            headers: read_restored_headers(connection, &self.config.fleet.model)?,
             ..RestoredState::default()
         };
         for (row, envelope) in partials {

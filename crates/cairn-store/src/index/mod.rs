@@ -1,5 +1,6 @@
 //! The SQLite index. Everything in it except the entries can be rebuilt from the records.
 
+pub mod headers;
 mod migrations;
 pub mod read;
 pub mod row;

@@ -2,6 +2,7 @@
 
 mod crashes;
 mod damage;
+mod header_table;
 mod queries;
 mod quota;
 mod retirement;

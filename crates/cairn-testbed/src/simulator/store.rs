@@ -220,6 +220,7 @@ impl<'a> SimulatedStore<'a> {
                 .map(|(index, chunks)| PartialPayload { item: self.get_item(*index).clone(), chunks: chunks.clone() })
                 .collect(),
             entries,
+            headers: Default::default(),
         }
     }
 

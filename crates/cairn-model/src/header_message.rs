@@ -1,0 +1,140 @@
+//! The messages by which headers travel without their payloads. docs/headers.md describes the exchange.
+
+use bytes::{Buf, BufMut, Bytes};
+
+use crate::Timestamp;
+use crate::alias::{Alias, EncodedAliasSet, StreamId};
+use crate::completeness::KindSince;
+
+/// The sequence numbers in one [`AliasWord`].
+pub const WORD_BITS: u32 = u64::BITS;
+/// Precedes each envelope in [`HeaderBatch::envelopes`].
+pub const ENVELOPE_PREFIX_BYTES: usize = 2;
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct HeaderMessage {
+    /// Chosen by the node that requests. Batches and claims repeat it.
+    #[prost(uint32, tag = "1")]
+    pub request_id: u32,
+    /// Bit `i` is set if kind `i` is distinct in the sender's manifest.
+    #[prost(uint64, tag = "2")]
+    pub distinct_kinds: u64,
+    #[prost(oneof = "HeaderBody", tags = "3, 4, 5")]
+    pub body: Option<HeaderBody>,
+}
+
+#[derive(Clone, PartialEq, prost::Oneof)]
+pub enum HeaderBody {
+    #[prost(message, tag = "3")]
+    Request(HeaderRequest),
+    #[prost(message, tag = "4")]
+    Batch(HeaderBatch),
+    #[prost(message, tag = "5")]
+    Claim(HeaderClaim),
+}
+
+/// One part of a request. The fields after `is_last` count only in the last part.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct HeaderRequest {
+    /// What the requester does not need, or with `lists_needed` the only aliases that it needs.
+    #[prost(message, required, tag = "1")]
+    pub aliases: EncodedAliasSet,
+    #[prost(bool, tag = "2")]
+    pub is_last: bool,
+    #[prost(bool, tag = "3")]
+    pub lists_needed: bool,
+    /// A robot's zones of interest, `declared_zones` included. Other nodes list none, and take all zones.
+    #[prost(fixed64, repeated, tag = "4")]
+    pub zones: Vec<u64>,
+    /// The zones of a robot's intents and of the area that it is in. They go first, and `max_age_s` of a kind does not apply.
+    #[prost(fixed64, repeated, tag = "5")]
+    pub declared_zones: Vec<u64>,
+    /// The age beyond which the requester would not keep a header outside `declared_zones`.
+    #[prost(uint64, optional, tag = "6")]
+    pub max_age_ms: Option<u64>,
+    /// The same inside `declared_zones`.
+    #[prost(uint64, optional, tag = "7")]
+    pub max_declared_age_ms: Option<u64>,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct HeaderBatch {
+    /// Counts from 0 for each request.
+    #[prost(uint32, tag = "1")]
+    pub index: u32,
+    /// How many envelopes the sender meant to include. One that it could not read is left out.
+    #[prost(uint32, tag = "2")]
+    pub header_count: u32,
+    /// Aliases whose kinds are not distinct. The receiver lists them in its requests, which keeps the runs there long.
+    #[prost(message, repeated, tag = "3")]
+    pub redundant: Vec<AliasWord>,
+    /// Encoded envelopes, each after its length as two big-endian bytes.
+    #[prost(bytes = "bytes", tag = "4")]
+    pub envelopes: Bytes,
+}
+
+/// With the first `batch_count` batches, the requester has every requested header that `station` held at `through`.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct HeaderClaim {
+    #[prost(uint32, tag = "1")]
+    pub batch_count: u32,
+    #[prost(uint32, tag = "2")]
+    pub station: u32,
+    #[prost(int64, tag = "3")]
+    pub through: Timestamp,
+    /// When the station started or finished catching up. The claim also holds for any `through` from then on.
+    #[prost(int64, tag = "4")]
+    pub valid_from: Timestamp,
+    /// The sender's clock, which the receiver compares with its own.
+    #[prost(int64, tag = "5")]
+    pub sent_at: Timestamp,
+    /// The kinds that the claim covers, and from when.
+    #[prost(message, repeated, tag = "6")]
+    pub kinds: Vec<KindSince>,
+    /// The same within [`HeaderRequest::declared_zones`].
+    #[prost(message, repeated, tag = "7")]
+    pub declared_kinds: Vec<KindSince>,
+    /// The claim covers headers of any age that touch these tiles.
+    #[prost(fixed64, repeated, tag = "8")]
+    pub history_tiles: Vec<u64>,
+}
+
+/// A set of aliases among 64 consecutive ones: bit `i` of `bits` stands for sequence `64 * index + i`.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub struct AliasWord {
+    #[prost(fixed64, tag = "1")]
+    pub stream: u64,
+    #[prost(uint32, tag = "2")]
+    pub index: u32,
+    #[prost(fixed64, tag = "3")]
+    pub bits: u64,
+}
+
+impl AliasWord {
+    pub fn from_alias(alias: Alias) -> Self {
+        Self { stream: alias.stream.0, index: alias.sequence / WORD_BITS, bits: 1 << (alias.sequence % WORD_BITS) }
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = Alias> {
+        let mut bits = self.bits;
+        std::iter::from_fn(move || {
+            let offset = (bits != 0).then(|| bits.trailing_zeros())?;
+            bits &= bits - 1;
+            Some(Alias { stream: StreamId(self.stream), sequence: self.index * WORD_BITS + offset })
+        })
+    }
+}
+
+/// Appends an encoded envelope to the value of [`HeaderBatch::envelopes`].
+pub fn append_envelope(envelopes: &mut Vec<u8>, envelope: &[u8]) {
+    envelopes.put_u16(envelope.len() as u16);
+    envelopes.put_slice(envelope);
+}
+
+/// Returns the encoded envelopes in [`HeaderBatch::envelopes`], without a truncated last one.
+pub fn split_envelopes(mut envelopes: Bytes) -> impl Iterator<Item = Bytes> {
+    std::iter::from_fn(move || {
+        let length = usize::from(envelopes.try_get_u16().ok()?);
+        (length <= envelopes.len()).then(|| envelopes.split_to(length))
+    })
+}

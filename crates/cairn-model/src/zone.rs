@@ -1,0 +1,121 @@
+//! Zones: the units of ground by which nodes request headers and state what they have received.
+//!
+//! Each header belongs to exactly one zone, which depends on its position and its extent (the distance from the position
+//! to the farthest point of the footprint). At cell resolution 10:
+//!
+//! | Extent | Zone |
+//! | --- | --- |
+//! | Up to 930 m | The H3 cell of resolution 6 (36 km²) that contains the position |
+//! | Up to 17 km | The H3 cell of resolution 3 (12,000 km²) that contains the position |
+//! | Larger | [`Zone::GLOBAL`], which every node requests |
+//!
+//! The extent is at most a quarter of the zone's edge. A footprint that touches a tile therefore belongs to the zone of
+//! that tile or to a neighbour of it, and [`list_zones_of_tiles`] returns those.
+
+use h3o::{CellIndex, LatLng};
+
+use crate::grid::{Position, Resolution, Tile};
+
+const MAX_FINE_RESOLUTION: u8 = 6;
+/// A tile is three resolutions above its cells, and a fine zone is at least one above a tile.
+const MIN_FINE_STEP: u8 = 4;
+const COARSE_STEP: u8 = 3;
+const MAX_EXTENT_IN_EDGES: f64 = 0.25;
+/// The centres of the cells in ring `k` around a cell are at least this many edges, times `k`, from its centre.
+const RING_SPACING_IN_EDGES: f64 = 1.5;
+
+/// An H3 cell index, or [`Self::GLOBAL`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Zone(pub u64);
+
+impl Zone {
+    pub const GLOBAL: Self = Self(0);
+
+    /// Returns the zone of a header, in a fleet whose cells have `resolution`.
+    pub fn for_header(position: Position, extent_m: f64, resolution: Resolution) -> Self {
+        let mut levels = list_levels(resolution).into_iter();
+        match levels.find(|level| extent_m <= MAX_EXTENT_IN_EDGES * level.edge_length_m()) {
+            Some(level) => Self(position.to_lat_lng().to_cell(level).into()),
+            None => Self::GLOBAL,
+        }
+    }
+
+    /// Returns the fine zone that contains `tile`, or `None` for an invalid tile.
+    pub fn for_tile(tile: Tile, resolution: Resolution) -> Option<Self> {
+        find_ancestor(tile, list_levels(resolution)[0]).map(|cell| Self(cell.into()))
+    }
+}
+
+/// Returns the resolutions of the fine and the coarse zones.
+fn list_levels(resolution: Resolution) -> [Resolution; 2] {
+    let fine = u8::from(resolution).saturating_sub(MIN_FINE_STEP).min(MAX_FINE_RESOLUTION);
+    [fine, fine.saturating_sub(COARSE_STEP)].map(|level| Resolution::try_from(level).expect("it is at most 6"))
+}
+
+fn find_ancestor(tile: Tile, level: Resolution) -> Option<CellIndex> {
+    CellIndex::try_from(tile.join(0).0).ok()?.parent(level)
+}
+
+fn sort_unique<T: Ord>(mut values: Vec<T>) -> Vec<T> {
+    values.sort_unstable();
+    values.dedup();
+    values
+}
+
+fn append_disk(zones: &mut Vec<Zone>, centre: CellIndex, ring_count: u32) {
+    zones.extend(centre.grid_disk::<Vec<_>>(ring_count).into_iter().map(|cell| Zone(cell.into())));
+}
+
+/// Returns, sorted, the zone of every possible header whose footprint touches one of `tiles`.
+pub fn list_zones_of_tiles(tiles: &[Tile], resolution: Resolution) -> Vec<Zone> {
+    let mut zones = vec![Zone::GLOBAL];
+    for level in list_levels(resolution) {
+        let centres = tiles.iter().filter_map(|tile| find_ancestor(*tile, level)).collect();
+        for centre in sort_unique(centres) {
+            append_disk(&mut zones, centre, 1);
+        }
+    }
+    sort_unique(zones)
+}
+
+/// Returns, sorted, the zones of the ground within about `radius_m` of `position`. The cost grows with their number.
+pub fn list_zones_near(position: Position, radius_m: f64, resolution: Resolution) -> Vec<Zone> {
+    let (mut zones, point): (_, LatLng) = (vec![Zone::GLOBAL], position.to_lat_lng());
+    for level in list_levels(resolution) {
+        let ring_count = (radius_m / (RING_SPACING_IN_EDGES * level.edge_length_m())).round() as u32;
+        append_disk(&mut zones, point.to_cell(level), ring_count + 1);
+    }
+    sort_unique(zones)
+}
+
+#[cfg(test)]
+mod tests {
+    use geo::{Destination, Haversine, Point};
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+    use crate::grid::Cell;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { cases: 20_000, rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn the_zones_of_a_tile_include_that_of_each_footprint_that_touches_it(
+            lat in -89.0..89.0,
+            lon in -180.0..180.0,
+            bearing in 0.0..360.0,
+            resolution in 0..=15_u8,
+            level_index in 0..2_usize,
+            extent_share in 0.9..1.01,
+        ) {
+            let resolution = Resolution::try_from(resolution).unwrap();
+            let extent_m = extent_share * MAX_EXTENT_IN_EDGES * list_levels(resolution)[level_index].edge_length_m();
+            let touched = Haversine.destination(Point::new(lon, lat), bearing, extent_m);
+            let touched = Position::from_degrees(touched.y(), touched.x()).unwrap();
+            let tile = Cell::from_position(touched, resolution).split().0;
+            let zone = Zone::for_header(Position::from_degrees(lat, lon).unwrap(), extent_m, resolution);
+            prop_assert!(list_zones_of_tiles(&[tile], resolution).contains(&zone));
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! The real side of [`cairn_model::header_storage`]: writes to the table of headers, and reads for a peer.
+
+use cairn_model::Timestamp;
+use cairn_model::alias::Alias;
+use cairn_model::completeness::CompletenessMarks;
+use cairn_model::envelope::Envelope;
+use cairn_model::fleet::Fleet;
+use cairn_model::grid::{CellMask, Region, Tile};
+use cairn_model::header_message::{AliasWord, append_envelope, split_envelopes};
+use cairn_model::header_storage::{HeaderEntry, HeaderWrite, MAX_TILE_COPY_COUNT, WrittenHeaders};
+use cairn_model::observation::FieldError;
+
+use crate::change::Change;
+use crate::error::Result;
+use crate::index::headers::{HeaderChange, HeaderRows, find_header_envelope, read_completeness};
+use crate::store::Store;
+
+/// Verifies a received envelope, and returns it with its stamp.
+type AcceptEnvelope<'a> = dyn Fn(Envelope) -> Result<Envelope, FieldError> + 'a;
+
+/// Collects the headers of one write.
+struct Insertion<'a> {
+    fleet: &'a Fleet,
+    now: Timestamp,
+    rows: Vec<HeaderRows>,
+    result: WrittenHeaders,
+}
+
+impl Insertion<'_> {
+    fn add_header(&mut self, envelope: &Envelope, min_dated_at: Timestamp) {
+        let entry = HeaderEntry::from_envelope(envelope, self.fleet, self.now);
+        if entry.dated_at < min_dated_at {
+            self.result.omitted_count += 1;
+            return;
+        }
+        self.result.entries.push(entry);
+        self.rows.push(HeaderRows::new(entry, envelope, self.fleet));
+    }
+
+    fn add_payload_header(&mut self, envelope: &Envelope, min_dated_at: Timestamp) {
+        let model = &self.fleet.model;
+        if model.is_distinct(model.find_kind(&envelope.header().metadata.kind)) {
+            self.add_header(envelope, min_dated_at);
+        } else {
+            self.result.redundant.push(envelope.alias());
+        }
+    }
+}
+
+impl Store {
+    /// Reads and verifies on the calling thread. `callback` runs once, when `write` has taken effect or has failed as a
+    /// whole.
+    pub fn write_headers(
+        &self,
+        write: HeaderWrite,
+        accept_envelope: &AcceptEnvelope,
+        now: Timestamp,
+        callback: impl FnOnce(Result<WrittenHeaders>) + Send + 'static,
+    ) {
+        match self.prepare_header_change(write, accept_envelope, now) {
+            Ok((change, written)) => {
+                self.submit_change(Change::Headers(change), |result| callback(result.map(|_| written)))
+            }
+            Err(error) => callback(Err(error)),
+        }
+    }
+
+    fn prepare_header_change(
+        &self,
+        write: HeaderWrite,
+        accept_envelope: &AcceptEnvelope,
+        now: Timestamp,
+    ) -> Result<(HeaderChange, WrittenHeaders)> {
+        let fleet = self.volume().get_fleet();
+        let mut insertion = Insertion { fleet: &fleet, now, rows: Vec::new(), result: WrittenHeaders::default() };
+        match write {
+            HeaderWrite::Receive { sender, envelopes } => {
+                for bytes in split_envelopes(envelopes) {
+                    match Envelope::parse(bytes).and_then(accept_envelope) {
+                        Ok(envelope) => insertion.add_header(&envelope, Timestamp::MIN),
+                        Err(error) => {
+                            tracing::debug!(peer = sender.0, %error, "cannot accept a header");
+                            insertion.result.omitted_count += 1;
+                        }
+                    }
+                }
+            }
+            HeaderWrite::CopyPayloads { aliases, min_dated_at } => {
+                for envelope in self.read_envelopes(aliases.iter())?.into_iter().flatten() {
+                    insertion.add_payload_header(&envelope, min_dated_at);
+                }
+            }
+            HeaderWrite::CopyTiles { tiles } => {
+                let mut aliases = self.list_distinct_payloads(&tiles, &fleet)?;
+                insertion.result.omitted_count = aliases.len().saturating_sub(MAX_TILE_COPY_COUNT);
+                aliases.truncate(MAX_TILE_COPY_COUNT);
+                aliases.sort_unstable();
+                for envelope in self.read_envelopes(aliases)?.into_iter().flatten() {
+                    insertion.add_payload_header(&envelope, Timestamp::MIN);
+                }
+            }
+            HeaderWrite::Update { deletions, marks, state } => {
+                return Ok((HeaderChange::Update { deletions, marks, state }, WrittenHeaders::default()));
+            }
+        }
+        Ok((HeaderChange::Insert(insertion.rows), insertion.result))
+    }
+
+    /// Returns the whole payloads of distinct kinds in `tiles`, newest first.
+    fn list_distinct_payloads(&self, tiles: &[Tile], fleet: &Fleet) -> Result<Vec<Alias>> {
+        let region = Region { tiles: tiles.iter().map(|tile| (*tile, CellMask::FULL)).collect() };
+        let mut items = self.find_items(&region, |item| fleet.model.is_distinct(item.kind))?;
+        items.sort_unstable_by_key(|item| std::cmp::Reverse(item.effective_at));
+        Ok(items.into_iter().map(|item| item.alias).collect())
+    }
+
+    /// Returns the value of [`cairn_model::header_message::HeaderBatch::envelopes`] for those of `aliases` that the
+    /// table has.
+    pub fn read_header_envelopes(&self, aliases: &[AliasWord]) -> Result<Vec<u8>> {
+        self.read_index(|connection| {
+            let (snapshot, mut envelopes) = (connection.unchecked_transaction()?, Vec::new());
+            for alias in aliases.iter().flat_map(|word| word.iter()) {
+                if let Some(envelope) = find_header_envelope(&snapshot, alias)? {
+                    append_envelope(&mut envelopes, &envelope);
+                }
+            }
+            Ok(envelopes)
+        })
+    }
+
+    pub fn read_completeness_marks(&self) -> Result<CompletenessMarks> {
+        self.read_index(read_completeness)
+    }
+}

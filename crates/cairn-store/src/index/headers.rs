@@ -1,0 +1,126 @@
+//! The tables of headers that are stored independently of payloads.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use cairn_model::alias::{Alias, StreamId};
+use cairn_model::completeness::CompletenessMarks;
+use cairn_model::envelope::Envelope;
+use cairn_model::fleet::Fleet;
+use cairn_model::grid::Tile;
+use cairn_model::header_message::AliasWord;
+use cairn_model::header_storage::{HeaderEntry, RestoredHeaders};
+use cairn_model::value::ValueModel;
+use cairn_model::zone::Zone;
+use prost::Message as _;
+use rusqlite::{Connection, OptionalExtension, params};
+
+use super::tiles::encode_item;
+use super::write::IndexChange;
+use crate::error::{Result, StoreError};
+
+/// The rows of one header. They are computed before the write, so that the store's thread only inserts them.
+pub struct HeaderRows {
+    entry: HeaderEntry,
+    kind: String,
+    envelope: Bytes,
+    tiles: BTreeSet<Tile>,
+    encoded_item: Vec<u8>,
+}
+
+impl HeaderRows {
+    pub fn new(entry: HeaderEntry, envelope: &Envelope, fleet: &Fleet) -> Self {
+        let (tiles, encoded_item) = encode_item(&envelope.to_item(fleet), envelope, &fleet.model, true);
+        let kind = envelope.header().metadata.kind.clone();
+        Self { entry, kind, envelope: envelope.as_bytes().clone(), tiles, encoded_item }
+    }
+}
+
+pub enum HeaderChange {
+    /// An alias that the table has keeps its rows.
+    Insert(Vec<HeaderRows>),
+    Update {
+        deletions: Vec<AliasWord>,
+        marks: CompletenessMarks,
+        state: Bytes,
+    },
+}
+
+pub fn apply_header_change(index: &mut IndexChange, change: &HeaderChange) -> Result<()> {
+    match change {
+        HeaderChange::Insert(headers) => headers.iter().try_for_each(|rows| insert_header(index, rows)),
+        HeaderChange::Update { deletions, marks, state } => {
+            let mut aliases = deletions.iter().flat_map(|word| word.iter());
+            aliases.try_for_each(|alias| delete_header(index.connection, alias))?;
+            let mut statement = index.connection.prepare_cached("UPDATE header_state SET marks = ?, state = ?")?;
+            statement.execute((marks.encode_to_vec(), &state[..]))?;
+            Ok(())
+        }
+    }
+}
+
+fn insert_header(index: &mut IndexChange, rows: &HeaderRows) -> Result<()> {
+    let HeaderEntry { alias, zone, dated_at, .. } = rows.entry;
+    let all_tiles: Vec<u8> = rows.tiles.iter().flat_map(|tile| tile.0.to_be_bytes()).collect();
+    let sql = "INSERT OR IGNORE INTO headers VALUES (NULL, ?, ?, ?, ?, ?, ?, ?)";
+    let values = params![
+        alias.stream.0 as i64,
+        alias.sequence,
+        zone.0 as i64,
+        dated_at,
+        rows.kind,
+        all_tiles,
+        &rows.envelope[..]
+    ];
+    if index.connection.prepare_cached(sql)?.execute(values)? == 0 {
+        return Ok(());
+    }
+    let arrival = index.connection.last_insert_rowid();
+    let mut statement = index.connection.prepare_cached("INSERT INTO header_tiles VALUES (?, ?, ?)")?;
+    for tile in &rows.tiles {
+        statement.execute((tile.0 as i64, arrival, &rows.encoded_item))?;
+    }
+    Ok(())
+}
+
+fn delete_header(connection: &Connection, alias: Alias) -> Result<()> {
+    let sql = "DELETE FROM headers WHERE stream = ? AND sequence = ? RETURNING arrival, all_tiles";
+    let read_row = |row: &rusqlite::Row| <(i64, Vec<u8>)>::try_from(row);
+    let deleted = connection.prepare_cached(sql)?.query_row((alias.stream.0 as i64, alias.sequence), read_row);
+    let Some((arrival, tiles)) = deleted.optional()? else { return Ok(()) };
+    let mut statement = connection.prepare_cached("DELETE FROM header_tiles WHERE tile = ? AND arrival = ?")?;
+    for tile in tiles.as_chunks().0 {
+        statement.execute([i64::from_be_bytes(*tile), arrival])?;
+    }
+    Ok(())
+}
+
+/// Returns the encoded envelope of `alias`, if the table has it.
+pub fn find_header_envelope(connection: &Connection, alias: Alias) -> Result<Option<Vec<u8>>> {
+    let mut statement = connection.prepare_cached("SELECT envelope FROM headers WHERE stream = ? AND sequence = ?")?;
+    Ok(statement.query_row((alias.stream.0 as i64, alias.sequence), |row| row.get(0)).optional()?)
+}
+
+/// Returns the marks. They are true of the headers in the same snapshot of the index.
+pub fn read_completeness(connection: &Connection) -> Result<CompletenessMarks> {
+    let mut statement = connection.prepare_cached("SELECT marks FROM header_state")?;
+    let bytes: Vec<u8> = statement.query_row([], |row| row.get(0))?;
+    CompletenessMarks::decode(&bytes[..]).map_err(StoreError::from_index_damage)
+}
+
+pub fn read_restored_headers(connection: &Connection, model: &ValueModel) -> Result<RestoredHeaders> {
+    let mut statement =
+        connection.prepare("SELECT stream, sequence, zone, dated_at, kind, length(envelope) FROM headers")?;
+    let decode_entry = |row: &rusqlite::Row| -> Result<HeaderEntry> {
+        Ok(HeaderEntry {
+            alias: Alias { stream: StreamId(row.get::<_, i64>(0)? as u64), sequence: row.get(1)? },
+            zone: Zone(row.get::<_, i64>(2)? as u64),
+            dated_at: row.get(3)?,
+            kind: model.find_kind(row.get_ref(4)?.as_str().map_err(StoreError::from_index_damage)?),
+            envelope_bytes: row.get(5)?,
+        })
+    };
+    let entries = statement.query_and_then([], decode_entry)?.collect::<Result<_>>()?;
+    let state: Vec<u8> = connection.query_row("SELECT state FROM header_state", [], |row| row.get(0))?;
+    Ok(RestoredHeaders { entries, marks: read_completeness(connection)?, state: state.into() })
+}
