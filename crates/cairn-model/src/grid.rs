@@ -1,12 +1,16 @@
 //! The ground as H3 cells, grouped into tiles so that sets of cells are bit masks.
 
+mod coverage;
+
 use std::collections::BTreeMap;
+use std::ops::{BitAnd, BitOr};
 
 use geo::MultiPolygon;
 use h3o::geom::{ContainmentMode, TilerBuilder};
 use h3o::{CellIndex, LatLng};
 use smallvec::SmallVec;
 
+pub use self::coverage::Coverage;
 pub use h3o::Resolution;
 
 pub const EARTH_RADIUS_M: f64 = 6_371_007.180_918_475;
@@ -97,16 +101,13 @@ impl Cell {
     }
 }
 
-/// The cells that an observation covers, sorted.
-pub type Coverage = SmallVec<[Cell; 3]>;
-
 /// Returns the cell that contains `position` and every cell whose centre is within `radius_m` of it.
 ///
 /// Time and memory grow with the result, so callers bound `radius_m` by [`get_max_radius_m`].
 pub fn compute_coverage(position: Position, radius_m: f64, resolution: Resolution) -> Coverage {
     let centre = position.to_lat_lng();
     let origin = centre.to_cell(resolution);
-    let mut cells = Coverage::from_slice(&[Cell(origin.into())]);
+    let mut cells = SmallVec::<[Cell; 24]>::from_slice(&[Cell(origin.into())]);
     for ring_index in 1.. {
         let previous_count = cells.len();
         let ring: SmallVec<[CellIndex; 24]> = origin.grid_ring(ring_index);
@@ -117,8 +118,7 @@ pub fn compute_coverage(position: Position, radius_m: f64, resolution: Resolutio
         }
     }
     cells.sort_unstable();
-    cells.shrink_to_fit();
-    cells
+    cells.into_iter().collect()
 }
 
 /// Returns the largest radius of an observation: that of a disc of 20,000 average cells (9.8 km at resolution 10).
@@ -139,6 +139,10 @@ impl CellMask {
 
     pub fn contains(&self, offset: u16) -> bool {
         self.0[usize::from(offset / 64)] >> (offset % 64) & 1 == 1
+    }
+
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
     }
 
     pub fn count_cells(&self) -> usize {
@@ -162,12 +166,40 @@ impl CellMask {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = u16> + use<> {
-        self.0.into_iter().zip((0..).step_by(64)).flat_map(|(word, base): (u64, u16)| {
-            std::iter::successors(Some(word), |rest| Some(rest & rest.wrapping_sub(1)))
-                .take_while(|rest| *rest != 0)
-                .map(move |rest| base + rest.trailing_zeros() as u16)
-        })
+        let words = self.0.into_iter().zip((0..).step_by(64));
+        words.flat_map(|(word, base): (u64, u16)| iter_bits(word).map(move |bit| base + bit as u16))
     }
+}
+
+impl BitAnd for CellMask {
+    type Output = Self;
+
+    fn bitand(self, other: Self) -> Self {
+        Self(std::array::from_fn(|index| self.0[index] & other.0[index]))
+    }
+}
+
+impl BitOr for CellMask {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self(std::array::from_fn(|index| self.0[index] | other.0[index]))
+    }
+}
+
+impl FromIterator<u16> for CellMask {
+    fn from_iter<I: IntoIterator<Item = u16>>(offsets: I) -> Self {
+        let mut mask = Self::default();
+        offsets.into_iter().for_each(|offset| mask.insert(offset));
+        mask
+    }
+}
+
+/// Returns the indexes of the bits that are set in `word`, in ascending order.
+pub(crate) fn iter_bits(word: u64) -> impl Iterator<Item = usize> {
+    std::iter::successors(Some(word), |rest| Some(rest & rest.wrapping_sub(1)))
+        .take_while(|rest| *rest != 0)
+        .map(|rest| rest.trailing_zeros() as usize)
 }
 
 /// A set of cells.

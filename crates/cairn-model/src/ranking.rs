@@ -1,16 +1,26 @@
 //! The answer to a query: the items of a region, most useful first.
 //!
-//! The value of a set is the sum, over each kind and cell (a *slot*), of the largest value among the items that cover
-//! the slot. That function is submodular, so lazy greedy selection gives the exact greedy order.
+//! A *slot* is one kind in one cell. An item's value is the sum, over its slots, of what it adds to the most valuable
+//! item listed before it there, by its kind's [`crate::value::GainRule`]. That sum never grows as more is listed, so
+//! lazy greedy selection gives the exact greedy order.
+//!
+//! Value decides the order. It decides membership only for kinds that are not distinct: without limits, every item of a
+//! distinct kind is listed, unless a listed item supersedes it.
 
 mod candidates;
+mod corrections;
+mod slots;
 
 use std::borrow::Borrow;
+use std::cmp::Reverse;
 
 use rustc_hash::FxHashSet;
 
 pub use self::candidates::Candidates;
-use self::candidates::{Candidate, Valued};
+use self::candidates::{Candidate, Membership, Valued};
+pub use self::corrections::Correction;
+use self::corrections::Replacements;
+use self::slots::SlotValues;
 use crate::Timestamp;
 use crate::fleet::Fleet;
 use crate::grid::Region;
@@ -20,19 +30,20 @@ use crate::value::KindId;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Selection {
-    /// The items that are the most valuable of their kind in at least one cell.
+    /// The items of distinct kinds, and the others that are the most valuable of their kind in at least one cell.
     #[default]
     Best,
-    /// Those, followed by the items that add no value.
+    /// Those, followed by the redundant and the superseded items.
     All,
 }
 
-/// The default lists everything that adds value, without limits.
+/// The default lists everything of [`Selection::Best`], without limits.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Query {
     pub kinds: Option<Vec<KindId>>,
     /// The earliest `effective_at` to consider.
     pub since: Option<Timestamp>,
+    /// Bounds [`Ranking::items`] and, separately, [`Ranking::pending`].
     pub limit: Option<usize>,
     /// Bounds the sum of the listed payload sizes. An item that does not fit is skipped.
     pub max_bytes: Option<u64>,
@@ -56,17 +67,19 @@ impl Query {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct RankedItem {
-    /// The index into the `items` of [`rank_items`], or among the calls of [`Candidates::add_item`].
+    /// The index into the `items` of [`rank_items`], or among the additions to [`Candidates`].
     pub index: usize,
-    /// What the item adds to those listed before it.
+    /// What the item adds to those listed before it. For a pending item, what it would add to an empty answer.
     pub value: f64,
 }
 
-/// What the listed items of one kind cover.
+/// What the same query without `limit` and `max_bytes` would list of one kind.
 #[derive(Clone, Debug, PartialEq)]
 pub struct KindCoverage {
     pub kind: KindId,
     pub item_count: usize,
+    pub pending_count: usize,
+    /// Of the region's cells. Like the times, it ignores pending items.
     pub covered_cell_count: usize,
     pub newest_at: Option<Timestamp>,
     pub oldest_at: Option<Timestamp>,
@@ -74,15 +87,17 @@ pub struct KindCoverage {
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Ranking {
-    /// By descending `value`, with one entry per id.
+    /// The items whose payloads are held, by descending `value`.
     pub items: Vec<RankedItem>,
+    /// The items of which only the header is held, by descending `value`.
+    pub pending: Vec<RankedItem>,
     /// `limit` or `max_bytes` excluded something.
     pub is_truncated: bool,
     /// One entry per queried kind of the fleet, including those without items.
     pub coverage: Vec<KindCoverage>,
 }
 
-/// Ranks those of `items` that cover a cell of `region` by marginal value at `now`. Retracted items are left out.
+/// Ranks those of `items` that cover a cell of `region`, one per id. Retracted items are left out.
 pub fn rank_items(
     items: &[impl Borrow<Item>],
     region: &Region,
@@ -91,100 +106,133 @@ pub fn rank_items(
     now: Timestamp,
 ) -> Ranking {
     let mut candidates = Candidates::new(region, fleet, query, now);
-    items.iter().for_each(|item| candidates.add_item(item.borrow()));
-    rank_candidates(candidates)
+    let mut id_prefixes = FxHashSet::default();
+    for item in items.iter().map(Borrow::borrow) {
+        if item.cells.overlaps(region) && id_prefixes.insert(item.id_prefix) {
+            candidates.add_item(item);
+        } else {
+            candidates.skip_index();
+        }
+    }
+    rank_candidates(candidates, &[])
 }
 
-pub fn rank_candidates(mut candidates: Candidates) -> Ranking {
-    let (mut builder, query) = (RankingBuilder::new(candidates.fleet, candidates.query), candidates.query);
+/// `corrections` are those of unretracted successors that name one of the candidates.
+pub fn rank_candidates(mut candidates: Candidates, corrections: &[Correction]) -> Ranking {
+    let query = candidates.query;
+    candidates.assign_memberships(corrections);
+    let coverage = candidates.compute_coverage();
 
-    // Plain greedy would list a wide item first even if narrower ones then supersede it in every cell. Such an item
+    // Plain greedy would list a wide item first even if narrower ones then outdo it in every cell. Such a redundant item
     // competes only when the limits leave no room for all of those.
-    candidates.mark_slot_maxima();
-    let maxima = candidates.entries.iter().filter(|entry| entry.is_slot_maximum);
-    let do_maxima_fit =
-        query.is_within_limits(maxima.clone().count(), maxima.map(|entry| u64::from(entry.size_bytes)).sum());
-    let is_competitor = |candidate: &Candidate| candidate.is_slot_maximum || !do_maxima_fit;
-    if query.selection == Selection::Best {
-        candidates.entries.retain(is_competitor);
+    let required = candidates.entries.iter().filter(|entry| entry.membership == Membership::Required);
+    let required_bytes = required.clone().map(|entry| u64::from(entry.size_bytes)).sum();
+    let do_required_fit = query.is_within_limits(required.count(), required_bytes);
+    if do_required_fit && query.selection == Selection::Best {
+        candidates.entries.retain(|entry| entry.membership != Membership::Redundant);
     }
     // The selection then reads the entries almost sequentially.
     candidates.entries.sort_unstable_by(|left, right| left.with_own_value().cmp(&right.with_own_value()));
-    builder.append_greedily(&candidates, is_competitor);
 
-    if query.selection == Selection::All {
-        let listed_indexes: FxHashSet<_> = builder.ranking.items.iter().map(|listed| listed.index as u32).collect();
-        let listed = candidates.entries.iter().filter(|entry| listed_indexes.contains(&entry.index));
-        let mut seen_ids: FxHashSet<_> = listed.map(|entry| entry.id_prefix).collect();
-        for candidate in candidates.entries.iter().rev().filter(|candidate| seen_ids.insert(candidate.id_prefix)) {
-            builder.try_append(candidate, 0.0, 0);
-        }
-    }
+    let mut builder = RankingBuilder {
+        candidates: &candidates,
+        ranking: Ranking { items: Vec::new(), pending: Vec::new(), is_truncated: false, coverage },
+        size_bytes: 0,
+        is_listed: vec![false; candidates.count_indexes()],
+        replacements: Replacements::new(corrections),
+    };
+    builder.append_greedily(|membership| match membership {
+        Membership::Required => true,
+        Membership::Redundant => !do_required_fit,
+        Membership::Superseded => false,
+    });
+    builder.append_without_value();
+    builder.append_pending();
     builder.ranking
 }
 
 struct RankingBuilder<'a> {
-    query: &'a Query,
+    candidates: &'a Candidates<'a>,
     ranking: Ranking,
     size_bytes: u64,
+    /// By [`Candidate::index`].
+    is_listed: Vec<bool>,
+    replacements: Replacements,
 }
 
-impl<'a> RankingBuilder<'a> {
-    fn new(fleet: &Fleet, query: &'a Query) -> Self {
-        let coverage = (0..fleet.model.kinds.len() as u8)
-            .map(KindId)
-            .filter(|kind| query.includes_kind(Some(*kind)))
-            .map(|kind| KindCoverage { kind, item_count: 0, covered_cell_count: 0, newest_at: None, oldest_at: None })
-            .collect();
-        Self { query, ranking: Ranking { items: Vec::new(), is_truncated: false, coverage }, size_bytes: 0 }
-    }
-
-    fn append_greedily(&mut self, candidates: &Candidates, is_competitor: impl Fn(&Candidate) -> bool) {
-        let mut slot_values = vec![0.0; candidates.slot_count as usize];
-        let competitors = candidates.entries.iter().filter(|entry| is_competitor(entry));
+impl RankingBuilder<'_> {
+    fn append_greedily(&mut self, is_competitor: impl Fn(Membership) -> bool) {
+        let candidates = self.candidates;
+        let mut slot_values = SlotValues::new(candidates.count_words());
+        let competitors = candidates.entries.iter().filter(|entry| is_competitor(entry.membership));
         let mut upper_bounds: PriorityQueue<_> = competitors.map(Candidate::with_own_value).collect();
-        while let Some(Valued(_, candidate)) = upper_bounds.pop().filter(|_| !self.is_finished()) {
-            let gain = candidates
-                .iter_slots(candidate)
-                .map(|slot| f64::max(candidate.cell_value - slot_values[slot], 0.0))
-                .sum();
+        while let Some(Valued(upper_bound, candidate)) = upper_bounds.pop().filter(|_| !self.is_finished()) {
+            let Some(kind) = candidates.fleet.model.get_kind(candidate.kind) else { continue };
+            let words = candidates.get_words(candidate);
+            // Rounding can make the sum exceed its bound, which would break the descending order.
+            let gain = slot_values.compute_gain(words, candidate.cell_value, kind.get_gain_rule()).min(upper_bound);
             if gain == 0.0 {
                 continue;
             }
             let entry = Valued(gain, candidate);
             if upper_bounds.peek().is_some_and(|next| *next > entry) {
                 upper_bounds.push(entry);
-                continue;
-            }
-            let new_cell_count = candidates.iter_slots(candidate).filter(|slot| slot_values[*slot] == 0.0).count();
-            if self.try_append(candidate, gain, new_cell_count) {
-                for slot in candidates.iter_slots(candidate) {
-                    slot_values[slot] = candidate.cell_value.max(slot_values[slot]);
-                }
+            } else if self.try_append(candidate, gain) {
+                slot_values.raise_values(words, candidate.cell_value);
             }
         }
     }
 
+    /// Appends what belongs in the answer although it adds no value.
+    fn append_without_value(&mut self) {
+        let candidates = self.candidates;
+        let lists_all = candidates.query.selection == Selection::All;
+        let iter_members =
+            |membership| candidates.entries.iter().rev().filter(move |entry| entry.membership == membership);
+        let redundant = iter_members(Membership::Redundant).filter(|_| lists_all);
+        for candidate in iter_members(Membership::Required).chain(redundant) {
+            if !self.is_listed[candidate.index as usize] {
+                self.try_append(candidate, 0.0);
+            }
+        }
+        // One whose successors the limits excluded stays. The newest goes first, because it may replace older ones.
+        let mut superseded: Vec<_> = iter_members(Membership::Superseded).collect();
+        superseded.sort_by_key(|candidate| Reverse(candidate.effective_at));
+        for candidate in superseded {
+            if lists_all || !self.replacements.is_replaced(candidate.id_prefix) {
+                self.try_append(candidate, 0.0);
+            }
+        }
+    }
+
+    fn append_pending(&mut self) {
+        let query = self.candidates.query;
+        let mut pending: Vec<_> = (self.candidates.pending.iter())
+            .filter(|entry| query.selection == Selection::All || !self.replacements.is_replaced(entry.id_prefix))
+            .map(Candidate::with_own_value)
+            .collect();
+        pending.sort_unstable_by(|left, right| right.cmp(left));
+        let limit = query.limit.unwrap_or(usize::MAX);
+        self.ranking.is_truncated |= pending.len() > limit;
+        let to_ranked = |Valued(value, candidate)| RankedItem { index: candidate.index as usize, value };
+        self.ranking.pending = pending.into_iter().take(limit).map(to_ranked).collect();
+    }
+
     fn is_finished(&self) -> bool {
-        self.ranking.is_truncated && self.query.limit == Some(self.ranking.items.len())
+        self.ranking.is_truncated && self.candidates.query.limit == Some(self.ranking.items.len())
     }
 
     /// Returns false, and marks the ranking as truncated, if `candidate` exceeds the limits.
-    fn try_append(&mut self, candidate: &Candidate, value: f64, new_cell_count: usize) -> bool {
+    fn try_append(&mut self, candidate: &Candidate, value: f64) -> bool {
         let size_bytes = self.size_bytes + u64::from(candidate.size_bytes);
-        if !self.query.is_within_limits(self.ranking.items.len() + 1, size_bytes) {
+        if !self.candidates.query.is_within_limits(self.ranking.items.len() + 1, size_bytes) {
             self.ranking.is_truncated = true;
             return false;
         }
         self.size_bytes = size_bytes;
         self.ranking.items.push(RankedItem { index: candidate.index as usize, value });
-        if let Some(coverage) = self.ranking.coverage.iter_mut().find(|coverage| Some(coverage.kind) == candidate.kind)
-        {
-            coverage.item_count += 1;
-            coverage.covered_cell_count += new_cell_count;
-            coverage.newest_at = coverage.newest_at.max(Some(candidate.effective_at));
-            coverage.oldest_at = Some(coverage.oldest_at.unwrap_or(Timestamp::MAX).min(candidate.effective_at));
-        }
+        self.is_listed[candidate.index as usize] = true;
+        self.replacements.add_successor(candidate.id_prefix);
         true
     }
 }

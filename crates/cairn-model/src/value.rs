@@ -1,4 +1,6 @@
-//! The value of an observation over time.
+//! The value of an observation over time, and what it adds to the observations that a receiver already has.
+
+use num_traits::Float;
 
 use crate::Timestamp;
 use crate::grid::Resolution;
@@ -8,10 +10,30 @@ pub const MAX_KIND_COUNT: usize = 64;
 /// The only kind that is not distinct by default.
 const DEFAULT_REDUNDANT_KIND: &str = "terrain_scan";
 const DEFAULT_MAX_AGE_HALF_LIVES: f64 = 4.0;
+/// The share of its value that an observation of a distinct kind keeps in a cell that has a more valuable one. With the
+/// default weights, a second thaw hole in a cell then ranks like a terrain scan of one new cell.
+const DISTINCT_MIN_SHARE: f64 = 0.125;
 
 /// An index into [`ValueModel::kinds`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct KindId(pub u8);
+
+/// What an observation adds in one cell. Query ranking and the planner both use it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct GainRule {
+    /// The share of its value that an observation adds whatever else covers the cell; 0 unless its kind is distinct.
+    pub min_share: f64,
+}
+
+impl GainRule {
+    /// `value` is the observation's value per cell, and `held_value` the largest of its kind that already covers the
+    /// cell, or 0. The result never grows with `held_value`, which lazy greedy selection relies on.
+    #[inline]
+    pub fn compute_gain<T: Float>(self, value: T, held_value: T) -> T {
+        let min_share = T::from(self.min_share).expect("a share fits every float type");
+        (value - held_value).max(min_share * value)
+    }
+}
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Kind {
@@ -41,6 +63,10 @@ impl Kind {
             max_age_s: max_age_s.unwrap_or(self.max_age_s),
             ..self
         }
+    }
+
+    pub fn get_gain_rule(&self) -> GainRule {
+        GainRule { min_share: if self.is_distinct { DISTINCT_MIN_SHARE } else { 0.0 } }
     }
 
     /// Returns the value per covered cell of an observation. A negative `age_s` counts as zero.

@@ -180,7 +180,7 @@ fn print_duration<T>(name: &str, run_count: usize, operation: impl Fn() -> T) ->
 fn measure_reads(directory: &Path, node: NodeId) {
     let config = StoreConfig::new(directory, node, create_fleet(), 1 << 40);
     let (store, state) = print_duration("open after a crash", 1, || Store::open(&config).unwrap());
-    let region: Region = compute_coverage(get_valley_position(0), 5000.0, Resolution::Ten).into_iter().collect();
+    let region: Region = compute_coverage(get_valley_position(0), 5000.0, Resolution::Ten).iter().collect();
     let items = print_duration("valley query", 101, || store.find_items(&region, |_| true).unwrap());
     assert_eq!(items.len() as u64, state.held.len().div_ceil((state.held.len() / u64::from(VALLEY_ITEM_COUNT)).max(1)));
     println!("the valley has {} of {} items", items.len(), state.held.len());

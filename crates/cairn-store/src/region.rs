@@ -60,9 +60,9 @@ impl Store {
             let (mut scan, mut ids) = (RegionScan::default(), FxHashSet::default());
             for tile in list_search_tiles(region, &fleet.model) {
                 let (max_count, mask) = (scan.rows.len().saturating_add(count_per_tile), region.tiles.get(&tile));
-                let is_inside = |cell: &Cell| match (cell.split(), mask) {
+                let is_inside = |cell: Cell| match (cell.split(), mask) {
                     ((cell_tile, offset), Some(mask)) if cell_tile == tile => mask.contains(offset),
-                    _ => region.contains(*cell),
+                    _ => region.contains(cell),
                 };
                 let mut rows = statement.query([tile.0 as i64])?;
                 while scan.rows.len() < max_count

@@ -12,10 +12,10 @@ use crate::{Feature, GeoJsonType, Header};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Select {
-    /// Only observations that add value.
+    /// Every observation of a distinct kind, and the others that are the most valuable of their kind in a cell.
     #[default]
     Best,
-    /// Those, followed by the observations that add none.
+    /// Those, followed by the redundant and the superseded observations.
     All,
 }
 
@@ -56,7 +56,7 @@ pub struct RankedHeader {
     pub value: f64,
 }
 
-/// What the listed observations of one kind cover. Ground that is not covered is unknown, not safe.
+/// What the node holds of one kind, whatever `limit` and `max_bytes` are. Ground that is not covered is unknown, not safe.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct KindCoverage {
     pub observation_count: usize,

@@ -71,12 +71,12 @@ impl Candidate {
 }
 
 fn compute_offsets(item: &Item, tile: Tile) -> SmallVec<[u16; 16]> {
-    item.cells.iter().map(|cell| cell.split()).filter(|cell| cell.0 == tile).map(|cell| cell.1).collect()
+    item.cells.get_mask(tile).iter().collect()
 }
 
 /// Returns the distinct tiles that `item` covers.
 pub fn iter_tiles(item: &Item) -> impl Iterator<Item = Tile> {
-    item.cells.chunk_by(|left, right| left.split().0 == right.split().0).map(|cells| cells[0].split().0)
+    item.cells.iter_tiles().map(|(tile, _)| tile)
 }
 
 #[derive(Default)]

@@ -47,7 +47,7 @@ fn create_scans(scans: &[(f64, f64, f32, u32)]) -> Vec<Arc<Item>> {
 /// Returns the sequences selected, an hour after its forecast, for a robot that holds `held` and demands all the ground.
 fn select_sequences(scans: &[(f64, f64, f32, u32)], held: &[usize], budget_bytes: u64) -> Vec<u32> {
     let (config, items) = (create_config(STATION, create_fleet()), create_scans(scans));
-    let region: Region = items.iter().flat_map(|item| item.cells.clone()).collect();
+    let region: Region = items.iter().flat_map(|item| item.cells.iter()).collect();
     let target = Target { area: None, region: Some(Arc::new(region)), probability: 1.0, delay_s: 3600.0 };
     let robot_index = TileIndex::from_items(held.iter().map(|index| &items[*index]), &config.fleet);
     let forecast = build_forecast(&[target], &robot_index, &config.fleet, usize::MAX, START);
@@ -99,7 +99,7 @@ fn carrier_loads_an_item_once_for_the_receivers_of_merged_builders() {
         let mut builder = SelectionBuilder::for_carrier(&config, START, &index, &carried, 250_000);
         builder.add_receiver(u64::MAX);
         for index in demanded {
-            builder.add_tile(items[index].cells[0].split().0, &HeldItems::NONE, |need| {
+            builder.add_tile(items[index].cells.iter_tiles().next().unwrap().0, &HeldItems::NONE, |need| {
                 need.add_demand(&CellMask::FULL, 1.0)
             });
         }

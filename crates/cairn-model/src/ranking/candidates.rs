@@ -1,16 +1,29 @@
-//! The items that pass a query's filters, with the slots that they cover numbered densely.
+//! The items that match a query, with the slots that they cover, and which of them belong in the answer.
 
 use std::cmp::Ordering;
 use std::ops::Range;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::Query;
+use super::corrections::{Correction, Replacements};
+use super::slots::SlotWord;
+use super::{KindCoverage, Query, Selection};
 use crate::Timestamp;
 use crate::fleet::Fleet;
-use crate::grid::{CellMask, Region, TILE_CELL_COUNT, Tile};
+use crate::grid::{Cell, CellMask, Region, Tile};
 use crate::item::Item;
 use crate::value::KindId;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Membership {
+    /// Every answer lists it unless a limit excludes it: it is of a distinct kind, corrects another observation, or is
+    /// the most valuable item in a slot.
+    Required,
+    /// More valuable items cover all its slots.
+    Redundant,
+    /// Another candidate, whose payload is held, corrects it.
+    Superseded,
+}
 
 /// It copies what the ranking needs of its item, because reading items in rank order would miss the cache.
 pub struct Candidate {
@@ -21,12 +34,14 @@ pub struct Candidate {
     pub kind: Option<KindId>,
     pub size_bytes: u32,
     pub cell_value: f64,
-    /// Set by [`Candidates::mark_slot_maxima`].
-    pub is_slot_maximum: bool,
+    /// Set by [`Candidates::assign_memberships`].
+    pub membership: Membership,
+    /// False if the item only intersects the queried ground. Its one slot is then outside the region.
+    covers_region: bool,
     /// What it adds to the empty set.
     own_value: f64,
-    /// Its part of [`Candidates::slots`].
-    slot_range: Range<usize>,
+    /// Its part of [`Candidates::words`].
+    word_range: Range<u32>,
 }
 
 impl Candidate {
@@ -60,92 +75,204 @@ impl PartialEq for Valued<'_> {
 
 impl Eq for Valued<'_> {}
 
-/// The region's cells in one tile, and the slot of each for one kind, or `u32::MAX` until an item covers it.
-type TileSlots<'a> = (&'a CellMask, Box<[u32; TILE_CELL_COUNT]>);
+/// The slots of one kind in one tile.
+struct TileSlots {
+    region_mask: CellMask,
+    /// The index of the first of its consecutive words, once an item covers one.
+    first_word_index: Option<u32>,
+}
 
-/// Takes items one at a time, so that a caller need not keep them.
+/// Takes items one at a time, so that a caller need not keep them. Each addition takes the next index, from 0.
 pub struct Candidates<'a> {
     region: &'a Region,
     pub(super) fleet: &'a Fleet,
     pub(super) query: &'a Query,
     now: Timestamp,
-    item_count: u32,
+    index_count: u32,
+    /// The items whose payloads are held.
     pub(super) entries: Vec<Candidate>,
-    slots: Vec<u32>,
-    pub(super) slot_count: u32,
-    /// `None` for a tile outside the region.
-    slots_by_tile: FxHashMap<(Tile, Option<KindId>), Option<TileSlots<'a>>>,
+    /// The items of which only the header is held. They have no words.
+    pub(super) pending: Vec<Candidate>,
+    words: Vec<SlotWord>,
+    /// The number of different [`SlotWord::index`] values in use.
+    word_count: u32,
+    slots_by_tile: FxHashMap<(Tile, Option<KindId>), TileSlots>,
 }
 
 impl<'a> Candidates<'a> {
     pub fn new(region: &'a Region, fleet: &'a Fleet, query: &'a Query, now: Timestamp) -> Self {
-        let (entries, slots, slots_by_tile) = Default::default();
-        Self { region, fleet, query, now, item_count: 0, entries, slots, slot_count: 0, slots_by_tile }
+        Self {
+            region,
+            fleet,
+            query,
+            now,
+            index_count: 0,
+            entries: Vec::new(),
+            pending: Vec::new(),
+            words: Vec::new(),
+            word_count: 0,
+            slots_by_tile: FxHashMap::default(),
+        }
     }
 
-    /// An item that is filtered, retracted or outside the region only takes an index.
+    /// Adds an item whose payload is held and whose footprint matches the queried ground, once per id. If it covers no
+    /// cell of the region, it is ranked by the cell of its position. A filtered or retracted item only takes an index.
     pub fn add_item(&mut self, item: &Item) {
-        let (index, start, model) = (self.item_count, self.slots.len(), &self.fleet.model);
-        self.item_count += 1;
-        if self.query.matches_item(item) && !self.fleet.retractions.contains(item) {
-            self.append_slots(item);
+        let candidate = self.build_candidate(item);
+        self.entries.extend(candidate);
+    }
+
+    /// As [`Self::add_item`], for an item of which the header is held. It is ignored if its payload is added too.
+    pub fn add_header(&mut self, item: &Item) {
+        let word_length = self.words.len();
+        let candidate = self.build_candidate(item);
+        self.words.truncate(word_length);
+        self.pending.extend(candidate.map(|candidate| Candidate { word_range: 0..0, ..candidate }));
+    }
+
+    pub(super) fn skip_index(&mut self) {
+        self.index_count += 1;
+    }
+
+    fn build_candidate(&mut self, item: &Item) -> Option<Candidate> {
+        let index = self.index_count;
+        self.index_count += 1;
+        if !self.query.matches_item(item) || self.fleet.retractions.contains(item) {
+            return None;
         }
-        let slot_range = start..self.slots.len();
-        if slot_range.is_empty() {
-            return;
+        let model = &self.fleet.model;
+        let start = self.words.len();
+        for (tile, mask) in item.cells.iter_tiles() {
+            self.append_words(tile, item.kind, |region_mask| mask & region_mask);
         }
+        let covers_region = self.words.len() > start;
+        if !covers_region {
+            let (tile, offset) = Cell::from_position(item.position, model.resolution).split();
+            self.append_words(tile, item.kind, |_| CellMask::from_iter([offset]));
+        }
+        let slot_count: u32 = self.words[start..].iter().map(|word| word.bits.count_ones()).sum();
         // The only observation of a cell adds value however old it is, so decay must not underflow to zero.
         let has_weight = model.get_kind(item.kind).is_some_and(|kind| kind.weight > 0.0);
         let cell_value = if has_weight { model.compute_value(item, self.now).max(f64::MIN_POSITIVE) } else { 0.0 };
-        self.entries.push(Candidate {
+        Some(Candidate {
             index,
             id_prefix: item.id_prefix,
             effective_at: item.effective_at,
             kind: item.kind,
             size_bytes: item.size_bytes,
             cell_value,
-            is_slot_maximum: false,
-            // A product could round to less than the sum that the selection computes.
-            own_value: slot_range.clone().map(|_| cell_value).sum(),
-            slot_range,
+            membership: Membership::Redundant,
+            covers_region,
+            own_value: f64::from(slot_count) * cell_value,
+            word_range: start as u32..self.words.len() as u32,
+        })
+    }
+
+    /// `select_cells` receives the region's cells in `tile`, and returns the cells whose slots to append.
+    fn append_words(&mut self, tile: Tile, kind: Option<KindId>, select_cells: impl FnOnce(CellMask) -> CellMask) {
+        let slots = self.slots_by_tile.entry((tile, kind)).or_insert_with(|| TileSlots {
+            region_mask: self.region.tiles.get(&tile).copied().unwrap_or_default(),
+            first_word_index: None,
         });
+        let mask = select_cells(slots.region_mask);
+        if mask.is_empty() {
+            return;
+        }
+        let first_index = *slots.first_word_index.get_or_insert(self.word_count);
+        self.word_count = self.word_count.max(first_index + mask.0.len() as u32);
+        let words = (first_index..).zip(mask.0).map(|(index, bits)| SlotWord { index, bits });
+        self.words.extend(words.filter(|word| word.bits != 0));
     }
 
-    fn append_slots(&mut self, item: &Item) {
-        for cells in item.cells.chunk_by(|left, right| left.split().0 == right.split().0) {
-            let tile = cells[0].split().0;
-            let create_entry = || self.region.tiles.get(&tile).map(|mask| (mask, Box::new([u32::MAX; _])));
-            let Some((mask, tile_slots)) = self.slots_by_tile.entry((tile, item.kind)).or_insert_with(create_entry)
-            else {
-                continue;
-            };
-            for offset in cells.iter().map(|cell| cell.split().1).filter(|offset| mask.contains(*offset)) {
-                let slot = &mut tile_slots[usize::from(offset)];
-                // A slot that is still `u32::MAX` gets the next number, without a branch.
-                *slot = self.slot_count.min(*slot);
-                self.slot_count += u32::from(*slot == self.slot_count);
-                self.slots.push(*slot);
+    pub(super) fn count_indexes(&self) -> usize {
+        self.index_count as usize
+    }
+
+    pub(super) fn count_words(&self) -> usize {
+        self.word_count as usize
+    }
+
+    pub(super) fn get_words(&self, candidate: &Candidate) -> &[SlotWord] {
+        &self.words[candidate.word_range.start as usize..candidate.word_range.end as usize]
+    }
+
+    /// Sets each candidate's `membership`, and drops the headers whose payloads are held.
+    pub(super) fn assign_memberships(&mut self, corrections: &[Correction]) {
+        if !self.pending.is_empty() {
+            let held: FxHashSet<_> = self.entries.iter().map(|entry| entry.id_prefix).collect();
+            self.pending.retain(|entry| !held.contains(&entry.id_prefix));
+        }
+        let successors: FxHashSet<_> = corrections.iter().map(|correction| correction.successor).collect();
+        let mut replacements = Replacements::new(corrections);
+        self.entries.iter().for_each(|entry| replacements.add_successor(entry.id_prefix));
+        for entry in self.entries.iter_mut().chain(&mut self.pending) {
+            if replacements.is_replaced(entry.id_prefix) {
+                entry.membership = Membership::Superseded;
+            } else if self.fleet.model.is_distinct(entry.kind) || successors.contains(&entry.id_prefix) {
+                entry.membership = Membership::Required;
+            }
+        }
+        self.require_slot_maxima();
+    }
+
+    /// Visits the items of the kinds that are not distinct from the most valuable: each that covers a new slot is its
+    /// maximum. Of equally valuable items, the wider one goes first.
+    fn require_slot_maxima(&mut self) {
+        let can_be_maximum = |entry: &Candidate| {
+            entry.cell_value > 0.0
+                && entry.membership != Membership::Superseded
+                && !self.fleet.model.is_distinct(entry.kind)
+        };
+        let entries = self.entries.iter().enumerate().filter(|(_, entry)| can_be_maximum(entry));
+        let mut order: Vec<_> = entries.map(|(index, entry)| (entry.cell_value, index)).collect();
+        order.sort_unstable_by(|left, right| {
+            let get_tie_key = |index: usize| self.entries[index].with_own_value();
+            right.0.total_cmp(&left.0).then_with(|| get_tie_key(right.1).cmp(&get_tie_key(left.1)))
+        });
+        let mut covered_bits = vec![0; self.count_words()];
+        for (_, index) in order {
+            if cover_slots(&mut covered_bits, self.get_words(&self.entries[index])) > 0 {
+                self.entries[index].membership = Membership::Required;
             }
         }
     }
 
-    pub(super) fn iter_slots(&self, candidate: &Candidate) -> impl Iterator<Item = usize> {
-        self.slots[candidate.slot_range.clone()].iter().map(|slot| *slot as usize)
-    }
-
-    /// Marks the entries that are the most valuable in at least one slot.
-    pub(super) fn mark_slot_maxima(&mut self) {
-        let get_valued = |index: u32| self.entries.get(index as usize).map(|entry| Valued(entry.cell_value, entry));
-        let mut maxima = vec![u32::MAX; self.slot_count as usize];
-        for (candidate, index) in self.entries.iter().zip(0..).filter(|(entry, _)| entry.cell_value > 0.0) {
-            for slot in self.iter_slots(candidate) {
-                if get_valued(index) > get_valued(maxima[slot]) {
-                    maxima[slot] = index;
-                }
+    /// Call it after [`Self::assign_memberships`].
+    pub(super) fn compute_coverage(&self) -> Vec<KindCoverage> {
+        let create_coverage = |kind| KindCoverage {
+            kind,
+            item_count: 0,
+            pending_count: 0,
+            covered_cell_count: 0,
+            newest_at: None,
+            oldest_at: None,
+        };
+        let mut by_kind: Vec<_> = (0..self.fleet.model.kinds.len() as u8).map(KindId).map(create_coverage).collect();
+        let lists_all = self.query.selection == Selection::All;
+        let mut covered_bits = vec![0; self.count_words()];
+        for entry in self.entries.iter().filter(|entry| lists_all || entry.membership == Membership::Required) {
+            let Some(kind) = entry.kind else { continue };
+            let coverage = &mut by_kind[usize::from(kind.0)];
+            coverage.item_count += 1;
+            if entry.covers_region {
+                coverage.covered_cell_count += cover_slots(&mut covered_bits, self.get_words(entry));
             }
+            coverage.newest_at = coverage.newest_at.max(Some(entry.effective_at));
+            coverage.oldest_at = Some(coverage.oldest_at.unwrap_or(Timestamp::MAX).min(entry.effective_at));
         }
-        for index in maxima.into_iter().filter(|index| *index != u32::MAX) {
-            self.entries[index as usize].is_slot_maximum = true;
-        }
+        let pending = self.pending.iter().filter(|entry| lists_all || entry.membership != Membership::Superseded);
+        pending.filter_map(|entry| entry.kind).for_each(|kind| by_kind[usize::from(kind.0)].pending_count += 1);
+        by_kind.retain(|coverage| self.query.includes_kind(Some(coverage.kind)));
+        by_kind
     }
+}
+
+/// Adds `words` to `covered_bits`, and returns how many slots were not yet covered.
+fn cover_slots(covered_bits: &mut [u64], words: &[SlotWord]) -> usize {
+    let mut new_count = 0;
+    for &SlotWord { index, bits } in words {
+        new_count += (bits & !covered_bits[index as usize]).count_ones() as usize;
+        covered_bits[index as usize] |= bits;
+    }
+    new_count
 }

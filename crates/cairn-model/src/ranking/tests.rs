@@ -13,7 +13,8 @@ const HALF_LIFE_MS: i64 = 3_600_000;
 const REGION_CELL_COUNT: usize = 12;
 
 fn make_fleet() -> Fleet {
-    let kinds = [("scan", 1.0), ("hole", 8.0)].map(|(name, weight)| Kind::new(name, weight, 3600.0));
+    let kinds = [("scan", 1.0), ("hole", 8.0)]
+        .map(|(name, weight)| Kind::new(name, weight, 3600.0).with_overrides(Some(name == "hole"), None));
     let model = ValueModel { resolution: Resolution::Ten, kinds: kinds.into() };
     Fleet {
         created_at: 0,
@@ -27,7 +28,7 @@ fn make_fleet() -> Fleet {
 
 /// The region consists of the first [`REGION_CELL_COUNT`] of these.
 fn list_cells() -> Vec<Cell> {
-    compute_coverage(Position::default(), 400.0, Resolution::Ten).into_vec()
+    compute_coverage(Position::default(), 400.0, Resolution::Ten).iter().collect()
 }
 
 fn make_item(id: u32, cell_indexes: Range<usize>, half_life_count: i64) -> Item {
@@ -39,7 +40,7 @@ fn make_item(id: u32, cell_indexes: Range<usize>, half_life_count: i64) -> Item 
         importance: 1.0,
         size_bytes: 100,
         position: Position::default(),
-        cells: list_cells()[cell_indexes].into(),
+        cells: list_cells()[cell_indexes].iter().copied().collect(),
     }
 }
 
@@ -57,8 +58,8 @@ fn check_ranking(items: &[Item], query: Query, expected: &[(usize, f64)], is_tru
 fn compute_set_value<'a>(items: impl IntoIterator<Item = &'a Item>) -> f64 {
     let (fleet, last_cell, mut maxima) = (make_fleet(), list_cells()[REGION_CELL_COUNT - 1], BTreeMap::new());
     for item in items {
-        for cell in item.cells.iter().filter(|cell| **cell <= last_cell) {
-            let maximum = maxima.entry((*cell, item.kind)).or_insert(0.0);
+        for cell in item.cells.iter().filter(|cell| *cell <= last_cell) {
+            let maximum = maxima.entry((cell, item.kind)).or_insert(0.0);
             *maximum = fleet.model.compute_value(item, NOW).max(*maximum);
         }
     }
@@ -66,7 +67,7 @@ fn compute_set_value<'a>(items: impl IntoIterator<Item = &'a Item>) -> f64 {
 }
 
 #[test]
-fn superseded_item_is_listed_only_under_a_limit_or_on_request() {
+fn redundant_item_is_listed_only_under_a_limit_or_on_request() {
     let items = [make_item(0, 0..3, 1), make_item(3, 0..1, 0), make_item(2, 1..2, 0), make_item(1, 2..3, 0)];
     let all = Query { selection: Selection::All, ..Query::default() };
     check_ranking(&items, Query::default(), &[(1, 1.0), (2, 1.0), (3, 1.0)], false);
@@ -118,17 +119,126 @@ fn coverage_counts_very_old_items_and_lists_absent_kinds() {
     assert_eq!((holes.item_count, holes.covered_cell_count, holes.newest_at), (0, 0, None));
 }
 
+fn make_hole(id: u32, cell_indexes: Range<usize>, half_life_count: i64) -> Item {
+    Item { kind: Some(KindId(1)), ..make_item(id, cell_indexes, half_life_count) }
+}
+
+/// Ranks `items`, and then `headers` under the following indexes. A correction is a predecessor's and a successor's id.
+fn rank_with_corrections(items: &[Item], headers: &[Item], corrections: &[(u64, u64)], query: Query) -> Ranking {
+    let fleet = make_fleet();
+    let region = list_cells().into_iter().take(REGION_CELL_COUNT).collect();
+    let mut candidates = Candidates::new(&region, &fleet, &query, NOW);
+    items.iter().for_each(|item| candidates.add_item(item));
+    headers.iter().for_each(|item| candidates.add_header(item));
+    let corrections = corrections.iter().map(|&(predecessor, successor)| Correction { predecessor, successor });
+    rank_candidates(candidates, &corrections.collect::<Vec<_>>())
+}
+
+fn list_indexes(ranked: &[RankedItem]) -> Vec<usize> {
+    ranked.iter().map(|entry| entry.index).collect()
+}
+
+#[test]
+fn distinct_items_of_one_cell_are_all_listed() {
+    let items = [make_hole(0, 0..1, 2), make_hole(1, 0..1, 0), make_hole(2, 0..1, 1), make_hole(3, 0..1, 5000)];
+    let expected = [(1, 8.0), (2, 0.5), (0, 0.25), (3, f64::MIN_POSITIVE / 8.0)];
+    check_ranking(&items, Query::default(), &expected, false);
+    check_ranking(&items, Query { limit: Some(3), ..Query::default() }, &expected[..3], true);
+
+    let mut fleet = make_fleet();
+    fleet.model.kinds[1].weight = 0.0;
+    assert_eq!(run_query(&items, &fleet, Query::default()).items.len(), 4);
+}
+
+#[test]
+fn coverage_does_not_depend_on_the_limits() {
+    let items = [make_item(0, 0..3, 0), make_item(1, 0..1, 1), make_hole(2, 0..1, 0), make_hole(3, 0..2, 1)];
+    let headers = [make_hole(4, 5..6, 0), make_hole(5, 6..7, 0)];
+    let expected = rank_with_corrections(&items, &headers, &[], Query::default()).coverage;
+    let counts = expected.iter().map(|kind| (kind.item_count, kind.pending_count, kind.covered_cell_count));
+    assert_eq!(counts.collect::<Vec<_>>(), [(1, 0, 3), (2, 2, 2)]);
+    for query in [Query { limit: Some(1), ..Query::default() }, Query { max_bytes: Some(0), ..Query::default() }] {
+        assert_eq!(rank_with_corrections(&items, &headers, &[], query).coverage, expected);
+    }
+}
+
+#[test]
+fn a_header_is_pending_only_without_its_payload() {
+    let headers = [make_hole(0, 0..1, 0), make_hole(1, 0..1, 1), make_hole(2, 0..1, 0)];
+    let ranking = rank_with_corrections(&headers[..1], &headers, &[], Query::default());
+    assert_eq!((list_indexes(&ranking.items), list_indexes(&ranking.pending)), (vec![0], vec![3, 2]));
+    let ranking = rank_with_corrections(&headers[..1], &headers, &[], Query { limit: Some(1), ..Query::default() });
+    assert_eq!((list_indexes(&ranking.pending), ranking.is_truncated), (vec![3], true));
+}
+
+#[test]
+fn an_item_that_covers_no_cell_of_the_region_is_listed_but_adds_no_coverage() {
+    let position = Position::from_degrees(0.01, 0.0).unwrap();
+    let items = [Item { position, ..make_item(0, REGION_CELL_COUNT..15, 0) }];
+    let ranking = rank_with_corrections(&items, &[], &[], Query::default());
+    assert_eq!(ranking.items, [RankedItem { index: 0, value: 1.0 }]);
+    assert_eq!((ranking.coverage[0].item_count, ranking.coverage[0].covered_cell_count), (1, 0));
+}
+
+#[test]
+fn a_corrected_item_leaves_only_if_its_successor_is_listed() {
+    let chain = [make_hole(0, 0..5, 2), make_hole(1, 1..2, 1), Item { size_bytes: 500, ..make_hole(2, 2..3, 0) }];
+    let corrections = [(0, 1), (1, 2)];
+    let list = |items, headers, query| {
+        let ranking = rank_with_corrections(items, headers, &corrections, query);
+        (list_indexes(&ranking.items), list_indexes(&ranking.pending))
+    };
+    assert_eq!(list(&chain, &[], Query::default()), (vec![2], vec![]));
+    assert_eq!(list(&chain, &[], Query { selection: Selection::All, ..Query::default() }), (vec![2, 1, 0], vec![]));
+    assert_eq!(list(&chain, &[], Query { max_bytes: Some(200), ..Query::default() }), (vec![1], vec![]));
+    assert_eq!(list(&chain[..1], &[], Query::default()), (vec![0], vec![]));
+    assert_eq!(list(&chain[..1], &chain[1..2], Query::default()), (vec![0], vec![1]));
+    assert_eq!(list(&chain[1..2], &chain[..1], Query::default()), (vec![0], vec![]));
+}
+
+#[test]
+fn a_correction_of_a_scan_is_listed_even_if_it_is_redundant() {
+    let items = [make_item(0, 0..2, 0), make_item(1, 0..1, 2), make_item(2, 0..1, 1)];
+    assert_eq!(list_indexes(&rank_with_corrections(&items, &[], &[(0, 1)], Query::default()).items), [2, 1]);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
 
     #[test]
+    fn distinct_items_follow_the_greedy_order_of_their_gain_rule(
+        rows in prop::collection::vec((0..12usize, 1..8usize, 0..4i64, 0.01..1f32), 0..25),
+    ) {
+        let items: Vec<_> = (rows.into_iter().zip(0..))
+            .map(|((start, length, age, importance), id)| Item { importance, ..make_hole(id, start..start + length, age) })
+            .collect();
+        let fleet = make_fleet();
+        let ranking = run_query(&items, &fleet, Query::default());
+        prop_assert_eq!(ranking.items.len(), items.len());
+        let mut held = BTreeMap::from_iter(list_cells().into_iter().take(REGION_CELL_COUNT).map(|cell| (cell, 0.0)));
+        for (rank, entry) in ranking.items.iter().enumerate() {
+            let compute_gain = |ranked: &RankedItem| {
+                let value = fleet.model.compute_value(&items[ranked.index], NOW);
+                let held_values = items[ranked.index].cells.iter().filter_map(|cell| held.get(&cell));
+                held_values.map(|held_value| f64::max(value - held_value, value / 8.0)).sum::<f64>()
+            };
+            prop_assert!((entry.value - compute_gain(entry)).abs() < 1e-9);
+            prop_assert!(ranking.items[rank..].iter().all(|later| compute_gain(later) < entry.value + 1e-9));
+            let value = fleet.model.compute_value(&items[entry.index], NOW);
+            for cell in items[entry.index].cells.iter() {
+                held.entry(cell).and_modify(|held_value| *held_value = value.max(*held_value));
+            }
+        }
+    }
+
+    #[test]
     fn values_are_exact_marginals_and_the_answer_loses_nothing(
-        rows in prop::collection::vec((0..14usize, 1..6usize, 0..4i64, 0..2u8, 0.01..1f32), 0..25),
+        rows in prop::collection::vec((0..14usize, 1..6usize, 0..4i64, 0.01..1f32), 0..25),
         limit in prop::option::of(0..8usize),
     ) {
         let items: Vec<_> = (rows.into_iter().zip(0..))
-            .map(|((start, length, age, kind, importance), id)| {
-                Item { kind: Some(KindId(kind)), importance, ..make_item(id, start..start + length, age) }
+            .map(|((start, length, age, importance), id)| {
+                Item { importance, ..make_item(id, start..start + length, age) }
             })
             .collect();
         let ranking = run_query(&items, &make_fleet(), Query { limit, ..Query::default() });

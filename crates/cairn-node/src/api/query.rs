@@ -151,7 +151,7 @@ fn rank_stored_items(
             let detail = format!("more observations match than the limit {MAX_CANDIDATE_COUNT}; set since");
             return Err(ApiError::new(StatusCode::BAD_REQUEST, detail).with_field("since", None));
         }
-        let ranking = rank_candidates(candidates);
+        let ranking = rank_candidates(candidates, &[]);
         let indexes: Vec<_> = ranking.items.iter().map(|ranked| ranked.index).collect();
         let listed = indexes.iter().map(|index| scan.get_alias(*index)).collect();
         let mut missing = pin_listed_items(node, listed, &earlier_deletions)?;

@@ -85,7 +85,7 @@ pub fn encode_item(
     copies_header: bool,
 ) -> (BTreeSet<Tile>, Vec<u8>) {
     let metadata = &envelope.header().metadata;
-    let digits = item.cells.iter().map(|cell| cell.0 >> count_unused_bits(model));
+    let digits: Vec<_> = item.cells.iter().map(|cell| cell.0 >> count_unused_bits(model)).collect();
     let mut encoded = EncodedItem {
         stream: item.alias.stream.0,
         sequence: item.alias.sequence,
@@ -98,7 +98,11 @@ pub fn encode_item(
         radius_mm: metadata.radius_mm,
         cell_runs: Vec::new(),
         header: Vec::new(),
-        cell_deltas: digits.clone().scan(0, |previous, cell| Some(cell - std::mem::replace(previous, cell))).collect(),
+        cell_deltas: digits
+            .iter()
+            .copied()
+            .scan(0, |previous, cell| Some(cell - std::mem::replace(previous, cell)))
+            .collect(),
     };
     let get_max_row_count = |value_bytes: usize| MAX_BYTES_PER_ITEM / (value_bytes + ROW_OVERHEAD_BYTES);
     let mut tiles: BTreeSet<Tile> = item.cells.iter().map(|cell| cell.split().0).collect();
@@ -106,7 +110,7 @@ pub fn encode_item(
         tiles = tiles.into_iter().map(|tile| coarsen_tile(tile, model)).collect();
     }
     if tiles.len() > get_max_row_count(encoded.encoded_len()) {
-        (encoded.cell_deltas, encoded.cell_runs) = (Vec::new(), encode_runs(&Vec::from_iter(digits)));
+        (encoded.cell_deltas, encoded.cell_runs) = (Vec::new(), encode_runs(&digits));
     }
     if tiles.len() > get_max_row_count(encoded.encoded_len()) {
         encoded.cell_runs.clear();
@@ -219,7 +223,7 @@ impl<'a> ItemFields<'a> {
             (count_unused_bits(model), 0_u64, self.cell_deltas, self.cell_runs);
         let build_cell = |digits: u64| Cell(digits << shift | ((1 << shift) - 1));
         // Only the last byte of a varint is below 0x80.
-        let mut cells = Coverage::with_capacity(deltas.iter().filter(|byte| **byte < 0x80).count());
+        let mut cells = Vec::with_capacity(deltas.iter().filter(|byte| **byte < 0x80).count());
         while !deltas.is_empty() {
             digits = digits.wrapping_add(read_varint(&mut deltas)?);
             cells.push(build_cell(digits));
@@ -231,8 +235,7 @@ impl<'a> ItemFields<'a> {
                 build_cell(digits)
             }));
         }
-        cells.shrink_to_fit();
-        Some(cells)
+        Some(cells.into_iter().collect())
     }
 }
 

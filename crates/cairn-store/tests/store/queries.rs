@@ -16,7 +16,7 @@ fn create_position(lat: f64, lon: f64) -> Position {
 }
 
 fn create_disc(position: Position, radius_m: f64) -> Region {
-    compute_coverage(position, radius_m, Resolution::Ten).into_iter().collect()
+    compute_coverage(position, radius_m, Resolution::Ten).iter().collect()
 }
 
 /// Returns the sequence numbers on all pages after `cursor`, and advances it.
@@ -47,7 +47,7 @@ fn region_queries_agree_with_a_scan_for_every_radius() {
     assert_eq!(store.load_items(&create_set(0..99)).unwrap(), items);
     for _ in 0..20 {
         let region = create_disc(draw_position(), 2000.0);
-        let expected = items.iter().filter(|item| item.cells.iter().any(|cell| region.contains(*cell)));
+        let expected = items.iter().filter(|item| item.cells.iter().any(|cell| region.contains(cell)));
         let mut actual = store.find_items(&region, |_| true).unwrap();
         actual.sort_by_key(|item| item.alias);
         assert!(!actual.is_empty() && actual.iter().eq(expected.map(|item| &**item)));

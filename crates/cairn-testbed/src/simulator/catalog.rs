@@ -54,8 +54,8 @@ impl Catalog {
             cells: compute_coverage(row.position, row.radius_m.into(), self.resolution),
         });
         self.items[index as usize].set(item.clone()).ok()?;
-        for cells in item.cells.chunk_by(|left, right| left.split().0 == right.split().0) {
-            self.tiles.write().entry(cells[0].split().0).or_default().insert(index);
+        for (tile, _) in item.cells.iter_tiles() {
+            self.tiles.write().entry(tile).or_default().insert(index);
         }
         let mut streams = self.streams[alias.stream.source().index()].write();
         let indexes = streams.entry(alias.stream).or_default();

@@ -119,7 +119,7 @@ fn recall_of_random_observations_matches_the_definition() {
             let model = &scenario.settings.model;
             let value = model.kinds[usize::from(observation.kind.0)]
                 .compute_value(observation.importance.into(), 1000.0 - observation.time_s);
-            for cell in compute_coverage(observation.position, observation.radius_m.into(), model.resolution) {
+            for cell in compute_coverage(observation.position, observation.radius_m.into(), model.resolution).iter() {
                 let entry = best.entry((cell, observation.kind)).or_insert(value);
                 *entry = value.max(*entry);
             }

@@ -31,7 +31,8 @@ impl AreaHoldings {
         });
         let model = history.scenario.settings.model.clone();
         let observations = rows.map(|(index, row)| {
-            let mut cells = compute_coverage(row.position, row.radius_m.into(), model.resolution).to_vec();
+            let mut cells: Vec<_> =
+                compute_coverage(row.position, row.radius_m.into(), model.resolution).iter().collect();
             cells.retain(|cell| area.get_region().contains(*cell));
             let header = history.build_observation(index)?.0;
             Ok((header.compute_id()?.to_string(), (header.metadata, row.kind, cells)))
