@@ -1,0 +1,4 @@
+//! Data directories and resource limits, through `cairn` processes.
+
+mod released;
+mod support;
