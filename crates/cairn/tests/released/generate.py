@@ -1,14 +1,16 @@
 """Writes the fixture of one release: `generate.py BINARY OUTPUT_DIRECTORY`.
 
 It runs five nodes of that release on loopback, and leaves the operator's directory and every bundle, with receipts,
-intents, custody, cache and a partial payload for each role. `expected.json` has what each node answered last.
+intents, custody, cache and a partial payload for each role. `expected.json` has each node's answers after a restart.
 """
 
 import datetime
 import json
+import shutil
 import signal
 import subprocess
 import sys
+import tempfile
 import time
 import tomllib
 import urllib.parse
@@ -23,7 +25,10 @@ CONTACTS = [("robot", "satellite"), ("other", "satellite"), ("satellite", "north
 # A large payload takes 5 s at this rate, so that a stop of its sender leaves a partial one.
 RATE_BPS = 400_000
 LARGE_PAYLOAD_BYTES = 250_000
-VALLEY = {"type": "Polygon", "coordinates": [[[-150.1, 68], [-149.9, 68], [-149.9, 68.1], [-150.1, 68.1], [-150.1, 68]]]}
+VALLEY = {
+    "type": "Polygon",
+    "coordinates": [[[-150.1, 68], [-149.9, 68], [-149.9, 68.1], [-150.1, 68.1], [-150.1, 68]]],
+}
 
 
 def format_now() -> str:
@@ -54,16 +59,15 @@ class Node:
         self.url = json.loads(self.process.stdout.readline())["api_url"]
 
     def stop_process(self, signal_number: int) -> None:
-        self.last_state = self.describe_state()
         self.process.send_signal(signal_number)
         self.process.wait()
 
-    def send_request(self, method: str, path: str, body: bytes | None = None) -> Any:
+    def send_request(self, method: str, path: str, body: bytes | None = None) -> dict[str, Any]:
         headers = {"Authorization": f"Bearer {self.token}", "Content-Type": "application/octet-stream"}
         with urllib.request.urlopen(urllib.request.Request(self.url + path, body, headers, method=method)) as response:
-            return json.load(response)
+            return dict(json.load(response))
 
-    def get_status(self) -> Any:
+    def get_status(self) -> dict[str, Any]:
         return self.send_request("GET", "/v1/status")
 
     def put_observation(self, kind: str, lat: float, size_bytes: int) -> None:
@@ -72,7 +76,11 @@ class Node:
         self.send_request("POST", "/v1/observations?" + urllib.parse.urlencode(parameters), payload)
 
     def describe_state(self) -> dict[str, Any]:
-        features = self.send_request("GET", "/v1/observations")["features"]
+        # A restarted station refuses listings until it has compared state with a peer.
+        if self.get_status()["catching_up"]:
+            features = self.send_request("POST", "/v1/query", b'{"area": "valley", "select": "all"}')["features"]
+        else:
+            features = self.send_request("GET", "/v1/observations")["features"]
         return {
             "observations": [self.send_request("GET", f"/v1/observations/{feature['id']}") for feature in features],
             "storage": self.get_status()["storage"],
@@ -108,6 +116,15 @@ def interrupt_transfer(sender: Node, receiver: Node) -> None:
     time.sleep(1)
 
 
+def describe_restarted_node(binary: Path, bundle: Path) -> dict[str, Any]:
+    """Returns what the release answers on a copy of `bundle`, without any link."""
+    with tempfile.TemporaryDirectory() as directory:
+        node = Node(binary, shutil.copytree(bundle, Path(directory) / bundle.name))
+        state = node.describe_state()
+        node.stop_process(signal.SIGTERM)
+        return state
+
+
 def write_fixture(binary: Path, directory: Path) -> None:
     directory.mkdir(parents=True)
     create_fleet(binary, directory)
@@ -141,7 +158,7 @@ def write_fixture(binary: Path, directory: Path) -> None:
     other.put_observation("terrain_scan", 68.09, LARGE_PAYLOAD_BYTES)
     interrupt_transfer(other, satellite)
     satellite.stop_process(signal.SIGTERM)
-    expected = {name: node.last_state for name, node in nodes.items()}
+    expected = {name: describe_restarted_node(binary, node.bundle) for name, node in nodes.items()}
     (directory / "expected.json").write_text(json.dumps(expected, indent=1, sort_keys=True) + "\n")
 
 

@@ -9,7 +9,7 @@ use serde_json::{Value, to_value};
 
 use crate::support::*;
 
-/// What the released node answered before it stopped.
+/// What the released node answered after a restart.
 #[derive(Deserialize)]
 struct ExpectedState {
     observations: Vec<Observation>,
