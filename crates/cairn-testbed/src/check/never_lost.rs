@@ -6,7 +6,6 @@ use cairn_model::fleet::{NodeId, Role};
 
 use super::{Input, Verdict};
 use crate::run::{CopyState, MismatchKind, StoredCopy, Time};
-use crate::scenario::FaultKind;
 
 const RECOVERY_DEADLINE_RULE: &str = "not recovered at a station";
 /// Recovery shares a station's links with new data, so it is due once they could carry this multiple of what was lost.
@@ -37,21 +36,18 @@ pub(super) fn validate_run(input: &Input<'_>) -> Verdict {
     verdict
 }
 
-/// A `corrupt` fault accounts for the loss of any payload, but only for as many as it damaged.
+/// A `corrupt` or `lost_files` fault accounts for the loss of any payload, but only for as many as it damaged.
 fn check_corruption_counts(input: &Input<'_>, verdict: &mut Verdict) {
     let mut lost_counts: BTreeMap<NodeId, u64> = BTreeMap::new();
     for copy in input.evidence.copies.iter().filter(|copy| copy.state == CopyState::Lost) {
         let mut causes = input.iter_loss_causes(copy).peekable();
-        if causes.peek().is_some() && causes.all(|fault| !fault.stops_node()) {
+        if causes.peek().is_some() && causes.all(|fault| !fault.erases_writes()) {
             *lost_counts.entry(copy.node).or_default() += 1;
         }
     }
     for (node, lost_count) in lost_counts {
-        let corrupted_counts = input.availability.get_faults(node).iter().map(|fault| match fault.kind {
-            FaultKind::Corrupt { payload_count } => u64::from(payload_count),
-            _ => 0,
-        });
-        let corrupted_count: u64 = corrupted_counts.sum();
+        let faults = input.availability.get_faults(node).iter();
+        let corrupted_count: u64 = faults.map(|fault| u64::from(fault.get_damaged_count())).sum();
         verdict.reject_if(lost_count > corrupted_count, "more payloads lost than corrupted", || {
             format!("{}: {lost_count} lost, {corrupted_count} corrupted", input.scenario.get_name(node))
         });
@@ -105,7 +101,7 @@ fn find_latest_recovery_start(input: &Input<'_>, station: NodeId, volume_bytes: 
         let is_direct = input.scenario.get_role(peer) == Role::Station;
         let rate_bps =
             if is_direct { contact.get_rate_bps(peer) } else { contact.rate_ab_bps.min(contact.rate_ba_bps) };
-        inflows.extend(input.availability.list_working_periods(contact).into_iter().map(|period| {
+        inflows.extend(input.availability.list_usable_periods(contact, peer).into_iter().map(|period| {
             (rate_bps as f64 / 8.0 * input.availability.get_rate_factor(contact, period.clone()), period)
         }));
     }

@@ -52,6 +52,7 @@ pub fn build_demo_scenario() -> Scenario {
             duration_s: DURATION_S,
             warmup_s,
             cycle_s: CYCLE_S,
+            is_overloaded: false,
             model,
         },
         nodes: nodes.collect(),

@@ -143,6 +143,12 @@ impl Cluster {
     pub async fn start(scenario: Scenario, options: ClusterOptions) -> Result<Arc<Self>> {
         let (settings, node_count, start_at) =
             (options.to_run_settings()?, scenario.nodes.len(), scenario.settings.start_at);
+        if let Some(index) = scenario.faults.iter().position(|fault| fault.needs_simulator()) {
+            anyhow::bail!(
+                "fault {index} of faults.csv is {:?}, which only the simulator plays",
+                scenario.faults[index].kind
+            );
+        }
         raise_open_file_limit(OPEN_FILES_PER_NODE * node_count as u64 + 64)?;
         let hosts = match &options.host {
             Some(host) => host.settings.shared.check_scenario(&scenario).and_then(|()| host.resolve_hosts())?,

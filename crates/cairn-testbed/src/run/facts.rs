@@ -30,7 +30,7 @@ impl Facts<'_> {
         let (notice, tolerance_s) = (visit.notice?, self.settings.get_tolerance_s());
         let faults = self.availability.get_faults(visit.robot).iter();
         let invalidations = faults.filter(|fault| {
-            (fault.stops_node() && fault.can_destroy(notice.declared_s, tolerance_s))
+            (fault.erases_writes() && fault.can_destroy(notice.declared_s, tolerance_s))
                 || (fault.is_clock_skew() && fault.get_period().end > notice.declared_s)
         });
         let end_s = invalidations.map(|fault| fault.start_s).chain(visit.entry_s).fold(notice.expected_s, f64::min);

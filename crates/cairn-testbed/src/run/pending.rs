@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 
 use super::facts::Facts;
 use super::{StoredCopy, Time};
+use crate::scenario::{Fault, FaultKind};
 
 /// An observation is certainly worth delivering while it has this share of the value of a fresh one of importance 1.
 const MIN_VALUE_SHARE: f64 = 0.1;
@@ -74,6 +75,15 @@ impl<'a> PendingLists<'a> {
     /// if the robot has never had an observation of that kind there.
     pub fn list_undelivered(&self, sender: NodeId, robot: NodeId, period_s: Range<f64>) -> Vec<Pending> {
         let (Facts { scenario, timelines, .. }, mut entries) = (self.facts, Vec::new());
+        // An old manifest may lack an observation's kind, and a retraction may cover any observation of its robot.
+        let faults = scenario.faults.iter().filter(|fault| {
+            matches!(fault.kind, FaultKind::OldManifest | FaultKind::Retract { .. }) && fault.overlaps_period(&period_s)
+        });
+        let (old_manifests, retractions): (Vec<&Fault>, Vec<&Fault>) =
+            faults.partition(|fault| fault.kind == FaultKind::OldManifest);
+        if old_manifests.iter().any(|fault| fault.node == sender || fault.node == robot) {
+            return Vec::new();
+        }
         let (kinds, intents) = (&scenario.settings.model.kinds, self.intents.get(&robot).into_iter().flatten());
         for (area, intent_s) in intents.filter(|(_, other)| other.start < period_s.end && period_s.start < other.end) {
             let coverage = &self.facts.coverages[*area];
@@ -91,6 +101,7 @@ impl<'a> PendingLists<'a> {
             for (index, observation, mut slots) in rows {
                 let kind = &kinds[usize::from(observation.kind.0)];
                 if slots.any(|slot| !is_known[slot])
+                    && retractions.iter().all(|fault| fault.node != observation.robot)
                     && kind.compute_value(observation.importance.into(), intent_s.end - observation.time_s)
                         > kind.weight * MIN_VALUE_SHARE
                 {

@@ -68,7 +68,7 @@ impl<'a> ReadyTimes<'a> {
         let (unsent, mut unreplicated) = (self.lists.list_unsent(sender), FxHashMap::default());
         for link in links {
             let (contact, receiver) = (get_contact(link), get_contact(link).get_peer(sender));
-            let periods = self.facts.availability.list_working_periods(contact);
+            let periods = self.facts.availability.list_usable_periods(contact, sender);
             let reported =
                 link.first_payload_s.map(|time_s| get_reported_time(recorder, link.contact, &periods, time_s));
             let is_earliest_possible = reported.is_some_and(|(ready_s, _)| ready_s <= contact.start_s);

@@ -152,7 +152,7 @@ impl Replay<'_> {
     fn find_erasure(&self, time: Time) -> Time {
         // `time` is rounded to milliseconds, so a write that lands during the crash may seem to follow it.
         let erasure =
-            self.faults.iter().find(|fault| fault.stops_node() && fault.can_destroy(time.to_seconds(), 0.0005));
+            self.faults.iter().find(|fault| fault.erases_writes() && fault.can_destroy(time.to_seconds(), 0.0005));
         erasure.map_or(Time::NEVER, |fault| Time::from_seconds(fault.start_s))
     }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use cairn_model::fleet::NodeId;
 use cairn_model::plan::ContactPlan;
 
-use super::{ContactRow, Fault, Scenario};
+use super::{ContactRow, Fault, FaultKind, Scenario};
 
 /// The scenario's schedule less its faults.
 pub struct Availability<'a> {
@@ -53,9 +53,22 @@ impl<'a> Availability<'a> {
 
     /// Returns the periods of the run, in order, in which `contact` was open, carried packets, and both nodes ran.
     pub fn list_working_periods(&self, contact: &ContactRow) -> Vec<Range<f64>> {
+        self.subtract_outages(contact, Vec::new())
+    }
+
+    /// Returns the parts of the working periods in which `sender` could read payloads and its peer had its whole quota.
+    pub fn list_usable_periods(&self, contact: &ContactRow, sender: NodeId) -> Vec<Range<f64>> {
+        let read_errors = self.get_faults(sender).iter().filter(|fault| fault.kind == FaultKind::ReadError);
+        let peer_faults = self.get_faults(contact.get_peer(sender)).iter();
+        let full_disks = peer_faults.filter(|fault| matches!(fault.kind, FaultKind::DiskFull { .. }));
+        self.subtract_outages(contact, read_errors.chain(full_disks).map(|fault| fault.get_period()).collect())
+    }
+
+    /// Returns the periods of `contact` outside its link outages, its nodes' downtime and the further `outages`.
+    fn subtract_outages(&self, contact: &ContactRow, mut outages: Vec<Range<f64>>) -> Vec<Range<f64>> {
         let link_outages = self.iter_link_faults(contact).filter(|(_, factor)| *factor == 0.0).map(|fault| fault.0);
         let node_outages = self.downtime[contact.node_a.index()].iter().chain(&self.downtime[contact.node_b.index()]);
-        let mut outages: Vec<_> = link_outages.chain(node_outages.cloned()).collect();
+        outages.extend(link_outages.chain(node_outages.cloned()));
         let end_s = if contact.loss < 1.0 { contact.end_s.min(self.scenario.settings.duration_s) } else { 0.0 };
         outages.push(end_s..f64::INFINITY);
         outages.sort_by(|left, right| left.start.total_cmp(&right.start));
@@ -67,12 +80,25 @@ impl<'a> Availability<'a> {
         periods
     }
 
-    /// Returns the working periods as a plan whose times are milliseconds from the scenario's start.
+    /// Returns the usable periods as a plan whose times are milliseconds from the scenario's start. A period that is
+    /// usable in one direction only has a rate of zero in the other.
     pub fn to_working_plan(&self) -> ContactPlan {
-        let contacts = self.scenario.contacts.iter().flat_map(|contact| {
-            let periods = self.list_working_periods(contact).into_iter();
-            periods.map(|period| ContactRow { start_s: period.start, end_s: period.end, ..*contact }.to_contact(0))
-        });
-        ContactPlan::new(contacts.collect())
+        let mut contacts = Vec::new();
+        for contact in &self.scenario.contacts {
+            let mut add_periods = |row: ContactRow, periods: Vec<Range<f64>>| {
+                let rows =
+                    periods.into_iter().map(|period| ContactRow { start_s: period.start, end_s: period.end, ..row });
+                contacts.extend(rows.map(|row| row.to_contact(0)));
+            };
+            let forward = self.list_usable_periods(contact, contact.node_a);
+            let backward = self.list_usable_periods(contact, contact.node_b);
+            if forward == backward {
+                add_periods(*contact, forward);
+            } else {
+                add_periods(ContactRow { rate_ba_bps: 0, ..*contact }, forward);
+                add_periods(ContactRow { rate_ab_bps: 0, ..*contact }, backward);
+            }
+        }
+        ContactPlan::new(contacts)
     }
 }

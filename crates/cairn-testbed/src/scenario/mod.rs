@@ -4,11 +4,10 @@
 //! their index, and a [`NodeId`] is an index into [`Scenario::nodes`].
 
 mod availability;
+mod fault;
 mod read;
 mod settings;
 mod write;
-
-use std::ops::Range;
 
 use cairn_model::fleet::{Area, Fleet, Member, NodeId, Retractions, Role};
 use cairn_model::grid::Position;
@@ -19,6 +18,7 @@ use cairn_operator::contacts::add_seconds;
 pub use availability::Availability;
 pub use cairn_operator::contacts::ContactRow;
 pub use cairn_operator::nodes::NodeRow;
+pub use fault::{Fault, FaultKind};
 pub use settings::Settings;
 
 /// About 46 days. Histories store times as 32-bit milliseconds.
@@ -71,75 +71,6 @@ pub struct Visit {
 pub struct Notice {
     pub declared_s: f64,
     pub expected_s: f64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Fault {
-    pub start_s: f64,
-    /// `None` if the fault is permanent.
-    pub end_s: Option<f64>,
-    pub node: NodeId,
-    pub kind: FaultKind,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum FaultKind {
-    Kill,
-    Pause,
-    Wipe,
-    /// The node restarts with its data as it was `age_s` before the fault's start.
-    Rollback {
-        age_s: f64,
-    },
-    LinkDown {
-        peer: Option<NodeId>,
-    },
-    LinkSlow {
-        peer: Option<NodeId>,
-        rate_factor: f64,
-    },
-    ClockSkew {
-        offset_s: f64,
-    },
-    Corrupt {
-        payload_count: u32,
-    },
-}
-
-impl Fault {
-    /// The end is infinite for a permanent fault.
-    pub fn get_period(&self) -> Range<f64> {
-        self.start_s..self.end_s.unwrap_or(f64::INFINITY)
-    }
-
-    /// Returns whether the node's process does not run during the fault.
-    pub fn stops_node(&self) -> bool {
-        matches!(self.kind, FaultKind::Kill | FaultKind::Pause | FaultKind::Wipe | FaultKind::Rollback { .. })
-    }
-
-    /// Returns whether the fault can destroy a payload that its node stored at `stored_s`, plus or minus `tolerance_s`.
-    pub fn can_destroy(&self, stored_s: f64, tolerance_s: f64) -> bool {
-        let max_age_s = match self.kind {
-            FaultKind::Wipe | FaultKind::Corrupt { .. } => f64::INFINITY,
-            FaultKind::Rollback { age_s } => age_s,
-            _ => return false,
-        };
-        (-tolerance_s..=max_age_s + tolerance_s).contains(&(self.start_s - stored_s))
-    }
-
-    pub fn is_clock_skew(&self) -> bool {
-        matches!(self.kind, FaultKind::ClockSkew { .. })
-    }
-
-    /// Returns the factor that a link fault applies to the rates of `contact` during its period: 0 for `link_down`.
-    pub fn get_rate_factor(&self, contact: &ContactRow) -> Option<f64> {
-        let (peer, rate_factor) = match self.kind {
-            FaultKind::LinkDown { peer } => (peer, 0.0),
-            FaultKind::LinkSlow { peer, rate_factor } => (peer, rate_factor),
-            _ => return None,
-        };
-        (contact.has_node(self.node) && peer.is_none_or(|peer| contact.has_node(peer))).then_some(rate_factor)
-    }
 }
 
 impl Scenario {

@@ -101,7 +101,7 @@ impl WorkloadReader<'_> {
 
     fn read_faults(&self, path: &Path) -> table::Result<Vec<Fault>> {
         type ParseKind = fn(Option<NodeId>, Field<'_>) -> table::Result<FaultKind>;
-        let kind_parsers: [(&str, ParseKind); 8] = [
+        let kind_parsers: [(&str, ParseKind); 15] = [
             ("kill", |_, _| Ok(FaultKind::Kill)),
             ("pause", |_, _| Ok(FaultKind::Pause)),
             ("wipe", |_, _| Ok(FaultKind::Wipe)),
@@ -112,6 +112,13 @@ impl WorkloadReader<'_> {
             }),
             ("clock_skew", |_, value| Ok(FaultKind::ClockSkew { offset_s: value.parse_number_in(-1e10..=1e10)? })),
             ("corrupt", |_, value| Ok(FaultKind::Corrupt { payload_count: value.parse_integer()? })),
+            ("lost_files", |_, value| Ok(FaultKind::LostFiles { payload_count: value.parse_integer()? })),
+            ("read_error", |_, _| Ok(FaultKind::ReadError)),
+            ("disk_full", |_, value| Ok(FaultKind::DiskFull { free_bytes: value.parse_integer()? })),
+            ("plan_shift", |_, value| Ok(FaultKind::PlanShift { offset_s: value.parse_number_in(-1e10..=1e10)? })),
+            ("old_manifest", |_, _| Ok(FaultKind::OldManifest)),
+            ("retract", |_, value| Ok(FaultKind::Retract { age_s: parse_time(value)? })),
+            ("revoke", |_, _| Ok(FaultKind::Revoke)),
         ];
         read_table(path, FAULT_COLUMNS, |[start, end, fault, node_name, peer_name, value]| {
             let (start_s, end_s) = (parse_time(start)?, end.parse_optional(parse_time)?);

@@ -23,6 +23,8 @@ pub struct Settings {
     /// Entries before this time do not count towards recall.
     pub warmup_s: f64,
     pub cycle_s: f64,
+    /// States that the links cannot carry all data to every station, so that rule A of promise 5 does not apply.
+    pub is_overloaded: bool,
     /// Its kinds are in file order.
     pub model: ValueModel,
 }
@@ -37,6 +39,7 @@ struct SettingsFile {
     warmup_s: f64,
     cell_resolution: u8,
     cycle_s: Option<f64>,
+    is_overloaded: Option<bool>,
     kinds: IndexMap<String, KindTable>,
 }
 
@@ -46,7 +49,8 @@ impl Settings {
     }
 
     fn parse(text: &str) -> Result<Self> {
-        let SettingsFile { name, start, duration_s, warmup_s, cell_resolution, cycle_s, kinds } = toml::from_str(text)?;
+        let SettingsFile { name, start, duration_s, warmup_s, cell_resolution, cycle_s, is_overloaded, kinds } =
+            toml::from_str(text)?;
         let start = start.as_str().map_or_else(|| start.to_string(), str::to_owned);
         let Ok(start_time) = start.trim().parse::<jiff::Timestamp>() else {
             bail!("start {start:?} is not a time with a UTC offset, such as \"2027-07-01T00:00:00Z\"");
@@ -60,7 +64,8 @@ impl Settings {
             bail!("cell_resolution {cell_resolution} is outside 0 to 15");
         };
         let model = ValueModel { resolution, kinds: validate_kinds(kinds)? };
-        Ok(Self { name, start_at: start_time.as_millisecond(), duration_s, warmup_s, cycle_s, model })
+        let is_overloaded = is_overloaded.unwrap_or(false);
+        Ok(Self { name, start_at: start_time.as_millisecond(), duration_s, warmup_s, cycle_s, is_overloaded, model })
     }
 
     pub fn to_toml(&self) -> Result<String> {
@@ -72,6 +77,7 @@ impl Settings {
             warmup_s: self.warmup_s,
             cell_resolution: self.model.resolution.into(),
             cycle_s: Some(self.cycle_s),
+            is_overloaded: self.is_overloaded.then_some(true),
             kinds: self.model.kinds.iter().map(to_table).collect(),
         })?)
     }

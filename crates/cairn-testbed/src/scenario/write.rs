@@ -68,6 +68,13 @@ impl Scenario {
                 FaultKind::LinkSlow { peer, rate_factor } => ("link_slow", peer, Some(rate_factor)),
                 FaultKind::ClockSkew { offset_s } => ("clock_skew", None, Some(offset_s)),
                 FaultKind::Corrupt { payload_count } => ("corrupt", None, Some(f64::from(payload_count))),
+                FaultKind::LostFiles { payload_count } => ("lost_files", None, Some(f64::from(payload_count))),
+                FaultKind::ReadError => ("read_error", None, None),
+                FaultKind::DiskFull { free_bytes } => ("disk_full", None, Some(free_bytes as f64)),
+                FaultKind::PlanShift { offset_s } => ("plan_shift", None, Some(offset_s)),
+                FaultKind::OldManifest => ("old_manifest", None, None),
+                FaultKind::Retract { age_s } => ("retract", None, Some(age_s)),
+                FaultKind::Revoke => ("revoke", None, None),
             };
             row.add_number(fault.start_s).add_optional(fault.end_s).add_text(name).add_text(self.get_name(fault.node));
             row.add_text(peer.map_or("", |peer| self.get_name(peer))).add_optional(value);

@@ -3,11 +3,12 @@
 use cairn_model::fleet::Role;
 use roaring::{MultiOps, RoaringBitmap};
 
+use super::Finding;
 use crate::scenario::Scenario;
 use crate::simulator::Simulation;
 
-/// Returns a rule and an example for each node that has not converged. Nodes that are dead for good are left out.
-pub fn list_divergences(scenario: &Scenario, simulation: &Simulation) -> Vec<(&'static str, String)> {
+/// Returns a finding for each node that has not converged. Nodes that are dead for good are left out.
+pub fn list_divergences(scenario: &Scenario, simulation: &Simulation) -> Vec<Finding> {
     let running: Vec<_> =
         scenario.iter_nodes().zip(&simulation.nodes).filter(|(_, summary)| summary.status.is_some()).collect();
     let surviving = running.iter().map(|&(node, summary)| {
@@ -27,10 +28,18 @@ pub fn list_divergences(scenario: &Scenario, simulation: &Simulation) -> Vec<(&'
             _ => ("custody never released", summary.custody.clone()),
         };
         if let Some(first) = observations.min() {
-            divergences.push((rule, format!("{name}: observation {first}, of {} in all", observations.len())));
+            let example = format!("{name}: observation {first}, of {} in all", observations.len());
+            divergences.push(Finding { rule, example });
         }
-        if summary.status.as_ref().is_some_and(|status| status.is_catching_up) {
-            divergences.push(("still catching up", name.to_owned()));
+        let Some(status) = summary.status.as_ref().filter(|_| scenario.get_role(node) == Role::Station) else {
+            continue;
+        };
+        if status.is_catching_up {
+            divergences.push(Finding { rule: "still catching up", example: name.to_owned() });
+        }
+        if status.item_count != summary.intact.len() {
+            let example = format!("{name}: item_count {}, intact {}", status.item_count, summary.intact.len());
+            divergences.push(Finding { rule: "status disagrees with the disk", example });
         }
     }
     divergences

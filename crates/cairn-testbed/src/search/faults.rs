@@ -1,6 +1,6 @@
-//! The random faults of a trial.
+//! The random faults of every trial: the eight kinds that a cluster can play too.
 
-use cairn_model::fleet::Role;
+use cairn_model::fleet::{NodeId, Role};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, RngExt};
 
@@ -18,9 +18,16 @@ pub fn generate_faults(scenario: &Scenario, until_s: f64, random: &mut impl Rng)
         .collect()
 }
 
-fn generate_fault(scenario: &Scenario, kind_index: usize, until_s: f64, random: &mut impl Rng) -> Fault {
-    let cycle_s = scenario.settings.cycle_s;
-    let role = [Role::Robot, Role::Satellite, Role::Station][random.random_range(0..3)];
+/// Where and when a fault strikes.
+pub struct Site {
+    pub node: NodeId,
+    /// A node that `node` meets.
+    pub peer: NodeId,
+    pub start_s: f64,
+}
+
+/// Chooses a node of `role`, and a time before `until_s` that is usually within one of its contacts.
+pub fn choose_site(scenario: &Scenario, role: Role, until_s: f64, random: &mut impl Rng) -> Site {
     let node = scenario.iter_role(role).choose(random).expect("a trial has nodes of every role");
     let contacts = scenario.contacts.iter().filter(|contact| contact.has_node(node) && contact.start_s < until_s);
     let contact = contacts.choose(random).expect("every node has a contact in every cycle");
@@ -30,10 +37,24 @@ fn generate_fault(scenario: &Scenario, kind_index: usize, until_s: f64, random: 
         1 => random.random_range(contact.start_s..contact.end_s.min(until_s)),
         _ => random.random_range(0.0..until_s),
     };
-    let mut draw_duration_s =
-        || [4.0, 100.0, cycle_s, 3.0 * cycle_s][random.random_range(0..4)] * random.random_range(0.1..1.0);
-    let (duration_s, magnitude_s) = (draw_duration_s(), draw_duration_s().ceil());
-    let peer = random.random_bool(0.5).then(|| contact.get_peer(node));
+    Site { node, peer: contact.get_peer(node), start_s }
+}
+
+pub fn choose_role(random: &mut impl Rng) -> Role {
+    [Role::Robot, Role::Satellite, Role::Station][random.random_range(0..3)]
+}
+
+/// Returns a duration from 0.4 s to three cycles.
+pub fn choose_duration_s(scenario: &Scenario, random: &mut impl Rng) -> f64 {
+    let cycle_s = scenario.settings.cycle_s;
+    [4.0, 100.0, cycle_s, 3.0 * cycle_s][random.random_range(0..4)] * random.random_range(0.1..1.0)
+}
+
+fn generate_fault(scenario: &Scenario, kind_index: usize, until_s: f64, random: &mut impl Rng) -> Fault {
+    let Site { node, peer, start_s } = choose_site(scenario, choose_role(random), until_s, random);
+    let duration_s = choose_duration_s(scenario, random);
+    let magnitude_s = choose_duration_s(scenario, random).ceil();
+    let peer = random.random_bool(0.5).then_some(peer);
     let kind = match kind_index {
         0 => FaultKind::Kill,
         1 => FaultKind::Pause,

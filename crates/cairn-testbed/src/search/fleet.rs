@@ -11,6 +11,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::faults::generate_faults;
+use super::stressors::{Stressor, add_stressors};
 use crate::scenario::{ContactRow, Fault, FaultKind, NodeRow, Notice, Observation, Scenario, Settings, Visit};
 
 /// Captures, entries and faults start within this many cycles.
@@ -22,7 +23,7 @@ const VOLUME_FACTOR: f64 = 2.0;
 const MAX_CAPTURE_COUNT: usize = 80;
 /// Exceeds the volume of the longest pass of a robot.
 const LARGE_ITEM_BYTES: u32 = 11_000_000;
-const AMPLE_STORAGE_BYTES: u64 = 1 << 38;
+pub const AMPLE_STORAGE_BYTES: u64 = 1 << 38;
 const RESOLUTION: Resolution = Resolution::Nine;
 
 /// Everything that one seed determines.
@@ -31,7 +32,8 @@ pub struct Trial {
     pub scenario: Scenario,
 }
 
-pub fn generate_trial(seed: u64) -> Trial {
+/// Draws a fleet with ordinary faults, and adds up to three of `stressors`.
+pub fn generate_trial(seed: u64, stressors: &[Stressor]) -> Trial {
     let mut builder = Builder::new(seed);
     let has_ample_satellites = builder.random.random_bool(0.75);
     let has_ample_robots = builder.random.random_bool(0.6);
@@ -56,6 +58,7 @@ pub fn generate_trial(seed: u64) -> Trial {
     let cycle_count = (ACTIVE_CYCLES + QUIET_CYCLES + VOLUME_FACTOR * transfer_cycles).ceil();
     builder.add_contacts(&passes, &stations, cycle_count);
     builder.add_faults(satellites[0]);
+    add_stressors(&mut builder.scenario, stressors, builder.active_s, &mut builder.random);
     Trial { seed, scenario: builder.scenario }
 }
 
@@ -83,6 +86,7 @@ impl Builder {
                 duration_s: 0.0,
                 warmup_s: 0.0,
                 cycle_s,
+                is_overloaded: false,
                 model: ValueModel { resolution: RESOLUTION, kinds: kinds.into() },
             },
             nodes: Vec::new(),

@@ -1,15 +1,19 @@
 //! Seeded fault search: a small random fleet under random faults must keep every promise and invariant, and converge
 //! once the faults have ended.
 
+mod answers;
 mod convergence;
 mod faults;
 mod fleet;
+mod shrink;
+mod stressors;
 
 use anyhow::Result;
 use cairn_core::config::Defect;
 use parking_lot::Mutex;
 
 pub use self::fleet::{Trial, generate_trial};
+pub use self::stressors::Stressor;
 use crate::check::{Verdicts, check_run_within_capacity};
 use crate::simulator::{Simulation, SimulationOptions, simulate_scenario};
 
@@ -21,24 +25,31 @@ pub struct Violation {
     pub example: String,
 }
 
+/// A broken rule, and where it broke.
+struct Finding {
+    rule: &'static str,
+    example: String,
+}
+
 impl Trial {
     pub fn find_violations(&self, defect: Option<Defect>) -> Vec<Violation> {
         let options = SimulationOptions { seed: self.seed, is_traced: true, defect, ..Default::default() };
         let found = match simulate_scenario(&self.scenario, &options) {
             Ok(simulation) => self.check_simulation(simulation),
-            Err(error) => vec![("node failed", format!("{error:#}"))],
+            Err(error) => vec![Finding { rule: "node failed", example: format!("{error:#}") }],
         };
-        found.into_iter().map(|(rule, example)| Violation { seed: self.seed, rule, example }).collect()
+        found.into_iter().map(|Finding { rule, example }| Violation { seed: self.seed, rule, example }).collect()
     }
 
-    fn check_simulation(&self, simulation: Simulation) -> Vec<(&'static str, String)> {
+    fn check_simulation(&self, simulation: Simulation) -> Vec<Finding> {
         let mut found = convergence::list_divergences(&self.scenario, &simulation);
+        found.extend(answers::list_wrong_answers(&self.scenario, &simulation));
         let Verdicts { mut promises, consistency } = simulation.report.verdicts;
         if promises.values().any(|verdict| !verdict.is_kept()) {
             promises = check_run_within_capacity(&self.scenario, &simulation.run).promises;
         }
         let rules = promises.into_values().chain([consistency]).flat_map(|verdict| verdict.violations);
-        found.extend(rules.map(|(rule, mut violations)| (rule, violations.examples.remove(0))));
+        found.extend(rules.map(|(rule, mut violations)| Finding { rule, example: violations.examples.remove(0) }));
         found
     }
 }
@@ -46,13 +57,14 @@ impl Trial {
 /// Runs the trial of each of `seeds`, calling `report_progress` after each, and returns the violations by seed.
 pub fn search_faults(
     seeds: impl Iterator<Item = u64> + Send,
+    stressors: &[Stressor],
     thread_count: usize,
     report_progress: impl Fn() + Sync,
 ) -> Result<Vec<Violation>> {
     let (seeds, violations) = (Mutex::new(seeds), Mutex::new(Vec::new()));
     let run_trials = || {
         for seed in std::iter::from_fn(|| seeds.lock().next()) {
-            let found = generate_trial(seed).find_violations(None);
+            let found = generate_trial(seed, stressors).find_violations(None);
             violations.lock().extend(found);
             report_progress();
         }

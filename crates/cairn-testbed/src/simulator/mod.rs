@@ -19,8 +19,7 @@ use std::sync::atomic::AtomicBool;
 
 use anyhow::Result;
 use cairn_core::config::{Defect, NodeConfig, Policy, Tuning};
-use cairn_model::Timestamp;
-use cairn_model::fleet::{Fleet, NodeId, Role};
+use cairn_model::fleet::{Fleet, NodeId};
 use cairn_model::plan::ContactPlan;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -28,7 +27,7 @@ use rayon::prelude::*;
 
 use self::catalog::Catalog;
 use self::connection::{Connection, list_connections};
-use self::host::{Host, create_hosts};
+use self::host::{Host, OperatorView, create_hosts};
 use self::signer::TagSigner;
 use self::store::SimulatedStore;
 pub use self::summary::{NodeSummary, Traffic};
@@ -125,16 +124,11 @@ impl<'a> Environment<'a> {
         SimulatedStore::new(&self.catalog, self.scenario.nodes[node.index()].storage_bytes)
     }
 
-    /// As in a deployed fleet, only stations get the whole plan.
-    fn create_config(&self, node: NodeId, seed: [u8; 32], signer: Arc<TagSigner>) -> NodeConfig {
-        let own_contacts = self.plan.iter_contacts(node, Timestamp::MIN, Timestamp::MAX);
+    fn create_config(&self, node: NodeId, view: &OperatorView, seed: [u8; 32], signer: Arc<TagSigner>) -> NodeConfig {
         NodeConfig {
             id: node,
-            fleet: self.fleet.clone(),
-            plan: match self.scenario.get_role(node) {
-                Role::Station => self.plan.clone(),
-                Role::Robot | Role::Satellite => Arc::new(ContactPlan::new(own_contacts.copied().collect())),
-            },
+            fleet: view.get_fleet().clone(),
+            plan: view.get_plan().clone(),
             signer,
             policy: self.options.policy,
             tuning: self.options.tuning.clone(),

@@ -37,7 +37,12 @@ pub struct CommitOutcome {
 #[derive(Clone)]
 pub struct SimulatedStore<'a> {
     catalog: &'a Catalog,
+    /// What the quota allows.
     capacity_bytes: u64,
+    /// What the file system allows.
+    disk_bytes: u64,
+    /// The number of kinds in the node's manifest. Items of later kinds are read without one.
+    kind_count: usize,
     used_bytes: u64,
     whole: RoaringBitmap,
     /// The stored chunks of each incomplete payload.
@@ -56,6 +61,8 @@ impl<'a> SimulatedStore<'a> {
         Self {
             catalog,
             capacity_bytes: get_capacity_bytes(storage_bytes),
+            disk_bytes: u64::MAX,
+            kind_count: usize::MAX,
             used_bytes: 0,
             whole: RoaringBitmap::new(),
             partials: BTreeMap::new(),
@@ -71,12 +78,34 @@ impl<'a> SimulatedStore<'a> {
         self.used_bytes
     }
 
-    /// Makes `range` of `item` durable. Returns `None`, and changes nothing, if it exceeds the quota.
+    /// Returns the footprint that both the quota and the file system allow.
+    pub fn get_capacity_bytes(&self) -> u64 {
+        self.capacity_bytes.min(self.disk_bytes)
+    }
+
+    pub fn set_disk_bytes(&mut self, disk_bytes: u64) {
+        self.disk_bytes = disk_bytes;
+    }
+
+    pub fn set_kind_count(&mut self, kind_count: usize) {
+        self.kind_count = kind_count;
+    }
+
+    /// Returns `item` with the kind that this node's manifest gives it, whatever its sender's did.
+    pub fn resolve_kind(&self, item: &Arc<Item>) -> Arc<Item> {
+        if item.kind.is_some_and(|kind| usize::from(kind.0) < self.kind_count) {
+            return item.clone();
+        }
+        let kind = self.catalog.get_item(get_observation_index(item)).kind;
+        Arc::new(Item { kind: kind.filter(|kind| usize::from(kind.0) < self.kind_count), ..Item::clone(item) })
+    }
+
+    /// Makes `range` of `item` durable. Returns `None`, and changes nothing, if it exceeds the capacity.
     pub fn write_range(&mut self, item: &Arc<Item>, range: &ByteRange, class: StorageClass) -> Option<WriteOutcome> {
         let index = get_observation_index(item);
         if !self.contains(index) {
             let used_bytes = self.used_bytes + get_footprint_bytes(item.size_bytes);
-            self.used_bytes = (used_bytes <= self.capacity_bytes).then_some(used_bytes)?;
+            self.used_bytes = (used_bytes <= self.get_capacity_bytes()).then_some(used_bytes)?;
             if !Arc::ptr_eq(item, self.catalog.get_item(index)) {
                 self.restamped.insert(index, item.clone());
             }
@@ -153,7 +182,7 @@ impl<'a> SimulatedStore<'a> {
 
     /// Returns the items of those `aliases` whose payloads are whole.
     pub fn load_items(&self, aliases: &AliasSet) -> Vec<Arc<Item>> {
-        self.iter_whole(aliases).map(|index| self.get_item(index).clone()).collect()
+        self.iter_whole(aliases).map(|index| self.resolve_kind(self.get_item(index))).collect()
     }
 
     pub fn load_retired_streams(&self, selection: &RetiredSelection) -> Vec<RetiredStream> {
@@ -167,7 +196,10 @@ impl<'a> SimulatedStore<'a> {
 
     /// Returns the whole items in the tiles of `region`.
     pub fn find_items(&self, region: &Region) -> Vec<Arc<Item>> {
-        (self.catalog.find_candidates(region) & &self.whole).iter().map(|index| self.get_item(index).clone()).collect()
+        (self.catalog.find_candidates(region) & &self.whole)
+            .iter()
+            .map(|index| self.resolve_kind(self.get_item(index)))
+            .collect()
     }
 
     pub fn list_intact(&self) -> RoaringBitmap {
@@ -183,15 +215,26 @@ impl<'a> SimulatedStore<'a> {
     }
 
     pub fn list_corrupt(&self) -> Vec<Arc<Item>> {
-        self.corrupt.iter().map(|index| self.get_item(index).clone()).collect()
+        self.corrupt.iter().map(|index| self.resolve_kind(self.get_item(index))).collect()
     }
 
     /// Damages up to `payload_count` whole payloads, chosen at random.
     pub fn corrupt_payloads(&mut self, payload_count: u32, random: &mut impl rand::Rng) {
+        self.corrupt.extend(self.sample_intact(payload_count, random));
+    }
+
+    /// Removes up to `payload_count` whole payloads, chosen at random, and returns their observation indexes.
+    pub fn lose_payloads(&mut self, payload_count: u32, random: &mut impl rand::Rng) -> Vec<u32> {
+        let indexes = self.sample_intact(payload_count, random);
+        indexes.iter().for_each(|index| self.remove_payload(*index));
+        indexes
+    }
+
+    fn sample_intact(&self, payload_count: u32, random: &mut impl rand::Rng) -> Vec<u32> {
         let intact = self.list_intact();
         let ranks =
             rand::seq::index::sample(random, intact.len() as usize, intact.len().min(payload_count.into()) as usize);
-        self.corrupt.extend(ranks.into_iter().filter_map(|rank| intact.select(rank as u32)));
+        ranks.into_iter().filter_map(|rank| intact.select(rank as u32)).collect()
     }
 
     /// Returns false, and removes the payload, if the observation at `index` is corrupt.
@@ -215,9 +258,12 @@ impl<'a> SimulatedStore<'a> {
             retired_item_count: self.retired.count_items(),
             changed_retired_streams: self.retired.list_changed(),
             held_footprint_bytes: items().map(|item| get_footprint_bytes(item.size_bytes)).sum(),
-            items: if includes_items { items().cloned().collect() } else { Vec::new() },
+            items: if includes_items { items().map(|item| self.resolve_kind(item)).collect() } else { Vec::new() },
             partials: (self.partials.iter())
-                .map(|(index, chunks)| PartialPayload { item: self.get_item(*index).clone(), chunks: chunks.clone() })
+                .map(|(index, chunks)| PartialPayload {
+                    item: self.resolve_kind(self.get_item(*index)),
+                    chunks: chunks.clone(),
+                })
                 .collect(),
             entries,
             headers: Default::default(),

@@ -38,6 +38,8 @@ pub struct NodeSummary {
     pub intact: RoaringBitmap,
     /// The observations, whole or partial, that are in the custody class on its disk at the end.
     pub custody: RoaringBitmap,
+    /// In a traced run: the visit of each query whose reads cannot fail, and what was whole and intact on the disk then.
+    pub intact_at_entries: Vec<(u32, RoaringBitmap)>,
 }
 
 /// Returns the `simulation` object of `report.json`.

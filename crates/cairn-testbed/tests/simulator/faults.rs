@@ -116,3 +116,43 @@ fn clock_skew_moves_the_stamp_of_the_first_custodian() {
     assert_eq!(get_oldest_unsaved_s(0.0), 150.0);
     assert_within(get_oldest_unsaved_s(-120.0), 80.0..83.0);
 }
+
+#[test]
+fn station_recovers_the_payloads_that_it_restarts_without() {
+    let lost_files = FaultKind::LostFiles { payload_count: 3 };
+    let simulation = simulate_valid(&add_fault(build_scenario(5, 100_000), SOUTH, 2000.0..2010.0, lost_files));
+    assert_eq!(list_stored_after(&simulation, SOUTH, 2010.0).len(), 3);
+}
+
+#[test]
+fn read_errors_postpone_an_upload_and_lose_nothing() {
+    let simulation = simulate_valid(&add_fault(build_scenario(5, 100_000), SCOUT, 100.0..400.0, FaultKind::ReadError));
+    simulation.run.outcomes.iter().for_each(|outcome| assert_within(outcome.saved.to_seconds(), 1400.0..1500.0));
+}
+
+#[test]
+fn full_file_system_refuses_puts_below_the_quota() {
+    use PutStatus::{Accepted, Refused};
+    let disk_full = FaultKind::DiskFull { free_bytes: 150_000 };
+    let simulation = simulate_valid(&add_fault(build_scenario(5, 100_000), SCOUT, 0.5..3.5, disk_full));
+    assert_eq!(list_statuses(&simulation), [Accepted, Accepted, Refused, Refused, Accepted]);
+}
+
+#[test]
+fn retraction_removes_observations_from_answers_and_not_from_the_archive() {
+    let retract = FaultKind::Retract { age_s: 2.0 };
+    let simulation = simulate_valid(&add_fault(build_scenario(5, 100_000), SCOUT, 3.5..f64::INFINITY, retract));
+    let mut listed = simulation.run.answers[0].observations.clone();
+    listed.sort_unstable();
+    assert_eq!(listed, [0, 1, 4]);
+    assert!(simulation.run.outcomes.iter().all(|outcome| outcome.replicated < Time::NEVER));
+}
+
+#[test]
+fn receipt_of_a_revoked_station_releases_nothing() {
+    let simulation =
+        simulate_valid(&add_fault(build_scenario(5, 100_000), SOUTH, 1000.0..f64::INFINITY, FaultKind::Revoke));
+    assert!(
+        simulation.run.outcomes.iter().all(|outcome| outcome.saved < Time::NEVER && outcome.released == Time::NEVER)
+    );
+}

@@ -46,6 +46,7 @@ pub fn build_scenario(observation_count: u32, size_bytes: u32) -> Scenario {
             duration_s: 8000.0,
             warmup_s: 0.0,
             cycle_s: 1500.0,
+            is_overloaded: false,
             model: ValueModel { resolution: RESOLUTION, kinds },
         },
         nodes: ["scout", "rover", "satellite", "north", "south"].into_iter().zip(roles).map(to_node).collect(),

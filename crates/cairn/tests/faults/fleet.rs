@@ -49,6 +49,7 @@ pub fn build_scenario(robot_count: usize, satellite_count: usize, station_count:
             duration_s,
             warmup_s: 0.0,
             cycle_s: CYCLE_S,
+            is_overloaded: false,
             model,
         },
         nodes: nodes.collect(),

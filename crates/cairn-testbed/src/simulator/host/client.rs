@@ -75,7 +75,13 @@ impl Host<'_> {
         let scenario = self.environment.scenario;
         let region = scenario.areas[scenario.visits[visit as usize].area].get_region();
         let candidates = self.store.find_items(region);
-        let ranking = rank_items(&candidates, region, &self.environment.fleet, &Query::default(), self.clock);
+        // A client whose fetch fails asks again, and only that answer has what the failed payload had displaced.
+        let can_fail = self.faults.has_read_errors
+            || candidates.iter().any(|item| self.store.is_corrupt(get_observation_index(item)));
+        if self.environment.options.is_traced && !can_fail {
+            self.summary.intact_at_entries.push((visit, self.store.list_intact()));
+        }
+        let ranking = rank_items(&candidates, region, self.view.get_fleet(), &Query::default(), self.clock);
         let listed = ranking.items.iter().map(|ranked| &candidates[ranked.index]);
         self.pass_event(Event::Pinned { aliases: listed.clone().map(|item| item.alias).collect() });
         let mut observations: Vec<_> =

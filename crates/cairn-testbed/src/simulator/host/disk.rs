@@ -51,6 +51,7 @@ impl Host<'_> {
                 self.write_range(item, arrival.range.clone(), class, Some(arrival))
             }
             DiskOperation::Commit(transaction) => Event::Committed { is_durable: self.commit_transaction(transaction) },
+            DiskOperation::Load(_) if self.faults.has_read_errors => Event::Loaded { items: Vec::new() },
             DiskOperation::Load(aliases) => Event::Loaded { items: self.store.load_items(&aliases) },
         }
     }
@@ -73,8 +74,12 @@ impl Host<'_> {
         }
     }
 
-    /// Reads the payload of `item`. Returns false, and reports it to the node, if it is corrupt.
+    /// Reads the payload of `item`. Returns false if the read fails or the payload is corrupt. Only the latter is
+    /// reported to the node.
     pub(super) fn verify_payload(&mut self, item: &Item) -> bool {
+        if self.faults.has_read_errors {
+            return false;
+        }
         let observation = get_observation_index(item);
         let is_intact =
             self.environment.options.defect == Some(Defect::SkipVerification) || self.store.verify_payload(observation);
@@ -117,7 +122,7 @@ impl Host<'_> {
             self.recorder.record_arrival(Arrival { duplicate_bytes: outcome.duplicate_bytes, ..arrival });
         }
         self.recorder.record_stored(self.now_s, get_observation_index(&item), outcome.is_complete, class);
-        Event::Stored { item, range, is_complete: outcome.is_complete, class, sender }
+        Event::Stored { item: self.store.resolve_kind(&item), range, is_complete: outcome.is_complete, class, sender }
     }
 
     fn commit_transaction(&mut self, mut transaction: Transaction) -> bool {

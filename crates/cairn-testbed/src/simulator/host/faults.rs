@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use cairn_core::Node;
+use cairn_core::driver::Event;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::storage::StorageClass;
 use rand::RngExt;
@@ -14,10 +15,14 @@ use crate::simulator::connection::is_crash;
 use crate::simulator::store::SimulatedStore;
 
 pub struct FaultState<'a> {
-    own_faults: Vec<&'a Fault>,
+    /// The node's own faults, and those that change every manifest.
+    faults: Vec<&'a Fault>,
+    /// Each `disk_full` fault that has started, and the footprint at which it finds the file system full.
+    disk_limits: Vec<(&'a Fault, u64)>,
     /// The disks that rollbacks restore, by fault index.
     snapshots: BTreeMap<usize, SimulatedStore<'a>>,
     is_stopped: bool,
+    pub has_read_errors: bool,
     clock_offset_s: f64,
     /// When the current process started.
     pub started_s: f64,
@@ -28,10 +33,12 @@ pub struct FaultState<'a> {
 
 impl<'a> FaultState<'a> {
     pub fn new(scenario: &'a Scenario, node: NodeId) -> Self {
-        let own_faults: Vec<_> = scenario.faults.iter().filter(|fault| fault.node == node).collect();
-        let has_crashes = own_faults.iter().copied().any(is_crash);
+        let faults = scenario.faults.iter().filter(|fault| fault.node == node || fault.is_fleet_wide());
+        let has_crashes = faults.clone().any(|fault| fault.node == node && is_crash(fault));
         Self {
-            own_faults,
+            faults: faults.collect(),
+            disk_limits: Vec::new(),
+            has_read_errors: false,
             snapshots: BTreeMap::new(),
             is_stopped: true,
             clock_offset_s: 0.0,
@@ -74,20 +81,46 @@ impl Host<'_> {
                 }
             }
             FaultKind::Corrupt { payload_count } => self.store.corrupt_payloads(payload_count, &mut self.random),
+            FaultKind::LostFiles { payload_count } => {
+                for index in self.store.lose_payloads(payload_count, &mut self.random) {
+                    self.recorder.record_lost(self.now_s, index);
+                }
+            }
+            FaultKind::DiskFull { free_bytes } => {
+                self.faults.disk_limits.push((fault, self.store.get_used_bytes().saturating_add(free_bytes)));
+            }
             _ => {}
         }
         self.apply_active_faults();
     }
 
-    /// Sets the clock, and starts or resumes the process unless a fault stops it. Faults may overlap.
+    /// Sets the clock, the disk, the manifest and the plan, and starts or resumes the process unless a fault stops it.
+    /// Faults may overlap.
     pub(super) fn apply_active_faults(&mut self) {
-        let active = self.faults.own_faults.iter().filter(|fault| fault.get_period().contains(&self.now_s));
-        self.faults.is_stopped = active.clone().any(|fault| fault.stops_node());
-        self.faults.clock_offset_s =
-            active.map(|fault| if let FaultKind::ClockSkew { offset_s } = fault.kind { offset_s } else { 0.0 }).sum();
+        let now_s = self.now_s;
+        let is_active = |fault: &Fault| fault.get_period().contains(&now_s);
+        let active: Vec<Fault> = self.faults.faults.iter().map(|fault| **fault).filter(is_active).collect();
+        let get_offset_s =
+            |fault: &Fault| if let FaultKind::ClockSkew { offset_s } = fault.kind { offset_s } else { 0.0 };
+        self.faults.is_stopped = active.iter().any(|fault| fault.node == self.id && fault.stops_node());
+        self.faults.has_read_errors = active.iter().any(|fault| fault.kind == FaultKind::ReadError);
+        self.faults.clock_offset_s = active.iter().map(get_offset_s).sum();
         self.update_clock();
-        if self.is_running() && self.node.is_none() {
-            let config = self.environment.create_config(self.id, self.random.random(), self.signer.clone());
+        self.faults.disk_limits.retain(|(fault, _)| is_active(fault));
+        self.store.set_disk_bytes(self.faults.disk_limits.iter().map(|(_, bytes)| *bytes).min().unwrap_or(u64::MAX));
+        if !self.is_running() {
+            return;
+        }
+        let changed_fleet = self.view.update_fleet(self.environment, &active);
+        self.store.set_kind_count(self.view.get_fleet().model.kinds.len());
+        if let Some(fleet) = changed_fleet {
+            self.pass_event(Event::FleetChanged { fleet });
+        }
+        if let Some(plan) = self.view.update_plan(self.environment, self.id, &active) {
+            self.pass_event(Event::PlanChanged { plan });
+        }
+        if self.node.is_none() {
+            let config = self.environment.create_config(self.id, &self.view, self.random.random(), self.signer.clone());
             let restored = self.store.restore_state(self.role != Role::Station);
             let node = self.node.insert(Box::new(Node::new(config, restored, self.clock)));
             node.set_job_runner(|jobs| jobs.into_par_iter().with_max_len(1).for_each(|job| job()));

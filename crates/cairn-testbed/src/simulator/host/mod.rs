@@ -5,6 +5,7 @@ mod disk;
 mod faults;
 mod invariants;
 mod links;
+mod operator_view;
 
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -25,6 +26,7 @@ use rustc_hash::FxHashMap;
 use self::disk::DiskOperation;
 use self::faults::FaultState;
 use self::links::{Link, LinkInput, MessageBatch};
+pub use self::operator_view::OperatorView;
 use super::connection::Connection;
 use super::queue::TimeQueue;
 use super::signer::TagSigner;
@@ -85,6 +87,7 @@ pub struct Host<'a> {
     /// The observations whose puts have no reply yet.
     pending_puts: RoaringBitmap,
     faults: FaultState<'a>,
+    view: OperatorView,
     signer: Arc<TagSigner>,
     /// What receipts have listed and the disk has backed since it last lost anything.
     checked_receipts: AliasSet,
@@ -123,6 +126,7 @@ pub fn create_hosts<'a>(
         scrub_s: 0.0,
         pending_puts: RoaringBitmap::new(),
         faults: FaultState::new(scenario, id),
+        view: OperatorView::new(environment, id),
         signer: Arc::new(TagSigner::new(id)),
         checked_receipts: AliasSet::new(),
         random: ChaCha8Rng::from_rng(random),
@@ -149,6 +153,12 @@ fn list_planned_events<'a>(environment: &'a Environment) -> Vec<Vec<(f64, Planne
         }
         node_events.push((fault.start_s, PlannedEvent::FaultStarted(index)));
         node_events.extend(fault.end_s.map(|end_s| (end_s, PlannedEvent::FaultsChanged)));
+        if fault.is_fleet_wide() {
+            for node_events in &mut events {
+                let times_s = [fault.start_s].into_iter().chain(fault.end_s);
+                node_events.extend(times_s.map(|time_s| (time_s, PlannedEvent::FaultsChanged)));
+            }
+        }
     }
     for (node_events, requests) in events.iter_mut().zip(list_client_events(scenario)) {
         node_events.extend(requests.into_iter().map(|event| (event.time_s, PlannedEvent::Client(event.request))));
@@ -240,6 +250,7 @@ impl<'a> Host<'a> {
             Action::Send { peer, bytes, .. } => self.send_message(peer, bytes)?,
             Action::TransfersReady { peer } => self.resume_transfers(peer)?,
             Action::SetAirTimeShare { peer, share } => self.set_air_time_share(peer, share)?,
+            Action::CloseLink { peer, .. } if self.view.get_fleet().get_role(peer).is_none() => {}
             // Every simulated peer runs the same core, so a protocol error is a bug.
             Action::CloseLink { peer, reason } => {
                 bail!("peer {} broke the protocol: {reason}", self.environment.scenario.get_name(peer))
