@@ -4,6 +4,7 @@ use cairn_model::fleet::{NodeId, Role};
 use cairn_model::item::ByteRange;
 use rayon::prelude::*;
 
+use super::header_trace::audit_headers;
 use super::{Input, Verdict};
 use crate::run::{Arrival, PutStatus, Time, find_rows};
 
@@ -32,7 +33,10 @@ pub(super) fn validate_run(input: &Input<'_>) -> Verdict {
     let volumes = run.links.iter().map(|link| (link.contact, link.sender, link.wire_bytes));
     check_air_time(input, &mut verdict, "wire bytes above contact capacity", volumes);
     match &run.transfers {
-        Some(transfers) => audit_transfers(input, &mut verdict, transfers),
+        Some(transfers) => {
+            audit_transfers(input, &mut verdict, transfers);
+            audit_headers(input, &mut verdict, transfers);
+        }
         None => verdict.unchecked.push("individual transfers (run with --trace)".to_owned()),
     }
     verdict

@@ -3,6 +3,7 @@
 mod capacity;
 mod consistency;
 mod deadline;
+mod header_trace;
 mod never_blocked;
 mod never_lost;
 mod saved;

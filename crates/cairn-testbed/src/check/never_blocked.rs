@@ -34,6 +34,7 @@ pub(super) fn validate_run(input: &Input<'_>) -> Verdict {
             MismatchKind::Source => "answer with a wrong source",
             MismatchKind::UnknownId => "answer with an id that no client put",
             MismatchKind::NotStored => "answer with an observation that the robot had not stored",
+            MismatchKind::FalseCompleteness => "answer with a false complete_through",
         };
         verdict.reject_if(true, rule, || input.describe_mismatch(mismatch));
     }

@@ -127,7 +127,7 @@ impl RobotClient {
         let query = QueryRequest::for_area(&scenario.areas[scenario.visits[visit as usize].area].name);
         let start = Instant::now();
         let reply = self.await_reply("query", self.get_node().get_client().query_area(&query)).await?.ok()?;
-        let answer = Answer { visit, latency_ms: Some(start.elapsed().as_secs_f64() * 1e3), observations: Vec::new() };
+        let answer = Answer { visit, latency_ms: Some(start.elapsed().as_secs_f64() * 1e3), ..Answer::default() };
         // The host may fail before the payloads are verified.
         self.get_node().log_record(NodeRecord::Answer(answer.clone()));
         let headers = reply.features.iter().map(|feature| feature.properties.header.clone()).collect();

@@ -27,6 +27,8 @@ pub(super) struct Candidate<'a> {
     /// Whether the entering robot captured it.
     pub is_own: bool,
     pub is_answered: bool,
+    /// Whether the answer has it, with or without its payload.
+    pub is_listed: bool,
     first_slot: usize,
     cells: &'a [u32],
 }
@@ -48,17 +50,21 @@ impl<'a> Entry<'a> {
         let answer = run.find_answer(visit_index as usize);
         let mut answered = answer.map(|answer| answer.observations.clone()).unwrap_or_default();
         answered.sort_unstable_by(|left, right| right.cmp(left));
+        let mut headers = answer.map(|answer| answer.headers.clone()).unwrap_or_default();
+        headers.sort_unstable();
         let cell_count = coverage.cell_count;
         let rows = coverage.iter_observations().take_while(|(_, row, _)| row.time_s <= time_s);
         let candidates = rows.map(|(index, observation, cells)| {
             while answered.pop_if(|other| *other < index).is_some() {}
+            let is_answered = answered.last() == Some(&index);
             let kind_index = usize::from(observation.kind.0);
             Candidate {
                 index,
                 observation,
                 value: kinds[kind_index].compute_value(observation.importance.into(), time_s - observation.time_s),
                 is_own: observation.robot == visit.robot,
-                is_answered: answered.last() == Some(&index),
+                is_answered,
+                is_listed: is_answered || headers.binary_search(&index).is_ok(),
                 first_slot: kind_index * cell_count,
                 cells,
             }

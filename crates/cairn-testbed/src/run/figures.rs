@@ -26,7 +26,7 @@ pub(super) fn compute_figures(scenario: &Scenario, run: &Run) -> Map<String, Val
 }
 
 /// Returns NaN if `values` is empty. `round_index` chooses between the two values that are nearest to `quantile`.
-fn compute_quantile(values: &mut [f64], quantile: f64, round_index: fn(f64) -> f64) -> f64 {
+pub(super) fn compute_quantile(values: &mut [f64], quantile: f64, round_index: fn(f64) -> f64) -> f64 {
     let Some(last_index) = values.len().checked_sub(1) else { return f64::NAN };
     let (_, value, _) =
         values.select_nth_unstable_by(round_index(last_index as f64 * quantile) as usize, f64::total_cmp);
@@ -39,7 +39,9 @@ pub(super) fn compute_mean(values: impl Iterator<Item = f64>) -> f64 {
 }
 
 fn summarize_recall(scenario: &Scenario, run: &Run) -> Value {
-    let scores = score_entries(scenario, run);
+    let mut scores = score_entries(scenario, run);
+    let header_recall = compute_mean(scores.iter().filter_map(|score| score.header_recall));
+    scores.retain(|score| score.total.get_recall().is_some());
     let sum_scores = |get_term: fn(&EntryScore) -> f64| scores.iter().map(get_term).sum::<f64>();
     let compute_recall_by_notice = |is_announced| {
         let scores = scores.iter().filter(|score| score.is_announced == is_announced);
@@ -54,6 +56,7 @@ fn summarize_recall(scenario: &Scenario, run: &Run) -> Value {
         "weighted_recall": sum_scores(|score| score.total.actual.max(0.0)) / sum_scores(|score| score.total.ideal),
         "announced_recall": compute_recall_by_notice(true),
         "unannounced_recall": compute_recall_by_notice(false),
+        "header_recall": header_recall,
         "hazard_recall": known_hazard_count / sum_scores(|score| score.hazard_count.into()),
     });
     for (index, kind) in scenario.settings.model.kinds.iter().enumerate() {

@@ -14,7 +14,7 @@ use crate::scenario::{MAX_DURATION_S, Scenario};
 
 const REPORT_FILE: &str = "report.json";
 const ANSWERS_FILE: &str = "answers.jsonl";
-const TABLE_NAMES: [&str; 6] = ["outcomes", "links", "transfers", "copies", "mismatches", "downtime"];
+const TABLE_NAMES: [&str; 7] = ["outcomes", "links", "transfers", "headers", "copies", "mismatches", "downtime"];
 
 const OUTCOME_COLUMNS: [&str; 5] = ["observation", "status", "saved_s", "released_s", "replicated_s"];
 const LINK_COLUMNS: [&str; 10] = [
@@ -41,6 +41,7 @@ const TRANSFER_COLUMNS: [&str; 10] = [
     "score",
     "duplicate_bytes?",
 ];
+const HEADER_COLUMNS: [&str; 4] = ["contact", "sender", "observation", "time_s"];
 const COPY_COLUMNS: [&str; 5] = ["observation", "node", "stored_s", "removed_s", "state"];
 const MISMATCH_COLUMNS: [&str; 4] = ["time_s", "node", "observation", "mismatch"];
 const DOWNTIME_COLUMNS: [&str; 3] = ["node", "start_s", "end_s"];
@@ -63,12 +64,13 @@ const COPY_STATES: [(&str, CopyState); 4] = [
     ("lost", CopyState::Lost),
     ("unread", CopyState::Unread),
 ];
-const MISMATCH_KINDS: [(&str, MismatchKind); 5] = [
+const MISMATCH_KINDS: [(&str, MismatchKind); 6] = [
     ("payload", MismatchKind::Payload),
     ("capture_time", MismatchKind::CaptureTime),
     ("source", MismatchKind::Source),
     ("unknown_id", MismatchKind::UnknownId),
     ("not_stored", MismatchKind::NotStored),
+    ("false_completeness", MismatchKind::FalseCompleteness),
 ];
 
 /// Fails unless `directory` is absent, empty, or holds a previous run. Call it before starting a long run.
@@ -112,6 +114,10 @@ impl Run {
                 row.add_keyword(&TRANSFER_CLASSES, transfer.class).add_number(format_args!("{:e}", transfer.score));
                 row.add_number(transfer.duplicate_bytes);
             })?;
+            write_table(&directory.join("headers.csv"), &HEADER_COLUMNS, &self.header_arrivals, |row, _, header| {
+                row.add_number(header.contact).add_text(scenario.get_name(header.sender));
+                row.add_number(header.observation).add_number(header.time_s);
+            })?;
         }
         write_table(&directory.join("links.csv"), &LINK_COLUMNS, &self.links, |row, _, link| {
             row.add_number(link.contact).add_text(scenario.get_name(link.sender));
@@ -142,6 +148,7 @@ impl Run {
             outcomes: reader.read_outcomes()?,
             links: reader.read_links()?,
             transfers: settings.is_traced.then(|| reader.read_transfers()).transpose()?,
+            header_arrivals: if has_table("headers") { reader.read_header_arrivals()? } else { Vec::new() },
             evidence: (has_table("copies") || has_table("mismatches")).then(|| reader.read_evidence()).transpose()?,
             settings,
             analysis,
@@ -209,7 +216,9 @@ impl RunReader<'_> {
             let (visit, row_count) = (answer.visit as usize, self.scenario.observations.len());
             let is_entry = self.scenario.visits.get(visit).is_some_and(|visit| visit.entry_s.is_some());
             ensure!(is_entry, "visit {visit} is not an entry in the scenario's visits.csv");
-            if let Some(index) = answer.observations.iter().find(|index| **index as usize >= row_count) {
+            if let Some(index) =
+                answer.observations.iter().chain(&answer.headers).find(|index| **index as usize >= row_count)
+            {
                 bail!("observation {index} is not below the row count {row_count}");
             }
             ensure!(answers[visit].replace(answer).is_none(), "visit {visit} already has an answer");
@@ -276,6 +285,18 @@ impl RunReader<'_> {
                 score: score.parse_number()? as f32,
             })
         })
+    }
+
+    fn read_header_arrivals(&self) -> table::Result<Vec<HeaderArrival>> {
+        read_large_table(
+            &find_table(self.directory, "headers"),
+            HEADER_COLUMNS,
+            |[contact, sender, observation, time]| {
+                let (contact, sender) = self.parse_link(contact, sender)?;
+                let observation = self.parse_observation(observation)?;
+                Ok(HeaderArrival { contact, sender, observation, time_s: time.parse_number()? })
+            },
+        )
     }
 
     fn read_evidence(&self) -> table::Result<Evidence> {

@@ -14,6 +14,7 @@ use cairn_model::transfer::TransferClass;
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
 
+use super::header_log::{HeaderArrival, HeaderLog};
 use super::send_order::{Departure, SendOrder};
 use super::{Answer, Mismatch, PutStatus, RunSettings, Time};
 use crate::scenario::Scenario;
@@ -113,6 +114,7 @@ pub struct NodeRecorder {
     pub(super) traffic: FxHashMap<(u32, NodeId), Traffic>,
     pub(super) send_orders: FxHashMap<u32, SendOrder>,
     pub(super) arrivals: Option<Vec<Arrival>>,
+    pub(super) headers: HeaderLog,
     pub(super) answers: Vec<Answer>,
     pub(super) mismatches: Vec<Mismatch>,
     pub(super) downtime: Vec<Range<f64>>,
@@ -151,6 +153,7 @@ impl NodeRecorder {
             traffic: FxHashMap::default(),
             send_orders: send_orders.collect(),
             arrivals: settings.is_traced.then(Vec::new),
+            headers: HeaderLog::new(role, settings.is_traced),
             answers: Vec::new(),
             mismatches: Vec::new(),
             downtime: Vec::new(),
@@ -231,6 +234,16 @@ impl NodeRecorder {
         if let Some(arrivals) = &mut self.arrivals {
             arrivals.push(arrival);
         }
+    }
+
+    /// Records, at the receiver, a header that arrived without its payload and was new to it.
+    pub fn record_header(&mut self, arrival: HeaderArrival) {
+        self.headers.add_arrival(arrival);
+    }
+
+    /// Returns false if calls of [`Self::record_header`] can be left out.
+    pub fn is_recording_headers(&self) -> bool {
+        self.headers.is_recording()
     }
 
     /// Records that payload bytes of `sender` were on the link at `time_s`, at either end. The earliest time counts.

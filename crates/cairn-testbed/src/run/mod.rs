@@ -3,12 +3,15 @@
 //! A driver records facts in a [`History`], which reduces them to a [`Run`], from which a [`Report`] is computed.
 
 mod analysis;
+mod completeness;
 mod coverage;
 mod entry;
 mod facts;
 mod figures;
 mod files;
 mod gauge;
+mod header_log;
+mod header_recall;
 mod history;
 mod pending;
 mod ready;
@@ -23,9 +26,10 @@ use std::ops::Range;
 use cairn_model::fleet::NodeId;
 use serde::{Deserialize, Serialize};
 
-pub use analysis::{Analysis, Cause, NoticeGroup, RecallAnalysis, StoreFill};
+pub use analysis::{Analysis, Cause, HeaderAnalysis, NoticeGroup, RecallAnalysis, StoreFill};
 pub use files::check_output_directory;
 pub(crate) use files::read_report;
+pub use header_log::HeaderArrival;
 pub use history::{Arrival, History, NodeRecorder};
 pub use report::Report;
 pub(crate) use report::{format_hours, format_share};
@@ -45,6 +49,8 @@ pub struct Run {
     pub links: Vec<LinkRow>,
     /// `None` unless the run is traced.
     pub transfers: Option<Vec<Arrival>>,
+    /// Sorted by time. Empty unless the run is traced.
+    pub header_arrivals: Vec<HeaderArrival>,
     /// `None` for a run directory that has only the required files.
     pub evidence: Option<Evidence>,
     /// `None` for a run directory whose report has none.
@@ -203,12 +209,28 @@ pub enum PutStatus {
     Unknown,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Answer {
     pub visit: u32,
     /// Real time. `None` if it was not measured.
     pub latency_ms: Option<f64>,
     pub observations: Vec<u32>,
+    /// The observations that the answer lists without a payload.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub headers: Vec<u32>,
+    /// One for each kind that has a `complete_through`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub completeness: Vec<StatedCompleteness>,
+}
+
+/// An answer's statement that it lists every header of `kind`, captured after `since_s`, that `station` held at
+/// `through_s`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StatedCompleteness {
+    pub kind: String,
+    pub station: String,
+    pub since_s: f64,
+    pub through_s: f64,
 }
 
 /// A difference between what `node` returned to the client and what was put.
@@ -232,6 +254,8 @@ pub enum MismatchKind {
     UnknownId,
     /// The answer listed an observation whose whole payload the node had not stored.
     NotStored,
+    /// The answer did not list an observation that its `complete_since` and `complete_through` cover.
+    FalseCompleteness,
 }
 
 /// A transfer of a lower rank left `duration_s` after `observation` had entered the same queue, and before it.

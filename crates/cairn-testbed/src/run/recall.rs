@@ -3,6 +3,7 @@
 use super::Run;
 use super::coverage::CoverageIndex;
 use super::entry::{Entry, evaluate_entries};
+use super::header_recall::compute_header_share;
 use crate::scenario::Scenario;
 
 /// An observation is a hazard if `weight * importance` is at least this share of the largest weight. It is 0.6, less
@@ -31,15 +32,14 @@ pub(super) struct EntryScore {
     pub by_kind: Vec<Gain>,
     pub hazard_count: u32,
     pub known_hazard_count: u32,
+    pub header_recall: Option<f64>,
 }
 
-/// Returns the scores of the entries at or after the warm-up at which there was anything to gain.
+/// Returns the scores of the entries at or after the warm-up.
 pub(super) fn score_entries(scenario: &Scenario, run: &Run) -> Vec<EntryScore> {
     let index = CoverageIndex::new(scenario, &run.outcomes);
     let compute_coverage = |area: usize| index.compute_coverage(&scenario.areas[area]);
-    evaluate_entries(scenario, run, compute_coverage, |entry| {
-        Some(score_entry(scenario, entry)).filter(|score| score.total.get_recall().is_some())
-    })
+    evaluate_entries(scenario, run, compute_coverage, |entry| Some(score_entry(scenario, entry)))
 }
 
 fn score_entry(scenario: &Scenario, entry: &Entry<'_>) -> EntryScore {
@@ -57,7 +57,9 @@ fn score_entry(scenario: &Scenario, entry: &Entry<'_>) -> EntryScore {
         }
     }
     let by_kind = vec![Gain::default(); kinds.len()];
-    let mut score = EntryScore { is_announced: visit.notice.is_some(), by_kind, ..EntryScore::default() };
+    let header_recall = compute_header_share(scenario, entry, |candidate| candidate.is_listed);
+    let mut score =
+        EntryScore { is_announced: visit.notice.is_some(), by_kind, header_recall, ..EntryScore::default() };
     for (index, [all, own, answer, hazard]) in best.into_iter().enumerate() {
         for gain in [&mut score.total, &mut score.by_kind[index / entry.cell_count]] {
             gain.actual += answer - own;

@@ -4,6 +4,7 @@ use cairn_model::fleet::{NodeId, Role};
 use rayon::prelude::*;
 use roaring::{MultiOps, RoaringBitmap};
 
+use super::completeness::list_false_statements;
 use super::coverage::CoverageIndex;
 use super::facts::Facts;
 use super::history::{NodeRecorder, Traffic};
@@ -20,6 +21,10 @@ impl History {
             .with_max_len(1)
             .map(|recorder| Timeline::replay(scenario, &settings, recorder))
             .collect();
+        recorders.par_iter_mut().for_each(|recorder| recorder.headers.sort_times());
+        let mut header_arrivals: Vec<_> =
+            recorders.iter_mut().flat_map(|recorder| recorder.headers.take_arrivals()).collect();
+        header_arrivals.par_sort_by(|left, right| left.time_s.total_cmp(&right.time_s));
         let (mut answers, mut mismatches, mut downtime) = (Vec::new(), Vec::new(), Vec::new());
         for recorder in &mut recorders {
             answers.append(&mut recorder.answers);
@@ -33,8 +38,16 @@ impl History {
         let availability = Availability::new(scenario, &downtime);
         let (outcomes, first_archived) = compute_outcomes(scenario, &recorders, &timelines);
         let coverages = CoverageIndex::new(scenario, &outcomes).compute_visited_coverages();
-        let mut run =
-            Run { settings, answers, outcomes, links: Vec::new(), transfers: None, evidence: None, analysis: None };
+        let mut run = Run {
+            settings,
+            answers,
+            outcomes,
+            links: Vec::new(),
+            transfers: None,
+            header_arrivals,
+            evidence: None,
+            analysis: None,
+        };
         let facts = Facts {
             scenario,
             settings: &run.settings,
@@ -44,6 +57,8 @@ impl History {
             first_archived: &first_archived,
             coverages: &coverages,
         };
+        mismatches
+            .par_extend(run.answers.par_iter().flat_map(|answer| list_false_statements(facts, &recorders, answer)));
         run.links = compute_links(facts, &recorders);
         run.analysis = Some(Analysis::compute(facts, &run, &recorders));
         drop(coverages);

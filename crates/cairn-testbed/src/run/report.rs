@@ -64,6 +64,7 @@ impl fmt::Display for Report {
                     ("tail", "tail_recall"),
                     ("weighted", "weighted_recall"),
                     ("hazards", "hazard_recall"),
+                    ("headers", "header_recall"),
                     ("entries", "entry_count"),
                 ],
             ),

@@ -185,6 +185,7 @@ impl HistoryBuilder {
             visit: 0,
             latency_ms: Some(1.5),
             observations: observations.to_vec(),
+            ..Answer::default()
         });
         self.finish_without_answer()
     }

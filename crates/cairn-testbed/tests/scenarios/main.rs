@@ -4,6 +4,7 @@ mod analysis;
 mod assessment;
 mod figures;
 mod fixture;
+mod headers;
 mod promises;
 mod ready_times;
 mod run_files;

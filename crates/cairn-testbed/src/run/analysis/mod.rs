@@ -3,6 +3,7 @@
 
 mod bound;
 mod causes;
+mod headers;
 mod routes;
 mod usage;
 
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::causes::Cause;
 use self::causes::CauseIndex;
+pub use self::headers::HeaderAnalysis;
 use self::routes::Routes;
 pub use self::usage::StoreFill;
 use super::entry::{Entry, evaluate_entries};
@@ -36,6 +38,8 @@ pub struct Analysis {
     pub unused_downlink_share: Option<f64>,
     pub unused_station_uplink_share: Option<f64>,
     pub store_fill: StoreFill,
+    #[serde(default)]
+    pub headers: HeaderAnalysis,
 }
 
 /// Means over a set of entries. All are shares of an entry's ideal gain.
@@ -82,6 +86,7 @@ impl Analysis {
             by_notice: by_notice.collect(),
             unused_downlink_share,
             unused_station_uplink_share,
+            headers: HeaderAnalysis::compute(facts, run, &routes, recorders),
             store_fill: usage::measure_store_fill(scenario, timelines),
         }
     }
@@ -139,6 +144,7 @@ impl fmt::Display for Analysis {
                 writeln!(formatter, "{:<15}{share:.4} {cause}", if index == 0 { "Missed value" } else { "" })?;
             }
         }
+        self.headers.fmt(formatter)?;
         let [downlink, uplink] = [self.unused_downlink_share, self.unused_station_uplink_share].map(format_share);
         writeln!(formatter, "Unused bytes   downlink {downlink}, station uplink {uplink}")?;
         let fill = &self.store_fill;

@@ -90,6 +90,6 @@ impl Host<'_> {
             let (time_s, node) = (self.now_s, self.id);
             self.recorder.record_mismatch(Mismatch { time_s, node, observation, kind: MismatchKind::Payload });
         }
-        self.recorder.record_answer(Answer { visit, latency_ms: None, observations });
+        self.recorder.record_answer(Answer { visit, observations, ..Answer::default() });
     }
 }

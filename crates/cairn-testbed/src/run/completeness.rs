@@ -1,0 +1,72 @@
+//! Verifies `complete_since` and `complete_through` in each answer against what the named station really held.
+
+use cairn_model::fleet::{NodeId, Role};
+
+use super::facts::Facts;
+use super::history::NodeRecorder;
+use super::{Answer, Mismatch, MismatchKind, StatedCompleteness, Time};
+use crate::scenario::FaultKind;
+
+/// Returns, for each false statement in `answer`, a mismatch that names one observation that it should have listed.
+pub(super) fn list_false_statements(facts: Facts<'_>, recorders: &[NodeRecorder], answer: &Answer) -> Vec<Mismatch> {
+    let scenario = facts.scenario;
+    let visit = &scenario.visits[answer.visit as usize];
+    let mut listed = [&answer.observations[..], &answer.headers].concat();
+    listed.sort_unstable();
+    let find_mismatch = |statement: &StatedCompleteness| {
+        let kind = scenario.settings.model.find_kind(&statement.kind);
+        let station = scenario.iter_role(Role::Station).find(|node| scenario.get_name(*node) == statement.station);
+        let observation = match station {
+            None => None,
+            Some(station) => {
+                let margin_s = facts.settings.get_tolerance_s() + compute_undetectable_skew_s(facts, station);
+                let was_held = |index: u32| {
+                    [statement.through_s, statement.through_s - margin_s]
+                        .into_iter()
+                        .all(|time_s| holds_header(facts, &recorders[station.index()], index, time_s))
+                };
+                let mut rows = facts.coverages[visit.area].iter_observations();
+                let (index, ..) = rows.find(|(index, row, _)| {
+                    Some(row.kind) == kind
+                        && row.time_s > statement.since_s + 0.001
+                        && listed.binary_search(index).is_err()
+                        && was_held(*index)
+                })?;
+                Some(index)
+            }
+        };
+        let time_s = visit.entry_s.unwrap_or_default();
+        Some(Mismatch { time_s, node: visit.robot, observation, kind: MismatchKind::FalseCompleteness })
+    };
+    answer.completeness.iter().filter_map(find_mismatch).collect()
+}
+
+/// Returns how far `complete_through` may be ahead of the true time. A node corrects it by the difference between the
+/// sender's clock and its own, so the error is at most what the station's clock and another share.
+fn compute_undetectable_skew_s(facts: Facts<'_>, station: NodeId) -> f64 {
+    let compute_lead_s = |node| {
+        let offsets_s = facts.availability.get_faults(node).iter().map(|fault| match fault.kind {
+            FaultKind::ClockSkew { offset_s } => offset_s.max(0.0),
+            _ => 0.0,
+        });
+        offsets_s.sum::<f64>()
+    };
+    let others = facts.scenario.iter_nodes().filter(|node| facts.scenario.get_role(*node) != Role::Station);
+    compute_lead_s(station).min(others.map(compute_lead_s).fold(0.0, f64::max))
+}
+
+/// Returns whether the node of `recorder` had the header or the payload of `observation` at `time_s`.
+fn holds_header(facts: Facts<'_>, recorder: &NodeRecorder, observation: u32, time_s: f64) -> bool {
+    let time = Time::from_seconds(time_s);
+    let faults = facts.availability.get_faults(recorder.node);
+    // A header's write is not synced, so any crash soon after it may lose it.
+    let tolerance_s = facts.settings.get_tolerance_s();
+    let is_kept = |arrived: Time| {
+        let arrived_s = arrived.to_seconds();
+        let mut stops = faults.iter().filter(|fault| fault.stops_node() && fault.start_s <= time_s);
+        !stops
+            .any(|fault| fault.can_destroy(arrived_s, tolerance_s) || (fault.start_s - arrived_s).abs() <= tolerance_s)
+    };
+    recorder.headers.iter_times(observation).any(|arrived| arrived <= time && is_kept(arrived))
+        || facts.timelines[recorder.node.index()].find_copies(observation).iter().any(|copy| copy.is_held_at(time))
+}

@@ -1,0 +1,75 @@
+//! Header recall, the audit of `headers.csv`, and the check of `complete_through`.
+
+use cairn_model::fleet::NodeId;
+use cairn_testbed::run::{Answer, HeaderArrival, Report, Run, StatedCompleteness};
+use cairn_testbed::scenario::Scenario;
+
+use crate::fixture::*;
+
+const FALSE_COMPLETENESS: &str = "answer with a false complete_through";
+
+fn send_header(builder: &mut HistoryBuilder, time_s: f64, contact: u32, sender: NodeId, observation: u32) {
+    let receiver = builder.scenario.contacts[contact as usize].get_peer(sender);
+    builder.get_recorder(receiver).record_header(HeaderArrival { contact, sender, observation, time_s });
+}
+
+/// `north` has the header of the hole from 310 s.
+fn create_history(edits: &[Edit<'_>]) -> HistoryBuilder {
+    let mut builder = HistoryBuilder::new(edits);
+    send_header(&mut builder, 110.0, SCOUT_RELAY, SCOUT, 0);
+    send_header(&mut builder, 310.0, RELAY_NORTH, RELAY, 0);
+    builder
+}
+
+fn finish_history(mut builder: HistoryBuilder, headers: &[u32], period_s: std::ops::Range<f64>) -> (Scenario, Run) {
+    let stated = StatedCompleteness {
+        kind: "hole".into(),
+        station: "north".into(),
+        since_s: period_s.start,
+        through_s: period_s.end,
+    };
+    let answer = Answer { headers: headers.to_vec(), completeness: vec![stated], ..Answer::default() };
+    builder.get_recorder(ROVER).record_answer(answer);
+    builder.finish_without_answer()
+}
+
+#[test]
+fn a_listed_header_counts_for_header_recall_and_not_for_entry_recall() {
+    let mut builder = create_history(&[("observations.csv", "", "550,scout,hole,70.01,20.05,0,1,1000")]);
+    send_header(&mut builder, 640.0, RELAY_ROVER, RELAY, 0);
+    let result = finish_history(builder, &[0], -1.0..390.0);
+    assert_violations(&result, &[]);
+    let report = Report::compute(&result.0, &result.1);
+    assert_eq!(report.get_figure("entry_recall"), Some(0.0));
+    // Both kinds are distinct. No route brings the last observation to the rover.
+    assert_eq!(report.get_figure("header_recall"), Some(1.0 / 3.0));
+    assert_eq!(report.analysis.unwrap().headers.schedule_ceiling, Some(2.0 / 3.0));
+}
+
+#[test]
+fn complete_through_is_false_if_the_station_held_an_unlisted_header() {
+    assert_violations(&finish_history(create_history(&[]), &[], -1.0..390.0), &[FALSE_COMPLETENESS]);
+    assert_violations(&finish_history(create_history(&[]), &[], -1.0..305.0), &[]);
+    assert_violations(&finish_history(create_history(&[]), &[], 0.0..390.0), &[]);
+    let wipe = add_fault("320,330,wipe,north,,");
+    assert_violations(&finish_history(create_history(&[wipe]), &[], -1.0..390.0), &[]);
+    let fast_station = add_fault("0,1000,clock_skew,north,,100");
+    assert_violations(&finish_history(create_history(&[fast_station]), &[], -1.0..390.0), &[FALSE_COMPLETENESS]);
+
+    let mut builder = HistoryBuilder::new(&[]);
+    builder.put_observation(0);
+    builder.send_observation(101.0, SCOUT_RELAY, SCOUT, 0);
+    builder.send_observation(301.0, RELAY_NORTH, RELAY, 0);
+    let (scenario, run) = finish_history(builder, &[], -1.0..390.0);
+    assert!(Report::compute(&scenario, &run).verdicts.count_violations().contains_key(FALSE_COMPLETENESS));
+}
+
+#[test]
+fn the_trace_must_explain_each_header() {
+    assert_violations(&finish_history(create_history(&[]), &[0], -1.0..390.0), &["header listed before received"]);
+    let mut builder = create_history(&[]);
+    send_header(&mut builder, 640.0, RELAY_ROVER, RELAY, 1);
+    send_header(&mut builder, 750.0, RELAY_ROVER, RELAY, 0);
+    let expected_rules = ["header outside its contact", "header sent before received"];
+    assert_violations(&finish_history(builder, &[0], -1.0..390.0), &expected_rules);
+}
