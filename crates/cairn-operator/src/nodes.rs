@@ -10,13 +10,15 @@ use crate::table::{self, Field, read_table, write_table};
 
 pub const ROLES: [(&str, Role); 3] =
     [("robot", Role::Robot), ("satellite", Role::Satellite), ("station", Role::Station)];
-const NODE_COLUMNS: [&str; 3] = ["node", "role", "storage_bytes"];
+const NODE_COLUMNS: [&str; 4] = ["node", "role", "storage_bytes", "download_bytes_per_day?"];
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct NodeRow {
     pub name: String,
     pub role: Role,
     pub storage_bytes: u64,
+    /// The most wire bytes that a robot may receive in a day. `None` for no limit.
+    pub download_bytes_per_day: Option<u64>,
 }
 
 /// Resolves the names that one file defines and others refer to.
@@ -42,7 +44,7 @@ impl<'a> NameIndex<'a> {
 
 pub fn read_nodes(path: &Path) -> Result<Vec<NodeRow>> {
     let mut lines = FxHashMap::default();
-    let nodes = read_table(path, NODE_COLUMNS, |[name, role, storage]| {
+    let nodes = read_table(path, NODE_COLUMNS, |[name, role, storage, download]| {
         name.require(!name.is_empty(), "is empty")?;
         name.require(!name.text().contains(char::is_control), "contains a control character")?;
         if let Some(line) = lines.insert(name.text().to_owned(), name.line()) {
@@ -51,7 +53,9 @@ pub fn read_nodes(path: &Path) -> Result<Vec<NodeRow>> {
         name.require(lines.len() <= MAX_NODE_COUNT, format_args!("exceeds the limit of {MAX_NODE_COUNT} nodes"))?;
         let (role, storage_bytes) = (role.parse_keyword(&ROLES)?, storage.parse_integer()?);
         storage.require(storage_bytes > 0, "is not positive")?;
-        Ok(NodeRow { name: name.text().to_owned(), role, storage_bytes })
+        download.require(download.is_empty() || role == Role::Robot, "is set for a node that is not a robot")?;
+        let download_bytes_per_day = if download.is_empty() { None } else { Some(download.parse_integer()?) };
+        Ok(NodeRow { name: name.text().to_owned(), role, storage_bytes, download_bytes_per_day })
     })?;
     ensure!(!nodes.is_empty(), "{} has no data rows", path.display());
     Ok(nodes)
@@ -60,5 +64,6 @@ pub fn read_nodes(path: &Path) -> Result<Vec<NodeRow>> {
 pub fn write_nodes(path: &Path, nodes: &[NodeRow]) -> table::Result<()> {
     write_table(path, &NODE_COLUMNS, nodes, |row, _, node| {
         row.add_text(&node.name).add_keyword(&ROLES, node.role).add_number(node.storage_bytes);
+        row.add_optional(node.download_bytes_per_day);
     })
 }

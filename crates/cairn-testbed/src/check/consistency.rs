@@ -6,9 +6,11 @@ use rayon::prelude::*;
 
 use super::header_trace::audit_headers;
 use super::{Input, Verdict};
+use crate::run::downloads::sum_daily_downloads;
 use crate::run::{Arrival, PutStatus, Time, find_rows};
 
 const MAX_AIR_TIME_SHARE: f64 = 1.01;
+const MAX_BUDGET_SHARE: f64 = 1.02;
 
 pub(super) fn validate_run(input: &Input<'_>) -> Verdict {
     let (scenario, run) = (input.scenario, input.run);
@@ -32,6 +34,12 @@ pub(super) fn validate_run(input: &Input<'_>) -> Verdict {
     }
     let volumes = run.links.iter().map(|link| (link.contact, link.sender, link.wire_bytes));
     check_air_time(input, &mut verdict, "wire bytes above contact capacity", volumes);
+    for ((robot, day), bytes) in sum_daily_downloads(scenario, run) {
+        let Some(budget_bytes) = scenario.nodes[robot.index()].download_bytes_per_day else { continue };
+        verdict.reject_if(bytes as f64 > MAX_BUDGET_SHARE * budget_bytes as f64, "download above budget", || {
+            format!("{}: {bytes} bytes on day {day}, download_bytes_per_day {budget_bytes}", scenario.get_name(robot))
+        });
+    }
     match &run.transfers {
         Some(transfers) => {
             audit_transfers(input, &mut verdict, transfers);

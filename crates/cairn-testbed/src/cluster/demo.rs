@@ -42,7 +42,12 @@ pub fn build_demo_scenario() -> Scenario {
         ("station", Role::Station, STATION_COUNT),
     ];
     let nodes = roles.into_iter().flat_map(|(prefix, role, count)| {
-        (0..count).map(move |index| NodeRow { name: format!("{prefix}-{index}"), role, storage_bytes: 4_000_000_000 })
+        (0..count).map(move |index| NodeRow {
+            name: format!("{prefix}-{index}"),
+            role,
+            storage_bytes: 4_000_000_000,
+            download_bytes_per_day: None,
+        })
     });
     let (name, warmup_s) = ("demo".into(), 2.0 * CYCLE_S);
     Scenario {

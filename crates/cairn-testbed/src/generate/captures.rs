@@ -26,7 +26,12 @@ pub struct CaptureModel {
 
 impl CaptureModel {
     pub fn new(options: &GenerateOptions, model: &ValueModel) -> Result<Self> {
-        let profiles = read_profiles(options.kinds.as_deref(), model)?;
+        let mut profiles = read_profiles(options.kinds.as_deref(), model)?;
+        if options.size_follows_value {
+            let bounds = profiles.iter().flat_map(|(profile, _)| profile.size_bytes);
+            let size_bytes = [bounds.clone().min().unwrap_or(1), bounds.max().unwrap_or(1)];
+            profiles.iter_mut().for_each(|(profile, _)| profile.size_bytes = size_bytes);
+        }
         let kind_distribution = WeightedIndex::new(profiles.iter().map(|(profile, _)| profile.share))
             .context("at least one kind needs a positive share")?;
         let weighted_bytes: f64 =
@@ -40,7 +45,15 @@ impl CaptureModel {
         Ok(Self { profiles, kind_distribution, mean_interval_s })
     }
 
-    pub fn generate_captures(&self, route: &Route, options: &GenerateOptions) -> impl Iterator<Item = Observation> {
+    pub fn generate_captures(&self, route: &Route, options: &GenerateOptions) -> Vec<Observation> {
+        let mut captures: Vec<_> = self.iter_captures(route, options).collect();
+        if options.size_follows_value {
+            (0..self.profiles.len()).for_each(|index| sort_sizes_by_value(&mut captures, KindId(index as u8)));
+        }
+        captures
+    }
+
+    fn iter_captures(&self, route: &Route, options: &GenerateOptions) -> impl Iterator<Item = Observation> {
         let (mut rng, mut exact_s) = (create_rng(options.seed, Purpose::Captures, [route.robot.0.into(), 0]), 0.0);
         std::iter::from_fn(move || {
             exact_s += self.mean_interval_s * rng.sample::<f64, _>(Exp1);
@@ -62,4 +75,14 @@ impl CaptureModel {
             })
         })
     }
+}
+
+/// Permutes the sizes of the captures of `kind` so that they rise with importance times footprint.
+fn sort_sizes_by_value(captures: &mut [Observation], kind: KindId) {
+    let compute_value = |capture: &Observation| capture.importance * (capture.radius_m + SENSOR_RANGE_M as f32).powi(2);
+    let mut members: Vec<_> = captures.iter_mut().filter(|capture| capture.kind == kind).collect();
+    let mut sizes_bytes: Vec<_> = members.iter().map(|capture| capture.size_bytes).collect();
+    sizes_bytes.sort_unstable();
+    members.sort_by(|left, right| compute_value(left).total_cmp(&compute_value(right)));
+    members.into_iter().zip(sizes_bytes).for_each(|(capture, size_bytes)| capture.size_bytes = size_bytes);
 }

@@ -1,6 +1,8 @@
 //! Synthetic scenarios, over generated or real orbits and areas. The same options always give the same scenario.
 
 mod captures;
+mod disruptions;
+mod encounters;
 mod kinds;
 mod options;
 mod routes;
@@ -21,7 +23,7 @@ use rayon::prelude::*;
 
 pub use options::GenerateOptions;
 
-use crate::scenario::{Fault, FaultKind, NodeRow, Scenario, Settings};
+use crate::scenario::{NodeRow, Scenario, Settings};
 use captures::CaptureModel;
 use routes::{Route, generate_route};
 use terrain::Terrain;
@@ -56,6 +58,10 @@ enum Purpose {
     Route,
     Notice,
     Captures,
+    Habit,
+    PassFaults,
+    Weather,
+    SatelliteLosses,
 }
 
 fn create_rng(seed: u64, purpose: Purpose, indexes: [u64; 2]) -> ChaCha8Rng {
@@ -67,12 +73,29 @@ fn create_rng(seed: u64, purpose: Purpose, indexes: [u64; 2]) -> ChaCha8Rng {
 pub fn generate_scenario(options: &GenerateOptions) -> Result<Scenario> {
     let (duration_s, resolution) = (options.get_duration_s(), Resolution::try_from(options.cell_resolution)?);
     let (orbits, start_at) = choose_orbits(options)?;
+    ensure!(
+        options.failed_pass_share + options.slow_pass_share <= 1.0,
+        "--failed-pass-share {} and --slow-pass-share {} sum to more than 1",
+        options.failed_pass_share,
+        options.slow_pass_share
+    );
+    ensure!(
+        options.lost_satellites <= orbits.len(),
+        "--lost-satellites {} exceeds the satellite count of {}",
+        options.lost_satellites,
+        orbits.len()
+    );
     let model = read_value_model(options.kinds.as_deref(), resolution)?;
     let capture_model = CaptureModel::new(options, &model)?;
     let terrain = Terrain::new(options, resolution)?;
 
-    let build_node =
-        |name, role, gigabytes: f64| NodeRow { name, role, storage_bytes: (gigabytes * 1e9).round() as u64 };
+    let to_bytes = |gigabytes: f64| (gigabytes * 1e9).round() as u64;
+    let build_node = |name, role, storage_gb: f64| NodeRow {
+        name,
+        role,
+        storage_bytes: to_bytes(storage_gb),
+        download_bytes_per_day: options.download_gb_per_day.filter(|_| role == Role::Robot).map(to_bytes),
+    };
     let robots = (0..options.robots).map(|index| build_node(format!("robot-{index}"), Role::Robot, options.robot_gb));
     let satellites = orbits.iter().map(|orbit| build_node(orbit.name.clone(), Role::Satellite, options.satellite_gb));
     let stations =
@@ -86,19 +109,14 @@ pub fn generate_scenario(options: &GenerateOptions) -> Result<Scenario> {
         |route: &Route| Site { node: route.robot, location: route.interpolate_location(duration_s / 2.0) };
     let robots: Vec<Site> = routes.iter().map(locate_robot).collect();
     let stations = locate_stations(options.robots + orbits.len(), options.stations);
-    let contacts =
+    let mut contacts =
         predict_contacts(&orbits, first_satellite, [&robots, &stations], start_at, duration_s, &options.links)?;
+    contacts.extend(encounters::generate_encounters(&routes, options));
+    contacts.sort_by(|left, right| left.start_s.total_cmp(&right.start_s));
 
     let mut observations: Vec<_> =
         routes.par_iter().flat_map_iter(|route| capture_model.generate_captures(route, options)).collect();
     observations.par_sort_by(|left, right| left.time_s.total_cmp(&right.time_s));
-    let outage_s = (options.station_outage_hours * 3600.0).round();
-    let faults = stations.iter().filter(|_| outage_s > 0.0).map(|station| Fault {
-        start_s: 0.0,
-        end_s: Some(outage_s),
-        node: station.node,
-        kind: FaultKind::LinkDown { peer: None },
-    });
     let settings = Settings {
         name: format!("generated-{}", options.seed),
         start_at,
@@ -109,7 +127,10 @@ pub fn generate_scenario(options: &GenerateOptions) -> Result<Scenario> {
         model,
     };
     let visits = routes.into_iter().flat_map(|route| route.visits).collect();
-    Ok(Scenario { settings, nodes, contacts, observations, areas: terrain.areas, visits, faults: faults.collect() })
+    let mut scenario =
+        Scenario { settings, nodes, contacts, observations, areas: terrain.areas, visits, faults: Vec::new() };
+    scenario.faults = disruptions::generate_faults(&scenario, options);
+    Ok(scenario)
 }
 
 /// Returns the orbits and the scenario's start.

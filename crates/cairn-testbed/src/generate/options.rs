@@ -49,6 +49,12 @@ pub struct GenerateOptions {
     /// Storage of each station
     #[arg(long, help_heading = "Fleet", default_value_t = 1e6, value_parser = parse_within(0.001..=1e6))]
     pub station_gb: f64,
+    /// Download budget of each robot [default: none]
+    #[arg(long, help_heading = "Fleet", value_parser = parse_within(0.0..=1e6))]
+    pub download_gb_per_day: Option<f64>,
+    /// Range of a second radio, for unpublished contacts between robots; 0 for none
+    #[arg(long, help_heading = "Fleet", default_value_t = 0.0, value_parser = parse_within(0.0..=100_000.0))]
+    pub peer_range_m: f64,
 
     /// GeoJSON file of named polygons [default: three generated valleys per robot]
     #[arg(long, help_heading = "Workload", value_name = "FILE")]
@@ -62,6 +68,18 @@ pub struct GenerateOptions {
     /// Capture rate of each robot
     #[arg(long, help_heading = "Workload", default_value_t = 4.0, value_parser = parse_within(1e-6..=1e4))]
     pub gb_per_day: f64,
+    /// Give every kind the sizes of all kinds together, and its most valuable captures the largest
+    #[arg(long, help_heading = "Workload")]
+    pub size_follows_value: bool,
+    /// Distance at which an area attracts a robot half as much as an adjacent one
+    #[arg(long, help_heading = "Workload", default_value_t = 6000.0, value_parser = parse_within(1.0..=1e7))]
+    pub choice_scale_m: f64,
+    /// Share of the robots that repeat their first four areas in order
+    #[arg(long, help_heading = "Workload", default_value_t = 0.0, value_parser = parse_within(0.0..=1.0))]
+    pub patrol_share: f64,
+    /// Share of the other robots that return to their first area after every other area
+    #[arg(long, help_heading = "Workload", default_value_t = 0.0, value_parser = parse_within(0.0..=1.0))]
+    pub base_share: f64,
     /// Driving speed of robots
     #[arg(long, help_heading = "Workload", default_value_t = 1.0, value_parser = parse_within(0.01..=50.0))]
     pub speed_m_per_s: f64,
@@ -86,6 +104,19 @@ pub struct GenerateOptions {
     /// Abandoned intents per entry
     #[arg(long, help_heading = "Workload", default_value_t = 0.1, value_parser = parse_within(0.0..=1.0))]
     pub abandoned_share: f64,
+
+    /// Share of robots' passes that silently carry nothing
+    #[arg(long, help_heading = "Disruptions", default_value_t = 0.0, value_parser = parse_within(0.0..=1.0))]
+    pub failed_pass_share: f64,
+    /// Share of robots' passes that run at 0.3 to 0.9 of their published rate
+    #[arg(long, help_heading = "Disruptions", default_value_t = 0.0, value_parser = parse_within(0.0..=1.0))]
+    pub slow_pass_share: f64,
+    /// Share of the time in which a station's passes fail, in outages of two hours on average
+    #[arg(long, help_heading = "Disruptions", default_value_t = 0.0, value_parser = parse_within(0.0..=1.0))]
+    pub weather_outage_share: f64,
+    /// Satellites that stop for good during the middle half of the scenario, and stay in the schedule
+    #[arg(long, help_heading = "Disruptions", default_value_t = 0)]
+    pub lost_satellites: usize,
 
     #[command(flatten)]
     pub links: LinkOptions,

@@ -19,8 +19,8 @@ const MAX_DEPLOYMENT_S: f64 = 4.0 * 3600.0;
 const CANDIDATE_COUNT: usize = 24;
 /// A robot does not return to this many of its latest areas.
 const RECENT_COUNT: usize = 3;
-/// An area this far away attracts half as much as an adjacent one, and attraction then falls with the cube.
-const HALF_ATTRACTION_M: f64 = 6000.0;
+/// A patrol repeats this many areas.
+const PATROL_AREA_COUNT: usize = 4;
 const MAX_STRAIGHT_M: f64 = 600.0;
 /// The stop at the end of each survey. It also bounds the visit rate between tiny areas.
 const DWELL_S: f64 = 120.0;
@@ -40,17 +40,51 @@ impl Route {
     }
 }
 
+/// Which of its earlier areas a robot returns to.
+#[derive(Clone, Copy)]
+enum Habit {
+    Roaming,
+    Patrol,
+    Base,
+}
+
+impl Habit {
+    fn choose(robot: NodeId, options: &GenerateOptions) -> Self {
+        let mut rng = create_rng(options.seed, Purpose::Habit, [robot.0.into(), 0]);
+        if rng.random_bool(options.patrol_share) {
+            Self::Patrol
+        } else if rng.random_bool(options.base_share) {
+            Self::Base
+        } else {
+            Self::Roaming
+        }
+    }
+
+    /// Returns the area that follows `history`, or `None` if the robot is free to choose.
+    fn find_repeated_area(self, history: &[usize]) -> Option<usize> {
+        match self {
+            Self::Roaming => None,
+            Self::Patrol => Some(history[history.len().checked_sub(PATROL_AREA_COUNT)?]),
+            Self::Base => history.len().is_multiple_of(2).then_some(history[0]),
+        }
+    }
+}
+
 pub fn generate_route(robot: NodeId, terrain: &Terrain, options: &GenerateOptions) -> Route {
     let [rng, notice_rng] =
         [Purpose::Route, Purpose::Notice].map(|purpose| create_rng(options.seed, purpose, [robot.0.into(), 0]));
     let route = Route { robot, waypoints: Vec::new(), visits: Vec::new() };
     let mut builder = RouteBuilder { terrain, options, rng, notice_rng, route };
+    let habit = Habit::choose(robot, options);
     let mut history = vec![builder.deploy_robot()];
     while let (departure_s, origin) = builder.get_last_waypoint()
         && departure_s <= options.get_duration_s()
     {
         let recent = &history[history.len().saturating_sub(RECENT_COUNT.min(terrain.trails.len() - 1))..];
-        let (area, alternative) = builder.choose_next_areas(origin, departure_s, recent);
+        let (area, alternative) = match habit.find_repeated_area(&history) {
+            Some(area) => (area, None),
+            None => builder.choose_next_areas(origin, departure_s, recent),
+        };
         let track = builder.generate_track(area, Some(origin));
         builder.drive_winding(track[0]);
         builder.record_entry(area, alternative);
@@ -113,8 +147,8 @@ impl RouteBuilder<'_> {
         nearest.sort_unstable();
         // Sorting by exponential variates over weights samples without replacement. Positive floats sort as their bits.
         nearest.sort_by_cached_key(|(distance_m, area)| {
-            let weight =
-                self.compute_popularity(*area, time_s) / (1.0 + (*distance_m as f64 / HALF_ATTRACTION_M).powi(3));
+            let weight = self.compute_popularity(*area, time_s)
+                / (1.0 + (*distance_m as f64 / self.options.choice_scale_m).powi(3));
             (self.rng.sample::<f64, _>(rand_distr::Exp1) / weight).to_bits()
         });
         (nearest[0].1, nearest.get(1).map(|(_, area)| *area))

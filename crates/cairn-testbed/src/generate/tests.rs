@@ -5,6 +5,7 @@ use geo::Contains;
 use serde_json::json;
 
 use super::*;
+use crate::scenario::FaultKind;
 
 /// 2027-01-01T00:00:00Z.
 const EPOCH: i64 = 1_798_761_600_000;
@@ -134,4 +135,83 @@ fn kinds_come_from_a_file_and_bad_input_is_named() {
         let message = format!("{:#}", generate_kinds(keys, arguments).unwrap_err());
         assert!(message.contains(expected), "{message}");
     }
+}
+
+#[test]
+fn disruptions_affect_the_requested_shares_of_passes() {
+    let scenario = generate_with(
+        "--robots 40 --gb-per-day 0.001 --failed-pass-share 0.1 --slow-pass-share 0.2 --weather-outage-share 0.3 \
+         --lost-satellites 4",
+    );
+    let compute_share = |role: Role, is_selected: fn(&FaultKind) -> bool| {
+        let has_role = |nodes: [NodeId; 2], role| nodes.iter().any(|node| scenario.get_role(*node) == role);
+        let is_pass = |nodes| has_role(nodes, role) && has_role(nodes, Role::Satellite);
+        let passes = scenario.contacts.iter().filter(|contact| is_pass([contact.node_a, contact.node_b]));
+        let faults = scenario.faults.iter().filter(|fault| match fault.kind {
+            FaultKind::LinkDown { peer } | FaultKind::LinkSlow { peer, .. } => {
+                is_selected(&fault.kind) && is_pass([fault.node, peer.unwrap()])
+            }
+            _ => false,
+        });
+        faults.count() as f64 / passes.count() as f64
+    };
+    let is_down = |kind: &FaultKind| matches!(kind, FaultKind::LinkDown { .. });
+    assert!((compute_share(Role::Robot, is_down) - 0.1).abs() < 0.02);
+    assert!((compute_share(Role::Robot, |kind| matches!(kind, FaultKind::LinkSlow { .. })) - 0.2).abs() < 0.02);
+    assert!((compute_share(Role::Station, is_down) - 0.3).abs() < 0.1);
+    assert_eq!(scenario.faults.iter().filter(|fault| fault.kind == FaultKind::Kill).count(), 4);
+    for (arguments, expected) in [
+        ("--failed-pass-share 0.6 --slow-pass-share 0.6", "sum to more than 1"),
+        ("--satellites 3 --lost-satellites 4", "--lost-satellites 4 exceeds"),
+    ] {
+        let message = generate_scenario(&parse_options(arguments).unwrap()).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn encounters_are_unpublished_and_join_robots_in_range() {
+    let directory = tempfile::tempdir().unwrap();
+    let scenario = generate_with("--robots 16 --hours 8 --peer-range-m 2000 --download-gb-per-day 0.5");
+    let encounters: Vec<_> = scenario.contacts.iter().filter(|contact| !contact.is_published).collect();
+    assert!(encounters.len() >= 4, "{}", encounters.len());
+    for contact in encounters {
+        let [first, second] = [contact.node_a, contact.node_b].map(|robot| {
+            let mut captures = scenario.observations.iter().filter(|row| row.robot == robot);
+            let position = captures.find(|row| row.time_s >= contact.start_s).unwrap().position;
+            Point::new(position.lon(), position.lat())
+        });
+        assert!(geo::Distance::distance(&geo::Haversine, first, second) < 2500.0, "{contact:?}");
+    }
+    scenario.write(directory.path()).unwrap();
+    let loaded = Scenario::load(directory.path()).unwrap();
+    assert!(loaded.contacts == scenario.contacts);
+    assert_eq!(loaded.nodes[0].download_bytes_per_day, Some(500_000_000));
+    assert_eq!(loaded.nodes[16].download_bytes_per_day, None);
+}
+
+#[test]
+fn patrols_and_bases_repeat_their_areas() {
+    let list_entries = |arguments: &str| -> Vec<usize> {
+        let options = format!("--robots 8 --satellites 1 --gb-per-day 0.01 --speed-m-per-s 4 {arguments}");
+        let visits = generate_with(&options).visits.into_iter();
+        visits.filter(|visit| visit.robot == NodeId(1) && visit.entry_s.is_some()).map(|visit| visit.area).collect()
+    };
+    let patrol = list_entries("--patrol-share 1");
+    assert!(patrol.len() > 8 && patrol.iter().zip(&patrol[4..]).all(|(earlier, later)| earlier == later), "{patrol:?}");
+    let based = list_entries("--base-share 1");
+    assert!(based.len() > 8 && based.iter().step_by(2).all(|area| *area == based[0]), "{based:?}");
+}
+
+#[test]
+fn size_can_follow_value() {
+    let scenario = generate_with("--robots 2 --hours 24 --size-follows-value");
+    let mut holes: Vec<_> = scenario.observations.iter().filter(|row| row.kind.0 == 1).collect();
+    holes.sort_by_key(|row| row.size_bytes);
+    let compute_importance =
+        |rows: &[&crate::scenario::Observation]| rows.iter().map(|row| row.importance).sum::<f32>();
+    assert!(compute_importance(&holes[holes.len() - 100..]) > 4.0 * compute_importance(&holes[..100]));
+    assert!(holes[holes.len() - 1].size_bytes > 4_000_000);
+    let offered_bytes: f64 = scenario.observations.iter().map(|row| f64::from(row.size_bytes)).sum();
+    assert!((offered_bytes / 8e9 - 1.0).abs() < 0.1, "{offered_bytes}");
 }

@@ -143,6 +143,7 @@ fn summarize_links(scenario: &Scenario, run: &Run) -> Value {
         "duplicate_share": duplicate_bytes as f64 / (new_bytes as f64 + duplicate_bytes as f64),
         "duplicate_share_by_day": compute_daily_duplicate_shares(scenario, run),
         "goodput_share": new_bytes as f64 / wire_bytes as f64,
+        "download_gb_per_robot_day": super::downloads::compute_mean_download_gb(scenario, run),
         "wire_bytes": wire_bytes,
         "new_payload_bytes": new_bytes,
     })

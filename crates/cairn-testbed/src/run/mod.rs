@@ -5,6 +5,7 @@
 mod analysis;
 mod completeness;
 mod coverage;
+pub(crate) mod downloads;
 mod entry;
 mod facts;
 mod figures;

@@ -89,7 +89,14 @@ impl fmt::Display for Report {
                 ],
             ),
             ("First payload", &[("p99", "first_payload_p99_s"), ("max", "first_payload_max_s")]),
-            ("Links", &[("goodput share", "goodput_share"), ("duplicate share", "duplicate_share")]),
+            (
+                "Links",
+                &[
+                    ("goodput share", "goodput_share"),
+                    ("duplicate share", "duplicate_share"),
+                    ("download GB per robot and day", "download_gb_per_robot_day"),
+                ],
+            ),
             ("Query latency", &[("p99", "query_latency_p99_ms")]),
         ];
         let [scenario, policy, speed, scale] =

@@ -108,7 +108,7 @@ impl Builder {
             let storage_bytes =
                 if is_ample { AMPLE_STORAGE_BYTES } else { self.random.random_range(15_000_000..40_000_000) };
             let name = format!("{}-{index}", ROLES[role as usize].0);
-            self.scenario.nodes.push(NodeRow { name, role, storage_bytes });
+            self.scenario.nodes.push(NodeRow { name, role, storage_bytes, download_bytes_per_day: None });
         }
         self.scenario.iter_role(role).collect()
     }

@@ -241,3 +241,14 @@ fn altered_run_files_are_rejected_without_evidence() {
         assert_violations(&(scenario, run), expected);
     }
 }
+
+#[test]
+fn downloads_over_two_percent_above_the_budget_are_rejected() {
+    for (budget_share, expected) in [(0.99, &[][..]), (0.97, &["download above budget"])] {
+        let (mut scenario, mut run) = HistoryBuilder::with_replicated_observation(&[]).finish_with_answer(&[0]);
+        run.evidence = None;
+        let link = run.links.iter().find(|link| (link.contact, link.sender) == (RELAY_ROVER, RELAY)).unwrap();
+        scenario.nodes[ROVER.index()].download_bytes_per_day = Some((link.wire_bytes as f64 * budget_share) as u64);
+        assert_violations(&(scenario, run), expected);
+    }
+}

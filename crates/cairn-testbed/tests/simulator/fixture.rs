@@ -28,7 +28,12 @@ pub const RESOLUTION: Resolution = Resolution::Ten;
 pub fn build_scenario(observation_count: u32, size_bytes: u32) -> Scenario {
     let kinds = vec![Kind::new("scan", 1.0, 50_000.0)];
     let roles = [Role::Robot, Role::Robot, Role::Satellite, Role::Station, Role::Station];
-    let to_node = |(name, role): (&str, Role)| NodeRow { name: name.into(), role, storage_bytes: 1 << 40 };
+    let to_node = |(name, role): (&str, Role)| NodeRow {
+        name: name.into(),
+        role,
+        storage_bytes: 1 << 40,
+        download_bytes_per_day: None,
+    };
     let mut contacts = vec![build_contact(0.0..8000.0, NORTH, SOUTH, 50_000_000)];
     for cycle_start_s in (0..8).map(|cycle| f64::from(cycle) * 1000.0) {
         for (offset_s, peer, rate_bps) in

@@ -15,7 +15,7 @@ fn build_island_scenario() -> Scenario {
     let mut scenario = build_scenario(10, 100_000);
     (scenario.visits, scenario.areas) = Default::default();
     for (name, role) in [("polar", Role::Satellite), ("island", Role::Station)] {
-        scenario.nodes.push(NodeRow { name: name.into(), role, storage_bytes: 1 << 40 });
+        scenario.nodes.push(NodeRow { name: name.into(), role, storage_bytes: 1 << 40, download_bytes_per_day: None });
     }
     for pass in scenario.contacts.clone().into_iter().filter(|contact| contact.node_a == ROVER) {
         for (offset_s, node_a) in [(120.0, ROVER), (240.0, ISLAND)] {

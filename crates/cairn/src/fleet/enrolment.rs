@@ -43,7 +43,7 @@ pub fn add_nodes(operator: &mut Operator, arguments: AddArguments) -> Result<()>
             name: Some(name), role: Some(role), storage_gb: Some(storage_gb), address, api_listen, ..
         } => {
             vec![build_enrolment(
-                NodeRow { name, role, storage_bytes: (storage_gb * 1e9).round() as u64 },
+                NodeRow { name, role, storage_bytes: (storage_gb * 1e9).round() as u64, download_bytes_per_day: None },
                 address,
                 api_listen,
             )]

@@ -35,7 +35,12 @@ const WAIT_TIMEOUT: Duration = Duration::from_secs(90);
 pub fn build_scenario(robot_count: usize, satellite_count: usize, station_count: usize) -> Scenario {
     let roles = ROLES.into_iter().zip([robot_count, satellite_count, station_count]);
     let nodes = roles.flat_map(|((prefix, role), count)| {
-        (0..count).map(move |index| NodeRow { name: format!("{prefix}-{index}"), role, storage_bytes: 1 << 30 })
+        (0..count).map(move |index| NodeRow {
+            name: format!("{prefix}-{index}"),
+            role,
+            storage_bytes: 1 << 30,
+            download_bytes_per_day: None,
+        })
     });
     let kinds = vec![Kind::new(KIND, 1.0, 86_400.0)];
     let model = ValueModel { resolution: Resolution::Ten, kinds };
