@@ -147,6 +147,11 @@ impl Client {
         self.get_json(&["fleet"]).await
     }
 
+    /// Returns the signed operator records that the node applies. Needs the `admin` scope.
+    pub async fn list_records(&self) -> Result<OperatorRecords, Error> {
+        self.get_json(&["admin", "records"]).await
+    }
+
     /// Hands signed operator records to the node, which spreads them over its links. Needs the `admin` scope.
     pub async fn publish_records(&self, records: impl IntoIterator<Item: AsRef<[u8]>>) -> Result<(), Error> {
         let body = OperatorRecords { records: records.into_iter().map(hex::encode).collect() };

@@ -4,12 +4,15 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use crate::Timestamp;
-use crate::fleet::NodeId;
+use crate::fleet::{Fleet, NodeId, Role};
 
 /// Assumed for a pair of nodes that the plan never joins.
 pub const UNPLANNED_RATE_BPS: u64 = 2_000_000;
 /// The interval between a node's beacons to peers that the plan does not announce.
 pub const DISCOVERY_INTERVAL_MS: i64 = 4000;
+
+/// A node without a pass for longer than this has reached the end of its plan, whatever contacts follow.
+pub const MAX_PLAN_GAP_MS: i64 = 24 * 3_600_000;
 
 /// A link that is open in `[start_at, end_at)`. Rates are wire bits per second, IP and UDP headers included.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -28,6 +31,10 @@ pub struct Contact {
 impl Contact {
     pub fn get_peer(&self, node: NodeId) -> NodeId {
         if node == self.node_a { self.node_b } else { self.node_a }
+    }
+
+    pub fn joins_stations(&self, fleet: &Fleet) -> bool {
+        [self.node_a, self.node_b].into_iter().all(|node| fleet.get_role(node) == Some(Role::Station))
     }
 
     pub fn get_rate_bps(&self, sender: NodeId) -> u64 {
@@ -81,6 +88,22 @@ impl ContactPlan {
     /// Returns the end of the last contact of `node`.
     pub fn get_expiry(&self, node: NodeId) -> Option<Timestamp> {
         Some(self.by_node.get(node.index())?.last()?.1)
+    }
+
+    /// Returns when the plan runs out for `node`: the end of its last pass before a gap of more than [`MAX_PLAN_GAP_MS`]
+    /// that has not ended by `now`. That time is in the past, or `None`, if the node is in such a gap. Links between
+    /// stations may last years, so they count only for a station without other contacts.
+    pub fn find_coverage_end(&self, fleet: &Fleet, node: NodeId, now: Timestamp) -> Option<Timestamp> {
+        let iter_all = || self.iter_contacts(node, Timestamp::MIN, Timestamp::MAX);
+        let has_passes = iter_all().any(|contact| !contact.joins_stations(fleet));
+        let mut covered_until: Option<Timestamp> = None;
+        for pass in iter_all().filter(|contact| !(has_passes && contact.joins_stations(fleet))) {
+            if pass.start_at.saturating_sub(covered_until.unwrap_or(now).max(now)) > MAX_PLAN_GAP_MS {
+                break;
+            }
+            covered_until = covered_until.max(Some(pass.end_at));
+        }
+        covered_until
     }
 
     /// Returns the contact of the pair that is open at `now`, or else the nearest in time.

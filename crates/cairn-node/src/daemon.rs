@@ -71,9 +71,11 @@ impl Daemon {
             plan: plan.clone(),
             manifest_number: assembler.get_manifest_number(),
             plan_number: assembler.get_plan_number(),
+            operator_pages: assembler.get_pages(),
             is_catching_up: true,
             pending_deletions: Arc::default(),
             recent_passes: Vec::new(),
+            last_refusal: None,
             last_closed_at: None,
         }));
         let node_config = NodeConfig {

@@ -1,6 +1,6 @@
 //! The thread that owns the state machine: it passes events in and performs the actions that come out.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 
 use crate::event_log::NodeEvent;
 use crate::fleet::{Assembler, Changes};
-use crate::handle::{NodeHandle, Pass, Snapshot};
+use crate::handle::{NodeHandle, Pass, Refusal, Snapshot};
 use crate::link::Link;
 use crate::put::Admission;
 
@@ -28,7 +28,6 @@ const STARTING_PERIOD_MS: i64 = 1000;
 const LINKED_TICK_INTERVAL_MS: i64 = 1000;
 const IDLE_TICK_INTERVAL_MS: i64 = 20_000;
 const MIN_REAL_TICK_INTERVAL: Duration = Duration::from_millis(10);
-const RECENT_CLOSED_PASS_COUNT: usize = 16;
 /// A peer that reads no control messages loses its link rather than this node its memory.
 const MAX_QUEUED_CONTROL_BYTES: usize = 32 * MAX_MESSAGE_BYTES;
 
@@ -43,6 +42,8 @@ pub(crate) struct Driver {
     /// Runs index reads on its blocking threads.
     runtime: tokio::runtime::Handle,
     links: HashMap<NodeId, Arc<Link>>,
+    /// The peers of `links` that have not sent a message yet.
+    unaccepted_peers: HashSet<NodeId>,
     replies: HashMap<RequestId, Reply>,
     next_request: RequestId,
 }
@@ -51,7 +52,17 @@ impl Driver {
     /// Performs the node's first actions, so that a restored manifest applies before any link or query.
     pub fn new(mut node: Node, handle: NodeHandle, assembler: Assembler, runtime: tokio::runtime::Handle) -> Self {
         let (last_contact_at, links, replies) = (node.get_status().last_contact_at, HashMap::new(), HashMap::new());
-        let mut driver = Self { node, is_stopping: false, handle, assembler, runtime, links, replies, next_request: 0 };
+        let mut driver = Self {
+            node,
+            is_stopping: false,
+            handle,
+            assembler,
+            runtime,
+            links,
+            unaccepted_peers: HashSet::new(),
+            replies,
+            next_request: 0,
+        };
         driver.update_snapshot(|snapshot, _| snapshot.last_closed_at = last_contact_at);
         driver.perform_actions();
         driver
@@ -91,6 +102,11 @@ impl Driver {
     }
 
     pub fn handle_event(&mut self, event: Event) {
+        if let Event::Message { peer, .. } = event
+            && self.unaccepted_peers.remove(&peer)
+        {
+            self.update_snapshot(|snapshot, _| snapshot.accept_pass(peer));
+        }
         self.node.handle_event(self.handle.now(), event);
     }
 
@@ -110,8 +126,9 @@ impl Driver {
         let peer = link.peer;
         self.close_link(peer, "replaced by a new connection");
         self.links.insert(peer, link);
+        self.unaccepted_peers.insert(peer);
         self.update_snapshot(|snapshot, now| {
-            snapshot.recent_passes.push(Pass { peer, opened_at: now, closed_at: None })
+            snapshot.recent_passes.push(Pass { peer, opened_at: now, closed_at: None, is_accepted: false })
         });
         self.handle.reporter.log_events([NodeEvent::LinkOpened { peer }]);
         self.handle_event(Event::LinkOpened { peer });
@@ -127,17 +144,14 @@ impl Driver {
     fn remove_link(&mut self, peer: NodeId, reason: &str) -> bool {
         let Some(link) = self.links.remove(&peer) else { return false };
         link.close(reason);
-        self.update_snapshot(|snapshot, now| {
-            snapshot.last_closed_at = Some(now);
-            let passes = &mut snapshot.recent_passes;
-            let mut closed_indexes = (0..passes.len()).filter(|index| passes[*index].closed_at.is_some());
-            if let Some(oldest_index) = closed_indexes.nth_back(RECENT_CLOSED_PASS_COUNT - 1) {
-                passes.remove(oldest_index);
-            }
-            if let Some(pass) = passes.iter_mut().rfind(|pass| pass.peer == peer) {
-                pass.closed_at = Some(now);
-            }
-        });
+        if self.unaccepted_peers.remove(&peer) {
+            self.update_snapshot(|snapshot, refused_at| {
+                let refusal = link.get_peer_close_reason().map(|reason| Refusal { peer, refused_at, reason });
+                snapshot.discard_pass(peer, refusal);
+            });
+        } else {
+            self.update_snapshot(|snapshot, now| snapshot.close_pass(peer, now));
+        }
         self.handle.reporter.log_events([NodeEvent::LinkClosed { peer }]);
         self.handle_event(Event::LinkClosed { peer });
         true
@@ -243,6 +257,7 @@ impl Driver {
     }
 
     fn commit_transaction(&mut self, mut transaction: Transaction) {
+        self.assembler.save_superseded_pages();
         self.defer_pinned_deletions(&mut transaction.deletions);
         let reporter = self.handle.reporter.clone();
         let [released, returned, deleted] =
@@ -263,6 +278,9 @@ impl Driver {
 
     fn apply_operator_changes(&mut self) {
         let Changes { fleet, plan } = self.assembler.take_changes();
+        if fleet.is_some() || plan.is_some() {
+            self.update_snapshot(|snapshot, _| snapshot.operator_pages = self.assembler.get_pages());
+        }
         if let Some(fleet) = fleet {
             let number = self.assembler.get_manifest_number();
             tracing::info!(manifest_number = number, "applied manifest pages");

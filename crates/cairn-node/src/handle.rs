@@ -19,9 +19,11 @@ use tokio::sync::{Semaphore, oneshot};
 use crate::clock::Clock;
 use crate::driver::{Command, Driver};
 use crate::event_log::{EventLog, NodeEvent};
-use crate::fleet::Keyring;
+use crate::fleet::{HeldPages, Keyring};
 use crate::pins::Pins;
 use crate::put::Admission;
+
+const RECENT_CLOSED_PASS_COUNT: usize = 16;
 
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
@@ -42,6 +44,17 @@ pub struct Pass {
     pub peer: NodeId,
     pub opened_at: Timestamp,
     pub closed_at: Option<Timestamp>,
+    /// Whether the peer has sent a message. A dialer's handshake succeeds before the peer has decided to refuse it.
+    pub is_accepted: bool,
+}
+
+/// A connection that the peer closed without having sent a message.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Refusal {
+    pub peer: NodeId,
+    pub refused_at: Timestamp,
+    /// The peer's own words, such as `node "rover-1" is revoked`.
+    pub reason: String,
 }
 
 /// The part of a node's state that can be read without waiting for the state machine.
@@ -51,18 +64,51 @@ pub struct Snapshot {
     pub plan: Arc<ContactPlan>,
     pub manifest_number: u64,
     pub plan_number: u64,
+    /// The signed pages that `fleet` and `plan` were decoded from.
+    pub operator_pages: Arc<HeldPages>,
     pub is_catching_up: bool,
     /// Evicted payloads that the store may still list.
     pub pending_deletions: Arc<AliasSet>,
     /// The open links and the latest closed ones, in the order in which they opened.
     pub recent_passes: Vec<Pass>,
+    /// The latest refusal, until a link is accepted.
+    pub last_refusal: Option<Refusal>,
     pub(crate) last_closed_at: Option<Timestamp>,
 }
 
 impl Snapshot {
-    /// Returns `now` while a link is open.
+    /// Returns `now` while a link is open. Only accepted links count.
     pub fn get_last_contact_at(&self, now: Timestamp) -> Option<Timestamp> {
-        if self.recent_passes.iter().any(|pass| pass.closed_at.is_none()) { Some(now) } else { self.last_closed_at }
+        if self.recent_passes.iter().any(|pass| pass.is_accepted && pass.closed_at.is_none()) {
+            Some(now)
+        } else {
+            self.last_closed_at
+        }
+    }
+
+    pub(crate) fn accept_pass(&mut self, peer: NodeId) {
+        if let Some(pass) = self.recent_passes.iter_mut().rfind(|pass| pass.peer == peer) {
+            pass.is_accepted = true;
+        }
+        self.last_refusal = None;
+    }
+
+    /// Removes the open link to `peer`, which was never accepted.
+    pub(crate) fn discard_pass(&mut self, peer: NodeId, refusal: Option<Refusal>) {
+        self.recent_passes.retain(|pass| pass.peer != peer || pass.is_accepted);
+        self.last_refusal = refusal.or(self.last_refusal.take());
+    }
+
+    pub(crate) fn close_pass(&mut self, peer: NodeId, now: Timestamp) {
+        self.last_closed_at = Some(now);
+        let passes = &mut self.recent_passes;
+        let mut closed_indexes = (0..passes.len()).filter(|index| passes[*index].closed_at.is_some());
+        if let Some(oldest_index) = closed_indexes.nth_back(RECENT_CLOSED_PASS_COUNT - 1) {
+            passes.remove(oldest_index);
+        }
+        if let Some(pass) = passes.iter_mut().rfind(|pass| pass.peer == peer) {
+            pass.closed_at = Some(now);
+        }
     }
 }
 

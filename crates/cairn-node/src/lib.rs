@@ -16,6 +16,6 @@ mod process;
 mod put;
 
 pub use daemon::Daemon;
-pub use handle::{NodeError, NodeHandle, Pass, Snapshot};
+pub use handle::{NodeError, NodeHandle, Pass, Refusal, Snapshot};
 pub use process::{ReadyMessage, run_process};
 pub use put::PutOutcome;

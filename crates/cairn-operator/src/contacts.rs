@@ -61,6 +61,25 @@ impl ContactRow {
         self.node_a == node || self.node_b == node
     }
 
+    /// The inverse of [`Self::to_contact`].
+    pub fn from_contact(contact: &Contact, origin: Timestamp) -> Self {
+        let Contact { node_a, node_b, rate_ab_bps, rate_ba_bps, is_half_duplex, delay_ms, loss, .. } = *contact;
+        let [start_s, end_s] =
+            [contact.start_at, contact.end_at].map(|time| time.saturating_sub(origin) as f64 / 1000.0);
+        Self {
+            start_s,
+            end_s,
+            node_a,
+            node_b,
+            rate_ab_bps,
+            rate_ba_bps,
+            is_half_duplex,
+            delay_ms,
+            loss,
+            is_published: true,
+        }
+    }
+
     /// `origin` is the time at which `start_s` would be zero.
     pub fn to_contact(&self, origin: Timestamp) -> Contact {
         let Self { node_a, node_b, rate_ab_bps, rate_ba_bps, is_half_duplex, delay_ms, loss, .. } = *self;
@@ -142,4 +161,16 @@ pub fn write_contacts<'a>(
             row.add_keyword(&BOOLEANS, contact.is_published);
         }
     })
+}
+
+/// Writes `contacts` with times in seconds from the whole second in which the first starts, and returns that time.
+pub fn write_plan<'a>(
+    path: &Path,
+    contacts: &[Contact],
+    get_name: impl Fn(NodeId) -> &'a str + Sync,
+) -> Result<jiff::Timestamp> {
+    let origin_s = contacts.iter().map(|contact| contact.start_at.div_euclid(1000)).min().unwrap_or(0);
+    let rows: Vec<_> = contacts.iter().map(|contact| ContactRow::from_contact(contact, origin_s * 1000)).collect();
+    write_contacts(path, &rows, get_name)?;
+    Ok(jiff::Timestamp::from_second(origin_s)?)
 }

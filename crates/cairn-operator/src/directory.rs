@@ -1,37 +1,43 @@
 //! The operator's directory: the signing key, the current manifest and plan, and the bundles.
 //!
-//! The signed records are the only state, so what the operator edits is exactly what nodes decode.
+//! The signed records are the only state, so what the operator edits is exactly what nodes decode. This module opens
+//! the directory, enrols nodes and keeps the bundles current.
+
+mod changes;
+mod plans;
+mod pull;
 
 use std::collections::HashSet;
 use std::fs::File;
+use std::io::ErrorKind;
 use std::net::SocketAddr;
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use cairn_model::Timestamp;
-use cairn_model::fleet::{Area, Fleet, MAX_NODE_COUNT, NodeId, Role};
-use cairn_model::plan::{Contact, ContactPlan};
+use cairn_model::fleet::{Fleet, MAX_NODE_COUNT, NodeId, Role};
 use cairn_model::record::{Audience, Record};
-use cairn_model::value::Kind;
 use cairn_node::config::Config;
 use cairn_node::fleet::Keyring;
 use cairn_node::fleet::bundle::{CA_FILE, CERTIFICATE_FILE, CONFIG_FILE, KEY_FILE, MANIFEST_FILE, PLAN_FILE};
 use cairn_node::fleet::certificates::read_key;
 use cairn_node::fleet::files::{create_private_file, link_file, replace_file, replace_with};
-use cairn_node::fleet::manifest::{FleetSettings, Manifest, MemberEntry, RetractionEntry};
-use cairn_node::fleet::pages::{PageSet, Section, encode_record_file};
-use cairn_node::fleet::slices::{decode_slice, encode_slice, get_plan_audience};
+use cairn_node::fleet::manifest::{FleetSettings, Manifest, MemberEntry};
+use cairn_node::fleet::pages::{FileVersion, PageSet, Section, encode_record_file, read_record_file};
+use cairn_node::fleet::slices::get_plan_audience;
 use cairn_store::Store;
 use ed25519_dalek::SigningKey;
 use rayon::prelude::*;
 
+pub use self::plans::{PlanDraft, QueuedPlans};
+pub use self::pull::{DroppedPlan, PullReport};
 use crate::authority::{CertificateAuthority, encode_key, generate_key};
 
 const OPERATOR_KEY_FILE: &str = "operator.key";
+const LOCK_FILE: &str = ".lock";
 const BUNDLES_DIRECTORY: &str = "bundles";
 const MAX_NAME_BYTES: usize = 64;
+const LATER_RELEASE_MESSAGE: &str = "has fields of a later release of cairn, which this one would drop; upgrade it";
 
 /// A node to add. Its name is `config.name`.
 #[derive(Clone, Debug)]
@@ -51,7 +57,7 @@ pub struct Operator {
     manifest_pages: PageSet,
     plan_pages: PageSet,
     /// Two concurrent commands could otherwise give one index to two nodes.
-    _lock: File,
+    _lock: Option<File>,
 }
 
 impl Operator {
@@ -63,25 +69,23 @@ impl Operator {
         replace_file(&directory.join(OPERATOR_KEY_FILE), encode_key(&generate_key())?.as_bytes())?;
         let mut operator = Self::lock_directory(directory)?;
         replace_file(&directory.join(CA_FILE), operator.authority.certificate_pem.as_bytes())?;
-        replace_file(&directory.join(PLAN_FILE), &encode_record_file(operator.plan_pages.iter()))?;
-        operator.commit_manifest(manifest)?;
+        operator.commit_manifest(manifest, operator.choose_manifest_number())?;
         Ok(operator)
     }
 
     /// Waits while another process has the directory open.
     pub fn open(directory: &Path) -> Result<Self> {
         let mut operator = Self::lock_directory(directory)?;
-        operator.manifest_pages = PageSet::read(&directory.join(MANIFEST_FILE), &operator.keyring)?;
-        operator.plan_pages = PageSet::read(&directory.join(PLAN_FILE), &operator.keyring)?;
+        operator.manifest_pages = read_record_file(&directory.join(MANIFEST_FILE), &operator.keyring)?;
+        operator.plan_pages = read_record_file(&directory.join(PLAN_FILE), &operator.keyring)?;
         operator.manifest = Manifest::decode(&operator.manifest_pages)?;
         Ok(operator)
     }
 
     fn lock_directory(directory: &Path) -> Result<Self> {
         let key_path = directory.join(OPERATOR_KEY_FILE);
-        let lock = File::open(&key_path)
-            .with_context(|| format!("cannot open {}, which `cairn fleet init` creates", key_path.display()))?;
-        lock.lock()?;
+        ensure!(key_path.exists(), "{} does not exist; `cairn fleet init` creates it", key_path.display());
+        let lock = acquire_lock(&directory.join(LOCK_FILE))?;
         let key = read_key(&key_path)?;
         Ok(Self {
             directory: directory.into(),
@@ -106,8 +110,8 @@ impl Operator {
         self.manifest.members.get(node.index())?.address.parse().ok()
     }
 
-    pub fn list_contacts(&self) -> Result<Vec<Contact>> {
-        decode_slice(&self.plan_pages, Audience::Stations)
+    pub fn get_manifest(&self) -> &Manifest {
+        &self.manifest
     }
 
     pub fn get_manifest_number(&self) -> u64 {
@@ -121,6 +125,10 @@ impl Operator {
     /// Returns every current page of the manifest, then of the plan. Nodes relay only those that a peer lacks.
     pub fn list_records(&self) -> Vec<Record> {
         self.manifest_pages.iter().chain(self.plan_pages.iter()).cloned().collect()
+    }
+
+    pub fn list_plan_records(&self) -> Vec<Record> {
+        self.plan_pages.iter().cloned().collect()
     }
 
     /// Appends the nodes in order and writes their bundles. An invalid enrolment adds none of them.
@@ -158,7 +166,7 @@ impl Operator {
             anyhow::Ok(())
         })?;
         std::fs::create_dir_all(self.directory.join(BUNDLES_DIRECTORY))?;
-        self.commit_manifest(manifest)?;
+        self.commit_manifest(manifest, self.choose_manifest_number())?;
         enrolments.iter().try_for_each(|Enrolment { config, .. }| {
             let directory = staging.path().join(&config.name);
             self.link_shared_file(&directory, MANIFEST_FILE)?;
@@ -166,105 +174,15 @@ impl Operator {
         })
     }
 
-    /// Writes a new key and certificate into the bundle directory of `name`. The old key opens no more links, and what
-    /// it signed stays valid.
-    pub fn replace_key(&mut self, name: &str) -> Result<()> {
-        let (mut manifest, node) = (self.manifest.clone(), self.manifest.find_node(name)?);
-        let member = &mut manifest.members[node.index()];
-        ensure!(member.revoked_from.is_none(), "node {name:?} is revoked; enrol it under a new name");
-        let key = append_key(member);
-        let directory = self.get_bundle_directory(name);
-        std::fs::create_dir_all(&directory)?;
-        self.commit_manifest(manifest)?;
-        self.write_credentials(&directory, node, &key)
-    }
-
-    /// Ends the links of `name` for good, and retracts its observations from `cutoff` on. Repeating it moves the cutoff.
-    pub fn revoke_node(&mut self, name: &str, cutoff: Timestamp) -> Result<()> {
-        let mut manifest = self.manifest.clone();
-        manifest.members[self.manifest.find_node(name)?.index()].revoked_from = Some(cutoff);
-        self.commit_manifest(manifest)
-    }
-
-    pub fn set_address(&mut self, name: &str, address: SocketAddr) -> Result<()> {
-        let mut manifest = self.manifest.clone();
-        manifest.members[self.manifest.find_node(name)?.index()].address = address.to_string();
-        self.commit_manifest(manifest)
-    }
-
-    pub fn retract_ids(&mut self, ids: &[[u8; 32]]) -> Result<()> {
-        let entries = ids.iter().map(|id| RetractionEntry { id: Bytes::copy_from_slice(id), ..Default::default() });
-        self.append_retractions(entries)
-    }
-
-    pub fn retract_period(&mut self, source: &str, period: Range<Timestamp>) -> Result<()> {
-        ensure!(!period.is_empty(), "the retracted period does not end after it starts");
-        let source = self.manifest.find_node(source)?.0.into();
-        self.append_retractions([RetractionEntry {
-            id: Bytes::new(),
-            source,
-            start_at: period.start,
-            end_at: period.end,
-        }])
-    }
-
-    fn append_retractions(&mut self, entries: impl IntoIterator<Item = RetractionEntry>) -> Result<()> {
-        let mut manifest = self.manifest.clone();
-        let mut known: HashSet<_> = manifest.retractions.iter().cloned().collect();
-        manifest.retractions.extend(entries.into_iter().filter(|entry| known.insert(entry.clone())));
-        self.commit_manifest(manifest)
-    }
-
-    /// Adds or changes `kinds`, and replaces all areas if `areas` is given.
-    pub fn update_settings(&mut self, kinds: &[Kind], areas: Option<&[Area]>) -> Result<()> {
-        let mut manifest = self.manifest.clone();
-        manifest.merge_kinds(kinds)?;
-        if let Some(areas) = areas {
-            manifest.set_areas(areas)?;
-        }
-        self.commit_manifest(manifest)
-    }
-
-    /// Replaces the plan from `start_at` on, or from the first of `contacts` if that is earlier. The previous plan's
-    /// contacts between `now` and then are kept, so that publishing next week's plan does not cancel this week's.
-    pub fn replace_plan_from(&mut self, start_at: Timestamp, contacts: &[Contact], now: Timestamp) -> Result<()> {
-        let boundary = contacts.iter().map(|contact| contact.start_at).fold(start_at, Timestamp::min);
-        let previous = self
-            .list_contacts()?
-            .into_iter()
-            .map(|contact| Contact { end_at: contact.end_at.min(boundary), ..contact });
-        let kept = previous.filter(|contact| contact.end_at > contact.start_at.max(now));
-        self.set_plan(&kept.chain(contacts.iter().copied()).collect::<Vec<_>>())
-    }
-
-    /// Replaces the plan. Stations get all of it, and every other node its own contacts.
-    pub fn set_plan(&mut self, contacts: &[Contact]) -> Result<()> {
-        for contact in contacts {
-            let is_enrolled = contact.node_a.max(contact.node_b).index() < self.manifest.members.len();
-            ensure!(is_enrolled, "{contact:?} names a node that is not in the manifest");
-        }
-        let (plan, number) = (ContactPlan::new(contacts.to_vec()), choose_next_number(&self.plan_pages));
-        let mut slices = vec![(Audience::Stations, encode_slice(plan.contacts().iter()))];
-        for (node, role, _) in self.iter_members() {
-            if role != Role::Station {
-                let contacts = plan.iter_contacts(node, Timestamp::MIN, Timestamp::MAX);
-                slices.push((Audience::Node(node), encode_slice(contacts)));
-            }
-        }
-        let mut pages = PageSet::default();
-        for (audience, bodies) in slices {
-            for (body, page_index) in bodies.iter().zip(0..) {
-                pages.insert(Record::sign(Section::Plan.get_key(audience, page_index), number, body, &self.keyring));
-            }
-        }
-        replace_file(&self.directory.join(PLAN_FILE), &encode_record_file(pages.iter()))?;
-        self.plan_pages = pages;
-        self.update_bundles(|directory, node, role| self.write_slice(directory, node, role))
+    /// Returns the number that the next manifest gets.
+    fn choose_manifest_number(&self) -> u64 {
+        choose_next_number(&self.manifest_pages)
     }
 
     /// Signs only the pages that differ, so that a revocation does not resend the areas.
-    fn commit_manifest(&mut self, manifest: Manifest) -> Result<()> {
-        let (mut pages, number) = (self.manifest_pages.clone(), choose_next_number(&self.manifest_pages));
+    fn commit_manifest(&mut self, manifest: Manifest, number: u64) -> Result<()> {
+        ensure!(!self.manifest_pages.iter().any(Manifest::has_unknown_fields), "the manifest {LATER_RELEASE_MESSAGE}");
+        let mut pages = self.manifest_pages.clone();
         for (section, mut bodies) in manifest.encode_sections() {
             let previous: Vec<_> = self.manifest_pages.iter_section(section, Audience::All).map(Record::body).collect();
             // Records are never deleted, so a section that shrinks gets empty pages.
@@ -275,9 +193,16 @@ impl Operator {
                 }
             }
         }
-        replace_file(&self.directory.join(MANIFEST_FILE), &encode_record_file(pages.iter()))?;
+        // The plan file's version closes the directory to the first release, before the manifest can have later fields.
+        self.write_plan_file(&self.plan_pages)?;
+        replace_file(&self.directory.join(MANIFEST_FILE), &encode_record_file(FileVersion::One, pages.iter()))?;
         (self.manifest, self.manifest_pages) = (manifest, pages);
         self.update_bundles(|directory, _, _| self.link_shared_file(directory, MANIFEST_FILE))
+    }
+
+    /// Bundles have their own slices, so no node reads this file.
+    fn write_plan_file(&self, pages: &PageSet) -> Result<()> {
+        replace_file(&self.directory.join(PLAN_FILE), &encode_record_file(FileVersion::Two, pages.iter()))
     }
 
     fn iter_members(&self) -> impl Iterator<Item = (NodeId, Role, &str)> {
@@ -306,8 +231,18 @@ impl Operator {
 
     fn write_slice(&self, bundle_directory: &Path, node: NodeId, role: Role) -> Result<()> {
         let slice = self.plan_pages.iter_section(Section::Plan, get_plan_audience(node, role));
-        write_bundle_file(&bundle_directory.join(PLAN_FILE), &encode_record_file(slice))
+        write_bundle_file(&bundle_directory.join(PLAN_FILE), &encode_record_file(FileVersion::One, slice))
     }
+}
+
+/// Opens `path` for writing, which an exclusive lock needs on NFS. A read-only directory cannot change, and gets no lock.
+fn acquire_lock(path: &Path) -> Result<Option<File>> {
+    let file = match File::options().write(true).create(true).truncate(false).open(path) {
+        Err(error) if error.kind() == ErrorKind::ReadOnlyFilesystem => return Ok(None),
+        result => result.with_context(|| format!("cannot open {}", path.display()))?,
+    };
+    file.lock().with_context(|| format!("cannot lock {}", path.display()))?;
+    Ok(Some(file))
 }
 
 /// Does not sync: a bundle is copied to its node before it is used, and can be issued again.

@@ -13,4 +13,4 @@ pub mod table;
 mod authority;
 mod directory;
 
-pub use directory::{Enrolment, Operator};
+pub use directory::{DroppedPlan, Enrolment, Operator, PlanDraft, PullReport, QueuedPlans};

@@ -24,6 +24,10 @@ pub fn print_line(text: String) -> Result<()> {
     write_stdout((text + "\n").as_bytes())
 }
 
+pub fn print_lines(lines: &[String]) -> Result<()> {
+    lines.iter().cloned().map(escape_control_characters).try_for_each(print_line)
+}
+
 /// A reader that stops early, such as `head`, is not an error.
 pub fn write_stdout(bytes: &[u8]) -> Result<()> {
     let mut stdout = std::io::stdout();

@@ -38,7 +38,7 @@ pub struct Status {
     pub last_contact_at: Option<Timestamp>,
     pub manifest_number: u64,
     pub plan_number: u64,
-    /// The end of this node's last scheduled contact.
+    /// The end of this node's last scheduled pass before a gap of more than a day.
     pub plan_expires_at: Option<Timestamp>,
     /// Passes that took place, latest first.
     pub recent_passes: Vec<Pass>,

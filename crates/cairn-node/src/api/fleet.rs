@@ -7,6 +7,7 @@ use cairn_client::{
     AreaCollection, AreaFeature, AreaProperties, Fleet, FleetNode, GeoJsonType, Health, Kind, OperatorRecords, Status,
     Storage,
 };
+use cairn_model::fleet::NodeId;
 use cairn_model::geometry::format_geometry;
 use cairn_model::record::Record;
 use cairn_store::Store;
@@ -91,16 +92,50 @@ pub async fn list_areas(api: Api) -> ApiResult<Response> {
     Ok(api.node.run_on_store(encode_areas).await?)
 }
 
+/// List the signed operator records that the node applies
+///
+/// These are its manifest and its slice of the plan. A page is listed in several versions if the newest was signed from
+/// an old backup, and the node applies their merge. Needs the `admin` scope.
+#[utoipa::path(get, path = "/v1/admin/records",
+    responses((status = 200, description = "As held here", body = OperatorRecords)))]
+pub async fn list_records(api: Api) -> ApiResult<Response> {
+    let pages = api.node.get_snapshot().operator_pages.clone();
+    let encode_records = move |_: &Store| {
+        let records = pages.iter().map(|record| hex::encode(record.as_bytes())).collect();
+        Json(OperatorRecords { records }).into_response()
+    };
+    Ok(api.node.run_on_store(encode_records).await?)
+}
+
 /// Publish signed operator records
 ///
 /// The node applies those that address it, and spreads all of them over its links. Needs the `admin` scope.
+/// Status 409: the records do not descend from the manifest or plan in force, and none was applied.
 #[utoipa::path(post, path = "/v1/admin/records", request_body = OperatorRecords,
     responses((status = 204, description = "Verified and durable")))]
 pub async fn publish_records(api: Api, JsonBody(body): RecordsBody) -> ApiResult<StatusCode> {
-    let parse_record = |text: &str| anyhow::Ok(Record::parse(hex::decode(text)?.into())?);
-    let records = body.records.iter().enumerate().map(|(index, text)| {
-        parse_record(text).map_err(|reason| ApiError::for_field(&format!("records[{index}]"), text, reason))
-    });
-    api.node.publish_operator_records(records.collect::<ApiResult<_>>()?).await?;
+    let keyring = api.node.keyring.clone();
+    let pages = api.node.get_snapshot().operator_pages.clone();
+    let check_records = move |_: &Store| {
+        let parse_record = |text: &str| {
+            let record = Record::parse(hex::decode(text)?.into())?;
+            let is_authentic = record.key.author == NodeId::OPERATOR && record.verify(&*keyring);
+            anyhow::ensure!(is_authentic, "the record is not signed by this fleet's operator");
+            Ok(record)
+        };
+        let records = body.records.iter().enumerate().map(|(index, text)| {
+            parse_record(text).map_err(|reason| ApiError::for_field(&format!("records[{index}]"), text, reason))
+        });
+        let records: Vec<_> = records.collect::<ApiResult<_>>()?;
+        pages.check_descent(&records).map_err(|reason| {
+            ApiError::new(
+                StatusCode::CONFLICT,
+                format!("{reason:#}; `cairn fleet pull` updates the operator's directory"),
+            )
+        })?;
+        ApiResult::Ok(records)
+    };
+    let records = api.node.run_on_store(check_records).await??;
+    api.node.publish_operator_records(records).await?;
     Ok(StatusCode::NO_CONTENT)
 }

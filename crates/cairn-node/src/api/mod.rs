@@ -14,6 +14,7 @@ mod listing;
 mod metrics;
 mod observations;
 mod openapi;
+mod operator_warnings;
 mod problem;
 mod query;
 mod server;
@@ -58,7 +59,7 @@ fn collect_routes() -> OpenApiRouter<Arc<Context>> {
         .routes(routes!(status::get_status))
         .routes(routes!(fleet::get_fleet))
         .routes(routes!(fleet::list_areas))
-        .routes(routes!(fleet::publish_records))
+        .routes(routes!(fleet::list_records, fleet::publish_records))
         .routes(routes!(dashboard::get_schedule))
         .routes(routes!(dashboard::get_coverage))
         .routes(routes!(stac::catalog::get_catalog))

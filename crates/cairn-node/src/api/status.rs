@@ -6,17 +6,18 @@ use cairn_model::Timestamp;
 
 use super::Api;
 use super::convert::{compute_age_s, convert_position, convert_role, convert_time, get_node_name, list_node_names};
+use super::operator_warnings::list_operator_warnings;
 use super::problem::ApiResult;
 
 const LISTED_PASS_COUNT: usize = 10;
-const PLAN_WARNING_HOURS: i64 = 48;
 
 /// Get the node's backlog, storage and passes
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, description = "Current", body = Status)))]
 pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
     let status = api.node.get_status().await?;
     let (id, snapshot, now) = (api.node.id(), api.node.get_snapshot(), api.node.now());
-    let (fleet, counters, plan_expires_at) = (&snapshot.fleet, &status.counters, snapshot.plan.get_expiry(id));
+    let (fleet, counters, plan_expires_at) =
+        (&snapshot.fleet, &status.counters, snapshot.plan.find_coverage_end(&snapshot.fleet, id, now));
     let member = &fleet.nodes[id.index()];
     let build_pass = |peer, start_at, end_at| Pass {
         peer: get_node_name(fleet, peer),
@@ -28,18 +29,12 @@ pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
     let coming_passes = (snapshot.plan.iter_contacts(id, now, Timestamp::MAX))
         .map(|contact| build_pass(contact.get_peer(id), contact.start_at, contact.end_at));
 
-    let plan_remaining_ms = plan_expires_at.map_or(0, |expires_at| expires_at.saturating_sub(now));
     let conditions = [
         (member.is_revoked, "this node is revoked"),
         (status.is_catching_up, "this station is catching up with its peers"),
         (status.is_full, "storage is full, and new data is refused"),
         (!status.lost.is_empty(), "the only known copy of an unsaved observation was corrupt; see lost"),
         (now < fleet.created_at, "the clock is earlier than the creation of the fleet"),
-        (plan_remaining_ms <= 0, "the contact plan has no further contact for this node"),
-        (
-            (1..PLAN_WARNING_HOURS * 3_600_000).contains(&plan_remaining_ms),
-            &format!("the contact plan ends within {PLAN_WARNING_HOURS} hours"),
-        ),
     ];
     Ok(Json(Status {
         node: member.name.clone(),
@@ -81,12 +76,17 @@ pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
             .map(|(alias, id_prefix)| id_prefix.map_or_else(|| alias.to_string(), |prefix| format!("{prefix:016x}")))
             .collect(),
         open_links: list_node_names(fleet, &status.open_links),
-        last_contact_at: status.last_contact_at.map(convert_time),
+        last_contact_at: snapshot.get_last_contact_at(now).map(convert_time),
         manifest_number: snapshot.manifest_number,
         plan_number: snapshot.plan_number,
         plan_expires_at: plan_expires_at.map(convert_time),
         recent_passes: recent_passes.take(LISTED_PASS_COUNT).collect(),
         coming_passes: coming_passes.take(LISTED_PASS_COUNT).collect(),
-        warnings: conditions.into_iter().filter(|(is_met, _)| *is_met).map(|(_, warning)| warning.into()).collect(),
+        warnings: conditions
+            .into_iter()
+            .filter(|(is_met, _)| *is_met)
+            .map(|(_, warning)| warning.into())
+            .chain(list_operator_warnings(&snapshot, id, now))
+            .collect(),
     }))
 }

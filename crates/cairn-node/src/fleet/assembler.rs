@@ -1,6 +1,7 @@
 //! Turns operator records, in any order, into the fleet and the plan of one node.
 
 use std::collections::HashMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -8,16 +9,23 @@ use cairn_model::fleet::{Fleet, NodeId};
 use cairn_model::plan::ContactPlan;
 use cairn_model::record::{Audience, Record, RecordKind};
 
-use super::Keyring;
-use super::manifest::Manifest;
-use super::pages::{PageSet, Section};
+use super::files::replace_file;
+use super::pages::{FileVersion, Section, encode_record_file, read_record_file};
 use super::slices::{decode_slice, get_plan_audience};
+use super::{HeldPages, Keyring};
 
 pub struct Assembler {
     keyring: Arc<Keyring>,
     plan_audience: Audience,
-    fleet: Document<Fleet>,
-    plan: Document<ContactPlan>,
+    pages: Arc<HeldPages>,
+    fleet: Arc<Fleet>,
+    plan: Arc<ContactPlan>,
+    is_fleet_stale: bool,
+    is_plan_stale: bool,
+    /// The core stores only the newest version of a page, so the superseded pages that are in force have their own file.
+    superseded_path: PathBuf,
+    /// The content of that file.
+    saved_pages: Vec<Record>,
 }
 
 #[derive(Default)]
@@ -26,98 +34,130 @@ pub struct Changes {
     pub plan: Option<Arc<ContactPlan>>,
 }
 
-/// Pages, and the value last decoded from them.
-struct Document<T> {
-    pages: PageSet,
-    value: Arc<T>,
-    is_stale: bool,
-}
-
-impl<T> Document<T> {
-    fn new(pages: PageSet, value: T) -> Self {
-        Self { pages, value: Arc::new(value), is_stale: false }
-    }
-
-    fn insert_page(&mut self, record: &Record) {
-        if self.pages.is_newer(record) {
-            self.pages.insert(record.clone());
-            self.is_stale = true;
-        }
-    }
-
-    fn refresh_value(&mut self, decode: impl FnOnce(&PageSet, &T) -> Result<T>) -> Option<Arc<T>> {
-        if !std::mem::take(&mut self.is_stale) {
-            return None;
-        }
-        let value = decode(&self.pages, &self.value)
-            .inspect_err(|error| tracing::error!("keeping the previous manifest or plan: {error:#}"));
-        self.value = Arc::new(value.ok()?);
-        Some(self.value.clone())
-    }
-}
-
 impl Assembler {
-    pub(super) fn new(node: NodeId, keyring: Arc<Keyring>, manifest: PageSet, slice: PageSet) -> Result<Self> {
-        let fleet = apply_manifest(&manifest, &keyring)?;
+    /// `records` are the manifest and the plan slice of the bundle.
+    pub(super) fn new(
+        node: NodeId,
+        keyring: Arc<Keyring>,
+        records: Vec<Record>,
+        superseded_path: PathBuf,
+    ) -> Result<Self> {
+        let mut saved_pages = Vec::new();
+        if superseded_path.exists() {
+            match read_record_file(&superseded_path, &*keyring) {
+                Ok(pages) => saved_pages = pages,
+                Err(error) => tracing::error!("starting without the superseded manifest pages: {error:#}"),
+            }
+        }
+        let mut pages: HeldPages = records.into_iter().chain(saved_pages.clone()).collect();
+        let fleet = apply_manifest(&mut pages, &keyring)?;
         let member = fleet.nodes.get(node.index()).context("the manifest is older than this node's certificate")?;
         let plan_audience = get_plan_audience(node, member.role);
-        let plan = ContactPlan::new(decode_slice(&slice, plan_audience)?);
-        Ok(Self { keyring, plan_audience, fleet: Document::new(manifest, fleet), plan: Document::new(slice, plan) })
+        let plan = ContactPlan::new(decode_slice(pages.get_plan_pages(), plan_audience)?);
+        Ok(Self {
+            keyring,
+            plan_audience,
+            pages: Arc::new(pages),
+            fleet: Arc::new(fleet),
+            plan: Arc::new(plan),
+            is_fleet_stale: false,
+            is_plan_stale: false,
+            superseded_path,
+            saved_pages,
+        })
     }
 
-    /// Takes a record whose signature the caller has verified. Ignores old versions, other nodes' slices, and sections
-    /// of later releases.
+    /// Takes a record whose signature the caller has verified. Ignores other nodes' slices.
     pub fn apply_record(&mut self, record: &Record) -> Result<()> {
         let key = record.key;
         ensure!(
             key.kind == RecordKind::OPERATOR && key.author == NodeId::OPERATOR,
             "{key:?} is not an operator record"
         );
-        match (Section::from_key(key), key.split_operator_subject().0) {
-            (Some(Section::Plan), audience) if audience == self.plan_audience => self.plan.insert_page(record),
-            (Some(Section::Plan) | None, _) => {}
-            (Some(_), _) => self.fleet.insert_page(record),
-        }
+        let is_stale = match (Section::from_key(key), key.split_operator_subject().0) {
+            (Some(Section::Plan), audience) if audience == self.plan_audience => &mut self.is_plan_stale,
+            (Some(Section::Plan), _) => return Ok(()),
+            _ => &mut self.is_fleet_stale,
+        };
+        *is_stale |= Arc::make_mut(&mut self.pages).insert_page(record.clone());
         Ok(())
     }
 
-    /// Decodes what changed since the last call, and updates the keyring.
+    /// Makes the superseded pages that stay in force durable. Call it before the commit that stores their successors.
+    pub fn save_superseded_pages(&mut self) {
+        if self.is_fleet_stale && Arc::make_mut(&mut self.pages).merge_manifest().is_err() {
+            return;
+        }
+        let pages = self.pages.get_superseded_pages();
+        if pages == self.saved_pages {
+            return;
+        }
+        match replace_file(&self.superseded_path, &encode_record_file(FileVersion::One, pages.iter())) {
+            Ok(()) => self.saved_pages = pages.to_vec(),
+            Err(error) => tracing::error!("cannot save the superseded manifest pages: {error:#}"),
+        }
+    }
+
+    /// Decodes what changed since the last call, and updates the keyring. Malformed pages leave the previous value.
     pub fn take_changes(&mut self) -> Changes {
-        let fleet = self.fleet.refresh_value(|pages, previous| {
-            let mut fleet = apply_manifest(pages, &self.keyring)?;
-            // An unchanged area keeps the cells that were already computed for it.
-            let previous_areas: HashMap<_, _> = previous.areas.iter().map(|area| (&area.name, area)).collect();
-            let areas = fleet.areas.iter().map(|area| {
-                previous_areas.get(&area.name).copied().filter(|other| other.geometry == area.geometry).unwrap_or(area)
-            });
-            fleet.areas = areas.cloned().collect();
-            Ok(fleet)
+        let mut changes = Changes::default();
+        if std::mem::take(&mut self.is_fleet_stale) {
+            match self.decode_fleet() {
+                Ok(fleet) => {
+                    self.fleet = Arc::new(fleet);
+                    changes.fleet = Some(self.get_fleet());
+                }
+                Err(error) => tracing::error!("keeping the previous manifest: {error:#}"),
+            }
+        }
+        if std::mem::take(&mut self.is_plan_stale) {
+            match decode_slice(self.pages.get_plan_pages(), self.plan_audience) {
+                Ok(contacts) => {
+                    self.plan = Arc::new(ContactPlan::new(contacts));
+                    changes.plan = Some(self.get_plan());
+                }
+                Err(error) => tracing::error!("keeping the previous plan: {error:#}"),
+            }
+        }
+        changes
+    }
+
+    fn decode_fleet(&mut self) -> Result<Fleet> {
+        let mut fleet = apply_manifest(Arc::make_mut(&mut self.pages), &self.keyring)?;
+        // An unchanged area keeps the cells that were already computed for it.
+        let previous_areas: HashMap<_, _> = self.fleet.areas.iter().map(|area| (&area.name, area)).collect();
+        let areas = fleet.areas.iter().map(|area| {
+            previous_areas.get(&area.name).copied().filter(|other| other.geometry == area.geometry).unwrap_or(area)
         });
-        let plan = self.plan.refresh_value(|pages, _| decode_slice(pages, self.plan_audience).map(ContactPlan::new));
-        Changes { fleet, plan }
+        fleet.areas = areas.cloned().collect();
+        Ok(fleet)
     }
 
     pub fn get_fleet(&self) -> Arc<Fleet> {
-        self.fleet.value.clone()
+        self.fleet.clone()
     }
 
     pub fn get_plan(&self) -> Arc<ContactPlan> {
-        self.plan.value.clone()
+        self.plan.clone()
+    }
+
+    pub fn get_pages(&self) -> Arc<HeldPages> {
+        self.pages.clone()
     }
 
     /// Returns the number of the newest manifest of which this node holds a page.
     pub fn get_manifest_number(&self) -> u64 {
-        self.fleet.pages.get_number()
+        self.pages.get_manifest_pages().get_number()
     }
 
     /// Returns the number of the newest plan of which this node holds a page, or 0.
     pub fn get_plan_number(&self) -> u64 {
-        self.plan.pages.get_number()
+        self.pages.get_plan_pages().get_number()
     }
 }
 
-fn apply_manifest(pages: &PageSet, keyring: &Keyring) -> Result<Fleet> {
-    let manifest = Manifest::decode(pages)?;
+fn apply_manifest(pages: &mut HeldPages, keyring: &Keyring) -> Result<Fleet> {
+    let manifest = pages.merge_manifest()?;
     let fleet = manifest.to_fleet()?;
     keyring.set_members(manifest.members);
     Ok(fleet)

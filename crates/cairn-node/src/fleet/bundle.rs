@@ -11,7 +11,7 @@ use rustls_pki_types::pem::PemObject;
 use rustls_pki_types::{CertificateDer, PrivateKeyDer};
 
 use super::certificates::{extract_node, extract_public_key, read_key};
-use super::pages::PageSet;
+use super::pages::read_record_file;
 use super::{Assembler, Keyring};
 use crate::config::Config;
 
@@ -21,6 +21,8 @@ pub const CERTIFICATE_FILE: &str = "node.crt";
 pub const CA_FILE: &str = "ca.crt";
 pub const MANIFEST_FILE: &str = "manifest.records";
 pub const PLAN_FILE: &str = "plan.records";
+/// In the data directory, because the rest of a bundle may be read-only.
+const SUPERSEDED_FILE: &str = "superseded.records";
 
 /// What mutual TLS needs.
 pub struct Credentials {
@@ -55,10 +57,10 @@ impl Bundle {
         ensure!(is_certified, "{} is not the key of {certificate_path}", key_path.display());
 
         let keyring = Arc::new(Keyring::new(key, extract_public_key(&credentials.ca_certificate).context(CA_FILE)?));
-        let manifest = PageSet::read(&directory.join(MANIFEST_FILE), &*keyring)?;
-        let slice = PageSet::read(&directory.join(PLAN_FILE), &*keyring)?;
-        let manifest_records = manifest.iter().cloned().collect();
-        let assembler = Assembler::new(id, keyring.clone(), manifest, slice)?;
+        let manifest_records: Vec<_> = read_record_file(&directory.join(MANIFEST_FILE), &*keyring)?;
+        let slice_records: Vec<_> = read_record_file(&directory.join(PLAN_FILE), &*keyring)?;
+        let records = [manifest_records.clone(), slice_records].concat();
+        let assembler = Assembler::new(id, keyring.clone(), records, config.data_directory.join(SUPERSEDED_FILE))?;
         let (name, owner) = (&config.name, &assembler.get_fleet().nodes[id.index()].name);
         ensure!(name == owner, "{CONFIG_FILE} has name {name:?}, but {certificate_path} belongs to {owner:?}");
         Ok(Self { config, id, credentials, keyring, assembler, manifest_records })

@@ -1,4 +1,10 @@
 //! The manifest and its pages. Tags and role codes are frozen; a later release may only add to them.
+//!
+//! A field that ends in `_number` holds the number of the manifest that last changed the values beside it, or 0 if
+//! none did or the first release signed the change. [`merge`] uses these to tell a later change from an old backup.
+
+mod difference;
+mod merge;
 
 use std::cmp::Reverse;
 use std::collections::HashSet;
@@ -8,12 +14,13 @@ use bytes::Bytes;
 use cairn_model::Timestamp;
 use cairn_model::fleet::{Area, Fleet, Member, NodeId, Retractions, Role};
 use cairn_model::grid::{Position, Resolution};
-use cairn_model::record::{Audience, MAX_RECORD_BYTES};
+use cairn_model::record::{Audience, MAX_RECORD_BYTES, Record};
 use cairn_model::value::{Kind, MAX_KIND_COUNT, ValueModel};
 use geo::{LineString, Polygon};
 use prost::Message;
 
-use super::pages::{PageSet, Section, split_by_size};
+pub use self::difference::format_time;
+use super::pages::{PageSet, Section, has_unknown_fields, split_by_size};
 
 /// Frozen: page `n` starts at node index `n * MEMBERS_PER_PAGE`. A revocation resends one page, of about 9 KB.
 const MEMBERS_PER_PAGE: usize = 128;
@@ -34,15 +41,15 @@ pub struct FleetSettings {
     pub areas: Vec<Area>,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq)]
 pub struct Manifest {
     settings: SettingsPage,
     pub members: Vec<MemberEntry>,
-    pub retractions: Vec<RetractionEntry>,
+    pub retractions: Vec<Retraction>,
     areas: Vec<AreaEntry>,
 }
 
-#[derive(Clone, Message)]
+#[derive(Clone, PartialEq, Message)]
 struct SettingsPage {
     #[prost(int64, tag = "1")]
     created_at: Timestamp,
@@ -54,7 +61,7 @@ struct SettingsPage {
     kinds: Vec<KindEntry>,
 }
 
-#[derive(Clone, Message)]
+#[derive(Clone, PartialEq, Message)]
 struct KindEntry {
     #[prost(string, tag = "1")]
     name: String,
@@ -67,10 +74,12 @@ struct KindEntry {
     is_distinct: Option<bool>,
     #[prost(double, optional, tag = "5")]
     max_age_s: Option<f64>,
+    #[prost(uint64, tag = "15")]
+    change_number: u64,
 }
 
 impl KindEntry {
-    fn from_kind(kind: &Kind) -> Self {
+    fn from_kind(kind: &Kind, change_number: u64) -> Self {
         let default = Kind::new(&kind.name, kind.weight, kind.half_life_s);
         Self {
             name: kind.name.clone(),
@@ -78,7 +87,12 @@ impl KindEntry {
             half_life_s: kind.half_life_s,
             is_distinct: Some(kind.is_distinct).filter(|is_distinct| *is_distinct != default.is_distinct),
             max_age_s: Some(kind.max_age_s).filter(|max_age_s| *max_age_s != default.max_age_s),
+            change_number,
         }
+    }
+
+    fn has_same_values(&self, other: &Self) -> bool {
+        self.clone().into_kind() == other.clone().into_kind()
     }
 
     fn into_kind(self) -> Kind {
@@ -93,7 +107,7 @@ struct ListPage<T: Message + Default + std::fmt::Debug> {
     entries: Vec<T>,
 }
 
-#[derive(Clone, Message)]
+#[derive(Clone, PartialEq, Message)]
 pub struct MemberEntry {
     #[prost(string, tag = "1")]
     pub name: String,
@@ -108,12 +122,18 @@ pub struct MemberEntry {
     /// Present if the node is revoked: its observations from this time on are retracted.
     #[prost(int64, optional, tag = "5")]
     pub revoked_from: Option<Timestamp>,
+    #[prost(uint64, tag = "13")]
+    pub address_number: u64,
+    #[prost(uint64, tag = "14")]
+    pub key_number: u64,
+    #[prost(uint64, tag = "15")]
+    pub revocation_number: u64,
 }
 
 impl MemberEntry {
     pub fn new(name: String, role: Role, address: String) -> Self {
         let role_code = ROLES.iter().take_while(|other| **other != role).count() as u32;
-        Self { name, role_code, address, keys: Vec::new(), revoked_from: None }
+        Self { name, role_code, address, ..Self::default() }
     }
 
     /// A role of a later release reads as a revoked robot: it keeps its index and gets no links.
@@ -124,9 +144,9 @@ impl MemberEntry {
     }
 }
 
-/// Retracts the observation `id` or, if that is empty, those of `source` in `[start_at, end_at)`.
+/// What a retraction covers: the observation `id` or, if that is empty, those of `source` in `[start_at, end_at)`.
 #[derive(Clone, PartialEq, Eq, Hash, Message)]
-pub struct RetractionEntry {
+pub struct RetractionTarget {
     #[prost(bytes = "bytes", tag = "1")]
     pub id: Bytes,
     #[prost(uint32, tag = "2")]
@@ -137,7 +157,54 @@ pub struct RetractionEntry {
     pub end_at: Timestamp,
 }
 
+#[derive(Clone, Debug, PartialEq)]
+pub struct Retraction {
+    pub target: RetractionTarget,
+    /// An undone retraction stays in the manifest, so that an old backup cannot bring it back.
+    pub is_undone: bool,
+    pub change_number: u64,
+}
+
+/// A [`Retraction`] as it is signed. Tags 1 to 4 are those of the [`RetractionTarget`] while it is in force. An undone
+/// one has its target in `undone`, so the first release reads it as an empty period.
 #[derive(Clone, Message)]
+struct RetractionEntry {
+    #[prost(bytes = "bytes", tag = "1")]
+    id: Bytes,
+    #[prost(uint32, tag = "2")]
+    source: u32,
+    #[prost(int64, tag = "3")]
+    start_at: Timestamp,
+    #[prost(int64, tag = "4")]
+    end_at: Timestamp,
+    #[prost(message, optional, tag = "5")]
+    undone: Option<RetractionTarget>,
+    #[prost(uint64, tag = "15")]
+    change_number: u64,
+}
+
+impl RetractionEntry {
+    fn from_retraction(retraction: &Retraction) -> Self {
+        let Retraction { target, is_undone, change_number } = retraction.clone();
+        if is_undone {
+            return Self { undone: Some(target), change_number, ..Self::default() };
+        }
+        let RetractionTarget { id, source, start_at, end_at } = target;
+        Self { id, source, start_at, end_at, undone: None, change_number }
+    }
+
+    fn into_retraction(self) -> Retraction {
+        let Self { id, source, start_at, end_at, undone, change_number } = self;
+        let is_undone = undone.is_some();
+        Retraction {
+            target: undone.unwrap_or(RetractionTarget { id, source, start_at, end_at }),
+            is_undone,
+            change_number,
+        }
+    }
+}
+
+#[derive(Clone, PartialEq, Message)]
 struct AreaEntry {
     #[prost(string, tag = "1")]
     name: String,
@@ -145,7 +212,7 @@ struct AreaEntry {
     rings: Vec<RingEntry>,
 }
 
-#[derive(Clone, Message)]
+#[derive(Clone, PartialEq, Message)]
 struct RingEntry {
     /// Longitude and latitude pairs in 1e-7 degrees, each the wrapping difference from the previous vertex.
     #[prost(sint32, repeated, tag = "1")]
@@ -208,16 +275,17 @@ impl Manifest {
         let cell_resolution = u8::from(model.resolution).into();
         let settings = SettingsPage { created_at, cycle_ms, cell_resolution, kinds: Vec::new() };
         let mut manifest = Self { settings, ..Self::default() };
-        manifest.merge_kinds(&model.kinds)?;
+        manifest.update_kinds(&model.kinds, 0)?;
         manifest.set_areas(&areas)?;
         Ok(manifest)
     }
 
     /// Updates the kinds with the same names and appends the others. None is removed, so a `KindId` is stable.
-    pub fn merge_kinds(&mut self, kinds: &[Kind]) -> Result<()> {
+    pub fn update_kinds(&mut self, kinds: &[Kind], change_number: u64) -> Result<()> {
         let entries = &mut self.settings.kinds;
-        for entry in kinds.iter().map(KindEntry::from_kind) {
+        for entry in kinds.iter().map(|kind| KindEntry::from_kind(kind, change_number)) {
             match entries.iter_mut().find(|existing| existing.name == entry.name) {
+                Some(existing) if existing.has_same_values(&entry) => {}
                 Some(existing) => *existing = entry,
                 None => entries.push(entry),
             }
@@ -232,18 +300,34 @@ impl Manifest {
         Ok(())
     }
 
+    pub fn copy_areas(&mut self, source: &Self) {
+        self.areas.clone_from(&source.areas);
+    }
+
     pub fn find_node(&self, name: &str) -> Result<NodeId> {
         let index = self.members.iter().position(|member| member.name == name);
         Ok(NodeId(index.with_context(|| format!("node {name:?} is not in the manifest"))? as u16))
     }
 
+    /// Returns whether `page` has fields or a section of a later release, which signing it again would drop.
+    pub fn has_unknown_fields(page: &Record) -> bool {
+        match Section::from_key(page.key) {
+            Some(Section::Members) => has_unknown_fields::<ListPage<MemberEntry>>(page),
+            Some(Section::Settings) => has_unknown_fields::<SettingsPage>(page),
+            Some(Section::Retractions) => has_unknown_fields::<ListPage<RetractionEntry>>(page),
+            Some(Section::Areas) => has_unknown_fields::<ListPage<AreaEntry>>(page),
+            Some(Section::Plan) | None => true,
+        }
+    }
+
     /// Returns the page bodies of each section.
     pub fn encode_sections(&self) -> [(Section, Vec<Vec<u8>>); 4] {
         let area_pages = split_by_size(&self.areas, AREA_PAGE_BYTES, Message::encoded_len);
+        let retractions: Vec<_> = self.retractions.iter().map(RetractionEntry::from_retraction).collect();
         [
             (Section::Members, self.members.chunks(MEMBERS_PER_PAGE).map(encode_list).collect()),
             (Section::Settings, vec![self.settings.encode_to_vec()]),
-            (Section::Retractions, self.retractions.chunks(RETRACTIONS_PER_PAGE).map(encode_list).collect()),
+            (Section::Retractions, retractions.chunks(RETRACTIONS_PER_PAGE).map(encode_list).collect()),
             (Section::Areas, area_pages.map(encode_list).collect()),
         ]
     }
@@ -261,7 +345,7 @@ impl Manifest {
             }
         }
         for (_, ListPage { entries }) in pages.decode_section(Section::Retractions, Audience::All)? {
-            manifest.retractions.extend::<Vec<RetractionEntry>>(entries);
+            manifest.retractions.extend(entries.into_iter().map(RetractionEntry::into_retraction));
         }
         // An area that moved between pages appears twice until both have arrived. The newer page wins.
         let mut area_pages = pages.decode_section::<ListPage<AreaEntry>>(Section::Areas, Audience::All)?;
@@ -277,7 +361,7 @@ impl Manifest {
         let resolution = Resolution::try_from(u8::try_from(cell_resolution)?)?;
         let kinds = kinds.into_iter().map(KindEntry::into_kind);
         let mut retractions = Retractions::default();
-        for entry in &self.retractions {
+        for Retraction { target: entry, .. } in self.retractions.iter().filter(|retraction| !retraction.is_undone) {
             if let Some(prefix) = entry.id.first_chunk() {
                 retractions.id_prefixes.insert(u64::from_be_bytes(*prefix));
             } else {

@@ -11,7 +11,24 @@ use bytes::Bytes;
 use cairn_model::record::{Audience, Record, RecordKey, Signer};
 use prost::Message;
 
-const FILE_MAGIC: &[u8] = b"cairn records 1\n";
+/// The first line of a record file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FileVersion {
+    /// Every release reads it, so bundles use it.
+    One,
+    /// The same layout. It marks an operator's directory whose pages may have fields that the first release would drop
+    /// on signing them again, and which that release must therefore not open.
+    Two,
+}
+
+impl FileVersion {
+    fn get_magic(self) -> &'static [u8] {
+        match self {
+            Self::One => b"cairn records 1\n",
+            Self::Two => b"cairn records 2\n",
+        }
+    }
+}
 
 /// The upper 16 bits of a record's `part`; the lower 16 are the page index. Lower sections travel first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,7 +53,16 @@ impl Section {
     }
 }
 
-/// On disk: [`FILE_MAGIC`], this message, and the BLAKE3 hash of both, which exposes truncation between records.
+pub fn get_page_index(key: RecordKey) -> u16 {
+    key.split_operator_subject().1 as u16
+}
+
+/// Returns whether the body of `page` has more than the fields of `T`.
+pub fn has_unknown_fields<T: Message + Default>(page: &Record) -> bool {
+    T::decode(page.body()).ok().is_none_or(|message| message.encoded_len() != page.body().len())
+}
+
+/// On disk: the line of a [`FileVersion`], this message, and the BLAKE3 hash of both, which exposes truncation between records.
 #[derive(Message)]
 struct RecordFile {
     #[prost(bytes = "bytes", repeated, tag = "1")]
@@ -54,8 +80,13 @@ impl PageSet {
         self.records.get(&record.key).is_none_or(|held| held.version < record.version)
     }
 
-    pub fn insert(&mut self, record: Record) {
-        self.records.insert(record.key, record);
+    pub fn get(&self, key: RecordKey) -> Option<&Record> {
+        self.records.get(&key)
+    }
+
+    /// Returns the page that `record` replaces.
+    pub fn insert(&mut self, record: Record) -> Option<Record> {
+        self.records.insert(record.key, record)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Record> {
@@ -77,30 +108,46 @@ impl PageSet {
     pub fn get_number(&self) -> u64 {
         self.iter().map(|record| record.version).max().unwrap_or(0)
     }
+}
 
-    /// Reads a file of [`encode_record_file`], and verifies every signature.
-    pub fn read(path: &Path, signer: &dyn Signer) -> Result<Self> {
-        let content = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-        Self::decode(content.into(), signer).with_context(|| path.display().to_string())
-    }
-
-    fn decode(mut content: Bytes, signer: &dyn Signer) -> Result<Self> {
-        let checksum = content.split_off(content.len().saturating_sub(blake3::OUT_LEN));
-        ensure!(blake3::hash(&content) == checksum[..], "checksum mismatch: the file is truncated or corrupt");
-        ensure!(content.starts_with(FILE_MAGIC), "the file is not a record file of version 1");
+/// Keeps the highest version of each page.
+impl FromIterator<Record> for PageSet {
+    fn from_iter<I: IntoIterator<Item = Record>>(records: I) -> Self {
         let mut pages = Self::default();
-        for (index, bytes) in RecordFile::decode(content.slice(FILE_MAGIC.len()..))?.records.into_iter().enumerate() {
-            let record = Record::parse(bytes)?;
-            ensure!(record.verify(signer), "record {index} is not signed by this fleet's operator");
-            pages.insert(record);
+        for record in records {
+            if pages.is_newer(&record) {
+                pages.insert(record);
+            }
         }
-        Ok(pages)
+        pages
     }
 }
 
-pub fn encode_record_file<'a>(records: impl Iterator<Item = &'a Record>) -> Vec<u8> {
+/// Reads a file of [`encode_record_file`], and verifies every signature.
+pub fn read_record_file<T: FromIterator<Record>>(path: &Path, signer: &dyn Signer) -> Result<T> {
+    let content = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    decode_record_file(content.into(), signer).with_context(|| path.display().to_string())
+}
+
+fn decode_record_file<T: FromIterator<Record>>(mut content: Bytes, signer: &dyn Signer) -> Result<T> {
+    let checksum = content.split_off(content.len().saturating_sub(blake3::OUT_LEN));
+    ensure!(blake3::hash(&content) == checksum[..], "checksum mismatch: the file is truncated or corrupt");
+    let magic = [FileVersion::One, FileVersion::Two]
+        .map(FileVersion::get_magic)
+        .into_iter()
+        .find(|magic| content.starts_with(magic))
+        .context("the file is not a record file of version 1 or 2; a later release of cairn may have written it")?;
+    let parse_record = |(index, bytes)| {
+        let record = Record::parse(bytes)?;
+        ensure!(record.verify(signer), "record {index} is not signed by this fleet's operator");
+        Ok(record)
+    };
+    RecordFile::decode(content.slice(magic.len()..))?.records.into_iter().enumerate().map(parse_record).collect()
+}
+
+pub fn encode_record_file<'a>(version: FileVersion, records: impl Iterator<Item = &'a Record>) -> Vec<u8> {
     let file = RecordFile { records: records.map(|record| record.as_bytes().clone()).collect() };
-    let mut content = [FILE_MAGIC, &file.encode_to_vec()].concat();
+    let mut content = [version.get_magic(), &file.encode_to_vec()].concat();
     content.extend(blake3::hash(&content).as_bytes());
     content
 }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use cairn_model::Timestamp;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::plan::Contact;
-use cairn_model::record::Audience;
+use cairn_model::record::{Audience, Record};
 use prost::Message;
 
 use super::pages::{PageSet, Section};
@@ -26,6 +26,56 @@ struct PlanPage {
     /// `node_a`, `node_b`, and an index into `links`.
     #[prost(int64, repeated, tag = "3")]
     rows: Vec<i64>,
+    /// Only in the first page of the stations' slice, and absent if the first release signed it.
+    #[prost(message, optional, tag = "4")]
+    history: Option<PlanHistory>,
+}
+
+/// How a plan came about.
+#[derive(Clone, PartialEq, Message)]
+pub struct PlanHistory {
+    /// The [`get_plan_id`] of each plan that this one has replaced, oldest first.
+    #[prost(fixed64, repeated, tag = "1")]
+    pub ancestor_ids: Vec<u64>,
+    /// The time from which each published file applies, ascending. A file whose time is still to come is *queued*.
+    #[prost(int64, repeated, tag = "2")]
+    pub file_starts: Vec<Timestamp>,
+}
+
+/// Returns the first page of the whole plan, which stations apply.
+pub fn get_first_page(pages: &PageSet) -> Option<&Record> {
+    pages.get(Section::Plan.get_key(Audience::Stations, 0))
+}
+
+/// Identifies a plan by its first page. Two copies of the operator's directory can give one number to different plans.
+pub fn get_plan_id(first_page: &Record) -> u64 {
+    u64::from_be_bytes(*blake3::hash(first_page.as_bytes()).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+pub fn decode_history(first_page: &Record) -> Result<Option<PlanHistory>> {
+    Ok(PlanPage::decode(first_page.body())?.history)
+}
+
+/// Returns whether the plan of `first_page` is that of `base_page`, or was made from it. A plan of the first release
+/// names no ancestors, and counts as made from every older plan.
+pub fn descends_from(first_page: &Record, base_page: &Record) -> Result<bool> {
+    let history = decode_history(first_page)?;
+    let names_base = history.is_none_or(|history| history.ancestor_ids.contains(&get_plan_id(base_page)));
+    Ok(first_page == base_page || (first_page.version > base_page.version && names_base))
+}
+
+/// Returns whether `pages` has every page of the whole plan, all of one version.
+pub fn is_plan_complete(pages: &PageSet) -> Result<bool> {
+    let Some(first_page) = get_first_page(pages) else { return Ok(true) };
+    let page_count = PlanPage::decode(first_page.body())?.page_count as usize;
+    let current =
+        pages.iter_section(Section::Plan, Audience::Stations).filter(|page| page.version == first_page.version);
+    Ok(current.count() == page_count)
+}
+
+/// Returns whether `page` has fields of a later release, which signing its contacts again would drop.
+pub fn has_unknown_fields(page: &Record) -> bool {
+    super::pages::has_unknown_fields::<PlanPage>(page)
 }
 
 #[derive(Clone, Copy, Message)]
@@ -48,15 +98,18 @@ pub fn get_plan_audience(node: NodeId, role: Role) -> Audience {
 }
 
 /// Returns at least one page body, so that an empty slice also replaces its predecessor.
-pub fn encode_slice<'a>(contacts_by_start: impl Iterator<Item = &'a Contact>) -> Vec<Vec<u8>> {
+pub fn encode_slice<'a>(
+    contacts_by_start: impl Iterator<Item = &'a Contact>,
+    mut history: Option<PlanHistory>,
+) -> Vec<Vec<u8>> {
     let contacts: Vec<_> = contacts_by_start.collect();
     let page_count = contacts.len().div_ceil(CONTACTS_PER_PAGE).max(1) as u32;
     let mut chunks = contacts.chunks(CONTACTS_PER_PAGE);
-    (0..page_count).map(|_| encode_page(chunks.next().unwrap_or_default(), page_count)).collect()
+    (0..page_count).map(|_| encode_page(chunks.next().unwrap_or_default(), page_count, history.take())).collect()
 }
 
-fn encode_page(contacts: &[&Contact], page_count: u32) -> Vec<u8> {
-    let mut page = PlanPage { page_count, ..PlanPage::default() };
+fn encode_page(contacts: &[&Contact], page_count: u32, history: Option<PlanHistory>) -> Vec<u8> {
+    let mut page = PlanPage { page_count, history, ..PlanPage::default() };
     let (mut link_indexes, mut previous_start_at) = (HashMap::new(), 0);
     for contact in contacts {
         let Contact { start_at, end_at, rate_ab_bps, rate_ba_bps, is_half_duplex, delay_ms, loss, .. } = **contact;

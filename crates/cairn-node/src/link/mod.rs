@@ -33,6 +33,7 @@ use crate::handle::NodeHandle;
 const CHUNK_FOLLOWS: u8 = 1;
 /// The sender could not read the rest of the range. The next frame follows.
 const TRANSFER_ABORTED: u8 = 0;
+const MAX_REASON_LENGTH: usize = 200;
 /// In real time, because an accelerated clock does not make a busy peer confirm a handshake sooner.
 const MIN_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -55,6 +56,16 @@ impl Link {
         if self.connection.close_reason().is_none() {
             self.connection.close(0u32.into(), reason.as_bytes());
         }
+    }
+
+    /// Returns the start of the reason that the peer gave, if it has closed the connection with one.
+    pub fn get_peer_close_reason(&self) -> Option<String> {
+        let reason = match self.connection.close_reason()? {
+            quinn::ConnectionError::ApplicationClosed(close) => close.reason,
+            quinn::ConnectionError::ConnectionClosed(close) => close.reason,
+            _ => return None,
+        };
+        (!reason.is_empty()).then(|| String::from_utf8_lossy(&reason).chars().take(MAX_REASON_LENGTH).collect())
     }
 
     pub fn discard_transfers(&self, aliases: &AliasSet) {

@@ -52,8 +52,7 @@ pub fn assess_plan(fleet: &Fleet, contacts: &[Contact], capture_bytes_per_day: f
     let is_usable =
         |contact: &Contact| contact.rate_ab_bps.min(contact.rate_ba_bps) > 0 && !get_roles(contact).contains(&None);
     let plan = ContactPlan::new(contacts.iter().copied().filter(is_usable).collect());
-    let passes = contacts.iter().filter(|contact| get_roles(contact) != [Some(Role::Station); 2]);
-    let period = compute_span(passes).or(compute_span(contacts.iter())).unwrap_or(0..0);
+    let period = compute_span(list_passes(fleet, contacts).iter()).unwrap_or(0..0);
     let iter_contacts = |node| plan.iter_contacts(node, period.start, period.end);
     // Bytes that `node` can send to, and receive from, the peers that are stations, or those that are not.
     let sum_capacity = |node, is_station: bool| {
@@ -103,6 +102,13 @@ pub fn assess_plan(fleet: &Fleet, contacts: &[Contact], capture_bytes_per_day: f
     };
     let stations = fleet.iter_role(Role::Station).map(assess_station).collect();
     Assessment { period, robots, stations, ingest_load, unusable_contact_count: contacts.len() - plan.contacts().len() }
+}
+
+/// Returns the contacts that show which period a plan covers. Links between stations may last years, so they count only
+/// if there is nothing else.
+pub fn list_passes(fleet: &Fleet, contacts: &[Contact]) -> Vec<Contact> {
+    let passes: Vec<_> = contacts.iter().copied().filter(|contact| !contact.joins_stations(fleet)).collect();
+    if passes.is_empty() { contacts.to_vec() } else { passes }
 }
 
 fn compute_span<'a>(contacts: impl Iterator<Item = &'a Contact>) -> Option<Range<Timestamp>> {

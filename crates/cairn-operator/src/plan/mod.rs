@@ -1,11 +1,15 @@
 //! Contact plans from other tools, and the assessment of a plan before it is published.
 
 mod assessment;
+mod comparison;
 mod hdtn;
 mod import;
 mod ion;
+mod mistakes;
 #[cfg(test)]
 mod tests;
 
-pub use assessment::{Assessment, MAX_LOAD, RobotAssessment, StationAssessment, assess_plan};
+pub use assessment::{Assessment, MAX_LOAD, RobotAssessment, StationAssessment, assess_plan, list_passes};
+pub use comparison::{PlanComparison, compare_plans};
 pub use import::{ImportOptions, ImportedPlan, PlanFormat, import_plan};
+pub use mistakes::{Findings, find_mistakes};

@@ -9,7 +9,7 @@ use cairn_model::record::{Record, Signer};
 use cairn_model::value::{Kind, ValueModel};
 use cairn_node::config::Config;
 use cairn_node::fleet::{Bundle, Changes, FleetSettings, manifest, pages, slices};
-use cairn_operator::{Enrolment, Operator};
+use cairn_operator::{Enrolment, Operator, QueuedPlans};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use tempfile::TempDir;
@@ -18,11 +18,11 @@ const STATION: NodeId = NodeId(0);
 const SATELLITE: NodeId = NodeId(1);
 const ROBOT: NodeId = NodeId(2);
 
-fn build_kind(name: &str, weight: f64) -> Kind {
+pub fn build_kind(name: &str, weight: f64) -> Kind {
     Kind::new(name, weight, 3600.0)
 }
 
-fn build_areas(indexes: std::ops::Range<u32>) -> Vec<Area> {
+pub fn build_areas(indexes: std::ops::Range<u32>) -> Vec<Area> {
     let geometry = geo::wkt!(MULTIPOLYGON(
         ((-150.123456 68.0, -150.0 68.0, -150.0 68.1, -150.123456 68.0), (-150.02 68.01, -150.01 68.01, -150.01 68.02, -150.02 68.01)),
         ((179.9 -70.0, -179.9 -70.0, -179.9 -70.1, 179.9 -70.0))
@@ -30,12 +30,12 @@ fn build_areas(indexes: std::ops::Range<u32>) -> Vec<Area> {
     indexes.map(|index| Area::new(format!("area-{index}"), geometry.clone(), Resolution::Ten)).collect()
 }
 
-fn build_enrolment(name: &str, role: Role) -> Enrolment {
+pub fn build_enrolment(name: &str, role: Role) -> Enrolment {
     Enrolment { role, address: Some(([127, 0, 0, 1], 9).into()), config: Config::new(name, 1 << 30) }
 }
 
 /// Contacts alternate between the robot and the station, one a minute.
-fn build_contacts(minutes: std::ops::Range<i64>) -> Vec<Contact> {
+pub fn build_contacts(minutes: std::ops::Range<i64>) -> Vec<Contact> {
     let build_contact = |minute| Contact {
         start_at: minute * 60_000,
         end_at: minute * 60_000 + 30_001,
@@ -50,7 +50,7 @@ fn build_contacts(minutes: std::ops::Range<i64>) -> Vec<Contact> {
     minutes.map(build_contact).collect()
 }
 
-fn create_fleet() -> (TempDir, Operator) {
+pub fn create_fleet() -> (TempDir, Operator) {
     let directory = tempfile::tempdir().unwrap();
     let model = ValueModel { resolution: Resolution::Ten, kinds: vec![build_kind("scan", 1.0)] };
     let settings = FleetSettings { created_at: 1000, cycle_ms: 6_000_000, model, areas: build_areas(0..2000) };
@@ -62,11 +62,11 @@ fn create_fleet() -> (TempDir, Operator) {
     (directory, operator)
 }
 
-fn load_bundle(operator: &Operator, name: &str) -> Bundle {
+pub fn load_bundle(operator: &Operator, name: &str) -> Bundle {
     Bundle::load(&operator.get_bundle_directory(name)).unwrap()
 }
 
-fn apply_records(bundle: &mut Bundle, records: &[Record]) -> Changes {
+pub fn apply_records(bundle: &mut Bundle, records: &[Record]) -> Changes {
     records.iter().for_each(|record| bundle.assembler.apply_record(record).unwrap());
     bundle.assembler.take_changes()
 }
@@ -168,7 +168,7 @@ fn invalid_enrolment_changes_nothing() {
         assert!(operator.add_nodes(vec![build_enrolment("valid", Role::Robot), invalid]).is_err());
         assert!(operator.list_records() == records && !operator.get_bundle_directory("valid").exists());
     }
-    assert_eq!(directory.path().read_dir().unwrap().count(), 5);
+    assert_eq!(directory.path().read_dir().unwrap().count(), 6);
 }
 
 #[test]
@@ -193,7 +193,9 @@ fn mismatched_or_truncated_bundle_is_refused() {
 fn future_plan_keeps_the_contacts_until_it_starts() {
     let (_directory, mut operator) = create_fleet();
     operator.set_plan(&build_contacts(0..100)).unwrap();
-    operator.replace_plan_from(50 * 60_000 + 7, &build_contacts(60..70), 20 * 60_000).unwrap();
+    let draft =
+        operator.draft_plan(50 * 60_000 + 7, &build_contacts(60..70), 20 * 60_000, QueuedPlans::KeepUnlessOverlapped);
+    operator.sign_plan(draft.unwrap()).unwrap();
     let mut expected = [build_contacts(20..51), build_contacts(60..70)].concat();
     expected[30].end_at = expected[30].start_at + 7;
     assert_eq!(operator.list_contacts().unwrap(), expected);
@@ -212,8 +214,9 @@ fn page_encoding_is_frozen() {
     let mut member = manifest::MemberEntry::new("n".into(), Role::Station, "x".into());
     (member.keys, member.revoked_from) = (vec!["k".into()], Some(3));
     manifest.members.push(member);
-    manifest.retractions.push(manifest::RetractionEntry { id: "i".into(), source: 4, start_at: 5, end_at: 6 });
-    let plan = (pages::Section::Plan, slices::encode_slice(build_contacts(5..6).iter()));
+    let target = manifest::RetractionTarget { id: "i".into(), source: 4, start_at: 5, end_at: 6 };
+    manifest.retractions.push(manifest::Retraction { target, is_undone: false, change_number: 0 });
+    let plan = (pages::Section::Plan, slices::encode_slice(build_contacts(5..6).iter(), None));
     let sections = manifest.encode_sections().into_iter().chain([plan]);
     let actual: Vec<_> =
         sections.map(|(section, pages)| format!("{} {}", section as u8, hex::encode(&pages[0]))).collect();

@@ -1,5 +1,6 @@
 //! The operator's directory and files.
 
+mod backups;
 mod bundles;
 mod tables;
 

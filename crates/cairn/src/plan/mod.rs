@@ -2,6 +2,7 @@
 
 mod predict;
 mod publish;
+mod show;
 
 use std::path::PathBuf;
 
@@ -12,6 +13,7 @@ use jiff::Timestamp;
 
 use self::predict::{PredictArguments, predict_plan};
 use self::publish::{PublishArguments, publish_plan};
+use self::show::{ShowArguments, show_plan};
 use crate::output::print_line;
 
 #[derive(clap::Subcommand)]
@@ -29,6 +31,8 @@ pub enum Command {
     },
     /// Sign a plan and hand it to a running station, which spreads it over the links
     Publish(PublishArguments),
+    /// Show the plan of the operator's directory, or the one in force at a station
+    Show(ShowArguments),
 }
 
 pub fn run_command(command: Command) -> Result<()> {
@@ -42,6 +46,7 @@ pub fn run_command(command: Command) -> Result<()> {
             plan.start.into_iter().try_for_each(print_start)
         }
         Command::Publish(arguments) => publish_plan(arguments),
+        Command::Show(arguments) => show_plan(arguments),
     }
 }
 

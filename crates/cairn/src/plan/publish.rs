@@ -2,16 +2,21 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use cairn_client::Client;
 use cairn_model::fleet::{Fleet, NodeId};
+use cairn_model::plan::Contact;
+use cairn_node::config::Scope;
 use cairn_operator::contacts::read_contacts;
 use cairn_operator::nodes::NameIndex;
-use cairn_operator::options::parse_within;
-use cairn_operator::plan::{Assessment, MAX_LOAD, assess_plan};
+use cairn_operator::options::{parse_time, parse_within};
+use cairn_operator::plan::{Assessment, Findings, MAX_LOAD, assess_plan, compare_plans, find_mistakes};
+use cairn_operator::{Operator, PlanDraft, QueuedPlans};
 use jiff::Timestamp;
 
 use crate::connection::Connection;
-use crate::fleet::{FleetDirectory, publish_records};
+use crate::fleet::FleetDirectory;
+use crate::fleet::station::{Recipient, confirm_number};
 use crate::output::{format_age, format_fields, format_list, format_table, format_time, print_line, write_stdout};
 
 #[derive(clap::Args)]
@@ -19,7 +24,7 @@ pub struct PublishArguments {
     /// A contacts.csv
     file: PathBuf,
     /// RFC 3339 time of the file's second 0. The previous plan stays in force until then
-    #[arg(long)]
+    #[arg(long, value_parser = parse_time)]
     start: Timestamp,
     /// Report every node's load, and change nothing
     #[arg(long)]
@@ -30,6 +35,15 @@ pub struct PublishArguments {
     /// Accept a plan that has already ended by this machine's clock
     #[arg(long)]
     allow_expired: bool,
+    /// Accept a plan with implausible rates, delays, losses or gaps
+    #[arg(long)]
+    force: bool,
+    /// If the file overlaps a plan that is queued to start later, apply it only until then
+    #[arg(long)]
+    keep_queued: bool,
+    /// Discard the plans that are queued to start later
+    #[arg(long, conflicts_with = "keep_queued")]
+    discard_queued: bool,
     /// Capture rate of each robot, for the loads
     #[arg(long, default_value_t = 4.0, value_parser = parse_within(1e-6..=1e6))]
     gb_per_day: f64,
@@ -40,7 +54,7 @@ pub struct PublishArguments {
 }
 
 pub fn publish_plan(arguments: PublishArguments) -> Result<()> {
-    let mut operator = cairn_operator::Operator::open(&arguments.directory.path)?;
+    let mut operator = Operator::open(&arguments.directory.path)?;
     let (fleet, start_at) = (operator.get_fleet()?, arguments.start.as_millisecond());
     let names = NameIndex::new("the manifest", fleet.nodes.iter().map(|member| member.name.as_str()));
     let rows = read_contacts(&arguments.file, &names, false)?;
@@ -53,26 +67,99 @@ pub fn publish_plan(arguments: PublishArguments) -> Result<()> {
         let [name_a, name_b] = pair.map(|node| &fleet.nodes[node.index()].name);
         eprintln!("warning: nodes without an address cannot link to each other, such as {name_a:?} and {name_b:?}");
     }
-    if arguments.dry_run {
-        return Ok(());
-    }
     let now = Timestamp::now().as_millisecond();
-    let is_current = contacts.iter().any(|contact| contact.end_at > now);
+    let Some(draft) = review_plan(&operator, &fleet, &contacts, &arguments, now)? else { return Ok(()) };
+    if arguments.offline {
+        operator.sign_plan(draft)?;
+        return print_line(format!(
+            "Signed plan {}. It is in the bundles; `cairn fleet publish` sends it to running nodes.",
+            operator.get_plan_number()
+        ));
+    }
+    arguments.connection.run_requests(Scope::Admin, async |client| send_plan(client, &mut operator, draft).await)
+}
+
+/// Prints what the plan would change, and what is implausible in it. Returns `None` for a dry run, which fails on neither.
+fn review_plan(
+    operator: &Operator,
+    fleet: &Fleet,
+    contacts: &[Contact],
+    arguments: &PublishArguments,
+    now: i64,
+) -> Result<Option<PlanDraft>> {
+    let previous = operator.list_contacts()?;
+    let Findings { refusals, warnings } = find_mistakes(fleet, contacts, &previous, now);
+    let is_refused = !(refusals.is_empty() || arguments.force);
     ensure!(
-        is_current || arguments.allow_expired,
+        !is_refused || arguments.dry_run,
+        "nothing was signed; correct the plan, or pass --force:\n  {}",
+        refusals.join("\n  ")
+    );
+    let label = if is_refused { "refused without --force" } else { "warning" };
+    refusals.iter().for_each(|refusal| eprintln!("{label}: {refusal}"));
+    warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+    ensure!(
+        contacts.iter().any(|contact| contact.end_at > now) || arguments.allow_expired || arguments.dry_run,
         "with --start {}, every contact has already ended; correct it, or pass --allow-expired",
         arguments.start
     );
-    operator.replace_plan_from(start_at, &contacts, now)?;
-    if arguments.offline {
-        print_line(format!(
-            "Signed plan {}. It is in the bundles; `cairn fleet publish` sends it to running nodes.",
-            operator.get_plan_number()
-        ))?;
-        return Ok(());
+
+    let queued_plans = match (arguments.keep_queued, arguments.discard_queued) {
+        (true, _) => QueuedPlans::Keep,
+        (_, true) => QueuedPlans::Discard,
+        _ => QueuedPlans::KeepUnlessOverlapped,
+    };
+    let draft = match operator.draft_plan(arguments.start.as_millisecond(), contacts, now, queued_plans) {
+        Err(error) if arguments.dry_run => {
+            eprintln!("refused: {error:#}");
+            return Ok(None);
+        }
+        result => result?,
+    };
+    let comparison = compare_plans(&previous, &draft.contacts, now);
+    let affected: Vec<_> =
+        comparison.affected_nodes.iter().map(|node| fleet.nodes[node.index()].name.clone()).collect();
+    let mut fields =
+        vec![("coming contacts", comparison.to_string()), ("changed or removed for", abbreviate_names(&affected))];
+    if let Some(queued_at) = draft.queued_start_at {
+        let outcome = if queued_plans == QueuedPlans::Discard { "discarded" } else { "kept" };
+        fields
+            .push(("queued plan", format!("{outcome}, from {}", format_time(Timestamp::from_millisecond(queued_at)?))));
     }
-    publish_records(&operator, &arguments.connection)
-        .context("the plan is signed but not sent; retry with `cairn fleet publish`")
+    print_line(format!("\n{}", format_fields(fields)))?;
+    Ok(Some(draft).filter(|_| !arguments.dry_run))
+}
+
+/// Signs `draft` once the station is known to accept it, and sends the plan alone: the manifest may have changes that the
+/// operator is withholding.
+async fn send_plan(client: &Client, operator: &mut Operator, draft: PlanDraft) -> Result<()> {
+    let recipient = Recipient::connect(client, operator).await.context("nothing was signed")?;
+    let known_count = client.get_fleet().await?.nodes.len();
+    let nodes = draft.contacts.iter().map(|contact| contact.node_a.max(contact.node_b));
+    if let Some(node) = nodes.max().filter(|node| node.index() >= known_count) {
+        bail!(
+            "nothing was signed, because the station's manifest lacks node {:?}; run `cairn fleet publish` first",
+            operator.get_manifest().members[node.index()].name
+        );
+    }
+    let previous_number = operator.get_plan_number();
+    operator.sign_plan(draft)?;
+    let sent = recipient.send_records(&operator.list_plan_records()).await;
+    let status = sent.context("the plan is signed but not sent; retry with `cairn fleet publish`")?;
+    confirm_number("plan", operator.get_plan_number(), status.plan_number)?;
+    print_line(format!("Published plan {} at {:?}.", status.plan_number, status.node))?;
+    if recipient.get_status().plan_number != previous_number {
+        eprintln!(
+            "note: it includes the contacts that remain of plan {previous_number}, which the station did not have"
+        );
+    }
+    if status.manifest_number != operator.get_manifest_number() {
+        eprintln!(
+            "note: manifest {} is signed but not published; see `cairn fleet diff`",
+            operator.get_manifest_number()
+        );
+    }
+    Ok(())
 }
 
 fn abbreviate_names(names: &[String]) -> String {

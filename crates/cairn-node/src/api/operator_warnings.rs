@@ -1,0 +1,52 @@
+//! The warnings in a node's status that point to a mistake in the manifest or the plan.
+
+use cairn_model::Timestamp;
+use cairn_model::fleet::{NodeId, Role};
+
+use super::convert::get_node_name;
+use crate::fleet::manifest::format_time;
+use crate::{Refusal, Snapshot};
+
+const PLAN_WARNING_HOURS: i64 = 48;
+
+pub fn list_operator_warnings(snapshot: &Snapshot, node: NodeId, now: Timestamp) -> Vec<String> {
+    let fleet = &snapshot.fleet;
+    let mut warnings = Vec::from_iter(find_plan_warning(snapshot, node, now));
+    if let Some(Refusal { peer, refused_at, reason }) = &snapshot.last_refusal {
+        let (peer, time) = (get_node_name(fleet, *peer), format_time(*refused_at));
+        warnings.push(format!("{peer:?} refused a link at {time}: {reason}"));
+    }
+    if !snapshot.operator_pages.get_superseded_pages().is_empty() {
+        warnings.push(
+            "the newest manifest was signed from an old backup, so this node also applies the changes that it lacks; run \
+             `cairn fleet pull` and `cairn fleet publish`"
+                .into(),
+        );
+    }
+    let is_station = fleet.get_role(node) == Some(Role::Station);
+    for (source, period) in &fleet.retractions.periods {
+        if period.contains(&now) && fleet.get_role(*source).is_some() && (is_station || *source == node) {
+            let (source, end) = (get_node_name(fleet, *source), format_time(period.end));
+            warnings.push(format!("everything that {source:?} captures until {end} is retracted"));
+        }
+    }
+    warnings
+}
+
+fn find_plan_warning(snapshot: &Snapshot, node: NodeId, now: Timestamp) -> Option<String> {
+    let expires_at = snapshot.plan.find_coverage_end(&snapshot.fleet, node, now).unwrap_or(now).max(now);
+    if expires_at - now >= PLAN_WARNING_HOURS * 3_600_000 {
+        return None;
+    }
+    let later_contact =
+        snapshot.plan.iter_contacts(node, now, Timestamp::MAX).find(|contact| contact.start_at > expires_at);
+    let state = if expires_at > now {
+        format!("the contact plan ends within {PLAN_WARNING_HOURS} hours")
+    } else {
+        "the contact plan has no further contact for this node".into()
+    };
+    Some(match later_contact {
+        Some(contact) => format!("{state}, and resumes only at {}", format_time(contact.start_at)),
+        None => state,
+    })
+}

@@ -1,0 +1,157 @@
+//! The operator's pages that one node holds, and its defence against a manifest that was signed from an old backup.
+//!
+//! Between nodes, the higher version of a page always wins. A page from an old backup has a higher version and older
+//! content. A station refuses such a page at its API ([`HeldPages::check_descent`]), but one can still arrive over a
+//! link: in the bundle of a new node, or from a station that was behind. A node therefore keeps each *superseded* page
+//! that has something which the current pages lack, and applies the merge of all of them. The operator's next manifest
+//! that descends from both makes the superseded page redundant.
+
+use std::cmp::Reverse;
+
+use anyhow::{Result, bail, ensure};
+use cairn_model::record::{Audience, Record, RecordKey};
+
+use super::manifest::Manifest;
+use super::pages::{PageSet, Section};
+use super::slices::{descends_from, get_first_page};
+
+const MAX_LISTED_ENTRY_COUNT: usize = 5;
+
+#[derive(Clone, Default)]
+pub struct HeldPages {
+    manifest: PageSet,
+    /// Other versions of pages of `manifest`.
+    superseded: Vec<Record>,
+    /// The slice that the node applies.
+    plan: PageSet,
+}
+
+/// Returns whether pages of this key take part in merges.
+fn is_mergeable(key: RecordKey) -> bool {
+    matches!(Section::from_key(key), Some(Section::Members | Section::Settings | Section::Retractions))
+}
+
+impl FromIterator<Record> for HeldPages {
+    fn from_iter<I: IntoIterator<Item = Record>>(records: I) -> Self {
+        let mut pages = Self::default();
+        for record in records {
+            pages.insert_page(record);
+        }
+        pages
+    }
+}
+
+impl HeldPages {
+    /// Takes a page in any order of versions, and returns whether the manifest or the plan may have changed.
+    pub fn insert_page(&mut self, record: Record) -> bool {
+        let is_plan = Section::from_key(record.key) == Some(Section::Plan);
+        let pages = if is_plan { &mut self.plan } else { &mut self.manifest };
+        // Of two pages with one version, every node prefers the same.
+        let is_newer = pages.is_newer(&record)
+            || pages.get(record.key).is_some_and(|held| is_mergeable(held.key) && held.as_bytes() < record.as_bytes());
+        if pages.get(record.key) == Some(&record) || self.superseded.contains(&record) {
+            return false;
+        }
+        let other_version = if is_newer { pages.insert(record) } else { Some(record) };
+        match other_version.filter(|page| is_mergeable(page.key)) {
+            Some(page) => {
+                self.superseded.push(page);
+                true
+            }
+            None => is_newer,
+        }
+    }
+
+    pub fn get_manifest_pages(&self) -> &PageSet {
+        &self.manifest
+    }
+
+    pub fn get_plan_pages(&self) -> &PageSet {
+        &self.plan
+    }
+
+    /// After [`Self::merge_manifest`], these are only the pages that have something which the current ones lack.
+    pub fn get_superseded_pages(&self) -> &[Record] {
+        &self.superseded
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Record> {
+        self.manifest.iter().chain(&self.superseded).chain(self.plan.iter())
+    }
+
+    /// Returns the manifest in force, and drops the superseded pages that add nothing to it.
+    pub fn merge_manifest(&mut self) -> Result<Manifest> {
+        let mut manifest = Manifest::decode(&self.manifest)?;
+        if self.superseded.is_empty() {
+            return Ok(manifest);
+        }
+        // A current page of members is merged too, because it can follow one that only a superseded version fills.
+        let current_members = self.manifest.iter_section(Section::Members, Audience::All);
+        let mut pages: Vec<_> = current_members.chain(&self.superseded).collect();
+        pages.sort_by_key(|page| (page.key, Reverse(page.version)));
+        let mut needed = Vec::new();
+        for page in pages {
+            // A malformed page adds nothing, and must not stop its replacement from taking effect.
+            let is_needed = manifest.merge_page(page).unwrap_or(false);
+            if is_needed && self.manifest.get(page.key) != Some(page) {
+                needed.push(page.clone());
+            }
+        }
+        self.superseded = needed;
+        Ok(manifest)
+    }
+
+    /// Returns the manifest in force.
+    pub fn to_manifest(&self) -> Result<Manifest> {
+        self.clone().merge_manifest()
+    }
+
+    /// Refuses `records` if they would not take effect, or would undo a change that is in force. They may be any subset of
+    /// a manifest and a plan.
+    pub fn check_descent(&self, records: &[Record]) -> Result<()> {
+        let mut next = self.clone();
+        for record in records {
+            next.insert_page(record.clone());
+        }
+        if records.iter().any(|record| is_mergeable(record.key)) {
+            let offered: PageSet = records.iter().cloned().collect();
+            let pages = self.manifest.iter().filter(|page| offered.get(page.key).is_none()).chain(offered.iter());
+            let manifest = Manifest::decode(&pages.cloned().collect())?;
+            let lost_changes = manifest.list_changes(&next.merge_manifest()?);
+            ensure!(
+                lost_changes.is_empty(),
+                "the manifest does not descend from the one in force, and lacks these changes: {}",
+                abbreviate_list(&lost_changes)
+            );
+        }
+        for record in records {
+            if let Some(held) = self.manifest.get(record.key).or(self.plan.get(record.key))
+                && held.version >= record.version
+                && held != record
+            {
+                let document = if Section::from_key(held.key) == Some(Section::Plan) { "plan" } else { "manifest" };
+                bail!(
+                    "{document} {} is in force, and has replaced a page of {document} {}",
+                    held.version,
+                    record.version
+                );
+            }
+        }
+        if let (Some(held), Some(offered)) = (get_first_page(&self.plan), get_first_page(&next.plan)) {
+            let (number, held_number) = (offered.version, held.version);
+            ensure!(
+                descends_from(offered, held)?,
+                "plan {number} does not descend from plan {held_number}, which is in force"
+            );
+        }
+        Ok(())
+    }
+}
+
+/// Joins the first few of `entries`, and counts the others.
+pub fn abbreviate_list(entries: &[String]) -> String {
+    match entries.split_at_checked(MAX_LISTED_ENTRY_COUNT) {
+        Some((listed, others @ [_, ..])) => format!("{}; and {} more", listed.join("; "), others.len()),
+        _ => entries.join("; "),
+    }
+}

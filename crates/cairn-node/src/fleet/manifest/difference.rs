@@ -1,0 +1,117 @@
+//! What distinguishes two manifests, in words for the operator.
+
+use std::collections::{HashMap, HashSet};
+
+use cairn_model::Timestamp;
+
+use super::{KindEntry, Manifest, MemberEntry, RetractionTarget};
+
+impl Manifest {
+    /// Returns one line for each change that leads from this manifest to `next`.
+    pub fn list_changes(&self, next: &Self) -> Vec<String> {
+        let mut changes = Vec::new();
+        for index in 0..self.members.len().max(next.members.len()) {
+            list_member_changes(self.members.get(index), next.members.get(index), &mut changes);
+        }
+        self.list_setting_changes(next, &mut changes);
+        self.list_retraction_changes(next, &mut changes);
+        self.list_area_changes(next, &mut changes);
+        changes
+    }
+
+    /// Returns the observation's id, or the source's name and the period.
+    pub fn describe_retraction(&self, target: &RetractionTarget) -> String {
+        if !target.id.is_empty() {
+            return format!("observation {}", hex::encode(&target.id));
+        }
+        let source = self.members.get(target.source as usize).map_or("an unknown node", |member| &member.name);
+        format!("the captures of {source:?} from {} to {}", format_time(target.start_at), format_time(target.end_at))
+    }
+
+    fn list_setting_changes(&self, next: &Self, changes: &mut Vec<String>) {
+        for entry in &next.settings.kinds {
+            let (name, values) = (&entry.name, describe_kind(entry));
+            match self.settings.kinds.iter().find(|previous| previous.name == *name) {
+                None => changes.push(format!("add kind {name:?} with {values}")),
+                Some(previous) if previous.has_same_values(entry) => {}
+                Some(previous) => {
+                    changes.push(format!("change kind {name:?} from {} to {values}", describe_kind(previous)));
+                }
+            }
+        }
+        for KindEntry { name, .. } in &self.settings.kinds {
+            if next.settings.kinds.iter().all(|entry| entry.name != *name) {
+                changes.push(format!("remove kind {name:?}"));
+            }
+        }
+    }
+
+    fn list_retraction_changes(&self, next: &Self, changes: &mut Vec<String>) {
+        for (verb, including, excluding) in [("retract", next, self), ("undo the retraction of", self, next)] {
+            let excluded: HashSet<_> = excluding.iter_retracted().collect();
+            let targets = including.iter_retracted().filter(|target| !excluded.contains(target));
+            changes.extend(targets.map(|target| format!("{verb} {}", including.describe_retraction(target))));
+        }
+    }
+
+    /// Returns the targets of the retractions that are not undone.
+    pub fn iter_retracted(&self) -> impl Iterator<Item = &RetractionTarget> {
+        self.retractions.iter().filter(|retraction| !retraction.is_undone).map(|retraction| &retraction.target)
+    }
+
+    fn list_area_changes(&self, next: &Self, changes: &mut Vec<String>) {
+        let mut remaining: HashMap<_, _> = self.areas.iter().map(|area| (&area.name, area)).collect();
+        for area in &next.areas {
+            match remaining.remove(&area.name) {
+                None => changes.push(format!("add area {:?}", area.name)),
+                Some(previous) if previous != area => {
+                    changes.push(format!("change the polygon of area {:?}", area.name))
+                }
+                Some(_) => {}
+            }
+        }
+        let removed = self.areas.iter().filter(|area| remaining.contains_key(&area.name));
+        changes.extend(removed.map(|area| format!("remove area {:?}", area.name)));
+    }
+}
+
+fn list_member_changes(previous: Option<&MemberEntry>, next: Option<&MemberEntry>, changes: &mut Vec<String>) {
+    let is_same_node = previous.zip(next).is_some_and(|(previous, next)| previous.name == next.name);
+    if let Some(previous) = previous.filter(|_| !is_same_node) {
+        changes.push(format!("remove node {:?}", previous.name));
+    }
+    let Some(next @ MemberEntry { name, address, .. }) = next else { return };
+    let previous = previous.filter(|_| is_same_node);
+    match previous {
+        None => changes.push(format!("add {} {name:?}", format!("{:?}", next.to_member().role).to_lowercase())),
+        Some(previous) => {
+            if previous.keys.last() != next.keys.last() {
+                changes.push(format!("replace the key of {name:?}"));
+            } else if previous.keys.len() != next.keys.len() {
+                changes.push(format!("change the replaced keys of {name:?}"));
+            }
+            if previous.address != *address {
+                changes.push(format!("change the address of {name:?} from {:?} to {address:?}", previous.address));
+            }
+        }
+    }
+    if previous.and_then(|previous| previous.revoked_from) != next.revoked_from {
+        changes.push(match next.revoked_from {
+            Some(cutoff) => format!("revoke {name:?} with cutoff {}", format_time(cutoff)),
+            None => format!("undo the revocation of {name:?}"),
+        });
+    }
+}
+
+fn describe_kind(entry: &KindEntry) -> String {
+    let kind = entry.clone().into_kind();
+    format!(
+        "weight {}, half_life_s {}, distinct {}, max_age_s {}",
+        kind.weight, kind.half_life_s, kind.is_distinct, kind.max_age_s
+    )
+}
+
+/// Returns RFC 3339, with a fraction of a second only if there is one.
+pub fn format_time(time: Timestamp) -> String {
+    jiff::Timestamp::from_millisecond(time).map_or_else(|_| format!("{time} ms"), |time| time.to_string())
+}

@@ -1,0 +1,171 @@
+//! Merging of manifests that two copies of the operator's directory have signed.
+//!
+//! Members, keys, kinds and retractions are never removed, and every value that can change carries the number of its
+//! last change. The merge of two manifests therefore has every entry of either, each with its later value. A manifest
+//! *descends* from another if merging the other into it changes nothing. Areas are replaced as a whole, and not merged.
+
+use std::collections::HashMap;
+
+use anyhow::Result;
+use cairn_model::record::Record;
+use prost::Message;
+
+use super::{ListPage, MEMBERS_PER_PAGE, Manifest, MemberEntry, Retraction, RetractionEntry, SettingsPage};
+use crate::fleet::pages::{Section, get_page_index};
+
+/// Which of two different values wins if the first release has signed both, so that neither has a change number: that
+/// of the manifest being merged into, or the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Precedence {
+    Own,
+    Other,
+}
+
+impl Precedence {
+    /// Each argument is a change number and a value. Equal numbers select the greater value, so that all nodes agree.
+    fn selects_other<T: Ord>(self, own: (u64, T), other: (u64, T)) -> bool {
+        let is_unnumbered = own.0 == 0 && other.0 == 0;
+        own.1 != other.1 && if is_unnumbered { self == Self::Other } else { other > own }
+    }
+}
+
+impl Manifest {
+    /// Adds the entries and the later values of `in_force`, which also wins where the change numbers do not decide.
+    pub fn merge_manifest(&mut self, in_force: &Self) {
+        self.merge_members(0, in_force.members.clone(), Precedence::Other);
+        self.settings.merge_settings(in_force.settings.clone(), Precedence::Other);
+        self.merge_retractions(in_force.retractions.iter().cloned(), Precedence::Other);
+    }
+
+    /// Adds the entries and the later values of a superseded `page`, and returns whether there were any. Pages of members
+    /// must be merged in the order of their indexes. Where both have given one node index to different nodes, `page` wins.
+    pub fn merge_page(&mut self, page: &Record) -> Result<bool> {
+        let precedence = Precedence::Own;
+        Ok(match Section::from_key(page.key) {
+            Some(Section::Members) => {
+                let first_index = usize::from(get_page_index(page.key)) * MEMBERS_PER_PAGE;
+                self.merge_members(first_index, ListPage::decode(page.body())?.entries, precedence)
+            }
+            Some(Section::Settings) => self.settings.merge_settings(SettingsPage::decode(page.body())?, precedence),
+            Some(Section::Retractions) => {
+                let entries = ListPage::decode(page.body())?.entries;
+                self.merge_retractions(entries.into_iter().map(RetractionEntry::into_retraction), precedence)
+            }
+            _ => false,
+        })
+    }
+
+    fn merge_members(&mut self, first_index: usize, entries: Vec<MemberEntry>, precedence: Precedence) -> bool {
+        if first_index > self.members.len() {
+            // An earlier page is still to arrive. Until it does, this one may have members that the manifest lacks.
+            return true;
+        }
+        let mut is_changed = false;
+        for (entry, index) in entries.into_iter().zip(first_index..) {
+            if let Some(member) = self.members.get_mut(index) {
+                is_changed |= member.merge_entry(entry, precedence);
+            } else {
+                self.members.push(entry);
+                is_changed = true;
+            }
+        }
+        is_changed
+    }
+
+    fn merge_retractions(&mut self, others: impl Iterator<Item = Retraction>, precedence: Precedence) -> bool {
+        let indexes: HashMap<_, _> = self.retractions.iter().map(|own| own.target.clone()).zip(0_usize..).collect();
+        let mut is_changed = false;
+        for other in others {
+            match indexes.get(&other.target).map(|index| &mut self.retractions[*index]) {
+                None => self.retractions.push(other),
+                Some(own)
+                    if precedence
+                        .selects_other((own.change_number, own.is_undone), (other.change_number, other.is_undone)) =>
+                {
+                    *own = other;
+                }
+                Some(_) => continue,
+            }
+            is_changed = true;
+        }
+        is_changed
+    }
+}
+
+impl SettingsPage {
+    fn merge_settings(&mut self, other: Self, precedence: Precedence) -> bool {
+        let (mut is_changed, mut lacks_kind) = (false, false);
+        for entry in &other.kinds {
+            match self.kinds.iter_mut().find(|own| own.name == entry.name) {
+                None => {
+                    self.kinds.push(entry.clone());
+                    lacks_kind = true;
+                }
+                Some(own)
+                    if !own.has_same_values(entry)
+                        && precedence.selects_other(
+                            (own.change_number, own.encode_to_vec()),
+                            (entry.change_number, entry.encode_to_vec()),
+                        ) =>
+                {
+                    *own = entry.clone();
+                    is_changed = true;
+                }
+                Some(_) => {}
+            }
+        }
+        if lacks_kind {
+            // A kind's index is its `KindId`, so the kinds that were in force keep their indexes.
+            self.kinds.sort_by_key(|own| other.kinds.iter().take_while(|entry| entry.name != own.name).count());
+        }
+        is_changed || lacks_kind
+    }
+}
+
+impl MemberEntry {
+    fn merge_entry(&mut self, other: Self, precedence: Precedence) -> bool {
+        let has_all_keys = other.keys.iter().all(|key| self.keys.contains(key));
+        if self.name != other.name || !other.keys.iter().any(|key| self.keys.contains(key)) {
+            // Two nodes were enrolled with this index. The loser's keys become replaced keys of the winner: they open no
+            // link, and what they signed stays valid. A manifest that has the other's keys has already won.
+            if !has_all_keys {
+                let losing_keys = std::mem::replace(self, other).keys;
+                self.add_replaced_keys(losing_keys);
+            }
+            return !has_all_keys;
+        }
+        let previous = self.clone();
+        let is_key_later = if self.key_number == 0 && other.key_number == 0 {
+            // The first release only appends keys, so the longer list is the later one.
+            !has_all_keys
+        } else {
+            precedence.selects_other((self.key_number, self.keys.last()), (other.key_number, other.keys.last()))
+        };
+        let mut replaced_keys = other.keys;
+        if is_key_later {
+            std::mem::swap(&mut self.keys, &mut replaced_keys);
+            self.key_number = other.key_number;
+        }
+        self.add_replaced_keys(replaced_keys);
+        if precedence.selects_other((self.address_number, &self.address), (other.address_number, &other.address)) {
+            self.address = other.address;
+            self.address_number = other.address_number;
+        }
+        let is_revocation_later = match (self.revoked_from, other.revoked_from) {
+            // The first release cannot undo a revocation, so with equal numbers the revocation is the later value.
+            (None, Some(_)) => other.revocation_number >= self.revocation_number,
+            (Some(_), None) => other.revocation_number > self.revocation_number,
+            (own, others) => precedence.selects_other((self.revocation_number, own), (other.revocation_number, others)),
+        };
+        if is_revocation_later {
+            self.revoked_from = other.revoked_from;
+            self.revocation_number = other.revocation_number;
+        }
+        *self != previous
+    }
+
+    fn add_replaced_keys(&mut self, mut keys: Vec<bytes::Bytes>) {
+        keys.retain(|key| !self.keys.contains(key));
+        self.keys.splice(..0, keys);
+    }
+}

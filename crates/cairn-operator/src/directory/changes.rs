@@ -1,0 +1,166 @@
+//! Changes to enrolled nodes, retractions and settings. Each records the number of its manifest beside the changed value,
+//! and each that could cut off a node or hide its data has an inverse.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::ops::Range;
+
+use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
+use cairn_model::Timestamp;
+use cairn_model::fleet::Area;
+use cairn_model::value::Kind;
+use cairn_node::fleet::manifest::{Manifest, MemberEntry, Retraction, RetractionTarget};
+
+use super::{Operator, append_key};
+
+impl Operator {
+    /// Signs the manifest as `change` leaves it. `change` receives the manifest's number.
+    fn change_manifest<T>(&mut self, change: impl FnOnce(&mut Manifest, u64) -> Result<T>) -> Result<T> {
+        let mut manifest = self.manifest.clone();
+        let number = self.choose_manifest_number();
+        let result = change(&mut manifest, number)?;
+        self.commit_manifest(manifest, number)?;
+        Ok(result)
+    }
+
+    fn change_member<T>(&mut self, name: &str, change: impl FnOnce(&mut MemberEntry, u64) -> Result<T>) -> Result<T> {
+        let node = self.manifest.find_node(name)?;
+        self.change_manifest(|manifest, number| change(&mut manifest.members[node.index()], number))
+    }
+
+    /// Writes a new key and certificate into the bundle directory of `name`. The old key opens no more links, and what
+    /// it signed stays valid.
+    pub fn replace_key(&mut self, name: &str) -> Result<()> {
+        let directory = self.get_bundle_directory(name);
+        let key = self.change_member(name, |member, number| {
+            ensure!(member.revoked_from.is_none(), "node {name:?} is revoked; enrol it under a new name");
+            std::fs::create_dir_all(&directory)?;
+            member.key_number = number;
+            Ok(append_key(member))
+        })?;
+        self.write_credentials(&directory, self.manifest.find_node(name)?, &key)
+    }
+
+    /// Exchanges the current key of `name` with the one that it replaced.
+    pub fn restore_key(&mut self, name: &str) -> Result<()> {
+        self.change_member(name, |member, number| {
+            let [.., previous, current] = &mut member.keys[..] else { bail!("node {name:?} has no replaced key") };
+            std::mem::swap(previous, current);
+            member.key_number = number;
+            Ok(())
+        })
+    }
+
+    /// Ends the links of `name`, and retracts its observations from `cutoff` on. Repeating it moves the cutoff.
+    pub fn revoke_node(&mut self, name: &str, cutoff: Timestamp) -> Result<()> {
+        self.change_member(name, |member, number| {
+            if member.revoked_from.replace(cutoff) != Some(cutoff) {
+                member.revocation_number = number;
+            }
+            Ok(())
+        })
+    }
+
+    pub fn undo_revocation(&mut self, name: &str) -> Result<()> {
+        self.change_member(name, |member, number| {
+            ensure!(member.revoked_from.take().is_some(), "node {name:?} is not revoked");
+            member.revocation_number = number;
+            Ok(())
+        })
+    }
+
+    pub fn set_address(&mut self, name: &str, address: SocketAddr) -> Result<()> {
+        self.change_member(name, |member, number| {
+            member.address = address.to_string();
+            member.address_number = number;
+            Ok(())
+        })
+    }
+
+    pub fn retract_ids(&mut self, ids: &[[u8; 32]]) -> Result<()> {
+        self.change_manifest(|manifest, number| {
+            set_retracted(manifest, ids.iter().map(build_id_target), true, number);
+            Ok(())
+        })
+    }
+
+    pub fn retract_period(&mut self, source: &str, period: Range<Timestamp>) -> Result<()> {
+        let target = self.build_period_target(source, period)?;
+        self.change_manifest(|manifest, number| {
+            set_retracted(manifest, [target], true, number);
+            Ok(())
+        })
+    }
+
+    /// Fails unless each of `ids` is retracted by its id.
+    pub fn undo_id_retractions(&mut self, ids: &[[u8; 32]]) -> Result<()> {
+        self.change_manifest(|manifest, number| {
+            for target in ids.iter().map(build_id_target) {
+                let is_retracted = manifest.iter_retracted().any(|retracted| *retracted == target);
+                ensure!(is_retracted, "{} is not retracted by its id", manifest.describe_retraction(&target));
+            }
+            set_retracted(manifest, ids.iter().map(build_id_target), false, number);
+            Ok(())
+        })
+    }
+
+    /// Removes `period` from the retracted periods of `source`. What they cover outside it stays retracted.
+    pub fn undo_period_retraction(&mut self, source: &str, period: Range<Timestamp>) -> Result<()> {
+        let undone = self.build_period_target(source, period)?;
+        self.change_manifest(|manifest, number| {
+            let overlaps = |target: &&RetractionTarget| {
+                let is_same_source = target.id.is_empty() && target.source == undone.source;
+                is_same_source && target.start_at < undone.end_at && undone.start_at < target.end_at
+            };
+            let overlapping: Vec<_> = manifest.iter_retracted().filter(overlaps).cloned().collect();
+            ensure!(!overlapping.is_empty(), "no retracted period overlaps {}", manifest.describe_retraction(&undone));
+            let mut remainders = Vec::new();
+            for target in &overlapping {
+                remainders.push(RetractionTarget { end_at: undone.start_at, ..target.clone() });
+                remainders.push(RetractionTarget { start_at: undone.end_at, ..target.clone() });
+            }
+            remainders.retain(|target| target.start_at < target.end_at);
+            set_retracted(manifest, overlapping, false, number);
+            set_retracted(manifest, remainders, true, number);
+            Ok(())
+        })
+    }
+
+    fn build_period_target(&self, source: &str, period: Range<Timestamp>) -> Result<RetractionTarget> {
+        ensure!(!period.is_empty(), "the period does not end after it starts");
+        let source = self.manifest.find_node(source)?.0.into();
+        Ok(RetractionTarget { id: Bytes::new(), source, start_at: period.start, end_at: period.end })
+    }
+
+    /// Adds or changes `kinds`, and replaces all areas if `areas` is given.
+    pub fn update_settings(&mut self, kinds: &[Kind], areas: Option<&[Area]>) -> Result<()> {
+        self.change_manifest(|manifest, number| {
+            manifest.update_kinds(kinds, number)?;
+            areas.map_or(Ok(()), |areas| manifest.set_areas(areas))
+        })
+    }
+}
+
+fn build_id_target(id: &[u8; 32]) -> RetractionTarget {
+    RetractionTarget { id: Bytes::copy_from_slice(id), ..RetractionTarget::default() }
+}
+
+fn set_retracted(
+    manifest: &mut Manifest,
+    targets: impl IntoIterator<Item = RetractionTarget>,
+    is_retracted: bool,
+    change_number: u64,
+) {
+    let retractions = &mut manifest.retractions;
+    let mut indexes: HashMap<_, _> = retractions.iter().map(|retraction| retraction.target.clone()).zip(0..).collect();
+    for target in targets {
+        let index = *indexes.entry(target.clone()).or_insert(retractions.len());
+        let retraction = Retraction { target, is_undone: !is_retracted, change_number };
+        match retractions.get_mut(index) {
+            None => retractions.push(retraction),
+            Some(existing) if existing.is_undone != retraction.is_undone => *existing = retraction,
+            Some(_) => {}
+        }
+    }
+}

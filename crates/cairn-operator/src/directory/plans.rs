@@ -1,0 +1,147 @@
+//! Signing of contact plans. A published file is spliced into the previous plan, and the result is signed as a whole.
+
+use std::ops::Range;
+
+use anyhow::{Result, bail, ensure};
+use cairn_model::Timestamp;
+use cairn_model::fleet::Role;
+use cairn_model::plan::{Contact, ContactPlan};
+use cairn_model::record::{Audience, Record};
+use cairn_node::fleet::manifest::format_time;
+use cairn_node::fleet::pages::{PageSet, Section};
+use cairn_node::fleet::slices::{
+    PlanHistory, decode_history, decode_slice, encode_slice, get_first_page, get_plan_id, has_unknown_fields,
+};
+
+use super::{LATER_RELEASE_MESSAGE, Operator, choose_next_number};
+use crate::plan::list_passes;
+
+/// A station that has missed more plans than this refuses the next one until `cairn fleet pull`.
+const MAX_ANCESTOR_COUNT: usize = 256;
+
+/// What to do with a *queued* plan: one that is signed, and starts after both the present and the new file's start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum QueuedPlans {
+    /// Keep it, and fail if the new file has passes after its start.
+    KeepUnlessOverlapped,
+    /// Keep it, and apply the new file only until its start.
+    Keep,
+    Discard,
+}
+
+/// The whole plan that would result from publishing a file.
+#[derive(Clone, Debug)]
+pub struct PlanDraft {
+    pub contacts: Vec<Contact>,
+    /// The start of the first queued plan, whether it is kept or discarded.
+    pub queued_start_at: Option<Timestamp>,
+    file_starts: Vec<Timestamp>,
+}
+
+impl Operator {
+    pub fn list_contacts(&self) -> Result<Vec<Contact>> {
+        decode_slice(&self.plan_pages, Audience::Stations)
+    }
+
+    /// Returns the plan in which `contacts` apply from `start_at`, or from the first of them if that is earlier. The
+    /// previous plan's contacts between `now` and then are kept, so that next week's plan does not cancel this week's.
+    pub fn draft_plan(
+        &self,
+        start_at: Timestamp,
+        contacts: &[Contact],
+        now: Timestamp,
+        queued_plans: QueuedPlans,
+    ) -> Result<PlanDraft> {
+        ensure!(!self.plan_pages.iter().any(has_unknown_fields), "the plan {LATER_RELEASE_MESSAGE}");
+        let fleet = self.get_fleet()?;
+        let previous = self.list_contacts()?;
+        let file_start_at = contacts.iter().map(|contact| contact.start_at).fold(start_at, Timestamp::min);
+        let file_end_at = list_passes(&fleet, contacts).iter().map(|pass| pass.end_at).fold(now, Timestamp::max);
+        let mut file_starts = match self.decode_history()? {
+            Some(history) => history.file_starts,
+            // The first release did not record where its files start, so passes after the new file count as queued.
+            None => {
+                let starts = list_passes(&fleet, &previous).into_iter().map(|pass| pass.start_at);
+                Vec::from_iter(starts.filter(|start_at| *start_at >= file_end_at).min())
+            }
+        };
+        let queued_start_at = file_starts.iter().copied().find(|start_at| *start_at > file_start_at.max(now));
+        let replaced_until = match (queued_start_at, queued_plans) {
+            (None, _) | (_, QueuedPlans::Discard) => Timestamp::MAX,
+            (Some(queued_at), QueuedPlans::KeepUnlessOverlapped) if file_end_at > queued_at => bail!(
+                "the file has passes until {}, but a queued plan starts at {}; pass --keep-queued to apply the file only \
+                 until then, or --discard-queued",
+                format_time(file_end_at),
+                format_time(queued_at)
+            ),
+            (Some(queued_at), _) => queued_at,
+        };
+        file_starts.retain(|start_at| *start_at > now && !(file_start_at..replaced_until).contains(start_at));
+        file_starts.push(file_start_at);
+        file_starts.sort_unstable();
+
+        let earlier = clip_contacts(&previous, Timestamp::MIN..file_start_at).filter(|contact| contact.end_at > now);
+        let replacing = clip_contacts(contacts, file_start_at..replaced_until);
+        let later = clip_contacts(&previous, replaced_until..Timestamp::MAX);
+        Ok(PlanDraft { contacts: earlier.chain(replacing).chain(later).collect(), queued_start_at, file_starts })
+    }
+
+    /// Replaces the whole plan with `contacts`.
+    pub fn set_plan(&mut self, contacts: &[Contact]) -> Result<()> {
+        self.sign_plan(PlanDraft { contacts: contacts.to_vec(), queued_start_at: None, file_starts: Vec::new() })
+    }
+
+    /// Stations get all of the plan, and every other node its own contacts.
+    pub fn sign_plan(&mut self, draft: PlanDraft) -> Result<()> {
+        for contact in &draft.contacts {
+            let is_enrolled = contact.node_a.max(contact.node_b).index() < self.manifest.members.len();
+            ensure!(is_enrolled, "{contact:?} names a node that is not in the manifest");
+        }
+        let mut ancestor_ids = self.decode_history()?.unwrap_or_default().ancestor_ids;
+        ancestor_ids.extend(get_first_page(&self.plan_pages).map(get_plan_id));
+        ancestor_ids.drain(..ancestor_ids.len().saturating_sub(MAX_ANCESTOR_COUNT));
+        let history = PlanHistory { ancestor_ids, file_starts: draft.file_starts };
+
+        let plan = ContactPlan::new(draft.contacts);
+        let number = choose_next_number(&self.plan_pages);
+        let bodies = encode_slice(plan.contacts().iter(), Some(history));
+        let station_pages = self.sign_slice(Audience::Stations, bodies, number).collect();
+        self.commit_plan(station_pages, &plan)
+    }
+
+    /// Stores `station_pages`, which encode `plan`, and signs the other nodes' slices with the same number.
+    pub(super) fn commit_plan(&mut self, station_pages: PageSet, plan: &ContactPlan) -> Result<()> {
+        let mut pages = station_pages;
+        let number = pages.get_number();
+        for (node, _, _) in self.iter_members().filter(|(_, role, _)| *role != Role::Station) {
+            let bodies = encode_slice(plan.iter_contacts(node, Timestamp::MIN, Timestamp::MAX), None);
+            for page in self.sign_slice(Audience::Node(node), bodies, number) {
+                pages.insert(page);
+            }
+        }
+        self.write_plan_file(&pages)?;
+        self.plan_pages = pages;
+        self.update_bundles(|directory, node, role| self.write_slice(directory, node, role))
+    }
+
+    fn sign_slice(&self, audience: Audience, bodies: Vec<Vec<u8>>, number: u64) -> impl Iterator<Item = Record> {
+        let pages = bodies.into_iter().zip(0..);
+        pages.map(move |(body, index)| {
+            Record::sign(Section::Plan.get_key(audience, index), number, &body, &self.keyring)
+        })
+    }
+
+    fn decode_history(&self) -> Result<Option<PlanHistory>> {
+        get_first_page(&self.plan_pages).map_or(Ok(None), decode_history)
+    }
+}
+
+/// Returns the part of each contact that lies in `period`.
+fn clip_contacts(contacts: &[Contact], period: Range<Timestamp>) -> impl Iterator<Item = Contact> {
+    let clipped = contacts.iter().map(move |contact| Contact {
+        start_at: contact.start_at.max(period.start),
+        end_at: contact.end_at.min(period.end),
+        ..*contact
+    });
+    clipped.filter(|contact| contact.start_at < contact.end_at)
+}

@@ -1,0 +1,149 @@
+//! The directory's relation to what a station has in force: checking that it descends from that, and catching up.
+
+use std::collections::HashSet;
+use std::path::Path;
+
+use anyhow::{Result, bail, ensure};
+use cairn_model::Timestamp;
+use cairn_model::fleet::NodeId;
+use cairn_model::plan::{Contact, ContactPlan};
+use cairn_model::record::{Audience, Record};
+use cairn_node::fleet::bundle::{CA_FILE, MANIFEST_FILE, PLAN_FILE};
+use cairn_node::fleet::files::replace_file;
+use cairn_node::fleet::manifest::Manifest;
+use cairn_node::fleet::pages::{PageSet, Section, read_record_file};
+use cairn_node::fleet::slices::{decode_slice, descends_from, get_first_page, is_plan_complete};
+use cairn_node::fleet::{HeldPages, abbreviate_list};
+
+use super::Operator;
+
+#[derive(Debug, Default)]
+pub struct PullReport {
+    /// What the directory's manifest has gained.
+    pub pulled_changes: Vec<String>,
+    /// What the directory's manifest has, and the station's lacks.
+    pub unpublished_changes: Vec<String>,
+    /// Nodes that this directory enrolled with an index or a name that another node has. Their bundles are invalid.
+    pub conflicting_names: Vec<String>,
+    /// The directory's previous plan, if the station's plan did not descend from it.
+    pub dropped_plan: Option<DroppedPlan>,
+}
+
+#[derive(Debug)]
+pub struct DroppedPlan {
+    pub number: u64,
+    pub contacts: Vec<Contact>,
+    /// By [`NodeId`], as the directory had them before the pull.
+    pub node_names: Vec<String>,
+}
+
+impl Operator {
+    /// Returns the pages in `records`, or fails if this fleet's operator has not signed them all.
+    pub fn verify_pages(&self, records: Vec<Record>) -> Result<HeldPages> {
+        let is_authentic = |record: &Record| record.key.author == NodeId::OPERATOR && record.verify(&self.keyring);
+        let directory = self.directory.display();
+        ensure!(records.iter().all(is_authentic), "the node belongs to another fleet than that of {directory}");
+        Ok(records.into_iter().collect())
+    }
+
+    /// Fails if publishing this directory would undo, or would not replace, anything in `in_force`.
+    pub fn check_descent(&self, in_force: &HeldPages) -> Result<()> {
+        in_force.check_descent(&self.list_records())?;
+        if in_force.get_manifest_pages().iter().any(|page| self.manifest_pages.get(page.key).is_none()) {
+            let changes = abbreviate_list(&self.manifest.list_changes(&in_force.to_manifest()?));
+            bail!("the manifest lacks pages of the one in force, which differs as follows: {changes}");
+        }
+        let (number, number_in_force) = (self.get_plan_number(), in_force.get_plan_pages().get_number());
+        ensure!(number >= number_in_force, "plan {number_in_force} is in force, and the directory has plan {number}");
+        Ok(())
+    }
+
+    /// Merges the records that a station has in force into `directory`, which needs only the operator's key.
+    /// Unpublished changes of the manifest are kept.
+    pub fn pull_records(directory: &Path, records: Vec<Record>) -> Result<(Self, PullReport)> {
+        let mut operator = Self::lock_directory(directory)?;
+        let in_force = operator.verify_pages(records)?;
+        ensure!(is_plan_complete(in_force.get_plan_pages())?, "the station is still receiving a plan; try again");
+        for (file_name, pages) in [(MANIFEST_FILE, &mut operator.manifest_pages), (PLAN_FILE, &mut operator.plan_pages)]
+        {
+            if directory.join(file_name).exists() {
+                *pages = read_record_file(&directory.join(file_name), &operator.keyring)?;
+            }
+        }
+        replace_file(&directory.join(CA_FILE), operator.authority.certificate_pem.as_bytes())?;
+        let has_manifest = operator.get_manifest_number() > 0;
+        let local = if has_manifest { Manifest::decode(&operator.manifest_pages)? } else { in_force.to_manifest()? };
+        let mut report = operator.pull_manifest(&local, &in_force)?;
+        operator.pull_plan(&local, in_force.get_plan_pages(), &mut report)?;
+        Ok((operator, report))
+    }
+
+    fn pull_manifest(&mut self, local: &Manifest, in_force: &HeldPages) -> Result<PullReport> {
+        let remote_pages = in_force.get_manifest_pages();
+        let remote = in_force.to_manifest()?;
+        let mut merged = local.clone();
+        merged.merge_manifest(&remote);
+        if get_area_number(remote_pages) >= get_area_number(&self.manifest_pages) {
+            merged.copy_areas(&remote);
+        }
+        revoke_repeated_names(&mut merged, self.choose_manifest_number());
+        let unpublished_changes = remote.list_changes(&merged);
+        if unpublished_changes.is_empty() {
+            merged = remote.clone();
+        }
+        let is_conflicting = |index: &usize| {
+            let member = &local.members[*index];
+            let is_same_key =
+                remote.members.get(*index).is_none_or(|other| other.keys.iter().any(|key| member.keys.contains(key)));
+            !is_same_key || merged.members[*index].name != member.name
+        };
+        let conflicting = (0..local.members.len()).filter(is_conflicting);
+        let report = PullReport {
+            pulled_changes: local.list_changes(&merged),
+            unpublished_changes,
+            conflicting_names: conflicting.map(|index| local.members[index].name.clone()).collect(),
+            ..PullReport::default()
+        };
+        // With equal versions, the first page of a key is kept.
+        self.manifest_pages = remote_pages.iter().chain(self.manifest_pages.iter()).cloned().collect();
+        self.commit_manifest(merged, self.choose_manifest_number())?;
+        Ok(report)
+    }
+
+    fn pull_plan(&mut self, local: &Manifest, remote_pages: &PageSet, report: &mut PullReport) -> Result<()> {
+        let Some(remote_page) = get_first_page(remote_pages) else { return Ok(()) };
+        if let Some(local_page) = get_first_page(&self.plan_pages) {
+            // After a conflict, the node indexes in an unpublished plan can mean other nodes.
+            let is_valid = report.conflicting_names.is_empty() || local_page == remote_page;
+            if is_valid && descends_from(local_page, remote_page)? {
+                return Ok(());
+            }
+            if !descends_from(remote_page, local_page)? {
+                report.dropped_plan = Some(DroppedPlan {
+                    number: local_page.version,
+                    contacts: self.list_contacts()?,
+                    node_names: local.members.iter().map(|member| member.name.clone()).collect(),
+                });
+            }
+        }
+        let plan = ContactPlan::new(decode_slice(remote_pages, Audience::Stations)?);
+        let station_pages = remote_pages.iter().filter(|page| page.version == remote_page.version);
+        self.commit_plan(station_pages.cloned().collect(), &plan)
+    }
+}
+
+fn get_area_number(pages: &PageSet) -> Option<u64> {
+    pages.iter_section(Section::Areas, Audience::All).map(|page| page.version).max()
+}
+
+/// Two copies of the directory can have enrolled one name with different indexes. The later index is then retired.
+fn revoke_repeated_names(manifest: &mut Manifest, change_number: u64) {
+    let mut names = HashSet::new();
+    for (index, member) in manifest.members.iter_mut().enumerate() {
+        if !names.insert(member.name.to_lowercase()) {
+            member.name = format!("{} (index {index})", member.name);
+            member.revoked_from = Some(Timestamp::MAX);
+            member.revocation_number = change_number;
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! Two copies of the operator's directory, and a directory that a later release has written.
+
+use std::path::Path;
+
+use cairn_model::fleet::Role;
+use cairn_model::record::{Audience, Record};
+use cairn_node::fleet::certificates::read_key;
+use cairn_node::fleet::pages::{FileVersion, PageSet, Section, encode_record_file};
+use cairn_node::fleet::{HeldPages, Keyring};
+use cairn_operator::Operator;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use tempfile::TempDir;
+
+use crate::assert_error;
+use crate::bundles::{build_areas, build_contacts, build_enrolment, build_kind, create_fleet};
+
+fn copy_directory(source: &Path) -> (TempDir, Operator) {
+    let copy = tempfile::tempdir().unwrap();
+    for name in ["operator.key", "ca.crt", "manifest.records", "plan.records"] {
+        std::fs::copy(source.join(name), copy.path().join(name)).unwrap();
+    }
+    let operator = Operator::open(copy.path()).unwrap();
+    (copy, operator)
+}
+
+/// Makes the change of index `change_index`. Changes with different `variant`s set different values.
+fn make_change(operator: &mut Operator, change_index: usize, variant: u8) {
+    match change_index {
+        0 => operator.revoke_node("robot", variant.into()),
+        1 => operator.replace_key("satellite"),
+        2 => operator.set_address("station", format!("127.0.0.1:{}", 100 + variant).parse().unwrap()),
+        3 => operator.retract_ids(&[[variant; 32]]),
+        4 => operator.retract_period("robot", 0..1 + i64::from(variant)),
+        5 => operator.update_settings(&[build_kind("scan", 2.0 + f64::from(variant))], None),
+        6 => operator.update_settings(&[build_kind(&format!("kind-{variant}"), 1.0)], None),
+        7 => operator.add_nodes(vec![build_enrolment(&format!("robot-{variant}"), Role::Robot)]),
+        8 => operator.update_settings(&[], Some(&build_areas(0..1 + u32::from(variant)))),
+        _ => operator.set_plan(&build_contacts(0..1 + i64::from(variant))),
+    }
+    .unwrap();
+}
+
+const CHANGE_COUNT: usize = 10;
+
+#[test]
+fn backup_that_lacks_any_change_is_refused_and_a_pull_keeps_both_sides() {
+    let (base, _operator) = create_fleet();
+    for published_index in 0..CHANGE_COUNT {
+        let (_directory, mut current) = copy_directory(base.path());
+        make_change(&mut current, published_index, 1);
+        let in_force: HeldPages = current.list_records().into_iter().collect();
+        current.check_descent(&in_force).unwrap();
+
+        // Three changes of another value give the backup the higher number.
+        let (backup_directory, mut backup) = copy_directory(base.path());
+        let unpublished_index = if published_index == 0 { 2 } else { 0 };
+        for variant in 2..5 {
+            make_change(&mut backup, unpublished_index, variant);
+        }
+        assert!(backup.check_descent(&in_force).is_err(), "change {published_index}");
+
+        drop(backup);
+        let (pulled, report) =
+            Operator::pull_records(backup_directory.path(), in_force.iter().cloned().collect()).unwrap();
+        pulled.check_descent(&in_force).unwrap();
+        assert_eq!(pulled.list_contacts().unwrap(), current.list_contacts().unwrap());
+        assert_eq!(report.unpublished_changes.len(), 1, "change {published_index}: {report:?}");
+        assert_eq!(current.get_manifest().list_changes(pulled.get_manifest()), report.unpublished_changes);
+    }
+}
+
+#[test]
+fn nodes_lose_nothing_to_a_forced_backup_and_converge_after_a_pull() {
+    let (base, mut operator) = create_fleet();
+    operator.update_settings(&[], Some(&[])).unwrap();
+    for seed in 0..30 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut copies = [(); 2].map(|()| copy_directory(base.path()));
+        let mut records = Vec::new();
+        for variant in 0..8 {
+            let (_, copy) = &mut copies[random.random_range(0..2)];
+            // Areas and plans are replaced as a whole.
+            make_change(copy, random.random_range(0..8), variant);
+            records.extend(copy.list_records());
+        }
+        let nodes = [(); 3].map(|()| {
+            records.shuffle(&mut random);
+            let mut pages: HeldPages = operator.list_records().into_iter().collect();
+            for record in &records {
+                pages.insert_page(record.clone());
+                pages.merge_manifest().unwrap();
+            }
+            pages
+        });
+        for (pages, (_, copy)) in nodes.iter().zip(&copies) {
+            let lost = copy.get_manifest().list_changes(&pages.to_manifest().unwrap());
+            let is_loss = |change: &&String| change.starts_with("undo") || change.starts_with("remove kind");
+            assert_eq!(lost.iter().find(is_loss), None, "seed {seed}");
+        }
+
+        let [(directory, first_copy), _] = copies;
+        drop(first_copy);
+        let (pulled, _) = Operator::pull_records(directory.path(), nodes[0].iter().cloned().collect()).unwrap();
+        pulled.check_descent(&nodes[0]).unwrap();
+        for mut pages in nodes {
+            for record in pulled.list_records() {
+                pages.insert_page(record);
+            }
+            let changes = pages.merge_manifest().unwrap().list_changes(pulled.get_manifest());
+            assert!(changes.is_empty() && pages.get_superseded_pages().is_empty(), "seed {seed}: {changes:?}");
+        }
+    }
+}
+
+#[test]
+fn manifest_with_unknown_fields_is_not_signed_again() {
+    let (directory, operator) = create_fleet();
+    let key = read_key(&directory.path().join("operator.key")).unwrap();
+    let signer = Keyring::new(key.clone(), key.verifying_key());
+    let mut pages: PageSet = operator.list_records().into_iter().collect();
+    let page = pages.get(Section::Settings.get_key(Audience::All, 0)).unwrap();
+    // Field 1000 with the value 1.
+    let body = [&page.body()[..], &[0xc0, 0x3e, 0x01]].concat();
+    pages.insert(Record::sign(page.key, page.version + 1, &body, &signer));
+    let content = encode_record_file(FileVersion::One, pages.iter());
+    let path = directory.path().join("manifest.records");
+    std::fs::remove_file(&path).unwrap();
+    std::fs::write(&path, &content).unwrap();
+    drop(operator);
+
+    assert_error(Operator::open(directory.path()).unwrap().revoke_node("robot", 0), "fields of a later release");
+    assert_eq!(std::fs::read(path).unwrap(), content);
+}
+
+/// The first release reads only files of version 1, and would drop the fields that it does not know.
+#[test]
+fn directory_is_closed_to_the_first_release_and_bundles_are_not() {
+    let (directory, _operator) = create_fleet();
+    for (name, expected) in
+        [("plan.records", 2), ("bundles/robot/plan.records", 1), ("bundles/robot/manifest.records", 1)]
+    {
+        let content = std::fs::read(directory.path().join(name)).unwrap();
+        assert!(content.starts_with(format!("cairn records {expected}\n").as_bytes()), "{name}");
+    }
+}

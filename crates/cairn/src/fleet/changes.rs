@@ -1,0 +1,102 @@
+//! The subcommands that sign a new manifest. Each prints what it has changed.
+
+use std::net::SocketAddr;
+
+use anyhow::{Result, ensure};
+use cairn_model::fleet::Role;
+use cairn_operator::Operator;
+use cairn_operator::kinds::read_value_model;
+use cairn_operator::options::parse_time;
+use jiff::Timestamp;
+
+use super::SettingsFiles;
+use super::enrolment::{AddArguments, add_nodes, check_addresses};
+use super::retraction::{RetractArguments, check_not_in_future, retract_observations};
+use crate::output::{print_line, print_lines};
+
+const MAX_PRINTED_CHANGE_COUNT: usize = 20;
+
+#[derive(clap::Subcommand)]
+pub enum Change {
+    /// Enrol nodes, and write a bundle for each
+    Add(AddArguments),
+    /// End a lost node's links; its history is kept
+    Revoke {
+        name: String,
+        /// Time from which its observations leave all rankings
+        #[arg(long, value_parser = parse_time, required_unless_present = "undo")]
+        cutoff: Option<Timestamp>,
+        /// Accept a cutoff more than a day in the future
+        #[arg(long)]
+        force: bool,
+        /// Readmit a node that was revoked by mistake
+        #[arg(long, conflicts_with_all = ["cutoff", "force"])]
+        undo: bool,
+    },
+    /// Issue a new key and certificate for a node
+    ReplaceKey {
+        name: String,
+        /// Return to the previous key, which the node still has
+        #[arg(long)]
+        undo: bool,
+    },
+    /// Change the IP:PORT at which peers dial a node
+    SetAddress { name: String, address: SocketAddr },
+    /// Remove bad observations from all rankings; nothing is deleted
+    Retract(RetractArguments),
+    /// Add or change kinds, or replace the areas
+    Update(SettingsFiles),
+}
+
+pub fn sign_change(operator: &mut Operator, change: Change) -> Result<()> {
+    let previous = operator.get_manifest().clone();
+    apply_change(operator, change)?;
+    let mut changes = previous.list_changes(operator.get_manifest());
+    if changes.is_empty() {
+        return print_line("The manifest is unchanged.".into());
+    }
+    if changes.len() > MAX_PRINTED_CHANGE_COUNT {
+        let other_count = changes.drain(MAX_PRINTED_CHANGE_COUNT..).count();
+        changes.push(format!("and {other_count} more changes"));
+    }
+    print_lines(&changes)?;
+    let number = operator.get_manifest_number();
+    print_line(format!("Signed manifest {number}. `cairn fleet publish` sends it to running nodes."))
+}
+
+fn apply_change(operator: &mut Operator, change: Change) -> Result<()> {
+    match change {
+        Change::Add(arguments) => add_nodes(operator, arguments),
+        Change::Revoke { name, cutoff: None, .. } => operator.undo_revocation(&name),
+        Change::Revoke { name, cutoff: Some(cutoff), force, .. } => {
+            check_not_in_future("--cutoff", cutoff, force, "the node's captures until then stay ranked")?;
+            operator.revoke_node(&name, cutoff.as_millisecond())?;
+            if operator.get_fleet()?.iter_role(Role::Station).count() < 2 {
+                eprintln!("warning: fewer than two stations remain, so nothing can be saved until another is enrolled");
+            }
+            Ok(())
+        }
+        Change::ReplaceKey { name, undo: true } => operator.restore_key(&name),
+        Change::ReplaceKey { name, undo: false } => {
+            operator.replace_key(&name)?;
+            let directory = operator.get_bundle_directory(&name);
+            print_line(format!(
+                "Install node.key, node.crt and manifest.records from {} on the node, and restart it.",
+                directory.display()
+            ))
+        }
+        Change::SetAddress { name, address } => {
+            check_addresses(operator, [(name.as_str(), address)])?;
+            operator.set_address(&name, address)
+        }
+        Change::Retract(arguments) => retract_observations(operator, arguments),
+        Change::Update(files) => {
+            ensure!(files.kinds.is_some() || files.areas.is_some(), "nothing to update: pass --kinds or --areas");
+            let mut model = operator.get_fleet()?.model;
+            if let Some(path) = &files.kinds {
+                model = read_value_model(Some(path), model.resolution)?;
+            }
+            operator.update_settings(&model.kinds, files.read_areas(model.resolution)?.as_deref())
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! Exchanging signed records with a running station: reading what is in force, publishing, and pulling.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use cairn_client::{Client, Role, Status};
+use cairn_model::record::Record;
+use cairn_node::config::Scope;
+use cairn_node::fleet::HeldPages;
+use cairn_node::fleet::pages::split_by_size;
+use cairn_operator::Operator;
+use cairn_operator::contacts::write_plan;
+
+use crate::connection::Connection;
+use crate::output::{print_line, print_lines};
+
+/// With one more record of the largest size, a hexadecimal request stays below the API's limit of 20 MiB.
+const PUBLISH_BATCH_BYTES: usize = 4 << 20;
+const STALE_DIRECTORY_MESSAGE: &str =
+    "nothing was published, because the operator's directory is out of date; run `cairn fleet pull`";
+
+/// Returns the records that the node applies, unverified, or `None` from the first release, which cannot list them.
+async fn fetch_records(client: &Client) -> Result<Option<Vec<Record>>> {
+    let texts = match client.list_records().await {
+        Err(error) if error.get_status() == Some(405) => return Ok(None),
+        result => result?.records,
+    };
+    let records = texts.iter().map(|text| Ok(Record::parse(hex::decode(text)?.into())?));
+    records.collect::<Result<_>>().map(Some)
+}
+
+/// Returns the records that the node applies, unverified.
+pub async fn require_records(client: &Client) -> Result<Vec<Record>> {
+    fetch_records(client).await?.context("the node runs a release that cannot list its manifest and plan; upgrade it")
+}
+
+/// A node that may receive the operator's directory.
+pub struct Recipient<'a> {
+    client: &'a Client,
+    status: Status,
+    /// `None` for the first release.
+    pub in_force: Option<HeldPages>,
+}
+
+impl<'a> Recipient<'a> {
+    /// Fails if the node relays no plans, or has changes that the directory lacks.
+    pub async fn connect(client: &'a Client, operator: &Operator) -> Result<Self> {
+        let status = client.get_status().await?;
+        let name = &status.node;
+        ensure!(status.role != Role::Robot, "node {name:?} is a robot, which relays no plans; publish at a station");
+        let in_force = fetch_records(client).await?.map(|records| operator.verify_pages(records)).transpose()?;
+        if let Some(in_force) = &in_force {
+            operator.check_descent(in_force).context(STALE_DIRECTORY_MESSAGE)?;
+        } else {
+            let is_later = status.manifest_number > operator.get_manifest_number()
+                || status.plan_number > operator.get_plan_number();
+            ensure!(
+                !is_later,
+                "nothing was published, because {name:?} has a later manifest or plan than the directory"
+            );
+            eprintln!(
+                "warning: {name:?} runs a release that cannot detect a change that was signed from an old backup"
+            );
+        }
+        Ok(Self { client, status, in_force })
+    }
+
+    pub fn get_status(&self) -> &Status {
+        &self.status
+    }
+
+    /// Returns the node's status afterwards.
+    pub async fn send_records(&self, records: &[Record]) -> Result<Status> {
+        for batch in split_by_size(records, PUBLISH_BATCH_BYTES, |record| record.as_bytes().len()) {
+            self.client.publish_records(batch.iter().map(Record::as_bytes)).await?;
+        }
+        Ok(self.client.get_status().await?)
+    }
+}
+
+/// Fails unless the `document` that is in force after a publication is the one that was sent.
+pub fn confirm_number(document: &str, sent_number: u64, number_in_force: u64) -> Result<()> {
+    ensure!(
+        number_in_force == sent_number,
+        "{document} {sent_number} was sent, but {document} {number_in_force} is in force; run `cairn fleet pull`"
+    );
+    Ok(())
+}
+
+pub fn publish_directory(operator: &Operator, connection: &Connection) -> Result<()> {
+    connection.run_requests(Scope::Admin, async |client| {
+        let recipient = Recipient::connect(client, operator).await?;
+        let status = recipient.send_records(&operator.list_records()).await?;
+        let (manifest_number, plan_number) = (operator.get_manifest_number(), operator.get_plan_number());
+        confirm_number("manifest", manifest_number, status.manifest_number)?;
+        confirm_number("plan", plan_number, status.plan_number)?;
+        if let Some(in_force) = &recipient.in_force {
+            let changes = super::show::list_differences(operator, in_force)?;
+            if changes.is_empty() {
+                let node = status.node;
+                return print_line(format!(
+                    "Manifest {manifest_number} and plan {plan_number} were already in force at {node:?}."
+                ));
+            }
+            print_lines(&changes)?;
+        }
+        print_line(format!("Published manifest {manifest_number} and plan {plan_number} at {:?}.", status.node))
+    })
+}
+
+pub fn pull_directory(directory: &Path, connection: &Connection) -> Result<()> {
+    let (status, records) = connection.run_requests(Scope::Admin, async |client| {
+        let status = client.get_status().await?;
+        ensure!(status.role == Role::Station, "node {:?} is not a station, and has only part of the plan", status.node);
+        Ok((status, require_records(client).await?))
+    })?;
+    let (operator, report) = Operator::pull_records(directory, records)?;
+    print_lines(&report.pulled_changes)?;
+    let (manifest_number, plan_number) = (operator.get_manifest_number(), operator.get_plan_number());
+    print_line(format!(
+        "Pulled from {:?}. The directory has manifest {manifest_number} and plan {plan_number}.",
+        status.node
+    ))?;
+    for name in &report.conflicting_names {
+        eprintln!(
+            "warning: this directory enrolled {name:?} with a node index or a name that was already in use; its bundle {} \
+             is invalid, so remove it and enrol the node again",
+            operator.get_bundle_directory(name).display()
+        );
+    }
+    if let Some(plan) = &report.dropped_plan {
+        let path = directory.join(format!("unpublished-plan-{}.csv", plan.number));
+        let start = write_plan(&path, &plan.contacts, |node| &plan.node_names[node.index()])?;
+        eprintln!(
+            "warning: the station's plan has replaced the directory's plan {}; to restore that, run \
+             `cairn plan publish {} --start {start}`",
+            plan.number,
+            path.display()
+        );
+    }
+    if manifest_number != status.manifest_number || plan_number != status.plan_number {
+        print_line("The directory has changes that the station lacks, which `cairn fleet publish` sends.".into())?;
+        print_lines(&report.unpublished_changes)?;
+    }
+    Ok(())
+}

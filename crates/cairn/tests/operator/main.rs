@@ -1,0 +1,5 @@
+//! The operator's commands, on real processes.
+
+mod mistakes;
+mod season;
+mod workspace;

@@ -1,0 +1,299 @@
+//! Typing mistakes and old backups: each is refused, and the fleet recovers if one is forced through.
+
+use std::process::Command;
+
+use jiff::{Timestamp, ToSpan};
+use serde_json::{Value, json};
+
+use crate::workspace::{CONTACT_HEADER, NodeProcess, Workspace, allocate_addresses};
+
+const PAIRS: [&str; 3] = ["north,south", "relay,north", "rover,relay"];
+
+/// Two stations, a satellite, and a robot that only dials, with permanent contacts for a week from `start`.
+struct Fleet {
+    workspace: Workspace,
+    start: Timestamp,
+}
+
+impl std::ops::Deref for Fleet {
+    type Target = Workspace;
+
+    fn deref(&self) -> &Workspace {
+        &self.workspace
+    }
+}
+
+impl Fleet {
+    fn create() -> Self {
+        let workspace = Workspace::new();
+        let [north, south, relay, [_, rover_api]] = allocate_addresses();
+        let [north, south, relay] = [north, south, relay].map(|addresses| addresses.join(","));
+        let nodes = format!(
+            "node,role,storage_bytes,address,api_listen\nnorth,station,1e8,{north}\nsouth,station,1e8,{south}\n\
+             relay,satellite,1e8,{relay}\nrover,robot,1e8,,{rover_api}\n"
+        );
+        workspace.write_file("nodes.csv", nodes);
+        workspace.run_command("fleet init");
+        workspace.run_command("fleet add --from nodes.csv");
+        let start = Timestamp::from_second(Timestamp::now().as_second()).unwrap();
+        workspace.write_plan(&PAIRS, 7 * 86_400);
+        workspace.run_command(&format!("plan publish contacts.csv --start {start} --offline"));
+        Self { workspace, start }
+    }
+
+    fn start_all(&self) -> [NodeProcess; 4] {
+        ["north", "south", "relay", "rover"].map(|node| self.install_bundle(node))
+    }
+
+    fn copy_directory(&self, target: &str) {
+        assert!(
+            Command::new("cp").args(["-a", "fleet", target]).current_dir(&self.workspace.0).status().unwrap().success()
+        );
+    }
+
+    fn write_contacts(&self, rows: &str) {
+        self.write_file("contacts.csv", format!("{CONTACT_HEADER}{rows}\n"));
+    }
+
+    fn is_revoked(&self, node: &str) -> bool {
+        self.request_json(node, "status --fleet")["nodes"][3]["revoked"].as_bool().unwrap()
+    }
+
+    fn is_retracted(&self, node: &str, id: &str) -> bool {
+        let answer = self.request_json(node, "query --geometry valley.geojson --all");
+        answer["features"].as_array().unwrap().iter().all(|feature| feature["id"] != id)
+    }
+
+    /// Puts an observation on the robot, and waits until it is saved.
+    fn save_observation(&self, captured_at: Timestamp) -> String {
+        let geometry = json!({"type": "Polygon", "coordinates": [[[20, 68], [20.1, 68], [20, 68.1], [20, 68]]]});
+        self.write_file("valley.geojson", geometry.to_string());
+        let id = self.put_observation("rover", captured_at);
+        self.wait_until_saved("rover", &id);
+        id
+    }
+}
+
+fn has_warning(status: &Value, expected: &str) -> bool {
+    status["warnings"]
+        .as_array()
+        .is_some_and(|warnings| warnings.iter().any(|text| text.as_str().unwrap().contains(expected)))
+}
+
+#[test]
+fn implausible_links_are_refused() {
+    let fleet = Fleet::create();
+    let command = format!("plan publish contacts.csv --start {} --offline", fleet.start);
+    for (link, expected) in [
+        ("2,2,full,1,0", "rate_ab_bps 2, below 8000"),
+        ("2000000,2000,full,1,0", "rate_ba_bps 2000, below 8000"),
+        ("2000000,0,full,1,0", "a rate of 0 in one direction: \"relay\"; \"rover\""),
+        ("2000000,2000000,full,600000,0", "delay_ms 600000"),
+        ("2000000,2000000,full,1,0.5", "loss 0.5"),
+    ] {
+        fleet.write_contacts(&format!("0,3600,rover,relay,{link}"));
+        fleet.assert_refused(&command, expected);
+    }
+    fleet.write_contacts("0,3600,north,relay,1e7,15e7,full,1,0");
+    assert!(fleet.read_warnings(&command).contains("no contact: \"south\"; \"rover\""));
+    fleet.write_contacts("0,3600,relay,north,150000,10000,full,1,0");
+    fleet.assert_refused(&command, "rate_ab_bps 150000, against 150000000 in the previous plan");
+    assert!(fleet.read_warnings(&format!("{command} --force")).contains("warning: the contact of \"relay\""));
+}
+
+#[test]
+fn station_refuses_an_old_backup_until_it_is_pulled() {
+    let fleet = Fleet::create();
+    let _nodes = fleet.start_all();
+    let id = fleet.save_observation(fleet.start - 1.hour());
+    fleet.copy_directory("backup");
+    fleet.run_command(&format!("fleet revoke rover --cutoff {}", fleet.start));
+    fleet.run_command(&format!("fleet retract {id}"));
+    fleet.run_command(&format!("plan publish contacts.csv --start {} --offline", fleet.start));
+    fleet.run_command("fleet publish --config north");
+
+    fleet.assert_refused("fleet publish --fleet backup --config north", "revoke \"rover\"");
+    let publish_plan = format!("plan publish contacts.csv --start {} --fleet backup --config north", fleet.start);
+    fleet.assert_refused(&publish_plan, "nothing was signed");
+    for index in 0..4 {
+        fleet.run_command(&format!("fleet add new-{index} --role robot --storage-gb 1 --fleet backup"));
+    }
+    fleet.assert_refused("fleet publish --fleet backup --config north", "does not descend");
+    assert!(fleet.read_warnings("fleet diff --fleet backup --config north").contains("out of date"));
+    assert!(fleet.is_revoked("north") && fleet.is_retracted("north", &id));
+
+    let report = fleet.run_command("fleet pull --fleet backup --config north");
+    assert!(
+        report.contains(&format!("retract observation {id}")) && report.contains("add robot \"new-3\""),
+        "{report}"
+    );
+    fleet.run_command("fleet publish --fleet backup --config north");
+    fleet.run_command(&publish_plan);
+    fleet.wait_until("south", "status --fleet", |view| view["nodes"][7]["name"] == "new-3");
+    assert!(fleet.is_revoked("south") && fleet.is_retracted("north", &id));
+
+    // The original directory is now the one that is behind.
+    fleet.assert_refused("fleet publish --config north", "cairn fleet pull");
+    // The operator's key alone recovers a directory.
+    for name in ["manifest.records", "plan.records", "ca.crt"] {
+        std::fs::remove_file(fleet.0.path().join("fleet").join(name)).unwrap();
+    }
+    fleet.run_command("fleet pull --config north");
+    assert!(fleet.run_command("fleet publish --config north").contains("already in force"));
+    for document in ["fleet", "plan"] {
+        let expected = fleet.run_command(&format!("{document} show --fleet backup"));
+        assert_eq!(fleet.run_command(&format!("{document} show")), expected);
+        assert_eq!(fleet.run_command(&format!("{document} show --in-force --config north")), expected);
+    }
+}
+
+#[test]
+fn old_backup_that_arrives_over_a_link_readmits_no_robot() {
+    let fleet = Fleet::create();
+    let [north, south] = ["north", "south"].map(|node| fleet.install_bundle(node));
+    fleet.copy_directory("backup");
+    drop(south);
+    fleet.run_command(&format!("fleet revoke rover --cutoff {}", fleet.start));
+    fleet.run_command("fleet add deployed --role robot --storage-gb 1");
+    fleet.run_command("fleet publish --config north");
+    drop(north);
+
+    // The southern station has missed those changes, so it cannot refuse the backup. Its number becomes the higher one.
+    let _south = fleet.start_node("south");
+    for index in 0..4 {
+        fleet.run_command(&format!("fleet add new-{index} --role robot --storage-gb 1 --fleet backup"));
+    }
+    fleet.run_command("fleet publish --fleet backup --config south");
+    let backup_number = fleet.request_json("south", "status")["manifest_number"].clone();
+    let north = fleet.start_node("north");
+    fleet.wait_until("north", "status", |status| status["manifest_number"] == backup_number);
+    assert!(fleet.is_revoked("north"));
+
+    // The station stores the backup's page, and still remembers the revocation after a restart.
+    fleet.wait_until("north", "status", |_| fleet.0.path().join("north/data/superseded.records").exists());
+    drop(north);
+    let _north = fleet.start_node("north");
+    assert!(fleet.is_revoked("north"));
+    fleet.wait_until("north", "status", |status| has_warning(status, "old backup"));
+
+    let warnings = fleet.read_warnings("fleet pull --fleet backup --config north");
+    assert!(warnings.contains("node index or a name that was already in use"), "{warnings}");
+    fleet.run_command("fleet publish --fleet backup --config north");
+    fleet.wait_until("south", "status --fleet", |view| view["nodes"][4]["name"] == "deployed");
+    assert!(fleet.is_revoked("south"));
+    for node in ["north", "south"] {
+        assert!(!has_warning(&fleet.request_json(node, "status"), "old backup"));
+    }
+}
+
+#[test]
+fn retraction_of_future_captures_is_refused_and_any_can_be_undone() {
+    let fleet = Fleet::create();
+    let _nodes = fleet.start_all();
+    let since = fleet.start - 3.hours();
+    let retract = format!("fleet retract --source rover --since {since} --until 2072-07-01T00:00:00Z");
+    fleet.assert_refused(&retract, "is in the future");
+    fleet.assert_refused("fleet revoke rover --cutoff 2072-07-01", "is in the future");
+
+    let [early, late] = [2, 1].map(|age_hours| fleet.save_observation(fleet.start - age_hours.hours()));
+    let preview = fleet.run_command(&format!("{retract} --dry-run --config north"));
+    assert!(preview.contains("covers 2 observation(s)") && preview.contains("thaw_hole"), "{preview}");
+    assert!(fleet.run_command("fleet diff --config north").contains("are in force"));
+    fleet.run_command(&format!("{retract} --force"));
+    fleet.run_command("fleet publish --config north");
+    assert!(fleet.is_retracted("north", &early) && fleet.is_retracted("north", &late));
+    fleet.wait_until("rover", "status", |status| has_warning(status, "captures until 2072-07-01T00:00:00Z"));
+
+    let boundary = fleet.start - 90.minutes();
+    fleet.run_command(&format!("fleet retract --undo --source rover --since {boundary} --until 2072-07-01"));
+    fleet.run_command("fleet publish --config north");
+    assert!(fleet.is_retracted("north", &early) && !fleet.is_retracted("north", &late));
+    for (option, is_retracted) in [("", true), ("--undo", false), ("", true)] {
+        fleet.run_command(&format!("fleet retract {late} {option}"));
+        fleet.run_command("fleet publish --config north");
+        assert_eq!(fleet.is_retracted("north", &late), is_retracted);
+    }
+    fleet.assert_refused(&format!("fleet retract {early} --undo"), "is not retracted by its id");
+}
+
+#[test]
+fn gap_in_the_plan_is_refused_and_the_expiry_follows_it() {
+    let fleet = Fleet::create();
+    let _north = fleet.install_bundle("north");
+    let publish = format!("plan publish contacts.csv --start {} --config north", fleet.start);
+    fleet.assert_refused("plan publish contacts.csv --start 2072-07-01T00:00:00Z --config north", "to 2072-07-01");
+    let unix_s = fleet.start.as_second();
+    let passes = "0,600,relay,north,1e7,1e7,full,1,0\n3000,3600,relay,north,1e7,1e7,full,1,0";
+    for (row, expected) in [
+        (format!("{unix_s},{},relay,north,1e7,1e7,full,1,0", unix_s + 600), "has no pass from"),
+        (format!("4000,{unix_s},relay,north,1e7,1e7,full,1,0"), "check its end_s"),
+    ] {
+        fleet.write_contacts(&format!("{passes}\n{row}"));
+        fleet.assert_refused(&publish, expected);
+    }
+
+    // Neither a link between stations nor a plan after the gap hides the end of the passes.
+    fleet.write_contacts(&format!("{passes}\n0,1e9,north,south,1e7,1e7,full,1,0"));
+    fleet.run_command(&publish);
+    fleet.run_command("plan publish contacts.csv --start 2072-07-01 --config north --force");
+    let status = fleet.request_json("north", "status");
+    assert_eq!(status["plan_expires_at"], json!(fleet.start + 1.hour()));
+    assert!(has_warning(&status, "ends within 48 hours, and resumes only at 2072-07-01"), "{status}");
+}
+
+#[test]
+fn refused_link_is_no_contact_and_a_mistaken_refusal_can_be_undone() {
+    let fleet = Fleet::create();
+    let [_north, _south, _relay, mut rover] = fleet.start_all();
+    let revoke = format!("revoke rover --cutoff {}", fleet.start);
+    for (mistake, undo, reason) in [
+        (revoke.as_str(), "revoke rover --undo", "is revoked"),
+        ("replace-key rover", "replace-key rover --undo", "replaced key"),
+    ] {
+        drop(rover);
+        fleet.run_command(&format!("fleet {mistake}"));
+        fleet.run_command("fleet publish --config relay");
+        let restarted_at = Timestamp::now();
+        rover = fleet.start_node("rover");
+        fleet.wait_until("rover", "status", |status| {
+            has_warning(status, reason) || status["recent_passes"] != json!([])
+        });
+        let status = fleet.request_json("rover", "status");
+        let last_contact_at = status["last_contact_at"].as_str().map(|text| text.parse::<Timestamp>().unwrap());
+        assert!(last_contact_at < Some(restarted_at) && has_warning(&status, "\"relay\" refused a link"), "{status}");
+
+        fleet.run_command(&format!("fleet {undo}"));
+        fleet.run_command("fleet publish --config relay");
+        fleet.save_observation(Timestamp::now());
+        assert!(!has_warning(&fleet.request_json("rover", "status"), "refused"));
+    }
+}
+
+#[test]
+fn plan_publication_leaves_withheld_changes_and_queued_plans_alone() {
+    let fleet = Fleet::create();
+    let _north = fleet.install_bundle("north");
+    let read_status = |key: &str| fleet.request_json("north", "status")[key].clone();
+    let manifest_number = read_status("manifest_number");
+    fleet.run_command(&format!("fleet retract --source rover --since 2020-01-01T00:00:00Z --until {}", fleet.start));
+    let next_week = fleet.start + (7 * 24).hours();
+    let warnings = fleet.read_warnings(&format!("plan publish contacts.csv --start {next_week} --config north"));
+    assert_eq!(read_status("manifest_number"), manifest_number);
+    assert!(warnings.contains("signed but not published"), "{warnings}");
+
+    // A correction of this week.
+    let correct = format!("plan publish contacts.csv --start {} --config north", fleet.start);
+    let queued_end = json!(next_week + (7 * 24).hours());
+    assert!(fleet.run_command(&correct).contains("kept, from"));
+    assert_eq!(read_status("plan_expires_at"), queued_end);
+    fleet.write_plan(&PAIRS, 8 * 86_400);
+    fleet.assert_refused(&correct, &format!("a queued plan starts at {next_week}"));
+    fleet.run_command(&format!("{correct} --keep-queued"));
+    assert_eq!(read_status("plan_expires_at"), queued_end);
+    fleet.run_command(&format!("{correct} --discard-queued"));
+    assert_eq!(read_status("plan_expires_at"), json!(next_week + 24.hours()));
+
+    fleet.run_command("fleet add new --role robot --storage-gb 1");
+    fleet.write_plan(&["new,relay"], 3600);
+    fleet.assert_refused(&correct, "lacks node \"new\"");
+}

@@ -1,0 +1,138 @@
+//! A directory in which the tests run the executable, or another release of it that `CAIRN_EXECUTABLE` names.
+
+use std::fs;
+use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use jiff::Timestamp;
+use serde_json::Value;
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+pub const CONTACT_HEADER: &str = "start_s,end_s,node_a,node_b,rate_ab_bps,rate_ba_bps,duplex,delay_ms,loss\n";
+
+/// The working directory of all commands.
+pub struct Workspace(pub tempfile::TempDir);
+
+/// Dropping it kills the process.
+pub struct NodeProcess(Child);
+
+impl Drop for NodeProcess {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+impl Workspace {
+    pub fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    pub fn write_file(&self, name: &str, content: impl AsRef<[u8]>) {
+        fs::write(self.0.path().join(name), content).unwrap();
+    }
+
+    pub fn build_command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(std::env::var("CAIRN_EXECUTABLE").unwrap_or(env!("CARGO_BIN_EXE_cairn").into()));
+        command.args(arguments.split_whitespace()).current_dir(&self.0).env_clear();
+        command
+    }
+
+    /// Returns standard output, or standard error after a failure.
+    pub fn try_command(&self, arguments: &str) -> Result<String, String> {
+        let output = self.build_command(arguments).output().unwrap();
+        let [stdout, stderr] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+        if output.status.success() { Ok(stdout) } else { Err(stderr) }
+    }
+
+    #[track_caller]
+    pub fn run_command(&self, arguments: &str) -> String {
+        match self.try_command(arguments) {
+            Ok(output) => output,
+            Err(error) => panic!("cairn {arguments}: {error}"),
+        }
+    }
+
+    /// Returns standard error of a command that succeeds.
+    #[track_caller]
+    pub fn read_warnings(&self, arguments: &str) -> String {
+        let output = self.build_command(arguments).output().unwrap();
+        let stderr = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.success(), "cairn {arguments}: {stderr}");
+        stderr
+    }
+
+    #[track_caller]
+    pub fn assert_refused(&self, arguments: &str, expected: &str) {
+        let message = self.try_command(arguments).expect_err(arguments);
+        assert!(message.contains(expected), "cairn {arguments}: {message}");
+    }
+
+    /// Returns null after a failure.
+    pub fn request_json(&self, node: &str, arguments: &str) -> Value {
+        let output = self.try_command(&format!("{arguments} --json --config {node}"));
+        output.map_or(Value::Null, |text| serde_json::from_str(&text).unwrap())
+    }
+
+    /// Moves the bundle's files out of the operator's directory, so that later changes arrive only over links.
+    pub fn install_bundle(&self, node: &str) -> NodeProcess {
+        let (source, target) = (self.0.path().join("fleet/bundles").join(node), self.0.path().join(node));
+        fs::create_dir_all(&target).unwrap();
+        for entry in source.read_dir().unwrap().map(Result::unwrap) {
+            fs::rename(entry.path(), target.join(entry.file_name())).unwrap();
+        }
+        fs::remove_dir_all(source).unwrap();
+        self.start_node(node)
+    }
+
+    pub fn start_node(&self, node: &str) -> NodeProcess {
+        let mut command = self.build_command(&format!("node {node} --exit-on-stdin-close"));
+        let process =
+            NodeProcess(command.stdin(Stdio::piped()).stdout(Stdio::null()).env("CAIRN_LOG", "error").spawn().unwrap());
+        self.wait_until(node, "status", |status| status["node"] == node);
+        process
+    }
+
+    #[track_caller]
+    pub fn wait_until(&self, node: &str, arguments: &str, is_expected: impl Fn(&Value) -> bool) {
+        let deadline = Instant::now() + TIMEOUT;
+        while let response = self.request_json(node, arguments)
+            && !is_expected(&response)
+        {
+            assert!(Instant::now() < deadline, "timeout on `{arguments}` at {node}; last response: {response}");
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    }
+
+    pub fn put_observation(&self, robot: &str, captured_at: Timestamp) -> String {
+        self.write_file("payload.bin", captured_at.to_string().repeat(1000));
+        let arguments = format!("put payload.bin --kind thaw_hole --lat 68.01 --lon 20.01 --captured-at {captured_at}");
+        self.request_json(robot, &arguments)["id"].as_str().unwrap().to_owned()
+    }
+
+    #[track_caller]
+    pub fn wait_until_saved(&self, node: &str, id: &str) {
+        self.wait_until(node, &format!("get {id}"), |observation| observation["state"] == "saved");
+    }
+
+    /// `ids` are newest first.
+    #[track_caller]
+    pub fn wait_until_ranked(&self, node: &str, ids: &[&str]) {
+        self.wait_until(node, "query --area valley --all", |answer| {
+            answer["features"].as_array().is_some_and(|features| features.iter().map(|feature| &feature["id"]).eq(ids))
+        });
+    }
+
+    pub fn write_plan(&self, pairs: &[&str], end_s: u32) {
+        let rows = pairs.iter().map(|pair| format!("0,{end_s},{pair},2000000,2000000,full,1,0\n"));
+        self.write_file("contacts.csv", CONTACT_HEADER.to_owned() + &rows.collect::<String>());
+    }
+}
+
+/// Returns free link and API addresses. They are on a loopback address that only this process uses, so no other test
+/// takes a port before the node binds it.
+pub fn allocate_addresses<const N: usize>() -> [[String; 2]; N] {
+    let ip = Ipv4Addr::from(127 << 24 | 1 << 22 | std::process::id());
+    let sockets = std::array::from_fn(|_| (UdpSocket::bind((ip, 0)).unwrap(), TcpListener::bind((ip, 0)).unwrap()));
+    sockets.map(|(link, api)| [link.local_addr(), api.local_addr()].map(|address| address.unwrap().to_string()))
+}
