@@ -102,7 +102,7 @@ reporting seed, so seed 24 was added to the report.
 The checker's earliest arrival lets any node relay. Stations at different longitudes can share no orbital plane for hours,
 while some robot always joins two planes: from one station at 30,000 s, all others are reachable in 8,760 s through robots and in 26,840 s without.
 
-`tools/robot_route_bound.py` takes a run's save times and holders, and makes every link but the robots' uplinks unlimited. Its first
+`tools/robot_route_bound.py` (last in 75d6e7e; the checker's rule B replaced it) takes a run's save times and holders, and makes every link but the robots' uplinks unlimited. Its first
 form compared totals, 139 GB of further uploads with 146 GB of spare air time on seed 21, which proved nothing. It now compares them
 per station and period, and counts only the uplinks to satellites that reach the station in time. On seed 3, 25.8 GB must cross
 uplinks of 5.3 GB between 28,800 and 46,800 s. No way of relaying those saved observations meets the rule. It is

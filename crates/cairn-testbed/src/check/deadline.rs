@@ -8,6 +8,14 @@ use cairn_model::plan::{Contact, ContactPlan};
 use crate::run::{CopyState, StoredCopy, Time};
 use crate::scenario::{Availability, Scenario};
 
+/// The contacts over which an arrival is computed.
+#[derive(Clone, Copy)]
+pub(super) enum Schedule {
+    /// As if there were no faults.
+    Published,
+    Working,
+}
+
 /// Plain times here are milliseconds from the scenario's start.
 pub(super) struct Deadlines {
     published_plan: ContactPlan,
@@ -43,8 +51,7 @@ impl Deadlines {
     /// Returns the deadline at `station` of the observation with these `copies`, if it is before `actual`.
     ///
     /// The deadline is two cycles after the earliest arrival, over the contacts that worked, from the holders at
-    /// `from`. A fault that begins before the deadline extends it by as much as it delays the earliest arrival from
-    /// then on: routes ignore volume, so otherwise a station that fails a millisecond after `from` would be overdue.
+    /// `from`, and faults extend it. Routes ignore volume.
     pub fn find_missed_deadline(
         &self,
         copies: &[StoredCopy],
@@ -55,13 +62,45 @@ impl Deadlines {
         if !self.can_be_late(station, from, actual) {
             return None;
         }
-        let actual_ms = i64::from(actual.0);
-        let compute_arrival = |plan: &ContactPlan, held_at: Time, until_ms: i64| {
+        let compute_arrival = |schedule, held_at: Time, until_ms: i64| {
             let holders = copies.iter().filter(|copy| copy.is_held_at(held_at) && copy.node != station);
             let sources: Vec<_> = holders.map(|copy| (copy.node, i64::from(held_at.0))).collect();
-            plan.compute_earliest_arrivals(&sources, until_ms).get(station.index()).copied().flatten()
+            self.compute_arrival(schedule, &sources, station, until_ms)
         };
-        let mut excused_until_ms = compute_arrival(&self.working_plan, from, actual_ms - self.limit_ms)?;
+        let arrival_ms = compute_arrival(Schedule::Working, from, i64::from(actual.0) - self.limit_ms)?;
+        self.extend_for_faults(copies, from, arrival_ms, actual, compute_arrival)
+    }
+
+    /// Returns the earliest time up to `until_ms` at which `node` can have what each of `sources` has from its time.
+    pub fn compute_arrival(
+        &self,
+        schedule: Schedule,
+        sources: &[(NodeId, i64)],
+        node: NodeId,
+        until_ms: i64,
+    ) -> Option<i64> {
+        let plan = match schedule {
+            Schedule::Published => &self.published_plan,
+            Schedule::Working => &self.working_plan,
+        };
+        *plan.compute_earliest_arrivals(sources, until_ms).get(node.index())?
+    }
+
+    /// Returns the deadline that follows from an earliest arrival at `first_arrival_ms`, if it is before `actual`.
+    ///
+    /// A fault that begins after `from` and before the deadline extends it by as much as it delays the earliest arrival
+    /// from then on. Otherwise a station that fails a millisecond after `from` would be overdue.
+    /// `compute_arrival(schedule, held_at, until_ms)` gives the earliest arrival from the holders at `held_at`.
+    pub fn extend_for_faults(
+        &self,
+        copies: &[StoredCopy],
+        from: Time,
+        first_arrival_ms: i64,
+        actual: Time,
+        mut compute_arrival: impl FnMut(Schedule, Time, i64) -> Option<i64>,
+    ) -> Option<Time> {
+        let actual_ms = i64::from(actual.0);
+        let mut excused_until_ms = first_arrival_ms;
         let mut deadline_ms = excused_until_ms + self.limit_ms;
         // Corruption is silent, so it takes effect as a fault when the copy is found to be lost.
         let losses = copies.iter().filter(|copy| copy.state == CopyState::Lost).map(|copy| &copy.removed);
@@ -69,10 +108,10 @@ impl Deadlines {
             if deadline_ms >= actual_ms || i64::from(start.0) >= deadline_ms {
                 break;
             }
-            let Some(unfaulted_ms) = compute_arrival(&self.published_plan, Time(start.0 - 1), actual_ms) else {
+            let Some(unfaulted_ms) = compute_arrival(Schedule::Published, Time(start.0 - 1), actual_ms) else {
                 continue;
             };
-            let arrival_ms = compute_arrival(&self.working_plan, *start, actual_ms).unwrap_or(actual_ms);
+            let arrival_ms = compute_arrival(Schedule::Working, *start, actual_ms).unwrap_or(actual_ms);
             deadline_ms += (arrival_ms - excused_until_ms.max(unfaulted_ms + 1)).max(0);
             excused_until_ms = excused_until_ms.max(arrival_ms);
         }

@@ -6,6 +6,7 @@ mod deadline;
 mod header_trace;
 mod never_blocked;
 mod never_lost;
+mod residual;
 mod saved;
 mod twenty_seconds;
 mod two_cycles;
@@ -16,8 +17,10 @@ use std::sync::LazyLock;
 use cairn_model::fleet::{NodeId, Role};
 use rayon::prelude::*;
 
+pub use never_lost::FINAL_LOSS_RULE;
+pub use residual::RESIDUAL_DEADLINE_RULE;
 pub use twenty_seconds::FIRST_PAYLOAD_LIMIT_S;
-pub use two_cycles::ROBOT_ROUTE_DEADLINE_RULE;
+pub use two_cycles::REPLICATION_DEADLINE_RULE;
 pub use verdict::{Promise, Verdict, Verdicts, Violations};
 
 use self::deadline::Deadlines;
@@ -28,7 +31,8 @@ pub fn check_run(scenario: &Scenario, run: &Run) -> Verdicts {
     validate_input(&Input::new(scenario, run))
 }
 
-/// As [`check_run`], but excuses a time limit where the scenario lacks the capacity for it, as random ones may.
+/// As [`check_run`], for random scenarios. Deadlines that ignore capacity apply only over the nodes and pairs that could
+/// carry everything captured, and promise 4 only where the link can carry a handshake.
 pub fn check_run_within_capacity(scenario: &Scenario, run: &Run) -> Verdicts {
     validate_input(&Input { excuses_overload: true, ..Input::new(scenario, run) })
 }

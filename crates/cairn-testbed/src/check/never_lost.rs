@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 
 use cairn_model::fleet::{NodeId, Role};
 
-use super::{Input, Verdict};
+use super::deadline::Schedule;
+use super::{FIRST_PAYLOAD_LIMIT_S, Input, Verdict};
 use crate::run::{CopyState, MismatchKind, StoredCopy, Time};
 
+pub const FINAL_LOSS_RULE: &str = "no copy left, although one could have been kept";
 const RECOVERY_DEADLINE_RULE: &str = "not recovered at a station";
 /// Recovery shares a station's links with new data, so it is due once they could carry this multiple of what was lost.
 const RECOVERY_VOLUME_FACTOR: f64 = 2.0;
@@ -32,6 +34,7 @@ pub(super) fn validate_run(input: &Input<'_>) -> Verdict {
         verdict.unchecked.push(format!("{unread_count} copies in station stores that were not read after the run"));
     }
     check_corruption_counts(input, &mut verdict);
+    check_final_losses(input, &mut verdict);
     check_recovery(input, &mut verdict);
     verdict
 }
@@ -52,6 +55,49 @@ fn check_corruption_counts(input: &Input<'_>, verdict: &mut Verdict) {
             format!("{}: {lost_count} lost, {corrupted_count} corrupted", input.scenario.get_name(node))
         });
     }
+}
+
+/// A saved observation may end without a copy only if faults took all of them before any node could react. No lack of
+/// capacity excuses it.
+fn check_final_losses(input: &Input<'_>, verdict: &mut Verdict) {
+    let groups = input.evidence.copies.chunk_by(|left, right| left.observation == right.observation);
+    let losses = groups.filter(|copies| {
+        input.run.outcomes[copies[0].observation as usize].saved != Time::NEVER
+            && copies.iter().all(|copy| copy.removed != Time::NEVER)
+    });
+    verdict.search_violations(FINAL_LOSS_RULE, &losses.collect::<Vec<_>>(), |copies| {
+        Some(input.describe_copy(find_avoidable_removal(input, copies)?))
+    });
+}
+
+/// Returns one of `copies` that was deleted after news of every station's loss could have reached its node, or that
+/// outlasted the deadline for recovery at a station.
+fn find_avoidable_removal<'a>(input: &Input<'_>, copies: &'a [StoredCopy]) -> Option<&'a StoredCopy> {
+    let saved = input.run.outcomes[copies[0].observation as usize].saved;
+    let last_copies = copies.chunk_by(|left, right| left.node == right.node).map(|copies| &copies[copies.len() - 1]);
+    let (at_stations, elsewhere): (Vec<&StoredCopy>, Vec<&StoredCopy>) =
+        last_copies.partition(|copy| input.scenario.get_role(copy.node) == Role::Station);
+    let could_know = |holder: &StoredCopy| {
+        let until_ms = i64::from(holder.removed.0) - (FIRST_PAYLOAD_LIMIT_S * 1000.0) as i64;
+        // Robots carry no news for others.
+        let is_carrier = |node| node == holder.node || input.scenario.get_role(node) != Role::Robot;
+        let deadlines =
+            input.deadlines.restrict_routes(|contact| is_carrier(contact.node_a) && is_carrier(contact.node_b));
+        at_stations.iter().all(|lost| {
+            let source = (lost.node, i64::from(lost.removed.0));
+            deadlines
+                .compute_arrival(Schedule::Working, &[source], holder.node, until_ms)
+                .is_some_and(|time_ms| time_ms <= until_ms)
+        })
+    };
+    let lost_at = at_stations.iter().map(|copy| copy.removed).max()?.max(saved);
+    let is_overdue = |holder: &StoredCopy| {
+        at_stations
+            .iter()
+            .any(|lost| input.deadlines.find_missed_deadline(copies, lost.node, lost_at, holder.removed).is_some())
+    };
+    let mut survivors = elsewhere.into_iter().filter(|holder| holder.removed > lost_at);
+    survivors.find(|holder| (holder.state == CopyState::Deleted && could_know(holder)) || is_overdue(holder))
 }
 
 /// A saved observation that a station lost must be intact there again, if the run left enough time.

@@ -1,49 +1,56 @@
 //! Promise 5: a saved observation reaches each station within two cycles of its earliest possible arrival there.
+//!
+//! Rule A takes the earliest arrival over stations and satellites, and ignores volume. Rule B, in [`super::residual`],
+//! takes it over every route, with the capacity that the run left.
 
 use cairn_model::fleet::{NodeId, Role};
 
-use super::{Deadlines, Input, Verdict};
-use crate::run::{CopyState, Outcome, StoredCopy, Time};
+use super::{Deadlines, Input, Verdict, residual};
+use crate::run::{CopyState, StoredCopy, Time};
 
-const REPLICATION_DEADLINE_RULE: &str = "replicated after two cycles";
-/// In time over the routes among stations and satellites, but not over one on which a robot uploads it again.
-pub const ROBOT_ROUTE_DEADLINE_RULE: &str = "replicated after two cycles of a route through a robot";
+pub const REPLICATION_DEADLINE_RULE: &str = "replicated after two cycles";
 
 pub(super) fn validate_run(input: &Input<'_>) -> Verdict {
-    let (scenario, outcomes) = (input.scenario, &input.run.outcomes);
-    let end = Time::from_seconds(scenario.settings.duration_s);
-    let stations: Vec<_> = scenario.iter_role(Role::Station).collect();
-    let slow_observations = (0..).zip(outcomes).filter(|(_, outcome)| {
-        outcome.replicated.min(end).to_seconds() - outcome.saved.to_seconds()
-            > scenario.settings.get_replication_limit_s()
-    });
-    let candidates: Vec<_> = slow_observations.collect();
-    let mut verdict = if candidates.is_empty() {
-        Verdict::default()
+    let (settings, outcomes) = (&input.scenario.settings, &input.run.outcomes);
+    let slow_outcomes = (0..).zip(outcomes).filter(|(_, outcome)| outcome.is_slow_to_replicate(settings));
+    let candidates: Vec<u32> = slow_outcomes.map(|(observation, _)| observation).collect();
+    let checked_count = outcomes.iter().filter(|outcome| outcome.saved != Time::NEVER).count();
+    if candidates.is_empty() {
+        return Verdict { checked_count, ..Verdict::default() };
+    }
+    let mut verdict = input.create_verdict("exact deadlines; the latest possible ones were used (no copies.csv)");
+    verdict.checked_count = checked_count;
+    if settings.is_overloaded {
+        verdict.unchecked.push("the deadlines that ignore capacity (is_overloaded)".to_owned());
     } else {
-        input.create_verdict("exact deadlines; the latest possible ones were used (no copies.csv)")
-    };
-    verdict.checked_count = outcomes.iter().filter(|outcome| outcome.saved != Time::NEVER).count();
-    let find_late_station = |deadlines: &Deadlines, (observation, outcome): &(u32, &Outcome)| {
-        let (copies, saved_s) = (input.find_copies(*observation), outcome.saved.to_seconds());
-        if copies.is_empty() {
-            let replicated_s = outcome.replicated.to_seconds();
-            return is_late_for_any_holders(input, deadlines, &stations, *observation, outcome.replicated.min(end))
-                .then(|| format!("observation {observation}: saved_s {saved_s}, replicated_s {replicated_s}"));
-        }
-        stations.iter().find_map(|station| {
-            let stored = copies.iter().find(|copy| copy.node == *station).map_or(Time::NEVER, |copy| copy.stored);
-            let deadline = input.find_missed_deadline(deadlines, copies, *station, outcome.saved, stored.min(end))?;
-            let (name, due_s, stored_s) = (scenario.get_name(*station), deadline.to_seconds(), stored.to_seconds());
-            Some(format!("observation {observation} at {name}: saved_s {saved_s}, due at {due_s}, stored_s {stored_s}"))
-        })
-    };
-    let find_late_relay = |candidate: &_| find_late_station(&input.relay_deadlines, candidate);
-    verdict.search_violations(REPLICATION_DEADLINE_RULE, &candidates, find_late_relay);
-    verdict.search_violations(ROBOT_ROUTE_DEADLINE_RULE, &candidates, |candidate| {
-        find_late_station(&input.deadlines, candidate).filter(|_| find_late_relay(candidate).is_none())
-    });
+        let stations: Vec<_> = input.scenario.iter_role(Role::Station).collect();
+        verdict.search_violations(REPLICATION_DEADLINE_RULE, &candidates, |observation| {
+            describe_late_station(input, &stations, *observation)
+        });
+    }
+    match &input.evidence.loads {
+        Some(loads) => residual::check_deadlines(input, loads, &candidates, &mut verdict),
+        None => verdict.unchecked.push("the routes that had room (no loads.csv)".to_owned()),
+    }
     verdict
+}
+
+/// Applies rule A.
+fn describe_late_station(input: &Input<'_>, stations: &[NodeId], observation: u32) -> Option<String> {
+    let (scenario, outcome) = (input.scenario, &input.run.outcomes[observation as usize]);
+    let (deadlines, end) = (&input.relay_deadlines, Time::from_seconds(scenario.settings.duration_s));
+    let (copies, saved_s) = (input.find_copies(observation), outcome.saved.to_seconds());
+    if copies.is_empty() {
+        let replicated_s = outcome.replicated.to_seconds();
+        return is_late_for_any_holders(input, deadlines, stations, observation, outcome.replicated.min(end))
+            .then(|| format!("observation {observation}: saved_s {saved_s}, replicated_s {replicated_s}"));
+    }
+    stations.iter().find_map(|station| {
+        let stored = copies.iter().find(|copy| copy.node == *station).map_or(Time::NEVER, |copy| copy.stored);
+        let deadline = input.find_missed_deadline(deadlines, copies, *station, outcome.saved, stored.min(end))?;
+        let (name, due_s, stored_s) = (scenario.get_name(*station), deadline.to_seconds(), stored.to_seconds());
+        Some(format!("observation {observation} at {name}: saved_s {saved_s}, due at {due_s}, stored_s {stored_s}"))
+    })
 }
 
 /// Decides from the outcome alone: returns whether `replicated` is late, whichever station held the observation when it

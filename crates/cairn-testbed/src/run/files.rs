@@ -14,7 +14,8 @@ use crate::scenario::{MAX_DURATION_S, Scenario};
 
 const REPORT_FILE: &str = "report.json";
 const ANSWERS_FILE: &str = "answers.jsonl";
-const TABLE_NAMES: [&str; 7] = ["outcomes", "links", "transfers", "headers", "copies", "mismatches", "downtime"];
+const TABLE_NAMES: [&str; 8] =
+    ["outcomes", "links", "transfers", "headers", "copies", "loads", "mismatches", "downtime"];
 
 const OUTCOME_COLUMNS: [&str; 5] = ["observation", "status", "saved_s", "released_s", "replicated_s"];
 const LINK_COLUMNS: [&str; 10] = [
@@ -43,6 +44,7 @@ const TRANSFER_COLUMNS: [&str; 10] = [
 ];
 const HEADER_COLUMNS: [&str; 4] = ["contact", "sender", "observation", "time_s"];
 const COPY_COLUMNS: [&str; 5] = ["observation", "node", "stored_s", "removed_s", "state"];
+const LOAD_COLUMNS: [&str; 5] = ["contact", "node", "time_s", "saved_s", "bytes"];
 const MISMATCH_COLUMNS: [&str; 4] = ["time_s", "node", "observation", "mismatch"];
 const DOWNTIME_COLUMNS: [&str; 3] = ["node", "start_s", "end_s"];
 
@@ -161,6 +163,12 @@ fn write_evidence(scenario: &Scenario, evidence: &Evidence, directory: &Path) ->
         row.add_number(copy.observation).add_text(scenario.get_name(copy.node)).add_number(copy.stored.to_seconds());
         row.add_optional(copy.removed.to_finite_seconds()).add_keyword(&COPY_STATES, copy.state);
     })?;
+    if let Some(loads) = &evidence.loads {
+        write_table(&directory.join("loads.csv.gz"), &LOAD_COLUMNS, loads, |row, _, Load { key, size_bytes }| {
+            row.add_optional(key.contact).add_text(scenario.get_name(key.node)).add_number(key.time.to_seconds());
+            row.add_optional(key.saved.to_finite_seconds()).add_number(size_bytes);
+        })?;
+    }
     write_table(&directory.join("mismatches.csv"), &MISMATCH_COLUMNS, &evidence.mismatches, |row, _, mismatch| {
         row.add_number(mismatch.time_s).add_text(scenario.get_name(mismatch.node));
         row.add_optional(mismatch.observation).add_keyword(&MISMATCH_KINDS, mismatch.kind);
@@ -324,6 +332,22 @@ impl RunReader<'_> {
             let end_s = end.parse_optional(Field::parse_number)?.unwrap_or(f64::INFINITY);
             Ok((self.node_names.parse_node(node)?, start.parse_number()?..end_s))
         })?;
-        Ok(Evidence { copies, mismatches, downtime })
+        let path = find_table(self.directory, "loads");
+        let loads = path.exists().then(|| self.read_loads(&path)).transpose()?;
+        Ok(Evidence { copies, loads, mismatches, downtime })
+    }
+
+    fn read_loads(&self, path: &Path) -> table::Result<Vec<Load>> {
+        let mut loads = read_large_table(path, LOAD_COLUMNS, |[contact, node, time, saved, size]| {
+            let key = LoadKey {
+                contact: contact.parse_optional(|contact| Ok(self.parse_link(contact, node)?.0))?,
+                node: self.node_names.parse_node(node)?,
+                time: Time::from_seconds(time.parse_number_in(0.0..=MAX_DURATION_S * 1.01)?),
+                saved: parse_time(saved)?,
+            };
+            Ok(Load { key, size_bytes: size.parse_number_in(-1e15..=1e15)? as i64 })
+        })?;
+        loads.sort_unstable();
+        Ok(loads)
     }
 }

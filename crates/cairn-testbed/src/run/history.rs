@@ -15,6 +15,7 @@ use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
 
 use super::header_log::{HeaderArrival, HeaderLog};
+use super::loads::LoggedArrival;
 use super::send_order::{Departure, SendOrder};
 use super::{Answer, Mismatch, PutStatus, RunSettings, Time};
 use crate::scenario::Scenario;
@@ -115,6 +116,8 @@ pub struct NodeRecorder {
     pub(super) send_orders: FxHashMap<u32, SendOrder>,
     pub(super) arrivals: Option<Vec<Arrival>>,
     pub(super) headers: HeaderLog,
+    /// By contact and sender.
+    pub(super) arrival_logs: FxHashMap<(u32, NodeId), Vec<LoggedArrival>>,
     pub(super) answers: Vec<Answer>,
     pub(super) mismatches: Vec<Mismatch>,
     pub(super) downtime: Vec<Range<f64>>,
@@ -154,6 +157,7 @@ impl NodeRecorder {
             send_orders: send_orders.collect(),
             arrivals: settings.is_traced.then(Vec::new),
             headers: HeaderLog::new(role, settings.is_traced),
+            arrival_logs: FxHashMap::default(),
             answers: Vec::new(),
             mismatches: Vec::new(),
             downtime: Vec::new(),
@@ -225,6 +229,7 @@ impl NodeRecorder {
             first_payload_s: Some(arrival.start_s),
         });
         let Arrival { contact, sender, observation, class, .. } = arrival;
+        self.arrival_logs.entry((contact, sender)).or_default().extend(LoggedArrival::new(&arrival));
         if class != TransferClass::Replication
             && let Some(&receiver) = self.delivery_receivers.get(&(contact, sender))
         {

@@ -14,6 +14,7 @@ mod gauge;
 mod header_log;
 mod header_recall;
 mod history;
+mod loads;
 mod pending;
 mod ready;
 mod recall;
@@ -32,12 +33,14 @@ pub use files::check_output_directory;
 pub(crate) use files::read_report;
 pub use header_log::HeaderArrival;
 pub use history::{Arrival, History, NodeRecorder};
+pub(crate) use loads::get_load_interval_ms;
+pub use loads::{Load, LoadKey};
 pub use report::Report;
 pub(crate) use report::{format_hours, format_share};
 pub use send_order::Departure;
 pub(crate) use send_order::convert_node_time;
 
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, Settings};
 
 /// The content of a run directory. Bytes are those of the unscaled scenario.
 #[derive(Clone, Debug, PartialEq)]
@@ -78,10 +81,16 @@ impl Outcome {
     /// The outcome of an observation about which nothing was recorded.
     const UNKNOWN: Self =
         Self { status: PutStatus::Unknown, saved: Time::NEVER, released: Time::NEVER, replicated: Time::NEVER };
+
+    /// Returns whether some station lacked the observation for over two cycles after it was saved, whatever the reason.
+    pub fn is_slow_to_replicate(&self, settings: &Settings) -> bool {
+        self.replicated.to_seconds().min(settings.duration_s) - self.saved.to_seconds()
+            > settings.get_replication_limit_s()
+    }
 }
 
 /// Milliseconds from the scenario's start: the compact form of a time, for tables of millions of rows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Time(pub u32);
 
 impl Time {
@@ -131,6 +140,8 @@ pub struct Evidence {
     /// Sorted by observation: every copy of each observation that was late to a station, left a station, or was lost
     /// at its origin.
     pub copies: Vec<StoredCopy>,
+    /// Sorted. Empty if no observation was late to a station, and `None` for a run directory without `loads.csv`.
+    pub loads: Option<Vec<Load>>,
     pub mismatches: Vec<Mismatch>,
     /// Periods in which a node did not run, beyond those of the scenario's faults.
     pub downtime: Vec<(NodeId, Range<f64>)>,

@@ -8,6 +8,7 @@ use super::completeness::list_false_statements;
 use super::coverage::CoverageIndex;
 use super::facts::Facts;
 use super::history::{NodeRecorder, Traffic};
+use super::loads::compute_loads;
 use super::ready::ReadyTimes;
 use super::timeline::Timeline;
 use super::*;
@@ -61,9 +62,11 @@ impl History {
             .par_extend(run.answers.par_iter().flat_map(|answer| list_false_statements(facts, &recorders, answer)));
         run.links = compute_links(facts, &recorders);
         run.analysis = Some(Analysis::compute(facts, &run, &recorders));
+        let needs_loads = run.outcomes.iter().any(|outcome| outcome.is_slow_to_replicate(&scenario.settings));
+        let loads = Some(if needs_loads { compute_loads(facts, &mut recorders) } else { Vec::new() });
         drop(coverages);
         let copies = select_copies(scenario, &availability, &run.outcomes, timelines);
-        run.evidence = Some(Evidence { copies, mismatches, downtime });
+        run.evidence = Some(Evidence { copies, loads, mismatches, downtime });
         run.transfers = run.settings.is_traced.then(|| merge_arrivals(scenario, &run.settings, recorders));
         run
     }

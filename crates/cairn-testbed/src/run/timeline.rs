@@ -16,6 +16,8 @@ pub(super) struct Timeline {
     pub copies: Vec<StoredCopy>,
     /// The copies that were stored in the custody class. Empty on a station, where all are.
     pub custody_copies: Vec<StoredCopy>,
+    /// Each observation that was in custody, whole or in part, and when. Empty on a station.
+    pub custody_periods: Vec<(u32, Range<Time>)>,
     /// The first time at which each observation was forwarded.
     pub forwardings: Vec<(u32, Time)>,
     /// When the node released or deleted an observation of its own.
@@ -51,8 +53,8 @@ impl Timeline {
             replay.replay_observation(events);
         }
         let occupancy = replay.compute_occupancy();
-        let Replay { copies, custody_copies, forwardings, releases, .. } = replay;
-        Self { copies, custody_copies, forwardings, releases, occupancy }
+        let Replay { copies, custody_copies, custody_periods, forwardings, releases, .. } = replay;
+        Self { copies, custody_copies, custody_periods, forwardings, releases, occupancy }
     }
 
     pub fn find_first_stored(&self, observation: u32) -> Time {
@@ -90,7 +92,6 @@ struct Replay<'a> {
     custody_copies: Vec<StoredCopy>,
     forwardings: Vec<(u32, Time)>,
     releases: Vec<(u32, Time)>,
-    /// On a satellite: each observation that was in custody, whole or in part, and when.
     custody_periods: Vec<(u32, Range<Time>)>,
 }
 
@@ -181,15 +182,19 @@ impl Replay<'_> {
     }
 
     fn add_custody_period(&mut self, begin: StoreEvent, until: Time) {
-        if self.role == Role::Satellite {
+        if self.role != Role::Station {
             self.custody_periods.push((begin.observation(), begin.time..until.min(self.find_erasure(begin.time))));
         }
     }
 
     fn compute_occupancy(&self) -> Gauge {
-        let copies = if self.role == Role::Satellite { &[][..] } else { &self.copies };
+        let (copies, custody_periods) = if self.role == Role::Satellite {
+            (&[][..], &self.custody_periods[..])
+        } else {
+            (&self.copies[..], &[][..])
+        };
         let periods = copies.iter().map(|copy| (copy.observation, copy.stored..copy.removed));
-        let footprints = periods.chain(self.custody_periods.iter().cloned()).map(|(observation, period)| {
+        let footprints = periods.chain(custody_periods.iter().cloned()).map(|(observation, period)| {
             let size_bytes = self.scenario.observations[observation as usize].size_bytes;
             (get_footprint_bytes(self.settings.scale_size(size_bytes)), period)
         });

@@ -7,5 +7,6 @@ mod fixture;
 mod headers;
 mod promises;
 mod ready_times;
+mod residual_routes;
 mod run_files;
 mod scenario_files;

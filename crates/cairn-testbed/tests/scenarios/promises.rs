@@ -2,7 +2,7 @@
 
 use cairn_model::storage::StorageClass;
 use cairn_model::transfer::TransferClass;
-use cairn_testbed::check::{Promise, check_run};
+use cairn_testbed::check::{FINAL_LOSS_RULE, Promise, RESIDUAL_DEADLINE_RULE, check_run};
 use cairn_testbed::run::{Departure, Mismatch, MismatchKind, PutStatus, Run, Time};
 
 use crate::fixture::*;
@@ -96,6 +96,34 @@ fn simultaneous_loss_of_every_copy_is_reported_but_beyond_the_promise() {
     let (scenario, run) = builder.finish_with_answer(&[]);
     let verdicts = check_run(&scenario, &run);
     assert!(verdicts.is_valid() && verdicts.to_string().contains("no copy of 1 saved observations"), "{verdicts}");
+}
+
+#[test]
+fn last_copy_must_not_be_deleted_once_its_holder_can_know() {
+    // `rover` has the last copy from 320 s. News of both stations' losses can reach it at 600 s.
+    for (deleted_s, is_violation) in [(615.0, false), (625.0, true)] {
+        let faults = "310,320,wipe,south,,\n310,320,wipe,north,,\n310,320,wipe,scout,,\n310,320,wipe,relay,,";
+        let mut builder = HistoryBuilder::new(&[add_fault(faults)]);
+        builder.put_observation(0);
+        [ROVER, NORTH, SOUTH].into_iter().for_each(|node| builder.store_observation(305.0, node, 0));
+        builder.delete_observation(deleted_s, ROVER, 0);
+        builder.contents.iter_mut().for_each(Vec::clear);
+        let (scenario, run) = builder.finish_with_answer(&[]);
+        assert_eq!(check_run(&scenario, &run).count_violations().contains_key(FINAL_LOSS_RULE), is_violation);
+    }
+}
+
+#[test]
+fn last_copy_must_be_recovered_before_a_much_later_fault() {
+    for (wiped_s, is_violation) in [(1800, false), (2000, true)] {
+        let faults = ["scout", "rover", "north", "south"].map(|node| format!("800,810,wipe,{node},,\n")).concat();
+        let relay_fault = format!("{wiped_s},{wiped_s},wipe,relay,,");
+        let edits = [add_fault(&faults), add_fault(&relay_fault), ("contacts.csv", "relay,island", "relay,north")];
+        let mut builder = HistoryBuilder::with_saved_observation(&edits);
+        builder.contents.iter_mut().for_each(Vec::clear);
+        let (scenario, run) = builder.finish_with_answer(&[]);
+        assert_eq!(check_run(&scenario, &run).count_violations().contains_key(FINAL_LOSS_RULE), is_violation);
+    }
 }
 
 #[test]
@@ -205,7 +233,11 @@ fn replication_deadline_follows_the_contacts_that_worked() {
 #[test]
 fn replication_is_not_due_at_an_unreachable_station() {
     HistoryBuilder::with_saved_observation(&[add_fault("800,,kill,island,,")]).assert_violations(&[]);
-    HistoryBuilder::with_saved_observation(&[]).assert_violations(&["first payload after 20 s", LATE_REPLICATION]);
+    HistoryBuilder::with_saved_observation(&[]).assert_violations(&[
+        "first payload after 20 s",
+        LATE_REPLICATION,
+        RESIDUAL_DEADLINE_RULE,
+    ]);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Replication to a station that no terrestrial link reaches.
 
 use cairn_model::fleet::{NodeId, Role};
-use cairn_testbed::check::{ROBOT_ROUTE_DEADLINE_RULE, check_run, check_run_within_capacity};
+use cairn_testbed::check::{RESIDUAL_DEADLINE_RULE, check_run, check_run_within_capacity};
 use cairn_testbed::run::Time;
 use cairn_testbed::scenario::{ContactRow, NodeRow, Scenario};
 
@@ -35,16 +35,16 @@ fn robot_relays_to_a_station_that_no_satellite_route_reaches() {
 }
 
 #[test]
-fn late_arrival_is_excused_only_if_the_route_cannot_hold_the_load() {
+fn late_arrival_is_excused_only_if_the_robot_cannot_hold_one_observation() {
     let mut scenario = build_island_scenario();
     let mut disconnected = build_island_scenario();
     disconnected.contacts.iter_mut().filter(|contact| contact.has_node(ROVER)).for_each(|contact| contact.loss = 1.0);
     let run = simulate_valid(&disconnected).run;
     assert_eq!(run.outcomes[0].replicated, Time::NEVER);
-    for (storage_bytes, is_excused) in [(2_000_000, false), (1_000_000, true)] {
+    for (storage_bytes, is_excused) in [(200_000, false), (100_000, true)] {
         scenario.nodes[ROVER.index()].storage_bytes = storage_bytes;
         let verdicts = [check_run(&scenario, &run), check_run_within_capacity(&scenario, &run)];
-        let is_late = verdicts.map(|verdicts| verdicts.count_violations().contains_key(ROBOT_ROUTE_DEADLINE_RULE));
-        assert_eq!(is_late, [true, !is_excused]);
+        let is_late = verdicts.map(|verdicts| verdicts.count_violations().contains_key(RESIDUAL_DEADLINE_RULE));
+        assert_eq!(is_late, [!is_excused; 2]);
     }
 }

@@ -15,8 +15,8 @@ use crate::fixture::*;
 
 /// The stressors whose known failures are fixed.
 const STRESSORS: [Stressor; 0] = [];
-/// A relay's slow clock still lowers an observation's rank.
-const OPEN_RULE: &str = "answer omits a better observation on the disk";
+/// Full satellites still evict what a station lacks.
+const OPEN_RULE: &str = cairn_testbed::check::RESIDUAL_DEADLINE_RULE;
 
 #[test]
 fn three_hundred_seeds_have_no_violation() {

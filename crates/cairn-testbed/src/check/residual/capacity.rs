@@ -1,0 +1,313 @@
+//! What links and stores had left after the run's [`Load`]s, and after the routes that the checker has reserved.
+//!
+//! Times are milliseconds from the scenario's start. A `saved_limit` selects the loads that count: those of observations
+//! saved up to that time, and unsaved custody.
+
+use std::ops::Range;
+
+use cairn_model::fleet::NodeId;
+use cairn_model::storage::get_capacity_bytes;
+
+use crate::check::FIRST_PAYLOAD_LIMIT_S;
+use crate::check::deadline::Schedule;
+use crate::run::{Load, Time, get_load_interval_ms};
+use crate::scenario::{Availability, ContactRow, Scenario};
+
+/// The share of its capacity, net of headers and loss, that a contact offers.
+const OFFERED_SHARE: f64 = 0.85;
+/// A packet of 1,500 bytes has 57 bytes of IP, UDP and QUIC headers.
+const PAYLOAD_SHARE: f64 = 1443.0 / 1500.0;
+
+/// A part of a contact with one rate, within one interval.
+struct Piece {
+    period: Range<i64>,
+    /// The share of the published rate that it offers.
+    share: f64,
+}
+
+/// Air time in milliseconds at the published rate.
+#[derive(Clone, Default)]
+struct Usage {
+    /// By ascending time of saving: the total of the loads up to that time.
+    totals: Vec<(Time, f32)>,
+    reserved_ms: f64,
+}
+
+impl Usage {
+    fn accumulate_totals(&mut self) {
+        self.totals.sort_by_key(|(saved, _)| *saved);
+        let mut total_ms = 0.0;
+        for (_, air_time_ms) in &mut self.totals {
+            total_ms += f64::from(*air_time_ms);
+            *air_time_ms = total_ms as f32;
+        }
+    }
+
+    fn get_used_ms(&self, saved_limit: Time) -> f64 {
+        let counted = &self.totals[..self.totals.partition_point(|(saved, _)| *saved <= saved_limit)];
+        self.reserved_ms + counted.last().map_or(0.0, |(_, total_ms)| f64::from(*total_ms))
+    }
+}
+
+/// One direction of a full-duplex contact, or both of a half-duplex one.
+struct Channel {
+    first_interval: usize,
+    by_interval: Vec<Usage>,
+    overall: Usage,
+}
+
+/// What one direction of a contact offers under one [`Schedule`].
+struct Offer {
+    /// By time.
+    pieces: Vec<Piece>,
+    air_time_ms: f64,
+}
+
+/// One direction of a contact.
+pub struct Link {
+    pub receiver: NodeId,
+    pub period: Range<i64>,
+    channel_index: usize,
+    bytes_per_ms: f64,
+    /// By `Schedule as usize`.
+    offers: [Offer; 2],
+}
+
+struct Store {
+    capacity_bytes: i64,
+    /// The loads without a contact, by time.
+    changes: Vec<Load>,
+    /// With every load.
+    peak_bytes: i64,
+    /// By interval. Empty until the first reservation.
+    reserved_bytes: Vec<i64>,
+}
+
+pub struct ResidualCapacity {
+    interval_ms: i64,
+    interval_count: usize,
+    cycle_ms: i64,
+    /// Those of contact `index` are at `2 * index`, from `node_a`, and at `2 * index + 1`.
+    links: Vec<Link>,
+    channels: Vec<Channel>,
+    /// By sender and then by start: the indexes of the links that last up to a cycle, and of the longer ones.
+    short_links: Vec<Vec<usize>>,
+    long_links: Vec<Vec<usize>>,
+    stores: Vec<Store>,
+}
+
+fn to_ms(time_s: f64) -> i64 {
+    (time_s * 1000.0).round() as i64
+}
+
+impl ResidualCapacity {
+    pub fn new(scenario: &Scenario, availability: &Availability<'_>, loads: &[Load]) -> Self {
+        let interval_ms = i64::from(get_load_interval_ms(&scenario.settings));
+        let stores = scenario.nodes.iter().map(|node| Store {
+            capacity_bytes: get_capacity_bytes(node.storage_bytes).min(i64::MAX as u64 / 2) as i64,
+            changes: Vec::new(),
+            peak_bytes: 0,
+            reserved_bytes: Vec::new(),
+        });
+        let mut capacity = Self {
+            interval_ms,
+            interval_count: (to_ms(scenario.settings.duration_s) / interval_ms) as usize + 1,
+            cycle_ms: to_ms(scenario.settings.cycle_s),
+            links: Vec::new(),
+            channels: Vec::new(),
+            short_links: vec![Vec::new(); scenario.nodes.len()],
+            long_links: vec![Vec::new(); scenario.nodes.len()],
+            stores: stores.collect(),
+        };
+        for contact in &scenario.contacts {
+            capacity.add_contact(availability, contact, scenario.settings.duration_s);
+        }
+        loads.iter().for_each(|load| capacity.add_load(scenario, load));
+        for channel in &mut capacity.channels {
+            channel.by_interval.iter_mut().chain([&mut channel.overall]).for_each(Usage::accumulate_totals);
+        }
+        for node in scenario.iter_nodes() {
+            let peak_bytes = capacity.compute_stored_bytes(node, Time::NEVER).into_iter().max();
+            capacity.stores[node.index()].peak_bytes = peak_bytes.unwrap_or(0);
+        }
+        capacity
+    }
+
+    fn add_contact(&mut self, availability: &Availability<'_>, contact: &ContactRow, duration_s: f64) {
+        let period_s = contact.start_s.clamp(0.0, duration_s)..contact.end_s.clamp(0.0, duration_s);
+        let period = to_ms(period_s.start)..to_ms(period_s.end);
+        for sender in [contact.node_a, contact.node_b] {
+            if sender == contact.node_a || !contact.is_half_duplex {
+                let first_interval = self.to_interval(period.start);
+                let by_interval = vec![Usage::default(); self.to_interval(period.end) + 1 - first_interval];
+                self.channels.push(Channel { first_interval, by_interval, overall: Usage::default() });
+            }
+            let slowdowns: Vec<_> = availability.iter_link_faults(contact).collect();
+            let published = self.build_offer(std::slice::from_ref(&period_s), &[]);
+            let working = self.build_offer(&availability.list_usable_periods(contact, sender), &slowdowns);
+            let is_long = period.end - period.start > self.cycle_ms;
+            let by_sender = if is_long { &mut self.long_links } else { &mut self.short_links };
+            by_sender[sender.index()].push(self.links.len());
+            self.links.push(Link {
+                receiver: contact.get_peer(sender),
+                period: period.clone(),
+                channel_index: self.channels.len() - 1,
+                bytes_per_ms: contact.get_rate_bps(sender) as f64 / 8000.0
+                    * PAYLOAD_SHARE
+                    * f64::from(1.0 - contact.loss),
+                offers: [published, working],
+            });
+        }
+    }
+
+    /// `slowdowns` has the period and the rate factor of each link fault.
+    fn build_offer(&self, periods_s: &[Range<f64>], slowdowns: &[(Range<f64>, f64)]) -> Offer {
+        let mut pieces = Vec::new();
+        for period_s in periods_s {
+            let mut start_ms = to_ms(period_s.start + FIRST_PAYLOAD_LIMIT_S);
+            while start_ms < to_ms(period_s.end) {
+                let mut end_ms = to_ms(period_s.end).min((start_ms / self.interval_ms + 1) * self.interval_ms);
+                let mut share = OFFERED_SHARE;
+                for (slow_s, factor) in slowdowns {
+                    let slow = to_ms(slow_s.start)..to_ms(slow_s.end);
+                    if slow.contains(&start_ms) {
+                        share *= factor;
+                        end_ms = end_ms.min(slow.end);
+                    } else if start_ms < slow.start {
+                        end_ms = end_ms.min(slow.start);
+                    }
+                }
+                pieces.push(Piece { period: start_ms..end_ms, share });
+                start_ms = end_ms;
+            }
+        }
+        Offer { air_time_ms: sum_air_time_ms(&pieces), pieces }
+    }
+
+    fn add_load(&mut self, scenario: &Scenario, load: &Load) {
+        let Some(contact) = load.key.contact else { return self.stores[load.key.node.index()].changes.push(*load) };
+        let is_backward = load.key.node == scenario.contacts[contact as usize].node_b;
+        let link = &self.links[2 * contact as usize + usize::from(is_backward)];
+        let entry = (load.key.saved, (load.size_bytes as f64 / link.bytes_per_ms) as f32);
+        let interval = self.to_interval(load.key.time.0.into());
+        let channel = &mut self.channels[link.channel_index];
+        // The last bytes of a contact can arrive just after its end.
+        let index = interval.saturating_sub(channel.first_interval).min(channel.by_interval.len() - 1);
+        channel.by_interval[index].totals.push(entry);
+        channel.overall.totals.push(entry);
+    }
+
+    pub fn to_interval(&self, time_ms: i64) -> usize {
+        ((time_ms / self.interval_ms) as usize).min(self.interval_count - 1)
+    }
+
+    pub fn get_interval_start(&self, interval: usize) -> i64 {
+        interval as i64 * self.interval_ms
+    }
+
+    /// Returns the index and the link of each direction in which `sender` sends during `period`.
+    pub fn iter_links(&self, sender: NodeId, period: Range<i64>) -> impl Iterator<Item = (usize, &Link)> {
+        let short = &self.short_links[sender.index()];
+        let count_started = |time_ms| short.partition_point(|index| self.links[*index].period.start < time_ms);
+        let short = &short[count_started(period.start - self.cycle_ms)..count_started(period.end.max(period.start))];
+        let links = self.long_links[sender.index()].iter().chain(short).map(|index| (*index, &self.links[*index]));
+        links.filter(move |(_, link)| link.period.start < period.end && period.start < link.period.end)
+    }
+
+    /// Returns when a transfer that may start at `period.start` ends, if that is within `period`. It calls
+    /// `use_air_time(interval, milliseconds)` for each interval that the transfer uses.
+    pub fn find_transfer_end(
+        &self,
+        link: &Link,
+        request: &Request,
+        period: Range<i64>,
+        mut use_air_time: impl FnMut(usize, f64),
+    ) -> Option<i64> {
+        let (offer, channel) = (&link.offers[request.schedule as usize], &self.channels[link.channel_index]);
+        let mut needed_ms = request.link_bytes / link.bytes_per_ms;
+        if needed_ms > offer.air_time_ms - channel.overall.get_used_ms(request.saved_limit) {
+            return None;
+        }
+        let get_interval = |piece: &Piece| self.to_interval(piece.period.start);
+        let first_index = offer.pieces.partition_point(|piece| get_interval(piece) < self.to_interval(period.start));
+        for pieces in offer.pieces[first_index..].chunk_by(|left, right| get_interval(left) == get_interval(right)) {
+            if pieces[0].period.start >= period.end {
+                break;
+            }
+            let interval = get_interval(&pieces[0]);
+            let used_ms = channel.by_interval[interval - channel.first_interval].get_used_ms(request.saved_limit);
+            let free_share = 1.0 - used_ms / sum_air_time_ms(pieces);
+            for piece in pieces.iter().filter(|piece| free_share > 0.0 && piece.period.end > period.start) {
+                let (start_ms, share) = (piece.period.start.max(period.start), piece.share * free_share);
+                let available_ms = (piece.period.end - start_ms) as f64 * share;
+                use_air_time(interval, needed_ms.min(available_ms));
+                if needed_ms <= available_ms {
+                    return Some(start_ms + (needed_ms / share).ceil() as i64).filter(|end_ms| *end_ms <= period.end);
+                }
+                needed_ms -= available_ms;
+            }
+        }
+        None
+    }
+
+    /// Reserves the air time of a transfer on the link at `link_index` that may start at `start_ms`.
+    pub fn reserve_transfer(&mut self, link_index: usize, request: &Request, start_ms: i64) {
+        let (link, mut uses) = (&self.links[link_index], Vec::new());
+        self.find_transfer_end(link, request, start_ms..i64::MAX, |interval, air_time_ms| {
+            uses.push((interval, air_time_ms))
+        });
+        let channel = &mut self.channels[link.channel_index];
+        for (interval, air_time_ms) in uses {
+            channel.by_interval[interval - channel.first_interval].reserved_ms += air_time_ms;
+            channel.overall.reserved_ms += air_time_ms;
+        }
+    }
+
+    pub fn reserve_space(&mut self, node: NodeId, request: &Request, period: Range<i64>) {
+        let intervals = self.to_interval(period.start)..=self.to_interval(period.end);
+        let store = &mut self.stores[node.index()];
+        store.reserved_bytes.resize(self.interval_count, 0);
+        store.reserved_bytes[intervals].iter_mut().for_each(|bytes| *bytes += request.footprint_bytes);
+        store.peak_bytes += request.footprint_bytes;
+    }
+
+    /// Returns whether `node` has room for `request` at all times, whichever loads count.
+    pub fn is_ample(&self, node: NodeId, request: &Request) -> bool {
+        let store = &self.stores[node.index()];
+        store.peak_bytes + request.footprint_bytes <= store.capacity_bytes
+    }
+
+    /// Returns, by interval, the footprint of the loads that `node` stored.
+    pub fn compute_stored_bytes(&self, node: NodeId, saved_limit: Time) -> Vec<i64> {
+        let mut totals = vec![0; self.interval_count + 1];
+        for load in self.stores[node.index()].changes.iter().filter(|load| load.key.saved <= saved_limit) {
+            totals[((i64::from(load.key.time.0) / self.interval_ms) as usize).min(self.interval_count)] +=
+                load.size_bytes;
+        }
+        totals.pop();
+        for interval in 1..totals.len() {
+            totals[interval] += totals[interval - 1];
+        }
+        totals
+    }
+
+    /// Returns the footprint that `node` has for loads and a further route in `interval`.
+    pub fn get_unreserved_bytes(&self, node: NodeId, interval: usize) -> i64 {
+        let store = &self.stores[node.index()];
+        store.capacity_bytes - store.reserved_bytes.get(interval).unwrap_or(&0)
+    }
+}
+
+fn sum_air_time_ms(pieces: &[Piece]) -> f64 {
+    pieces.iter().map(|piece| (piece.period.end - piece.period.start) as f64 * piece.share).sum()
+}
+
+/// The observation for which capacity is sought.
+#[derive(Clone, Copy)]
+pub struct Request {
+    pub schedule: Schedule,
+    pub saved_limit: Time,
+    /// The payload with its frame.
+    pub link_bytes: f64,
+    pub footprint_bytes: i64,
+}

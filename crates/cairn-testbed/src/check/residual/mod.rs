@@ -1,0 +1,108 @@
+//! Rule B of promise 5: an observation reaches each station within two cycles of the earliest arrival that the run's
+//! residual capacity allowed, by any route.
+
+mod capacity;
+mod routes;
+
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::storage::get_footprint_bytes;
+use rayon::prelude::*;
+
+use self::capacity::{Request, ResidualCapacity};
+use self::routes::{Router, Routes};
+use super::deadline::Schedule;
+use super::verdict::MAX_ROUTED_VIOLATION_COUNT;
+use super::{Input, Verdict};
+use crate::run::{Load, Time, get_load_interval_ms};
+
+pub const RESIDUAL_DEADLINE_RULE: &str = "replicated after two cycles of a route that had room";
+/// An upper estimate of the signed header and the framing that accompany a payload.
+const FRAME_BYTES: f64 = 300.0;
+
+struct Lateness {
+    station: NodeId,
+    deadline: Time,
+    stored: Time,
+    routes: Routes,
+}
+
+/// Judges `candidates`, the observations that some station lacked for over two cycles after they were saved.
+pub(super) fn check_deadlines(input: &Input<'_>, loads: &[Load], candidates: &[u32], verdict: &mut Verdict) {
+    let mut capacity = ResidualCapacity::new(input.scenario, &input.availability, loads);
+    // Reservations only delay routes, so an observation that is in time without them is in time with them.
+    let deadlines = candidates.par_iter().with_min_len(64).map_init(Router::default, |router, observation| {
+        Some((find_lateness(input, &capacity, router, *observation)?.deadline, *observation))
+    });
+    let mut deadlines: Vec<_> = deadlines.flatten().collect();
+    deadlines.sort_unstable();
+    let (mut router, mut violation_count) = (Router::default(), 0);
+    for (_, observation) in deadlines {
+        if violation_count == MAX_ROUTED_VIOLATION_COUNT {
+            return verdict
+                .unchecked
+                .push(format!("the routes with room after the first {violation_count} violations"));
+        }
+        let Some(lateness) = find_lateness(input, &capacity, &mut router, observation) else { continue };
+        lateness.routes.reserve_route(&mut capacity, &build_request(input, observation), lateness.station);
+        violation_count += 1;
+        verdict.reject_if(true, RESIDUAL_DEADLINE_RULE, || describe_lateness(input, observation, &lateness));
+    }
+}
+
+fn build_request(input: &Input<'_>, observation: u32) -> Request {
+    let (settings, size_bytes) =
+        (&input.scenario.settings, input.scenario.observations[observation as usize].size_bytes);
+    let limit = Time::from_seconds(
+        input.run.outcomes[observation as usize].saved.to_seconds() + settings.get_replication_limit_s(),
+    );
+    Request {
+        schedule: Schedule::Working,
+        // Loads carry the start of an interval, so this selects the same ones and lets searches share more.
+        saved_limit: Time(limit.0 - limit.0 % get_load_interval_ms(settings)),
+        link_bytes: f64::from(size_bytes) + FRAME_BYTES,
+        footprint_bytes: get_footprint_bytes(size_bytes) as i64,
+    }
+}
+
+/// Returns the missed deadline of `observation` whose route arrives first.
+fn find_lateness(
+    input: &Input<'_>,
+    capacity: &ResidualCapacity,
+    router: &mut Router,
+    observation: u32,
+) -> Option<Lateness> {
+    let (scenario, saved) = (input.scenario, input.run.outcomes[observation as usize].saved);
+    let (copies, request) = (input.find_copies(observation), build_request(input, observation));
+    let end = Time::from_seconds(scenario.settings.duration_s);
+    let limit_ms = i64::from(Time::from_seconds(scenario.settings.get_replication_limit_s()).0);
+    let find_stored =
+        |station: NodeId| copies.iter().find(|copy| copy.node == station).map_or(Time::NEVER, |copy| copy.stored);
+    let get_latest_ms = |station: NodeId| i64::from(find_stored(station).min(end).0) - limit_ms;
+    let mut stations: Vec<_> = scenario.iter_role(Role::Station).collect();
+    stations.retain(|station| input.deadlines.can_be_late(*station, saved, find_stored(*station).min(end)));
+    let until_ms = stations.iter().map(|station| get_latest_ms(*station)).max()?;
+    let routes = router.find_routes(capacity, &request, copies.iter(), saved.0.into()..until_ms, scenario.nodes.len());
+    stations.retain(|station| routes.get_arrival(*station).is_some_and(|time_ms| time_ms < get_latest_ms(*station)));
+    stations.sort_by_key(|station| routes.get_arrival(*station));
+    let (station, deadline) = stations.into_iter().find_map(|station| {
+        let compute_arrival = |schedule, held_at: Time, until_ms| {
+            let holders = copies.iter().filter(|copy| copy.node != station);
+            let (request, period) = (Request { schedule, ..request }, held_at.0.into()..until_ms);
+            router.find_routes(capacity, &request, holders, period, scenario.nodes.len()).get_arrival(station)
+        };
+        let actual = find_stored(station).min(end);
+        Some((
+            station,
+            input.deadlines.extend_for_faults(copies, saved, routes.get_arrival(station)?, actual, compute_arrival)?,
+        ))
+    })?;
+    Some(Lateness { station, deadline, stored: find_stored(station), routes })
+}
+
+fn describe_lateness(input: &Input<'_>, observation: u32, lateness: &Lateness) -> String {
+    let arrivals = lateness.routes.list_arrivals(lateness.station).into_iter();
+    let route: Vec<_> =
+        arrivals.map(|(node, time_ms)| format!("{} at {}", input.scenario.get_name(node), time_ms / 1000)).collect();
+    let (due_s, stored_s) = (lateness.deadline.to_seconds(), lateness.stored.to_seconds());
+    format!("observation {observation}: due at {due_s}, stored_s {stored_s}, by {}", route.join(", "))
+}

@@ -1,0 +1,157 @@
+//! Rule B of promise 5 against broken histories, and against the nearest ones that are not broken.
+//!
+//! Observation 0 is saved at 305 s. `island` can have it at 922 s through `relay` and `rover`, whose pass carries 8.18 MB,
+//! and at 1,520 s from `south`. So it is due at 1,922 s if the first route had room, and otherwise at 2,520 s.
+
+use cairn_model::fleet::NodeId;
+use cairn_model::storage::StorageClass;
+use cairn_model::transfer::TransferClass;
+use cairn_testbed::check::{REPLICATION_DEADLINE_RULE, RESIDUAL_DEADLINE_RULE, check_run};
+use cairn_testbed::run::{Arrival, Run};
+
+use crate::fixture::*;
+
+const ROVER_ISLAND: u32 = RELAY_ISLAND;
+const ROBOT_ROUTE: Edit =
+    ("contacts.csv", "900,950.5,relay,island,8000000,4000000,half", "900,1100,rover,island,1000000,1000000,full");
+/// Observation 1 then leaves less of the pass than observation 0 needs.
+const LARGE_SECOND: Edit = ("observations.csv", "300001", "8050000");
+
+fn build_history(edits: &[Edit<'_>]) -> HistoryBuilder {
+    let mut builder = HistoryBuilder::new(&[&[ROBOT_ROUTE], edits].concat());
+    save_observation(&mut builder, 0);
+    builder
+}
+
+fn save_observation(builder: &mut HistoryBuilder, observation: u32) {
+    builder.put_observation(observation);
+    builder.send_observation(101.0, SCOUT_RELAY, SCOUT, observation);
+    builder.send_observation(301.0, RELAY_NORTH, RELAY, observation);
+    builder.send_observation(303.0, NORTH_SOUTH, NORTH, observation);
+}
+
+/// Sends observation 1 as cache, ending at `end_s`.
+fn send_second(builder: &mut HistoryBuilder, end_s: f64, contact: u32, sender: NodeId, duplicate_bytes: u32) {
+    let size_bytes = builder.scenario.observations[1].size_bytes;
+    let arrival = create_arrival(end_s - 2.0, contact, sender, 1, 0..size_bytes);
+    let receiver = builder.scenario.contacts[contact as usize].get_peer(sender);
+    let recorder = builder.get_recorder(receiver);
+    recorder.record_arrival(Arrival { class: TransferClass::Delivery, duplicate_bytes, ..arrival });
+    recorder.record_stored(end_s, 1, true, StorageClass::Cache);
+    builder.contents[receiver.index()].push(1);
+}
+
+/// Stores observation 0 at `island` at `stored_s`, and returns the violations of rule A and of rule B.
+fn count_late(mut builder: HistoryBuilder, stored_s: f64) -> [u64; 2] {
+    builder.send_observation(stored_s - 2.0, SOUTH_ISLAND, SOUTH, 0);
+    let (scenario, run) = builder.finish_with_answer(&[]);
+    let counts = check_run(&scenario, &run).count_violations();
+    let loaded = Run::load(&scenario, write_run(&scenario, &run).path()).unwrap();
+    assert_eq!(check_run(&scenario, &loaded).count_violations(), counts);
+    [REPLICATION_DEADLINE_RULE, RESIDUAL_DEADLINE_RULE].map(|rule| counts.get(rule).copied().unwrap_or(0))
+}
+
+#[test]
+fn route_through_a_robot_sets_a_deadline_after_its_first_twenty_seconds() {
+    for (stored_s, expected) in [(1921.0, [0, 0]), (1923.0, [0, 1]), (2499.0, [0, 1]), (2501.0, [1, 1])] {
+        assert_eq!(count_late(build_history(&[]), stored_s), expected, "stored_s {stored_s}");
+    }
+}
+
+#[test]
+fn overloaded_scenario_waives_only_rule_a() {
+    let overloaded = ("scenario.toml", "cycle_s = 500", "cycle_s = 500\nis_overloaded = true");
+    assert_eq!(count_late(build_history(&[overloaded]), 4000.0), [0, 1]);
+}
+
+#[test]
+fn contact_offers_85_percent_net_of_headers_and_loss() {
+    // 200,300 bytes in 80 s need 24,496 bit/s without loss.
+    for (link, expected_count) in [("24600,1,full,5,0", 1), ("24400,1,full,5,0", 0), ("24600,1,full,5,0.01", 0)] {
+        let row = format!("relay,rover,{link}");
+        let edit = ("contacts.csv", "relay,rover,1000000,1000000,full,5,0", row.as_str());
+        assert_eq!(count_late(build_history(&[edit]), 2400.0), [0, expected_count], "{link}");
+    }
+}
+
+#[test]
+fn faults_take_capacity_and_extend_the_deadline() {
+    let cases = [
+        ("590,710,link_down,rover,,", 2400.0, 0),
+        ("590,710,link_slow,rover,,0.02", 2400.0, 0),
+        ("590,710,link_slow,rover,,0.03", 2400.0, 1),
+        ("590,710,disk_full,rover,,0", 2400.0, 0),
+        ("890,1000,pause,rover,,", 2021.0, 0),
+        ("890,1000,pause,rover,,", 2023.0, 1),
+        ("890,1000,clock_skew,rover,,9000", 1923.0, 1),
+    ];
+    for (fault, stored_s, expected_count) in cases {
+        assert_eq!(count_late(build_history(&[add_fault(fault)]), stored_s), [0, expected_count], "{fault}");
+    }
+}
+
+#[test]
+fn prefetch_and_duplicates_count_as_free_and_a_first_copy_does_not() {
+    for (duplicate_bytes, is_passed_on, expected_count) in [(0, false, 1), (8_050_000, true, 1), (0, true, 0)] {
+        let mut builder = build_history(&[LARGE_SECOND]);
+        save_observation(&mut builder, 1);
+        send_second(&mut builder, 690.0, RELAY_ROVER, RELAY, duplicate_bytes);
+        let (end_s, contact, sender) =
+            if is_passed_on { (990.0, ROVER_ISLAND, ROVER) } else { (1510.0, SOUTH_ISLAND, SOUTH) };
+        send_second(&mut builder, end_s, contact, sender, 0);
+        assert_eq!(count_late(builder, 2400.0), [0, expected_count], "{duplicate_bytes} {is_passed_on}");
+    }
+}
+
+#[test]
+fn first_copy_of_an_observation_saved_two_cycles_later_counts_as_free() {
+    for (saved_s, expected_count) in [(1300.0, 0), (1320.0, 1)] {
+        let mut builder = build_history(&[LARGE_SECOND]);
+        builder.put_observation(1);
+        builder.send_observation(101.0, SCOUT_RELAY, SCOUT, 1);
+        send_second(&mut builder, 690.0, RELAY_ROVER, RELAY, 0);
+        send_second(&mut builder, 990.0, ROVER_ISLAND, ROVER, 0);
+        builder.store_observation(saved_s, NORTH, 1);
+        builder.store_observation(saved_s, SOUTH, 1);
+        assert_eq!(count_late(builder, 2400.0), [0, expected_count], "saved_s {saved_s}");
+    }
+}
+
+#[test]
+fn unsaved_custody_takes_space_and_cache_does_not() {
+    let small_rover = ("nodes.csv", "rover,robot,60000000", "rover,robot,10250000");
+    let own_capture = ("observations.csv", "scout,scan", "rover,scan");
+    let mut builder = build_history(&[LARGE_SECOND, small_rover, own_capture]);
+    builder.put_observation(1);
+    assert_eq!(count_late(builder, 2400.0), [0, 0]);
+
+    let mut builder = build_history(&[LARGE_SECOND, small_rover]);
+    builder.get_recorder(ROVER).record_stored(10.0, 1, true, StorageClass::Cache);
+    assert_eq!(count_late(builder, 2400.0), [0, 1]);
+}
+
+#[test]
+fn half_duplex_contact_loses_the_air_time_of_uploads() {
+    for (duplex, expected_count) in [("full", 1), ("half", 0)] {
+        let row = format!("relay,rover,1000000,1000000,{duplex}");
+        let edits = [
+            LARGE_SECOND,
+            ("observations.csv", "scout,scan", "rover,scan"),
+            ("contacts.csv", "relay,rover,1000000,1000000,full", &row),
+        ];
+        let mut builder = build_history(&edits);
+        builder.put_observation(1);
+        builder.send_observation(688.0, RELAY_ROVER, ROVER, 1);
+        assert_eq!(count_late(builder, 2400.0), [0, expected_count], "{duplex}");
+    }
+}
+
+#[test]
+fn capacity_that_shows_one_violation_does_not_show_another() {
+    for (edits, expected_count) in [(&[][..], 2), (&[LARGE_SECOND], 1)] {
+        let mut builder = build_history(edits);
+        save_observation(&mut builder, 1);
+        builder.send_observation(2400.0, SOUTH_ISLAND, SOUTH, 1);
+        assert_eq!(count_late(builder, 2400.0), [0, expected_count]);
+    }
+}
