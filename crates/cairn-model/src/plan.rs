@@ -11,6 +11,16 @@ pub const UNPLANNED_RATE_BPS: u64 = 2_000_000;
 /// The interval between a node's beacons to peers that the plan does not announce.
 pub const DISCOVERY_INTERVAL_MS: i64 = 4000;
 
+/// Returns how many packets a sender lets its peer receive per QUIC acknowledgement. Both rates have the same unit.
+///
+/// It is 16, unless acknowledgements would then take over 5% of `return_rate`. At 150 Mbit/s they need 360 kbit/s, which
+/// would leave a station's uplink of 250 kbit/s no room for any payload.
+pub fn compute_packets_per_ack(send_rate: f64, return_rate: f64) -> u32 {
+    const ACK_TO_PACKET_RATIO: f64 = 58.0 / 1500.0;
+    const MAX_ACK_SHARE: f64 = 0.05;
+    ((send_rate * ACK_TO_PACKET_RATIO / (return_rate * MAX_ACK_SHARE)).ceil() as u32).clamp(16, 1024)
+}
+
 /// A node without a pass for longer than this has reached the end of its plan, whatever contacts follow.
 pub const MAX_PLAN_GAP_MS: i64 = 24 * 3_600_000;
 

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use cairn_core::driver::Transfer;
 use cairn_model::fleet::NodeId;
 use cairn_model::item::CHUNK_BYTES;
+use cairn_model::plan::compute_packets_per_ack;
 use rand::RngExt;
 
 use super::connection::{Connection, HANDSHAKE_BYTES, get_idle_timeout_s};
@@ -15,7 +16,6 @@ const PACKET_OVERHEAD_BYTES: f64 = 57.0;
 const PACKET_DATA_BYTES: f64 = PACKET_BYTES - PACKET_OVERHEAD_BYTES;
 /// A packet that carries only an ACK or a PING.
 const ACK_BYTES: f64 = 58.0;
-const PACKETS_PER_ACK: f64 = 16.0;
 const MAX_ACK_DELAY_S: f64 = 0.025;
 /// ACKs for a much faster opposite direction can exceed the rate. Those beyond this backlog are dropped.
 const MAX_ACK_BACKLOG_S: f64 = 1.5;
@@ -45,6 +45,8 @@ pub struct Transmitter<'a> {
     pub connection: &'a Connection,
     /// Wire bytes per second with all of the air time.
     published_rate: f64,
+    /// For the packets of the opposite direction.
+    packets_per_ack: f64,
     air_time_share: f64,
     /// The time up to which the fields below are current.
     advanced_s: f64,
@@ -62,9 +64,13 @@ pub struct Transmitter<'a> {
 
 impl<'a> Transmitter<'a> {
     pub fn new(connection: &'a Connection, sender: NodeId) -> Self {
+        let contact = &connection.contact;
+        let [rate_bps, peer_rate_bps] =
+            [sender, contact.get_peer(sender)].map(|node| contact.get_rate_bps(node) as f64);
         Self {
             connection,
-            published_rate: connection.contact.get_rate_bps(sender) as f64 / 8.0,
+            packets_per_ack: compute_packets_per_ack(peer_rate_bps, rate_bps).into(),
+            published_rate: rate_bps / 8.0,
             air_time_share: if connection.contact.is_half_duplex { 0.5 } else { 1.0 },
             advanced_s: connection.open_s,
             priority_bytes: 0.0,
@@ -155,7 +161,7 @@ impl<'a> Transmitter<'a> {
         // The ACK timer starts with the first packet after the previous ACK. A loss causes an immediate ACK.
         let timer_count = duration_s / (MAX_ACK_DELAY_S + duration_s / packet_count);
         let loss_count = packet_count * f64::from(self.connection.contact.loss);
-        let ack_bytes = ((packet_count / PACKETS_PER_ACK).max(timer_count).max(1.0) + loss_count) * ACK_BYTES;
+        let ack_bytes = ((packet_count / self.packets_per_ack).max(timer_count).max(1.0) + loss_count) * ACK_BYTES;
         self.priority_bytes += ack_bytes.min(MAX_ACK_BACKLOG_S * self.get_rate() - self.priority_bytes).max(0.0);
     }
 

@@ -101,3 +101,15 @@ fn unpublished_contact_is_absent_from_the_plan_and_opens_after_discovery() {
     assert_within(unpublished.first_payload_s.unwrap() - published.first_payload_s.unwrap(), 0.001..4.1);
     assert_within(unpublished.new_payload_bytes as f64 / published.new_payload_bytes as f64, 0.9..1.01);
 }
+
+#[test]
+fn acknowledgements_of_a_fast_downlink_leave_room_on_a_thin_uplink() {
+    const DOWNLINK: usize = 2;
+    let mut scenario = build_scenario(100, 5_000_000);
+    scenario.contacts[UPLOAD].rate_ab_bps = 100_000_000;
+    (scenario.contacts[DOWNLINK].rate_ab_bps, scenario.contacts[DOWNLINK].rate_ba_bps) = (250_000, 150_000_000);
+    let simulation = simulate_valid(&scenario);
+    assert_eq!(get_link(&simulation, DOWNLINK, SATELLITE).new_payload_bytes, 500_000_000);
+    // The download takes 28 s, in which the uplink carries 875,000 bytes.
+    assert_within(get_link(&simulation, DOWNLINK, NORTH).wire_bytes as f64, 40_000.0..150_000.0);
+}
