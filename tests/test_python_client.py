@@ -9,7 +9,16 @@ from typing import Any
 
 import httpx
 import pytest
-from cairn_client import ApiError, Client, NotFoundError, PayloadMismatchError, StorageFullError, TransportError, models
+from cairn_client import (
+    ApiError,
+    Client,
+    NotFoundError,
+    PayloadMismatchError,
+    Route,
+    StorageFullError,
+    TransportError,
+    models,
+)
 
 from proxy import Fault, start_proxy
 from support import KINDS, MARKUP_AREA, REPOSITORY, START, Capture, Endpoint, build_box, wait_until
@@ -47,6 +56,24 @@ def test_an_intent_brings_another_robots_observations(endpoints: dict[str, Endpo
     assert (header.source, header.captured_at) == (expected.source, expected.captured_at)
     assert client.get_payload(header) == expected.payload
     wait_until(lambda: client.get_observation(captures[2].id).state == "saved")
+
+
+def test_a_watch_of_a_route_reports_a_correction(robot: Client) -> None:
+    crack = {"type": "LineString", "coordinates": [[20.0, 70.0], [20.02, 70.0]]}
+    drive = {"type": "LineString", "coordinates": [[20.019, 69.99], [20.019, 70.01]]}
+    route = Route(geometry=drive, buffer_m=5, times=[START, START + timedelta(hours=2)])
+    fields = build_fields(lat=70.0, lon=20.0)
+    first = robot.put_observation(b"narrow", **fields, footprint=crack)
+    answer = robot.query_area(route=route)
+    assert [(header.id, header.passed_at) for header in answer.observations] == [(first.id, START + timedelta(hours=1))]
+    assert robot.watch_area(route=route, cursor=answer.cursor, timeout_s=0).observations == []
+
+    second = robot.put_observation(b"wide", **fields, footprint=crack, width_m=3, supersedes=[first.id])
+    [header] = robot.watch_area(route=route, cursor=answer.cursor).observations
+    assert (header.id, header.footprint, header.width_m, header.supersedes) == (second.id, crack, 3, [first.id])
+    assert robot.get_observation(first.id).superseded_by == [second.id]
+    assert robot.put_intent("drive", route=route, expected_at=START).route == route
+    assert robot.delete_intent("drive")
 
 
 def test_an_empty_answer_reports_no_coverage(robot: Client) -> None:

@@ -33,6 +33,9 @@ def check_area(client: Client, area: str) -> None:
     # Ground that no observation covers is unknown, not safe.
     for kind, coverage in answer.coverage.items():
         print(f"{kind}: {coverage.covered_share:.1%} of {area} covered")
+    # The node knows of these, but does not have their payloads yet.
+    for header in answer.pending_observations:
+        print(f"pending {header.kind} at {header.lat}, {header.lon}")
     for header in answer.observations[:10]:
         payload = client.get_payload(header)
         print(f"{header.kind} from {header.source} at {header.captured_at}: {len(payload)} bytes")

@@ -46,6 +46,10 @@ async fn check_area(client: &Client, area: &str) -> Result<(), Error> {
     for (kind, coverage) in &answer.coverage {
         println!("{kind}: {:.1}% of {area} covered", 100.0 * coverage.covered_share);
     }
+    // The node knows of these, but does not have their payloads yet.
+    for header in answer.pending.iter().map(|feature| &feature.properties.header) {
+        println!("pending {} at {}, {}", header.kind, header.lat, header.lon);
+    }
     for feature in answer.features.iter().take(10) {
         let header = &feature.properties.header;
         let payload = client.get_payload(header).await?;

@@ -110,6 +110,12 @@ impl Client {
         self.fetch_json(self.build_request(Method::POST, &["query"]).json(query)).await
     }
 
+    /// Returns as soon as something has arrived after `request.cursor`, and with empty lists after `request.timeout_s`,
+    /// which must be below [`ClientOptions::timeout`]. Pass the result's `cursor` to the next call.
+    pub async fn watch_area(&self, request: &WatchRequest) -> Result<Arrivals, Error> {
+        self.fetch_json(self.build_request(Method::POST, &["watch"]).json(request)).await
+    }
+
     pub async fn list_areas(&self) -> Result<AreaCollection, Error> {
         self.get_json(&["areas"]).await
     }

@@ -5,10 +5,10 @@ use bytes::{Buf, BufMut, Bytes};
 use crate::Timestamp;
 use crate::alias::{Alias, SEQUENCE_LIMIT, StreamId};
 use crate::fleet::Fleet;
-use crate::grid::compute_coverage;
 use crate::item::Item;
 use crate::observation::{FieldError, Header, MAX_HEADER_BYTES, ObservationId, check_format, convert_radius};
 use crate::record::{SIGNATURE_BYTES, Signer};
+use crate::shape::Rasterizer;
 
 pub const MAX_ENVELOPE_BYTES: usize = get_envelope_bytes(MAX_HEADER_BYTES, true);
 /// Also the first signed byte, which differs from that of a [`crate::record::Record`].
@@ -101,15 +101,17 @@ impl Envelope {
     /// The envelope must be verified or this node's own, because the cost of the coverage grows with the radius.
     pub fn to_item(&self, fleet: &Fleet) -> Item {
         let metadata = &self.header.metadata;
+        let kind = fleet.model.find_kind(&metadata.kind);
+        let mut rasterizer = Rasterizer::new(fleet.model.resolution);
         Item {
             alias: self.alias,
             id_prefix: self.id.to_prefix(),
             effective_at: self.get_effective_time(fleet),
-            kind: fleet.model.find_kind(&metadata.kind),
+            kind,
             importance: metadata.importance() as f32,
             size_bytes: self.header.size_bytes,
             position: metadata.position,
-            cells: compute_coverage(metadata.position, metadata.radius_m(), fleet.model.resolution),
+            cells: metadata.get_footprint().compute_item_cells(fleet.model.is_distinct(kind), &mut rasterizer),
         }
     }
 

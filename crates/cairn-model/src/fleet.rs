@@ -11,6 +11,8 @@ use crate::Timestamp;
 use crate::alias::Alias;
 use crate::grid::{Region, Resolution};
 use crate::item::Item;
+use crate::query_area::compute_search_region;
+use crate::shape::{Rasterizer, Shape};
 use crate::value::ValueModel;
 
 pub const MAX_NODE_COUNT: usize = 65_000;
@@ -53,21 +55,33 @@ pub struct Area {
     pub bounds: Rect,
     resolution: Resolution,
     region: OnceLock<Arc<Region>>,
+    search_region: OnceLock<Arc<Region>>,
 }
 
 impl Area {
-    /// The caller has validated `geometry`; an invalid one has no cells.
+    /// The caller has validated `geometry`.
     pub fn new(name: String, geometry: MultiPolygon, resolution: Resolution) -> Self {
         let bounds = geometry.bounding_rect().unwrap_or(Rect::new((0.0, 0.0), (0.0, 0.0)));
-        Self { name, geometry, bounds, resolution, region: OnceLock::new() }
+        Self { name, geometry, bounds, resolution, region: OnceLock::new(), search_region: OnceLock::new() }
     }
 
     pub fn has_region(&self) -> bool {
         self.region.get().is_some()
     }
 
+    /// Returns the cells whose centres lie in the area.
     pub fn get_region(&self) -> &Arc<Region> {
-        self.region.get_or_init(|| Arc::new(Region::from_geometry(&self.geometry, self.resolution).unwrap_or_default()))
+        self.region.get_or_init(|| Arc::new(Rasterizer::new(self.resolution).compute_region(&self.to_shape())))
+    }
+
+    /// Returns the area's cells with a margin, in which every footprint that intersects the area touches a cell.
+    pub fn get_search_region(&self) -> &Arc<Region> {
+        let compute_region = || compute_search_region(&self.to_shape(), &mut Rasterizer::new(self.resolution));
+        self.search_region.get_or_init(|| Arc::new(compute_region()))
+    }
+
+    pub fn to_shape(&self) -> Shape {
+        Shape::from_polygons(&self.geometry.0)
     }
 }
 
@@ -145,6 +159,8 @@ pub struct Fleet {
     pub model: ValueModel,
     pub areas: Areas,
     pub retractions: Retractions,
+    /// The newest header format that puts may use. A node of the first release closes its link on any above 1.
+    pub header_format: u8,
 }
 
 impl Fleet {

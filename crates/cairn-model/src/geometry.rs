@@ -1,4 +1,4 @@
-//! GeoJSON polygons, validated and bounded before they are divided into cells.
+//! GeoJSON polygons and lines, validated and bounded before they are divided into cells.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +9,9 @@ use geo::{
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::grid::{EARTH_RADIUS_M, Position, Region, Resolution};
+use crate::footprint::Outline;
+use crate::grid::{EARTH_RADIUS_M, Position, Resolution};
+use crate::shape::unwrap_longitudes;
 
 pub const MAX_VERTEX_COUNT: usize = 20_000;
 /// Estimated from the surface area: 15,000 km² at resolution 10.
@@ -28,9 +30,11 @@ pub enum GeometryError {
     UnsupportedCrs(String),
     #[error("polygon {polygon_index}, ring {ring_index}: {cause}")]
     InvalidRing { polygon_index: usize, ring_index: usize, cause: String },
+    #[error("line: {0}")]
+    InvalidLine(String),
     #[error("polygon {polygon_index}: {cause}")]
     InvalidPolygon { polygon_index: usize, cause: String },
-    #[error("vertex count {0} exceeds the limit {MAX_VERTEX_COUNT}; simplify the polygon")]
+    #[error("vertex count {0} exceeds the limit {MAX_VERTEX_COUNT}; simplify the geometry")]
     TooManyVertices(usize),
     #[error("the polygon covers about {0} cells, above the limit {MAX_CELL_COUNT}")]
     TooManyCells(u64),
@@ -56,12 +60,24 @@ pub enum DuplicateNames {
 ///
 /// An edge that spans more than 180 degrees of longitude crosses the antimeridian, and the result is cut there.
 pub fn parse_geometry(object: &Value, resolution: Resolution) -> Result<MultiPolygon, GeometryError> {
+    Ok(parse_polygons(find_geometry(object)?, resolution)?.into_iter().flat_map(cut_at_antimeridian).collect())
+}
+
+/// Returns the geometry of a Feature or of a collection of one feature, and otherwise `object` itself.
+fn find_geometry(object: &Value) -> Result<&Value, GeometryError> {
     check_crs(object)?;
-    let coordinates: Vec<Vec<Vec<Vec<f64>>>> = match object["type"].as_str() {
-        Some("Feature") => return parse_geometry(&object["geometry"], resolution),
+    match object["type"].as_str() {
+        Some("Feature") => find_geometry(&object["geometry"]),
         Some("FeatureCollection") if object["features"].as_array().is_some_and(|features| features.len() == 1) => {
-            return parse_geometry(&object["features"][0], resolution);
+            find_geometry(&object["features"][0])
         }
+        _ => Ok(object),
+    }
+}
+
+/// A polygon that crosses the antimeridian is returned with longitudes from 0 to 360.
+fn parse_polygons(object: &Value, resolution: Resolution) -> Result<MultiPolygon, GeometryError> {
+    let coordinates: Vec<Vec<Vec<Vec<f64>>>> = match object["type"].as_str() {
         Some("Polygon") => Deserialize::deserialize(&object["coordinates"]).map(|rings| vec![rings]),
         Some("MultiPolygon") => Deserialize::deserialize(&object["coordinates"]),
         _ => {
@@ -89,13 +105,48 @@ pub fn parse_geometry(object: &Value, resolution: Resolution) -> Result<MultiPol
         };
         result.map_err(|cause| GeometryError::InvalidPolygon { polygon_index, cause })?;
     }
-    Ok(polygons.into_iter().flat_map(cut_at_antimeridian).collect())
+    Ok(polygons)
 }
 
-/// Returns the cells of the geometry that [`parse_geometry`] reads from `object`.
-pub fn parse_region(object: &Value, resolution: Resolution) -> Result<Region, GeometryError> {
-    Region::from_geometry(&parse_geometry(object, resolution)?, resolution)
-        .map_err(|error| GeometryError::Malformed(error.to_string()))
+/// Parses a LineString, or a MultiLineString of one line as GIS programs write it, bare or as the only feature of a
+/// document. The longitudes of the result continue across the antimeridian.
+pub fn parse_line(object: &Value) -> Result<LineString, GeometryError> {
+    let object = find_geometry(object)?;
+    let coordinates = match (object["type"].as_str(), object["coordinates"].as_array().map(Vec::as_slice)) {
+        (Some("LineString"), _) => &object["coordinates"],
+        (Some("MultiLineString"), Some([coordinates])) => coordinates,
+        _ => return Err(GeometryError::WrongType { actual: object["type"].to_string(), expected: "one LineString" }),
+    };
+    let positions: Vec<Vec<f64>> = Deserialize::deserialize(coordinates)
+        .map_err(|error| GeometryError::Malformed(format!("coordinates: {error}")))?;
+    match positions.len() {
+        count @ ..2 => Err(GeometryError::InvalidLine(format!("it has {count} positions, expected at least 2"))),
+        2..=MAX_VERTEX_COUNT => {
+            let line = build_path(&positions).map_err(GeometryError::InvalidLine)?;
+            Ok(unwrap_longitudes(line.coords().copied(), line[0].x))
+        }
+        count => Err(GeometryError::TooManyVertices(count)),
+    }
+}
+
+/// Parses one line, which gets `width_mm`, or one polygon. The caller then calls [`Outline::validate`].
+pub fn parse_outline(object: &Value, width_mm: u32, resolution: Resolution) -> Result<Outline, GeometryError> {
+    let object = find_geometry(object)?;
+    let to_positions = |vertices: &[Coord]| vertices.iter().copied().map(Position::from_coord).collect();
+    let wrong_type =
+        || GeometryError::WrongType { actual: object["type"].to_string(), expected: "one LineString or Polygon" };
+    match object["type"].as_str() {
+        Some("LineString" | "MultiLineString") => {
+            Ok(Outline::Line { vertices: to_positions(&parse_line(object)?.0), width_mm })
+        }
+        Some("Polygon" | "MultiPolygon") => {
+            let [polygon] = &parse_polygons(object, resolution)?.0[..] else { return Err(wrong_type()) };
+            Ok(Outline::Polygon {
+                rings: iter_rings(polygon).map(|ring| to_positions(&ring.0[..ring.0.len() - 1])).collect(),
+            })
+        }
+        _ => Err(wrong_type()),
+    }
 }
 
 /// Parses a FeatureCollection of named polygons, in file order. Errors count features from zero.
@@ -171,14 +222,23 @@ fn read_name(feature: &Value) -> Result<String, GeometryError> {
         .ok_or_else(|| GeometryError::InvalidName(property.to_string()))
 }
 
-fn build_ring(positions: &[Vec<f64>]) -> Result<LineString, String> {
+/// Returns the distance between the centres of neighbouring cells of average size.
+pub(crate) fn get_cell_width_m(resolution: Resolution) -> f64 {
+    resolution.edge_length_m() * 3f64.sqrt()
+}
+
+fn build_path(positions: &[Vec<f64>]) -> Result<LineString, String> {
     let vertices = positions.iter().enumerate().map(|(index, position)| match position[..] {
         [x, y, ..] => Position::from_degrees(y, x).map(|_| Coord { x, y }).map_err(|error| {
             format!("position {index}: {error}; positions are [longitude, latitude] in degrees, never projected")
         }),
         _ => Err(format!("position {index} is {position:?}, expected [longitude, latitude]")),
     });
-    let ring: LineString = vertices.collect::<Result<_, _>>()?;
+    vertices.collect()
+}
+
+fn build_ring(positions: &[Vec<f64>]) -> Result<LineString, String> {
+    let ring = build_path(positions)?;
     match positions {
         [_, _, _, _, ..] if ring.is_closed() => Ok(ring),
         [first, _, .., last] if !ring.is_closed() => {
@@ -209,7 +269,7 @@ fn check_size(polygons: &MultiPolygon, resolution: Resolution) -> Result<(), Geo
         return Err(GeometryError::TooManyCells(cell_count));
     }
     let boundary_m: f64 = polygons.iter().flat_map(iter_rings).map(|ring| Haversine.length(ring)).sum();
-    let boundary_cell_count = (boundary_m / (resolution.edge_length_m() * 3f64.sqrt())) as u64;
+    let boundary_cell_count = (boundary_m / get_cell_width_m(resolution)) as u64;
     if boundary_cell_count > MAX_BOUNDARY_CELL_COUNT {
         return Err(GeometryError::BoundaryTooLong(boundary_cell_count));
     }
@@ -236,7 +296,11 @@ fn iter_longitude_spans(polygon: &Polygon) -> impl Iterator<Item = f64> {
 
 #[cfg(test)]
 mod tests {
+    use h3o::geom::{ContainmentMode, TilerBuilder};
+
     use super::*;
+    use crate::grid::{Cell, Region};
+    use crate::shape::{Rasterizer, Shape};
 
     const RESOLUTION: Resolution = Resolution::Ten;
 
@@ -246,6 +310,16 @@ mod tests {
 
     fn make_polygon(ring: Value) -> Value {
         json!({"type": "Polygon", "coordinates": [ring]})
+    }
+
+    /// Also checks that the `h3o` library selects the same cells.
+    fn parse_region(object: &Value, resolution: Resolution) -> Result<Region, GeometryError> {
+        let geometry = parse_geometry(object, resolution)?;
+        let region = Rasterizer::new(resolution).compute_region(&Shape::from_polygons(&geometry.0));
+        let mut tiler = TilerBuilder::new(resolution).containment_mode(ContainmentMode::ContainsCentroid).build();
+        tiler.add_batch(geometry).unwrap();
+        assert_eq!(region, tiler.into_coverage().map(|cell| Cell(cell.into())).collect());
+        Ok(region)
     }
 
     fn count_cells(object: &Value) -> usize {

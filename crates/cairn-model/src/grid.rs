@@ -5,8 +5,7 @@ mod coverage;
 use std::collections::BTreeMap;
 use std::ops::{BitAnd, BitOr};
 
-use geo::MultiPolygon;
-use h3o::geom::{ContainmentMode, TilerBuilder};
+use geo::Coord;
 use h3o::{CellIndex, LatLng};
 use smallvec::SmallVec;
 
@@ -54,6 +53,16 @@ impl Position {
         f64::from(self.lon_e7) / 1e7
     }
 
+    /// `point` is a longitude, which may continue across the antimeridian, and a valid latitude.
+    pub fn from_coord(point: Coord) -> Self {
+        let lon = if point.x.abs() <= 180.0 { point.x } else { (point.x + 180.0).rem_euclid(360.0) - 180.0 };
+        Self { lat_e7: (point.y * 1e7).round() as i32, lon_e7: (lon * 1e7).round() as i32 }
+    }
+
+    pub fn to_coord(self) -> Coord {
+        Coord { x: self.lon(), y: self.lat() }
+    }
+
     pub(crate) fn to_lat_lng(self) -> LatLng {
         LatLng::new(self.lat(), self.lon()).expect("integer coordinates are finite")
     }
@@ -74,6 +83,11 @@ fn locate_offset_digits(index: u64) -> (u64, u64) {
 }
 
 impl Tile {
+    /// Returns the longitude and latitude of the tile's centre. The tile must be that of a valid cell.
+    pub fn get_centre(self) -> Coord {
+        self.join(0).get_centre().expect("a tile has a central cell")
+    }
+
     /// The inverse of [`Cell::split`].
     pub fn join(self, offset: u16) -> Cell {
         let (shift, mask) = locate_offset_digits(self.0);
@@ -91,9 +105,9 @@ impl Cell {
     }
 
     /// Returns the longitude and latitude of the cell's centre, or `None` for an invalid index.
-    pub fn get_centre(self) -> Option<geo::Coord> {
+    pub fn get_centre(self) -> Option<Coord> {
         let centre = LatLng::from(CellIndex::try_from(self.0).ok()?);
-        Some(geo::Coord { x: centre.lng(), y: centre.lat() })
+        Some(Coord { x: centre.lng(), y: centre.lat() })
     }
 
     pub fn from_position(position: Position, resolution: Resolution) -> Self {
@@ -209,11 +223,16 @@ pub struct Region {
 }
 
 impl Region {
-    /// Returns the cells whose centres lie inside `geometry` (longitude and latitude in degrees). Callers bound its size.
-    pub fn from_geometry(geometry: &MultiPolygon, resolution: Resolution) -> Result<Self, h3o::error::InvalidGeometry> {
-        let mut tiler = TilerBuilder::new(resolution).containment_mode(ContainmentMode::ContainsCentroid).build();
-        tiler.add_batch(geometry.iter().cloned())?;
-        Ok(tiler.into_coverage().map(|cell| Cell(cell.into())).collect())
+    pub fn insert(&mut self, cell: Cell) {
+        let (tile, offset) = cell.split();
+        self.tiles.entry(tile).or_default().insert(offset);
+    }
+
+    pub fn insert_all(&mut self, other: &Self) {
+        for (tile, mask) in &other.tiles {
+            let own_mask = self.tiles.entry(*tile).or_default();
+            *own_mask = *own_mask | *mask;
+        }
     }
 
     pub fn contains(&self, cell: Cell) -> bool {
@@ -229,9 +248,7 @@ impl Region {
 impl FromIterator<Cell> for Region {
     fn from_iter<I: IntoIterator<Item = Cell>>(cells: I) -> Self {
         let mut region = Self::default();
-        for (tile, offset) in cells.into_iter().map(Cell::split) {
-            region.tiles.entry(tile).or_default().insert(offset);
-        }
+        cells.into_iter().for_each(|cell| region.insert(cell));
         region
     }
 }

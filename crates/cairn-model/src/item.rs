@@ -25,6 +25,7 @@ pub struct Item {
     pub importance: f32,
     pub size_bytes: u32,
     pub position: Position,
+    /// See [`crate::footprint::Footprint::compute_item_cells`].
     pub cells: Coverage,
 }
 

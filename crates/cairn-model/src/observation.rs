@@ -7,20 +7,26 @@ use std::str::FromStr;
 use bytes::{Buf, BufMut, TryGetError};
 
 use crate::Timestamp;
+use crate::footprint::{Footprint, Outline};
 use crate::grid::{CoordinateError, Position, Resolution, get_max_radius_m};
 
 pub const MAX_SOURCE_BYTES: usize = 128;
 pub const MAX_KIND_BYTES: usize = 64;
 pub const MAX_MEDIA_TYPE_BYTES: usize = 128;
 pub const MAX_PROPERTIES_BYTES: usize = 1024;
+pub const MAX_SUPERSEDED_COUNT: usize = 16;
 /// The limit of the format. A node's configured limit for puts is usually lower.
 pub const MAX_PAYLOAD_BYTES: u32 = 1 << 30;
+/// For every format, so that an outline and `supersedes` change no bound of frames, records or quotas.
 pub const MAX_HEADER_BYTES: usize =
     FIXED_HEADER_BYTES + MAX_SOURCE_BYTES + MAX_KIND_BYTES + MAX_MEDIA_TYPE_BYTES + MAX_PROPERTIES_BYTES;
 /// Encoded as the empty string.
 pub const DEFAULT_MEDIA_TYPE: &str = "application/octet-stream";
 
-const HEADER_FORMAT: u8 = 1;
+/// The format of a header with a disc and without `supersedes`.
+pub const BASIC_HEADER_FORMAT: u8 = 1;
+/// The format of every other header: the basic fields, then the outline and `supersedes`.
+pub const EXTENDED_HEADER_FORMAT: u8 = 2;
 const FIXED_HEADER_BYTES: usize = 66;
 const IMPORTANCE_SCALE: f64 = 1e9;
 /// The years 1 to 9998, which RFC 3339 can express in every time zone.
@@ -106,13 +112,17 @@ pub struct Metadata {
     pub captured_at: Timestamp,
     pub kind: String,
     pub position: Position,
-    /// See [`convert_radius`].
+    /// See [`convert_radius`]. With an `outline`, it is the radius of a disc around `position` that contains it.
     pub radius_mm: u32,
     /// See [`convert_importance`].
     pub importance_e9: u32,
     pub media_type: String,
     /// The text of a JSON object, or empty.
     pub properties: String,
+    /// `None` if the footprint is the disc of `radius_mm`.
+    pub outline: Option<Outline>,
+    /// The observations that this one corrects, in ascending order without repeats.
+    pub supersedes: Vec<ObservationId>,
 }
 
 /// Validates `radius_m` and returns [`Metadata::radius_mm`].
@@ -167,6 +177,15 @@ impl Metadata {
         f64::from(self.importance_e9) / IMPORTANCE_SCALE
     }
 
+    pub fn get_footprint(&self) -> Footprint<'_> {
+        Footprint { position: self.position, radius_m: self.radius_m(), outline: self.outline.as_ref() }
+    }
+
+    /// Returns the one format that encodes these fields.
+    pub fn get_header_format(&self) -> u8 {
+        if self.outline.is_none() && self.supersedes.is_empty() { BASIC_HEADER_FORMAT } else { EXTENDED_HEADER_FORMAT }
+    }
+
     /// Checks every field, for a fleet whose cells have `resolution`.
     pub fn validate(&self, resolution: Resolution) -> Result<(), FieldError> {
         convert_radius(self.radius_m(), resolution)?;
@@ -185,15 +204,56 @@ impl Metadata {
         }
         Position::from_degrees(self.position.lat(), self.position.lon())?;
         convert_importance(self.importance())?;
-        validate_properties(&self.properties)
+        validate_properties(&self.properties)?;
+        self.validate_extension()
+    }
+
+    fn validate_extension(&self) -> Result<(), FieldError> {
+        if let Some(outline) = &self.outline {
+            outline.validate()?;
+            // The allowance keeps a receiver's rounding from refusing what the origin's accepted.
+            let min_radius_m = outline.compute_radius_m(self.position) - 0.5;
+            if self.radius_m() < min_radius_m {
+                return Err(FieldError::new("radius_m", self.radius_m(), "does not contain the footprint"));
+            }
+        }
+        let id_count = self.supersedes.len();
+        let refuse_ids = |reason| Err(FieldError::new("supersedes", format_args!("of {id_count} ids"), reason));
+        if id_count > MAX_SUPERSEDED_COUNT {
+            return refuse_ids(format!("exceeds the limit of {MAX_SUPERSEDED_COUNT}"));
+        }
+        if !self.supersedes.is_sorted_by(|left, right| left < right) {
+            return refuse_ids("is not in ascending order without repeats".into());
+        }
+        let header_bytes = self.get_header_bytes();
+        if header_bytes > MAX_HEADER_BYTES {
+            let field = if self.outline.is_some() { "footprint" } else { "supersedes" };
+            let reason = format!(
+                "above the limit of {MAX_HEADER_BYTES}; shorten properties, the footprint (8 bytes per vertex) or \
+                 supersedes (32 per id)"
+            );
+            return Err(FieldError::new(field, format_args!("makes a header of {header_bytes} bytes,"), reason));
+        }
+        Ok(())
+    }
+
+    /// Returns what follows the basic fields, which is empty in [`BASIC_HEADER_FORMAT`].
+    fn encode_extension(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        if self.get_header_format() == EXTENDED_HEADER_FORMAT {
+            Outline::encode(self.outline.as_ref(), &mut bytes);
+            bytes.put_u8(self.supersedes.len() as u8);
+            bytes.extend(self.supersedes.iter().flat_map(|id| id.0));
+        }
+        bytes
     }
 
     pub fn get_header_bytes(&self) -> usize {
-        get_header_bytes(&self.source, &self.kind, &self.media_type, &self.properties)
+        get_header_bytes(&self.source, &self.kind, &self.media_type, &self.properties) + self.encode_extension().len()
     }
 }
 
-/// Returns the encoded length of a header with these fields.
+/// Returns the encoded length of a header of [`BASIC_HEADER_FORMAT`] with these fields.
 pub fn get_header_bytes(source: &str, kind: &str, media_type: &str, properties: &str) -> usize {
     FIXED_HEADER_BYTES + source.len() + kind.len() + encode_media_type(media_type).len() + properties.len()
 }
@@ -237,7 +297,7 @@ impl Header {
         self.validate_format()?;
         let metadata = &self.metadata;
         let mut bytes = Vec::with_capacity(metadata.get_header_bytes());
-        bytes.put_u8(HEADER_FORMAT);
+        bytes.put_u8(metadata.get_header_format());
         bytes.put_i64(metadata.captured_at);
         bytes.put_i32(metadata.position.lat_e7);
         bytes.put_i32(metadata.position.lon_e7);
@@ -251,6 +311,7 @@ impl Header {
         }
         bytes.put_u16(metadata.properties.len() as u16);
         bytes.put_slice(metadata.properties.as_bytes());
+        bytes.extend(metadata.encode_extension());
         Ok(bytes)
     }
 
@@ -266,6 +327,8 @@ impl Header {
             importance_e9: fields.importance_e9,
             media_type: decode_text("media_type", fields.media_type)?,
             properties: decode_text("properties", fields.properties)?,
+            outline: fields.outline,
+            supersedes: fields.supersedes,
         };
         let header = Self { metadata, size_bytes: fields.size_bytes, payload_hash: fields.payload_hash };
         header.validate_format()?;
@@ -285,12 +348,25 @@ pub struct HeaderFields<'a> {
     pub kind: &'a [u8],
     pub media_type: &'a [u8],
     pub properties: &'a [u8],
+    pub outline: Option<Outline>,
+    pub supersedes: Vec<ObservationId>,
 }
 
 impl<'a> HeaderFields<'a> {
+    pub fn radius_m(&self) -> f64 {
+        f64::from(self.radius_mm) / 1000.0
+    }
+
+    pub fn importance(&self) -> f64 {
+        f64::from(self.importance_e9) / IMPORTANCE_SCALE
+    }
+
     pub fn parse(mut bytes: &'a [u8]) -> Result<Self, FieldError> {
-        check_format("header_format", bytes.try_get_u8()?, HEADER_FORMAT)?;
-        let fields = Self {
+        let format = bytes.try_get_u8()?;
+        if !(BASIC_HEADER_FORMAT..=EXTENDED_HEADER_FORMAT).contains(&format) {
+            return Err(FieldError::new("header_format", format, "is not the supported 1 or 2"));
+        }
+        let mut fields = Self {
             captured_at: bytes.try_get_i64()?,
             position: Position { lat_e7: bytes.try_get_i32()?, lon_e7: bytes.try_get_i32()? },
             radius_mm: bytes.try_get_u32()?,
@@ -301,7 +377,17 @@ impl<'a> HeaderFields<'a> {
             kind: split_text(1, &mut bytes)?,
             media_type: decode_media_type(split_text(1, &mut bytes)?)?,
             properties: split_text(2, &mut bytes)?,
+            outline: None,
+            supersedes: Vec::new(),
         };
+        if format == EXTENDED_HEADER_FORMAT {
+            fields.outline = Outline::decode(&mut bytes)?;
+            let id_bytes = split_bytes(usize::from(bytes.try_get_u8()?) * size_of::<ObservationId>(), &mut bytes)?;
+            fields.supersedes = id_bytes.as_chunks().0.iter().copied().map(ObservationId).collect();
+            if fields.outline.is_none() && fields.supersedes.is_empty() {
+                return Err(FieldError::new("header_format", format, "is used for fields that format 1 encodes"));
+            }
+        }
         if !bytes.is_empty() {
             return Err(FieldError::new("remaining_bytes", bytes.len(), "is not 0 at the end of the header"));
         }

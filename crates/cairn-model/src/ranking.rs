@@ -85,7 +85,7 @@ pub struct KindCoverage {
     pub oldest_at: Option<Timestamp>,
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Ranking {
     /// The items whose payloads are held, by descending `value`.
     pub items: Vec<RankedItem>,
@@ -136,7 +136,7 @@ pub fn rank_candidates(mut candidates: Candidates, corrections: &[Correction]) -
 
     let mut builder = RankingBuilder {
         candidates: &candidates,
-        ranking: Ranking { items: Vec::new(), pending: Vec::new(), is_truncated: false, coverage },
+        ranking: Ranking { coverage, ..Ranking::default() },
         size_bytes: 0,
         is_listed: vec![false; candidates.count_indexes()],
         replacements: Replacements::new(corrections),

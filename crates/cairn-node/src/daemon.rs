@@ -14,7 +14,7 @@ use cairn_core::driver::Event;
 use cairn_model::fleet::Role;
 use cairn_store::{Notice, Store, StoreConfig};
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::{Notify, Semaphore, oneshot};
+use tokio::sync::{Notify, Semaphore, oneshot, watch};
 
 use crate::clock::Clock;
 use crate::driver::Driver;
@@ -60,6 +60,9 @@ impl Daemon {
         let index_damage = Arc::new(Notify::new());
         let mut store_config = StoreConfig::new(&config.data_directory, id, fleet.clone(), config.storage_bytes);
         store_config.listener = Arc::new(build_store_listener(reporter.clone(), index_damage.clone()));
+        let commits = watch::Sender::new(());
+        let commit_sender = commits.clone();
+        store_config.commit_listener = Arc::new(move || commit_sender.send_replace(()));
         let (store, restored) = Store::open(&store_config)?;
         let listen = config.link.listen;
         let socket = UdpSocket::bind(listen).with_context(|| format!("cannot bind link.listen {listen}"))?;
@@ -93,7 +96,8 @@ impl Daemon {
         };
         let node = Node::new(node_config, restored, clock.now());
         let read_ahead_permits = Arc::new(Semaphore::new(MAX_READ_AHEAD_PUT_COUNT));
-        let handle = NodeHandle { id, reporter, snapshot, store, keyring, pins: Arc::default(), read_ahead_permits };
+        let handle =
+            NodeHandle { id, reporter, snapshot, store, keyring, pins: Arc::default(), commits, read_ahead_permits };
         // The state machine learns which pages the bundle has, so that no peer resends them.
         let build_event = |request| Event::OperatorRecordsPublished { request, records: manifest_records };
         handle.reporter.submit_command(|driver| driver.start_request(build_event, oneshot::channel().0));

@@ -14,7 +14,7 @@ use cairn_model::item::Item;
 use cairn_model::plan::ContactPlan;
 use cairn_model::record::Record;
 use cairn_store::{Store, StoreError};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{Semaphore, oneshot, watch};
 
 use crate::clock::Clock;
 use crate::driver::{Command, Driver};
@@ -153,6 +153,7 @@ pub struct NodeHandle {
     pub(crate) store: Store,
     pub(crate) keyring: Arc<Keyring>,
     pub(crate) pins: Arc<Pins>,
+    pub(crate) commits: watch::Sender<()>,
     pub(crate) read_ahead_permits: Arc<Semaphore>,
 }
 
@@ -172,6 +173,11 @@ impl NodeHandle {
     /// For reads, which may block. The store itself reports any corruption that they find to the state machine.
     pub fn store(&self) -> &Store {
         &self.store
+    }
+
+    /// Returns a receiver that changes after each later commit of the store.
+    pub fn subscribe_to_commits(&self) -> watch::Receiver<()> {
+        self.commits.subscribe()
     }
 
     /// Runs `operation` on the blocking threads of the current runtime.

@@ -20,6 +20,8 @@ pub struct StoreConfig {
     pub index_cache_bytes: u64,
     /// Must return quickly. [`Notice::Corrupted`] arrives in order with the callbacks of writes and transactions.
     pub listener: Arc<dyn Fn(Notice) + Send + Sync>,
+    /// Runs after each commit, once reads can see it. Must return quickly.
+    pub commit_listener: Arc<dyn Fn() + Send + Sync>,
     pub fault_injector: FaultInjector,
 }
 
@@ -32,7 +34,16 @@ impl StoreConfig {
             Role::Satellite => 4 << 20,
             Role::Station => 64 << 20,
         };
-        Self { directory: directory.into(), node, fleet, storage_bytes, index_cache_bytes, listener, fault_injector }
+        Self {
+            directory: directory.into(),
+            node,
+            fleet,
+            storage_bytes,
+            index_cache_bytes,
+            listener,
+            commit_listener: Arc::new(|| ()),
+            fault_injector,
+        }
     }
 
     /// Returns an eighth of the space that payloads may not use. The index's log gets two such shares, the ballast and

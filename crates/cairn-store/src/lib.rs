@@ -6,6 +6,7 @@
 //!
 //! Every method that returns a `Result` may block on the disk. Callbacks must not call those methods.
 
+mod area_scan;
 mod change;
 mod chunking;
 mod committer;
@@ -29,13 +30,15 @@ mod volume;
 mod writer;
 mod zero_fill;
 
+pub use area_scan::{AreaScan, ScanFilter, ScannedRow};
 pub use chunking::PayloadHasher;
 pub use config::{DurableStep, FaultInjector, Notice, StoreConfig};
 pub use error::StoreError;
 pub use headers::{HeaderArena, HeaderKey};
+pub use index::corrections::StoredCorrection;
+pub use index::tiles::Holding;
 pub use inspection::{InspectedPayload, Inspector};
 pub use listing::{ListingFilter, ListingPage};
 pub use payload::{PayloadReader, ScrubReport};
-pub use region::RegionScan;
 pub use store::Store;
 pub use writer::{PutWriter, ReceptionWriter, StoredPayload};

@@ -9,9 +9,9 @@ use cairn_model::observation::ObservationId;
 use cairn_model::storage::{RetiredSelection, RetiredStream};
 
 use crate::error::{Result, StoreError};
+use crate::index::item_row::ItemDecoder;
 use crate::index::row::{PayloadRow, find_row, find_whole_rows};
 use crate::index::streams::read_retired_streams;
-use crate::index::tiles::decode_item;
 use crate::index::write::locate_bit;
 use crate::store::Store;
 
@@ -21,15 +21,16 @@ impl Store {
         let fleet = self.volume().get_fleet();
         self.read_index(|connection| {
             let mut statement = connection.prepare_cached(
-                "SELECT item FROM payloads CROSS JOIN tiles USING (tile, arrival)
+                "SELECT item FROM payloads CROSS JOIN tiles USING (tile, captured_at, arrival)
                  WHERE stream = ? AND sequence BETWEEN ? AND ? ORDER BY sequence",
             )?;
+            let mut decoder = ItemDecoder::new(&fleet.model);
             let mut items = Vec::new();
             for (stream, sequences) in aliases.iter_streams() {
                 let mut sequences = sequences.iter();
                 while let Some(run) = sequences.next_range() {
                     let parameters = (stream.0 as i64, run.start(), run.end());
-                    for item in statement.query_and_then(parameters, |row| decode_item(row, &fleet.model))? {
+                    for item in statement.query_and_then(parameters, |row| decoder.decode_item(row))? {
                         items.push(Arc::new(item?));
                     }
                 }

@@ -18,10 +18,10 @@ use crate::config::StoreConfig;
 use crate::directory::{Directory, sync_directory};
 use crate::error::{Result, StoreError};
 use crate::index::headers::read_restored_headers;
+use crate::index::item_row::ItemDecoder;
 use crate::index::read::{open_read_only, read_alias_set, read_entries};
 use crate::index::row::{PayloadRow, find_row, select_rows, visit_rows};
 use crate::index::streams::{read_changed_streams, read_live_alias_set, read_retired_item_count};
-use crate::index::tiles::decode_item;
 use crate::index::write::{Durability, Index};
 use crate::index::{INDEX_FILE, LOG_FILE, SHARED_MEMORY_FILE};
 use crate::record::{RecordHead, Records};
@@ -229,8 +229,8 @@ impl Recovery<'_> {
     /// Returns all items, sorted by alias.
     fn read_items(&self) -> Result<Vec<Arc<Item>>> {
         let mut statement = self.index.connection.prepare("SELECT item FROM tiles")?;
-        let model = &self.config.fleet.model;
-        let decode = |row: &rusqlite::Row| decode_item(row, model).map(|item| (item.alias, Arc::new(item)));
+        let mut decoder = ItemDecoder::new(&self.config.fleet.model);
+        let decode = |row: &rusqlite::Row| decoder.decode_item(row).map(|item| (item.alias, Arc::new(item)));
         Ok(statement.query_and_then([], decode)?.collect::<Result<BTreeMap<_, _>>>()?.into_values().collect())
     }
 }

@@ -141,7 +141,7 @@ fn describe_entry(scenario: &Scenario, visit: u32, answer: &Answer) -> String {
 
 fn format_answer(scenario: &Scenario, visit: u32, answer: &Answer) -> String {
     let rows = answer.features.iter().take(SHOWN_OBSERVATION_COUNT).map(|feature| {
-        let RankedHeader { header, value } = feature.properties.clone();
+        let RankedHeader { header, value, .. } = feature.properties.clone();
         [format_time(header.captured_at), header.source, header.kind, format!("{value:6.2}")]
     });
     let (visit, shown_count, count) = (&scenario.visits[visit as usize], rows.len(), answer.features.len());

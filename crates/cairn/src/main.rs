@@ -68,6 +68,8 @@ enum Command {
     Get(requests::get::Arguments),
     /// List a node's observations of an area, most useful first
     Query(requests::query::Arguments),
+    /// Print the observations of an area or route as they arrive
+    Watch(requests::watch::Arguments),
     /// Tell the fleet which areas a robot plans to enter
     Intent(requests::intent::Arguments),
     /// Show a node's backlog, storage and passes
@@ -99,6 +101,7 @@ fn main() -> ExitCode {
         Command::Compare(arguments) => compare::run_command(arguments),
         Command::Put(arguments) => requests::put::run_command(arguments),
         Command::Get(arguments) => requests::get::run_command(arguments),
+        Command::Watch(arguments) => requests::watch::run_command(arguments),
         Command::Query(arguments) => requests::query::run_command(arguments),
         Command::Intent(arguments) => requests::intent::run_command(arguments),
         Command::Status(arguments) => requests::status::run_command(arguments),

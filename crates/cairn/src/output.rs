@@ -16,7 +16,11 @@ pub struct Output {
 
 impl Output {
     pub fn print_result<T: Serialize>(&self, result: &T, format_text: impl FnOnce(&T) -> String) -> Result<()> {
-        print_line(if self.json { serde_json::to_string(result)? } else { format_text(result) })
+        print_line(self.format_result(result, format_text)?)
+    }
+
+    pub fn format_result<T: Serialize>(&self, result: &T, format_text: impl FnOnce(&T) -> String) -> Result<String> {
+        Ok(if self.json { serde_json::to_string(result)? } else { format_text(result) })
     }
 }
 

@@ -2,6 +2,7 @@
 
 from .client import Client
 from .errors import ApiError, CairnError, NotFoundError, PayloadMismatchError, StorageFullError, TransportError
+from .models import Route
 
 __all__ = [
     "ApiError",
@@ -9,6 +10,7 @@ __all__ = [
     "Client",
     "NotFoundError",
     "PayloadMismatchError",
+    "Route",
     "StorageFullError",
     "TransportError",
 ]

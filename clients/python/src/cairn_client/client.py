@@ -78,8 +78,14 @@ class Client:
         radius_m: float = 0.0,
         importance: float = 1.0,
         properties: Mapping[str, Any] | None = None,
+        footprint: Mapping[str, Any] | None = None,
+        width_m: float | None = None,
+        supersedes: Sequence[str] | str = (),
     ) -> models.PutResponse:
         """Return once the observation is durable. Equal arguments give the same id, and store it only once.
+
+        `footprint`, a GeoJSON Polygon or a LineString of `width_m`, replaces `radius_m`. `supersedes` has the ids of
+        the observations that this one corrects.
 
         Raises `StorageFullError` if the node is full of unsaved observations.
         """
@@ -94,6 +100,9 @@ class Client:
             radius_m=radius_m,
             importance=importance,
             properties=encoded_properties if properties else None,
+            footprint=None if footprint is None else json.dumps(dict(footprint), separators=(",", ":")),
+            width_m=width_m,
+            supersedes=(supersedes if isinstance(supersedes, str) else ",".join(supersedes)) or None,
         )
         # A retry must send the same bytes, so a buffer is copied, and a file or iterator is refused.
         content = bytes(memoryview(payload))
@@ -125,17 +134,45 @@ class Client:
         area: str | None = None,
         *,
         geometry: Mapping[str, Any] | None = None,
+        route: models.Route | None = None,
         kinds: Sequence[str] | None = None,
         since: datetime | None = None,
         limit: int | None = None,
         max_bytes: int | None = None,
         select: Literal["best", "all"] = "best",
     ) -> models.Answer:
-        """Return at once what is on board of a named `area` or a GeoJSON `geometry`, most useful first."""
+        """Return at once what is on board of a named `area`, a GeoJSON `geometry` or a `route`, most useful first."""
         body = _encode_fields(
-            area=area, geometry=geometry, kinds=kinds, since=since, limit=limit, max_bytes=max_bytes, select=select
+            area=area,
+            geometry=geometry,
+            route=route,
+            kinds=kinds,
+            since=since,
+            limit=limit,
+            max_bytes=max_bytes,
+            select=select,
         )
         return self._fetch_model(models.Answer, "POST", "query", json=body)
+
+    def watch_area(
+        self,
+        area: str | None = None,
+        *,
+        geometry: Mapping[str, Any] | None = None,
+        route: models.Route | None = None,
+        kinds: Sequence[str] | None = None,
+        since: datetime | None = None,
+        cursor: str | None = None,
+        timeout_s: float | None = None,
+    ) -> models.Arrivals:
+        """Return as soon as something has arrived after `cursor`, which is that of an earlier answer or watch.
+
+        After `timeout_s` (default 25, at most 50, and below the client's own) the lists are empty.
+        """
+        body = _encode_fields(
+            area=area, geometry=geometry, route=route, kinds=kinds, since=since, cursor=cursor, timeout_s=timeout_s
+        )
+        return self._fetch_model(models.Arrivals, "POST", "watch", json=body)
 
     def iter_pages(
         self,
@@ -175,10 +212,11 @@ class Client:
         expected_at: datetime,
         area: str | None = None,
         geometry: Mapping[str, Any] | None = None,
+        route: models.Route | None = None,
         expires_at: datetime | None = None,
     ) -> models.Intent:
-        """Declare or replace the intent `name` to enter an `area` or `geometry`, and return once it is durable."""
-        body = _encode_fields(area=area, geometry=geometry, expected_at=expected_at, expires_at=expires_at)
+        """Declare or replace the intent `name` to enter an `area`, `geometry` or `route`. Return once it is durable."""
+        body = _encode_fields(area=area, geometry=geometry, route=route, expected_at=expected_at, expires_at=expires_at)
         return self._fetch_model(models.Intent, "PUT", "intents", name, json=body)
 
     def get_intent(self, name: str) -> models.Intent:
@@ -251,10 +289,12 @@ def _parse_response(model: type[ModelT], response: httpx.Response) -> ModelT:
 
 
 def _encode_fields(**fields: object) -> dict[str, Any]:
-    """Drop the fields that are None, and format times as RFC 3339."""
+    """Drop the fields that are None, format times as RFC 3339, and convert models to JSON objects."""
     for name, value in fields.items():
         if isinstance(value, datetime):
             if value.utcoffset() is None:
                 raise ValueError(f"{name} {value.isoformat()} has no time zone; use one such as datetime.UTC")
             fields[name] = value.isoformat()
+        elif isinstance(value, BaseModel):
+            fields[name] = value.model_dump(mode="json", exclude_none=True)
     return {name: value for name, value in fields.items() if value is not None}

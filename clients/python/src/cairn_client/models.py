@@ -3,7 +3,7 @@
 from datetime import datetime
 from typing import Any, Generic, Literal, TypeVar
 
-from pydantic import BaseModel
+from pydantic import AwareDatetime, BaseModel
 
 Role = Literal["robot", "satellite", "station"]
 State = Literal["local", "in_transit", "saved"]
@@ -29,20 +29,46 @@ class Header(Position):
     captured_at: datetime
     kind: str
     radius_m: float
+    """The radius of the observed disc or, with a `footprint`, of a disc that contains it."""
     importance: float
     media_type: str
     properties: dict[str, Any]
     size_bytes: int
     payload_hash: str
+    footprint: dict[str, Any] | None = None
+    """A GeoJSON LineString or Polygon; None if the observed ground is the disc of `radius_m`."""
+    width_m: float | None = None
+    """The full width of a LineString `footprint`."""
+    supersedes: list[str] = []
+    """The ids of the observations that this one corrects."""
 
 
 class Observation(Header):
     state: State
+    superseded_by: list[str] = []
+    """The ids of the unretracted observations, known to this node, that correct this one."""
 
 
 class RankedHeader(Header):
     value: float
     """What the observation adds to those listed before it."""
+    superseded_by: list[str] = []
+    """The ids of the unretracted observations, known to this node, that correct this one."""
+    route_offset_m: float | None = None
+    """For a route: the distance along it to the point that is nearest to the observation's position."""
+    passed_at: datetime | None = None
+    """For a route with times: when the robot passes that point."""
+
+
+class Route(BaseModel):
+    """A planned drive, and the ground beside it that matters."""
+
+    geometry: dict[str, Any]
+    """A GeoJSON LineString."""
+    buffer_m: float
+    """The distance from the line, on each side."""
+    times: list[AwareDatetime] | None = None
+    """When the robot expects to pass each position of the line."""
 
 
 PropertiesT = TypeVar("PropertiesT")
@@ -54,13 +80,18 @@ class Feature(BaseModel, Generic[PropertiesT]):
 
 
 class KindCoverage(BaseModel):
-    """What the listed observations of one kind cover. Ground that is not covered is unknown, not safe."""
+    """What the node holds of one kind, whatever the limits are. Ground that is not covered is unknown, not safe."""
 
     observation_count: int
+    pending_count: int = 0
     covered_cell_count: int
     covered_share: float
     newest_age_s: float | None
     oldest_age_s: float | None
+    complete_since: datetime | None = None
+    """The node has every header captured after this time that `complete_station` held at `complete_through`."""
+    complete_through: datetime | None = None
+    complete_station: str | None = None
 
 
 class FeatureCollection(BaseModel, Generic[PropertiesT]):
@@ -73,13 +104,30 @@ class ObservationCollection(FeatureCollection[PropertiesT], Generic[PropertiesT]
         return [feature.properties for feature in self.features]
 
 
-class Answer(ObservationCollection[RankedHeader]):
+class Matches(ObservationCollection[RankedHeader]):
+    """Observations that match an area or a route. `features` are those whose payloads are on board."""
+
+    pending: list[Feature[RankedHeader]] = []
+    """The observations of which only the header is on board."""
+    truncated: bool
+    cursor: str = ""
+    """A watch with this cursor lists what arrives later."""
+
+    @property
+    def pending_observations(self) -> list[RankedHeader]:
+        return [feature.properties for feature in self.pending]
+
+
+class Arrivals(Matches):
+    """What has arrived since a cursor. Both lists are empty after a timeout."""
+
+
+class Answer(Matches):
     """What the node holds of an area, most useful first."""
 
     answered_at: datetime
     cell_count: int
     coverage: dict[str, KindCoverage]
-    truncated: bool
     catching_up: bool
     last_contact_at: datetime | None
     next_contact_at: datetime | None
@@ -89,6 +137,8 @@ class Page(ObservationCollection[Header]):
     """Part of the listing, in order of arrival at the node."""
 
     retracted_ids: set[str] = set()
+    superseded_by: dict[str, list[str]] = {}
+    """By the id of a feature: the unretracted observations that correct it."""
     next_cursor: str | None
     resume_cursor: str
     """Lists what arrives after this page, also when it is the last."""
@@ -115,6 +165,7 @@ class Intent(BaseModel):
     name: str
     area: str | None = None
     geometry: dict[str, Any] | None = None
+    route: Route | None = None
     expected_at: datetime
     expires_at: datetime | None = None
 
@@ -172,6 +223,8 @@ class Kind(BaseModel):
     name: str
     weight: float
     half_life_s: float
+    distinct: bool = False
+    max_age_s: float | None = None
 
 
 class Health(BaseModel):

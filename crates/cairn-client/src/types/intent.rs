@@ -5,8 +5,10 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::ToSchema;
 
-/// A plan to enter an area. Exactly one of `area` and `geometry` is required.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+use crate::Route;
+
+/// A plan to enter an area. Exactly one of `area`, `geometry` and `route` is required.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Intent {
     /// Set in responses. In a request it is optional, and must equal the name in the path.
@@ -18,6 +20,8 @@ pub struct Intent {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     pub geometry: Option<Value>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub route: Option<Route>,
     pub expected_at: Timestamp,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub expires_at: Option<Timestamp>,
@@ -25,11 +29,15 @@ pub struct Intent {
 
 impl Intent {
     pub fn for_area(area: impl Into<String>, expected_at: Timestamp) -> Self {
-        Self { name: None, area: Some(area.into()), geometry: None, expected_at, expires_at: None }
+        Self { area: Some(area.into()), expected_at, ..Self::default() }
     }
 
     pub fn for_geometry(geometry: Value, expected_at: Timestamp) -> Self {
-        Self { name: None, area: None, geometry: Some(geometry), expected_at, expires_at: None }
+        Self { geometry: Some(geometry), expected_at, ..Self::default() }
+    }
+
+    pub fn for_route(route: Route, expected_at: Timestamp) -> Self {
+        Self { route: Some(route), expected_at, ..Self::default() }
     }
 }
 

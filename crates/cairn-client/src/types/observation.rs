@@ -1,6 +1,8 @@
 //! Observations: putting, reading, listing and explaining them.
 
-use std::collections::BTreeSet;
+use std::borrow::Borrow;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -25,11 +27,61 @@ pub struct PutParameters {
     pub importance: Option<f64>,
     /// A JSON object of at most 1,024 bytes.
     pub properties: Option<String>,
+    /// In place of `radius_m`: the observed ground as a GeoJSON LineString or Polygon of at most 64 vertices.
+    pub footprint: Option<String>,
+    /// The full width of a LineString `footprint`. Default 0.
+    pub width_m: Option<f64>,
+    /// The ids of at most 16 observations that this one corrects, separated by commas.
+    pub supersedes: Option<String>,
 }
 
 impl PutParameters {
     pub fn new(kind: impl Into<String>, lat: f64, lon: f64, captured_at: Timestamp) -> Self {
-        Self { kind: kind.into(), lat, lon, captured_at, radius_m: None, importance: None, properties: None }
+        Self {
+            kind: kind.into(),
+            lat,
+            lon,
+            captured_at,
+            radius_m: None,
+            importance: None,
+            properties: None,
+            footprint: None,
+            width_m: None,
+            supersedes: None,
+        }
+    }
+
+    /// Sets `footprint` to the ground within half of `width_m` of a line through the `[longitude, latitude]` pairs.
+    #[must_use]
+    pub fn with_line(self, positions: impl Into<Vec<[f64; 2]>>, width_m: f64) -> Self {
+        Self { footprint: Some(Footprint::LineString(positions.into()).to_string()), width_m: Some(width_m), ..self }
+    }
+
+    /// Sets `footprint` to the polygon with a closed ring of `[longitude, latitude]` pairs.
+    #[must_use]
+    pub fn with_polygon(self, ring: impl Into<Vec<[f64; 2]>>) -> Self {
+        Self { footprint: Some(Footprint::Polygon(vec![ring.into()]).to_string()), ..self }
+    }
+
+    #[must_use]
+    pub fn with_supersedes(self, ids: &[impl Borrow<str>]) -> Self {
+        Self { supersedes: Some(ids.join(",")), ..self }
+    }
+}
+
+/// A footprint that is not a disc, as a GeoJSON geometry. Positions are longitude, then latitude.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", content = "coordinates")]
+pub enum Footprint {
+    LineString(Vec<[f64; 2]>),
+    /// The exterior ring, then any holes.
+    Polygon(Vec<Vec<[f64; 2]>>),
+}
+
+/// Writes the GeoJSON text.
+impl fmt::Display for Footprint {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&serde_json::to_string(self).map_err(|_| fmt::Error)?)
     }
 }
 
@@ -55,6 +107,7 @@ pub struct Header {
     pub kind: String,
     pub lat: f64,
     pub lon: f64,
+    /// The radius of the observed disc or, with a `footprint`, of a disc that contains it.
     pub radius_m: f64,
     pub importance: f64,
     pub media_type: String,
@@ -63,6 +116,15 @@ pub struct Header {
     pub size_bytes: u64,
     /// The BLAKE3 hash of the payload, in hexadecimal.
     pub payload_hash: String,
+    /// Absent if the observed ground is the disc of `radius_m`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub footprint: Option<Footprint>,
+    /// The full width of a LineString `footprint`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub width_m: Option<f64>,
+    /// The ids of the observations that this one corrects.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub supersedes: Vec<String>,
 }
 
 /// How far an observation has come, as far as the answering node knows.
@@ -81,6 +143,9 @@ pub struct Observation {
     #[serde(flatten)]
     pub header: Header,
     pub state: State,
+    /// The ids of the unretracted observations, known to this node, that correct this one.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub superseded_by: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -131,6 +196,9 @@ pub struct Page {
     /// The features that the operator has retracted as bad data.
     #[serde(default)]
     pub retracted_ids: BTreeSet<String>,
+    /// By the id of a feature: the unretracted observations, known to this node, that correct it.
+    #[serde(default)]
+    pub superseded_by: BTreeMap<String, Vec<String>>,
     /// Null on the last page. A page that is not the last may be short or empty.
     pub next_cursor: Option<String>,
     /// Lists what arrives after this page, also when it is the last.

@@ -19,7 +19,31 @@ pub enum Select {
     All,
 }
 
-/// Exactly one of `area` and `geometry` is required.
+/// The longest `timeout_s` of a watch. It is below the 60 s for which clients and proxies commonly wait for a response.
+pub const MAX_WATCH_TIMEOUT_S: f64 = 50.0;
+
+/// A planned drive, and the ground beside it that matters.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Route {
+    /// A GeoJSON LineString.
+    #[schema(value_type = Object)]
+    pub geometry: Value,
+    /// The distance from the line, on each side, in metres.
+    pub buffer_m: f64,
+    /// When the robot expects to pass each position of the line.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub times: Option<Vec<Timestamp>>,
+}
+
+impl Route {
+    /// `positions` are `[longitude, latitude]` pairs.
+    pub fn new(positions: &[[f64; 2]], buffer_m: f64) -> Self {
+        Self { geometry: serde_json::json!({"type": "LineString", "coordinates": positions}), buffer_m, times: None }
+    }
+}
+
+/// Exactly one of `area`, `geometry` and `route` is required.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct QueryRequest {
@@ -28,10 +52,12 @@ pub struct QueryRequest {
     /// A GeoJSON Polygon or MultiPolygon.
     #[schema(value_type = Option<Object>)]
     pub geometry: Option<Value>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub route: Option<Route>,
     pub kinds: Option<Vec<String>>,
     /// Ignores observations from before this time.
     pub since: Option<Timestamp>,
-    /// The most observations to list.
+    /// The most observations to list in `features`, and separately in `pending`.
     pub limit: Option<usize>,
     /// Bounds the sum of the listed payload sizes.
     pub max_bytes: Option<u64>,
@@ -46,25 +72,85 @@ impl QueryRequest {
     pub fn for_geometry(geometry: Value) -> Self {
         Self { geometry: Some(geometry), ..Self::default() }
     }
+
+    pub fn for_route(route: Route) -> Self {
+        Self { route: Some(route), ..Self::default() }
+    }
+}
+
+/// Exactly one of `area`, `geometry` and `route` is required. They, `kinds` and `since` are as in a query.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct WatchRequest {
+    pub area: Option<String>,
+    #[schema(value_type = Option<Object>)]
+    pub geometry: Option<Value>,
+    pub route: Option<Route>,
+    pub kinds: Option<Vec<String>>,
+    pub since: Option<Timestamp>,
+    /// The `cursor` of an earlier answer or watch from the same node. By default the watch starts now.
+    pub cursor: Option<String>,
+    /// How long to wait for an arrival, from 0 to 50. Default 25.
+    pub timeout_s: Option<f64>,
+}
+
+impl WatchRequest {
+    /// Returns the request for what arrives after `answer`, which is the answer to `query`.
+    pub fn after_answer(query: &QueryRequest, answer: &Answer) -> Self {
+        let QueryRequest { area, geometry, route, kinds, since, .. } = query.clone();
+        Self { area, geometry, route, kinds, since, cursor: Some(answer.cursor.clone()), timeout_s: None }
+    }
+}
+
+/// A GeoJSON FeatureCollection of what has arrived in an area since a cursor. Both lists are empty after a timeout.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Arrivals {
+    pub r#type: GeoJsonType,
+    /// More than 200,000 arrived, and some are not listed.
+    pub truncated: bool,
+    /// Continues the watch after these arrivals.
+    pub cursor: String,
+    /// The payloads that arrived. Each `value` is relative to the others of this list.
+    pub features: Vec<Feature<RankedHeader>>,
+    /// The headers that arrived without their payloads.
+    pub pending: Vec<Feature<RankedHeader>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct RankedHeader {
     #[serde(flatten)]
     pub header: Header,
-    /// What the observation adds to those listed before it.
+    /// What the observation adds to those listed before it. In `pending`, what it would add to an empty answer.
     pub value: f64,
+    /// The ids of the unretracted observations, known to this node, that correct this one.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub superseded_by: Vec<String>,
+    /// For a `route`: the distance along it to the point that is nearest to the observation's position.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub route_offset_m: Option<f64>,
+    /// For a `route` with `times`: when the robot passes that point.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub passed_at: Option<Timestamp>,
 }
 
 /// What the node holds of one kind, whatever `limit` and `max_bytes` are. Ground that is not covered is unknown, not safe.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct KindCoverage {
+    /// The length that `features` would have without the limits.
     pub observation_count: usize,
+    /// The same for `pending`. The cells and ages below count only payloads on board.
+    #[serde(default)]
+    pub pending_count: usize,
     pub covered_cell_count: usize,
     /// The share of the area's cells, from 0 to 1.
     pub covered_share: f64,
     pub newest_age_s: Option<f64>,
     pub oldest_age_s: Option<f64>,
+    /// The node has every header of this area and kind, captured after this time, that `complete_station` held at
+    /// `complete_through`. All three are null if the node cannot say so, and for a kind that is not distinct.
+    pub complete_since: Option<Timestamp>,
+    pub complete_through: Option<Timestamp>,
+    pub complete_station: Option<String>,
 }
 
 /// A GeoJSON FeatureCollection of what the node holds of an area, most useful first.
@@ -84,7 +170,14 @@ pub struct Answer {
     pub last_contact_at: Option<Timestamp>,
     /// The start of the next scheduled contact.
     pub next_contact_at: Option<Timestamp>,
+    /// A watch with this cursor lists what arrives after this answer.
+    #[serde(default)]
+    pub cursor: String,
+    /// The observations whose payloads are on board.
     pub features: Vec<Feature<RankedHeader>>,
+    /// The observations of which only the header is on board.
+    #[serde(default)]
+    pub pending: Vec<Feature<RankedHeader>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -47,6 +47,7 @@ pub fn create_fleet() -> Arc<Fleet> {
         model: ValueModel { resolution: Resolution::Ten, kinds },
         areas: Default::default(),
         retractions: Default::default(),
+        header_format: 2,
     })
 }
 
@@ -79,7 +80,7 @@ pub fn create_metadata(sequence: u32) -> Metadata {
         radius_mm: 150_250,
         importance_e9: 123_456_000,
         media_type: DEFAULT_MEDIA_TYPE.into(),
-        properties: String::new(),
+        ..Metadata::default()
     }
 }
 

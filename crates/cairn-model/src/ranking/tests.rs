@@ -23,6 +23,7 @@ fn make_fleet() -> Fleet {
         model,
         areas: Default::default(),
         retractions: Default::default(),
+        header_format: 1,
     }
 }
 

@@ -29,7 +29,7 @@ impl Tokens {
 pub async fn authorize_request(api: Api, request: Request, next: Next) -> ApiResult<Response> {
     let required = match request.uri().path() {
         path if path.starts_with("/v1/admin/") => Scope::Admin,
-        "/v1/query" | "/stac/search" => Scope::Read,
+        "/v1/query" | "/v1/watch" | "/stac/search" => Scope::Read,
         _ if request.method().is_safe() => Scope::Read,
         _ => Scope::Write,
     };

@@ -21,18 +21,25 @@ impl Limit {
 
     /// Refuses at once, or waits until the request may run. It counts until the result is dropped.
     pub async fn admit_request(&self) -> ApiResult<[SemaphorePermit<'_>; 2]> {
-        let Self { description, max_admitted_count, admitted, running } = self;
+        let Self { description, max_admitted_count, admitted, .. } = self;
         let admitted = admitted.try_acquire().map_err(|_| {
             let detail = format!("the limit of {max_admitted_count} {description} in progress is reached; retry later");
             ApiError::new(StatusCode::TOO_MANY_REQUESTS, detail)
         })?;
-        Ok([admitted, running.acquire().await.expect("the semaphore is never closed")])
+        Ok([admitted, self.wait_until_running().await])
+    }
+
+    /// For work of a request that another limit has admitted.
+    pub async fn wait_until_running(&self) -> SemaphorePermit<'_> {
+        self.running.acquire().await.expect("the semaphore is never closed")
     }
 }
 
 pub struct Limits {
     pub queries: Limit,
     pub scans: Limit,
+    /// A waiting watch runs nothing. Its reads count as running queries.
+    pub watches: Limit,
     pub puts: Limit,
 }
 
@@ -42,6 +49,7 @@ impl Default for Limits {
         Self {
             queries: Limit::new("queries", 64, 3),
             scans: Limit::new("listings and searches", 32, 2),
+            watches: Limit::new("watches", 64, 64),
             puts: Limit::new("puts", 128, 128),
         }
     }

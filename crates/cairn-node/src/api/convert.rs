@@ -1,10 +1,13 @@
 //! Conversions from the core's types to the API's.
 
-use cairn_client::{Feature, GeoJsonType, Header, PointGeometry};
+use cairn_client::{Feature, Footprint, GeoJsonType, Header, PointGeometry};
 use cairn_model::Timestamp;
 use cairn_model::envelope::Envelope;
 use cairn_model::fleet::{Fleet, NodeId, Role};
+use cairn_model::footprint::Outline;
 use cairn_model::grid::Position;
+use cairn_model::observation::ObservationId;
+use cairn_store::StoredCorrection;
 
 /// Saturates, because a peer's clock can report any time.
 pub fn convert_time(time: Timestamp) -> jiff::Timestamp {
@@ -39,6 +42,30 @@ pub fn convert_position(position: Position) -> cairn_client::Position {
     cairn_client::Position { lat: position.lat(), lon: position.lon() }
 }
 
+pub fn convert_outline(outline: &Outline) -> Footprint {
+    let convert_vertex = |vertex: &Position| [vertex.lon(), vertex.lat()];
+    let close_ring = |ring: &Vec<Position>| ring.iter().chain(ring.first()).map(convert_vertex).collect();
+    match outline {
+        Outline::Line { vertices, .. } => Footprint::LineString(vertices.iter().map(convert_vertex).collect()),
+        Outline::Polygon { rings } => Footprint::Polygon(rings.iter().map(close_ring).collect()),
+    }
+}
+
+pub fn get_width_m(outline: &Outline) -> Option<f64> {
+    match outline {
+        Outline::Line { width_mm, .. } => Some(f64::from(*width_mm) / 1000.0),
+        Outline::Polygon { .. } => None,
+    }
+}
+
+/// Returns the ids of the observations that supersede `id`, among the sorted `corrections`.
+pub fn list_successor_ids(corrections: &[StoredCorrection], id: ObservationId) -> Vec<String> {
+    let prefix = id.to_prefix();
+    let rest = &corrections[corrections.partition_point(|correction| correction.predecessor_prefix < prefix)..];
+    let own = rest.iter().take_while(|correction| correction.predecessor_prefix == prefix);
+    own.map(|correction| correction.successor.to_string()).collect()
+}
+
 pub fn convert_header(envelope: &Envelope) -> Header {
     let (header, metadata) = (envelope.header(), &envelope.header().metadata);
     Header {
@@ -55,6 +82,9 @@ pub fn convert_header(envelope: &Envelope) -> Header {
         properties: serde_json::from_str(&metadata.properties).unwrap_or_default(),
         size_bytes: header.size_bytes.into(),
         payload_hash: blake3::Hash::from(header.payload_hash).to_string(),
+        footprint: metadata.outline.as_ref().map(convert_outline),
+        width_m: metadata.outline.as_ref().and_then(get_width_m),
+        supersedes: metadata.supersedes.iter().map(ObservationId::to_string).collect(),
     }
 }
 

@@ -1,82 +1,154 @@
-//! The features of an answer as JSON. This is written without serde, which took most of the time of a large answer; the
-//! test checks that the two agree.
+//! The JSON of the members `features` and `pending`.
+//!
+//! Features are encoded in batches while the client reads, so the JSON is never in memory as a whole. They borrow their
+//! text from the encoded headers: building the client's owned types first would double the time of a large answer.
 
+use std::convert::Infallible;
 use std::ops::Range;
+use std::sync::Arc;
 
+use axum::body::Body;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use cairn_client::{Footprint, GeoJsonType, PointGeometry};
 use cairn_model::observation::{HeaderFields, ObservationId};
-use jiff::fmt::temporal::DateTimePrinter;
+use cairn_model::route::Route;
+use cairn_store::StoredCorrection;
+use serde::Serialize;
+use serde_json::value::RawValue;
 
-use super::convert::convert_time;
+use super::convert::{convert_outline, convert_time, get_width_m, list_successor_ids};
+use super::matches::Matches;
 
-/// Appends `scaled / 10^DIGIT_COUNT` exactly, which is faster than formatting a float. Returns its range in `buffer`.
-fn append_decimal<const DIGIT_COUNT: u32>(buffer: &mut Vec<u8>, scaled: i64) -> Range<usize> {
-    let (start, magnitude, scale) = (buffer.len(), scaled.unsigned_abs(), 10_u64.pow(DIGIT_COUNT));
-    buffer.extend((scaled < 0).then_some(b'-'));
-    append_integer(buffer, magnitude / scale);
-    // The leading 1 keeps the fraction's leading zeros, and then becomes the point.
-    let point_index = buffer.len();
-    append_integer(buffer, scale + magnitude % scale);
-    buffer[point_index] = b'.';
-    while buffer.len() > point_index + 2 && buffer.pop_if(|digit| *digit == b'0').is_some() {}
-    start..buffer.len()
+const BATCH_FEATURE_COUNT: usize = 128;
+const TYPICAL_FEATURE_BYTES: usize = 640;
+/// How the JSON of a response without features ends.
+const EMPTY_LISTS: &str = r#""features":[],"pending":[]}"#;
+
+/// Returns the JSON of `summary`, whose last members are the empty `features` and `pending`, with `matches` in them.
+pub fn stream_features(summary: &impl Serialize, matches: Matches, route: Option<Route>) -> Response {
+    let summary = serde_json::to_string(summary).expect("a response is valid JSON");
+    let prefix = summary.strip_suffix(EMPTY_LISTS).expect("features and pending are the last members");
+    let held_count = matches.ranking.items.len();
+    let total_count = matches.keys.len();
+    let encoder = Arc::new(FeatureEncoder { matches, route });
+    let parts = [format!(r#"{prefix}"features":["#).into_bytes()]
+        .into_iter()
+        .chain(encoder.clone().iter_batches(0..held_count))
+        .chain([br#"],"pending":["#.into()])
+        .chain(encoder.iter_batches(held_count..total_count))
+        .chain([b"]}".into()]);
+    let body = Body::from_stream(futures_util::stream::iter(parts.map(Ok::<_, Infallible>)));
+    ([(CONTENT_TYPE, "application/json")], body).into_response()
 }
 
-fn append_integer(buffer: &mut Vec<u8>, value: u64) {
-    buffer.extend(itoa::Buffer::new().format(value).as_bytes());
+struct FeatureEncoder {
+    matches: Matches,
+    route: Option<Route>,
 }
 
-/// Appends the content of a JSON string. A valid header's names are UTF-8 without control characters.
-fn append_name(buffer: &mut Vec<u8>, mut name: &[u8]) {
-    while let Some(index) = name.iter().position(|byte| matches!(byte, b'"' | b'\\')) {
-        buffer.extend(&name[..index]);
-        buffer.extend([b'\\', name[index]]);
-        name = &name[index + 1..];
+impl FeatureEncoder {
+    /// Returns the elements of one JSON array. `indexes` are into [`Matches::keys`].
+    fn iter_batches(self: Arc<Self>, indexes: Range<usize>) -> impl Iterator<Item = Vec<u8>> {
+        indexes.clone().step_by(BATCH_FEATURE_COUNT).map(move |start| {
+            let Matches { ranking, scan, keys } = &self.matches;
+            let batch = start..indexes.end.min(start + BATCH_FEATURE_COUNT);
+            let mut buffer = Vec::with_capacity(batch.len() * TYPICAL_FEATURE_BYTES);
+            scan.headers.prefetch_headers(&keys[batch.clone()]);
+            for index in batch {
+                if index > indexes.start {
+                    buffer.push(b',');
+                }
+                let ranked = ranking.items.get(index).unwrap_or_else(|| &ranking.pending[index - ranking.items.len()]);
+                let (id, header_bytes) = scan.headers.get_header(keys[index]);
+                append_feature(&mut buffer, id, header_bytes, ranked.value, &scan.corrections, self.route.as_ref());
+            }
+            buffer
+        })
     }
-    buffer.extend(name);
 }
 
-fn append_hash(buffer: &mut Vec<u8>, hash: &[u8; 32]) {
-    buffer.extend(hex::Buffer::<32>::new().format(hash).as_bytes());
+/// Serializes as `cairn_client::Feature<RankedHeader>`; a test checks that the two agree.
+#[derive(Serialize)]
+struct BorrowedFeature<'a> {
+    r#type: GeoJsonType,
+    id: &'a str,
+    geometry: PointGeometry,
+    properties: BorrowedHeader<'a>,
 }
 
-/// Appends a `Feature<RankedHeader>`. `header_bytes` must be a valid encoded header.
-pub fn append_feature(buffer: &mut Vec<u8>, id: ObservationId, header_bytes: &[u8], value: f64) {
-    let header = HeaderFields::parse(header_bytes).expect("header_bytes have the hash of a valid header");
-    buffer.extend(br#"{"type":"Feature","id":""#);
-    append_hash(buffer, &id.0);
-    buffer.extend(br#"","geometry":{"type":"Point","coordinates":["#);
-    let lon_range = append_decimal::<7>(buffer, header.position.lon_e7.into());
-    buffer.push(b',');
-    let lat_range = append_decimal::<7>(buffer, header.position.lat_e7.into());
-    buffer.extend(br#"]},"properties":{"id":""#);
-    append_hash(buffer, &id.0);
-    buffer.extend(br#"","source":""#);
-    append_name(buffer, header.source);
-    buffer.extend(br#"","captured_at":""#);
-    let captured_at = convert_time(header.captured_at);
-    DateTimePrinter::new().print_timestamp(&captured_at, &mut *buffer).expect("a vector takes any bytes");
-    buffer.extend(br#"","kind":""#);
-    append_name(buffer, header.kind);
-    buffer.extend(br#"","lat":"#);
-    buffer.extend_from_within(lat_range);
-    buffer.extend(br#","lon":"#);
-    buffer.extend_from_within(lon_range);
-    buffer.extend(br#","radius_m":"#);
-    append_decimal::<3>(buffer, header.radius_mm.into());
-    buffer.extend(br#","importance":"#);
-    append_decimal::<9>(buffer, header.importance_e9.into());
-    buffer.extend(br#","media_type":""#);
-    append_name(buffer, header.media_type);
-    buffer.extend(br#"","properties":"#);
-    // A valid header holds a JSON object or the empty string.
-    buffer.extend(if header.properties.is_empty() { b"{}" } else { header.properties });
-    buffer.extend(br#","size_bytes":"#);
-    append_integer(buffer, header.size_bytes.into());
-    buffer.extend(br#","payload_hash":""#);
-    append_hash(buffer, &header.payload_hash);
-    buffer.extend(br#"","value":"#);
-    serde_json::to_writer(&mut *buffer, &value).expect("a vector takes any bytes");
-    buffer.extend(b"}}");
+#[derive(Serialize)]
+struct BorrowedHeader<'a> {
+    id: &'a str,
+    source: &'a str,
+    captured_at: jiff::Timestamp,
+    kind: &'a str,
+    lat: f64,
+    lon: f64,
+    radius_m: f64,
+    importance: f64,
+    media_type: &'a str,
+    properties: &'a RawValue,
+    size_bytes: u32,
+    payload_hash: &'a str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    footprint: Option<Footprint>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    width_m: Option<f64>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    supersedes: Vec<String>,
+    value: f64,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    superseded_by: Vec<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    route_offset_m: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    passed_at: Option<jiff::Timestamp>,
+}
+
+/// `header_bytes` must be a valid encoded header.
+fn append_feature(
+    buffer: &mut Vec<u8>,
+    id: ObservationId,
+    header_bytes: &[u8],
+    value: f64,
+    corrections: &[StoredCorrection],
+    route: Option<&Route>,
+) {
+    const VALID: &str = "header_bytes have the hash of a valid header";
+    let header = HeaderFields::parse(header_bytes).expect(VALID);
+    let to_text = |bytes| str::from_utf8(bytes).expect(VALID);
+    let id_text = hex::const_encode::<32, false>(&id.0);
+    let hash_text = hex::const_encode::<32, false>(&header.payload_hash);
+    let properties = if header.properties.is_empty() { "{}" } else { to_text(header.properties) };
+    let route_point = route.and_then(|route| route.locate_observation(header.position, header.radius_m()));
+    let feature = BorrowedFeature {
+        r#type: GeoJsonType::Feature,
+        id: id_text.as_str(),
+        geometry: PointGeometry::Point([header.position.lon(), header.position.lat()]),
+        properties: BorrowedHeader {
+            id: id_text.as_str(),
+            source: to_text(header.source),
+            captured_at: convert_time(header.captured_at),
+            kind: to_text(header.kind),
+            lat: header.position.lat(),
+            lon: header.position.lon(),
+            radius_m: header.radius_m(),
+            importance: header.importance(),
+            media_type: to_text(header.media_type),
+            properties: serde_json::from_str(properties).expect(VALID),
+            size_bytes: header.size_bytes,
+            payload_hash: hash_text.as_str(),
+            footprint: header.outline.as_ref().map(convert_outline),
+            width_m: header.outline.as_ref().and_then(get_width_m),
+            supersedes: header.supersedes.iter().map(ObservationId::to_string).collect(),
+            value,
+            superseded_by: list_successor_ids(corrections, id),
+            route_offset_m: route_point.map(|point| point.offset_m),
+            passed_at: route_point.and_then(|point| point.passed_at).map(convert_time),
+        },
+    };
+    serde_json::to_writer(buffer, &feature).expect("a vector takes any bytes");
 }
 
 #[cfg(test)]
@@ -85,6 +157,7 @@ mod tests {
     use cairn_model::alias::{Alias, StreamId};
     use cairn_model::envelope::Envelope;
     use cairn_model::fleet::NodeId;
+    use cairn_model::footprint::Outline;
     use cairn_model::grid::Position;
     use cairn_model::observation::{Header, Metadata};
     use cairn_model::record::{SIGNATURE_BYTES, Signer};
@@ -106,34 +179,46 @@ mod tests {
     }
 
     #[test]
-    fn a_feature_equals_that_of_serde() {
-        for (name, properties, value) in [("scan", "", 0.0), (r#"a"b\c"#, r#"{"note":["é\n",1.5]}"#, 1e-300)] {
-            let metadata = Metadata {
-                source: format!("{name} é"),
-                captured_at: -1001,
-                kind: name.into(),
-                position: Position { lat_e7: 1, lon_e7: -1_499_512_345 },
-                radius_mm: 1500,
-                importance_e9: 123_456_789,
-                media_type: format!("text/{name}"),
-                properties: properties.into(),
-            };
-            let (header, alias) =
-                (Header::for_payload(metadata, b"payload"), Alias { stream: StreamId(0), sequence: 0 });
-            let (envelope, mut actual) = (Envelope::sign(&header, alias, &ZeroSigner).unwrap(), Vec::new());
-            append_feature(&mut actual, envelope.id(), &header.encode().unwrap(), value);
-            let expected = build_feature(&envelope, |header| RankedHeader { header, value });
+    fn a_feature_equals_that_of_the_client() {
+        let position = Position { lat_e7: 1, lon_e7: -1_499_512_345 };
+        let basic = Metadata {
+            source: "robot é".into(),
+            captured_at: -1001,
+            kind: "scan".into(),
+            position,
+            radius_mm: 1500,
+            importance_e9: 123_456_789,
+            media_type: "text/plain".into(),
+            ..Metadata::default()
+        };
+        let extended = Metadata {
+            kind: r#"a"b\c"#.into(),
+            properties: r#" {"note": ["é\n", 1.5]} "#.into(),
+            outline: Some(Outline::Line {
+                vertices: vec![position, Position { lat_e7: 9, ..position }],
+                width_mm: 500,
+            }),
+            supersedes: vec![ObservationId([7; 32])],
+            ..basic.clone()
+        };
+        let line = vec![(position.lon(), -0.001), (position.lon(), 0.001)].into();
+        let route = Route::new(line, 1.0, Some(vec![0, 2000]), cairn_model::grid::Resolution::Ten).unwrap();
+        for (metadata, route) in [(basic, None), (extended, Some(&route))] {
+            let header = Header::for_payload(metadata, b"payload");
+            let envelope = Envelope::sign(&header, Alias { stream: StreamId(0), sequence: 0 }, &ZeroSigner).unwrap();
+            let successor = ObservationId([9; 32]);
+            let correction =
+                route.map(|_| StoredCorrection { predecessor_prefix: envelope.id().to_prefix(), successor });
+            let mut actual = Vec::new();
+            append_feature(&mut actual, envelope.id(), &header.encode().unwrap(), 1e-300, correction.as_slice(), route);
+            let expected = build_feature(&envelope, |header| RankedHeader {
+                header,
+                value: 1e-300,
+                superseded_by: correction.iter().map(|_| successor.to_string()).collect(),
+                route_offset_m: route.map(|route| route.locate_observation(position, 0.0).unwrap().offset_m),
+                passed_at: route.map(|_| convert_time(1000)),
+            });
             assert_eq!(serde_json::from_slice::<Value>(&actual).unwrap(), serde_json::to_value(expected).unwrap());
-        }
-    }
-
-    #[test]
-    fn a_decimal_keeps_its_sign_and_leading_zeros_and_one_trailing_digit() {
-        for (scaled, expected) in [(0, "0.0"), (-5, "-0.005"), (120_000, "120.0"), (-10_010, "-10.01"), (999, "0.999")]
-        {
-            let mut buffer = b"10".to_vec();
-            let range = append_decimal::<3>(&mut buffer, scaled);
-            assert_eq!(str::from_utf8(&buffer[range]), Ok(expected));
         }
     }
 }

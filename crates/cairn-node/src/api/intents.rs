@@ -1,15 +1,19 @@
 //! A robot's intents and position.
 
+use std::sync::Arc;
+
 use axum::Json;
 use axum::http::StatusCode;
 use cairn_client::{Intent, IntentList, Position};
 use cairn_core::driver::{self, RequestError};
+use cairn_model::fleet::Fleet;
+use cairn_model::grid::Region;
 use cairn_model::observation::{FieldError, validate_name};
 
 use super::Api;
 use super::extract::{JsonBody, Segment};
 use super::problem::{ApiError, ApiResult};
-use super::query::resolve_region;
+use super::target::Target;
 use crate::NodeError;
 
 const MAX_NAME_BYTES: usize = 128;
@@ -30,16 +34,26 @@ pub async fn put_intent(
         let reason = format!("it is before expected_at {}", intent.expected_at);
         return Err(ApiError::for_field("expires_at", expires_at, reason));
     }
-    let (fleet, Intent { area, geometry, .. }) = (api.node.get_snapshot().fleet.clone(), intent.clone());
+    let fleet = api.node.get_snapshot().fleet.clone();
+    let request = intent.clone();
     let declared = driver::Intent {
         name,
-        region: api.node.run_on_store(move |_| resolve_region(&fleet, area.as_deref(), geometry.as_ref())).await??,
+        region: api.node.run_on_store(move |_| resolve_region(&fleet, &request)).await??,
         expected_at: intent.expected_at.as_millisecond(),
         expires_at: intent.expires_at.map(jiff::Timestamp::as_millisecond),
         document: serde_json::to_vec(&intent).expect("an intent is valid JSON").into(),
     };
     api.node.declare_intent(declared).await?;
     Ok(Json(intent))
+}
+
+/// Returns the cells whose observations the fleet should deliver. The planner knows a named area by its exact cells. Any
+/// other ground gets a margin, because an observation can intersect it without covering one of its cells.
+fn resolve_region(fleet: &Fleet, intent: &Intent) -> ApiResult<Arc<Region>> {
+    let target = Target::parse(fleet, intent.area.as_deref(), intent.geometry.as_ref(), intent.route.as_ref())?;
+    let area = target.to_query_area(fleet);
+    let is_named = matches!(target, Target::Area(_)) || fleet.find_area(area.region()).is_some();
+    Ok(if is_named { area.region() } else { area.search_region() }.clone())
 }
 
 /// Get an intent

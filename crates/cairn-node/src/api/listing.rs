@@ -1,7 +1,6 @@
 //! The archive listing.
 
 use axum::Json;
-use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use cairn_client::{GeoJsonType, ListParameters, Page};
 use cairn_model::fleet::{Fleet, NodeId};
@@ -12,7 +11,8 @@ use super::archive::{
     DEFAULT_PAGE_SIZE, MAX_PAGE_SIZE, check_caught_up, convert_bbox, is_retracted, parse_interval, parse_numbers,
     parse_parameter,
 };
-use super::convert::build_feature;
+use super::convert::{build_feature, list_successor_ids};
+use super::cursor::{format_cursor, resolve_cursor};
 use super::extract::Parameters;
 use super::problem::{ApiError, ApiResult};
 
@@ -29,27 +29,24 @@ pub async fn list_observations(api: Api, Parameters(parameters): Parameters<List
         kinds: Vec::from_iter(parameters.kind),
         source: parse_parameter("source", parameters.source, |name| find_node(&snapshot.fleet, name))?,
     };
-    let cursor = parse_parameter("cursor", parameters.cursor.clone(), parse_cursor)?;
     let limit = parameters.limit.unwrap_or(DEFAULT_PAGE_SIZE);
     if !(1..=MAX_PAGE_SIZE).contains(&limit) {
         return Err(ApiError::for_field("limit", limit, format!("expected 1 to {MAX_PAGE_SIZE}")));
     }
     check_caught_up(&snapshot)?;
     let read_page = move |store: &Store| {
-        if let Some((epoch, arrival)) = cursor
-            && !store.is_cursor_valid(epoch, arrival)?
-        {
-            let detail = "cursor is from another node, or from before this node's data was replaced or its index \
-                          rebuilt; list again without it";
-            return Err(ApiError::new(StatusCode::GONE, detail).with_field("cursor", parameters.cursor));
-        }
-        let page = store.list_observations(&filter, cursor.map_or(0, |(_, arrival)| arrival), limit)?;
-        let resume_cursor = format!("{:x}-{:x}", store.read_epoch()?, page.next_cursor);
+        let cursor = parameters.cursor.map_or(Ok(0), |text| resolve_cursor(store, &text))?;
+        let page = store.list_observations(&filter, cursor, limit)?;
+        let resume_cursor = format_cursor(store, page.next_cursor)?;
         let retracted = page.envelopes.iter().filter(|envelope| is_retracted(&snapshot.fleet, envelope));
+        let ids = page.envelopes.iter().map(|envelope| envelope.id());
+        let corrections = store.find_corrections(ids.clone())?;
+        let successors = ids.map(|id| (id, list_successor_ids(&corrections, id))).filter(|(_, ids)| !ids.is_empty());
         let response = Json(Page {
             r#type: GeoJsonType::FeatureCollection,
             features: page.envelopes.iter().map(|envelope| build_feature(envelope, |header| header)).collect(),
             retracted_ids: retracted.map(|envelope| envelope.id().to_string()).collect(),
+            superseded_by: successors.map(|(id, successor_ids)| (id.to_string(), successor_ids)).collect(),
             next_cursor: page.has_more.then(|| resume_cursor.clone()),
             resume_cursor,
         });
@@ -57,13 +54,6 @@ pub async fn list_observations(api: Api, Parameters(parameters): Parameters<List
     };
     let _permits = api.limits.scans.admit_request().await?;
     api.node.run_on_store(read_page).await?
-}
-
-/// Returns the store's epoch and an arrival number.
-fn parse_cursor(text: &str) -> anyhow::Result<(u64, u64)> {
-    let parse_number = |text| u64::from_str_radix(text, 16).ok();
-    let numbers = text.split_once('-').and_then(|(epoch, arrival)| parse_number(epoch).zip(parse_number(arrival)));
-    numbers.ok_or(anyhow::anyhow!("expected the next_cursor or resume_cursor of an earlier page"))
 }
 
 fn find_node(fleet: &Fleet, name: &str) -> anyhow::Result<NodeId> {

@@ -5,12 +5,15 @@ mod auth;
 mod body;
 mod concurrency;
 mod convert;
+mod cursor;
 mod dashboard;
 mod extract;
 mod features;
 mod fleet;
 mod intents;
 mod listing;
+mod matches;
+mod metadata;
 mod metrics;
 mod observations;
 mod openapi;
@@ -20,6 +23,8 @@ mod query;
 mod server;
 mod stac;
 mod status;
+mod target;
+mod watch;
 
 use std::sync::Arc;
 
@@ -53,6 +58,7 @@ fn collect_routes() -> OpenApiRouter<Arc<Context>> {
         .routes(routes!(observations::get_payload))
         .routes(routes!(observations::get_explanation))
         .routes(routes!(query::query_area))
+        .routes(routes!(watch::watch_area))
         .routes(routes!(intents::list_intents))
         .routes(routes!(intents::put_intent, intents::get_intent, intents::delete_intent))
         .routes(routes!(intents::put_position))

@@ -10,17 +10,15 @@ use axum::response::{IntoResponse, Response};
 use cairn_client::{Explanation, Observation, PutParameters, PutResponse, State};
 use cairn_core::status::CustodyState;
 use cairn_model::envelope::Envelope;
-use cairn_model::grid::Position;
-use cairn_model::observation::{
-    DEFAULT_MEDIA_TYPE, FieldError, Metadata, ObservationId, convert_importance, convert_radius,
-};
+use cairn_model::observation::{DEFAULT_MEDIA_TYPE, ObservationId};
 use cairn_model::storage::StorageClass;
 use cairn_store::{PayloadReader, Store, StoreError};
 
 use super::Api;
 use super::body::BodyLimit;
-use super::convert::{convert_header, get_node_name, list_node_names};
+use super::convert::{convert_header, get_node_name, list_node_names, list_successor_ids};
 use super::extract::{Parameters, Segment};
+use super::metadata::build_metadata;
 use super::openapi::Payload;
 use super::problem::{ApiError, ApiResult};
 use crate::{NodeError, NodeHandle};
@@ -31,7 +29,8 @@ const STREAMED_BLOCK_BYTES: usize = 512 << 10;
 
 /// Store an observation
 ///
-/// The body is the payload, and `Content-Type` its media type. Status 413: too large. Status 507: the node is full.
+/// The body is the payload, and `Content-Type` its media type. Status 409: `footprint` and `supersedes`
+/// are not enabled in this fleet. Status 413: too large. Status 507: the node is full.
 #[utoipa::path(post, path = "/v1/observations", params(PutParameters),
     request_body(content = Payload, content_type = "*/*"),
     responses((status = 201, description = "Durable on this node", body = PutResponse),
@@ -43,17 +42,9 @@ pub async fn put_observation(
 ) -> ApiResult<(StatusCode, Json<PutResponse>)> {
     let fleet = api.node.get_snapshot().fleet.clone();
     let media_type = request.headers().get(header::CONTENT_TYPE).filter(|value| !value.is_empty());
-    let metadata = Metadata {
-        source: get_node_name(&fleet, api.node.id()),
-        captured_at: parameters.captured_at.as_millisecond(),
-        kind: parameters.kind,
-        position: Position::from_degrees(parameters.lat, parameters.lon).map_err(FieldError::from)?,
-        radius_mm: convert_radius(parameters.radius_m.unwrap_or(0.0), fleet.model.resolution)?,
-        importance_e9: convert_importance(parameters.importance.unwrap_or(1.0))?,
-        media_type: media_type
-            .map_or(DEFAULT_MEDIA_TYPE.into(), |value| String::from_utf8_lossy(value.as_bytes()).into()),
-        properties: parameters.properties.unwrap_or_default(),
-    };
+    let media_type =
+        media_type.map_or(DEFAULT_MEDIA_TYPE.into(), |value| String::from_utf8_lossy(value.as_bytes()).into());
+    let metadata = build_metadata(&fleet, get_node_name(&fleet, api.node.id()), media_type, parameters)?;
     let warnings = Vec::from_iter(fleet.model.find_kind(&metadata.kind).is_none().then(|| {
         format!("kind {:?} is not in the manifest, so the observation is archived but has no value", metadata.kind)
     }));
@@ -70,7 +61,13 @@ pub async fn put_observation(
     responses((status = 200, description = "Held here", body = Observation)))]
 pub async fn get_observation(api: Api, Segment(id): Segment) -> ApiResult<Json<Observation>> {
     let (state, envelope) = find_envelope(&api.node, id.parse()?).await?;
-    Ok(Json(Observation { header: convert_header(&envelope), state }))
+    let id = envelope.id();
+    let corrections = api.node.run_on_store(move |store| store.find_corrections([id])).await??;
+    Ok(Json(Observation {
+        header: convert_header(&envelope),
+        state,
+        superseded_by: list_successor_ids(&corrections, id),
+    }))
 }
 
 /// Get where an observation is known to be, and its score

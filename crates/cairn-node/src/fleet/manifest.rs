@@ -14,6 +14,7 @@ use bytes::Bytes;
 use cairn_model::Timestamp;
 use cairn_model::fleet::{Area, Fleet, Member, NodeId, Retractions, Role};
 use cairn_model::grid::{Position, Resolution};
+use cairn_model::observation::{BASIC_HEADER_FORMAT, EXTENDED_HEADER_FORMAT};
 use cairn_model::record::{Audience, MAX_RECORD_BYTES, Record};
 use cairn_model::value::{Kind, MAX_KIND_COUNT, ValueModel};
 use geo::{LineString, Polygon};
@@ -59,6 +60,9 @@ struct SettingsPage {
     cell_resolution: u32,
     #[prost(message, repeated, tag = "4")]
     kinds: Vec<KindEntry>,
+    /// The newest header format that puts may use; 0, as in a manifest of the first release, means 1. It never falls.
+    #[prost(uint32, tag = "10")]
+    header_format: u32,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -273,7 +277,8 @@ impl Manifest {
     pub fn new(FleetSettings { created_at, cycle_ms, model, areas }: FleetSettings) -> Result<Self> {
         ensure!(cycle_ms > 0, "cycle_ms {cycle_ms} is not positive");
         let cell_resolution = u8::from(model.resolution).into();
-        let settings = SettingsPage { created_at, cycle_ms, cell_resolution, kinds: Vec::new() };
+        let header_format = EXTENDED_HEADER_FORMAT.into();
+        let settings = SettingsPage { created_at, cycle_ms, cell_resolution, kinds: Vec::new(), header_format };
         let mut manifest = Self { settings, ..Self::default() };
         manifest.update_kinds(&model.kinds, 0)?;
         manifest.set_areas(&areas)?;
@@ -292,6 +297,16 @@ impl Manifest {
         }
         ensure!(entries.len() <= MAX_KIND_COUNT, "{} kinds exceed the limit of {MAX_KIND_COUNT}", entries.len());
         Ok(())
+    }
+
+    /// Returns [`Fleet::header_format`].
+    pub fn get_header_format(&self) -> u8 {
+        u8::try_from(self.settings.header_format).unwrap_or(u8::MAX).max(BASIC_HEADER_FORMAT)
+    }
+
+    /// Allows puts to use the header formats up to `header_format`.
+    pub fn enable_header_format(&mut self, header_format: u8) {
+        self.settings.header_format = self.settings.header_format.max(header_format.into());
     }
 
     pub fn set_areas(&mut self, areas: &[Area]) -> Result<()> {
@@ -357,7 +372,7 @@ impl Manifest {
     }
 
     pub fn to_fleet(&self) -> Result<Fleet> {
-        let SettingsPage { created_at, cycle_ms, cell_resolution, kinds } = self.settings.clone();
+        let SettingsPage { created_at, cycle_ms, cell_resolution, kinds, .. } = self.settings.clone();
         let resolution = Resolution::try_from(u8::try_from(cell_resolution)?)?;
         let kinds = kinds.into_iter().map(KindEntry::into_kind);
         let mut retractions = Retractions::default();
@@ -378,6 +393,7 @@ impl Manifest {
             model: ValueModel { resolution, kinds: kinds.collect() },
             areas: self.areas.iter().map(|area| area.to_area(resolution)).collect(),
             retractions,
+            header_format: self.get_header_format(),
         })
     }
 }

@@ -1,13 +1,11 @@
 //! The tables of headers that are stored independently of payloads.
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
+use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, StreamId};
 use cairn_model::completeness::CompletenessMarks;
 use cairn_model::envelope::Envelope;
 use cairn_model::fleet::Fleet;
-use cairn_model::grid::Tile;
 use cairn_model::header_message::AliasWord;
 use cairn_model::header_storage::{HeaderEntry, RestoredHeaders};
 use cairn_model::value::ValueModel;
@@ -15,7 +13,7 @@ use cairn_model::zone::Zone;
 use prost::Message as _;
 use rusqlite::{Connection, OptionalExtension, params};
 
-use super::tiles::encode_item;
+use super::tiles::{Holding, SpatialRows, delete_spatial_rows};
 use super::write::IndexChange;
 use crate::error::{Result, StoreError};
 
@@ -24,15 +22,20 @@ pub struct HeaderRows {
     entry: HeaderEntry,
     kind: String,
     envelope: Bytes,
-    tiles: BTreeSet<Tile>,
-    encoded_item: Vec<u8>,
+    captured_at: Timestamp,
+    spatial_rows: SpatialRows,
 }
 
 impl HeaderRows {
     pub fn new(entry: HeaderEntry, envelope: &Envelope, fleet: &Fleet) -> Self {
-        let (tiles, encoded_item) = encode_item(&envelope.to_item(fleet), envelope, &fleet.model, true);
-        let kind = envelope.header().metadata.kind.clone();
-        Self { entry, kind, envelope: envelope.as_bytes().clone(), tiles, encoded_item }
+        let metadata = &envelope.header().metadata;
+        Self {
+            entry,
+            kind: metadata.kind.clone(),
+            envelope: envelope.as_bytes().clone(),
+            captured_at: metadata.captured_at,
+            spatial_rows: SpatialRows::new(&envelope.to_item(fleet), envelope, fleet.model.resolution, true),
+        }
     }
 }
 
@@ -61,38 +64,32 @@ pub fn apply_header_change(index: &mut IndexChange, change: &HeaderChange) -> Re
 
 fn insert_header(index: &mut IndexChange, rows: &HeaderRows) -> Result<()> {
     let HeaderEntry { alias, zone, dated_at, .. } = rows.entry;
-    let all_tiles: Vec<u8> = rows.tiles.iter().flat_map(|tile| tile.0.to_be_bytes()).collect();
-    let sql = "INSERT OR IGNORE INTO headers VALUES (NULL, ?, ?, ?, ?, ?, ?, ?)";
+    let arrival = index.state.generation + 1;
+    let sql = "INSERT OR IGNORE INTO headers VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)";
     let values = params![
+        arrival,
         alias.stream.0 as i64,
         alias.sequence,
         zone.0 as i64,
         dated_at,
+        rows.captured_at,
         rows.kind,
-        all_tiles,
+        rows.spatial_rows.encode_keys(),
         &rows.envelope[..]
     ];
     if index.connection.prepare_cached(sql)?.execute(values)? == 0 {
         return Ok(());
     }
-    let arrival = index.connection.last_insert_rowid();
-    let mut statement = index.connection.prepare_cached("INSERT INTO header_tiles VALUES (?, ?, ?)")?;
-    for tile in &rows.tiles {
-        statement.execute((tile.0 as i64, arrival, &rows.encoded_item))?;
-    }
-    Ok(())
+    index.state.generation = arrival;
+    rows.spatial_rows.insert(index.connection, Holding::Header, arrival)
 }
 
 fn delete_header(connection: &Connection, alias: Alias) -> Result<()> {
-    let sql = "DELETE FROM headers WHERE stream = ? AND sequence = ? RETURNING arrival, all_tiles";
-    let read_row = |row: &rusqlite::Row| <(i64, Vec<u8>)>::try_from(row);
+    let sql = "DELETE FROM headers WHERE stream = ? AND sequence = ? RETURNING arrival, captured_at, all_tiles";
+    let read_row = |row: &rusqlite::Row| <(i64, Timestamp, Vec<u8>)>::try_from(row);
     let deleted = connection.prepare_cached(sql)?.query_row((alias.stream.0 as i64, alias.sequence), read_row);
-    let Some((arrival, tiles)) = deleted.optional()? else { return Ok(()) };
-    let mut statement = connection.prepare_cached("DELETE FROM header_tiles WHERE tile = ? AND arrival = ?")?;
-    for tile in tiles.as_chunks().0 {
-        statement.execute([i64::from_be_bytes(*tile), arrival])?;
-    }
-    Ok(())
+    let Some((arrival, captured_at, all_tiles)) = deleted.optional()? else { return Ok(()) };
+    delete_spatial_rows(connection, Holding::Header, arrival, captured_at, &all_tiles)
 }
 
 /// Returns the encoded envelope of `alias`, if the table has it.

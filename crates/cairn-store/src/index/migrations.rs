@@ -24,6 +24,7 @@ const MIGRATIONS: &[Migration] = &[
     Migration { sql: include_str!("migrations/listing.sql"), backfill: None },
     Migration { sql: include_str!("migrations/retired_streams.sql"), backfill: Some(super::streams::mark_all_live) },
     Migration { sql: include_str!("migrations/headers.sql"), backfill: None },
+    Migration { sql: include_str!("migrations/answers.sql"), backfill: None },
 ];
 
 /// Applies the migrations that the index lacks, and refuses an index that a newer release has migrated further.

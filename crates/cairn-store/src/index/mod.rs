@@ -1,6 +1,8 @@
 //! The SQLite index. Everything in it except the entries can be rebuilt from the records.
 
+pub mod corrections;
 pub mod headers;
+pub mod item_row;
 mod migrations;
 pub mod read;
 pub mod row;

@@ -1,245 +1,165 @@
-//! The spatial part of the index: items with their cells, stored under the tiles that they cover.
+//! The spatial part of the index: each observation's [`ItemRow`], stored under the keys of the ground that it touches.
 //!
-//! An item's rows must fit the index's share of its footprint. So a wide item is stored under coarse tiles, of 343 tiles
-//! each, and with its cells as runs. A very wide one is stored without cells, which are then computed at every read.
+//! Rows are clustered by key and then by capture time, so a query reads only its area's rows since its earliest time.
+//! An observation gets the first of these sets of keys for which its rows fit the index's share of its quota:
+//!
+//! 1. The tiles that it touches.
+//! 2. The coarse tiles that it touches, of 343 tiles each.
+//! 3. For a long outline, one *anchor* key: the coarse tile of its position. Queries also read the neighbouring anchors.
 
 use std::collections::BTreeSet;
 
-use bytes::Buf;
-use cairn_model::alias::{Alias, StreamId};
-use cairn_model::envelope::{Envelope, find_header_bytes};
-use cairn_model::grid::{Cell, Coverage, Position, Region, Tile, compute_coverage};
+use cairn_model::Timestamp;
+use cairn_model::envelope::Envelope;
+use cairn_model::footprint::get_search_margin_m;
+use cairn_model::grid::{Cell, Region, Resolution, Tile, get_max_radius_m};
 use cairn_model::item::Item;
-use cairn_model::observation::convert_radius;
-use cairn_model::value::ValueModel;
+use cairn_model::shape::Rasterizer;
+use h3o::CellIndex;
 use prost::Message;
+use rusqlite::Connection;
 
-use crate::error::{Result, StoreError};
+use super::corrections::{Successor, delete_successor};
+use super::item_row::{ItemRow, count_unused_bits};
+use super::write::MAX_INLINE_ENVELOPE_BYTES;
+use crate::error::Result;
 
 const MAX_BYTES_PER_ITEM: usize = 640;
-const ROW_OVERHEAD_BYTES: usize = 24;
-const FIXED64_WIRE_TYPE: u64 = 1;
-const DELIMITED_WIRE_TYPE: u64 = 2;
-const FIXED32_WIRE_TYPE: u64 = 5;
+const ROW_OVERHEAD_BYTES: usize = 32;
+/// A coarse tile has the cells that share an ancestor this many resolutions up.
+const COARSE_LEVEL_COUNT: u8 = 6;
+/// No H3 cell index has this bit.
+const ANCHOR_FLAG: u64 = 1 << 62;
 
-/// The value of a row. [`ItemFields`] reads it.
-#[derive(Message)]
-struct EncodedItem {
-    #[prost(fixed64, tag = "1")]
-    stream: u64,
-    #[prost(uint32, tag = "2")]
-    sequence: u32,
-    #[prost(fixed64, tag = "3")]
-    id_prefix: u64,
-    #[prost(int64, tag = "4")]
-    effective_at: i64,
-    /// The name, because a later manifest may add a kind that is unknown now.
-    #[prost(string, tag = "5")]
-    kind: String,
-    #[prost(float, tag = "6")]
-    importance: f32,
-    #[prost(uint32, tag = "7")]
-    size_bytes: u32,
-    #[prost(message, required, tag = "8")]
-    position: Position,
-    #[prost(uint32, tag = "9")]
-    radius_mm: u32,
-    /// The differences between successive cell indexes, from 0, without the digits that the resolution does not use.
-    #[prost(uint64, repeated, tag = "10")]
-    cell_deltas: Vec<u64>,
-    /// In place of `cell_deltas`, per run of successive cells: the delta of its first, and its length.
-    #[prost(uint64, repeated, tag = "11")]
-    cell_runs: Vec<u64>,
-    /// A copy of the header, which saves a query one page read per listed item.
-    #[prost(bytes = "vec", tag = "12")]
-    header: Vec<u8>,
+/// What a node holds of an observation. Each has its own table, of the same layout.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Holding {
+    /// The whole payload: the table `tiles`.
+    Payload,
+    /// The header, with or without the payload: the table `header_tiles`.
+    Header,
 }
 
-/// Returns the next number in base 7 with three bits per digit.
-fn increment_digits(digits: u64) -> u64 {
-    const SIXES: u64 = 0o666_666_666_666_666_666_666;
-    let carry_bit_count = (digits ^ SIXES).trailing_zeros() / 3 * 3;
-    (digits >> carry_bit_count).wrapping_add(1) << carry_bit_count
-}
-
-fn encode_runs(digits: &[u64]) -> Vec<u64> {
-    let mut previous = 0;
-    let runs = digits.chunk_by(|left, right| increment_digits(*left) == *right);
-    runs.flat_map(|run| [run[0] - std::mem::replace(&mut previous, run[run.len() - 1]), run.len() as u64]).collect()
-}
-
-fn count_unused_bits(model: &ValueModel) -> u8 {
-    3 * (15 - u8::from(model.resolution))
-}
-
-fn coarsen_tile(tile: Tile, model: &ValueModel) -> Tile {
-    Tile(tile.0 | ((1 << (count_unused_bits(model) + 3 * u8::from(model.resolution).min(6))) - 1))
-}
-
-/// Returns the tiles under which `item` is stored, and the value of those rows. If `copies_header`, they include the
-/// header where it fits.
-pub fn encode_item(
-    item: &Item,
-    envelope: &Envelope,
-    model: &ValueModel,
-    copies_header: bool,
-) -> (BTreeSet<Tile>, Vec<u8>) {
-    let metadata = &envelope.header().metadata;
-    let digits: Vec<_> = item.cells.iter().map(|cell| cell.0 >> count_unused_bits(model)).collect();
-    let mut encoded = EncodedItem {
-        stream: item.alias.stream.0,
-        sequence: item.alias.sequence,
-        id_prefix: item.id_prefix,
-        effective_at: item.effective_at,
-        kind: metadata.kind.clone(),
-        importance: item.importance,
-        size_bytes: item.size_bytes,
-        position: item.position,
-        radius_mm: metadata.radius_mm,
-        cell_runs: Vec::new(),
-        header: Vec::new(),
-        cell_deltas: digits
-            .iter()
-            .copied()
-            .scan(0, |previous, cell| Some(cell - std::mem::replace(previous, cell)))
-            .collect(),
-    };
-    let get_max_row_count = |value_bytes: usize| MAX_BYTES_PER_ITEM / (value_bytes + ROW_OVERHEAD_BYTES);
-    let mut tiles: BTreeSet<Tile> = item.cells.iter().map(|cell| cell.split().0).collect();
-    if tiles.len() > get_max_row_count(encoded.encoded_len()) {
-        tiles = tiles.into_iter().map(|tile| coarsen_tile(tile, model)).collect();
-    }
-    if tiles.len() > get_max_row_count(encoded.encoded_len()) {
-        (encoded.cell_deltas, encoded.cell_runs) = (Vec::new(), encode_runs(&digits));
-    }
-    if tiles.len() > get_max_row_count(encoded.encoded_len()) {
-        encoded.cell_runs.clear();
-    }
-    if copies_header && let Some(header) = find_header_bytes(envelope.as_bytes()) {
-        encoded.header = header.into();
-    }
-    if tiles.len() > get_max_row_count(encoded.encoded_len()) {
-        encoded.header.clear();
-    }
-    (tiles, encoded.encode_to_vec())
-}
-
-/// Returns the tiles under which the items that cover a cell of `region` are stored.
-pub fn list_search_tiles(region: &Region, model: &ValueModel) -> BTreeSet<Tile> {
-    region.tiles.keys().flat_map(|tile| [*tile, coarsen_tile(*tile, model)]).collect()
-}
-
-#[inline]
-fn read_varint(bytes: &mut &[u8]) -> Option<u64> {
-    let mut value = 0;
-    for index in 0..10 {
-        let byte = *bytes.split_off_first()?;
-        value |= u64::from(byte & 0x7F) << (7 * index);
-        if byte < 0x80 {
-            return Some(value);
+impl Holding {
+    pub(crate) fn get_table_name(self) -> &'static str {
+        match self {
+            Self::Payload => "tiles",
+            Self::Header => "header_tiles",
         }
     }
-    None
 }
 
-/// An [`EncodedItem`] that borrows from its row. prost would copy the fields, and decode the cells of every row.
-#[derive(Default)]
-pub struct ItemFields<'a> {
-    stream: u64,
-    sequence: u32,
-    pub id_prefix: u64,
-    effective_at: i64,
-    kind: &'a [u8],
-    importance: f32,
-    size_bytes: u32,
-    position: &'a [u8],
-    radius_mm: u32,
-    cell_deltas: &'a [u8],
-    cell_runs: &'a [u8],
-    /// Unverified, and empty if the row has no copy.
-    pub header: &'a [u8],
+/// The rows of one observation in the spatial index and among the corrections.
+pub struct SpatialRows {
+    keys: BTreeSet<Tile>,
+    captured_at: Timestamp,
+    value: Vec<u8>,
+    successor: Option<Successor>,
 }
 
-impl<'a> ItemFields<'a> {
-    /// Parses the first column of `row`.
-    pub fn parse(row: &'a rusqlite::Row) -> Result<Self> {
-        let (mut bytes, mut fields) =
-            (row.get_ref(0)?.as_blob().map_err(StoreError::from_index_damage)?, Self::default());
-        while !bytes.is_empty() {
-            fields.parse_field(&mut bytes).ok_or_else(|| StoreError::from_index_damage("an item is malformed"))?;
-        }
-        Ok(fields)
-    }
-
-    fn parse_field(&mut self, bytes: &mut &'a [u8]) -> Option<()> {
-        let key = read_varint(bytes)?;
-        let number = match key & 7 {
-            FIXED32_WIRE_TYPE => bytes.try_get_u32_le().ok()?.into(),
-            FIXED64_WIRE_TYPE => bytes.try_get_u64_le().ok()?,
-            _ => read_varint(bytes)?,
+impl SpatialRows {
+    /// If `copies_header`, the rows include the header where it fits.
+    pub fn new(item: &Item, envelope: &Envelope, resolution: Resolution, copies_header: bool) -> Self {
+        let metadata = &envelope.header().metadata;
+        let footprint = metadata.get_footprint();
+        let mut rasterizer = Rasterizer::new(resolution);
+        let (covered, touched) = match footprint.outline {
+            None => (item.cells.clone(), item.cells.clone()),
+            Some(_) => {
+                (footprint.compute_covered_cells(&mut rasterizer), footprint.compute_touched_cells(&mut rasterizer))
+            }
         };
-        let content = bytes.split_off(..if key & 7 == DELIMITED_WIRE_TYPE { number as usize } else { 0 })?;
-        match key >> 3 {
-            1 => self.stream = number,
-            2 => self.sequence = number as u32,
-            3 => self.id_prefix = number,
-            4 => self.effective_at = number as i64,
-            5 => self.kind = content,
-            6 => self.importance = f32::from_bits(number as u32),
-            7 => self.size_bytes = number as u32,
-            8 => self.position = content,
-            9 => self.radius_mm = number as u32,
-            10 => self.cell_deltas = content,
-            11 => self.cell_runs = content,
-            12 => self.header = content,
-            _ => {}
+        // The row of `payloads` leaves a long envelope out, and an outline's rows may use that space.
+        let has_extra_space = footprint.outline.is_some() && envelope.as_bytes().len() > MAX_INLINE_ENVELOPE_BYTES;
+        let max_bytes = MAX_BYTES_PER_ITEM + if has_extra_space { MAX_INLINE_ENVELOPE_BYTES } else { 0 };
+        let get_max_row_bytes = |keys: &BTreeSet<Tile>| (max_bytes / keys.len()).saturating_sub(ROW_OVERHEAD_BYTES);
+
+        let mut row = ItemRow::new(item, envelope);
+        let mut keys: BTreeSet<_> = touched.iter_tiles().map(|(tile, _)| tile).collect();
+        if !row.try_add_cells(&covered, resolution, get_max_row_bytes(&keys)) {
+            keys = keys.into_iter().map(|tile| coarsen_tile(tile, resolution)).collect();
+            if footprint.outline.is_some() && row.encoded_len() > get_max_row_bytes(&keys) {
+                keys = BTreeSet::from([to_anchor(Cell::from_position(item.position, resolution), resolution)]);
+            }
+            row.try_add_cells(&covered, resolution, get_max_row_bytes(&keys));
         }
-        Some(())
+        if copies_header {
+            row.try_add_header(envelope, get_max_row_bytes(&keys));
+        }
+        Self {
+            keys,
+            captured_at: metadata.captured_at,
+            value: row.encode_to_vec(),
+            successor: Successor::new(item, envelope),
+        }
     }
 
-    pub fn to_item(&self, model: &ValueModel) -> Result<Item> {
-        let position = Position::decode(self.position).map_err(StoreError::from_index_damage)?;
-        let cells = if self.cell_deltas.is_empty() && self.cell_runs.is_empty() {
-            let radius_m = f64::from(self.radius_mm) / 1000.0;
-            convert_radius(radius_m, model.resolution).map_err(StoreError::from_index_damage)?;
-            compute_coverage(position, radius_m, model.resolution)
-        } else {
-            self.decode_cells(model).ok_or_else(|| StoreError::from_index_damage("an item's cells are malformed"))?
-        };
-        Ok(Item {
-            alias: Alias { stream: StreamId(self.stream), sequence: self.sequence },
-            id_prefix: self.id_prefix,
-            effective_at: self.effective_at,
-            kind: model.find_kind(str::from_utf8(self.kind).map_err(StoreError::from_index_damage)?),
-            importance: self.importance,
-            size_bytes: self.size_bytes,
-            position,
-            cells,
-        })
+    pub fn get_first_key(&self) -> Option<i64> {
+        self.keys.first().map(|key| key.0 as i64)
     }
 
-    fn decode_cells(&self, model: &ValueModel) -> Option<Coverage> {
-        let (shift, mut digits, mut deltas, mut runs) =
-            (count_unused_bits(model), 0_u64, self.cell_deltas, self.cell_runs);
-        let build_cell = |digits: u64| Cell(digits << shift | ((1 << shift) - 1));
-        // Only the last byte of a varint is below 0x80.
-        let mut cells = Vec::with_capacity(deltas.iter().filter(|byte| **byte < 0x80).count());
-        while !deltas.is_empty() {
-            digits = digits.wrapping_add(read_varint(&mut deltas)?);
-            cells.push(build_cell(digits));
+    /// Returns the value of the column `all_tiles`, which [`delete_spatial_rows`] needs.
+    pub fn encode_keys(&self) -> Vec<u8> {
+        self.keys.iter().flat_map(|key| key.0.to_be_bytes()).collect()
+    }
+
+    /// `arrival` is unique among payloads and headers together.
+    pub fn insert(&self, connection: &Connection, holding: Holding, arrival: i64) -> Result<()> {
+        let sql = format!("INSERT INTO {} VALUES (?, ?, ?, ?)", holding.get_table_name());
+        let mut statement = connection.prepare_cached(&sql)?;
+        for key in &self.keys {
+            statement.execute((key.0 as i64, self.captured_at, arrival, &self.value))?;
         }
-        while !runs.is_empty() {
-            let (delta, length) = (read_varint(&mut runs)?, read_varint(&mut runs)?);
-            cells.extend((0..u16::try_from(length).ok()?).map(|index| {
-                digits = if index == 0 { digits.wrapping_add(delta) } else { increment_digits(digits) };
-                build_cell(digits)
-            }));
-        }
-        Some(cells.into_iter().collect())
+        self.successor.as_ref().map_or(Ok(()), |successor| successor.insert(connection, arrival))
     }
 }
 
-/// Decodes the first column of `row`.
-pub fn decode_item(row: &rusqlite::Row, model: &ValueModel) -> Result<Item> {
-    ItemFields::parse(row)?.to_item(model)
+pub fn decode_keys(all_tiles: &[u8]) -> impl Iterator<Item = Tile> {
+    all_tiles.as_chunks().0.iter().map(|key| Tile(u64::from_be_bytes(*key)))
+}
+
+/// Undoes [`SpatialRows::insert`].
+pub fn delete_spatial_rows(
+    connection: &Connection,
+    holding: Holding,
+    arrival: i64,
+    captured_at: Timestamp,
+    all_tiles: &[u8],
+) -> Result<()> {
+    let sql = format!("DELETE FROM {} WHERE tile = ? AND captured_at = ? AND arrival = ?", holding.get_table_name());
+    let mut statement = connection.prepare_cached(&sql)?;
+    for key in decode_keys(all_tiles) {
+        statement.execute([key.0 as i64, captured_at, arrival])?;
+    }
+    delete_successor(connection, arrival)
+}
+
+fn coarsen_tile(tile: Tile, resolution: Resolution) -> Tile {
+    let digit_bit_count = 3 * u8::from(resolution).min(COARSE_LEVEL_COUNT);
+    Tile(tile.0 | ((1 << (count_unused_bits(resolution) + digit_bit_count)) - 1))
+}
+
+fn to_anchor(cell: Cell, resolution: Resolution) -> Tile {
+    Tile(coarsen_tile(cell.split().0, resolution).0 | ANCHOR_FLAG)
+}
+
+/// Returns the keys under which the observations that touch a cell of `region` are stored.
+pub fn list_search_keys(region: &Region, resolution: Resolution) -> BTreeSet<Tile> {
+    let coarse_resolution = Resolution::try_from(u8::from(resolution).saturating_sub(COARSE_LEVEL_COUNT));
+    let coarse_resolution = coarse_resolution.expect("a lower resolution is valid");
+    // Each further ring of coarse tiles is more than half an edge further away, also where cells are smallest.
+    let reach_m = get_max_radius_m(resolution) + get_search_margin_m(resolution);
+    let ring_count = (2.0 * reach_m / coarse_resolution.edge_length_m()).ceil().min(10.0) as u32;
+    let mut keys = BTreeSet::new();
+    for tile in region.tiles.keys() {
+        let is_new_coarse_tile = keys.insert(coarsen_tile(*tile, resolution));
+        keys.insert(*tile);
+        let ancestor = CellIndex::try_from(tile.join(0).0).ok().and_then(|cell| cell.parent(coarse_resolution));
+        if is_new_coarse_tile && let Some(ancestor) = ancestor {
+            let centres =
+                ancestor.grid_disk::<Vec<_>>(ring_count).into_iter().filter_map(|cell| cell.center_child(resolution));
+            keys.extend(centres.map(|centre| to_anchor(Cell(centre.into()), resolution)));
+        }
+    }
+    keys
 }

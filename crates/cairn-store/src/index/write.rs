@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use cairn_model::alias::{Alias, AliasSet, StreamId};
@@ -15,14 +16,14 @@ use rusqlite::{Connection, OptionalExtension, Params, TransactionBehavior, param
 
 use super::migrations::migrate_schema;
 use super::row::PayloadRow;
-use super::tiles::encode_item;
+use super::tiles::{Holding, SpatialRows, delete_spatial_rows};
 use super::{INDEX_FILE, LOG_FILE};
 use crate::config::{DurableStep, FaultInjector, StoreConfig};
 use crate::error::{Result, StoreError};
 use crate::record::{Location, Records};
 
 /// A longer envelope would overflow the index's share of the footprint, and is read from its record.
-const MAX_INLINE_ENVELOPE_BYTES: usize = 384;
+pub const MAX_INLINE_ENVELOPE_BYTES: usize = 384;
 const PAGE_BYTES: u64 = 4096;
 const MAX_CHECKPOINT_BYTES: u64 = 64 << 20;
 /// Bounds the records that recovery has to verify and adopt after a power loss.
@@ -61,6 +62,7 @@ pub struct Index {
     log_path: PathBuf,
     max_log_bytes: u64,
     fault_injector: FaultInjector,
+    commit_listener: Arc<dyn Fn() + Send + Sync>,
 }
 
 impl Index {
@@ -97,6 +99,7 @@ impl Index {
             log_path: config.directory.join(LOG_FILE),
             max_log_bytes: 2 * checkpoint_bytes,
             fault_injector: config.fault_injector.clone(),
+            commit_listener: config.commit_listener.clone(),
         })
     }
 
@@ -126,6 +129,7 @@ impl Index {
         )?;
         (self.fault_injector)(DurableStep::CommitIndex { is_synced })?;
         transaction.commit()?;
+        (self.commit_listener)();
         (self.state, self.is_sync_due) = (state, false);
         if is_synced {
             self.synced_state = state;
@@ -191,13 +195,13 @@ impl IndexChange<'_> {
             Some(envelope.as_bytes().clone()).filter(|bytes| bytes.len() <= MAX_INLINE_ENVELOPE_BYTES);
         let mut row = PayloadRow { arrival, location, id_prefix: item.id_prefix, chunks, inline_envelope };
         let (metadata, mut chunk_bytes) = (&envelope.header().metadata, None);
-        let (tiles, encoded_item) = match &mut row.chunks {
+        let spatial_rows = match &mut row.chunks {
             // A station's query lists few of the rows that it scans, so longer rows would only slow it.
-            None => encode_item(item, envelope, model, self.role == Role::Robot),
+            None => Some(SpatialRows::new(item, envelope, model.resolution, self.role == Role::Robot)),
             Some(chunks) => {
                 chunks.optimize();
                 chunks.serialize_into(chunk_bytes.insert(Vec::new()))?;
-                Default::default()
+                None
             }
         };
         self.execute(
@@ -215,14 +219,14 @@ impl IndexChange<'_> {
                 item.position.lat_e7,
                 item.position.lon_e7,
                 metadata.kind,
-                tiles.first().map(|tile| tile.0 as i64),
-                tiles.iter().flat_map(|tile| tile.0.to_be_bytes()).collect::<Vec<u8>>(),
+                spatial_rows.as_ref().and_then(SpatialRows::get_first_key),
+                spatial_rows.as_ref().map_or_else(Vec::new, SpatialRows::encode_keys),
                 chunk_bytes,
                 row.inline_envelope.as_deref(),
             ],
         )?;
-        for tile in tiles {
-            self.execute("INSERT INTO tiles VALUES (?, ?, ?)", (tile.0 as i64, arrival, &encoded_item))?;
+        if let Some(spatial_rows) = spatial_rows {
+            spatial_rows.insert(self.connection, Holding::Payload, arrival)?;
         }
         self.mark_stream_changed(item.alias.stream)?;
         self.execute(
@@ -238,11 +242,10 @@ impl IndexChange<'_> {
     /// Removes `row` and keeps its alias's class, for a row that is about to be replaced.
     pub fn remove_row(&mut self, row: &PayloadRow) -> Result<()> {
         self.state.footprint_bytes -= get_footprint_bytes(row.location.size_bytes);
-        let mut statement = self.connection.prepare_cached("SELECT all_tiles FROM payloads WHERE arrival = ?")?;
-        let tiles: Vec<u8> = statement.query_row([row.arrival], |row| row.get(0))?;
-        for tile in tiles.as_chunks().0 {
-            self.execute("DELETE FROM tiles WHERE tile = ? AND arrival = ?", [i64::from_be_bytes(*tile), row.arrival])?;
-        }
+        let mut statement =
+            self.connection.prepare_cached("SELECT captured_at, all_tiles FROM payloads WHERE arrival = ?")?;
+        let (captured_at, all_tiles): (_, Vec<u8>) = statement.query_row([row.arrival], |row| row.try_into())?;
+        delete_spatial_rows(self.connection, Holding::Payload, row.arrival, captured_at, &all_tiles)?;
         self.execute("DELETE FROM payloads WHERE arrival = ?", [row.arrival])
     }
 

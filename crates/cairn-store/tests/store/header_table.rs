@@ -10,13 +10,13 @@ use cairn_store::Store;
 
 use crate::support::*;
 
-fn write_headers(store: &Store, write: HeaderWrite) -> WrittenHeaders {
+pub fn write_headers(store: &Store, write: HeaderWrite) -> WrittenHeaders {
     let accept_envelope =
         |envelope: Envelope| envelope.verify(&create_fleet(), &HashSigner(SATELLITE)).map(|()| envelope);
     wait_for_callback(|callback| store.write_headers(write, &accept_envelope, START, callback)).unwrap()
 }
 
-fn receive_envelopes<'a>(store: &Store, encoded: impl IntoIterator<Item = &'a [u8]>) -> WrittenHeaders {
+pub fn receive_envelopes<'a>(store: &Store, encoded: impl IntoIterator<Item = &'a [u8]>) -> WrittenHeaders {
     let mut envelopes = Vec::new();
     encoded.into_iter().for_each(|bytes| append_envelope(&mut envelopes, bytes));
     write_headers(store, HeaderWrite::Receive { sender: ROBOT, envelopes: envelopes.into() })

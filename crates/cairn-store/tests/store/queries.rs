@@ -5,8 +5,10 @@ use cairn_model::fleet::NodeId;
 use cairn_model::grid::{Position, Region, Resolution, compute_coverage};
 use cairn_model::item::Item;
 use cairn_model::observation::{Header, Metadata};
+use cairn_model::query_area::QueryArea;
+use cairn_model::shape::Shape;
 use cairn_model::value::{Kind, KindId};
-use cairn_store::{ListingFilter, Store};
+use cairn_store::{ListingFilter, ScanFilter, Store};
 use rand::prelude::*;
 
 use crate::support::*;
@@ -17,6 +19,10 @@ fn create_position(lat: f64, lon: f64) -> Position {
 
 fn create_disc(position: Position, radius_m: f64) -> Region {
     compute_coverage(position, radius_m, Resolution::Ten).iter().collect()
+}
+
+fn create_area(position: Position, radius_m: f64) -> QueryArea {
+    QueryArea::from_shape(Shape::from_disc(position.to_coord(), radius_m), Resolution::Ten)
 }
 
 /// Returns the sequence numbers on all pages after `cursor`, and advances it.
@@ -73,11 +79,11 @@ fn check_headers(node: NodeId, expected_missing: AliasSet) {
     };
     let samples: Vec<_> = (0..40).map(create_sample).collect();
     samples.iter().for_each(|sample| drop(receive_sample(&store, sample).unwrap()));
-    let region = create_disc(create_metadata(0).position, 0.0);
+    let area = create_area(create_metadata(0).position, 0.0);
     let mut aliases = Vec::new();
     let accept_item =
-        |item: &Item| (!(11..20).contains(&item.alias.sequence)).then(|| aliases.push(item.alias)).is_some();
-    let mut scan = store.scan_region(&region, usize::MAX, accept_item).unwrap();
+        |item: &Item, _| (!(11..20).contains(&item.alias.sequence)).then(|| aliases.push(item.alias)).is_some();
+    let mut scan = store.scan_area(&area, ScanFilter::default(), accept_item).unwrap();
     delete_aliases(&store, create_set([0, 5, 6, 10, 39])).unwrap();
     assert_eq!(aliases.len(), 31);
     let keys = store.load_headers(&mut scan, &Vec::from_iter(0..31)).unwrap();

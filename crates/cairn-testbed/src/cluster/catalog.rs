@@ -69,7 +69,7 @@ pub(super) fn build_metadata(scenario: &Scenario, observation: u32) -> Result<Me
         radius_mm: convert_radius(row.radius_m.into(), scenario.settings.model.resolution)?,
         importance_e9: convert_importance(row.importance.into())?,
         media_type: DEFAULT_MEDIA_TYPE.into(),
-        properties: String::new(),
+        ..Metadata::default()
     })
 }
 

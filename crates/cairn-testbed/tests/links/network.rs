@@ -144,7 +144,7 @@ pub fn build_observation(node: NodeId, seed: u64, size_bytes: u32) -> (Metadata,
         radius_mm: 0,
         importance_e9: 500_000_000,
         media_type: DEFAULT_MEDIA_TYPE.into(),
-        properties: String::new(),
+        ..Metadata::default()
     };
     let mut payload = vec![0; size_bytes as usize];
     generator.fill_bytes(&mut payload);

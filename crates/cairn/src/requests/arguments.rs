@@ -1,30 +1,53 @@
 //! Arguments that queries and intents share.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use anyhow::{Context, Result, bail};
-use cairn_client::Client;
+use cairn_client::{Client, Route};
 use cairn_operator::table::read_text;
 use jiff::{SignedDuration, Span, SpanRelativeTo, Timestamp};
 use serde_json::Value;
 
 #[derive(clap::Args)]
-#[group(required = true, multiple = false)]
+#[command(group = clap::ArgGroup::new("ground").required(true))]
 pub struct Target {
     /// The name of one of the fleet's areas
-    #[arg(long)]
+    #[arg(long, group = "ground")]
     pub area: Option<String>,
     /// A GeoJSON file with one Polygon or MultiPolygon
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", group = "ground")]
     geometry: Option<PathBuf>,
+    /// A GeoJSON file with one LineString
+    #[arg(long, value_name = "FILE", group = "ground", requires = "buffer_m")]
+    route: Option<PathBuf>,
+    /// The distance from the route, on each side, in metres
+    #[arg(long, conflicts_with_all = ["area", "geometry"], requires = "route")]
+    buffer_m: Option<f64>,
+    /// When the robot passes each position of the route, separated by commas: RFC 3339, or durations from now
+    #[arg(long, value_delimiter = ',', conflicts_with_all = ["area", "geometry"], requires = "route")]
+    times: Option<Vec<TimeArgument>>,
 }
 
 impl Target {
     pub fn read_geometry(&self) -> Result<Option<Value>> {
-        let Some(path) = &self.geometry else { return Ok(None) };
-        serde_json::from_str(&read_text(path)?).with_context(|| format!("{} is not JSON", path.display()))
+        self.geometry.as_deref().map(read_json).transpose()
     }
+
+    pub async fn read_route(&self, client: &Client) -> Result<Option<Route>> {
+        let (Some(path), Some(buffer_m)) = (&self.route, self.buffer_m) else { return Ok(None) };
+        let mut route = Route { geometry: read_json(path)?, buffer_m, times: None };
+        if let Some(times) = &self.times {
+            // One reading of the node's clock keeps the relative times in order.
+            let now = client.get_status().await?.time;
+            route.times = Some(times.iter().map(|time| time.to_timestamp(now)).collect::<Result<_>>()?);
+        }
+        Ok(Some(route))
+    }
+}
+
+pub fn read_json(path: &Path) -> Result<Value> {
+    serde_json::from_str(&read_text(path)?).with_context(|| format!("{} is not JSON", path.display()))
 }
 
 #[derive(Clone, Copy)]
@@ -46,7 +69,14 @@ impl TimeArgument {
     pub async fn resolve_timestamp(self, client: &Client) -> Result<Timestamp> {
         match self {
             Self::Absolute(time) => Ok(time),
-            Self::Relative(duration) => Ok(client.get_status().await?.time.checked_add(duration)?),
+            Self::Relative(_) => self.to_timestamp(client.get_status().await?.time),
+        }
+    }
+
+    fn to_timestamp(self, now: Timestamp) -> Result<Timestamp> {
+        match self {
+            Self::Absolute(time) => Ok(time),
+            Self::Relative(duration) => Ok(now.checked_add(duration)?),
         }
     }
 }

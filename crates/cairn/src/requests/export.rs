@@ -20,7 +20,7 @@ use crate::signals::run_until_signal;
 const PAGE_SIZE: usize = 1000;
 const CONCURRENT_DOWNLOAD_COUNT: usize = 8;
 const CSV_HEADER: &str = "id,source,captured_at,kind,lat,lon,radius_m,importance,media_type,size_bytes,payload_hash,\
-    retracted,properties,payload_path\n";
+    retracted,properties,payload_path,footprint,width_m,supersedes,superseded_by\n";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -67,6 +67,8 @@ struct Row {
     #[serde(flatten)]
     header: Header,
     retracted: bool,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    superseded_by: Vec<String>,
     /// Relative to the payload directory.
     #[serde(skip_serializing_if = "Option::is_none")]
     payload_path: Option<String>,
@@ -200,14 +202,15 @@ async fn build_rows(
     payload_directory: Option<&Path>,
     bar: &ProgressBar,
 ) -> Result<Vec<Feature<Row>>> {
-    let Page { features, retracted_ids, .. } = page;
+    let Page { features, retracted_ids, superseded_by, .. } = page;
     let build_row = async |Feature { r#type, id, geometry, properties: header }| {
         let payload_path = match payload_directory {
             Some(directory) => download_payload(client, &header, directory).await?,
             None => None,
         };
         bar.inc(1);
-        let properties = Row { retracted: retracted_ids.contains(&id), header, payload_path };
+        let superseded_by = superseded_by.get(&id).cloned().unwrap_or_default();
+        let properties = Row { retracted: retracted_ids.contains(&id), superseded_by, header, payload_path };
         Ok(Feature { r#type, id, geometry, properties })
     };
     futures_util::stream::iter(features).map(&build_row).buffered(CONCURRENT_DOWNLOAD_COUNT).try_collect().await
@@ -247,12 +250,14 @@ fn encode_features(rows: &[Feature<Row>], buffer: &mut Vec<u8>) -> Result<()> {
 
 fn encode_csv(rows: &[Feature<Row>], buffer: &mut Vec<u8>) -> Result<()> {
     let mut writer = csv::Writer::from_writer(buffer);
-    for Feature { properties: Row { header, retracted, payload_path }, .. } in rows {
+    for Feature { properties: Row { header, retracted, superseded_by, payload_path }, .. } in rows {
         writer.serialize((
             (&header.id, escape_formula(&header.source), header.captured_at, escape_formula(&header.kind)),
             (header.lat, header.lon, header.radius_m, header.importance),
             (escape_formula(&header.media_type), header.size_bytes, &header.payload_hash, retracted),
             (serde_json::to_string(&header.properties)?, payload_path),
+            (header.footprint.as_ref().map(ToString::to_string), header.width_m),
+            (header.supersedes.join(","), superseded_by.join(",")),
         ))?;
     }
     Ok(writer.flush()?)

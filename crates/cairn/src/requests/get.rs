@@ -43,8 +43,8 @@ fn write_new_file(path: &Path, payload: &[u8]) -> std::io::Result<()> {
     File::create_new(path)?.write_all(payload).inspect_err(|_| drop(std::fs::remove_file(path)))
 }
 
-fn format_observation(Observation { header, state }: &Observation) -> String {
-    format_fields([
+fn format_observation(Observation { header, state, superseded_by }: &Observation) -> String {
+    let mut fields = vec![
         ("id", header.id.clone()),
         ("state", format_variant(state)),
         ("source", header.source.clone()),
@@ -55,5 +55,10 @@ fn format_observation(Observation { header, state }: &Observation) -> String {
         ("properties", serde_json::Value::from(header.properties.clone()).to_string()),
         ("payload", format!("{}, {}", format_bytes(header.size_bytes), header.media_type)),
         ("payload hash", header.payload_hash.clone()),
-    ])
+    ];
+    fields.extend(header.footprint.as_ref().map(|footprint| ("footprint", footprint.to_string())));
+    fields.extend(header.width_m.map(|width_m| ("width", format!("{width_m} m"))));
+    fields.extend(header.supersedes.iter().map(|id| ("supersedes", id.clone())));
+    fields.extend(superseded_by.iter().map(|id| ("superseded by", id.clone())));
+    format_fields(fields)
 }

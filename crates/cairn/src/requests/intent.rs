@@ -44,7 +44,8 @@ pub fn run_command(Arguments { action, output, connection }: Arguments) -> Resul
     connection.run_requests(scope, async |client| match action {
         Action::Set { name, target, expected_at, expires_at } => {
             let (geometry, expected_at) = (target.read_geometry()?, expected_at.resolve_timestamp(client).await?);
-            let mut intent = Intent { name: None, area: target.area, geometry, expected_at, expires_at: None };
+            let route = target.read_route(client).await?;
+            let mut intent = Intent { area: target.area, geometry, route, expected_at, ..Intent::default() };
             if let Some(expires_at) = expires_at {
                 intent.expires_at = Some(expires_at.resolve_timestamp(client).await?);
             }
@@ -61,7 +62,7 @@ pub fn run_command(Arguments { action, output, connection }: Arguments) -> Resul
 
 fn format_intents(intents: &[Intent]) -> String {
     let rows = intents.iter().cloned().map(|intent| {
-        let area = intent.area.unwrap_or("(geometry)".into());
+        let area = intent.area.unwrap_or_else(|| if intent.route.is_some() { "(route)" } else { "(geometry)" }.into());
         [intent.name.unwrap_or_default(), area, format_time(intent.expected_at), format_time(intent.expires_at)]
     });
     format_table(["NAME", "AREA", "EXPECTED", "EXPIRES"], rows)

@@ -8,3 +8,4 @@ pub mod intent;
 pub mod put;
 pub mod query;
 pub mod status;
+pub mod watch;

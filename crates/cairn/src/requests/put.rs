@@ -9,6 +9,7 @@ use cairn_model::observation::DEFAULT_MEDIA_TYPE;
 use cairn_node::config::Scope;
 use jiff::Timestamp;
 
+use super::arguments::read_json;
 use crate::connection::{Connection, read_file};
 use crate::output::Output;
 
@@ -32,6 +33,15 @@ pub struct Arguments {
     /// The radius of the observed ground in metres [default: 0]
     #[arg(long)]
     radius_m: Option<f64>,
+    /// In place of --radius-m: a GeoJSON file with one LineString or Polygon of at most 64 vertices
+    #[arg(long, value_name = "FILE", conflicts_with = "radius_m")]
+    footprint: Option<PathBuf>,
+    /// The full width of a LineString footprint in metres [default: 0]
+    #[arg(long, requires = "footprint")]
+    width_m: Option<f64>,
+    /// The ids of the observations that this one corrects, separated by commas
+    #[arg(long, value_name = "IDS")]
+    supersedes: Option<String>,
     /// Above 0 and at most 1 [default: 1]
     #[arg(long)]
     importance: Option<f64>,
@@ -48,7 +58,8 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> Result<()> {
-    let Arguments { file, kind, lat, lon, radius_m, importance, properties, media_type, .. } = arguments;
+    let Arguments { file, kind, lat, lon, radius_m, width_m, supersedes, importance, properties, media_type, .. } =
+        arguments;
     let (payload, default_time) = if file.as_os_str() == "-" {
         let mut payload = Vec::new();
         std::io::stdin().read_to_end(&mut payload).context("cannot read standard input")?;
@@ -57,7 +68,9 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         (read_file(&file)?, file.metadata()?.modified()?.try_into()?)
     };
     let captured_at = arguments.captured_at.unwrap_or(default_time);
-    let parameters = PutParameters { kind, lat, lon, captured_at, radius_m, importance, properties };
+    let footprint = arguments.footprint.as_deref().map(read_json).transpose()?.map(|footprint| footprint.to_string());
+    let parameters =
+        PutParameters { kind, lat, lon, captured_at, radius_m, importance, properties, footprint, width_m, supersedes };
     arguments.connection.run_requests(Scope::Write, async |client| {
         let response = client.put_observation(&parameters, &media_type, payload).await?;
         response.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));

@@ -1,7 +1,8 @@
 //! `cairn query`.
 
 use anyhow::Result;
-use cairn_client::{Answer, QueryRequest, RankedHeader, Select};
+use cairn_client::{Answer, Feature, KindCoverage, QueryRequest, RankedHeader, Select};
+use cairn_model::completeness::UNLIMITED_SINCE;
 use cairn_node::config::Scope;
 
 use super::arguments::{Target, TimeArgument};
@@ -24,7 +25,7 @@ pub struct Arguments {
     /// Bound the sum of the listed payload sizes
     #[arg(long)]
     max_bytes: Option<u64>,
-    /// Also list observations that add no value
+    /// Also list redundant and superseded observations
     #[arg(long)]
     all: bool,
     #[command(flatten)]
@@ -36,8 +37,10 @@ pub struct Arguments {
 pub fn run_command(arguments: Arguments) -> Result<()> {
     let Arguments { target, kinds, since, limit, max_bytes, all, output, connection } = arguments;
     let (geometry, select) = (target.read_geometry()?, all.then_some(Select::All));
-    let mut request = QueryRequest { area: target.area, geometry, kinds, since: None, limit, max_bytes, select };
+    let mut request =
+        QueryRequest { area: target.area.clone(), geometry, route: None, kinds, since: None, limit, max_bytes, select };
     connection.run_requests(Scope::Read, async |client| {
+        request.route = target.read_route(client).await?;
         if let Some(since) = since {
             request.since = Some(since.into_past().resolve_timestamp(client).await?);
         }
@@ -45,16 +48,54 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     })
 }
 
-pub fn format_answer(answer: &Answer) -> String {
-    let observations = answer.features.iter().map(|feature| {
-        let RankedHeader { header, value } = feature.properties.clone();
+/// Returns a table of each list that is not empty.
+pub fn format_observations(features: &[Feature<RankedHeader>], pending: &[Feature<RankedHeader>]) -> Vec<String> {
+    let format_row = |feature: &Feature<RankedHeader>| {
+        let ranked = &feature.properties;
+        let header = ranked.header.clone();
         let (captured_at, size) = (format_time(header.captured_at), format_bytes(header.size_bytes));
-        [format!("{value:.3}"), header.kind, captured_at, header.source, size, header.id]
-    });
+        [format!("{:.3}", ranked.value), header.kind, captured_at, header.source, size, format_notes(ranked), header.id]
+    };
+    let format_list = |list: &[Feature<RankedHeader>]| {
+        format_table(["VALUE", "KIND", "CAPTURED", "SOURCE", "SIZE", "WHERE", "ID"], list.iter().map(format_row))
+    };
+    let mut sections = Vec::new();
+    if !features.is_empty() {
+        sections.push(format_list(features));
+    }
+    if !pending.is_empty() {
+        sections.push(format!("Pending: the payloads of these are not on board.\n{}", format_list(pending)));
+    }
+    sections
+}
+
+fn format_notes(ranked: &RankedHeader) -> String {
+    let mut notes = vec![format!("{:.5},{:.5}", ranked.header.lat, ranked.header.lon)];
+    notes.extend(ranked.route_offset_m.map(|offset_m| format!("{offset_m:.0} m along the route")));
+    notes.extend(ranked.passed_at.map(|time| format!("passed at {}", format_time(time))));
+    notes.extend(ranked.superseded_by.iter().map(|id| format!("superseded by {id}")));
+    notes.join("; ")
+}
+
+fn format_completeness(coverage: &KindCoverage) -> String {
+    let (Some(since), Some(through), Some(station)) =
+        (coverage.complete_since, coverage.complete_through, &coverage.complete_station)
+    else {
+        return "unknown".into();
+    };
+    let period = match since.as_millisecond() {
+        UNLIMITED_SINCE => "all".into(),
+        _ => format!("since {}", format_time(since)),
+    };
+    format!("{period}, as of {} at {station}", format_time(through))
+}
+
+pub fn format_answer(answer: &Answer) -> String {
     let coverage = answer.coverage.iter().map(|(kind, coverage)| {
         [
             kind.clone(),
             coverage.observation_count.to_string(),
+            coverage.pending_count.to_string(),
             format!(
                 "{} of {} ({:.1}%)",
                 coverage.covered_cell_count,
@@ -63,21 +104,21 @@ pub fn format_answer(answer: &Answer) -> String {
             ),
             format_age(coverage.newest_age_s),
             format_age(coverage.oldest_age_s),
+            format_completeness(coverage),
         ]
     });
-    let mut sections = vec![
-        if answer.features.is_empty() {
-            "No observations listed. The area is unknown, which does not mean that it is safe.".into()
-        } else {
-            format_table(["VALUE", "KIND", "CAPTURED", "SOURCE", "SIZE", "ID"], observations)
-        },
-        format_table(["KIND", "OBSERVATIONS", "CELLS COVERED", "NEWEST", "OLDEST"], coverage),
+    let mut sections = format_observations(&answer.features, &answer.pending);
+    if sections.is_empty() {
+        sections.push("No observations listed. The area is unknown, which does not mean that it is safe.".into());
+    }
+    sections.extend([
+        format_table(["KIND", "OBSERVATIONS", "PENDING", "CELLS COVERED", "NEWEST", "OLDEST", "COMPLETE"], coverage),
         format!(
             "Last contact: {}. Next contact: {}.",
             format_time(answer.last_contact_at),
             format_time(answer.next_contact_at)
         ),
-    ];
+    ]);
     sections.extend(answer.truncated.then(|| "Truncated: the node holds more than the limits allow.".into()));
     sections.extend(answer.catching_up.then(|| "This station is catching up, and may lack observations.".into()));
     sections.join("\n\n")

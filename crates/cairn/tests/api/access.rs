@@ -17,7 +17,7 @@ async fn every_documented_operation_requires_its_scope() {
         for method in operations.as_object().unwrap().keys().map(|method| method.to_uppercase()) {
             let required = match (method.as_str(), path.as_str()) {
                 (_, "/v1/admin/records") => Scope::Admin,
-                ("GET", _) | (_, "/v1/query" | "/stac/search") => Scope::Read,
+                ("GET", _) | (_, "/v1/query" | "/v1/watch" | "/stac/search") => Scope::Read,
                 _ => Scope::Write,
             };
             let build_request = || node.build_anonymous_request(&method, &path.replace(['{', '}'], ""));

@@ -76,3 +76,38 @@ fn config_overrides_the_environment() {
     station.config.save(&robot.directory.path().join("node.toml")).unwrap();
     assert_eq!(run_for_json(&robot, "status --config .")["role"], "station");
 }
+
+#[test]
+fn footprints_routes_and_corrections_pass_through_the_commands() {
+    let node = TestNode::start_robot();
+    let write_line = |name, coordinates: Value| {
+        let feature = json!({"type": "Feature", "geometry": {"type": "MultiLineString", "coordinates": [coordinates]}});
+        std::fs::write(node.directory.path().join(name), format!("\u{feff}{feature}\r\n")).unwrap();
+    };
+    write_line("crack.geojson", json!([[-149.96, 68.02, 310.5], [-149.94, 68.02, 311.0]]));
+    write_line("route.geojson", json!([[-149.941, 68.01], [-149.941, 68.03]]));
+    let route = "--route route.geojson --buffer-m 5 --times 10m,70m";
+    let cursor = run_for_json(&node, &format!("query {route}"))["cursor"].as_str().unwrap().to_owned();
+    let put = "put crack.geojson --kind hole --lat 68.02 --lon -149.95 --footprint crack.geojson";
+    let first_id = run_cairn(&node, put).unwrap();
+    let second_id = run_cairn(&node, &format!("{put} --width-m 2 --supersedes {first_id}")).unwrap();
+
+    let table = run_cairn(&node, &format!("query {route}")).unwrap();
+    assert!(
+        table.contains("1112 m along the route") && table.contains(&second_id) && !table.contains(&first_id),
+        "{table}"
+    );
+    let arrivals = run_cairn(&node, &format!("watch {route} --once --cursor {cursor}")).unwrap();
+    assert!(arrivals.contains(&first_id) && arrivals.contains(&format!("superseded by {second_id}")), "{arrivals}");
+    assert!(run_cairn(&node, &format!("get {first_id}")).unwrap().contains(&second_id));
+    let intent = run_for_json(&node, &format!("intent set next {route} --expected-at 10m"));
+    assert_eq!(intent["route"]["times"].as_array().unwrap().len(), 2);
+    assert!(run_cairn(&node, "query --route route.geojson").unwrap_err().contains("--buffer-m"));
+
+    let export = run_cairn(&node, "export").unwrap();
+    let mut reader = csv::Reader::from_reader(export.as_bytes());
+    let rows: Vec<std::collections::BTreeMap<String, String>> = reader.deserialize().map(Result::unwrap).collect();
+    assert_eq!((&rows[0]["superseded_by"], &rows[1]["supersedes"]), (&second_id, &first_id));
+    assert_eq!(rows[1]["footprint"], r#"{"type":"LineString","coordinates":[[-149.96,68.02],[-149.94,68.02]]}"#);
+    assert_eq!(rows[1]["width_m"], "2.0");
+}

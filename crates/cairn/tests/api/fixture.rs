@@ -94,6 +94,24 @@ impl TestNode {
         }
     }
 
+    /// Returns once the node applies the retraction.
+    pub async fn retract_observation(&mut self, id: &str) {
+        self.operator.retract_ids(&[id.parse::<cairn_model::observation::ObservationId>().unwrap().0]).unwrap();
+        self.publish_manifest().await;
+    }
+
+    /// Returns once the node applies the operator's current manifest.
+    pub async fn publish_manifest(&self) {
+        let client = self.build_client(Scope::Admin);
+        client.publish_records(self.operator.list_records().iter().map(|record| record.as_bytes())).await.unwrap();
+        let wait_until_applied = async {
+            while client.get_status().await.unwrap().manifest_number != self.operator.get_manifest_number() {
+                tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+            }
+        };
+        tokio::time::timeout(std::time::Duration::from_secs(30), wait_until_applied).await.unwrap();
+    }
+
     pub fn get_url(&self) -> String {
         format!("http://{}", self.address)
     }

@@ -1,14 +1,15 @@
 //! An observation as a STAC Item.
 
-use cairn_client::Feature;
+use cairn_client::{Feature, Footprint};
 use cairn_model::envelope::Envelope;
 use cairn_model::fleet::Fleet;
+use cairn_store::StoredCorrection;
 use serde::Serialize;
 use serde_json::{Map, Value};
 
 use super::{GEOJSON, JSON, Link, Origin, STAC_VERSION, format_collection_path};
 use crate::api::archive::is_retracted;
-use crate::api::convert::build_feature;
+use crate::api::convert::{build_feature, list_successor_ids};
 
 const FILE_EXTENSION: &str = "https://stac-extensions.github.io/file/v2.1.0/schema.json";
 /// The multihash code of BLAKE3, and the digest length.
@@ -42,6 +43,14 @@ struct Properties {
     retracted: bool,
     #[serde(rename = "cairn:properties")]
     properties: Map<String, Value>,
+    #[serde(rename = "cairn:footprint", skip_serializing_if = "Option::is_none")]
+    footprint: Option<Footprint>,
+    #[serde(rename = "cairn:width_m", skip_serializing_if = "Option::is_none")]
+    width_m: Option<f64>,
+    #[serde(rename = "cairn:supersedes", skip_serializing_if = "Vec::is_empty")]
+    supersedes: Vec<String>,
+    #[serde(rename = "cairn:superseded_by", skip_serializing_if = "Vec::is_empty")]
+    superseded_by: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -60,7 +69,8 @@ struct Asset {
     checksum: String,
 }
 
-pub fn build_item(origin: &Origin, fleet: &Fleet, envelope: &Envelope) -> Item {
+/// `corrections` is sorted, and includes those of `envelope`.
+pub fn build_item(origin: &Origin, fleet: &Fleet, envelope: &Envelope, corrections: &[StoredCorrection]) -> Item {
     let feature = build_feature(envelope, |header| Properties {
         datetime: header.captured_at,
         platform: header.source,
@@ -69,6 +79,10 @@ pub fn build_item(origin: &Origin, fleet: &Fleet, envelope: &Envelope) -> Item {
         importance: header.importance,
         retracted: is_retracted(fleet, envelope),
         properties: header.properties,
+        footprint: header.footprint,
+        width_m: header.width_m,
+        supersedes: header.supersedes,
+        superseded_by: list_successor_ids(corrections, envelope.id()),
     });
     let (id, header, metadata) = (&feature.id, envelope.header(), &envelope.header().metadata);
     let collection = fleet.model.find_kind(&metadata.kind).map(|_| metadata.kind.clone());

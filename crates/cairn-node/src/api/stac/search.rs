@@ -143,7 +143,8 @@ pub async fn get_item(api: Api, origin: Origin, Segment((kind, id)): Segment<(St
     let envelopes = api.node.run_on_store(move |store| store.find_envelopes(id)).await??;
     let envelope = envelopes.first().filter(|envelope| envelope.header().metadata.kind == kind);
     let envelope = envelope.ok_or_else(|| build_not_held_error(id))?;
-    Ok(encode_geojson(build_item(&origin, &api.node.get_snapshot().fleet, envelope)))
+    let corrections = api.node.run_on_store(move |store| store.find_corrections([id])).await??;
+    Ok(encode_geojson(build_item(&origin, &api.node.get_snapshot().fleet, envelope, &corrections)))
 }
 
 fn encode_geojson(body: impl Serialize) -> Response {
@@ -166,8 +167,12 @@ async fn run_search(
     check_caught_up(&snapshot)?;
     let read_page = move |store: &Store| {
         let page = selection.read_page(store, cursor.unwrap_or(0), limit)?;
-        let features: Vec<_> =
-            page.envelopes.iter().map(|envelope| build_item(&origin, &snapshot.fleet, envelope)).collect();
+        let corrections = store.find_corrections(page.envelopes.iter().map(Envelope::id))?;
+        let features: Vec<_> = page
+            .envelopes
+            .iter()
+            .map(|envelope| build_item(&origin, &snapshot.fleet, envelope, &corrections))
+            .collect();
         let mut links = vec![origin.build_root_link(), build_link(&origin, "self", cursor)];
         links.extend(page.has_more.then(|| build_link(&origin, "next", Some(page.next_cursor))));
         let (r#type, item_count) = (GeoJsonType::FeatureCollection, features.len());

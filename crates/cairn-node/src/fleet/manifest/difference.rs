@@ -29,6 +29,10 @@ impl Manifest {
     }
 
     fn list_setting_changes(&self, next: &Self, changes: &mut Vec<String>) {
+        let (header_format, next_header_format) = (self.get_header_format(), next.get_header_format());
+        if header_format != next_header_format {
+            changes.push(format!("change the newest header format from {header_format} to {next_header_format}"));
+        }
         for entry in &next.settings.kinds {
             let (name, values) = (&entry.name, describe_kind(entry));
             match self.settings.kinds.iter().find(|previous| previous.name == *name) {

@@ -94,7 +94,9 @@ impl Manifest {
 
 impl SettingsPage {
     fn merge_settings(&mut self, other: Self, precedence: Precedence) -> bool {
-        let (mut is_changed, mut lacks_kind) = (false, false);
+        let mut is_changed = other.header_format > self.header_format;
+        self.header_format = self.header_format.max(other.header_format);
+        let mut lacks_kind = false;
         for entry in &other.kinds {
             match self.kinds.iter_mut().find(|own| own.name == entry.name) {
                 None => {

@@ -1,0 +1,124 @@
+//! The ground that a query asks about, and which observations match it.
+//!
+//! An observation matches if its footprint intersects the ground, or if it covers one of the ground's cells: those
+//! whose centres lie in it.
+
+use std::sync::Arc;
+
+use geo::{Coord, MultiPolygon};
+
+use crate::fleet::Area;
+use crate::footprint::{Footprint, get_search_margin_m};
+use crate::grid::{Cell, Coverage, Region, Resolution, Tile};
+use crate::route::Route;
+use crate::shape::{Rasterizer, Shape, get_max_tile_radius_m};
+
+#[derive(Clone, Debug)]
+pub struct QueryArea {
+    shape: Shape,
+    resolution: Resolution,
+    /// The cells whose centres lie in `shape`.
+    inner_region: Arc<Region>,
+    region: Arc<Region>,
+    search_region: Arc<Region>,
+}
+
+/// Returns the cells of which every footprint that intersects `shape` touches at least one.
+pub fn compute_search_region(shape: &Shape, rasterizer: &mut Rasterizer) -> Region {
+    rasterizer.compute_region(&shape.clone().with_margin(get_search_margin_m(rasterizer.resolution())))
+}
+
+impl QueryArea {
+    /// Callers bound the size of `shape`.
+    pub fn from_shape(shape: Shape, resolution: Resolution) -> Self {
+        let mut rasterizer = Rasterizer::new(resolution);
+        let region = Arc::new(rasterizer.compute_region(&shape));
+        let search_region = Arc::new(compute_search_region(&shape, &mut rasterizer));
+        Self { shape, resolution, inner_region: region.clone(), region, search_region }
+    }
+
+    pub fn from_geometry(geometry: &MultiPolygon, resolution: Resolution) -> Self {
+        Self::from_shape(Shape::from_polygons(&geometry.0), resolution)
+    }
+
+    /// Reuses the cells that `area` keeps.
+    pub fn from_area(area: &Area, resolution: Resolution) -> Self {
+        Self {
+            shape: area.to_shape(),
+            resolution,
+            inner_region: area.get_region().clone(),
+            region: area.get_region().clone(),
+            search_region: area.get_search_region().clone(),
+        }
+    }
+
+    pub fn from_route(route: &Route, resolution: Resolution) -> Self {
+        let area = Self::from_shape(route.shape().clone(), resolution);
+        let mut region = route.compute_crossed_cells();
+        region.insert_all(&area.inner_region);
+        Self { region: Arc::new(region), ..area }
+    }
+
+    pub fn shape(&self) -> &Shape {
+        &self.shape
+    }
+
+    /// The cells over which value and coverage are measured. Those of a route include the cells that its line crosses,
+    /// because a narrow buffer contains the centres of few of them.
+    pub fn region(&self) -> &Arc<Region> {
+        &self.region
+    }
+
+    /// Every matching observation has one of its [`Footprint::compute_touched_cells`] in this superset of `region`.
+    pub fn search_region(&self) -> &Arc<Region> {
+        &self.search_region
+    }
+}
+
+/// Tests footprints against one area. The time for each is bounded by the area's tiles, however wide the footprint is.
+pub struct Matcher<'a> {
+    area: &'a QueryArea,
+    rasterizer: Rasterizer,
+    /// The tiles of the area's region with their centres, computed when the first footprint needs them.
+    tile_centres: Option<Vec<(Tile, Coord)>>,
+}
+
+impl<'a> Matcher<'a> {
+    pub fn new(area: &'a QueryArea) -> Self {
+        Self { area, rasterizer: Rasterizer::new(area.resolution), tile_centres: None }
+    }
+
+    /// Returns `None` if `footprint` does not match, and otherwise at least those of its covered cells that are in the
+    /// area's region. `known_cells` are all its covered cells, if the caller has them.
+    pub fn match_footprint(&mut self, footprint: Footprint, known_cells: Option<Coverage>) -> Option<Coverage> {
+        let area = self.area;
+        let Some(cells) = known_cells else {
+            let shape = footprint.to_shape();
+            let cells = self.compute_cells_in_region(footprint, &shape);
+            return (cells.overlaps(&area.inner_region) || area.shape.intersects(&shape)).then_some(cells);
+        };
+        // The covered cells of a disc are its touched cells.
+        let is_near = || footprint.outline.is_some() || cells.overlaps(&area.search_region);
+        (cells.overlaps(&area.inner_region) || is_near() && area.shape.intersects(&footprint.to_shape()))
+            .then_some(cells)
+    }
+
+    fn compute_cells_in_region(&mut self, footprint: Footprint, shape: &Shape) -> Coverage {
+        let area = self.area;
+        let list_centres = || area.region.tiles.keys().map(|tile| (*tile, tile.get_centre())).collect();
+        let (own_tile, own_offset) = Cell::from_position(footprint.position, area.resolution).split();
+        let is_near = shape.build_proximity_filter(get_max_tile_radius_m(area.resolution));
+        let tile_centres = self.tile_centres.get_or_insert_with(list_centres).iter();
+        let near_tiles = tile_centres.filter(|(tile, centre)| is_near(*centre) || *tile == own_tile);
+        Coverage::from_tiles(near_tiles.map(|&(tile, centre)| {
+            let mut mask = self.rasterizer.compute_mask(shape, tile, centre);
+            if tile == own_tile {
+                mask.insert(own_offset);
+            }
+            (tile, mask)
+        }))
+    }
+}
+
+#[cfg(test)]
+mod tests;

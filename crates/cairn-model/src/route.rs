@@ -1,0 +1,196 @@
+//! A planned drive: a line, the ground beside it that matters, and optionally when the robot passes each vertex.
+
+use geo::{BoundingRect, Coord, LineString};
+
+use crate::Timestamp;
+use crate::geometry::{MAX_BOUNDARY_CELL_COUNT, MAX_CELL_COUNT, get_cell_width_m};
+use crate::grid::{Cell, Position, Region, Resolution, get_max_radius_m};
+use crate::observation::FieldError;
+use crate::shape::{LinePosition, Shape, compute_distance_m, get_max_cell_radius_m};
+
+/// Bounds the targets that one intent adds to a robot's demand.
+const MAX_LEG_COUNT: i64 = 16;
+/// Legs are not shorter than this, because a robot's passes are about this far apart.
+const MIN_LEG_DURATION_MS: i64 = 30 * 60_000;
+
+/// A validated route.
+#[derive(Clone, Debug)]
+pub struct Route {
+    line: LineString,
+    buffer_m: f64,
+    resolution: Resolution,
+    shape: Shape,
+    /// By vertex: the distance along the line from its start.
+    offsets_m: Vec<f64>,
+    /// By vertex, and never decreasing.
+    times: Option<Vec<Timestamp>>,
+}
+
+/// A point of a route.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct RoutePoint {
+    /// The distance along the route from its start.
+    pub offset_m: f64,
+    /// Present if the route has times.
+    pub passed_at: Option<Timestamp>,
+}
+
+/// A part of a route that the robot enters at `start_at`.
+#[derive(Clone, Debug)]
+pub struct Leg {
+    pub shape: Shape,
+    pub start_at: Timestamp,
+}
+
+impl Route {
+    /// `line` comes from [`crate::geometry::parse_line`]. Errors name the member of the request's `route`.
+    pub fn new(
+        line: LineString,
+        buffer_m: f64,
+        times: Option<Vec<Timestamp>>,
+        resolution: Resolution,
+    ) -> Result<Self, FieldError> {
+        let max_buffer_m = get_max_radius_m(resolution);
+        if !(0.0..=max_buffer_m).contains(&buffer_m) {
+            return Err(FieldError::new(
+                "route.buffer_m",
+                buffer_m,
+                format!("is not a number from 0 to {max_buffer_m}"),
+            ));
+        }
+        if let Some(times) = &times {
+            validate_times(times, line.0.len())?;
+        }
+        let mut offsets_m = vec![0.0];
+        for edge in line.lines() {
+            offsets_m.push(offsets_m[offsets_m.len() - 1] + compute_distance_m(edge.start, edge.end));
+        }
+        let length_m = offsets_m[offsets_m.len() - 1];
+        let refuse =
+            |reason: String| Err(FieldError::new("route.geometry", format_args!("of {length_m:.0} m"), reason));
+        let max_length_m = MAX_BOUNDARY_CELL_COUNT as f64 * get_cell_width_m(resolution);
+        if length_m > max_length_m {
+            return refuse(format!("exceeds the limit of {max_length_m:.0} m"));
+        }
+        let cell_count = (length_m * 2.0 * buffer_m / resolution.area_m2()) as u64;
+        if cell_count > MAX_CELL_COUNT {
+            return refuse(format!(
+                "with its buffer covers about {cell_count} cells, above the limit {MAX_CELL_COUNT}"
+            ));
+        }
+        if line.bounding_rect().is_some_and(|bounds| bounds.width() >= 180.0) {
+            return refuse("spans 180 degrees of longitude or more".into());
+        }
+        Ok(Self { shape: Shape::from_line(&line, buffer_m), line, buffer_m, resolution, offsets_m, times })
+    }
+
+    /// The line and its buffer.
+    pub fn shape(&self) -> &Shape {
+        &self.shape
+    }
+
+    /// Returns the cells that the line passes through, except for corners that it only cuts.
+    pub fn compute_crossed_cells(&self) -> Region {
+        let step_m = self.resolution.edge_length_m() / 2.0;
+        let mut region = Region::default();
+        for (edge, offsets_m) in self.line.lines().zip(self.offsets_m.windows(2)) {
+            let step_count = ((offsets_m[1] - offsets_m[0]) / step_m).ceil().max(1.0);
+            for step in 0..=step_count as u32 {
+                let point = edge.start + edge.delta() * (f64::from(step) / step_count);
+                region.insert(Cell::from_position(Position::from_coord(point), self.resolution));
+            }
+        }
+        region
+    }
+
+    /// Returns the point of the route that is nearest to an observation that matches it, whose footprint lies within
+    /// `radius_m` of `position`.
+    pub fn locate_observation(&self, position: Position, radius_m: f64) -> Option<RoutePoint> {
+        let max_distance_m = self.buffer_m + radius_m + 2.0 * get_max_cell_radius_m(self.resolution);
+        let LinePosition { edge_index, fraction } =
+            self.shape.find_nearest_position(position.to_coord(), max_distance_m)?;
+        let interpolate = |start: f64, end: f64| start + (end - start) * fraction;
+        Some(RoutePoint {
+            offset_m: interpolate(self.offsets_m[edge_index], self.offsets_m[edge_index + 1]),
+            passed_at: (self.times.as_ref())
+                .map(|times| interpolate(times[edge_index] as f64, times[edge_index + 1] as f64).round() as Timestamp),
+        })
+    }
+
+    /// Splits a route with times into at most [`MAX_LEG_COUNT`] legs of equal duration. One without times has none.
+    pub fn split_into_legs(&self) -> Vec<Leg> {
+        let Some(times) = &self.times else { return Vec::new() };
+        let duration_ms = (times[times.len() - 1] - times[0]) / MAX_LEG_COUNT + 1;
+        let duration_ms = duration_ms.max(MIN_LEG_DURATION_MS);
+        let mut legs = Vec::new();
+        let mut start_at = times[0];
+        let mut vertices: Vec<Coord> = vec![self.line[0]];
+        for (edge, edge_times) in self.line.lines().zip(times.windows(2)) {
+            while edge_times[1] > start_at + duration_ms {
+                let end_at = start_at + duration_ms;
+                let fraction = (end_at - edge_times[0]) as f64 / (edge_times[1] - edge_times[0]) as f64;
+                let split_point = edge.start + edge.delta() * fraction;
+                vertices.push(split_point);
+                let line = LineString(std::mem::replace(&mut vertices, vec![split_point]));
+                legs.push(Leg { shape: Shape::from_line(&line, self.buffer_m), start_at });
+                start_at = end_at;
+            }
+            vertices.push(edge.end);
+        }
+        legs.push(Leg { shape: Shape::from_line(&LineString(vertices), self.buffer_m), start_at });
+        legs
+    }
+}
+
+fn validate_times(times: &[Timestamp], vertex_count: usize) -> Result<(), FieldError> {
+    if times.len() != vertex_count {
+        let reason = format!("does not have one time for each of the {vertex_count} positions");
+        return Err(FieldError::new("route.times", format_args!("of length {}", times.len()), reason));
+    }
+    match times.windows(2).position(|pair| pair[1] < pair[0]) {
+        Some(index) => {
+            Err(FieldError::new("route.times", format_args!("at index {}", index + 1), "is before the previous time"))
+        }
+        None => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOUR_MS: i64 = 3_600_000;
+
+    /// Leads north for 0.1 degrees, 11,120 m, in one hour, and then east for as many degrees in another.
+    fn create_route() -> Route {
+        let line = LineString::from(vec![(10.0, 68.0), (10.0, 68.1), (10.1, 68.1)]);
+        Route::new(line, 20.0, Some(vec![0, HOUR_MS, 2 * HOUR_MS]), Resolution::Ten).unwrap()
+    }
+
+    #[test]
+    fn an_observation_is_located_by_distance_and_time() {
+        let position = Position::from_degrees(68.025, 10.0003).unwrap();
+        let point = create_route().locate_observation(position, 0.0).unwrap();
+        assert_eq!((point.offset_m.round(), point.passed_at), (2780.0, Some(HOUR_MS / 4)));
+    }
+
+    #[test]
+    fn each_point_is_in_the_leg_of_its_time() {
+        let legs = create_route().split_into_legs();
+        assert!(legs.iter().map(|leg| leg.start_at).eq([0, HOUR_MS / 2, HOUR_MS, 3 * HOUR_MS / 2]));
+        for (expected_index, point) in
+            [(10.0, 68.04), (10.0, 68.06), (10.04, 68.1), (10.1, 68.1)].into_iter().enumerate()
+        {
+            let disc = Shape::from_disc(point.into(), 0.0);
+            let indexes: Vec<_> = (0..legs.len()).filter(|index| legs[*index].shape.intersects(&disc)).collect();
+            assert_eq!(indexes, [expected_index]);
+        }
+    }
+
+    #[test]
+    fn a_long_route_has_a_bounded_number_of_legs() {
+        let line = LineString::from(vec![(10.0, 68.0), (10.0, 68.1)]);
+        let route = Route::new(line, 0.0, Some(vec![0, 1000 * HOUR_MS]), Resolution::Ten).unwrap();
+        assert_eq!(route.split_into_legs().len(), MAX_LEG_COUNT as usize);
+    }
+}

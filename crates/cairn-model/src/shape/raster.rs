@@ -1,0 +1,217 @@
+//! The cells whose centres lie in a shape.
+//!
+//! The H3 hierarchy is descended to the tiles, and a tile that is wholly inside or outside is decided at once. Only the
+//! tiles on the shape's boundary are tested cell by cell, so the cost follows the perimeter and not the area.
+
+use geo::{Coord, Intersects, Rect};
+use h3o::{CellIndex, LatLng};
+use rustc_hash::FxHashMap;
+
+use super::distance::{Neighbourhood, find_nearest_point};
+use super::{Part, Shape, compute_inverse_slope, is_crossed_by_ray, merge_bounds, shift_longitude};
+use crate::grid::{Cell, CellMask, Region, Resolution, TILE_CELL_COUNT, Tile};
+
+/// The centres of a tile take 5.5 KB and about 0.1 ms to compute.
+const MAX_CACHED_TILE_COUNT: usize = 512;
+
+/// Returns a bound on the distance from a cell's centre to any point of it, and to the centre of any of its descendants.
+/// Cells are up to 11% wider than the average, and descendants reach up to 5% beyond their ancestor.
+pub fn get_max_cell_radius_m(resolution: Resolution) -> f64 {
+    1.2 * resolution.edge_length_m()
+}
+
+/// Returns a bound on the distance from a tile's centre to the centre of any of its cells, which have `resolution`.
+pub fn get_max_tile_radius_m(resolution: Resolution) -> f64 {
+    get_max_cell_radius_m(get_tile_resolution(resolution))
+}
+
+fn get_tile_resolution(resolution: Resolution) -> Resolution {
+    Resolution::try_from(u8::from(resolution).saturating_sub(3)).expect("a lower resolution is valid")
+}
+
+fn get_centre(cell: CellIndex) -> Coord {
+    let centre = LatLng::from(cell);
+    Coord { x: centre.lng(), y: centre.lat() }
+}
+
+/// How much of a disc lies in a shape.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Overlap {
+    None,
+    /// Also when the answer is uncertain.
+    Partial,
+    Full,
+}
+
+impl Shape {
+    fn classify_disc(&self, centre: Coord, radius_m: f64) -> Overlap {
+        let classify_part = |part: &Part| {
+            let centre = part.shift_point(centre);
+            let outer_m = self.reach_m + radius_m;
+            let neighbourhood = Neighbourhood::around_point(centre, outer_m);
+            let edges = part.iter_edges_in(neighbourhood.bounds).map(|(_, edge)| edge);
+            let mut near_edges = edges.filter(|edge| neighbourhood.may_be_within(*edge, centre, outer_m)).peekable();
+            let inner_m = self.reach_m - radius_m;
+            if near_edges.peek().is_none() {
+                if part.encloses_point(centre) { Overlap::Full } else { Overlap::None }
+            } else if inner_m > 0.0 && near_edges.any(|edge| neighbourhood.is_within(edge, centre, inner_m)) {
+                Overlap::Full
+            } else {
+                Overlap::Partial
+            }
+        };
+        self.parts.iter().map(classify_part).max().unwrap_or(Overlap::None)
+    }
+
+    /// Returns the H3 cells of `resolution` that may have a descendant whose centre lies in the shape.
+    fn classify_cells(&self, resolution: Resolution) -> Vec<(CellIndex, Overlap)> {
+        let classify_cell = |cell: CellIndex, parent_overlap| {
+            let overlap = match parent_overlap {
+                Overlap::Full => Overlap::Full,
+                _ => self.classify_disc(get_centre(cell), get_max_cell_radius_m(cell.resolution())),
+            };
+            (overlap != Overlap::None).then_some((cell, overlap))
+        };
+        let mut cells: Vec<_> =
+            CellIndex::base_cells().filter_map(|cell| classify_cell(cell, Overlap::Partial)).collect();
+        for level in Resolution::range(Resolution::Zero, resolution).skip(1) {
+            let children =
+                cells.into_iter().flat_map(|(cell, overlap)| cell.children(level).map(move |child| (child, overlap)));
+            cells = children.filter_map(|(child, overlap)| classify_cell(child, overlap)).collect();
+        }
+        cells
+    }
+}
+
+/// The centres of a tile's cells, by offset. An offset without a cell, as in a pentagon, repeats the first centre.
+struct TileCentres {
+    longitudes: [f64; TILE_CELL_COUNT],
+    latitudes: [f64; TILE_CELL_COUNT],
+    bounds: Rect,
+    existing: CellMask,
+}
+
+impl TileCentres {
+    fn new(tile: Tile) -> Box<Self> {
+        let first = tile.get_centre();
+        let mut centres = Box::new(Self {
+            longitudes: [first.x; _],
+            latitudes: [first.y; _],
+            bounds: Rect::new(first, first),
+            existing: list_existing_cells(tile),
+        });
+        for offset in centres.existing.iter() {
+            let centre = tile.join(offset).get_centre().expect("the cell exists");
+            centres.longitudes[usize::from(offset)] = centre.x;
+            centres.latitudes[usize::from(offset)] = centre.y;
+            centres.bounds = merge_bounds(centres.bounds, Rect::new(centre, centre));
+        }
+        centres
+    }
+
+    /// Sets the entries of `is_inside` for the centres that are enclosed by `part` or within `reach_m` of it.
+    fn mark_part(&self, part: &Part, reach_m: f64, is_inside: &mut [u8; TILE_CELL_COUNT]) {
+        let reference = part.bounds.center().x;
+        let shifted_longitudes;
+        let mut longitudes = &self.longitudes;
+        let mut bounds = self.bounds;
+        if bounds.min().x < reference - 180.0 || bounds.max().x > reference + 180.0 {
+            shifted_longitudes = self.longitudes.map(|longitude| shift_longitude(longitude, reference));
+            longitudes = &shifted_longitudes;
+            let west = longitudes.iter().copied().fold(f64::INFINITY, f64::min);
+            let east = longitudes.iter().copied().fold(f64::NEG_INFINITY, f64::max);
+            bounds = Rect::new((west, bounds.min().y), (east, bounds.max().y));
+        }
+        let iter_centres = || longitudes.iter().zip(&self.latitudes).map(|(x, y)| Coord { x: *x, y: *y });
+
+        if part.is_filled && part.bounds.intersects(&bounds) {
+            let mut parities = [0; TILE_CELL_COUNT];
+            for edge in part.iter_edges_east_of(bounds) {
+                let inverse_slope = compute_inverse_slope(edge);
+                for (parity, centre) in parities.iter_mut().zip(iter_centres()) {
+                    *parity ^= u8::from(is_crossed_by_ray(edge, inverse_slope, centre));
+                }
+            }
+            is_inside.iter_mut().zip(parities).for_each(|(is_inside, parity)| *is_inside |= parity);
+        }
+        if reach_m == 0.0 {
+            return;
+        }
+        let neighbourhood = Neighbourhood::new(bounds, reach_m);
+        let iter_near_edges = || part.iter_edges_in(neighbourhood.bounds).map(|(_, edge)| edge);
+        let mut min_squares = [f64::INFINITY; TILE_CELL_COUNT];
+        for edge in iter_near_edges() {
+            for (min_square, centre) in min_squares.iter_mut().zip(iter_centres()) {
+                let square = find_nearest_point(edge, centre, neighbourhood.min_x_scale).squared_degrees;
+                // Unlike `f64::min`, this is one vector instruction.
+                *min_square = if square < *min_square { square } else { *min_square };
+            }
+        }
+        let undecided = neighbourhood.get_undecided_range(reach_m);
+        for ((is_inside, min_square), centre) in is_inside.iter_mut().zip(min_squares).zip(iter_centres()) {
+            *is_inside |= u8::from(min_square < *undecided.start());
+            if undecided.contains(&min_square) {
+                *is_inside |= u8::from(iter_near_edges().any(|edge| neighbourhood.is_within(edge, centre, reach_m)));
+            }
+        }
+    }
+}
+
+/// Returns the cells of `tile`: fewer than [`TILE_CELL_COUNT`] around a pentagon, and at resolutions below 3.
+fn list_existing_cells(tile: Tile) -> CellMask {
+    let centre = CellIndex::try_from(tile.join(0).0).expect("a tile has a central cell");
+    let resolution = centre.resolution();
+    let ancestor = centre.parent(get_tile_resolution(resolution)).expect("the resolution is lower");
+    if u8::from(resolution) >= 3 && !ancestor.is_pentagon() {
+        return CellMask::FULL;
+    }
+    ancestor.children(resolution).map(|cell| Cell(cell.into()).split().1).collect()
+}
+
+/// Converts shapes to cells. It keeps the centres of recent tiles, so one instance should serve neighbouring shapes.
+pub struct Rasterizer {
+    resolution: Resolution,
+    centres_by_tile: FxHashMap<Tile, Box<TileCentres>>,
+}
+
+impl Rasterizer {
+    pub fn new(resolution: Resolution) -> Self {
+        Self { resolution, centres_by_tile: FxHashMap::default() }
+    }
+
+    pub fn resolution(&self) -> Resolution {
+        self.resolution
+    }
+
+    /// Returns the cells whose centres lie in `shape`. Callers bound its size.
+    pub fn compute_region(&mut self, shape: &Shape) -> Region {
+        let ancestors = shape.classify_cells(get_tile_resolution(self.resolution));
+        let masks = ancestors.into_iter().map(|(ancestor, overlap)| {
+            let centre = ancestor.center_child(self.resolution).expect("the resolution is higher");
+            let tile = Cell(centre.into()).split().0;
+            (tile, self.select_cells(shape, tile, overlap))
+        });
+        Region { tiles: masks.filter(|(_, mask)| !mask.is_empty()).collect() }
+    }
+
+    /// Returns the cells of one tile whose centres lie in `shape`. `centre` is that of [`Tile::get_centre`].
+    pub fn compute_mask(&mut self, shape: &Shape, tile: Tile, centre: Coord) -> CellMask {
+        self.select_cells(shape, tile, shape.classify_disc(centre, get_max_tile_radius_m(self.resolution)))
+    }
+
+    fn select_cells(&mut self, shape: &Shape, tile: Tile, overlap: Overlap) -> CellMask {
+        match overlap {
+            Overlap::None => CellMask::default(),
+            Overlap::Full => list_existing_cells(tile),
+            Overlap::Partial => {
+                if self.centres_by_tile.len() >= MAX_CACHED_TILE_COUNT && !self.centres_by_tile.contains_key(&tile) {
+                    self.centres_by_tile.clear();
+                }
+                let centres = self.centres_by_tile.entry(tile).or_insert_with(|| TileCentres::new(tile));
+                let mut is_inside = [0; TILE_CELL_COUNT];
+                shape.parts.iter().for_each(|part| centres.mark_part(part, shape.reach_m, &mut is_inside));
+                centres.existing.select_nonzero(&is_inside)
+            }
+        }
+    }
+}

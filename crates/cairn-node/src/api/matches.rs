@@ -1,0 +1,101 @@
+//! Reads, ranks and pins the observations that match a query or a watch. It never waits for the state machine.
+
+use std::sync::Arc;
+
+use axum::http::StatusCode;
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::fleet::Fleet;
+use cairn_model::query_area::QueryArea;
+use cairn_model::ranking::{Candidates, Correction, Query, Ranking, rank_candidates};
+use cairn_store::{AreaScan, HeaderKey, Holding, ScanFilter};
+
+use super::problem::{ApiError, ApiResult};
+use crate::NodeHandle;
+
+/// These two bound the memory of one query on a station.
+const MAX_CANDIDATE_COUNT: usize = 2_000_000;
+pub const MAX_FEATURE_COUNT: usize = 200_000;
+
+#[derive(Default)]
+pub struct Matches {
+    pub ranking: Ranking,
+    pub scan: AreaScan,
+    /// The verified header in `scan.headers` of each of `ranking.items`, and then of each of `ranking.pending`.
+    pub keys: Vec<HeaderKey>,
+}
+
+/// Pins the listed payloads. With `arrived_after`, it considers only what arrived after that cursor.
+pub fn find_matches(
+    node: &NodeHandle,
+    fleet: &Fleet,
+    area: &QueryArea,
+    query: &Query,
+    arrived_after: Option<u64>,
+    now: Timestamp,
+) -> ApiResult<Matches> {
+    // An item's `effective_at` is never after its `captured_at`.
+    let filter = ScanFilter { captured_since: query.since, arrived_after };
+    let earlier_deletions = node.get_snapshot().pending_deletions.clone();
+    let mut excluded = AliasSet::clone(&earlier_deletions);
+    loop {
+        let mut candidates = Candidates::new(area.region(), fleet, query, now);
+        let mut candidate_count = 0;
+        let mut scan = node.store().scan_area(area, filter, |item, holding| {
+            if !query.matches_item(item) || holding == Holding::Payload && excluded.contains(item.alias) {
+                return false;
+            }
+            candidate_count += 1;
+            match holding {
+                _ if candidate_count > MAX_CANDIDATE_COUNT => return false,
+                Holding::Payload => candidates.add_item(item),
+                Holding::Header => candidates.add_header(item),
+            }
+            true
+        })?;
+        if candidate_count > MAX_CANDIDATE_COUNT {
+            let detail = format!("more observations match than the limit {MAX_CANDIDATE_COUNT}; set since");
+            return Err(ApiError::new(StatusCode::BAD_REQUEST, detail).with_field("since", None));
+        }
+        let corrections = scan.corrections.iter().map(|correction| Correction {
+            predecessor: correction.predecessor_prefix,
+            successor: correction.successor.to_prefix(),
+        });
+        let ranking = rank_candidates(candidates, &corrections.collect::<Vec<_>>());
+        let indexes: Vec<_> = ranking.items.iter().chain(&ranking.pending).map(|ranked| ranked.index).collect();
+        let listed = ranking.items.iter().map(|ranked| scan.rows[ranked.index].alias).collect();
+        let mut missing = pin_listed_items(node, listed, &earlier_deletions)?;
+        let keys = node.store().load_headers(&mut scan, &indexes)?;
+        for row in indexes.iter().zip(&keys).filter(|(_, key)| key.is_none()).map(|(index, _)| &scan.rows[*index]) {
+            if row.holding == Holding::Header {
+                let detail = format!("the stored header of alias {} does not match its id", row.alias);
+                return Err(ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, detail));
+            }
+            missing.insert(row.alias);
+        }
+        if missing.is_empty() {
+            return Ok(Matches { ranking, scan, keys: keys.into_iter().flatten().collect() });
+        }
+        // These were evicted or quarantined meanwhile, so the items that they made redundant now add value.
+        excluded.insert_all(&missing);
+    }
+}
+
+/// Returns those of `listed` whose eviction preceded the pin. They were read from the index after `earlier_deletions`.
+fn pin_listed_items(
+    node: &NodeHandle,
+    mut listed: Vec<Alias>,
+    earlier_deletions: &Arc<AliasSet>,
+) -> ApiResult<AliasSet> {
+    // A bitmap takes ascending members several times faster.
+    listed.sort_unstable();
+    let listed = AliasSet::from_iter(listed);
+    node.pin_items(listed.clone());
+    let deletions = node.get_snapshot().pending_deletions.clone();
+    if Arc::ptr_eq(&deletions, earlier_deletions) {
+        return Ok(AliasSet::new());
+    }
+    // An alias leaves the pending deletions only after the store has deleted it.
+    let held = node.store().load_items(&listed.difference(&deletions))?;
+    Ok(listed.difference(&held.iter().map(|item| item.alias).collect()))
+}

@@ -1,0 +1,245 @@
+//! The reads behind a query: the payloads and headers that match an area, from one snapshot of the index.
+
+use std::collections::BTreeSet;
+
+use cairn_model::Timestamp;
+use cairn_model::alias::Alias;
+use cairn_model::completeness::CompletenessMarks;
+use cairn_model::envelope::find_header_bytes;
+use cairn_model::grid::Tile;
+use cairn_model::item::Item;
+use cairn_model::observation::ObservationId;
+use cairn_model::query_area::{Matcher, QueryArea};
+use cairn_model::value::ValueModel;
+use rusqlite::Connection;
+use rustc_hash::FxHashSet;
+
+use crate::error::Result;
+use crate::headers::{HeaderArena, HeaderKey};
+use crate::index::corrections::{StoredCorrection, find_corrections};
+use crate::index::headers::{find_header_envelope, read_completeness};
+use crate::index::item_row::{ItemRow, decode_id_prefix, get_item_bytes};
+use crate::index::row::find_whole_rows;
+use crate::index::tiles::{Holding, decode_keys, list_search_keys};
+use crate::store::Store;
+
+/// Stepping over this many rows is faster than a new search of the table.
+const MAX_STEPPED_ROW_COUNT: i64 = 6;
+/// With more arrivals than this since a cursor, reading the area's rows is cheaper than reading the arrivals.
+const MAX_CHECKED_ARRIVAL_COUNT: usize = 10_000;
+
+/// The rows that a scan skips without decoding them. The default skips none.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ScanFilter {
+    /// The earliest `captured_at` to read.
+    pub captured_since: Option<Timestamp>,
+    /// Reads only what arrived after this [`AreaScan::last_arrival`].
+    pub arrived_after: Option<u64>,
+}
+
+/// One accepted item.
+pub struct ScannedRow {
+    pub alias: Alias,
+    pub holding: Holding,
+    id_prefix: u64,
+    arrival: i64,
+    /// The row's unverified copy of the header.
+    header: Option<HeaderKey>,
+}
+
+#[derive(Default)]
+pub struct AreaScan {
+    /// The accepted items, in that order.
+    pub rows: Vec<ScannedRow>,
+    pub headers: HeaderArena,
+    /// The corrections of the accepted items by unretracted successors anywhere, sorted.
+    pub corrections: Vec<StoredCorrection>,
+    pub completeness: CompletenessMarks,
+    /// Whatever arrives after the scan has a higher number.
+    pub last_arrival: u64,
+}
+
+/// The state of one scan.
+struct Scanner<'a, F> {
+    snapshot: &'a Connection,
+    model: &'a ValueModel,
+    filter: ScanFilter,
+    matcher: Matcher<'a>,
+    accept_item: F,
+    /// The ids that are accepted, or whose footprints do not match. An item has a row under each of its keys, and an id
+    /// may have several aliases.
+    decided_ids: FxHashSet<u64>,
+    item_row: ItemRow,
+    scan: AreaScan,
+}
+
+impl<F: FnMut(&Item, Holding) -> bool> Scanner<'_, F> {
+    fn scan_table(&mut self, holding: Holding, keys: &BTreeSet<Tile>) -> Result<()> {
+        let mut statement = self.snapshot.prepare_cached(&format!(
+            "SELECT item, arrival FROM {} WHERE tile = ? AND captured_at >= ? AND arrival > ?",
+            holding.get_table_name()
+        ))?;
+        let min_captured_at = self.filter.captured_since.unwrap_or(Timestamp::MIN);
+        let arrived_after = self.filter.arrived_after.map_or(0, to_arrival);
+        for key in keys {
+            let mut rows = statement.query([key.0 as i64, min_captured_at, arrived_after])?;
+            while let Some(row) = rows.next()? {
+                self.scan_row(holding, row)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn scan_row(&mut self, holding: Holding, row: &rusqlite::Row) -> Result<()> {
+        let bytes = get_item_bytes(row)?;
+        // Most headers are those of payloads that were just read.
+        if holding == Holding::Header && self.decided_ids.contains(&decode_id_prefix(bytes)?) {
+            return Ok(());
+        }
+        self.item_row.load(bytes)?;
+        let id_prefix = self.item_row.id_prefix();
+        if !self.decided_ids.insert(id_prefix) {
+            return Ok(());
+        }
+        let Some(item) = self.item_row.to_matching_item(self.model, &mut self.matcher)? else { return Ok(()) };
+        // The filter may have skipped the payload of this header.
+        let may_have_payload = holding == Holding::Header && self.filter.arrived_after.is_some();
+        if may_have_payload && !find_whole_rows(self.snapshot, id_prefix)?.is_empty() {
+            return Ok(());
+        }
+        if !(self.accept_item)(&item, holding) {
+            self.decided_ids.remove(&id_prefix);
+            return Ok(());
+        }
+        let mut header = self.scan.headers.insert(self.item_row.header());
+        if header.is_none() && holding == Holding::Header {
+            let envelope = find_header_envelope(self.snapshot, item.alias)?;
+            header = envelope.and_then(|envelope| self.scan.headers.insert(find_header_bytes(&envelope)?));
+        }
+        self.scan.rows.push(ScannedRow { alias: item.alias, holding, id_prefix, arrival: row.get(1)?, header });
+        Ok(())
+    }
+}
+
+fn to_arrival(cursor: u64) -> i64 {
+    i64::try_from(cursor).unwrap_or(i64::MAX)
+}
+
+fn read_last_arrival(connection: &Connection) -> Result<u64> {
+    Ok(connection.prepare_cached("SELECT generation FROM state")?.query_row([], |row| row.get::<_, i64>(0))? as u64)
+}
+
+impl Store {
+    /// Offers the items that match `area` to `accept_item`: first the payloads, then the headers of other ids. An
+    /// offered item has at least those of its cells that are in the area's region. An id is accepted at most once.
+    pub fn scan_area(
+        &self,
+        area: &QueryArea,
+        filter: ScanFilter,
+        mut accept_item: impl FnMut(&Item, Holding) -> bool,
+    ) -> Result<AreaScan> {
+        let fleet = self.volume().get_fleet();
+        let keys = list_search_keys(area.search_region(), fleet.model.resolution);
+        self.read_index(|connection| {
+            let snapshot = connection.unchecked_transaction()?;
+            let mut scanner = Scanner {
+                snapshot: &snapshot,
+                model: &fleet.model,
+                filter,
+                matcher: Matcher::new(area),
+                accept_item: &mut accept_item,
+                decided_ids: FxHashSet::default(),
+                item_row: ItemRow::default(),
+                scan: AreaScan::default(),
+            };
+            scanner.scan_table(Holding::Payload, &keys)?;
+            scanner.scan_table(Holding::Header, &keys)?;
+            let id_prefixes = scanner.scan.rows.iter().map(|row| row.id_prefix);
+            Ok(AreaScan {
+                corrections: find_corrections(&snapshot, id_prefixes, &fleet.retractions)?,
+                completeness: read_completeness(&snapshot)?,
+                last_arrival: read_last_arrival(&snapshot)?,
+                ..scanner.scan
+            })
+        })
+    }
+
+    /// Returns the current [`AreaScan::last_arrival`].
+    pub fn read_last_arrival(&self) -> Result<u64> {
+        self.read_index(read_last_arrival)
+    }
+
+    /// Returns a later cursor if nothing has arrived near `area` after `cursor`, and `None` if something may have. The
+    /// cost follows the arrivals since `cursor`, not the area's history.
+    pub fn skip_distant_arrivals(&self, area: &QueryArea, cursor: u64) -> Result<Option<u64>> {
+        let keys = list_search_keys(area.search_region(), self.volume().get_fleet().model.resolution);
+        self.read_index(|connection| {
+            let snapshot = connection.unchecked_transaction()?;
+            let mut statement = snapshot.prepare_cached(
+                "SELECT all_tiles FROM payloads WHERE arrival > ?1 UNION ALL SELECT all_tiles FROM headers WHERE arrival > ?1",
+            )?;
+            let mut rows = statement.query([to_arrival(cursor)])?;
+            for _ in 0..MAX_CHECKED_ARRIVAL_COUNT {
+                let Some(row) = rows.next()? else { return read_last_arrival(&snapshot).map(Some) };
+                if decode_keys(row.get_ref(0)?.as_blob().unwrap_or_default()).any(|key| keys.contains(&key)) {
+                    break;
+                }
+            }
+            Ok(None)
+        })
+    }
+
+    /// Returns the corrections of `ids` by unretracted payloads and headers that are held here, sorted.
+    pub fn find_corrections(&self, ids: impl IntoIterator<Item = ObservationId>) -> Result<Vec<StoredCorrection>> {
+        let fleet = self.volume().get_fleet();
+        let id_prefixes = ids.into_iter().map(ObservationId::to_prefix);
+        self.read_index(|connection| {
+            find_corrections(&*connection.unchecked_transaction()?, id_prefixes, &fleet.retractions)
+        })
+    }
+
+    /// Verifies the headers of the items at `indexes`, and returns their keys in `scan.headers`, in order. A header that
+    /// the scan did not supply is read now, and its key is `None` if the whole payload is no longer held.
+    pub fn load_headers(&self, scan: &mut AreaScan, indexes: &[usize]) -> Result<Vec<Option<HeaderKey>>> {
+        let AreaScan { rows: scanned_rows, headers, .. } = scan;
+        let (mut is_listed, mut keys, mut unread) =
+            (vec![false; scanned_rows.len()], vec![None; scanned_rows.len()], Vec::new());
+        indexes.iter().for_each(|index| is_listed[*index] = true);
+        // In the order of the scan, memory is read sequentially.
+        for ((scanned, key), _) in scanned_rows.iter().zip(&mut keys).zip(is_listed).filter(|(_, is_listed)| *is_listed)
+        {
+            *key = scanned.header.filter(|key| headers.verify_header(*key, scanned.id_prefix));
+            if key.is_none() && scanned.holding == Holding::Payload {
+                unread.push((scanned, key));
+            }
+        }
+        let mut insert_header = |envelope: &[u8], id_prefix| {
+            headers.insert(find_header_bytes(envelope)?).filter(|key| headers.verify_header(*key, id_prefix))
+        };
+        // In arrival order, consecutive reads share pages.
+        unread.sort_unstable_by_key(|(scanned, _)| scanned.arrival);
+        self.read_index(|connection| {
+            let snapshot = connection.unchecked_transaction()?;
+            let mut statement = snapshot.prepare_cached("SELECT arrival, envelope FROM payloads WHERE arrival >= ?")?;
+            for mut run in unread.chunk_by_mut(|left, right| right.0.arrival - left.0.arrival <= MAX_STEPPED_ROW_COUNT)
+            {
+                let mut rows = statement.query([run[0].0.arrival])?;
+                while let Some((scanned, key)) = run.first_mut()
+                    && let Some(row) = rows.next()?
+                {
+                    if row.get::<_, i64>(0)? >= scanned.arrival {
+                        **key = insert_header(row.get_ref(1)?.as_blob().unwrap_or_default(), scanned.id_prefix);
+                        run = &mut run[1..];
+                    }
+                }
+            }
+            Ok(())
+        })?;
+        // What remains is deleted, follows a deleted row, or has an envelope that is damaged or too long for the index.
+        for (scanned, key) in unread.into_iter().filter(|(_, key)| key.is_none()) {
+            let envelope = self.read_envelopes([scanned.alias])?.pop().flatten();
+            *key = envelope.and_then(|envelope| insert_header(envelope.as_bytes(), scanned.id_prefix));
+        }
+        Ok(indexes.iter().map(|index| keys[*index]).collect())
+    }
+}

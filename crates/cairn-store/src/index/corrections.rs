@@ -1,0 +1,107 @@
+//! Which held payloads and headers name an observation in their `supersedes`.
+
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, StreamId};
+use cairn_model::envelope::Envelope;
+use cairn_model::fleet::Retractions;
+use cairn_model::item::Item;
+use cairn_model::observation::ObservationId;
+use rusqlite::{Connection, OptionalExtension};
+
+use crate::error::Result;
+
+/// The observation `successor` names one whose id starts with `predecessor_prefix`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct StoredCorrection {
+    pub predecessor_prefix: u64,
+    pub successor: ObservationId,
+}
+
+/// An observation that supersedes others.
+pub struct Successor {
+    id: ObservationId,
+    alias: Alias,
+    effective_at: Timestamp,
+    predecessor_prefixes: Vec<u64>,
+}
+
+impl Successor {
+    /// Returns `None` if the observation supersedes nothing.
+    pub fn new(item: &Item, envelope: &Envelope) -> Option<Self> {
+        let supersedes = &envelope.header().metadata.supersedes;
+        (!supersedes.is_empty()).then(|| Self {
+            id: envelope.id(),
+            alias: item.alias,
+            effective_at: item.effective_at,
+            predecessor_prefixes: supersedes.iter().map(|id| id.to_prefix()).collect(),
+        })
+    }
+
+    pub fn insert(&self, connection: &Connection, arrival: i64) -> Result<()> {
+        let prefixes: Vec<u8> = self.predecessor_prefixes.iter().flat_map(|prefix| prefix.to_be_bytes()).collect();
+        let values = (arrival, self.id.0, self.alias.stream.0 as i64, self.alias.sequence, self.effective_at, prefixes);
+        connection.prepare_cached("INSERT INTO successors VALUES (?, ?, ?, ?, ?, ?)")?.execute(values)?;
+        let mut statement = connection.prepare_cached("INSERT OR IGNORE INTO corrections VALUES (?, ?)")?;
+        for prefix in &self.predecessor_prefixes {
+            statement.execute([*prefix as i64, arrival])?;
+        }
+        Ok(())
+    }
+}
+
+/// Undoes [`Successor::insert`], if `arrival` is that of a successor.
+pub fn delete_successor(connection: &Connection, arrival: i64) -> Result<()> {
+    let mut statement = connection.prepare_cached("SELECT predecessors FROM successors WHERE arrival = ?")?;
+    let Some(prefixes) = statement.query_row([arrival], |row| row.get::<_, Vec<u8>>(0)).optional()? else {
+        return Ok(());
+    };
+    let mut statement = connection.prepare_cached("DELETE FROM corrections WHERE predecessor = ? AND arrival = ?")?;
+    for prefix in prefixes.as_chunks().0 {
+        statement.execute([i64::from_be_bytes(*prefix), arrival])?;
+    }
+    connection.prepare_cached("DELETE FROM successors WHERE arrival = ?")?.execute([arrival])?;
+    Ok(())
+}
+
+/// Returns the corrections of the observations `id_prefixes` by unretracted successors, sorted and without repeats.
+///
+/// Each search skips the prefixes below its result, so the number of searches is at most the smaller of the number of
+/// prefixes and the number of corrections.
+pub fn find_corrections(
+    connection: &Connection,
+    id_prefixes: impl IntoIterator<Item = u64>,
+    retractions: &Retractions,
+) -> Result<Vec<StoredCorrection>> {
+    if !connection.prepare_cached("SELECT 1 FROM corrections")?.exists([])? {
+        return Ok(Vec::new());
+    }
+    let mut prefixes: Vec<_> = id_prefixes.into_iter().map(u64::cast_signed).collect();
+    prefixes.sort_unstable();
+    let mut next_statement = connection.prepare_cached("SELECT predecessor FROM corrections WHERE predecessor >= ?")?;
+    let mut successors_statement = connection.prepare_cached(
+        "SELECT id, stream, sequence, effective_at FROM corrections CROSS JOIN successors USING (arrival)
+         WHERE predecessor = ?",
+    )?;
+    let mut corrections = Vec::new();
+    let mut remaining = &prefixes[..];
+    while let Some(first) = remaining.first()
+        && let Some(predecessor) = next_statement.query_row([first], |row| row.get::<_, i64>(0)).optional()?
+    {
+        let (passed, rest) = remaining.split_at(remaining.partition_point(|prefix| *prefix <= predecessor));
+        remaining = rest;
+        if passed.last() != Some(&predecessor) {
+            continue;
+        }
+        let mut rows = successors_statement.query([predecessor])?;
+        while let Some(row) = rows.next()? {
+            let successor = ObservationId(row.get(0)?);
+            let alias = Alias { stream: StreamId(row.get::<_, i64>(1)? as u64), sequence: row.get(2)? };
+            if !retractions.matches_capture(successor.to_prefix(), alias, row.get(3)?) {
+                corrections.push(StoredCorrection { predecessor_prefix: predecessor as u64, successor });
+            }
+        }
+    }
+    corrections.sort_unstable();
+    corrections.dedup();
+    Ok(corrections)
+}

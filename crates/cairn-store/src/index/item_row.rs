@@ -1,0 +1,220 @@
+//! The value of a row of `tiles` or `header_tiles`: what a query needs to match and rank one observation.
+//!
+//! The cells and the header are optional, because an observation's rows must fit the index's share of its quota.
+
+use cairn_model::alias::{Alias, StreamId};
+use cairn_model::envelope::{Envelope, find_header_bytes};
+use cairn_model::footprint::{Footprint, Outline};
+use cairn_model::grid::{Cell, Coverage, Position, Resolution};
+use cairn_model::item::Item;
+use cairn_model::observation::{BASIC_HEADER_FORMAT, HeaderFields, convert_radius};
+use cairn_model::query_area::Matcher;
+use cairn_model::shape::Rasterizer;
+use cairn_model::value::ValueModel;
+use prost::Message;
+
+use crate::error::{Result, StoreError};
+
+/// A longer header would move its row to an overflow page of 4 KB.
+const MAX_OUTLINE_HEADER_BYTES: usize = 800;
+
+/// Tag 11 held the cells of wide observations in the first release. Such rows now count as having no cells.
+#[derive(Message)]
+pub struct ItemRow {
+    #[prost(fixed64, tag = "1")]
+    stream: u64,
+    #[prost(uint32, tag = "2")]
+    sequence: u32,
+    #[prost(fixed64, tag = "3")]
+    id_prefix: u64,
+    #[prost(int64, tag = "4")]
+    effective_at: i64,
+    /// The name, because a later manifest may add a kind that is unknown now.
+    #[prost(string, tag = "5")]
+    kind: String,
+    #[prost(float, tag = "6")]
+    importance: f32,
+    #[prost(uint32, tag = "7")]
+    size_bytes: u32,
+    #[prost(message, required, tag = "8")]
+    position: Position,
+    #[prost(uint32, tag = "9")]
+    radius_mm: u32,
+    /// The covered cells: the differences between successive indexes, from 0, without the digits that the resolution
+    /// does not use. If it is empty, readers compute the cells.
+    #[prost(uint64, repeated, tag = "10")]
+    cell_deltas: Vec<u64>,
+    /// A copy of the header, or empty. It saves a query one page read per listed item.
+    #[prost(bytes = "vec", tag = "12")]
+    header: Vec<u8>,
+    /// The result of [`Outline::encode`], if the observation has an outline and `header` is empty.
+    #[prost(bytes = "vec", tag = "13")]
+    outline: Vec<u8>,
+}
+
+/// The one field of an [`ItemRow`] that tells whether the rest is needed.
+#[derive(Message)]
+struct ItemRowId {
+    #[prost(fixed64, tag = "3")]
+    id_prefix: u64,
+}
+
+/// Returns the bits at the end of a cell index that are set in every cell of `resolution`.
+pub fn count_unused_bits(resolution: Resolution) -> u8 {
+    3 * (15 - u8::from(resolution))
+}
+
+pub fn decode_id_prefix(bytes: &[u8]) -> Result<u64> {
+    Ok(ItemRowId::decode(bytes).map_err(StoreError::from_index_damage)?.id_prefix)
+}
+
+impl ItemRow {
+    /// Returns a row without cells. It has a copy of the header only if that holds its outline.
+    pub fn new(item: &Item, envelope: &Envelope) -> Self {
+        let metadata = &envelope.header().metadata;
+        let mut row = Self {
+            stream: item.alias.stream.0,
+            sequence: item.alias.sequence,
+            id_prefix: item.id_prefix,
+            effective_at: item.effective_at,
+            kind: metadata.kind.clone(),
+            importance: item.importance,
+            size_bytes: item.size_bytes,
+            position: item.position,
+            radius_mm: metadata.radius_mm,
+            ..Self::default()
+        };
+        if metadata.outline.is_some() && metadata.get_header_bytes() <= MAX_OUTLINE_HEADER_BYTES {
+            row.header = get_header_bytes(envelope).into();
+        } else if metadata.outline.is_some() {
+            Outline::encode(metadata.outline.as_ref(), &mut row.outline);
+        }
+        row
+    }
+
+    /// Adds the covered `cells`, and returns true, if the row then has at most `max_bytes`.
+    pub fn try_add_cells(&mut self, cells: &Coverage, resolution: Resolution, max_bytes: usize) -> bool {
+        if cells.len() <= max_bytes {
+            let digits = cells.iter().map(|cell| cell.0 >> count_unused_bits(resolution));
+            self.cell_deltas.extend(digits.scan(0, |previous, cell| Some(cell - std::mem::replace(previous, cell))));
+        }
+        if self.encoded_len() > max_bytes {
+            self.cell_deltas.clear();
+        }
+        !self.cell_deltas.is_empty()
+    }
+
+    /// Adds a copy of the header if the row then has at most `max_bytes`.
+    pub fn try_add_header(&mut self, envelope: &Envelope, max_bytes: usize) {
+        if self.header.is_empty() && self.outline.is_empty() {
+            self.header = get_header_bytes(envelope).into();
+            if self.encoded_len() > max_bytes {
+                self.header.clear();
+            }
+        }
+    }
+
+    /// Replaces this row by the encoded one, and reuses its buffers.
+    pub fn load(&mut self, bytes: &[u8]) -> Result<()> {
+        self.clear();
+        self.merge(bytes).map_err(StoreError::from_index_damage)
+    }
+
+    pub fn id_prefix(&self) -> u64 {
+        self.id_prefix
+    }
+
+    fn alias(&self) -> Alias {
+        Alias { stream: StreamId(self.stream), sequence: self.sequence }
+    }
+
+    /// Unverified, and empty if the row has no copy.
+    pub fn header(&self) -> &[u8] {
+        &self.header
+    }
+
+    /// Returns the item as [`Envelope::to_item`] does.
+    pub fn to_item(&self, model: &ValueModel, rasterizer: &mut Rasterizer) -> Result<Item> {
+        let outline = self.decode_outline()?;
+        let is_distinct = model.is_distinct(model.find_kind(&self.kind));
+        let cells = match self.decode_cells(model.resolution) {
+            Some(cells) if outline.is_none() || !is_distinct => cells,
+            _ => self.get_footprint(outline.as_ref(), model)?.compute_item_cells(is_distinct, rasterizer),
+        };
+        Ok(self.build_item(model, cells))
+    }
+
+    /// Returns the item if it matches. Its cells are then those of [`Matcher::match_footprint`].
+    pub fn to_matching_item(&self, model: &ValueModel, matcher: &mut Matcher) -> Result<Option<Item>> {
+        let outline = self.decode_outline()?;
+        let footprint = self.get_footprint(outline.as_ref(), model)?;
+        let cells = matcher.match_footprint(footprint, self.decode_cells(model.resolution));
+        Ok(cells.map(|cells| self.build_item(model, cells)))
+    }
+
+    fn build_item(&self, model: &ValueModel, cells: Coverage) -> Item {
+        Item {
+            alias: self.alias(),
+            id_prefix: self.id_prefix,
+            effective_at: self.effective_at,
+            kind: model.find_kind(&self.kind),
+            importance: self.importance,
+            size_bytes: self.size_bytes,
+            position: self.position,
+            cells,
+        }
+    }
+
+    fn get_footprint<'a>(&self, outline: Option<&'a Outline>, model: &ValueModel) -> Result<Footprint<'a>> {
+        let radius_m = f64::from(self.radius_mm) / 1000.0;
+        // A damaged radius would make the cells take unbounded time and memory.
+        convert_radius(radius_m, model.resolution).map_err(StoreError::from_index_damage)?;
+        Ok(Footprint { position: self.position, radius_m, outline })
+    }
+
+    fn decode_outline(&self) -> Result<Option<Outline>> {
+        let outline = match (&self.header[..], &self.outline[..]) {
+            ([] | [BASIC_HEADER_FORMAT, ..], []) => Ok(None),
+            (header, []) => HeaderFields::parse(header).map(|fields| fields.outline),
+            (_, mut outline) => Outline::decode(&mut outline),
+        };
+        outline.map_err(StoreError::from_index_damage)
+    }
+
+    fn decode_cells(&self, resolution: Resolution) -> Option<Coverage> {
+        let shift = count_unused_bits(resolution);
+        let cells = self.cell_deltas.iter().scan(0_u64, |digits, delta| {
+            *digits = digits.wrapping_add(*delta);
+            Some(Cell(*digits << shift | ((1 << shift) - 1)))
+        });
+        (!self.cell_deltas.is_empty()).then(|| cells.collect())
+    }
+}
+
+fn get_header_bytes(envelope: &Envelope) -> &[u8] {
+    find_header_bytes(envelope.as_bytes()).expect("an envelope has a header")
+}
+
+/// Decodes whole items from successive rows.
+pub struct ItemDecoder<'a> {
+    model: &'a ValueModel,
+    row: ItemRow,
+    rasterizer: Rasterizer,
+}
+
+impl<'a> ItemDecoder<'a> {
+    pub fn new(model: &'a ValueModel) -> Self {
+        Self { model, row: ItemRow::default(), rasterizer: Rasterizer::new(model.resolution) }
+    }
+
+    /// Decodes the first column of `row`.
+    pub fn decode_item(&mut self, row: &rusqlite::Row) -> Result<Item> {
+        self.row.load(get_item_bytes(row)?)?;
+        self.row.to_item(self.model, &mut self.rasterizer)
+    }
+}
+
+/// Returns the first column of `row`, which must be an encoded [`ItemRow`].
+pub fn get_item_bytes<'a>(row: &'a rusqlite::Row) -> Result<&'a [u8]> {
+    row.get_ref(0)?.as_blob().map_err(StoreError::from_index_damage)
+}

@@ -1,0 +1,94 @@
+//! The scans behind queries and watches.
+
+use cairn_model::completeness::CompletenessMarks;
+use cairn_model::grid::Resolution;
+use cairn_model::header_message::AliasWord;
+use cairn_model::header_storage::HeaderWrite;
+use cairn_model::observation::{Header, Metadata};
+use cairn_model::query_area::QueryArea;
+use cairn_model::shape::Shape;
+use cairn_store::{Holding, ScanFilter, Store};
+
+use crate::header_table::{receive_envelopes, write_headers};
+use crate::support::*;
+
+fn create_area() -> QueryArea {
+    QueryArea::from_shape(Shape::from_disc(create_metadata(0).position.to_coord(), 5.0), Resolution::Ten)
+}
+
+/// Returns the sequence number and holding of each match, in ascending order, after checking its header.
+fn scan_matches(store: &Store, filter: ScanFilter) -> Vec<(u32, Holding)> {
+    let mut scan = store.scan_area(&create_area(), filter, |_, _| true).unwrap();
+    let indexes: Vec<_> = (0..scan.rows.len()).collect();
+    let keys = store.load_headers(&mut scan, &indexes).unwrap();
+    let mut matches = Vec::new();
+    for (row, key) in scan.rows.iter().zip(keys) {
+        let header = Header::decode(scan.headers.get_header(key.unwrap()).1).unwrap();
+        assert_eq!(header.metadata.captured_at, create_metadata(row.alias.sequence).captured_at);
+        matches.push((row.alias.sequence, row.holding));
+    }
+    matches.sort_unstable_by_key(|(sequence, _)| *sequence);
+    matches
+}
+
+fn receive_header(store: &Store, sample: &Sample) {
+    assert_eq!(receive_envelopes(store, [&sample.envelope.as_bytes()[..]]).entries.len(), 1);
+}
+
+#[test]
+fn a_header_is_listed_while_its_payload_is_not_held() {
+    let disk = Disk::new(SATELLITE);
+    let store = disk.open_store();
+    let long = Metadata { properties: format!("{{{:900}}}", ""), ..create_metadata(1) };
+    let samples = [Sample::new(0, 9), Sample::with_metadata(1, 9, long)];
+    samples.iter().for_each(|sample| receive_header(&store, sample));
+    let scan_all = || scan_matches(&store, ScanFilter::default());
+    assert_eq!(scan_all(), [(0, Holding::Header), (1, Holding::Header)]);
+    receive_sample(&store, &samples[0]).unwrap();
+    assert_eq!(scan_all(), [(0, Holding::Payload), (1, Holding::Header)]);
+    delete_aliases(&store, create_set([0])).unwrap();
+    assert_eq!(scan_all(), [(0, Holding::Header), (1, Holding::Header)]);
+}
+
+#[test]
+fn a_scan_offers_only_the_rows_after_its_time_or_cursor() {
+    let disk = Disk::new(STATION);
+    let store = disk.open_store();
+    for sequence in [5, 1, 4] {
+        receive_sample(&store, &Sample::new(sequence, 9)).unwrap();
+    }
+    let cursor = store.read_last_arrival().unwrap();
+    let mut distant = create_metadata(7);
+    distant.position.lat_e7 += 10_000_000;
+    receive_sample(&store, &Sample::with_metadata(7, 9, distant)).unwrap();
+    assert!(store.skip_distant_arrivals(&create_area(), cursor).unwrap() > Some(cursor));
+
+    // The header of a payload that is already held is no arrival.
+    [2, 5, 6].into_iter().for_each(|sequence| receive_header(&store, &Sample::new(sequence, 9)));
+    assert_eq!(store.skip_distant_arrivals(&create_area(), cursor).unwrap(), None);
+    receive_sample(&store, &Sample::new(0, 9)).unwrap();
+    let new = scan_matches(&store, ScanFilter { arrived_after: Some(cursor), ..ScanFilter::default() });
+    assert_eq!(new, [(0, Holding::Payload), (2, Holding::Header), (6, Holding::Header)]);
+    let captured_since = Some(create_metadata(4).captured_at);
+    let recent = scan_matches(&store, ScanFilter { captured_since, ..ScanFilter::default() });
+    assert_eq!(recent, [(4, Holding::Payload), (5, Holding::Payload), (6, Holding::Header)]);
+}
+
+#[test]
+fn a_correction_is_known_while_its_payload_or_header_is_held() {
+    let disk = Disk::new(SATELLITE);
+    let store = disk.open_store();
+    let ids: Vec<_> = (0..20).map(|sequence| Sample::new(sequence, 9).envelope.id()).collect();
+    let mut supersedes = ids[..10].to_vec();
+    supersedes.sort_unstable();
+    let successor = Sample::with_metadata(20, 9, Metadata { supersedes, ..create_metadata(20) });
+    let count_corrections = || store.find_corrections(ids[4..].iter().copied()).unwrap().len();
+    receive_sample(&store, &successor).unwrap();
+    receive_header(&store, &successor);
+    assert_eq!(count_corrections(), 6);
+    delete_aliases(&store, create_set([20])).unwrap();
+    assert_eq!(count_corrections(), 6);
+    let deletions = vec![AliasWord::from_alias(successor.alias())];
+    write_headers(&store, HeaderWrite::Update { deletions, marks: CompletenessMarks::default(), state: "".into() });
+    assert_eq!(count_corrections(), 0);
+}
