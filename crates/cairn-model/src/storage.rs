@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use roaring::RoaringBitmap;
 
-use crate::alias::{AliasSet, StreamId};
+use crate::alias::{Alias, AliasSet, StreamId};
 use crate::header_storage::RestoredHeaders;
 use crate::item::Item;
 
@@ -38,6 +38,8 @@ pub struct Transaction {
     /// Whole or partial payloads to delete. A store fails the transaction rather than delete one in custody.
     /// In all three sets, aliases that the store lacks are ignored.
     pub deletions: AliasSet,
+    /// Entries of [`RestoredState::lost`] that `entries` now record, so that no later start reports them.
+    pub acknowledged_losses: AliasSet,
     /// Streams of a station that are no longer retired. Those that were not retired are ignored.
     pub revived: Vec<StreamId>,
     /// Each replaces any earlier retirement of its stream.
@@ -75,6 +77,14 @@ pub struct PartialPayload {
     pub chunks: RoaringBitmap,
 }
 
+/// A payload in a robot's custody that its store found missing or damaged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LostPayload {
+    pub alias: Alias,
+    /// `None` if neither the index nor the record still had the id.
+    pub id_prefix: Option<u64>,
+}
+
 /// What a store holds durably at a start.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct RestoredState {
@@ -88,6 +98,8 @@ pub struct RestoredState {
     pub items: Vec<Arc<Item>>,
     pub partials: Vec<PartialPayload>,
     pub entries: Vec<(Bytes, Bytes)>,
+    /// Every loss that no [`Transaction::acknowledged_losses`] has named, whenever it was found. None is in `held`.
+    pub lost: Vec<LostPayload>,
     /// The total length of [`RetiredStream::sequences`] over all retired streams, changed or not.
     pub retired_item_count: u64,
     /// Retired streams whose payloads differ from their `sequences`, or did at some time. `held` has the present ones.

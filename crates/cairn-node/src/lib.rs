@@ -14,6 +14,7 @@ mod link;
 mod pins;
 mod process;
 mod put;
+mod scrub;
 
 pub use daemon::Daemon;
 pub use handle::{NodeError, NodeHandle, Pass, Refusal, Snapshot};

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use cairn_core::driver::{Event, RequestError};
 use cairn_core::status::CustodyState;
 use cairn_model::alias::Alias;
+use cairn_model::fleet::NodeId;
 use cairn_model::grid::{Cell, Region};
 use cairn_model::observation::{Metadata, ObservationId, validate_size};
 use cairn_store::{Store, StoreError, StoredPayload};
@@ -44,8 +45,14 @@ impl Drop for Admission {
             return self.reporter.report_event(Event::StoreFailed { alias, sender: None });
         };
         self.reporter.log_events([NodeEvent::PutStored { id_prefix: stored.item.id_prefix, alias }]);
-        self.reporter.report_event(stored.into_event(None));
+        self.reporter.report_event(build_stored_event(stored, None));
     }
+}
+
+/// `sender` is `None` for a put.
+pub(crate) fn build_stored_event(stored: StoredPayload, sender: Option<NodeId>) -> Event {
+    let StoredPayload { item, range, is_complete, class, .. } = stored;
+    Event::Stored { item, range, is_complete, class, sender }
 }
 
 impl NodeHandle {

@@ -7,9 +7,10 @@ use cairn_model::alias::AliasSet;
 use cairn_model::chunk::get_chunk_indexes;
 use cairn_model::envelope::Envelope;
 use cairn_model::item::{ByteRange, CHUNK_BYTES, Item};
-use cairn_model::storage::{StorageClass, Transaction};
+use cairn_model::storage::{LostPayload, StorageClass, Transaction};
 
 use crate::error::{Result, StoreError};
+use crate::index::damage::{DamagedRange, delete_loss, insert_damaged_range, insert_loss};
 use crate::index::headers::{HeaderChange, apply_header_change};
 use crate::index::row::{PayloadRow, find_row, find_whole_rows};
 use crate::index::streams::{retire_stream, revive_stream};
@@ -46,10 +47,14 @@ pub struct Outcome {
 
 /// What follows from a change once it is committed.
 pub enum Effect {
-    Indexed { extent: Arc<Extent>, is_whole: bool },
+    Indexed {
+        extent: Arc<Extent>,
+        is_whole: bool,
+    },
     EnteredCustody(Location),
-    Corrupted { location: Location, was_in_custody: bool },
     Deleted(PayloadRow),
+    /// The row is gone, and its damaged record stays in the segments.
+    Retained(PayloadRow),
 }
 
 /// The outer error fails the whole group. The inner one refuses one change, which then has had no effect.
@@ -152,9 +157,11 @@ impl Group<'_, '_> {
         for alias in transaction.deletions.iter() {
             if let Some(row) = find_row(index.connection, alias)? {
                 index.delete_payload(&row)?;
+                index.insert_tombstone(&row.location)?;
                 self.effects.push(Effect::Deleted(row));
             }
         }
+        transaction.acknowledged_losses.iter().try_for_each(|alias| delete_loss(index.connection, alias))?;
         transaction.revived.iter().try_for_each(|stream| revive_stream(index.connection, *stream))?;
         transaction.retired.iter().try_for_each(|retired| retire_stream(index.connection, retired))?;
         Ok(Ok(Outcome::default()))
@@ -166,8 +173,29 @@ impl Group<'_, '_> {
             return Ok(Err(StoreError::NotHeld(location.alias)));
         }
         let was_in_custody = self.index.find_in_custody(&AliasSet::from_iter([location.alias]))?.is_some();
+        let is_sole_copy = was_in_custody && self.volume.directory.has_sole_copies();
+        tracing::error!(alias = %location.alias, was_in_custody, "removing a payload that failed verification");
         self.index.delete_payload(row)?;
-        self.effects.extend([Effect::Corrupted { location, was_in_custody }, Effect::Deleted(row.clone())]);
+        if is_sole_copy {
+            insert_loss(self.index.connection, &LostPayload { alias: location.alias, id_prefix: Some(row.id_prefix) })?;
+        }
+        // The copy precedes the commit, after which a start would free the record.
+        let (quarantine, records) = (&self.volume.directory.quarantine, &self.volume.records);
+        let range =
+            DamagedRange { addresses: location.address..location.get_end_address(), alias: Some(location.alias) };
+        if (is_sole_copy || was_in_custody && quarantine.has_room(range.addresses.end - range.addresses.start))
+            && let Err(error) = quarantine.copy_range(&records.segments, &range)
+        {
+            tracing::warn!(%error, alias = %location.alias, "cannot copy a record to the quarantine");
+            if is_sole_copy && row.is_whole() {
+                let range = DamagedRange { addresses: records.get_range(&location), ..range };
+                insert_damaged_range(self.index.connection, &range)?;
+                self.effects.push(Effect::Retained(row.clone()));
+                return Ok(Ok(Outcome::default()));
+            }
+        }
+        self.index.insert_tombstone(&location)?;
+        self.effects.push(Effect::Deleted(row.clone()));
         Ok(Ok(Outcome::default()))
     }
 }

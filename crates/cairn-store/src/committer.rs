@@ -2,7 +2,6 @@
 
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
-use std::io::{self, Write};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
@@ -10,14 +9,12 @@ use std::time::Duration;
 
 use cairn_model::alias::Alias;
 use cairn_model::fleet::Role;
-use cairn_model::item::CHUNK_BYTES;
 
 use crate::change::{Change, Effect, Group, Outcome};
 use crate::error::{Result, StoreError};
 use crate::index::row::find_row;
 use crate::index::summaries::{WINDOW_ARRIVAL_COUNT, summarize_window};
 use crate::index::write::{Durability, Index};
-use crate::record::Location;
 use crate::volume::{Extent, Volume};
 
 /// Only a bulk load has this many jobs waiting. A large group writes each page of the index by id once, not once per row.
@@ -78,17 +75,21 @@ impl Committer {
         }
         volume.records.segments.start_sync();
         let (durability, sync_result) = (self.choose_durability(changes)?, OnceCell::new());
-        let (results, effects) = volume.directory.retry_without_ballast(|| {
-            match self.commit_changes(changes, durability, &sync_result) {
+        let (results, effects) = volume.directory.retry_with_reserved_space(|is_disk_full| {
+            let result = match self.commit_changes(changes, durability, &sync_result) {
                 // The second attempt refuses the writes, and commits the other changes.
                 Err(_) if matches!(sync_result.get(), Some(Err(_))) => {
                     self.commit_changes(changes, durability, &sync_result)
                 }
                 result => result,
+            };
+            if is_disk_full && let Err(error) = self.index.restart_log() {
+                tracing::warn!(%error, "cannot checkpoint the index on a full disk");
             }
+            result
         })?;
         volume.directory.write_generation(self.index.synced_state.generation);
-        effects.into_iter().for_each(|effect| self.apply_effect(effect));
+        volume.run_deletions(|| effects.into_iter().for_each(|effect| self.apply_effect(effect)));
         self.undecided.clear();
         Ok(results)
     }
@@ -150,28 +151,10 @@ impl Committer {
                     tracing::warn!(%error, alias = %location.alias, "cannot mark a record as custody");
                 }
             }
-            Effect::Corrupted { location, was_in_custody } => {
-                tracing::error!(alias = %location.alias, was_in_custody, "removed a payload that failed verification");
-                if was_in_custody && let Err(error) = self.copy_to_quarantine(&location) {
-                    tracing::warn!(%error, alias = %location.alias, "cannot copy a record to the quarantine");
-                }
-            }
+            Effect::Retained(row) => self.volume.retain_damaged_record(row.location),
             Effect::Deleted(row) if row.is_whole() => self.volume.release_whole_record(row.location),
             Effect::Deleted(row) => drop(self.partials.remove(&row.location.alias)),
         }
-    }
-
-    /// Keeps the damaged record for the operator, because it may be the only copy.
-    fn copy_to_quarantine(&self, location: &Location) -> io::Result<()> {
-        let range = location.address..location.get_end_address();
-        let file = self.volume.directory.create_quarantine_file(location.alias, range.end - range.start)?;
-        let Some(mut file) = file else { return Ok(()) };
-        for address in range.clone().step_by(CHUNK_BYTES as usize) {
-            let mut buffer = vec![0; u64::from(CHUNK_BYTES).min(range.end - address) as usize];
-            self.volume.records.segments.read_at(address, &mut buffer)?;
-            file.write_all(&buffer)?;
-        }
-        file.sync_all()
     }
 }
 

@@ -1,12 +1,15 @@
 //! What a driver decides about a store before opening it.
 
 use std::io;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use cairn_model::alias::Alias;
 use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::storage::get_capacity_bytes;
+
+use crate::directory::measure_file_system;
 
 #[derive(Clone)]
 pub struct StoreConfig {
@@ -23,6 +26,7 @@ pub struct StoreConfig {
     /// Runs after each commit, once reads can see it. Must return quickly.
     pub commit_listener: Arc<dyn Fn() + Send + Sync>,
     pub fault_injector: FaultInjector,
+    pub read_fault_injector: Option<ReadFaultInjector>,
 }
 
 impl StoreConfig {
@@ -43,20 +47,23 @@ impl StoreConfig {
             listener,
             commit_listener: Arc::new(|| ()),
             fault_injector,
+            read_fault_injector: None,
         }
     }
 
-    /// Returns an eighth of the space that payloads may not use. The index's log gets two such shares, the ballast and
+    /// Returns an eighth of the space that payloads may not use. The index's log gets two such shares, the reserved space and
     /// the quarantine one each, headers two, the zeros ahead of puts a half, and control records the rest.
     pub(crate) fn get_reserve_share_bytes(&self) -> u64 {
-        (self.storage_bytes - get_capacity_bytes(self.storage_bytes)) / 8
+        let file_system_bytes = measure_file_system(&self.directory).map_or(u64::MAX, |space| space.total_bytes);
+        let storage_bytes = self.storage_bytes.min(file_system_bytes);
+        (storage_bytes - get_capacity_bytes(storage_bytes)) / 8
     }
 }
 
 /// Damage that the store found while it was open.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Notice {
-    /// As [`cairn_core::driver::Event::Corrupted`].
+    /// A payload, whole or partial, failed verification. The store no longer holds it.
     Corrupted { alias: Alias, size_bytes: u32 },
     /// Every write fails from now on. The driver restarts the node, and opening the store rebuilds the index.
     IndexDamaged,
@@ -78,3 +85,6 @@ pub enum DurableStep {
 
 /// Runs before every [`DurableStep`]; an error takes the step's place. Tests fail steps and take crash images here.
 pub type FaultInjector = Arc<dyn Fn(DurableStep) -> io::Result<()> + Send + Sync>;
+
+/// Runs before every read of the given addresses in the segments; an error takes the read's place.
+pub type ReadFaultInjector = Arc<dyn Fn(Range<u64>) -> io::Result<()> + Send + Sync>;

@@ -1,43 +1,27 @@
-//! The small files of a data directory: its identity and lock, the generation, the ballast and the quarantine.
+//! A locked data directory, and its small files: the generation and the reserved space.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use cairn_model::alias::Alias;
 use cairn_model::fleet::Role;
 use parking_lot::Mutex;
-use rustix::fs::{FallocateFlags, fallocate};
-use serde::{Deserialize, Serialize};
+use rustix::fs::{FallocateFlags, fallocate, statvfs};
 
 use crate::config::StoreConfig;
 use crate::error::{Result, StoreError};
-use crate::segments::{SEGMENT_DIRECTORY, punch_file};
+use crate::identity::{DirectoryLock, Identity};
+use crate::quarantine::Quarantine;
+use crate::record::find_nonce;
+use crate::segments::{SEGMENT_DIRECTORY, Segments};
 
-const STORE_FORMAT: u32 = 1;
-const IDENTITY_FILE: &str = "store.json";
-const MAX_BALLAST_BYTES: u64 = 4 << 20;
+const GENERATION_FILE: &str = "generation";
+const RESERVED_SPACE_FILE: &str = "ballast";
+const MAX_RESERVED_SPACE_BYTES: u64 = 4 << 20;
+const RESERVED_SPACE_STEP_BYTES: u64 = 64 << 10;
 /// Exceeds the generation of every index, so that the next start rebuilds it.
 const DAMAGED_GENERATION: i64 = i64::MAX;
-
-#[derive(Serialize, Deserialize)]
-pub struct Identity {
-    format: u32,
-    node: String,
-    pub role: Role,
-    /// Starts every record. Peers never see it, so no payload can imitate a record.
-    pub nonce: u64,
-}
-
-#[derive(Deserialize)]
-struct FormatOnly {
-    format: u32,
-}
-
-fn refuse_directory(directory: &Path, reason: String) -> StoreError {
-    StoreError::UnusableDirectory { directory: directory.into(), reason }
-}
 
 pub fn open_or_create(path: &Path) -> io::Result<File> {
     File::options().read(true).write(true).create(true).truncate(false).open(path)
@@ -47,88 +31,113 @@ pub fn sync_directory(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
 }
 
-impl Identity {
-    pub fn create(directory: &Path, node: &str, role: Role) -> Result<()> {
-        let segment_directory = directory.join(SEGMENT_DIRECTORY);
-        fs::create_dir_all(&segment_directory).map_err(|error| refuse_directory(directory, error.to_string()))?;
-        if directory.join(IDENTITY_FILE).exists() || fs::read_dir(segment_directory)?.next().is_some() {
-            return Err(StoreError::AlreadyInitialized(directory.into()));
-        }
-        let temporary_path = directory.join(IDENTITY_FILE).with_extension("tmp");
-        let mut file = File::create(&temporary_path)?;
-        punch_file(&file, 0, 4096)
-            .map_err(|error| refuse_directory(directory, format!("its file system cannot punch holes: {error}")))?;
-        let identity = Self { format: STORE_FORMAT, node: node.into(), role, nonce: rand::random::<u64>() | 1 };
-        writeln!(file, "{}", serde_json::to_string(&identity).map_err(io::Error::from)?)?;
-        file.sync_all()?;
-        fs::rename(temporary_path, directory.join(IDENTITY_FILE))?;
-        sync_directory(directory)?;
-        Ok(sync_directory(&directory.join(".."))?)
-    }
+pub fn remove_if_present(path: &Path) -> io::Result<()> {
+    fs::remove_file(path).or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
 
-    pub fn read(directory: &Path) -> Result<Self> {
-        let bytes = fs::read(directory.join(IDENTITY_FILE)).map_err(|error| match error.kind() {
-            io::ErrorKind::NotFound => StoreError::NotInitialized(directory.into()),
-            _ => refuse_directory(directory, error.to_string()),
-        })?;
-        let refuse_syntax = |error| refuse_directory(directory, format!("{IDENTITY_FILE}: {error}"));
-        let FormatOnly { format } = serde_json::from_slice(&bytes).map_err(refuse_syntax)?;
-        if format != STORE_FORMAT {
-            let reason = format!("its format {format} is not this release's {STORE_FORMAT}; install a newer release");
-            return Err(refuse_directory(directory, reason));
-        }
-        serde_json::from_slice(&bytes).map_err(refuse_syntax)
+/// Gives `path` the content that `write` produces, durably, or leaves it unchanged.
+pub fn replace_file<T>(path: &Path, write: impl FnOnce(&mut File) -> io::Result<T>) -> io::Result<T> {
+    let temporary_path = path.with_extension("tmp");
+    let write_and_rename = || {
+        let mut file = File::create(&temporary_path)?;
+        let output = write(&mut file)?;
+        file.sync_all()?;
+        fs::rename(&temporary_path, path)?;
+        sync_directory(path.parent().expect("a file has a parent directory"))?;
+        Ok(output)
+    };
+    write_and_rename().inspect_err(|_| drop(fs::remove_file(&temporary_path)))
+}
+
+pub fn write_file_atomically(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    replace_file(path, |file| file.write_all(bytes))
+}
+
+/// Returns a lower bound of the generation of an intact index, or `None` if the bound is lost. SQLite silently discards
+/// the damaged tail of its log, and this bound exposes that.
+pub fn read_generation(directory: &Path) -> Option<i64> {
+    Some(i64::from_be_bytes(*fs::read(directory.join(GENERATION_FILE)).ok()?.first_chunk()?))
+}
+
+/// The sizes of the file system that holds a directory.
+pub struct FileSystemSpace {
+    pub total_bytes: u64,
+    pub available_bytes: u64,
+}
+
+/// Returns `None` if the file system reports no size, as some FUSE and network file systems do.
+pub fn measure_file_system(directory: &Path) -> Option<FileSystemSpace> {
+    let status = statvfs(directory).ok().filter(|status| status.f_blocks > 0)?;
+    let total_bytes = status.f_blocks.saturating_mul(status.f_frsize);
+    Some(FileSystemSpace { total_bytes, available_bytes: status.f_bavail.saturating_mul(status.f_frsize) })
+}
+
+/// Refuses the directory unless `identity` is that of the node in `config`.
+pub fn check_owner(config: &StoreConfig, identity: &Identity) -> Result<()> {
+    let member = &config.fleet.nodes[config.node.index()];
+    if (&identity.node, identity.role) != (&member.name, member.role) {
+        let (owner, opener) = ((identity.role, &identity.node), (member.role, &member.name));
+        let reason = format!("it belongs to node {owner:?}, not to {opener:?}");
+        return Err(StoreError::from_directory(&config.directory, reason));
     }
+    Ok(())
 }
 
 /// A data directory that this process has locked.
 pub struct Directory {
     pub path: PathBuf,
     pub identity: Identity,
-    reserve_share_bytes: u64,
+    pub quarantine: Quarantine,
     /// `None` once the index is marked as damaged.
     generation_file: Mutex<Option<File>>,
-    ballast: Mutex<File>,
-    lock: File,
-}
-
-impl Drop for Directory {
-    /// Closing the file is not enough: a child process shares the lock between its fork and its exec.
-    fn drop(&mut self) {
-        let _ = self.lock.unlock();
-    }
+    /// Holds disk blocks that keep transactions working when something else fills the disk.
+    reserved_space: Mutex<File>,
+    reserved_space_bytes: u64,
+    lock: DirectoryLock,
 }
 
 impl Directory {
-    pub fn open(config: &StoreConfig) -> Result<Self> {
+    /// Restores a damaged identity file from the other one, and upgrades format 1. If both are damaged, it refuses the
+    /// directory, unless `may_replace_identity` lets it assume that the node in `config` is the owner.
+    pub fn open(config: &StoreConfig, may_replace_identity: bool) -> Result<Self> {
         let path = config.directory.clone();
-        let (identity, member) = (Identity::read(&path)?, &config.fleet.nodes[config.node.index()]);
-        if (&identity.node, identity.role) != (&member.name, member.role) {
-            let (owner, opener) = ((identity.role, identity.node), (member.role, &member.name));
-            return Err(refuse_directory(&path, format!("it belongs to node {owner:?}, not to {opener:?}")));
+        let lock = DirectoryLock::acquire(&path)?;
+        let stored_identity = match Identity::read(&path) {
+            Err(StoreError::IdentityDamaged { .. }) if may_replace_identity => None,
+            result => Some(result.and_then(|identity| check_owner(config, &identity).map(|()| identity))?),
+        };
+        fs::create_dir_all(path.join(SEGMENT_DIRECTORY))?;
+        let identity = match stored_identity {
+            Some(identity) if identity.is_verified() => identity,
+            unverified => {
+                let claimed_nonce = unverified.map_or_else(Identity::generate_nonce, |identity| identity.nonce);
+                let member = &config.fleet.nodes[config.node.index()];
+                let segments = Segments::open_read_only(&path);
+                Identity::new(&member.name, member.role, find_nonce(segments, member.role, claimed_nonce)?)
+            }
+        };
+        let reserved_space = open_or_create(&path.join(RESERVED_SPACE_FILE))?;
+        // A start writes several files, and SQLite cannot report every kind of failed allocation.
+        if measure_file_system(&path).is_some_and(|space| space.available_bytes < MAX_RESERVED_SPACE_BYTES) {
+            reserved_space.set_len(0)?;
         }
-        let lock = File::open(path.join(IDENTITY_FILE))?;
-        lock.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => StoreError::Locked(path.clone()),
-            TryLockError::Error(error) => error.into(),
-        })?;
-        Ok(Self {
+        let directory = Self {
             identity,
-            reserve_share_bytes: config.get_reserve_share_bytes(),
-            generation_file: Mutex::new(Some(open_or_create(&path.join("generation"))?)),
-            ballast: Mutex::new(open_or_create(&path.join("ballast"))?),
+            quarantine: Quarantine::new(&path, config.get_reserve_share_bytes()),
+            generation_file: Mutex::new(Some(open_or_create(&path.join(GENERATION_FILE))?)),
+            reserved_space: Mutex::new(reserved_space),
+            reserved_space_bytes: config.get_reserve_share_bytes().min(MAX_RESERVED_SPACE_BYTES),
             lock,
             path,
-        })
+        };
+        directory
+            .retry_with_reserved_space(|_| Ok(directory.identity.write_files(&directory.path, &directory.lock)?))?;
+        Ok(directory)
     }
 
-    /// Returns a lower bound of the generation of an intact index. SQLite silently discards the damaged tail of its
-    /// log, and this bound exposes that.
-    pub fn read_generation(&self) -> i64 {
-        let mut bytes = [0; 8];
-        let is_read =
-            self.generation_file.lock().as_ref().is_some_and(|file| file.read_exact_at(&mut bytes, 0).is_ok());
-        if is_read { i64::from_be_bytes(bytes) } else { 0 }
+    /// Returns whether a payload in custody here may be the only copy, as a robot's unsaved captures are.
+    pub fn has_sole_copies(&self) -> bool {
+        self.identity.role == Role::Robot
     }
 
     /// Not synced, and a failure is ignored: an older value is still a lower bound.
@@ -151,37 +160,39 @@ impl Directory {
         self.generation_file.lock().is_none()
     }
 
-    /// Allocates the disk space that keeps transactions working when something else fills the disk.
-    pub fn restore_ballast(&self) -> io::Result<()> {
-        let (file, size_bytes) = (self.ballast.lock(), self.reserve_share_bytes.min(MAX_BALLAST_BYTES));
-        if file.metadata()?.len() != size_bytes {
-            file.set_len(0)?;
-            if let Err(error) = fallocate(&*file, FallocateFlags::empty(), 0, size_bytes) {
-                file.set_len(0)?;
-                return Err(error.into());
-            }
-        }
-        Ok(())
+    /// Allocates as much of the reserved space as the disk has room for, and returns the bytes that are still missing.
+    pub fn refill_reserved_space(&self) -> u64 {
+        // While the lock is held, a transaction is using the space.
+        self.reserved_space.try_lock().map_or(self.reserved_space_bytes, |file| self.grow_reserved_space(&file))
     }
 
-    /// Runs `operation`, and if the disk is full, again with the ballast's space.
-    pub fn retry_without_ballast<T>(&self, mut operation: impl FnMut() -> Result<T>) -> Result<T> {
-        match operation() {
+    fn grow_reserved_space(&self, file: &File) -> u64 {
+        let mut allocated_bytes = file.metadata().map_or(0, |metadata| metadata.len());
+        while allocated_bytes < self.reserved_space_bytes {
+            let step_bytes = RESERVED_SPACE_STEP_BYTES.min(self.reserved_space_bytes - allocated_bytes);
+            if fallocate(file, FallocateFlags::empty(), allocated_bytes, step_bytes).is_err() {
+                break;
+            }
+            allocated_bytes += step_bytes;
+        }
+        if allocated_bytes > self.reserved_space_bytes {
+            let _ = file.set_len(self.reserved_space_bytes);
+        }
+        self.reserved_space_bytes.saturating_sub(allocated_bytes)
+    }
+
+    /// Runs `operation`, and if the disk is full, again with the reserved space released; its argument says which. What
+    /// it leaves of that space is then taken back, before whatever filled the disk takes it.
+    pub fn retry_with_reserved_space<T>(&self, mut operation: impl FnMut(bool) -> Result<T>) -> Result<T> {
+        match operation(false) {
             Err(error) if error.is_storage_full() => {
-                let file = self.ballast.lock();
+                let file = self.reserved_space.lock();
                 file.set_len(0)?;
-                operation()
+                let result = operation(true);
+                self.grow_reserved_space(&file);
+                result
             }
             result => result,
         }
-    }
-
-    /// Returns `None` if the quarantine has no room for `size_bytes` more.
-    pub fn create_quarantine_file(&self, alias: Alias, size_bytes: u64) -> io::Result<Option<File>> {
-        let path = self.path.join("quarantine");
-        fs::create_dir_all(&path)?;
-        let sizes = fs::read_dir(&path)?.map(|entry| Ok(entry?.metadata()?.blocks() * 512));
-        let has_room = sizes.sum::<io::Result<u64>>()? + size_bytes <= self.reserve_share_bytes;
-        has_room.then(|| File::create(path.join(alias.to_string().replace(':', "-")))).transpose()
     }
 }

@@ -1,12 +1,13 @@
 //! The errors of a store.
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use cairn_model::alias::Alias;
 use cairn_model::observation::{FieldError, ObservationId};
-use rusqlite::ErrorCode;
+use rusqlite::{ErrorCode, ffi};
+use rustix::io::Errno;
 
 pub(crate) type Result<T, E = StoreError> = std::result::Result<T, E>;
 
@@ -14,12 +15,17 @@ pub(crate) type Result<T, E = StoreError> = std::result::Result<T, E>;
 pub enum StoreError {
     #[error("data directory {0:?} was never initialised; check that its disk is mounted")]
     NotInitialized(PathBuf),
-    #[error("data directory {0:?} already holds a store")]
+    #[error("data directory {0:?} already holds a store; if its node does not start, run `cairn repair`")]
     AlreadyInitialized(PathBuf),
     #[error("data directory {0:?} is in use by another process")]
     Locked(PathBuf),
     #[error("data directory {directory:?} cannot be used: {reason}")]
     UnusableDirectory { directory: PathBuf, reason: String },
+    #[error(
+        "store.json in data directory {directory:?} is damaged ({cause}); if the directory is this node's, \
+         run `cairn repair` on its bundle"
+    )]
+    IdentityDamaged { directory: PathBuf, cause: String },
     #[error(transparent)]
     InvalidField(#[from] FieldError),
     #[error("size_bytes {size_bytes} does not fit: {used_bytes} of capacity_bytes {capacity_bytes} are used")]
@@ -44,6 +50,15 @@ pub enum StoreError {
     Io(Arc<io::Error>),
 }
 
+/// Returns whether the disk or the file system could not read back what was written. Btrfs and ZFS report a wrong
+/// checksum as `EIO`, and ext4 and XFS report damaged metadata as `EBADMSG` or `EUCLEAN`.
+pub(crate) fn is_media_error(error: &io::Error) -> bool {
+    matches!(
+        Errno::from_io_error(error),
+        Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN | Errno::ILSEQ | Errno::NODATA)
+    )
+}
+
 impl StoreError {
     /// Returns whether the quota or the disk is exhausted.
     pub fn is_storage_full(&self) -> bool {
@@ -52,6 +67,18 @@ impl StoreError {
             Self::Io(error) => matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge),
             error => matches!(error, Self::QuotaExceeded { .. }),
         }
+    }
+
+    /// Returns whether a read failed because of the record's bytes or their sectors.
+    pub(crate) fn is_unreadable_record(&self) -> bool {
+        match self {
+            Self::Io(error) => is_media_error(error),
+            error => matches!(error, Self::Corrupt(_)),
+        }
+    }
+
+    pub(crate) fn from_directory(directory: &Path, reason: impl ToString) -> Self {
+        Self::UnusableDirectory { directory: directory.into(), reason: reason.to_string() }
     }
 
     pub(crate) fn from_index_damage(cause: impl ToString) -> Self {
@@ -67,7 +94,14 @@ impl From<io::Error> for StoreError {
 
 impl From<rusqlite::Error> for StoreError {
     fn from(error: rusqlite::Error) -> Self {
+        let extended_code = error.sqlite_error().map(|error| error.extended_code.get());
         match error.sqlite_error_code() {
+            _ if matches!(extended_code, Some(ffi::SQLITE_IOERR_DATA | ffi::SQLITE_IOERR_CORRUPTFS)) => {
+                Self::IndexDamaged(format!("a page is unreadable or fails its checksum: {error}"))
+            }
+            _ if extended_code == Some(ffi::SQLITE_IOERR_SHMSIZE) => {
+                io::Error::new(io::ErrorKind::StorageFull, error).into()
+            }
             Some(ErrorCode::DiskFull) => io::Error::new(io::ErrorKind::StorageFull, error).into(),
             // The statements are fixed, so a missing table (`Unknown`) or a value of the wrong type (`None`) is damage.
             Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase | ErrorCode::Unknown) | None => {

@@ -6,10 +6,11 @@ use cairn_model::alias::Alias;
 use cairn_model::envelope::Envelope;
 use cairn_model::storage::StorageClass;
 
-use crate::directory::Identity;
 use crate::error::{Result, StoreError};
+use crate::identity::Identity;
 use crate::index::INDEX_FILE;
-use crate::index::read::{open_read_only, read_alias_set};
+use crate::index::file::IndexFile;
+use crate::index::read::read_alias_set;
 use crate::index::row::{PayloadRow, select_rows};
 use crate::record::Records;
 use crate::segments::Segments;
@@ -32,7 +33,7 @@ pub struct InspectedPayload {
 
 impl Inspector {
     pub fn open(directory: &Path) -> Result<Self> {
-        let records = Records::new(Segments::new(directory, None), &Identity::read(directory)?);
+        let records = Records::new(Segments::open_read_only(directory), &Identity::read(directory)?);
         Ok(Self { directory: directory.into(), records })
     }
 
@@ -71,6 +72,6 @@ impl Inspector {
         if !self.directory.join(INDEX_FILE).exists() {
             return Ok(T::default());
         }
-        read(&*open_read_only(&self.directory)?.transaction()?)
+        read(&*IndexFile::without_checksums(&self.directory).open_reader()?.transaction()?)
     }
 }

@@ -7,6 +7,7 @@
 //! Every method that returns a `Result` may block on the disk. Callbacks must not call those methods.
 
 mod area_scan;
+mod capacity;
 mod change;
 mod chunking;
 mod committer;
@@ -15,14 +16,18 @@ mod directory;
 mod error;
 mod header_table;
 mod headers;
+mod identity;
 mod index;
 mod inspection;
 mod listing;
 mod lookup;
 mod payload;
+mod quarantine;
 mod record;
 mod recovery;
 mod region;
+mod repair;
+mod scrub;
 mod segments;
 mod space;
 mod store;
@@ -31,14 +36,18 @@ mod writer;
 mod zero_fill;
 
 pub use area_scan::{AreaScan, ScanFilter, ScannedRow};
+pub use capacity::Capacity;
 pub use chunking::PayloadHasher;
-pub use config::{DurableStep, FaultInjector, Notice, StoreConfig};
+pub use config::{DurableStep, FaultInjector, Notice, ReadFaultInjector, StoreConfig};
 pub use error::StoreError;
 pub use headers::{HeaderArena, HeaderKey};
 pub use index::corrections::StoredCorrection;
 pub use index::tiles::Holding;
 pub use inspection::{InspectedPayload, Inspector};
 pub use listing::{ListingFilter, ListingPage};
-pub use payload::{PayloadReader, ScrubReport};
+pub use payload::PayloadReader;
+pub use quarantine::QuarantineSummary;
+pub use repair::{RepairReport, check_directory, repair_directory};
+pub use scrub::{DamageReport, ScrubReport};
 pub use store::Store;
 pub use writer::{PutWriter, ReceptionWriter, StoredPayload};

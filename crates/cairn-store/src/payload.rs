@@ -1,28 +1,24 @@
-//! Verified reads, quarantine and the scrub.
+//! Verified reads, and the removal of payloads that fail them.
 //!
 //! Readers take no lock and pin no space. If a deletion overtakes one, its next chunk fails verification, and the index
 //! then tells the deletion from corruption.
 
 use std::ops::Range;
-use std::sync::atomic::Ordering;
 use std::sync::mpsc;
 
 use bytes::Bytes;
 use cairn_model::alias::Alias;
 use cairn_model::chunk::get_chunk_indexes;
 use cairn_model::envelope::Envelope;
-use cairn_model::fleet::Role;
 use cairn_model::frame::{Frame, validate_range};
 use cairn_model::item::ByteRange;
 use cairn_model::observation::ObservationId;
-use cairn_model::storage::get_footprint_bytes;
 use cairn_model::transfer::TransferClass;
-use rustix::io::Errno;
 
 use crate::change::Change;
 use crate::config::Notice;
 use crate::error::{Result, StoreError};
-use crate::index::row::{PayloadRow, find_row, find_whole_rows, select_rows};
+use crate::index::row::{PayloadRow, find_row, find_whole_rows};
 use crate::record::{RecordHead, Records};
 use crate::store::Store;
 
@@ -80,17 +76,6 @@ impl PayloadReader {
     }
 }
 
-/// The result of one [`Store::scrub_payloads`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct ScrubReport {
-    pub verified_count: u64,
-    pub corrupt_count: u64,
-    /// The footprint of the payloads that were read.
-    pub read_bytes: u64,
-    /// The step reached the last payload. The next one starts at the first.
-    pub is_cycle_complete: bool,
-}
-
 impl Store {
     /// Opens `range` of a whole or partial payload.
     pub fn open_payload(&self, alias: Alias, range: ByteRange) -> Result<PayloadReader> {
@@ -128,49 +113,43 @@ impl Store {
         result
     }
 
-    /// Verifies the next payloads, whole or partial, until `budget_bytes` are read. The position survives restarts.
-    pub fn scrub_payloads(&self, budget_bytes: u64) -> Result<ScrubReport> {
-        let (cursor, mut report) = (&self.volume().scrub_cursor, ScrubReport::default());
-        while report.read_bytes < budget_bytes {
-            let (clauses, after) = ("WHERE arrival > ? ORDER BY arrival LIMIT 1", cursor.load(Ordering::Relaxed));
-            let row = self.read_index(|connection| select_rows(connection, clauses, [after]))?.pop();
-            cursor.store(row.as_ref().map_or(0, |row| row.arrival), Ordering::Relaxed);
-            let Some(row) = row else { return Ok(ScrubReport { is_cycle_complete: true, ..report }) };
-            report.read_bytes += get_footprint_bytes(row.location.size_bytes);
-            match self.verify_row(&row) {
-                Ok(()) => report.verified_count += 1,
-                Err(StoreError::Corrupt(_)) => report.corrupt_count += 1,
-                Err(StoreError::NotHeld(_)) => {}
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(report)
-    }
-
     fn verify_row(&self, row: &PayloadRow) -> Result<()> {
         self.read_record(row, |records| row.verify_record(records))
     }
 
     /// Runs `read` on the record of `row`, and quarantines the record if it is corrupt.
     pub(crate) fn read_record<T>(&self, row: &PayloadRow, read: impl FnOnce(&Records) -> Result<T>) -> Result<T> {
-        // An unreadable sector may be a transient fault, and only a robot's copy cannot be fetched again.
-        let is_replaceable = self.volume().directory.identity.role != Role::Robot;
-        read(&self.volume().records).map_err(|error| match &error {
-            StoreError::Io(cause) if is_replaceable && Errno::from_io_error(cause) == Some(Errno::IO) => {
-                self.quarantine_row(row)
+        read(&self.volume().records).map_err(|error| {
+            if !self.must_quarantine(row, &error) {
+                return error;
             }
-            StoreError::Corrupt(_) => self.quarantine_row(row),
-            _ => error,
+            let result = self.start_quarantine(row).recv();
+            result.ok().and_then(Result::err).unwrap_or(StoreError::Corrupt(row.location.alias))
         })
     }
 
-    /// Returns [`StoreError::Corrupt`] if `row` was removed, and otherwise the reason why it was not.
-    fn quarantine_row(&self, row: &PayloadRow) -> StoreError {
+    /// Returns whether `error`, from a read of `row`, removes the payload. A media error may be transient, so a sole
+    /// copy stays, and is reported as unreadable until the scrub has read it.
+    pub(crate) fn must_quarantine(&self, row: &PayloadRow, error: &StoreError) -> bool {
+        let alias = row.location.alias;
+        if matches!(error, StoreError::Io(_))
+            && error.is_unreadable_record()
+            && self.volume().directory.has_sole_copies()
+            && self.is_in_custody(alias).unwrap_or(true)
+        {
+            self.volume().unreadable.lock().insert(alias, row.id_prefix);
+            return false;
+        }
+        error.is_unreadable_record()
+    }
+
+    /// Submits the removal of `row`. The result is an error if it was not removed, as after its deletion.
+    pub(crate) fn start_quarantine(&self, row: &PayloadRow) -> mpsc::Receiver<Result<()>> {
         let (alias, size_bytes) = (row.location.alias, row.location.size_bytes);
         let (listener, (sender, receiver)) = (self.volume().listener.clone(), mpsc::channel());
         self.submit_change(Change::Quarantine(row.clone()), move |result| {
             let _ = sender.send(result.map(|_| listener(Notice::Corrupted { alias, size_bytes })));
         });
-        receiver.recv().ok().and_then(Result::err).unwrap_or(StoreError::Corrupt(alias))
+        receiver
     }
 }

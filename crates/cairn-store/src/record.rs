@@ -1,18 +1,19 @@
 //! The record of one payload in the segments: prefix, envelope, chunk hashes and payload bytes.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 use cairn_model::alias::Alias;
-use cairn_model::chunk::{ChunkHashes, get_table_bytes};
+use cairn_model::chunk::{ChunkHashes, get_table_bytes, hash_chunk};
 use cairn_model::envelope::{Envelope, MAX_ENVELOPE_BYTES};
 use cairn_model::fleet::Role;
 use cairn_model::item::CHUNK_BYTES;
 use cairn_model::storage::StorageClass;
 
-use crate::directory::Identity;
 use crate::error::{Result, StoreError};
+use crate::identity::Identity;
 use crate::segments::Segments;
 
 /// Nonce (8), class (1), checksum (8) and envelope length (2).
@@ -22,6 +23,10 @@ const CLASS_OFFSET: usize = 8;
 const CACHE_MARK: u8 = 0xCA;
 const CUSTODY_MARK: u8 = 0;
 const SCAN_WINDOW_BYTES: u64 = 16 << 10;
+/// A scan accepts a nonce with this many wrong bits. A guess still succeeds with a probability below 1e-9.
+const MAX_WRONG_NONCE_BIT_COUNT: u32 = 8;
+/// The number of records from which [`find_nonce`] takes the majority.
+const NONCE_SAMPLE_COUNT: usize = 15;
 
 /// Where the record of one alias is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,6 +62,47 @@ pub struct RecordHead {
     pub hashes: ChunkHashes,
 }
 
+/// The verified part of a head that precedes its chunk hashes.
+pub struct RecordPrefix {
+    pub location: Location,
+    pub class: StorageClass,
+    pub envelope: Envelope,
+}
+
+impl RecordPrefix {
+    /// Returns `None` unless `bytes` start with an intact prefix that was written at `address`.
+    fn parse(address: u64, bytes: &[u8]) -> Option<Self> {
+        let mut rest = bytes.get(CLASS_OFFSET..).filter(|_| bytes.len() >= PREFIX_BYTES)?;
+        let class = if rest.get_u8() == CACHE_MARK { StorageClass::Cache } else { StorageClass::Custody };
+        let (checksum, envelope_bytes) = (rest.get_i64(), usize::from(rest.get_u16()));
+        let intact = rest.get(..envelope_bytes).filter(|envelope| compute_checksum(address, envelope) == checksum)?;
+        let envelope = Envelope::parse(Bytes::copy_from_slice(intact)).ok()?;
+        Some(Self { location: Location::new(&envelope, address), class, envelope })
+    }
+
+    fn into_head(self, hashes: ChunkHashes) -> RecordHead {
+        RecordHead { location: self.location, class: self.class, envelope: self.envelope, hashes }
+    }
+}
+
+/// Returns the nonce of the records in `segments`, for a directory whose identity has no valid checksum. That is
+/// `claimed_nonce`, unless none of the first records has it.
+pub fn find_nonce(segments: Segments, role: Role, claimed_nonce: u64) -> Result<u64> {
+    let records = Records::new(segments, &Identity::new("", role, claimed_nonce));
+    let mut addresses = 0..records.segments.find_end_address()?;
+    let mut record_counts = BTreeMap::<u64, usize>::new();
+    while record_counts.values().sum::<usize>() < NONCE_SAMPLE_COUNT
+        && let Some((nonce, prefix)) = records.scan_prefixes(addresses.clone(), |nonce| nonce != 0)?
+    {
+        if nonce == claimed_nonce {
+            return Ok(nonce);
+        }
+        *record_counts.entry(nonce).or_default() += 1;
+        addresses.start = records.get_range(&prefix.location).end;
+    }
+    Ok(record_counts.into_iter().max_by_key(|(_, count)| *count).map_or(claimed_nonce, |(nonce, _)| nonce))
+}
+
 /// Returns 64 bits of a hash of `address` and `bytes`.
 pub fn compute_checksum(address: u64, bytes: &[u8]) -> i64 {
     blake3::Hasher::new().update(&address.to_be_bytes()).update(bytes).finalize().as_bytes().as_slice().get_i64()
@@ -64,7 +110,7 @@ pub fn compute_checksum(address: u64, bytes: &[u8]) -> i64 {
 
 pub struct Records {
     pub segments: Segments,
-    nonce: [u8; 8],
+    nonce: u64,
     /// A block where deletions must free whole blocks, and a sector on a station.
     pub alignment_bytes: u64,
 }
@@ -72,7 +118,7 @@ pub struct Records {
 impl Records {
     pub fn new(segments: Segments, identity: &Identity) -> Self {
         let alignment_bytes = if identity.role == Role::Station { 512 } else { 4096 };
-        Self { segments, nonce: identity.nonce.to_be_bytes(), alignment_bytes }
+        Self { segments, nonce: identity.nonce, alignment_bytes }
     }
 
     pub fn get_range(&self, location: &Location) -> Range<u64> {
@@ -81,7 +127,7 @@ impl Records {
 
     pub fn write_head(&self, head: &RecordHead) -> io::Result<()> {
         let (address, envelope) = (head.location.address, head.envelope.as_bytes());
-        let mut bytes = self.nonce.to_vec();
+        let mut bytes = self.nonce.to_be_bytes().to_vec();
         bytes.put_u8(if head.class == StorageClass::Cache { CACHE_MARK } else { CUSTODY_MARK });
         bytes.put_i64(compute_checksum(address, envelope));
         bytes.put_u16(head.location.envelope_bytes);
@@ -92,27 +138,17 @@ impl Records {
         self.segments.write_at(location.address + CLASS_OFFSET as u64, &[CUSTODY_MARK])
     }
 
-    /// Returns `None` unless an intact head starts at `address`.
-    fn parse_head(&self, address: u64) -> io::Result<Option<RecordHead>> {
-        let mut bytes = [0; PREFIX_BYTES + MAX_ENVELOPE_BYTES];
-        self.segments.read_at(address, &mut bytes)?;
-        let mut rest = &bytes[CLASS_OFFSET..];
-        let class = if rest.get_u8() == CACHE_MARK { StorageClass::Cache } else { StorageClass::Custody };
-        let (checksum, envelope_bytes) = (rest.get_i64(), usize::from(rest.get_u16()));
-        let intact = rest.get(..envelope_bytes).filter(|envelope| compute_checksum(address, envelope) == checksum);
-        let Some(Ok(envelope)) = intact.map(|bytes| Envelope::parse(Bytes::copy_from_slice(bytes))) else {
-            return Ok(None);
-        };
-        let location = Location::new(&envelope, address);
-        let mut table = vec![0; get_table_bytes(location.size_bytes)];
-        self.segments.read_at(address + (PREFIX_BYTES + envelope_bytes) as u64, &mut table)?;
-        let hashes = ChunkHashes::from_table(&table, envelope.header()).ok();
-        Ok(hashes.map(|hashes| RecordHead { location, class, envelope, hashes }))
-    }
-
+    /// Reads no byte outside the head, so that another record's unreadable sector cannot fail it.
     pub fn read_head(&self, location: &Location) -> Result<RecordHead> {
-        let head = self.parse_head(location.address)?;
-        head.filter(|head| head.location == *location).ok_or(StoreError::Corrupt(location.alias))
+        let mut bytes = vec![0; (location.get_payload_address(0) - location.address) as usize];
+        self.segments.read_at(location.address, &mut bytes)?;
+        let table = &bytes[PREFIX_BYTES + usize::from(location.envelope_bytes)..];
+        let prefix = RecordPrefix::parse(location.address, &bytes).filter(|prefix| prefix.location == *location);
+        let head = prefix.and_then(|prefix| {
+            let hashes = ChunkHashes::from_table(table, prefix.envelope.header()).ok()?;
+            Some(prefix.into_head(hashes))
+        });
+        head.ok_or(StoreError::Corrupt(location.alias))
     }
 
     /// Returns the verified bytes of one chunk.
@@ -130,24 +166,85 @@ impl Records {
         chunk_indexes.into_iter().try_for_each(|index| self.read_chunk(head, index).map(drop))
     }
 
-    /// Returns the first record inside `range` whose whole payload is intact. `range` starts on an aligned address.
-    pub fn find_whole_record(&self, mut range: Range<u64>) -> Result<Option<RecordHead>> {
-        while let Some(start) = self.segments.find_data(range.clone())? {
-            let mut window = vec![0; SCAN_WINDOW_BYTES.min(range.end - start) as usize];
-            self.segments.read_at(start, &mut window)?;
-            let offsets = (0..window.len()).step_by(self.alignment_bytes as usize);
-            for offset in offsets.filter(|offset| window[*offset..].starts_with(&self.nonce)) {
-                let head = self.parse_head(start + offset as u64)?;
-                let Some(head) = head.filter(|head| self.get_range(&head.location).end <= range.end) else { continue };
-                match self.verify_chunks(&head, 0..head.hashes.0.len() as u32) {
-                    Err(StoreError::Corrupt(alias)) => {
-                        tracing::warn!(%alias, "skipping an incomplete unindexed record")
-                    }
-                    result => return result.map(|()| Some(head)),
+    /// Returns the first aligned address in `range` whose block may hold data. `range` starts on an aligned address.
+    pub fn find_aligned_data(&self, range: Range<u64>) -> io::Result<Option<u64>> {
+        Ok(self.segments.find_data(range)?.map(|address| address - address % self.alignment_bytes))
+    }
+
+    fn is_own_nonce(&self, nonce: u64) -> bool {
+        (nonce ^ self.nonce).count_ones() <= MAX_WRONG_NONCE_BIT_COUNT
+    }
+
+    /// Yields the aligned offsets in `window` with their first eight bytes.
+    fn iter_aligned_words<'a>(&self, window: &'a [u8]) -> impl Iterator<Item = (usize, u64)> + use<'a> {
+        let offsets = (0..window.len()).step_by(self.alignment_bytes as usize);
+        offsets.filter_map(|offset| Some((offset, u64::from_be_bytes(*window[offset..].first_chunk()?))))
+    }
+
+    /// Returns whether this store's nonce is at an aligned offset of `window`.
+    pub fn contains_nonce(&self, window: &[u8]) -> bool {
+        self.iter_aligned_words(window).any(|(_, word)| self.is_own_nonce(word))
+    }
+
+    /// Returns the first intact prefix that starts in `range` with a nonce that `accepts_nonce`, and that nonce.
+    fn scan_prefixes(
+        &self,
+        mut range: Range<u64>,
+        accepts_nonce: impl Fn(u64) -> bool,
+    ) -> io::Result<Option<(u64, RecordPrefix)>> {
+        while let Some(start) = self.find_aligned_data(range.clone())? {
+            let scanned_bytes = SCAN_WINDOW_BYTES.min(range.end - start) as usize;
+            let mut window = vec![0; scanned_bytes + PREFIX_BYTES + MAX_ENVELOPE_BYTES];
+            self.segments.read_readable_sectors(start, &mut window)?;
+            for (offset, nonce) in self.iter_aligned_words(&window[..scanned_bytes]) {
+                if accepts_nonce(nonce)
+                    && let Some(prefix) = RecordPrefix::parse(start + offset as u64, &window[offset..])
+                {
+                    return Ok(Some((nonce, prefix)));
                 }
             }
-            range.start = start + window.len() as u64;
+            range.start = start + scanned_bytes as u64;
         }
         Ok(None)
+    }
+
+    /// Returns the first intact prefix of this store that starts in `range`. Unreadable sectors are skipped.
+    pub fn find_prefix(&self, range: Range<u64>) -> io::Result<Option<RecordPrefix>> {
+        Ok(self.scan_prefixes(range, |nonce| self.is_own_nonce(nonce))?.map(|(_, prefix)| prefix))
+    }
+
+    /// Returns the first record inside `range` whose whole payload is intact. `range` starts on an aligned address.
+    pub fn find_whole_record(&self, mut range: Range<u64>) -> Result<Option<RecordHead>> {
+        while let Some(prefix) = self.find_prefix(range.clone())? {
+            // An incomplete record may be a stale one, inside which a newer record starts.
+            range.start = prefix.location.address + self.alignment_bytes;
+            if self.get_range(&prefix.location).end <= range.end {
+                match self.verify_unindexed(prefix) {
+                    Err(error) if error.is_unreadable_record() => {}
+                    result => return result.map(Some),
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Verifies the whole payload against its header, and rewrites the chunk hashes if only they are damaged.
+    fn verify_unindexed(&self, prefix: RecordPrefix) -> Result<RecordHead> {
+        let location = prefix.location;
+        let mut hashes = ChunkHashes::default();
+        let mut chunk = Vec::new();
+        for offset in (0..location.size_bytes).step_by(CHUNK_BYTES as usize) {
+            chunk.resize(CHUNK_BYTES.min(location.size_bytes - offset) as usize, 0);
+            self.segments.read_at(location.get_payload_address(offset), &mut chunk)?;
+            hashes.0.push(hash_chunk(&chunk, offset, location.size_bytes));
+        }
+        if hashes.compute_payload_hash() != prefix.envelope.header().payload_hash {
+            return Err(StoreError::Corrupt(location.alias));
+        }
+        let head = prefix.into_head(hashes);
+        if !head.hashes.as_table().is_empty() && self.read_head(&location).is_err() {
+            self.write_head(&head)?;
+        }
+        Ok(head)
     }
 }

@@ -1,197 +1,331 @@
-//! Opening a store. Whole records in the space that the index does not claim are adopted, and the rest of that space is
-//! freed. Rebuilding a damaged index is the same procedure, starting from an empty one.
+//! Opening a store. Recovery frees only bytes that it can explain, and reports every sole copy that it cannot serve.
+//!
+//! 1. `probe` removes the rows whose records are gone.
+//! 2. Whole records in the `gaps`, the space that the index does not claim, are adopted.
+//! 3. `triage` decides what the other bytes in the gaps are. Partial payloads are adopted, and damaged bytes are copied
+//!    to the quarantine, or stay where they are if that fails.
+//! 4. The rest of the gaps is freed.
+//!
+//! Rebuilding a damaged index is the same procedure, starting from an empty index and the `salvage` of the old one.
+
+mod gaps;
+mod probe;
+mod salvage;
+mod triage;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
-use std::{fs, io};
 
-use bytes::Bytes;
 use cairn_model::alias::AliasSet;
 use cairn_model::envelope::Envelope;
 use cairn_model::fleet::Role;
 use cairn_model::item::Item;
-use cairn_model::storage::{PartialPayload, RestoredState, StorageClass, get_footprint_bytes};
+use cairn_model::storage::{LostPayload, PartialPayload, RestoredState, StorageClass, get_footprint_bytes};
+use roaring::RoaringBitmap;
 
+use self::gaps::{Gaps, find_gaps, merge_ranges, subtract_ranges};
+use self::probe::find_rows_without_records;
+pub use self::salvage::is_rebuild_unfinished;
+use self::salvage::{Salvage, finish_rebuild};
+use self::triage::{Finding, Triage};
 use crate::committer::Committer;
 use crate::config::StoreConfig;
-use crate::directory::{Directory, sync_directory};
+use crate::directory::{Directory, read_generation};
 use crate::error::{Result, StoreError};
+use crate::index::INDEX_FILE;
+use crate::index::consistency::{check_consistency, check_structure};
+use crate::index::damage::{DamagedRange, clear_damaged_ranges, insert_damaged_range, insert_loss, read_losses};
+use crate::index::file::IndexFile;
 use crate::index::headers::read_restored_headers;
 use crate::index::item_row::ItemDecoder;
-use crate::index::read::{open_read_only, read_alias_set, read_entries};
-use crate::index::row::{PayloadRow, find_row, select_rows, visit_rows};
+use crate::index::read::{read_alias_set, read_entries};
+use crate::index::row::{PayloadRow, find_row, select_rows};
 use crate::index::streams::{read_changed_streams, read_live_alias_set, read_retired_item_count};
-use crate::index::write::{Durability, Index};
-use crate::index::{INDEX_FILE, LOG_FILE, SHARED_MEMORY_FILE};
+use crate::index::write::{Durability, Index, IndexChange};
 use crate::record::{RecordHead, Records};
 use crate::segments::Segments;
 use crate::space::Allocator;
 use crate::volume::{Space, Volume};
 use crate::zero_fill::ZeroFill;
 
-/// A larger index would take too long to check at a start. Its damage is found when a read meets it.
+/// A larger index would take too long to read at a start. Its damage is found when a read meets it.
 const MAX_CHECKED_INDEX_BYTES: u64 = 32 << 20;
 const ADOPTION_BATCH_COUNT: usize = 1024;
 
-pub fn recover_store(config: &StoreConfig) -> Result<(Committer, RestoredState)> {
-    let directory = Directory::open(config)?;
-    let segments = Segments::new(&config.directory, Some(config.fault_injector.clone()));
-    let records = Records::new(segments, &directory.identity);
+/// How much of the directory an opening examines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Thoroughness {
+    /// As much as a node can afford at every start.
+    Start,
+    /// The whole index, every head and every gap. An identity of which both copies are damaged is replaced.
+    Repair,
+    /// As `Repair`, and the index is rebuilt even if it passes.
+    Rebuild,
+}
+
+pub struct RecoveredStore {
+    pub committer: Committer,
+    pub index_file: IndexFile,
+    pub state: RestoredState,
+    /// Why the index was rebuilt, if it was.
+    pub rebuild_cause: Option<String>,
+    /// The number of rows that were removed because their records were gone.
+    pub missing_count: usize,
+}
+
+pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result<RecoveredStore> {
+    let directory = Directory::open(config, thoroughness != Thoroughness::Start)?;
+    let records = Records::new(Segments::open_writable(config), &directory.identity);
     records.segments.sync_names()?;
-    let recover_index = |min_generation, entries: &[_]| {
-        directory.retry_without_ballast(|| {
-            let role = directory.identity.role;
-            let recovery = Recovery { config, role, records: &records, index: Index::open(config, &records)? };
-            recovery.run_steps(min_generation, entries)
-        })
-    };
-    let Recovered { index, allocator, partials, state } = match recover_index(directory.read_generation(), &[]) {
+    let mut index_file = IndexFile::detect_format(&config.directory);
+    let first_result = directory.retry_with_reserved_space(|_| {
+        if thoroughness == Thoroughness::Rebuild {
+            return Err(StoreError::from_index_damage("the operator asked for a rebuild"));
+        }
+        if is_rebuild_unfinished(&config.directory) {
+            return Err(StoreError::from_index_damage("an earlier rebuild was interrupted"));
+        }
+        if index_file.is_empty() && records.segments.find_end_address()? > 0 {
+            return Err(StoreError::from_index_damage("it is missing"));
+        }
+        index_file.add_checksums()?;
+        Recovery::new(config, &directory, &records, &index_file)?.recover_index(thoroughness)
+    });
+    let (recovered, rebuild_cause) = match first_result {
         Err(StoreError::IndexDamaged(cause)) => {
             tracing::warn!(%cause, "rebuilding the damaged index from the records");
-            recover_index(0, &discard_index(config)?)?
+            let rebuild_index = |_| {
+                let salvage = Salvage::prepare(&directory, &index_file, &records)?;
+                index_file.delete_files()?;
+                Recovery::new(config, &directory, &records, &index_file)?.rebuild_index(&salvage)
+            };
+            (directory.retry_with_reserved_space(rebuild_index)?, Some(cause))
         }
-        result => result?,
+        result => (result?, None),
     };
+    let Recovered { index, allocator, partials, retained_bytes, missing_count, state } = recovered;
     directory.write_generation(index.state.generation);
-    if let Err(error) = directory.restore_ballast() {
-        tracing::warn!(%error, "cannot allocate the ballast; payloads are refused until that succeeds");
+    if rebuild_cause.is_some() {
+        finish_rebuild(&config.directory)?;
     }
+    directory.refill_reserved_space();
+    directory.quarantine.read_summary();
     let zero_fill = ZeroFill::new(config.get_reserve_share_bytes() / 2);
     let space = Space { allocator, zero_fill, used_bytes: index.state.footprint_bytes };
     let volume = Arc::new(Volume::new(config, directory, records, space, index.state.scrub_cursor));
-    let register = |(row, envelope): (PayloadRow, _)| volume.register_extent(row.location, Some(envelope));
-    let partials = partials.into_iter().map(register).map(|extent| (extent.location.alias, extent)).collect();
-    Ok((Committer { index, volume, partials, undecided: Vec::new() }, state))
-}
-
-/// Deletes the index, and returns its entries if all of them can still be read.
-fn discard_index(config: &StoreConfig) -> Result<Vec<(Bytes, Bytes)>> {
-    let entries = open_read_only(&config.directory).and_then(|connection| read_entries(&connection));
-    for name in [INDEX_FILE, LOG_FILE, SHARED_MEMORY_FILE] {
-        match fs::remove_file(config.directory.join(name)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-            result => result?,
-        }
+    volume.capacity.add_retained_bytes(retained_bytes);
+    let mut partial_extents = BTreeMap::new();
+    for (row, envelope) in partials {
+        let extent = volume.register_extent(row.location, Some(envelope));
+        extent.count_written_bytes(row.get_held_bytes());
+        partial_extents.insert(row.location.alias, extent);
     }
-    sync_directory(&config.directory)?;
-    Ok(entries.inspect_err(|error| tracing::warn!(%error, "the control records are lost")).unwrap_or_default())
+    let committer = Committer { index, volume, partials: partial_extents, undecided: Vec::new() };
+    Ok(RecoveredStore { committer, index_file, state, rebuild_cause, missing_count })
 }
 
 struct Recovered {
     index: Index,
     allocator: Allocator,
     partials: Vec<(PayloadRow, Envelope)>,
+    /// The damaged bytes that remain in the segments.
+    retained_bytes: u64,
+    missing_count: usize,
     state: RestoredState,
+}
+
+/// A record that the index lacks. `chunks` is `None` if it is whole.
+struct Adoption {
+    head: RecordHead,
+    chunks: Option<RoaringBitmap>,
 }
 
 struct Recovery<'a> {
     config: &'a StoreConfig,
     role: Role,
+    directory: &'a Directory,
     records: &'a Records,
     index: Index,
 }
 
-impl Recovery<'_> {
-    /// `entries` are added to the index.
-    fn run_steps(mut self, min_generation: i64, entries: &[(Bytes, Bytes)]) -> Result<Recovered> {
-        self.check_index(min_generation)?;
-        self.index.advance_generation_to_clock();
-        // This commit also syncs any that a killed process left in the page cache, before space is freed on its word.
-        let partials = self.index.commit_change(Durability::Synced, |change| {
-            change.start_epoch()?;
-            entries.iter().try_for_each(|(key, value)| change.set_entry(key, Some(value)))?;
-            let mut partials = Vec::new();
-            for row in select_rows(change.connection, "INDEXED BY partial_payloads WHERE chunks IS NOT NULL", [])? {
-                match self.records.read_head(&row.location) {
-                    Err(StoreError::Corrupt(_)) => change.delete_payload(&row)?,
-                    head => partials.push((row, head?.envelope)),
-                }
-            }
-            Ok(partials)
-        })?;
-        let allocator = self.reclaim_gaps()?;
-        let state = self.read_state(&partials)?;
-        Ok(Recovered { index: self.index, allocator, partials, state })
+impl<'a> Recovery<'a> {
+    fn new(config: &'a StoreConfig, directory: &'a Directory, records: &'a Records, file: &IndexFile) -> Result<Self> {
+        let index = Index::open(config, file, records)?;
+        Ok(Self { config, role: directory.identity.role, directory, records, index })
     }
 
-    fn check_index(&self, min_generation: i64) -> Result<()> {
+    fn recover_index(mut self, thoroughness: Thoroughness) -> Result<Recovered> {
+        let is_repair = thoroughness != Thoroughness::Start;
+        let min_generation = read_generation(&self.config.directory);
+        self.check_index(min_generation.unwrap_or(0), is_repair)?;
+        // Without the bound, the index may claim addresses that newer records use. An archive reuses no address.
+        let is_exhaustive = is_repair || (min_generation.is_none() && self.role != Role::Station);
+        let missing_rows = find_rows_without_records(&self.index.connection, self.records, is_exhaustive)?;
+        let (records, has_sole_copies) = (self.records, self.directory.has_sole_copies());
+        self.index.advance_generation_to_clock();
+        // This commit also syncs any that a killed process left in the page cache, before space is freed on its word.
+        self.index.commit_change(Durability::Synced, |change| {
+            change.start_epoch()?;
+            missing_rows.iter().try_for_each(|row| remove_missing_row(change, records, row, has_sole_copies))
+        })?;
+        if !missing_rows.is_empty() {
+            tracing::error!(payload_count = missing_rows.len(), "the segments lack records that the index listed");
+        }
+        let recovery_address = self.index.state.recovery_address;
+        let recovered =
+            if is_repair { self.reclaim_gaps(0, recovery_address) } else { self.reclaim_gaps(recovery_address, 0) };
+        Ok(Recovered { missing_count: missing_rows.len(), ..recovered? })
+    }
+
+    fn rebuild_index(mut self, salvage: &Salvage) -> Result<Recovered> {
+        self.index.advance_generation_to_clock();
+        self.index.commit_change(Durability::Synced, |change| {
+            change.start_epoch()?;
+            salvage.restore_tables(change)
+        })?;
+        self.reclaim_gaps(0, u64::MAX)
+    }
+
+    fn check_index(&self, min_generation: i64, is_repair: bool) -> Result<()> {
         let generation = self.index.state.generation;
         if generation < min_generation {
             return Err(StoreError::IndexDamaged(format!("generation {generation} is below {min_generation}")));
         }
-        if self.config.directory.join(INDEX_FILE).metadata()?.len() > MAX_CHECKED_INDEX_BYTES {
-            return Ok(());
+        if generation == 0 && self.records.segments.find_end_address()? > 0 {
+            return Err(StoreError::from_index_damage("it is empty"));
         }
-        let verdict: String = self.index.connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
-        if verdict == "ok" { Ok(()) } else { Err(StoreError::IndexDamaged(verdict)) }
+        if is_repair {
+            check_consistency(&self.index.connection)
+        } else if self.config.directory.join(INDEX_FILE).metadata()?.len() <= MAX_CHECKED_INDEX_BYTES {
+            check_structure(&self.index.connection)
+        } else {
+            Ok(())
+        }
     }
 
-    /// Returns the unclaimed ranges that may hold data, and the end of the address space in use.
-    fn find_gaps(&self) -> Result<(Vec<Range<u64>>, u64)> {
-        let mut claimed_end = self.index.state.recovery_address;
-        let mut tombstones = self
-            .index
-            .connection
-            .prepare("SELECT * FROM tombstones WHERE address < ? AND address NOT IN (SELECT address FROM payloads)")?;
-        let decode = |row: &rusqlite::Row| row.try_into().map(|(start, end): (i64, i64)| start as u64..end as u64);
-        let mut gaps = tombstones.query_map([claimed_end as i64], decode)?.collect::<Result<Vec<_>, _>>()?;
-        visit_rows(&self.index.connection, "WHERE address >= ? ORDER BY address", [claimed_end as i64], |row| {
-            let range = self.records.get_range(&row.location);
-            gaps.extend(Some(claimed_end..range.start).filter(|gap| !gap.is_empty()));
-            claimed_end = range.end;
-        })?;
-        let file_end = self.records.segments.find_end_address()?.next_multiple_of(self.records.alignment_bytes);
-        gaps.extend(Some(claimed_end..file_end).filter(|gap| !gap.is_empty()));
-        Ok((gaps, claimed_end.max(file_end)))
+    /// Performs steps 2 to 4 on the gaps from `start_address` on. Those that start below `suspect_end` are suspect.
+    fn reclaim_gaps(mut self, start_address: u64, suspect_end: u64) -> Result<Recovered> {
+        let records = self.records;
+        let mut gaps = find_gaps(&self.index.connection, records, start_address)?;
+        if self.adopt_whole_records(&gaps)? > 0 {
+            gaps = find_gaps(&self.index.connection, records, start_address)?;
+        }
+        let findings = self.examine_gaps(&gaps, suspect_end)?;
+        let mut retained = Vec::new();
+        if !findings.is_empty() {
+            retained = self.apply_findings(findings)?;
+            gaps = find_gaps(&self.index.connection, records, start_address)?;
+        }
+        let retained_addresses = merge_ranges(retained.iter().map(|range| range.addresses.clone()).collect());
+        let end_address = gaps.end_address.max(self.index.state.recovery_address);
+        let mut allocator = Allocator::new(self.role == Role::Station, end_address);
+        for range in gaps.ranges.iter().flat_map(|gap| subtract_ranges(gap, &retained_addresses)) {
+            if records.segments.find_data(range.clone())?.is_some() {
+                records.segments.punch_hole(range.clone())?;
+            }
+            allocator.free_range(range);
+        }
+        self.replace_damaged_ranges(&retained)?;
+        let mut partials = Vec::new();
+        for row in select_rows(&self.index.connection, "INDEXED BY partial_payloads WHERE chunks IS NOT NULL", [])? {
+            let envelope = row.read_envelope(records)?;
+            partials.push((row, envelope));
+        }
+        let state = self.read_state(&partials)?;
+        let retained_bytes = retained_addresses.iter().map(|range| range.end - range.start).sum();
+        Ok(Recovered { index: self.index, allocator, partials, retained_bytes, missing_count: 0, state })
     }
 
-    fn reclaim_gaps(&mut self) -> Result<Allocator> {
-        let (mut gaps, mut end_address) = self.find_gaps()?;
-        let (mut heads, mut found_count) = (Vec::new(), 0);
-        for mut gap in gaps.iter().cloned() {
+    /// Returns the number of whole records in `gaps`.
+    fn adopt_whole_records(&mut self, gaps: &Gaps) -> Result<usize> {
+        let (mut batch, mut found_count) = (Vec::new(), 0);
+        for mut gap in gaps.ranges.iter().cloned() {
             while let Some(head) = self.records.find_whole_record(gap.clone())? {
                 gap.start = self.records.get_range(&head.location).end;
-                heads.push(head);
+                batch.push(Adoption { head, chunks: None });
                 found_count += 1;
-                if heads.len() == ADOPTION_BATCH_COUNT {
-                    self.adopt_records(std::mem::take(&mut heads))?;
+                if batch.len() == ADOPTION_BATCH_COUNT {
+                    self.adopt_records(std::mem::take(&mut batch))?;
                 }
             }
         }
         if found_count > 0 {
-            self.adopt_records(heads)?;
+            self.adopt_records(batch)?;
             tracing::info!(found_count, "found whole records that the index lacked");
-            (gaps, end_address) = self.find_gaps()?;
         }
-        let mut allocator = Allocator::new(self.role == Role::Station, end_address);
-        for gap in gaps {
-            if self.records.segments.find_data(gap.clone())?.is_some() {
-                self.records.segments.punch_hole(gap.clone())?;
-            }
-            allocator.free_range(gap);
-        }
-        Ok(allocator)
+        Ok(found_count)
     }
 
-    fn adopt_records(&mut self, heads: Vec<RecordHead>) -> Result<()> {
+    fn adopt_records(&mut self, adoptions: Vec<Adoption>) -> Result<()> {
         let (segments, fleet) = (&self.records.segments, &self.config.fleet);
-        heads.iter().try_for_each(|head| segments.mark_dirty(self.records.get_range(&head.location)))?;
+        for adoption in &adoptions {
+            segments.mark_dirty(self.records.get_range(&adoption.head.location))?;
+        }
         segments.sync_changes()?;
         self.index.commit_change(Durability::Synced, |change| {
             let mut tombstone = change.connection.prepare_cached("SELECT 1 FROM tombstones WHERE address = ?")?;
-            for RecordHead { location, class, envelope, .. } in heads {
+            for Adoption { head: RecordHead { location, class, envelope, .. }, chunks } in adoptions {
                 if tombstone.exists([location.address as i64])? {
                     continue;
                 }
                 if find_row(change.connection, location.alias)?.is_none() {
-                    change.insert_row(&envelope, &envelope.to_item(fleet), location.address, None, &fleet.model)?;
+                    change.insert_row(&envelope, &envelope.to_item(fleet), location.address, chunks, &fleet.model)?;
                 }
                 if class == StorageClass::Custody {
                     change.set_class(&AliasSet::from_iter([location.alias]), class)?;
                 }
             }
             Ok(())
+        })
+    }
+
+    fn examine_gaps(&self, gaps: &Gaps, suspect_end: u64) -> Result<Vec<Finding>> {
+        let triage = Triage::new(&self.index.connection, self.records, self.directory.has_sole_copies(), suspect_end)?;
+        let mut findings = Vec::new();
+        for gap in &gaps.ranges {
+            let max_end_address = if gap.end == gaps.end_address { u64::MAX } else { gap.end };
+            triage.examine_gap(gap, max_end_address, &mut findings)?;
+        }
+        Ok(findings)
+    }
+
+    /// Returns the damaged ranges that could not be copied to the quarantine.
+    fn apply_findings(&mut self, findings: Vec<Finding>) -> Result<Vec<DamagedRange>> {
+        let (mut partials, mut damaged, mut losses) = (Vec::new(), Vec::new(), Vec::new());
+        for finding in findings {
+            match finding {
+                Finding::Partial { head, chunks } => partials.push(Adoption { head: *head, chunks: Some(chunks) }),
+                Finding::Damaged { range, loss } => {
+                    damaged.push(range);
+                    losses.extend(loss);
+                }
+            }
+        }
+        self.adopt_records(partials)?;
+        self.index.commit_change(Durability::Synced, |change| {
+            losses.iter().try_for_each(|loss| insert_loss(change.connection, loss))?;
+            damaged.iter().try_for_each(|range| insert_damaged_range(change.connection, range))
+        })?;
+        damaged.retain(|range| {
+            let result = self.directory.quarantine.copy_range(&self.records.segments, range);
+            match &result {
+                Ok(()) => tracing::error!(?range, "moved damaged bytes to the quarantine"),
+                Err(error) => tracing::error!(?range, %error, "cannot copy damaged bytes; they stay in the segments"),
+            }
+            result.is_err()
+        });
+        Ok(damaged)
+    }
+
+    /// Forgets the damaged ranges that have been freed, once their holes are durable.
+    fn replace_damaged_ranges(&mut self, retained: &[DamagedRange]) -> Result<()> {
+        if !self.index.connection.prepare("SELECT 1 FROM damaged_ranges")?.exists([])? {
+            return Ok(());
+        }
+        self.records.segments.sync_changes()?;
+        self.index.commit_change(Durability::Synced, |change| {
+            clear_damaged_ranges(change.connection)?;
+            retained.iter().try_for_each(|range| insert_damaged_range(change.connection, range))
         })
     }
 
@@ -205,6 +339,7 @@ impl Recovery<'_> {
             changed_retired_streams: read_changed_streams(connection)?,
             held_footprint_bytes: self.index.state.footprint_bytes,
             entries: read_entries(connection)?,
+            lost: read_losses(connection)?,
             headers: read_restored_headers(connection, &self.config.fleet.model)?,
             ..RestoredState::default()
         };
@@ -233,4 +368,27 @@ impl Recovery<'_> {
         let decode = |row: &rusqlite::Row| decoder.decode_item(row).map(|item| (item.alias, Arc::new(item)));
         Ok(statement.query_and_then([], decode)?.collect::<Result<BTreeMap<_, _>>>()?.into_values().collect())
     }
+}
+
+/// Removes `row`, and leaves its addresses to steps 2 to 4: a newer record may be there, so it gets no tombstone.
+fn remove_missing_row(
+    change: &mut IndexChange,
+    records: &Records,
+    row: &PayloadRow,
+    has_sole_copies: bool,
+) -> Result<()> {
+    let alias = row.location.alias;
+    let is_in_custody = change.find_in_custody(&AliasSet::from_iter([alias]))?.is_some();
+    change.delete_payload(row)?;
+    if is_in_custody && has_sole_copies {
+        insert_loss(change.connection, &LostPayload { alias, id_prefix: Some(row.id_prefix) })?;
+    }
+    let addresses = records.get_range(&row.location);
+    if is_in_custody && records.segments.find_data(addresses.clone())?.is_some() {
+        insert_damaged_range(change.connection, &DamagedRange { addresses, alias: Some(alias) })?;
+    } else if !is_in_custody && addresses.start < change.state.recovery_address {
+        // Only a tombstone makes a start free an address this low.
+        change.insert_tombstone(&row.location)?;
+    }
+    Ok(())
 }

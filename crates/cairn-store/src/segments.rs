@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
+use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
@@ -10,19 +11,23 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use lru::LruCache;
 use parking_lot::Mutex;
-use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
+use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek, statfs};
 use rustix::io::Errno;
 
-use crate::config::{DurableStep, FaultInjector};
+use crate::config::{DurableStep, FaultInjector, ReadFaultInjector, StoreConfig};
 use crate::directory::{open_or_create, sync_directory};
+use crate::error::is_media_error;
 
 pub const SEGMENT_DIRECTORY: &str = "segments";
 /// A 200 GB satellite has 12 segments, which bounds both its open files and the syncs per group.
-const SEGMENT_BYTES: u64 = 16 << 30;
+pub const SEGMENT_BYTES: u64 = 16 << 30;
+/// The smallest unit that a disk writes, or fails to read.
+pub const SECTOR_BYTES: u64 = 512;
 pub const WRITEBACK_BLOCK_BYTES: u64 = 256 << 10;
 const ZERO_BLOCK_BYTES: usize = 64 << 10;
-const MAX_CACHED_FILE_COUNT: usize = 32;
+const MAX_CACHED_FILE_COUNT: NonZeroUsize = NonZeroUsize::new(32).unwrap();
 
 pub fn punch_file(file: &File, offset: u64, length: u64) -> io::Result<()> {
     Ok(fallocate(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, length)?)
@@ -55,21 +60,36 @@ pub struct Segments {
     directory: PathBuf,
     /// `None` makes the segments read-only.
     fault_injector: Option<FaultInjector>,
-    /// The most recently used is last.
-    cached_files: Mutex<Vec<(u64, Arc<File>)>>,
+    read_fault_injector: Option<ReadFaultInjector>,
+    /// The file system is XFS. It allocates extra blocks after each write that extends a file, and never frees those that
+    /// a later write leaves inside the file. The mutex serializes changes of length.
+    speculative_allocation: Option<Mutex<()>>,
+    cached_files: Mutex<LruCache<u64, Arc<File>>>,
     /// These stay open until they are synced, so that the sync reports their writeback errors.
     dirty_files: Mutex<BTreeMap<u64, Arc<File>>>,
     failed_sync_count: AtomicU64,
 }
 
 impl Segments {
-    pub fn new(data_directory: &Path, fault_injector: Option<FaultInjector>) -> Self {
+    pub fn open_read_only(data_directory: &Path) -> Self {
         Self {
             directory: data_directory.join(SEGMENT_DIRECTORY),
-            fault_injector,
-            cached_files: Mutex::default(),
+            fault_injector: None,
+            read_fault_injector: None,
+            speculative_allocation: None,
+            cached_files: Mutex::new(LruCache::new(MAX_CACHED_FILE_COUNT)),
             dirty_files: Mutex::default(),
             failed_sync_count: AtomicU64::new(0),
+        }
+    }
+
+    pub fn open_writable(config: &StoreConfig) -> Self {
+        let is_xfs = statfs(&config.directory).is_ok_and(|status| status.f_type == libc::XFS_SUPER_MAGIC);
+        Self {
+            fault_injector: Some(config.fault_injector.clone()),
+            read_fault_injector: config.read_fault_injector.clone(),
+            speculative_allocation: is_xfs.then(Mutex::default),
+            ..Self::open_read_only(&config.directory)
         }
     }
 
@@ -87,24 +107,16 @@ impl Segments {
     }
 
     fn open_file(&self, segment: u64, may_create: bool) -> io::Result<Arc<File>> {
-        let mut files = self.cached_files.lock();
-        let file = match files.iter().rposition(|(cached, _)| *cached == segment) {
-            Some(index) => files.remove(index).1,
-            None if may_create => {
-                self.begin_step(DurableStep::CreateSegment)?;
-                let file = open_or_create(&self.get_path(segment))?;
-                self.sync_names()?;
-                Arc::new(file)
+        let open_uncached = || {
+            let path = self.get_path(segment);
+            if !may_create {
+                return File::options().read(true).write(self.fault_injector.is_some()).open(path).map(Arc::new);
             }
-            None => {
-                Arc::new(File::options().read(true).write(self.fault_injector.is_some()).open(self.get_path(segment))?)
-            }
+            self.begin_step(DurableStep::CreateSegment)?;
+            let file = open_or_create(&path)?;
+            self.sync_names().map(|()| Arc::new(file))
         };
-        if files.len() == MAX_CACHED_FILE_COUNT {
-            files.remove(0);
-        }
-        files.push((segment, file.clone()));
-        Ok(file)
+        self.cached_files.lock().try_get_or_insert(segment, open_uncached).cloned()
     }
 
     /// Makes the directory entries of the segments durable.
@@ -115,6 +127,9 @@ impl Segments {
 
     /// Fills `buffer`. Like holes, the bytes beyond the end of a segment file and those of a missing one read as zeros.
     pub fn read_at(&self, address: u64, buffer: &mut [u8]) -> io::Result<()> {
+        if let Some(inject_fault) = &self.read_fault_injector {
+            inject_fault(address..address + buffer.len() as u64)?;
+        }
         for piece in split_range(address, buffer.len()) {
             let (mut rest, mut offset) = (&mut buffer[piece.bytes], piece.file_offset);
             while !rest.is_empty() {
@@ -130,6 +145,28 @@ impl Segments {
         Ok(())
     }
 
+    /// As [`Self::read_at`], but sectors that the disk cannot read become zeros. Returns whether there were none.
+    pub fn read_readable_sectors(&self, address: u64, buffer: &mut [u8]) -> io::Result<bool> {
+        match self.read_at(address, buffer) {
+            Err(error) if is_media_error(&error) => {}
+            result => return result.map(|()| true),
+        }
+        let (mut address, mut rest, mut is_readable) = (address, buffer, true);
+        while !rest.is_empty() {
+            let length = rest.len().min((SECTOR_BYTES - address % SECTOR_BYTES) as usize);
+            let sector = rest.split_off_mut(..length).expect("length is at most that of the rest");
+            match self.read_at(address, sector) {
+                Err(error) if is_media_error(&error) => {
+                    sector.fill(0);
+                    is_readable = false;
+                }
+                result => result?,
+            }
+            address += length as u64;
+        }
+        Ok(is_readable)
+    }
+
     fn change_range(&self, range: Range<u64>, change: impl Fn(&File, &Piece) -> io::Result<()>) -> io::Result<()> {
         for piece in split_range(range.start, (range.end - range.start) as usize) {
             let file = self.open_file(piece.segment, true)?;
@@ -142,7 +179,15 @@ impl Segments {
     pub fn write_at(&self, address: u64, bytes: &[u8]) -> io::Result<()> {
         self.begin_step(DurableStep::WriteSegment)?;
         let range = address..address + bytes.len() as u64;
-        self.change_range(range, |file, piece| file.write_all_at(&bytes[piece.bytes.clone()], piece.file_offset))
+        self.change_range(range, |file, piece| {
+            if let Some(length_lock) = &self.speculative_allocation {
+                let (_guard, end_offset) = (length_lock.lock(), piece.file_offset + piece.bytes.len() as u64);
+                if file.metadata()?.len() < end_offset {
+                    file.set_len(end_offset)?;
+                }
+            }
+            file.write_all_at(&bytes[piece.bytes.clone()], piece.file_offset)
+        })
     }
 
     /// Unlike a hole, the zeros take blocks.
@@ -201,18 +246,25 @@ impl Segments {
     /// Returns the first address in `range` that is not in a hole.
     pub fn find_data(&self, range: Range<u64>) -> io::Result<Option<u64>> {
         for piece in split_range(range.start, range.end.saturating_sub(range.start) as usize) {
-            let file = match self.open_file(piece.segment, false) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
-                file => file?,
+            let seek_data = |file: Arc<File>| Ok(seek(&*file, SeekFrom::Data(piece.file_offset))?);
+            let offset = match self.open_file(piece.segment, false).and_then(seek_data) {
+                Ok(offset) => offset,
+                Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::NOENT | Errno::NXIO)) => continue,
+                // The reader of this address meets the error again, and reports it.
+                Err(error) if is_media_error(&error) => piece.file_offset,
+                Err(error) => return Err(error),
             };
-            match seek(&*file, SeekFrom::Data(piece.file_offset)) {
-                Err(Errno::NXIO) => {}
-                offset => {
-                    return Ok(Some(piece.segment * SEGMENT_BYTES + offset?).filter(|found| range.contains(found)));
-                }
-            }
+            return Ok(Some(piece.segment * SEGMENT_BYTES + offset).filter(|found| range.contains(found)));
         }
         Ok(None)
+    }
+
+    /// Returns 0 for a file that is missing, or whose metadata the disk cannot read.
+    pub fn read_file_length(&self, segment: u64) -> io::Result<u64> {
+        match self.get_path(segment).metadata() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound || is_media_error(&error) => Ok(0),
+            result => Ok(result?.len().min(SEGMENT_BYTES)),
+        }
     }
 
     /// Returns the address after the last byte of the last segment file.
@@ -221,7 +273,7 @@ impl Segments {
         for entry in fs::read_dir(&self.directory)? {
             last_segment = last_segment.max(entry?.file_name().to_str().and_then(|name| name.parse().ok()));
         }
-        last_segment.map_or(Ok(0), |segment| Ok(segment * SEGMENT_BYTES + self.get_path(segment).metadata()?.len()))
+        last_segment.map_or(Ok(0), |segment| Ok(segment * SEGMENT_BYTES + self.read_file_length(segment)?))
     }
 }
 
@@ -233,7 +285,8 @@ mod tests {
     fn ranges_cross_the_boundaries_of_more_segments_than_are_cached() {
         let directory = tempfile::tempdir().unwrap();
         fs::create_dir(directory.path().join(SEGMENT_DIRECTORY)).unwrap();
-        let segments = Segments::new(directory.path(), Some(Arc::new(|_| Ok(()))));
+        let segments =
+            Segments { fault_injector: Some(Arc::new(|_| Ok(()))), ..Segments::open_read_only(directory.path()) };
         let addresses = (1..=40).map(|index| index * SEGMENT_BYTES - 4096);
         let expected: Vec<u8> = (0..8192).map(|index| (index % 251) as u8).collect();
         addresses.clone().for_each(|address| segments.write_at(address, &expected).unwrap());
@@ -247,6 +300,6 @@ mod tests {
             segments.read_at(address, &mut actual).unwrap();
             assert_eq!(actual, [0; 8192]);
         }
-        assert_eq!(segments.cached_files.lock().len(), MAX_CACHED_FILE_COUNT);
+        assert_eq!(segments.cached_files.lock().len(), MAX_CACHED_FILE_COUNT.get());
     }
 }

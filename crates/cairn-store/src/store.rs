@@ -9,13 +9,15 @@ use cairn_model::fleet::{Fleet, Role};
 use cairn_model::storage::{RestoredState, Transaction};
 use rusqlite::Connection;
 
+use crate::capacity::Capacity;
 use crate::change::{Change, Outcome};
-use crate::committer::Job;
+use crate::committer::{Committer, Job};
 use crate::config::StoreConfig;
-use crate::directory::Identity;
 use crate::error::Result;
+use crate::identity::Identity;
+use crate::index::file::IndexFile;
 use crate::index::read::ConnectionPool;
-use crate::recovery::recover_store;
+use crate::recovery::{Thoroughness, recover_store};
 use crate::volume::Volume;
 
 /// Cheap to clone. Dropping the last clone, reader and writer finishes the submitted work and unlocks the directory.
@@ -44,16 +46,20 @@ impl Drop for JoinOnDrop {
 impl Store {
     /// Creates an empty store for one node. `directory` is created if it is missing, and may hold other files.
     pub fn initialize(directory: &Path, node_name: &str, role: Role) -> Result<()> {
-        Identity::create(directory, node_name, role)
+        Identity::create_store(directory, node_name, role)
     }
 
     /// Locks the directory, recovers from any crash, and rebuilds the index if it is missing or damaged.
     pub fn open(config: &StoreConfig) -> Result<(Self, RestoredState)> {
-        let (committer, state) = recover_store(config)?;
+        let recovered = recover_store(config, Thoroughness::Start)?;
+        Ok((Self::start_thread(config, recovered.committer, recovered.index_file)?, recovered.state))
+    }
+
+    pub(crate) fn start_thread(config: &StoreConfig, committer: Committer, index_file: IndexFile) -> Result<Self> {
         let (volume, (jobs, receiver)) = (committer.volume.clone(), mpsc::channel());
         let thread = thread::Builder::new().name("cairn-store".into()).spawn(|| committer.run_jobs(receiver))?;
-        let connections = ConnectionPool::new(config.directory.clone(), config.index_cache_bytes);
-        Ok((Self(Arc::new(Shared { connections, jobs, _thread: JoinOnDrop(Some(thread)), volume })), state))
+        let connections = ConnectionPool::new(index_file, config.index_cache_bytes)?;
+        Ok(Self(Arc::new(Shared { connections, jobs, _thread: JoinOnDrop(Some(thread)), volume })))
     }
 
     /// Replaces the fleet by whose kinds items are built.
@@ -64,6 +70,11 @@ impl Store {
     /// Returns the footprint of all payloads and writes in progress.
     pub fn get_used_bytes(&self) -> u64 {
         self.0.volume.space.lock().used_bytes
+    }
+
+    /// Returns the bytes that payloads may use now. It asks the file system, which takes microseconds on a local disk.
+    pub fn measure_capacity(&self) -> Capacity {
+        self.0.volume.measure_capacity()
     }
 
     /// Returns at once. `callback` runs once, when `transaction` is durable or has failed as a whole.

@@ -2,16 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use cairn_model::alias::Alias;
 use cairn_model::envelope::Envelope;
 use cairn_model::fleet::Fleet;
-use cairn_model::storage::{get_capacity_bytes, get_footprint_bytes};
+use cairn_model::storage::get_footprint_bytes;
 use parking_lot::{Condvar, Mutex, RwLock};
 
+use crate::capacity::{Capacity, CapacityMeter};
 use crate::config::{Notice, StoreConfig};
 use crate::directory::Directory;
 use crate::error::{Result, StoreError};
@@ -37,8 +38,11 @@ pub struct Volume {
     pub space: Mutex<Space>,
     /// The arrival number of the last payload that the scrub verified.
     pub scrub_cursor: AtomicI64,
-    capacity_bytes: u64,
+    pub capacity: CapacityMeter,
+    /// The id prefixes of sole copies whose last read failed with a media error.
+    pub unreadable: Mutex<BTreeMap<Alias, u64>>,
     space_freed: Condvar,
+    freed_count: AtomicU64,
     /// Records whose hole could not be punched. They count against the quota until it can.
     unpunched: Mutex<Vec<Location>>,
     /// Receptions of one alias share an extent, so that their ranges assemble and count against the quota once.
@@ -53,6 +57,16 @@ pub struct Extent {
     pub envelope: Option<Envelope>,
     /// The index owns the space: the payload is whole, or the store is closing.
     pub is_retained: AtomicBool,
+    /// The payload bytes that have no disk blocks yet.
+    unwritten_bytes: AtomicU64,
+}
+
+impl Extent {
+    pub fn count_written_bytes(&self, written_bytes: u64) {
+        let subtract = |bytes: u64| Some(bytes.saturating_sub(written_bytes));
+        let previous = self.unwritten_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, subtract).unwrap_or(0);
+        self.volume.capacity.subtract_unwritten_bytes(previous.min(written_bytes));
+    }
 }
 
 impl Drop for Extent {
@@ -62,6 +76,7 @@ impl Drop for Extent {
             extents.remove(&self.location.alias);
         }
         drop(extents);
+        self.count_written_bytes(u64::MAX);
         if !*self.is_retained.get_mut() {
             self.volume.free_record(self.location);
         }
@@ -77,8 +92,10 @@ impl Volume {
             listener: config.listener.clone(),
             space: Mutex::new(space),
             scrub_cursor: scrub_cursor.into(),
-            capacity_bytes: get_capacity_bytes(config.storage_bytes),
+            capacity: CapacityMeter::new(config),
+            unreadable: Mutex::default(),
             space_freed: Condvar::new(),
+            freed_count: AtomicU64::new(0),
             unpunched: Mutex::default(),
             shared_extents: Mutex::default(),
         }
@@ -95,20 +112,21 @@ impl Volume {
     /// Returns space for a record with the lengths of `location`, whose address is ignored. With an `envelope`, that is
     /// the extent of its alias, if there is one.
     pub fn allocate_extent(self: &Arc<Self>, location: Location, envelope: Option<&Envelope>) -> Result<Arc<Extent>> {
-        self.directory.restore_ballast()?;
         let unpunched = std::mem::take(&mut *self.unpunched.lock());
         unpunched.into_iter().for_each(|location| self.free_record(location));
-        let (size_bytes, capacity_bytes) = (location.size_bytes, self.capacity_bytes);
+        let size_bytes = location.size_bytes;
         let (footprint_bytes, deadline) = (get_footprint_bytes(size_bytes), Instant::now() + SPACE_TIMEOUT);
         let mut space = self.space.lock();
         loop {
             if let Some(extent) = envelope.and_then(|envelope| self.find_extent(envelope.alias())) {
                 return Ok(extent);
             }
+            let capacity_bytes = self.capacity.measure_write_limit(&self.directory, space.used_bytes);
             if space.used_bytes + footprint_bytes <= capacity_bytes {
                 break;
             }
-            if footprint_bytes > capacity_bytes || self.space_freed.wait_until(&mut space, deadline).timed_out() {
+            let is_hopeless = footprint_bytes > self.capacity.get_quota_bytes();
+            if is_hopeless || self.space_freed.wait_until(&mut space, deadline).timed_out() {
                 return Err(StoreError::QuotaExceeded { size_bytes, used_bytes: space.used_bytes, capacity_bytes });
             }
         }
@@ -129,7 +147,10 @@ impl Volume {
 
     /// Takes ownership of space that is already allocated and counted.
     pub fn register_extent(self: &Arc<Self>, location: Location, envelope: Option<Envelope>) -> Arc<Extent> {
-        let extent = Arc::new(Extent { volume: self.clone(), location, envelope, is_retained: false.into() });
+        self.capacity.add_unwritten_bytes(location.size_bytes.into());
+        let unwritten_bytes = AtomicU64::new(location.size_bytes.into());
+        let extent =
+            Arc::new(Extent { volume: self.clone(), location, envelope, is_retained: false.into(), unwritten_bytes });
         if extent.envelope.is_some() {
             self.shared_extents.lock().insert(location.alias, Arc::downgrade(&extent));
         }
@@ -144,6 +165,32 @@ impl Volume {
         }
     }
 
+    /// Counts a whole record that has left the index, but must stay on the disk, against the capacity instead.
+    pub fn retain_damaged_record(&self, location: Location) {
+        let footprint_bytes = get_footprint_bytes(location.size_bytes);
+        self.space.lock().used_bytes -= footprint_bytes;
+        self.capacity.add_retained_bytes(footprint_bytes);
+    }
+
+    pub fn measure_capacity(&self) -> Capacity {
+        let space = self.space.lock();
+        self.capacity.measure_capacity(&self.directory, space.used_bytes)
+    }
+
+    /// Runs `delete`, which frees records. ext4 and XFS report freed blocks as available only after a sync, so while
+    /// the file system limits the capacity, one follows.
+    pub fn run_deletions(&self, delete: impl FnOnce()) {
+        let Some(_measurement_pause) = self.capacity.pause_if_limited() else { return delete() };
+        let freed_count = self.freed_count.load(Ordering::Relaxed);
+        delete();
+        if self.freed_count.load(Ordering::Relaxed) != freed_count {
+            if let Err(error) = self.records.segments.sync_changes() {
+                tracing::warn!(%error, "cannot sync freed records");
+            }
+            self.space_freed.notify_all();
+        }
+    }
+
     fn free_record(&self, location: Location) {
         let range = self.records.get_range(&location);
         if let Err(error) = self.records.segments.punch_hole(range.clone()) {
@@ -151,6 +198,7 @@ impl Volume {
             return self.unpunched.lock().push(location);
         }
         let mut space = self.space.lock();
+        self.freed_count.fetch_add(1, Ordering::Relaxed);
         space.allocator.free_range(range);
         space.used_bytes -= get_footprint_bytes(location.size_bytes);
         self.space_freed.notify_all();

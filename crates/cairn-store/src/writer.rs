@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use cairn_core::driver::Event;
 use cairn_model::alias::{Alias, StreamId};
 use cairn_model::chunk::ChunkHashes;
 use cairn_model::envelope::{Envelope, get_envelope_bytes};
@@ -11,7 +10,7 @@ use cairn_model::frame::{Frame, validate_range};
 use cairn_model::item::{ByteRange, Item};
 use cairn_model::observation::{Header, Metadata, ObservationId, validate_size};
 use cairn_model::record::Signer;
-use cairn_model::storage::StorageClass;
+use cairn_model::storage::{StorageClass, get_footprint_bytes};
 
 use crate::change::{Change, FinishedWrite, Outcome};
 use crate::chunking::{ChunkSplitter, PayloadHasher};
@@ -33,13 +32,6 @@ pub struct StoredPayload {
     pub class: StorageClass,
     /// The bytes of `range` that were held before.
     pub duplicate_bytes: u32,
-}
-
-impl StoredPayload {
-    /// `sender` is `None` for a put.
-    pub fn into_event(self, sender: Option<NodeId>) -> Event {
-        Event::Stored { item: self.item, range: self.range, is_complete: self.is_complete, class: self.class, sender }
-    }
 }
 
 /// Runs once, when a write is durable or has failed.
@@ -80,7 +72,15 @@ impl RangeWriter {
 
     fn write_at(&self, offset: u32, bytes: &[u8]) -> Result<()> {
         let Some(extent) = &self.extent else { return Ok(()) };
-        Ok(self.store.volume().records.segments.write_at(extent.location.get_payload_address(offset), bytes)?)
+        let volume = self.store.volume();
+        let result = volume.records.segments.write_at(extent.location.get_payload_address(offset), bytes);
+        extent.count_written_bytes(bytes.len() as u64);
+        result.map_err(StoreError::from).inspect_err(|error| {
+            if error.is_storage_full() {
+                let used_bytes = self.store.get_used_bytes();
+                volume.capacity.record_failed_write(used_bytes - get_footprint_bytes(extent.location.size_bytes));
+            }
+        })
     }
 
     fn start_writeback(&self, range: ByteRange) {

@@ -13,6 +13,7 @@ mod fleet;
 mod node;
 mod output;
 mod plan;
+mod repair;
 mod requests;
 #[cfg(feature = "testbed")]
 mod scenario;
@@ -46,6 +47,8 @@ enum Command {
     Fleet(fleet::Arguments),
     /// Run one robot, satellite or station
     Node(node::Arguments),
+    /// Verify and repair the data directory of a stopped node
+    Repair(repair::Arguments),
     /// Predict, import and publish contact plans
     #[command(subcommand)]
     Plan(plan::Command),
@@ -90,6 +93,7 @@ fn main() -> ExitCode {
         Command::Check(arguments) => check::run_command(arguments),
         Command::Fleet(arguments) => fleet::run_command(arguments),
         Command::Node(arguments) => node::run_command(arguments),
+        Command::Repair(arguments) => repair::run_command(arguments),
         Command::Plan(command) => plan::run_command(command),
         #[cfg(feature = "testbed")]
         Command::Scenario(command) => scenario::run_command(command),

@@ -3,6 +3,7 @@
 use axum::Json;
 use cairn_client::{Backlog, Counters, Pass, Removals, Status, Storage};
 use cairn_model::Timestamp;
+use cairn_store::Store;
 
 use super::Api;
 use super::convert::{compute_age_s, convert_position, convert_role, convert_time, get_node_name, list_node_names};
@@ -15,6 +16,7 @@ const LISTED_PASS_COUNT: usize = 10;
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, description = "Current", body = Status)))]
 pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
     let status = api.node.get_status().await?;
+    let damage = api.node.run_on_store(Store::read_damage_report).await??;
     let (id, snapshot, now) = (api.node.id(), api.node.get_snapshot(), api.node.now());
     let (fleet, counters, plan_expires_at) =
         (&snapshot.fleet, &status.counters, snapshot.plan.find_coverage_end(&snapshot.fleet, id, now));
@@ -74,6 +76,7 @@ pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
         },
         lost: (status.lost.iter())
             .map(|(alias, id_prefix)| id_prefix.map_or_else(|| alias.to_string(), |prefix| format!("{prefix:016x}")))
+            .chain(damage.list_unreported_losses())
             .collect(),
         open_links: list_node_names(fleet, &status.open_links),
         last_contact_at: snapshot.get_last_contact_at(now).map(convert_time),
@@ -87,6 +90,7 @@ pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
             .filter(|(is_met, _)| *is_met)
             .map(|(_, warning)| warning.into())
             .chain(list_operator_warnings(&snapshot, id, now))
+            .chain(damage.list_warnings())
             .collect(),
     }))
 }

@@ -21,6 +21,7 @@ use super::{CHUNK_FOLLOWS, Link, TRANSFER_ABORTED};
 use crate::emulation::get_real_time_us;
 use crate::event_log::NodeEvent;
 use crate::handle::NodeHandle;
+use crate::put::build_stored_event;
 
 /// Chunks go to a blocking thread in blocks of this much real air time, within the size limit.
 const BLOCK_DURATION_S: f64 = 0.02;
@@ -202,7 +203,7 @@ impl Reception {
                     first_byte_real_us,
                     last_byte_real_us,
                 }]);
-                reporter.report_event(stored.into_event(Some(peer)));
+                reporter.report_event(build_stored_event(stored, Some(peer)));
             }
             Err(error) => {
                 // A length mismatch is the end of a pass inside the first chunk.

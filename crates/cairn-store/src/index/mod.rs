@@ -1,14 +1,19 @@
 //! The SQLite index. Everything in it except the entries can be rebuilt from the records.
 
+pub mod consistency;
 pub mod corrections;
+pub mod damage;
+pub mod file;
 pub mod headers;
 pub mod item_row;
 mod migrations;
+mod page_checksum;
 pub mod read;
 pub mod row;
 pub mod streams;
 pub mod summaries;
 pub mod tiles;
+mod vfs;
 pub mod write;
 
 pub const INDEX_FILE: &str = "index.sqlite";

@@ -1,39 +1,35 @@
 //! Read-only connections, and the reads that recovery and inspection share.
 
-use std::path::{Path, PathBuf};
-
 use bytes::Bytes;
 use cairn_model::alias::{AliasSet, SEQUENCE_LIMIT, StreamId};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
-use rusqlite::{Connection, OpenFlags};
+use rusqlite::Connection;
 
-use super::INDEX_FILE;
+use super::file::IndexFile;
 use crate::error::{Result, StoreError};
 
 /// Each connection takes two file descriptors, and has its own page cache.
 const MAX_CONNECTION_COUNT: usize = 8;
 const MAX_CACHE_BYTES: u64 = 2 << 20;
 
-pub fn open_read_only(directory: &Path) -> Result<Connection> {
-    let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-    Ok(Connection::open_with_flags(directory.join(INDEX_FILE), flags)?)
-}
-
 /// Connections that open on demand. In WAL mode they never wait for the writer.
 pub struct ConnectionPool {
-    directory: PathBuf,
+    file: IndexFile,
     cache_bytes: u64,
     slots: [Mutex<Option<Connection>>; MAX_CONNECTION_COUNT],
 }
 
 impl ConnectionPool {
-    pub fn new(directory: PathBuf, cache_bytes: u64) -> Self {
-        Self { directory, cache_bytes: cache_bytes.min(MAX_CACHE_BYTES), slots: Default::default() }
+    /// Opens the first connection, so that reads go on even if the process runs out of file descriptors.
+    pub fn new(file: IndexFile, cache_bytes: u64) -> Result<Self> {
+        let pool = Self { file, cache_bytes: cache_bytes.min(MAX_CACHE_BYTES), slots: Default::default() };
+        pool.run_read(|connection| Ok(connection.prepare("SELECT 1 FROM state")?.exists([])?))?;
+        Ok(pool)
     }
 
     fn open_connection(&self) -> Result<Connection> {
-        let connection = open_read_only(&self.directory)?;
+        let connection = self.file.open_reader()?;
         connection.execute_batch(&format!("PRAGMA cache_size = -{}", self.cache_bytes >> 10))?;
         Ok(connection)
     }

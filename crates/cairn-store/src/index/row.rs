@@ -4,7 +4,7 @@ use bytes::{BufMut, Bytes};
 use cairn_model::alias::{Alias, StreamId};
 use cairn_model::chunk::get_chunk_indexes;
 use cairn_model::envelope::Envelope;
-use cairn_model::item::ByteRange;
+use cairn_model::item::{ByteRange, CHUNK_BYTES};
 use roaring::RoaringBitmap;
 use rusqlite::{Connection, Params};
 
@@ -55,6 +55,17 @@ impl PayloadRow {
 
     pub fn is_whole(&self) -> bool {
         self.chunks.is_none()
+    }
+
+    /// Returns the address after the last held byte.
+    pub fn get_held_end(&self) -> u64 {
+        let end_offset = self.chunks.as_ref().and_then(RoaringBitmap::max).map(|last| (last + 1) * CHUNK_BYTES);
+        self.location.get_payload_address(end_offset.unwrap_or(u32::MAX).min(self.location.size_bytes))
+    }
+
+    /// Counts a short last chunk of a partial payload as a full one.
+    pub fn get_held_bytes(&self) -> u64 {
+        self.chunks.as_ref().map_or(self.location.size_bytes.into(), |chunks| chunks.len() * u64::from(CHUNK_BYTES))
     }
 
     pub fn contains_range(&self, range: &ByteRange) -> bool {

@@ -14,10 +14,13 @@ use cairn_model::value::ValueModel;
 use roaring::RoaringBitmap;
 use rusqlite::{Connection, OptionalExtension, Params, TransactionBehavior, params};
 
+use super::LOG_FILE;
+use super::damage::delete_loss;
+use super::file::IndexFile;
 use super::migrations::migrate_schema;
 use super::row::PayloadRow;
 use super::tiles::{Holding, SpatialRows, delete_spatial_rows};
-use super::{INDEX_FILE, LOG_FILE};
+use super::vfs::reserve_trailers;
 use crate::config::{DurableStep, FaultInjector, StoreConfig};
 use crate::error::{Result, StoreError};
 use crate::record::{Location, Records};
@@ -30,6 +33,8 @@ const MAX_CHECKPOINT_BYTES: u64 = 64 << 20;
 const MAX_UNSYNCED_FOOTPRINT_BYTES: u64 = 64 << 20;
 /// Exceeds the generations that unsynced commits can consume.
 const GENERATION_GAP: i64 = 1 << 20;
+/// A listing cursor expires after this many starts.
+const MAX_EPOCH_COUNT: i64 = 1000;
 /// How long a forced checkpoint waits for readers.
 const BUSY_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -67,11 +72,12 @@ pub struct Index {
 
 impl Index {
     /// Opens the index, creates it if it is missing or empty, and migrates it to the latest schema.
-    pub fn open(config: &StoreConfig, records: &Records) -> Result<Self> {
-        let connection = Connection::open(config.directory.join(INDEX_FILE))?;
+    pub fn open(config: &StoreConfig, file: &IndexFile, records: &Records) -> Result<Self> {
+        let connection = file.open_writer()?;
         let checkpoint_bytes = config.get_reserve_share_bytes().clamp(PAGE_BYTES, MAX_CHECKPOINT_BYTES);
         let is_new = connection.pragma_query_value(None, "user_version", |row| row.get::<_, u32>(0))? == 0;
         if is_new {
+            reserve_trailers(&connection);
             connection.pragma_update(None, "auto_vacuum", "FULL")?;
         }
         connection.execute_batch(&format!(
@@ -142,6 +148,11 @@ impl Index {
             || self.state.footprint_bytes > self.synced_state.footprint_bytes + MAX_UNSYNCED_FOOTPRINT_BYTES
             // A tombstone that survived would keep recovery from adopting a new record at its address.
             || self.connection.prepare_cached("SELECT 1 FROM tombstones")?.exists([])?)
+    }
+
+    /// Lets the next commits overwrite the log from its start, so that they need no new blocks.
+    pub fn restart_log(&self) -> Result<()> {
+        Ok(self.connection.execute_batch("PRAGMA wal_checkpoint(RESTART)")?)
     }
 
     /// Empties the log if overlapping readers or a large transaction have let it outgrow its share of the quota.
@@ -228,6 +239,9 @@ impl IndexChange<'_> {
         if let Some(spatial_rows) = spatial_rows {
             spatial_rows.insert(self.connection, Holding::Payload, arrival)?;
         }
+        if self.role == Role::Robot && row.is_whole() {
+            delete_loss(self.connection, item.alias)?;
+        }
         self.mark_stream_changed(item.alias.stream)?;
         self.execute(
             "INSERT INTO alias_words VALUES (?1, ?2, ?3, 0) ON CONFLICT DO UPDATE SET stored = stored | ?3",
@@ -249,6 +263,7 @@ impl IndexChange<'_> {
         self.execute("DELETE FROM payloads WHERE arrival = ?", [row.arrival])
     }
 
+    /// Removes `row` and its alias. The caller decides what becomes of its record.
     pub fn delete_payload(&mut self, row: &PayloadRow) -> Result<()> {
         self.remove_row(row)?;
         self.mark_stream_changed(row.location.alias.stream)?;
@@ -258,12 +273,21 @@ impl IndexChange<'_> {
             (stream, word, bit),
         )?;
         self.execute("DELETE FROM alias_words WHERE stream = ? AND word = ? AND stored = 0", (stream, word))?;
-        let addresses = [row.location.address, row.location.get_end_address()];
+        Ok(())
+    }
+
+    /// Keeps recovery from adopting the deleted record at `location`, until its hole is durable.
+    pub fn insert_tombstone(&self, location: &Location) -> Result<()> {
+        let addresses = [location.address, location.get_end_address()];
         self.execute("INSERT OR REPLACE INTO tombstones VALUES (?, ?)", addresses.map(u64::cast_signed))
     }
 
     /// Notes that the store was opened, for the listing cursors that it issues from now on.
     pub fn start_epoch(&self) -> Result<()> {
+        self.execute(
+            "DELETE FROM epochs WHERE first_arrival <= (SELECT first_arrival FROM epochs ORDER BY 1 DESC LIMIT 1 OFFSET ?)",
+            [MAX_EPOCH_COUNT - 1],
+        )?;
         self.execute("INSERT INTO epochs VALUES (?, ?)", [self.state.generation + 1, rand::random()])
     }
 

@@ -143,7 +143,7 @@ fn a_failed_sync_fails_every_write_in_progress_but_no_transaction() {
 }
 
 #[test]
-#[ignore = "fills the file system of TMPDIR, which must be smaller than 64 MiB; see docs/storage.md"]
+#[ignore = "fills the file system of TMPDIR, which must be smaller than 64 MiB"]
 fn a_full_disk_refuses_puts_and_takes_transactions() {
     let disk = Disk::new(ROBOT);
     let (store, filler_path) = (disk.open_store(), disk.path().join("filler"));

@@ -10,8 +10,11 @@ use cairn_store::{Inspector, Notice, StoreError};
 
 use crate::support::*;
 
+/// Runs `sql` on the index with valid page checksums, as a defect of the store would.
 fn alter_index(directory: &Path, sql: &str) {
-    rusqlite::Connection::open(directory.join("index.sqlite")).unwrap().execute_batch(sql).unwrap();
+    let path = directory.join("index.sqlite");
+    let connection = rusqlite::Connection::open_with_flags_and_vfs(path, Default::default(), "cairn").unwrap();
+    connection.execute_batch(sql).unwrap();
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod damage;
 mod header_table;
 mod queries;
 mod quota;
+mod recovery;
 mod retirement;
 mod support;
 mod writes;

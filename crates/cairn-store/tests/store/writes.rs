@@ -27,8 +27,8 @@ fn open_refuses_directories_that_it_must_not_use() {
     assert!(matches!(repeated, Err(StoreError::AlreadyInitialized(_))));
     drop(store);
 
-    fs::write(disk.path().join("store.json"), r#"{"format": 2}"#).unwrap();
-    check_refusal(&disk.config, "format 2");
+    fs::write(disk.path().join("store.json"), r#"{"format": 3}"#).unwrap();
+    check_refusal(&disk.config, "format 3");
 }
 
 #[test]

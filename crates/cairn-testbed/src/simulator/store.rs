@@ -253,6 +253,7 @@ impl<'a> SimulatedStore<'a> {
         entries.sort_unstable();
         let is_live = |alias: &Alias| self.retired.is_live(alias.stream);
         RestoredState {
+            lost: Vec::new(),
             held: items().map(|item| item.alias).filter(is_live).collect(),
             custody: self.custody.iter().map(|index| self.get_item(index).alias).filter(is_live).collect(),
             retired_item_count: self.retired.count_items(),

@@ -53,6 +53,7 @@ fn generate_operation(model: &SimulatedStore, role: Role, random: &mut ChaCha8Rn
             let retired = RetiredStream { number: 0, stream, sequences, receipts: end.to_string().into() };
             let is_retiring = role == Role::Station && !retired.sequences.is_empty() && random.random_bool(0.5);
             Operation::Commit(Transaction {
+                acknowledged_losses: create_set([]),
                 revived: if role == Role::Station && first_chunk == 0 { vec![stream] } else { Vec::new() },
                 retired: if is_retiring { vec![retired] } else { Vec::new() },
                 entries: vec![(sequence.to_string().into(), value)],

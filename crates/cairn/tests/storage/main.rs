@@ -1,4 +1,5 @@
 //! Data directories and resource limits, through `cairn` processes.
 
 mod released;
+mod repair;
 mod support;

@@ -1,0 +1,162 @@
+//! An SQLite VFS (its interface to files) that seals each page that it writes, and verifies each page that it reads.
+//!
+//! SQLite has no checksums of its own, so a damaged page could otherwise change an answer or a receipt. This VFS opens
+//! files through the default one, and replaces four of their methods. A page that fails gives `SQLITE_IOERR_DATA`.
+
+use std::ffi::{CStr, c_int, c_void};
+use std::sync::OnceLock;
+use std::{io, ptr};
+
+use rusqlite::{Connection, ffi};
+
+use super::page_checksum::{PAGE_BYTES, Page, PageState, TRAILER_BYTES, seal_page, unseal_page};
+
+const VFS_NAME: &CStr = c"cairn";
+
+/// Follows the default VFS's own state in the memory of each open file. The file's `pMethods` points to it.
+#[repr(C)]
+struct Methods {
+    replaced: ffi::sqlite3_io_methods,
+    original: &'static ffi::sqlite3_io_methods,
+}
+
+/// Registers the VFS at the first call, and returns its name.
+pub fn register_vfs() -> &'static CStr {
+    static REGISTRATION: OnceLock<()> = OnceLock::new();
+    // SAFETY: the default VFS is static, and the copy is leaked. Its methods other than `xOpen` ignore their VFS.
+    REGISTRATION.get_or_init(|| unsafe {
+        let default = ffi::sqlite3_vfs_find(ptr::null());
+        let vfs = ffi::sqlite3_vfs {
+            szOsFile: (get_methods_offset(&*default) + size_of::<Methods>()) as c_int,
+            pNext: ptr::null_mut(),
+            zName: VFS_NAME.as_ptr(),
+            pAppData: default.cast(),
+            xOpen: Some(open_file),
+            ..*default
+        };
+        assert_eq!(ffi::sqlite3_vfs_register(Box::leak(Box::new(vfs)), 0), ffi::SQLITE_OK);
+    });
+    VFS_NAME
+}
+
+/// Reserves the trailer in the pages of a database that is still empty, or of the output of the next `VACUUM`.
+pub fn reserve_trailers(connection: &Connection) {
+    let mut trailer_bytes = TRAILER_BYTES as c_int;
+    // SAFETY: the handle is open, and this operation takes a pointer to an `int`.
+    let code = unsafe {
+        let argument = (&raw mut trailer_bytes).cast();
+        ffi::sqlite3_file_control(connection.handle(), c"main".as_ptr(), ffi::SQLITE_FCNTL_RESERVE_BYTES, argument)
+    };
+    assert_eq!(code, ffi::SQLITE_OK, "every connection has a database named main");
+}
+
+fn get_methods_offset(default: &ffi::sqlite3_vfs) -> usize {
+    (default.szOsFile as usize).next_multiple_of(align_of::<Methods>())
+}
+
+/// # Safety
+/// [`open_file`] has replaced the methods of `file`.
+unsafe fn get_original_methods(file: *mut ffi::sqlite3_file) -> &'static ffi::sqlite3_io_methods {
+    // SAFETY: `replaced` is the first field of `Methods`.
+    unsafe { (*(*file).pMethods.cast::<Methods>()).original }
+}
+
+unsafe extern "C" fn open_file(
+    vfs: *mut ffi::sqlite3_vfs,
+    name: ffi::sqlite3_filename,
+    file: *mut ffi::sqlite3_file,
+    flags: c_int,
+    output_flags: *mut c_int,
+) -> c_int {
+    // SAFETY: SQLite allocates `szOsFile` aligned bytes for `file`, and does not move them while it is open.
+    unsafe {
+        let default = (*vfs).pAppData.cast::<ffi::sqlite3_vfs>();
+        let code = (*default).xOpen.unwrap()(default, name, file, flags, output_flags);
+        if code == ffi::SQLITE_OK && flags & (ffi::SQLITE_OPEN_MAIN_DB | ffi::SQLITE_OPEN_WAL) != 0 {
+            let original = &*(*file).pMethods;
+            let replaced = ffi::sqlite3_io_methods {
+                // Version 3 adds memory-mapped reads, which would bypass `read_file`.
+                iVersion: original.iVersion.min(2),
+                xRead: Some(read_file),
+                xWrite: Some(write_file),
+                xDeviceCharacteristics: Some(get_characteristics),
+                xShmMap: original.xShmMap.and(Some(map_shared_memory)),
+                ..*original
+            };
+            let methods = file.byte_add(get_methods_offset(&*default)).cast::<Methods>();
+            methods.write(Methods { replaced, original });
+            (*file).pMethods = methods.cast();
+        }
+        code
+    }
+}
+
+/// In both the database and its log, exactly the reads and writes of pages have the length `PAGE_BYTES`.
+unsafe extern "C" fn read_file(file: *mut ffi::sqlite3_file, buffer: *mut c_void, length: c_int, offset: i64) -> c_int {
+    // SAFETY: the arguments are SQLite's own.
+    let code = unsafe { get_original_methods(file).xRead.unwrap()(file, buffer, length, offset) };
+    if length as usize != PAGE_BYTES || ![ffi::SQLITE_OK, ffi::SQLITE_IOERR_SHORT_READ].contains(&code) {
+        return code;
+    }
+    // SAFETY: `buffer` has `length` initialized bytes; a short read zeroes the rest.
+    let page = unsafe { &mut *buffer.cast::<Page>() };
+    if code == ffi::SQLITE_IOERR_SHORT_READ && page.iter().all(|byte| *byte == 0) {
+        return code;
+    }
+    match unseal_page(page) {
+        PageState::Intact => code,
+        PageState::Corrected => {
+            tracing::warn!(offset, "corrected one bit of an index page; check the disk, and run `cairn repair`");
+            code
+        }
+        PageState::Damaged => ffi::SQLITE_IOERR_DATA,
+    }
+}
+
+unsafe extern "C" fn write_file(
+    file: *mut ffi::sqlite3_file,
+    buffer: *const c_void,
+    length: c_int,
+    offset: i64,
+) -> c_int {
+    // SAFETY: the arguments are SQLite's own, and `buffer` has `length` bytes.
+    unsafe {
+        let write = get_original_methods(file).xWrite.unwrap();
+        if length as usize != PAGE_BYTES {
+            return write(file, buffer, length, offset);
+        }
+        let mut page = buffer.cast::<Page>().read();
+        seal_page(&mut page);
+        write(file, page.as_ptr().cast(), length, offset)
+    }
+}
+
+/// Keeps SQLite from reading parts of a page, which could not be verified.
+unsafe extern "C" fn get_characteristics(file: *mut ffi::sqlite3_file) -> c_int {
+    // SAFETY: the argument is SQLite's own.
+    unsafe { get_original_methods(file).xDeviceCharacteristics.unwrap()(file) & !ffi::SQLITE_IOCAP_SUBPAGE_READ }
+}
+
+/// SQLite allocates one block per 4 KiB of its shared-memory file. With smaller blocks on a full disk, a write to the
+/// mapping would raise SIGBUS. Faulting the pages in here turns that into `SQLITE_FULL`.
+unsafe extern "C" fn map_shared_memory(
+    file: *mut ffi::sqlite3_file,
+    region_index: c_int,
+    region_bytes: c_int,
+    may_extend: c_int,
+    mapping: *mut *mut c_void,
+) -> c_int {
+    // SAFETY: the arguments are SQLite's own, and the advice changes no byte of the mapping.
+    unsafe {
+        let code = get_original_methods(file).xShmMap.unwrap()(file, region_index, region_bytes, may_extend, mapping);
+        if code == ffi::SQLITE_OK
+            && !(*mapping).is_null()
+            && libc::madvise(*mapping, region_bytes as usize, libc::MADV_POPULATE_WRITE) != 0
+            && io::Error::last_os_error().raw_os_error() == Some(libc::EFAULT)
+        {
+            *mapping = ptr::null_mut();
+            return ffi::SQLITE_FULL;
+        }
+        code
+    }
+}

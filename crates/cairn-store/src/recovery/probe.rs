@@ -1,0 +1,76 @@
+//! Finding, at a start, the rows whose records are gone: a segment file is missing, truncated, zeroed or replaced.
+//!
+//! The length of every segment file is compared with the rows in it, and a sample of heads is read. A segment in which
+//! one of those fails has all its heads read. Damage inside a payload is left to reads and to the scrub.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use rusqlite::Connection;
+
+use crate::error::Result;
+use crate::index::row::{PayloadRow, select_rows};
+use crate::record::Records;
+use crate::segments::SEGMENT_BYTES;
+
+/// Reading this many heads takes about 2 s on a rotating disk.
+const SAMPLED_ROW_COUNT: u64 = 256;
+
+/// `is_exhaustive` reads every head, for an index that may be older than the segments.
+pub fn find_rows_without_records(
+    connection: &Connection,
+    records: &Records,
+    is_exhaustive: bool,
+) -> Result<Vec<PayloadRow>> {
+    let Some(last_row) = find_row_below(connection, i64::MAX as u64)? else { return Ok(Vec::new()) };
+    let end_address = last_row.location.get_end_address();
+    let mut suspect_segments = BTreeSet::new();
+    let step_bytes = end_address.div_ceil(SAMPLED_ROW_COUNT);
+    for index in 1..=SAMPLED_ROW_COUNT {
+        if let Some(row) = find_row_below(connection, index * step_bytes)?
+            && !has_head(records, &row)?
+        {
+            suspect_segments.insert(row.location.address / SEGMENT_BYTES);
+        }
+    }
+    let mut missing_rows = BTreeMap::new();
+    for segment in 0..end_address.div_ceil(SEGMENT_BYTES) {
+        let addresses = segment * SEGMENT_BYTES..(segment + 1) * SEGMENT_BYTES;
+        let file_end = addresses.start + records.segments.read_file_length(segment)?;
+        if file_end < addresses.end {
+            let crossing_row = find_row_below(connection, file_end)?.filter(|row| row.get_held_end() > file_end);
+            let later_rows = select_range(connection, file_end..addresses.end)?;
+            missing_rows.extend(crossing_row.into_iter().chain(later_rows).map(|row| (row.arrival, row)));
+        }
+        if is_exhaustive || suspect_segments.contains(&segment) {
+            for row in select_range(connection, addresses.start..file_end)? {
+                if !has_head(records, &row)? {
+                    missing_rows.insert(row.arrival, row);
+                }
+            }
+        }
+    }
+    for row in select_rows(connection, "INDEXED BY partial_payloads WHERE chunks IS NOT NULL", [])? {
+        if !has_head(records, &row)? {
+            missing_rows.insert(row.arrival, row);
+        }
+    }
+    Ok(missing_rows.into_values().collect())
+}
+
+fn find_row_below(connection: &Connection, address: u64) -> Result<Option<PayloadRow>> {
+    Ok(select_rows(connection, "WHERE address < ? ORDER BY address DESC LIMIT 1", [address.cast_signed()])?.pop())
+}
+
+fn select_range(connection: &Connection, addresses: Range<u64>) -> Result<Vec<PayloadRow>> {
+    let parameters = [addresses.start, addresses.end].map(u64::cast_signed);
+    select_rows(connection, "WHERE address >= ? AND address < ? ORDER BY address", parameters)
+}
+
+fn has_head(records: &Records, row: &PayloadRow) -> Result<bool> {
+    match records.read_head(&row.location) {
+        Ok(_) => Ok(true),
+        Err(error) if error.is_unreadable_record() => Ok(false),
+        Err(error) => Err(error),
+    }
+}

@@ -1,0 +1,141 @@
+//! What a rebuild takes from a damaged index: the control records, and which sole copies must be found again.
+//!
+//! It is kept in the file `rebuild` from before the index is deleted until the new one is complete. A start that finds
+//! the file begins the rebuild again, so a crash during a rebuild loses nothing.
+
+use std::fs;
+use std::io;
+use std::path::Path;
+
+use bytes::Bytes;
+use cairn_model::alias::{Alias, StreamId};
+use cairn_model::storage::LostPayload;
+use prost::Message;
+use rusqlite::Connection;
+
+use crate::directory::{Directory, remove_if_present, sync_directory, write_file_atomically};
+use crate::error::{Result, StoreError};
+use crate::index::damage::{DamagedRange, insert_damaged_range, insert_loss, read_losses};
+use crate::index::file::IndexFile;
+use crate::index::read::{read_alias_set, read_entries};
+use crate::index::row::find_row;
+use crate::index::write::IndexChange;
+use crate::record::Records;
+
+const SALVAGE_FILE: &str = "rebuild";
+
+#[derive(Message)]
+struct Entry {
+    #[prost(bytes = "bytes", tag = "1")]
+    key: Bytes,
+    #[prost(bytes = "bytes", tag = "2")]
+    value: Bytes,
+}
+
+/// A payload that is lost unless the rebuild finds it whole.
+#[derive(Message)]
+struct SoleCopy {
+    #[prost(fixed64, tag = "1")]
+    stream: u64,
+    #[prost(uint32, tag = "2")]
+    sequence: u32,
+    #[prost(fixed64, optional, tag = "3")]
+    id_prefix: Option<u64>,
+    /// The addresses of its record; both are 0 if its row was unreadable.
+    #[prost(uint64, tag = "4")]
+    start_address: u64,
+    #[prost(uint64, tag = "5")]
+    end_address: u64,
+}
+
+impl SoleCopy {
+    fn new(alias: Alias, id_prefix: Option<u64>) -> Self {
+        Self { stream: alias.stream.0, sequence: alias.sequence, id_prefix, start_address: 0, end_address: 0 }
+    }
+}
+
+#[derive(Message)]
+pub struct Salvage {
+    #[prost(message, repeated, tag = "1")]
+    entries: Vec<Entry>,
+    #[prost(message, repeated, tag = "2")]
+    sole_copies: Vec<SoleCopy>,
+}
+
+pub fn is_rebuild_unfinished(directory: &Path) -> bool {
+    directory.join(SALVAGE_FILE).exists()
+}
+
+pub fn finish_rebuild(directory: &Path) -> io::Result<()> {
+    remove_if_present(&directory.join(SALVAGE_FILE))?;
+    sync_directory(directory)
+}
+
+impl Salvage {
+    /// Returns the salvage of an unfinished rebuild, or else takes it from `index_file` and makes it durable.
+    pub fn prepare(directory: &Directory, index_file: &IndexFile, records: &Records) -> Result<Self> {
+        let path = directory.path.join(SALVAGE_FILE);
+        if let Some(salvage) = fs::read(&path).ok().and_then(|bytes| Self::decode_file(&bytes)) {
+            return Ok(salvage);
+        }
+        let connection = index_file.open_reader();
+        let mut salvage = Self::default();
+        if let Ok(connection) = &connection
+            && directory.has_sole_copies()
+        {
+            salvage.sole_copies = list_sole_copies(connection, records);
+        }
+        // The control records depend on each other, so a part of them is not used.
+        match connection.and_then(|connection| read_entries(&connection)) {
+            Ok(entries) => salvage.entries = entries.into_iter().map(|(key, value)| Entry { key, value }).collect(),
+            Err(error) if !matches!(error, StoreError::IndexDamaged(_)) => return Err(error),
+            Err(error) => {
+                tracing::error!(%error, "the control records are lost");
+                directory.quarantine.mark_control_records_lost()?;
+                // They included the node's list of earlier losses.
+                let earlier = directory.quarantine.list_aliases().into_iter().filter(|_| directory.has_sole_copies());
+                salvage.sole_copies.extend(earlier.map(|alias| SoleCopy::new(alias, None)));
+            }
+        }
+        let body = salvage.encode_to_vec();
+        write_file_atomically(&path, &[blake3::hash(&body).as_bytes(), &body[..]].concat())?;
+        Ok(salvage)
+    }
+
+    fn decode_file(bytes: &[u8]) -> Option<Self> {
+        let (hash, body) = bytes.split_first_chunk::<32>()?;
+        Self::decode(body).ok().filter(|_| blake3::hash(body) == *hash)
+    }
+
+    /// Fills an empty index. Indexing a whole payload then removes its loss.
+    pub fn restore_tables(&self, change: &IndexChange) -> Result<()> {
+        self.entries.iter().try_for_each(|entry| change.set_entry(&entry.key, Some(&entry.value)))?;
+        for copy in &self.sole_copies {
+            let alias = Alias { stream: StreamId(copy.stream), sequence: copy.sequence };
+            insert_loss(change.connection, &LostPayload { alias, id_prefix: copy.id_prefix })?;
+            let addresses = copy.start_address..copy.end_address;
+            if !addresses.is_empty() {
+                insert_damaged_range(change.connection, &DamagedRange { addresses, alias: Some(alias) })?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Skips whatever cannot be read: the scan of the records reports those losses too, with less detail.
+fn list_sole_copies(connection: &Connection, records: &Records) -> Vec<SoleCopy> {
+    let losses = read_losses(connection).unwrap_or_default();
+    let mut copies: Vec<_> = losses.iter().map(|loss| SoleCopy::new(loss.alias, loss.id_prefix)).collect();
+    for alias in read_alias_set(connection, "custody").unwrap_or_default().iter() {
+        match find_row(connection, alias) {
+            Ok(Some(row)) if row.is_whole() => {
+                let addresses = records.get_range(&row.location);
+                let copy = SoleCopy::new(alias, Some(row.id_prefix));
+                copies.push(SoleCopy { start_address: addresses.start, end_address: addresses.end, ..copy });
+            }
+            Ok(_) => {}
+            Err(_) => copies.push(SoleCopy::new(alias, None)),
+        }
+    }
+    copies
+}

@@ -1,0 +1,130 @@
+//! Verifying and repairing the data directory of a stopped node. Both read the whole index and every payload.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use cairn_model::storage::LostPayload;
+use parking_lot::Mutex;
+use rusqlite::Connection;
+
+use crate::config::{Notice, StoreConfig};
+use crate::directory::{check_owner, read_generation};
+use crate::error::{Result, StoreError};
+use crate::identity::{DirectoryLock, Identity};
+use crate::index::consistency::check_consistency;
+use crate::index::damage::read_losses;
+use crate::index::file::IndexFile;
+use crate::index::row::visit_rows;
+use crate::record::Records;
+use crate::recovery::{Thoroughness, is_rebuild_unfinished, recover_store};
+use crate::scrub::DamageReport;
+use crate::segments::Segments;
+use crate::store::Store;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RepairReport {
+    /// One sentence per damaged file or payload.
+    pub problems: Vec<String>,
+    /// The payloads, whole or partial, whose every held byte matches their id.
+    pub verified_count: u64,
+    /// The sole copies that are lost, and that the node has not yet reported. A check leaves this and `damage` empty.
+    pub lost: Vec<LostPayload>,
+    pub damage: DamageReport,
+}
+
+/// Returns the identity if either file has it, and adds a problem for each file that does not.
+fn check_identity(config: &StoreConfig, problems: &mut Vec<String>) -> Result<Option<Identity>> {
+    match Identity::read(&config.directory) {
+        Ok(identity) => {
+            check_owner(config, &identity)?;
+            if identity.is_verified() {
+                let names = identity.list_differing_files(&config.directory);
+                problems.extend(names.into_iter().map(|name| format!("{name} is missing or damaged")));
+            }
+            Ok(Some(identity))
+        }
+        Err(StoreError::IdentityDamaged { cause, .. }) => {
+            problems.push(format!("store.json is damaged ({cause}), and has no intact copy"));
+            Ok(None)
+        }
+        Err(error) => Err(error),
+    }
+}
+
+/// Reports the damage in a data directory, and changes no payload, index row or identity.
+pub fn check_directory(config: &StoreConfig) -> Result<RepairReport> {
+    let _lock = DirectoryLock::acquire(&config.directory)?;
+    let mut report = RepairReport::default();
+    let member = &config.fleet.nodes[config.node.index()];
+    // Reading an indexed record needs no nonce.
+    let identity = check_identity(config, &mut report.problems)?.unwrap_or(Identity::new(&member.name, member.role, 1));
+    let records = Records::new(Segments::open_read_only(&config.directory), &identity);
+    let index_file = IndexFile::detect_format(&config.directory);
+    if index_file.is_empty() {
+        if read_generation(&config.directory).is_some() || records.segments.find_end_address().is_ok_and(|end| end > 0)
+        {
+            report.problems.push("the index is missing".into());
+        }
+        return Ok(report);
+    }
+    report.problems.extend(describe_corrected_pages(index_file.correct_pages(false)?));
+    let result = index_file.open_reader().and_then(|connection| {
+        check_index(config, &connection)?;
+        visit_rows(&connection, "ORDER BY address", [], |row| match row.verify_record(&records) {
+            Ok(()) => report.verified_count += 1,
+            Err(error) => report.problems.push(format!("the payload of id {:016x}: {error}", row.id_prefix)),
+        })
+    });
+    match result {
+        Err(StoreError::IndexDamaged(cause)) => report.problems.push(format!("the index is damaged: {cause}")),
+        result => result?,
+    }
+    Ok(report)
+}
+
+fn describe_corrected_pages(page_count: u64) -> Option<String> {
+    (page_count > 0).then(|| format!("{page_count} page(s) of the index have one wrong bit"))
+}
+
+fn check_index(config: &StoreConfig, connection: &Connection) -> Result<()> {
+    check_consistency(connection)?;
+    let generation: i64 = connection.query_row("SELECT generation FROM state", [], |row| row.get(0))?;
+    if is_rebuild_unfinished(&config.directory) || Some(generation) < read_generation(&config.directory) {
+        return Err(StoreError::from_index_damage("it lacks commits, or is marked for a rebuild"));
+    }
+    Ok(())
+}
+
+/// Makes a data directory usable, with every payload that is still intact. Damaged payloads go to the quarantine. If
+/// both identity files are damaged, the node in `config` becomes the owner.
+pub fn repair_directory(config: &StoreConfig, forces_rebuild: bool) -> Result<RepairReport> {
+    let mut problems = Vec::new();
+    {
+        let _lock = DirectoryLock::acquire(&config.directory)?;
+        check_identity(config, &mut problems)?;
+        problems.extend(describe_corrected_pages(IndexFile::detect_format(&config.directory).correct_pages(true)?));
+    }
+    let corrupt_aliases = Arc::new(Mutex::new(Vec::new()));
+    let listener_aliases = corrupt_aliases.clone();
+    let listener = Arc::new(move |notice| {
+        if let Notice::Corrupted { alias, .. } = notice {
+            listener_aliases.lock().push(alias);
+        }
+    });
+    let config = StoreConfig { listener, ..config.clone() };
+    let recovered = recover_store(&config, if forces_rebuild { Thoroughness::Rebuild } else { Thoroughness::Repair })?;
+    problems.extend(recovered.rebuild_cause.map(|cause| format!("the index needed a rebuild: {cause}")));
+    if recovered.missing_count > 0 {
+        problems.push(format!("{} indexed payload(s) had no intact record", recovered.missing_count));
+    }
+    let store = Store::start_thread(&config, recovered.committer, recovered.index_file)?;
+    store.volume().scrub_cursor.store(0, Ordering::Relaxed);
+    let verified_count = store.scrub_payloads(u64::MAX)?.verified_count;
+    problems.extend(corrupt_aliases.lock().iter().map(|alias| format!("the payload of alias {alias} was corrupt")));
+    Ok(RepairReport {
+        problems,
+        verified_count,
+        lost: store.read_index(read_losses)?,
+        damage: store.read_damage_report()?,
+    })
+}

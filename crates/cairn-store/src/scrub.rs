@@ -1,0 +1,127 @@
+//! The scrub, which reads every payload in turn to find damage before a client or a peer does, and the report of damage.
+
+use std::sync::atomic::Ordering;
+
+use cairn_model::storage::get_footprint_bytes;
+
+use crate::error::{Result, StoreError};
+use crate::index::row::select_rows;
+use crate::quarantine::QuarantineSummary;
+use crate::store::Store;
+
+/// The result of one [`Store::scrub_payloads`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ScrubReport {
+    pub verified_count: u64,
+    pub corrupt_count: u64,
+    /// The footprint of the payloads that were read.
+    pub read_bytes: u64,
+    /// The step reached the last payload. The next one starts at the first.
+    pub is_cycle_complete: bool,
+}
+
+/// The damage that an operator has yet to deal with.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct DamageReport {
+    pub quarantine: QuarantineSummary,
+    /// Damaged bytes that could not be copied to the quarantine. They stay in the segments, and each start tries again.
+    pub retained_bytes: u64,
+    /// The id prefixes of the sole copies that are still indexed, but whose last read failed with a media error.
+    pub unreadable_id_prefixes: Vec<u64>,
+    /// Unidentified bytes may have been a sole copy.
+    has_sole_copies: bool,
+}
+
+impl DamageReport {
+    /// Names the sole copies that the state machine does not know to be lost: by id prefix, or by file in the quarantine.
+    pub fn list_unreported_losses(&self) -> Vec<String> {
+        let unreadable = self.unreadable_id_prefixes.iter().map(|id_prefix| format!("{id_prefix:016x}"));
+        let unidentified = self.quarantine.unidentified_files.iter().filter(|_| self.has_sole_copies);
+        unreadable.chain(unidentified.cloned()).collect()
+    }
+
+    /// Returns one sentence per kind of damage, with what the operator can do.
+    pub fn list_warnings(&self) -> Vec<String> {
+        let mut warnings = Vec::new();
+        let file_count = self.quarantine.record_count + self.quarantine.unidentified_files.len() as u64;
+        if file_count > 0 {
+            warnings.push(format!(
+                "quarantine/ holds {file_count} damaged record(s) in {} bytes; check the disk, then move or delete them",
+                self.quarantine.allocated_bytes
+            ));
+        }
+        if self.quarantine.are_control_records_lost {
+            warnings.push(
+                "an index rebuild lost the control records; declare any intents again, then delete \
+                 quarantine/control-records-lost"
+                    .into(),
+            );
+        }
+        if self.retained_bytes > 0 {
+            let retained_bytes = self.retained_bytes;
+            warnings
+                .push(format!("{retained_bytes} damaged bytes could not be moved to quarantine/; each start retries"));
+        }
+        if !self.unreadable_id_prefixes.is_empty() {
+            let unreadable_count = self.unreadable_id_prefixes.len();
+            warnings.push(format!("the disk cannot read {unreadable_count} unsaved observation(s); see lost"));
+        }
+        warnings
+    }
+}
+
+impl Store {
+    /// Verifies the next payloads, whole or partial, until `budget_bytes` are read. The position survives restarts.
+    /// The removals of corrupt payloads share commits, so mass damage takes no sync per payload.
+    pub fn scrub_payloads(&self, budget_bytes: u64) -> Result<ScrubReport> {
+        let (volume, mut report, mut removals) = (self.volume(), ScrubReport::default(), Vec::new());
+        while report.read_bytes < budget_bytes && !report.is_cycle_complete {
+            let after = volume.scrub_cursor.load(Ordering::Relaxed);
+            let clauses = "WHERE arrival > ? ORDER BY arrival LIMIT 1";
+            let row = self.read_index(|connection| select_rows(connection, clauses, [after]))?.pop();
+            volume.scrub_cursor.store(row.as_ref().map_or(0, |row| row.arrival), Ordering::Relaxed);
+            let Some(row) = row else {
+                report.is_cycle_complete = true;
+                break;
+            };
+            report.read_bytes += get_footprint_bytes(row.location.size_bytes);
+            match row.verify_record(&volume.records) {
+                Ok(()) => {
+                    report.verified_count += 1;
+                    volume.unreadable.lock().remove(&row.location.alias);
+                }
+                Err(error) if self.must_quarantine(&row, &error) => removals.push(self.start_quarantine(&row)),
+                Err(error) if error.is_unreadable_record() => {}
+                Err(error) => return Err(error),
+            }
+        }
+        for result in removals.iter().filter_map(|removal| removal.recv().ok()) {
+            match result {
+                Ok(()) => report.corrupt_count += 1,
+                Err(StoreError::NotHeld(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(report)
+    }
+
+    pub fn read_damage_report(&self) -> Result<DamageReport> {
+        let volume = self.volume();
+        let mut unreadable_id_prefixes = Vec::new();
+        let unreadable = volume.unreadable.lock().clone();
+        for (alias, id_prefix) in unreadable {
+            if self.is_in_custody(alias)? {
+                unreadable_id_prefixes.push(id_prefix);
+            } else {
+                volume.unreadable.lock().remove(&alias);
+            }
+        }
+        let quarantine = volume.directory.quarantine.read_summary();
+        Ok(DamageReport {
+            quarantine,
+            retained_bytes: volume.capacity.get_retained_bytes(),
+            unreadable_id_prefixes,
+            has_sole_copies: volume.directory.has_sole_copies(),
+        })
+    }
+}
