@@ -9,6 +9,7 @@ use cairn_model::observation::MAX_PAYLOAD_BYTES;
 use serde::{Deserialize, Serialize};
 use toml::de::{DeTable, DeValue};
 
+use crate::address::LinkAddress;
 use crate::emulation::EmulationConfig;
 use crate::fleet::files::replace_file;
 
@@ -58,8 +59,28 @@ pub enum LogFormat {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LinkConfig {
-    /// The UDP address of the QUIC endpoint.
+    /// The UDP address of the QUIC endpoint. An unspecified IP address means both IPv4 and IPv6.
     pub listen: SocketAddr,
+    #[serde(default, skip_serializing_if = "DiscoveryConfig::is_empty")]
+    pub discovery: DiscoveryConfig,
+}
+
+/// Where to look for peers that no plan announces. Robots that meet then exchange data, and a dock is used at its full
+/// rate. It is off by default, because it transmits every 4 s, and only the operator knows which radio may do that. Turn
+/// it on for a short-range radio or a dock's network. See journal/discovery.md.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct DiscoveryConfig {
+    /// Network interfaces, such as `wlan0`, on which to use link-local IPv6 multicast.
+    pub interfaces: Vec<String>,
+    /// Addresses of single nodes, or IPv4 broadcast addresses.
+    pub addresses: Vec<LinkAddress>,
+}
+
+impl DiscoveryConfig {
+    pub fn is_empty(&self) -> bool {
+        self.interfaces.is_empty() && self.addresses.is_empty()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -132,7 +153,7 @@ impl Config {
             log_format: LogFormat::default(),
             event_log: None,
             is_event_log_synced: false,
-            link: LinkConfig { listen: (Ipv4Addr::UNSPECIFIED, 0).into() },
+            link: LinkConfig { listen: (Ipv4Addr::UNSPECIFIED, 0).into(), discovery: DiscoveryConfig::default() },
             api: ApiConfig { listen: DEFAULT_API_ADDRESS, tokens: tokens.into(), tls: None },
             tuning: Tuning::default(),
             emulation: None,
@@ -184,6 +205,10 @@ impl Config {
         }
         if !listen.ip().is_loopback() && tls.is_none() {
             return reject("api.listen", format!("{listen} is not a loopback address, so [api.tls] is required"));
+        }
+        if !self.link.discovery.interfaces.is_empty() && !self.link.listen.ip().is_unspecified() {
+            let problem = format!("need an unspecified IP address in link.listen, which is {}", self.link.listen);
+            return reject("link.discovery.interfaces", problem);
         }
         if tokens.is_empty() {
             return reject("api.tokens", "is empty, so no client could connect".into());
@@ -248,6 +273,8 @@ tokens = [{ secret = "0123456789abcdef", scope = "write" }]
             ("[link]", "max_payload_bytes = 0\n[link]", ["line 4", "max_payload_bytes 0"]),
             ("[api]", "[api]\nlisten = \"0.0.0.0:80\"", ["line 7", "api.listen 0.0.0.0:80"]),
             ("0123456789abcdef", "short", ["line 7", "api.tokens entry 1"]),
+            ("[api]", "discovery.addresses = [\"dock\"]\n[api]", ["line 6", "HOST:PORT"]),
+            ("0.0.0.0:7701\"", "127.0.0.1:7701\"\ndiscovery.interfaces = [\"lo\"]", ["line 6", "link.listen"]),
             ("write", "root", ["line 7", "root"]),
         ] {
             std::fs::write(&path, MINIMAL.replace(original, replacement)).unwrap();

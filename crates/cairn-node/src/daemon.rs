@@ -2,7 +2,7 @@
 //!
 //! The links have their own runtime, so that neither their packets nor their disk access can delay a query.
 
-use std::net::{SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
@@ -21,7 +21,7 @@ use crate::driver::Driver;
 use crate::event_log::{EventLog, NodeEvent};
 use crate::fleet::Bundle;
 use crate::handle::{NodeHandle, Reporter, Snapshot};
-use crate::link::{LinkManager, TlsConfigs};
+use crate::link::{LinkManager, LinkSettings, TlsConfigs, bind_sockets};
 use crate::put::MAX_READ_AHEAD_PUT_COUNT;
 use crate::scrub::scrub_periodically;
 
@@ -59,8 +59,8 @@ impl Daemon {
         store_config.commit_listener = Arc::new(move || commit_sender.send_replace(()));
         let (store, restored) = Store::open(&store_config)?;
         let listen = config.link.listen;
-        let socket = UdpSocket::bind(listen).with_context(|| format!("cannot bind link.listen {listen}"))?;
-        let link_address = socket.local_addr()?;
+        let sockets = bind_sockets(listen).with_context(|| format!("cannot bind link.listen {listen}"))?;
+        let link_address = sockets[0].local_addr()?;
         reporter.log_events([NodeEvent::Started]);
 
         let snapshot = Arc::new(ArcSwap::from_pointee(Snapshot {
@@ -100,8 +100,8 @@ impl Daemon {
         let workers = worker_runtime.as_ref().unwrap_or(&runtime).handle().clone();
         let links = {
             let _context = runtime.enter();
-            let address_overrides = config.emulation.map(|emulation| emulation.peers);
-            LinkManager::new(handle.clone(), workers.clone(), socket, tls, address_overrides)?
+            let settings = LinkSettings { sockets, tls, discovery: config.link.discovery, emulation: config.emulation };
+            LinkManager::new(handle.clone(), workers.clone(), settings)?
         };
         let driver = Driver::new(node, handle.clone(), assembler, workers.clone());
         let stop_links = Arc::new(Notify::new());

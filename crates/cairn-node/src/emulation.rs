@@ -18,7 +18,7 @@ pub struct EmulationConfig {
     pub payload_scale: f64,
     /// The absolute path of a [`ClockSetting`]. It must exist at the start, and is read again every 100 ms.
     pub clock_file: PathBuf,
-    /// The emulator's address for each peer, by name. The manifest's addresses are not used.
+    /// Replaces the manifest's addresses, by node name. It lists this node too, unless that has no address.
     pub peers: BTreeMap<String, SocketAddr>,
 }
 

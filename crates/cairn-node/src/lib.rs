@@ -1,5 +1,6 @@
 //! The Cairn daemon: QUIC links, store and HTTP API around the core.
 
+pub mod address;
 pub mod api;
 pub mod config;
 pub mod emulation;

@@ -10,13 +10,13 @@ mod pull;
 use std::collections::HashSet;
 use std::fs::File;
 use std::io::ErrorKind;
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cairn_model::fleet::{Fleet, MAX_NODE_COUNT, NodeId, Role};
 use cairn_model::record::{Audience, Record};
+use cairn_node::address::LinkAddress;
 use cairn_node::config::Config;
 use cairn_node::fleet::Keyring;
 use cairn_node::fleet::bundle::{CA_FILE, CERTIFICATE_FILE, CONFIG_FILE, KEY_FILE, MANIFEST_FILE, PLAN_FILE};
@@ -44,7 +44,7 @@ const LATER_RELEASE_MESSAGE: &str = "has fields of a later release of cairn, whi
 pub struct Enrolment {
     pub role: Role,
     /// Where peers dial it.
-    pub address: Option<SocketAddr>,
+    pub address: Option<LinkAddress>,
     pub config: Config,
 }
 
@@ -106,7 +106,7 @@ impl Operator {
         self.manifest.to_fleet()
     }
 
-    pub fn get_address(&self, node: NodeId) -> Option<SocketAddr> {
+    pub fn get_address(&self, node: NodeId) -> Option<LinkAddress> {
         self.manifest.members.get(node.index())?.address.parse().ok()
     }
 
@@ -146,7 +146,7 @@ impl Operator {
             ensure!(names.insert(name.to_lowercase()), "node name {name:?} is already in use (letter case is ignored)");
             let directory = self.get_bundle_directory(name);
             ensure!(!directory.exists(), "bundle directory {} already exists", directory.display());
-            let address = address.map(|address| address.to_string()).unwrap_or_default();
+            let address = address.as_ref().map(LinkAddress::to_string).unwrap_or_default();
             manifest.members.push(MemberEntry::new(name.clone(), *role, address));
         }
 

@@ -1,6 +1,5 @@
 //! A node's own key, and the keys and addresses of its peers.
 
-use std::net::SocketAddr;
 use std::sync::OnceLock;
 
 use anyhow::{Context, Result, ensure};
@@ -12,6 +11,7 @@ use rustls_pki_types::CertificateDer;
 
 use super::certificates::{extract_node, extract_public_key};
 use super::manifest::MemberEntry;
+use crate::address::LinkAddress;
 
 /// The real [`Signer`]. Its [`super::Assembler`] updates it when the manifest changes.
 pub struct Keyring {
@@ -42,7 +42,7 @@ impl Keyring {
     }
 
     /// Returns the link address of `node`. A node without one dials, and is never dialed.
-    pub fn get_address(&self, node: NodeId) -> Option<SocketAddr> {
+    pub fn get_address(&self, node: NodeId) -> Option<LinkAddress> {
         self.peers.read().get(node.index())?.entry.address.parse().ok()
     }
 

@@ -6,26 +6,36 @@ use std::sync::Arc;
 
 use cairn_model::Timestamp;
 use cairn_model::fleet::NodeId;
-use cairn_model::plan::Contact;
 
-use super::profile::LinkProfile;
+use super::profile::{LinkProfile, LinkScale, PlanHint};
+use super::resolver::Resolver;
+use crate::address::LinkAddress;
+use crate::emulation::EmulationConfig;
 use crate::handle::{NodeHandle, Snapshot};
+
+/// A link that opens within this time of a contact of its pair is taken to be that contact.
+pub const SCHEDULE_TOLERANCE_MS: i64 = 600_000;
 
 pub struct PeerDirectory {
     /// The fleet and plan of the last refresh.
     pub snapshot: Arc<Snapshot>,
-    pub addresses: BTreeMap<NodeId, SocketAddr>,
-    pub planned_peers: BTreeSet<NodeId>,
+    pub resolver: Resolver,
+    addresses: BTreeMap<NodeId, LinkAddress>,
+    planned_peers: BTreeSet<NodeId>,
     handle: NodeHandle,
-    /// By name. If present, it replaces the addresses of the manifest.
-    address_overrides: Option<BTreeMap<String, SocketAddr>>,
+    emulation: Option<EmulationConfig>,
 }
 
 impl PeerDirectory {
-    pub fn new(handle: NodeHandle, address_overrides: Option<BTreeMap<String, SocketAddr>>) -> Self {
-        let (addresses, planned_peers) = Default::default();
-        let mut directory =
-            Self { snapshot: handle.get_snapshot(), addresses, planned_peers, handle, address_overrides };
+    pub fn new(handle: NodeHandle, emulation: Option<EmulationConfig>) -> Self {
+        let mut directory = Self {
+            snapshot: handle.get_snapshot(),
+            resolver: Resolver::default(),
+            addresses: BTreeMap::new(),
+            planned_peers: BTreeSet::new(),
+            handle,
+            emulation,
+        };
         directory.index_peers();
         directory
     }
@@ -41,31 +51,56 @@ impl PeerDirectory {
         has_changed
     }
 
+    /// Returns the IP addresses that the manifest gives `peer`, as far as its host name has been resolved.
+    pub fn list_addresses(&self, peer: NodeId) -> Vec<SocketAddr> {
+        self.addresses.get(&peer).map_or_else(Vec::new, |address| self.resolver.resolve_address(address))
+    }
+
+    /// Returns the peer whose IP address in the manifest is `address`.
     pub fn find_peer(&self, address: SocketAddr) -> Option<NodeId> {
-        self.addresses.iter().find(|(_, listed)| **listed == address).map(|(peer, _)| *peer)
+        self.addresses.iter().find(|(_, listed)| **listed == LinkAddress::Ip(address)).map(|(peer, _)| *peer)
+    }
+
+    /// Returns the peers that have an address, and that this node dials.
+    pub fn iter_dialed_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.addresses.keys().copied().filter(|peer| self.is_dialer(*peer))
+    }
+
+    /// Returns whether the plan has any contact with `peer`.
+    pub fn is_planned(&self, peer: NodeId) -> bool {
+        self.planned_peers.contains(&peer)
     }
 
     /// A node without an address dials. Otherwise robots dial satellites and stations, satellites dial stations, and
     /// within a role the lower id dials.
     pub fn is_dialer(&self, peer: NodeId) -> bool {
         let get_rank = |node| (self.addresses.contains_key(&node), self.snapshot.fleet.get_role(node), node);
-        let (mut own_rank, peer_rank) = (get_rank(self.handle.id), get_rank(peer));
-        // The overrides need not list this node, and the emulator gives every node an address.
-        own_rank.0 |= self.address_overrides.is_some();
-        own_rank < peer_rank
+        get_rank(self.handle.id) < get_rank(peer)
     }
 
-    pub fn find_profile(&self, peer: Option<NodeId>, address: SocketAddr) -> (Option<Contact>, LinkProfile) {
-        let (node, clock) = (self.handle.id, &self.handle.reporter.clock);
-        let contact = peer.and_then(|peer| self.snapshot.plan.find_nearest_contact(node, peer, clock.now()));
-        (contact.copied(), LinkProfile::new(contact, node, clock.speed(), address.ip().to_canonical().is_ipv4()))
+    pub fn find_hint(&self, peer: NodeId) -> PlanHint {
+        let now = self.handle.now();
+        match self.snapshot.plan.find_nearest_contact(self.handle.id, peer, now) {
+            Some(contact) if (contact.start_at - now).max(now - contact.end_at) <= SCHEDULE_TOLERANCE_MS => {
+                PlanHint::Scheduled(*contact)
+            }
+            Some(contact) => PlanHint::OffSchedule(*contact),
+            None => PlanHint::Unplanned,
+        }
+    }
+
+    pub fn build_profile(&self, hint: PlanHint, address: SocketAddr) -> LinkProfile {
+        let payload_scale = self.emulation.as_ref().map_or(1.0, |emulation| emulation.payload_scale);
+        let scale = LinkScale { speed: self.handle.reporter.clock.speed(), payload_scale };
+        LinkProfile::new(hint, self.handle.id, scale, address.is_ipv4())
     }
 
     fn index_peers(&mut self) {
-        let (Snapshot { fleet, plan, .. }, node) = (&*self.snapshot, self.handle.id);
+        let Snapshot { fleet, plan, .. } = &*self.snapshot;
+        let node = self.handle.id;
         let members = fleet.nodes.iter().zip((0..).map(NodeId)).filter(|(member, _)| !member.is_revoked);
-        let addresses = members.filter_map(|(member, id)| match &self.address_overrides {
-            Some(overrides) => Some((id, *overrides.get(&member.name)?)),
+        let addresses = members.filter_map(|(member, id)| match &self.emulation {
+            Some(emulation) => Some((id, LinkAddress::Ip(*emulation.peers.get(&member.name)?))),
             None => Some((id, self.handle.keyring.get_address(id)?)),
         });
         self.addresses = addresses.collect();

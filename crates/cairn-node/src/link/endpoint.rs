@@ -1,26 +1,29 @@
-//! The node's QUIC endpoint, and the handshakes in progress on it.
+//! The node's QUIC endpoints, one per address family, and the handshakes in progress on them.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use cairn_model::fleet::NodeId;
-use quinn::{Connection, ConnectionError, EndpointConfig, Incoming, TokioRuntime, TransportConfig, TransportErrorCode};
+use quinn::{Connection, ConnectionError, ConnectionId, EndpointConfig, Incoming, TokioRuntime, TransportErrorCode};
 use quinn_proto::RandomConnectionIdGenerator;
 use tokio::runtime;
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::error::Elapsed;
 use tokio::time::timeout;
 
+use super::beacon::{Beacon, BeaconKind, ReceivedBeacon};
 use super::profile::LinkProfile;
-use super::socket::BeaconSocket;
+use super::socket::{BeaconSocket, bind_wildcard};
 use super::tls::TlsConfigs;
 
 /// Every packet carries one, so the default of 8 bytes would cost 0.3% of the link.
 const CONNECTION_ID_BYTES: usize = 4;
+/// The first connection id of a dial is the dialer's [`NodeId`], big-endian, and this many random bytes.
+const DIAL_ID_RANDOM_BYTES: usize = 10;
 const MAX_HANDSHAKE_COUNT: usize = 4096;
 
 pub enum EndpointEvent {
@@ -28,30 +31,87 @@ pub enum EndpointEvent {
     HandshakeFinished { dialed_peer: Option<NodeId>, result: Result<Connection> },
 }
 
-pub struct Endpoint {
-    inner: quinn::Endpoint,
+/// The socket of one address family.
+struct Family {
+    quic: quinn::Endpoint,
     socket: Arc<BeaconSocket>,
+}
+
+pub struct Endpoint {
+    node: NodeId,
+    /// IPv4, then IPv6. A family that the node does not listen on is opened when a peer needs it.
+    families: [Option<Family>; 2],
+    beacons: mpsc::Sender<ReceivedBeacon>,
     tls: TlsConfigs,
     /// Runs handshakes and connections.
     workers: runtime::Handle,
     handshakes: JoinSet<EndpointEvent>,
 }
 
+fn get_family_index(address: SocketAddr) -> usize {
+    usize::from(address.is_ipv6())
+}
+
 impl Endpoint {
-    pub fn new(socket: Arc<BeaconSocket>, tls: TlsConfigs, workers: runtime::Handle) -> io::Result<Self> {
-        let mut config = EndpointConfig::new(tls.reset_key.clone());
+    /// `sockets` has at most one socket per family. The beacons that they receive go to `beacons`.
+    pub fn new(
+        node: NodeId,
+        sockets: Vec<UdpSocket>,
+        beacons: mpsc::Sender<ReceivedBeacon>,
+        tls: TlsConfigs,
+        workers: runtime::Handle,
+    ) -> io::Result<Self> {
+        let mut endpoint = Self { node, families: [None, None], beacons, tls, workers, handshakes: JoinSet::new() };
+        sockets.into_iter().try_for_each(|socket| endpoint.add_socket(socket))?;
+        Ok(endpoint)
+    }
+
+    fn add_socket(&mut self, socket: UdpSocket) -> io::Result<()> {
+        let index = get_family_index(socket.local_addr()?);
+        let socket = BeaconSocket::new(socket, self.beacons.clone())?;
+        let mut config = EndpointConfig::new(self.tls.reset_key.clone());
         config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(CONNECTION_ID_BYTES)));
-        let (server_config, runtime) = (Some(tls.server.clone()), Arc::new(TokioRuntime));
-        let inner = quinn::Endpoint::new_with_abstract_socket(config, server_config, socket.clone(), runtime)?;
-        Ok(Self { inner, socket, tls, workers, handshakes: JoinSet::new() })
+        let server_config = Some(self.tls.server.clone());
+        let quic =
+            quinn::Endpoint::new_with_abstract_socket(config, server_config, socket.clone(), Arc::new(TokioRuntime))?;
+        self.families[index] = Some(Family { quic, socket });
+        Ok(())
+    }
+
+    /// Returns the socket that can send to `destination`.
+    fn open_family(&mut self, destination: SocketAddr) -> io::Result<&Family> {
+        let index = get_family_index(destination);
+        if self.families[index].is_none() {
+            self.add_socket(bind_wildcard(destination.is_ipv6(), 0)?)?;
+        }
+        Ok(self.families[index].as_ref().expect("the socket was added"))
     }
 
     /// Cancelling it loses no event.
     pub async fn receive_event(&mut self) -> Option<EndpointEvent> {
+        let accept_dial = async |family: &Option<Family>| family.as_ref()?.quic.accept().await;
+        let [ipv4, ipv6] = &self.families;
         tokio::select! {
             biased;
             Some(Ok(event)) = self.handshakes.join_next() => Some(event),
-            incoming = self.inner.accept() => Some(EndpointEvent::Dialed(Box::new(incoming?))),
+            Some(incoming) = accept_dial(ipv4) => Some(EndpointEvent::Dialed(Box::new(incoming))),
+            Some(incoming) = accept_dial(ipv6) => Some(EndpointEvent::Dialed(Box::new(incoming))),
+            else => None,
+        }
+    }
+
+    /// A beacon that cannot be sent counts as lost.
+    pub fn send_beacon(&mut self, kind: BeaconKind, destination: SocketAddr) {
+        let beacon = Beacon { sender: self.node, kind };
+        if let Ok(family) = self.open_family(destination) {
+            family.socket.send_beacon(beacon, destination);
+        }
+    }
+
+    /// See [`BeaconSocket::duplicate_handshake`].
+    pub fn duplicate_handshake(&mut self, destination: SocketAddr) {
+        if let Ok(family) = self.open_family(destination) {
+            family.socket.duplicate_handshake(destination);
         }
     }
 
@@ -63,10 +123,14 @@ impl Endpoint {
         profile: &LinkProfile,
         answer_timeout: Duration,
     ) -> oneshot::Sender<()> {
-        let (endpoint, mut config) = (self.inner.clone(), self.tls.client.clone());
-        config.transport_config(self.prepare_handshake(address, profile, true));
+        let endpoint = self.open_family(address).map(|family| family.quic.clone());
+        let mut config = self.tls.client.clone();
+        let node = self.node;
+        config.transport_config(profile.build_transport_config(true));
+        config.initial_dst_cid_provider(Arc::new(move || create_dial_id(node)));
         let (interrupt, interrupted) = oneshot::channel();
         self.spawn_handshake(Some(peer), async move {
+            let endpoint = endpoint.with_context(|| format!("cannot open a socket for address {address}"))?;
             let mut connecting = endpoint.connect_with(config, address, &crate::fleet::get_server_name(peer))?;
             tokio::select! {
                 answer = timeout(answer_timeout, connecting.handshake_data()) => answer??,
@@ -84,7 +148,7 @@ impl Endpoint {
             return incoming.ignore();
         }
         let mut config = self.tls.server.clone();
-        config.transport_config(self.prepare_handshake(incoming.remote_address(), profile, false));
+        config.transport_config(profile.build_transport_config(false));
         let connecting = {
             let _context = self.workers.enter();
             incoming.accept_with(Arc::new(config))
@@ -92,13 +156,6 @@ impl Endpoint {
         self.spawn_handshake(None, async move { Ok(connecting?.await?) });
         // The socket's reader shares this thread, and earlier handshakes wait for it.
         tokio::task::yield_now().await;
-    }
-
-    fn prepare_handshake(&self, address: SocketAddr, profile: &LinkProfile, is_dialer: bool) -> Arc<TransportConfig> {
-        if profile.is_lossy {
-            self.socket.duplicate_handshake(address);
-        }
-        profile.build_transport_config(is_dialer)
     }
 
     fn spawn_handshake(
@@ -112,9 +169,25 @@ impl Endpoint {
 
     /// Returns once the peers have been told.
     pub async fn close_connections(&self) {
-        self.inner.close(0u32.into(), b"the node is stopping");
-        self.inner.wait_idle().await;
+        for family in self.families.iter().flatten() {
+            family.quic.close(0u32.into(), b"the node is stopping");
+        }
+        for family in self.families.iter().flatten() {
+            family.quic.wait_idle().await;
+        }
     }
+}
+
+fn create_dial_id(dialer: NodeId) -> ConnectionId {
+    ConnectionId::new(&[&dialer.0.to_be_bytes()[..], &rand::random::<[u8; DIAL_ID_RANDOM_BYTES]>()].concat())
+}
+
+/// Returns the node that a dial claims to come from. quinn fixes a connection's timers before the certificate arrives,
+/// and the source address says nothing behind a NAT. The first release's dials have a longer id, and make no claim.
+pub fn find_claimed_dialer(incoming: &Incoming) -> Option<NodeId> {
+    let id = incoming.orig_dst_cid();
+    let (node, random_bytes) = id.split_first_chunk()?;
+    (random_bytes.len() == DIAL_ID_RANDOM_BYTES).then_some(NodeId(u16::from_be_bytes(*node)))
 }
 
 /// Returns whether either side gave up on a handshake, which is routine on a link that is down.

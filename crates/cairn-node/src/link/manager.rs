@@ -1,10 +1,11 @@
 //! The task that turns finished handshakes into links, and closes the links that a new manifest or plan rules out.
 
-mod discovery;
+mod dialing;
+mod search;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::io;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::UdpSocket;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,24 +13,40 @@ use std::time::Duration;
 use anyhow::Result;
 use cairn_model::Timestamp;
 use cairn_model::fleet::NodeId;
-use quinn::Connection;
+use quinn::{Connection, Incoming};
 use tokio::runtime;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use self::discovery::{Attempt, CONTACT_LEAD_MS, START_MARGIN};
+use self::dialing::{Attempt, START_MARGIN};
+use self::search::SearchTimers;
 use super::Link;
+use super::beacon::{Beacon, BeaconKind, ReceivedBeacon};
 use super::directory::PeerDirectory;
-use super::endpoint::{Endpoint, EndpointEvent, is_handshake_timeout};
+use super::discovery::Discovery;
+use super::endpoint::{Endpoint, EndpointEvent, find_claimed_dialer, is_handshake_timeout};
 use super::outbox::Outbox;
+use super::profile::PlanHint;
 use super::sender::compute_read_ahead_bytes;
-use super::socket::{Beacon, BeaconSocket};
 use super::tls::{TlsConfigs, authenticate_connection};
+use crate::config::DiscoveryConfig;
+use crate::emulation::EmulationConfig;
 use crate::handle::NodeHandle;
 
+const MAX_QUEUED_BEACON_COUNT: usize = 1024;
+/// Bounds the rate of beacons on an accelerated clock.
+const MIN_REAL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_QUEUED_PLAN_COUNT: usize = 4;
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(200);
+
+pub struct LinkSettings {
+    /// From [`super::bind_sockets`].
+    pub sockets: Vec<UdpSocket>,
+    pub tls: TlsConfigs,
+    pub discovery: DiscoveryConfig,
+    pub emulation: Option<EmulationConfig>,
+}
 
 pub struct LinkManager {
     handle: NodeHandle,
@@ -37,40 +54,35 @@ pub struct LinkManager {
     /// Runs the links.
     workers: runtime::Handle,
     endpoint: Endpoint,
-    socket: Arc<BeaconSocket>,
-    beacons: mpsc::Receiver<Beacon>,
+    discovery: Discovery,
+    beacons: mpsc::Receiver<ReceivedBeacon>,
     links: HashMap<NodeId, Arc<Link>>,
     attempts: HashMap<NodeId, Attempt>,
     link_tasks: JoinSet<Arc<Link>>,
     planning_limit: Arc<Semaphore>,
     started_at: Timestamp,
-    swept_at: Option<Instant>,
+    search_timers: SearchTimers,
     was_last_link_scheduled: bool,
 }
 
 impl LinkManager {
     /// Must be called in the context of the runtime that will run it, which also reads the socket.
-    pub fn new(
-        handle: NodeHandle,
-        workers: runtime::Handle,
-        socket: UdpSocket,
-        tls: TlsConfigs,
-        address_overrides: Option<BTreeMap<String, SocketAddr>>,
-    ) -> io::Result<Self> {
-        let (socket, beacons) = BeaconSocket::new(socket)?;
+    pub fn new(handle: NodeHandle, workers: runtime::Handle, settings: LinkSettings) -> io::Result<Self> {
+        let LinkSettings { sockets, tls, discovery, emulation } = settings;
+        let (beacon_sender, beacons) = mpsc::channel(MAX_QUEUED_BEACON_COUNT);
         Ok(Self {
-            directory: PeerDirectory::new(handle.clone(), address_overrides),
-            endpoint: Endpoint::new(socket.clone(), tls, workers.clone())?,
+            directory: PeerDirectory::new(handle.clone(), emulation),
+            discovery: Discovery::new(discovery, &handle.get_snapshot().fleet, beacon_sender.clone())?,
+            endpoint: Endpoint::new(handle.id, sockets, beacon_sender, tls, workers.clone())?,
             started_at: handle.now(),
             handle,
             workers,
-            socket,
             beacons,
             links: HashMap::new(),
             attempts: HashMap::new(),
             link_tasks: JoinSet::new(),
             planning_limit: Arc::new(Semaphore::new(MAX_QUEUED_PLAN_COUNT)),
-            swept_at: None,
+            search_timers: SearchTimers::default(),
             was_last_link_scheduled: true,
         })
     }
@@ -83,14 +95,13 @@ impl LinkManager {
                 _ = &mut stop => break,
                 () = sleep_until(wake_at) => wake_at = self.follow_schedule(),
                 _ = clock_changes.changed() => wake_at = Instant::now(),
-                Some(beacon) = self.beacons.recv() => self.handle_beacon(&beacon),
+                () = self.directory.resolver.wait_for_change() => {
+                    self.search_timers = SearchTimers::default();
+                    wake_at = wake_at.min(Instant::now() + MIN_REAL_INTERVAL);
+                }
+                Some(beacon) = self.beacons.recv() => self.handle_beacon(beacon),
                 Some(event) = self.endpoint.receive_event() => match event {
-                    EndpointEvent::Dialed(incoming) => {
-                        // The address only selects timers and buffer sizes. The certificate decides who the peer is.
-                        let source = incoming.remote_address();
-                        let (_, profile) = self.directory.find_profile(self.directory.find_peer(source), source);
-                        self.endpoint.accept_dial(*incoming, &profile).await;
-                    }
+                    EndpointEvent::Dialed(incoming) => self.accept_dial(*incoming).await,
                     EndpointEvent::HandshakeFinished { dialed_peer, result } => {
                         if let Some(peer) = dialed_peer {
                             self.attempts.entry(peer).or_default().is_dialing = false;
@@ -113,16 +124,47 @@ impl LinkManager {
         let _ = timeout(CLOSE_TIMEOUT, close).await;
     }
 
+    fn to_real_interval(&self, node_ms: i64) -> Duration {
+        self.handle.reporter.clock.to_real_duration(node_ms).max(MIN_REAL_INTERVAL)
+    }
+
+    fn handle_beacon(&mut self, ReceivedBeacon { beacon: Beacon { sender, kind }, source }: ReceivedBeacon) {
+        if sender == self.handle.id || self.directory.snapshot.fleet.get_role(sender).is_none() {
+            return;
+        }
+        match kind {
+            BeaconKind::Presence => self.handle_presence(sender, source),
+            BeaconKind::Probe(_) | BeaconKind::Echo(_) => self.handle_discovery_beacon(sender, kind, source),
+        }
+    }
+
+    /// The claimed dialer only selects timers and buffer sizes. The certificate decides who the peer is.
+    async fn accept_dial(&mut self, incoming: Incoming) {
+        let source = incoming.remote_address();
+        let peer = find_claimed_dialer(&incoming).or_else(|| self.directory.find_peer(source));
+        let hint = peer.map_or(PlanHint::Unplanned, |peer| self.directory.find_hint(peer));
+        let profile = self.directory.build_profile(hint, source);
+        if let Some(peer) = peer.filter(|_| profile.is_lossy())
+            && self.attempts.entry(peer).or_default().allow_duplicate_answer(profile.get_dial_interval())
+        {
+            self.endpoint.duplicate_handshake(source);
+        }
+        self.endpoint.accept_dial(incoming, &profile).await;
+    }
+
     fn open_link(&mut self, connection: Connection) -> Result<()> {
         let peer = authenticate_connection(&connection, &self.handle.keyring)
             .inspect_err(|error| connection.close(0u32.into(), error.to_string().as_bytes()))?;
         anyhow::ensure!(peer != self.handle.id, "the peer presented this node's own certificate");
         self.refresh_snapshot();
-        let (contact, profile) = self.directory.find_profile(Some(peer), connection.remote_address());
-        self.was_last_link_scheduled = contact.is_some_and(|contact| {
-            (contact.start_at - CONTACT_LEAD_MS..contact.end_at + CONTACT_LEAD_MS).contains(&self.handle.now())
-        });
-        let outbox = Outbox::new(compute_read_ahead_bytes(&profile));
+        let hint = self.directory.find_hint(peer);
+        let contact = hint.get_contact().copied();
+        let profile = self.directory.build_profile(hint, connection.remote_address());
+        // An encounter that was never planned says nothing about the clock.
+        if contact.is_some() {
+            self.was_last_link_scheduled = matches!(hint, PlanHint::Scheduled(_));
+        }
+        let outbox = Outbox::new(compute_read_ahead_bytes(&profile, profile.send_rate));
         let link = Arc::new(Link {
             peer,
             outbox,
@@ -145,12 +187,14 @@ impl LinkManager {
         if !self.directory.refresh_snapshot() {
             return;
         }
+        // A peer may have a new address.
+        self.search_timers = SearchTimers::default();
         for link in self.links.values() {
+            let hint = self.directory.find_hint(link.peer);
             if let Err(error) = authenticate_connection(&link.connection, &self.handle.keyring) {
                 link.close(&error.to_string());
-            } else if let (Some(_), profile) =
-                self.directory.find_profile(Some(link.peer), link.connection.remote_address())
-                && profile != link.profile
+            } else if hint != PlanHint::Unplanned
+                && self.directory.build_profile(hint, link.connection.remote_address()) != link.profile
             {
                 link.close("the plan changed the contact");
             }

@@ -3,13 +3,19 @@
 //! Each side opens two unidirectional streams. The first carries control messages and has priority; the second carries
 //! payload frames in the order in which the state machine released them.
 
+mod beacon;
+mod congestion;
 mod directory;
+mod discovery;
 mod endpoint;
 mod manager;
 mod outbox;
 mod pacer;
 mod profile;
+mod rate;
+mod reassembly;
 mod receiver;
+mod resolver;
 mod sender;
 mod socket;
 mod tls;
@@ -20,10 +26,11 @@ use std::time::Duration;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::NodeId;
 use cairn_model::plan::Contact;
-pub(crate) use manager::LinkManager;
+pub(crate) use manager::{LinkManager, LinkSettings};
 use outbox::Outbox;
 use profile::LinkProfile;
 use quinn::Connection;
+pub(crate) use socket::bind_sockets;
 pub(crate) use tls::TlsConfigs;
 use tokio::sync::{Semaphore, watch};
 
@@ -91,7 +98,7 @@ impl Link {
     /// Carries traffic until the connection closes or fails, and returns the link.
     async fn carry_traffic(self: Arc<Self>, handle: NodeHandle) -> Arc<Self> {
         let peer_name = handle.get_snapshot().fleet.nodes.get(self.peer.index()).map(|member| member.name.clone());
-        tracing::info!(peer = peer_name, "link opened");
+        tracing::info!(peer = peer_name, address = %self.connection.remote_address(), "link opened");
         let send = async {
             let Err(error) = tokio::select! {
                 result = sender::write_bursts(&self) => result,
@@ -118,6 +125,7 @@ impl Link {
             received_bytes = stats.udp_rx.bytes,
             sent_packet_count = stats.path.sent_packets,
             lost_packet_count = stats.path.lost_packets,
+            mtu_bytes = stats.path.current_mtu + self.profile.header_bytes,
             rtt_ms = stats.path.rtt.as_millis() as u64,
             "link closed"
         );

@@ -61,12 +61,12 @@ struct State {
     /// The payload bytes that precede the next bulk message: as many as the last one had.
     payload_credit_bytes: usize,
     air_time_share: Option<f64>,
+    /// The number of payload bytes that the reader keeps queued.
+    read_ahead_bytes: usize,
 }
 
 #[derive(Default)]
 pub struct Outbox {
-    /// The number of payload bytes that the reader keeps queued.
-    pub read_ahead_bytes: usize,
     state: Mutex<State>,
     filled: Notify,
     drained: Notify,
@@ -76,7 +76,16 @@ pub struct Outbox {
 
 impl Outbox {
     pub fn new(read_ahead_bytes: usize) -> Self {
-        Self { read_ahead_bytes, ..Self::default() }
+        Self { state: Mutex::new(State { read_ahead_bytes, ..State::default() }), ..Self::default() }
+    }
+
+    pub fn get_read_ahead_bytes(&self) -> usize {
+        self.state.lock().read_ahead_bytes
+    }
+
+    /// A larger value wakes the reader at the next [`Self::pop_burst`].
+    pub fn set_read_ahead_bytes(&self, read_ahead_bytes: usize) {
+        self.state.lock().read_ahead_bytes = read_ahead_bytes;
     }
 
     /// Returns the control bytes that now wait.
@@ -110,7 +119,7 @@ impl Outbox {
     pub async fn wait_for_space(&self) -> usize {
         loop {
             let queued_bytes = self.state.lock().payload.byte_count;
-            if queued_bytes <= self.read_ahead_bytes {
+            if queued_bytes <= self.get_read_ahead_bytes() {
                 return queued_bytes;
             }
             self.drained.notified().await;
@@ -128,6 +137,13 @@ impl Outbox {
         state.control.byte_count + state.payload.byte_count == 0 && state.bulk_messages.is_empty()
     }
 
+    /// Removes up to `max_bytes` of the messages that payload may not overtake.
+    pub fn pop_urgent_burst(&self, max_bytes: usize) -> Burst {
+        let mut burst = Burst::default();
+        burst.byte_count = self.state.lock().control.pop(max_bytes, &mut burst.control);
+        burst
+    }
+
     /// Removes up to `max_bytes`: urgent messages first, then bulk messages and payload in equal shares.
     pub fn pop_burst(&self, max_bytes: usize) -> Burst {
         let (state, mut burst) = (&mut *self.state.lock(), Burst::default());
@@ -142,7 +158,7 @@ impl Outbox {
             state.payload_credit_bytes = message.len();
             state.control.push_message(message);
         }
-        if state.payload.byte_count <= self.read_ahead_bytes {
+        if state.payload.byte_count <= state.read_ahead_bytes {
             self.drained.notify_one();
         }
         burst

@@ -1,36 +1,73 @@
-//! Transport settings of one link, derived from its published contact.
+//! Transport settings of one link, derived from its published contact. The plan is only a hint: whatever it says, the
+//! settings let a working link carry control messages, and so a better plan.
 //!
 //! All rates and durations here are in real time. On an accelerated clock, durations shrink with the speed down to a
 //! floor that covers the scheduling delays of a busy machine.
 
-use std::any::Any;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use cairn_model::fleet::NodeId;
 use cairn_model::plan::{Contact, UNPLANNED_RATE_BPS};
-use quinn::congestion::{Controller, ControllerFactory};
 use quinn::{AckFrequencyConfig, MtuDiscoveryConfig, TransportConfig, VarInt};
-use quinn_proto::RttEstimator;
 
-/// The MTU, IP and UDP headers included.
+use super::congestion::RateController;
+use super::rate::RateLimits;
+
+/// The largest MTU that a link uses, IP and UDP headers included.
 pub const PACKET_BYTES: f64 = 1500.0;
+/// The MTU until a probe of [`PACKET_BYTES`] has arrived. Every IPv6 path carries it.
+const BASE_PACKET_BYTES: u16 = 1280;
 pub const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 /// Assumed for a pair of nodes that the plan does not mention.
 const UNPLANNED_DELAY_MS: f32 = 15.0;
-/// A direction whose published rate is zero is still paced, at this rate.
-const MIN_RATE_BPS: u64 = 1000;
-const MAX_WINDOW_BYTES: f64 = (32 << 20) as f64;
+/// A sender may always use this rate if the link carries it, whatever the plan says.
+const FLOOR_RATE_BPS: f64 = 64_000.0;
+/// A published rate below this is taken for a mistake, such as Mbit/s in a column of bit/s, and ignored.
+const MIN_PLAUSIBLE_RATE_BPS: f64 = 2400.0;
+/// The lowest rate to which a sender backs off.
+const MIN_RATE_BPS: f64 = 1000.0;
+/// Bounds the wait for an answer, so that no published delay keeps a lost dial from being repeated.
+const MAX_ANSWER_TIMEOUT_MS: u64 = 60_000;
+/// A packet may be overtaken by this much before it counts as lost.
+const REORDERING_MS: u64 = 150;
+const MAX_WINDOW_BYTES: f64 = (64 << 20) as f64;
+
+/// How a test cluster scales the links. Both are 1 outside one.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct LinkScale {
+    pub speed: f64,
+    pub payload_scale: f64,
+}
+
+/// What the plan says about a link that opens now.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum PlanHint {
+    /// The link is this contact, so its rate is a limit.
+    Scheduled(Contact),
+    /// The pair has this contact at another time. Either a clock is wrong, or this is another radio.
+    OffSchedule(Contact),
+    Unplanned,
+}
+
+impl PlanHint {
+    pub fn get_contact(&self) -> Option<&Contact> {
+        match self {
+            Self::Scheduled(contact) | Self::OffSchedule(contact) => Some(contact),
+            Self::Unplanned => None,
+        }
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct LinkProfile {
-    /// Wire bytes per second.
+    /// The expected wire bytes per second.
     pub send_rate: f64,
     pub receive_rate: f64,
+    /// Infinite if the sender is to find the link's rate by itself.
+    max_send_rate: f64,
     pub is_half_duplex: bool,
-    /// Whether the plan expects packet loss.
-    pub is_lossy: bool,
+    loss: f32,
     /// The IP and UDP headers of one packet.
     pub header_bytes: u16,
     propagation_delay: Duration,
@@ -38,22 +75,46 @@ pub struct LinkProfile {
 }
 
 impl LinkProfile {
-    pub fn new(contact: Option<&Contact>, node: NodeId, speed: f64, is_ipv4: bool) -> Self {
-        let (send_bps, receive_bps, delay_ms) = match contact {
-            Some(contact) => {
-                (contact.get_rate_bps(node), contact.get_rate_bps(contact.get_peer(node)), contact.delay_ms)
-            }
-            None => (UNPLANNED_RATE_BPS, UNPLANNED_RATE_BPS, UNPLANNED_DELAY_MS),
+    pub fn new(hint: PlanHint, node: NodeId, LinkScale { speed, payload_scale }: LinkScale, is_ipv4: bool) -> Self {
+        let contact = hint.get_contact();
+        let floor_bps = FLOOR_RATE_BPS * payload_scale;
+        let find_published_bps = |sender| {
+            let rate_bps = contact?.get_rate_bps(sender) as f64;
+            (rate_bps >= MIN_PLAUSIBLE_RATE_BPS * payload_scale).then_some(rate_bps)
         };
-        let to_real_rate = |rate_bps: u64| rate_bps.max(MIN_RATE_BPS) as f64 / 8.0 * speed;
+        let send_bps = find_published_bps(node);
+        let receive_bps = contact.and_then(|contact| find_published_bps(contact.get_peer(node)));
+        let default_bps = if contact.is_some() { floor_bps } else { UNPLANNED_RATE_BPS as f64 * payload_scale };
+        let is_half_duplex = contact.is_some_and(|contact| contact.is_half_duplex);
+        // Probing for more would take the air time that the other direction was assigned.
+        let is_limited = matches!(hint, PlanHint::Scheduled(_)) || is_half_duplex;
+        let max_send_bps = send_bps.filter(|_| is_limited).map_or(f64::INFINITY, |rate_bps| rate_bps.max(floor_bps));
+        let to_real_rate = |rate_bps: f64| rate_bps.max(MIN_RATE_BPS) / 8.0 * speed;
+        let delay_ms = contact.map_or(UNPLANNED_DELAY_MS, |contact| contact.delay_ms);
         Self {
-            send_rate: to_real_rate(send_bps),
-            receive_rate: to_real_rate(receive_bps),
-            is_half_duplex: contact.is_some_and(|contact| contact.is_half_duplex),
-            is_lossy: contact.is_some_and(|contact| contact.loss > 0.0),
+            send_rate: to_real_rate(send_bps.unwrap_or(default_bps)),
+            receive_rate: to_real_rate(receive_bps.unwrap_or(default_bps)),
+            max_send_rate: to_real_rate(max_send_bps),
+            is_half_duplex,
+            loss: contact.map_or(0.0, |contact| contact.loss),
             header_bytes: if is_ipv4 { 28 } else { 48 },
             propagation_delay: Duration::try_from_secs_f64(f64::from(delay_ms) / 1e3 / speed).unwrap_or_default(),
             speed,
+        }
+    }
+
+    /// Returns whether the plan expects packet loss.
+    pub fn is_lossy(&self) -> bool {
+        self.loss > 0.0
+    }
+
+    pub fn get_rate_limits(&self) -> RateLimits {
+        RateLimits {
+            initial_rate: self.send_rate,
+            min_rate: MIN_RATE_BPS / 8.0 * self.speed,
+            max_rate: self.max_send_rate,
+            random_loss: self.loss.into(),
+            min_round_duration: self.scale_duration(250, 50),
         }
     }
 
@@ -79,7 +140,7 @@ impl LinkProfile {
 
     /// Returns when a dial's answer is overdue. A lost packet is repeated after three round trips, and answered after four.
     pub fn get_answer_timeout(&self) -> Duration {
-        5 * self.estimate_rtt()
+        (5 * self.estimate_rtt()).min(self.scale_duration(MAX_ANSWER_TIMEOUT_MS, 6000))
     }
 
     /// Returns how long a dial waits for an answer before a fresh one replaces it.
@@ -93,93 +154,105 @@ impl LinkProfile {
     }
 
     /// Returns the bytes that may be in flight at `rate`. The pacer sets the rate, so the window must never bind on a
-    /// working link: quinn withholds ACKs while its own data is blocked by the window.
+    /// working link: quinn withholds ACKs while its own data is blocked by the window. A lost packet counts as in flight
+    /// for up to three round trips.
     pub fn compute_window_bytes(&self, rate: f64, rtt: Duration) -> f64 {
         let slack_bytes = (rate * self.scale_duration(170, 60).as_secs_f64()).min(f64::from(2 << 20));
-        (1.5 * rate * rtt.as_secs_f64() + slack_bytes).clamp(8.0 * PACKET_BYTES, MAX_WINDOW_BYTES)
+        (2.0 * rate * rtt.as_secs_f64() + slack_bytes).clamp(8.0 * PACKET_BYTES, MAX_WINDOW_BYTES)
+    }
+
+    /// Returns the bytes that the peer may send beyond those that this node has read, at `rate`.
+    pub fn compute_receive_window_bytes(&self, rate: f64, rtt: Duration) -> f64 {
+        (3.0 * self.compute_window_bytes(rate, rtt)).clamp(256e3, MAX_WINDOW_BYTES)
+    }
+
+    /// Returns the round trips after which an overtaken packet counts as lost.
+    fn compute_loss_threshold(&self) -> f32 {
+        (1.25 + self.scale_duration(REORDERING_MS, 0).div_duration_f32(self.estimate_rtt())).min(3.0)
     }
 
     /// Only the dialer sends keep-alives: the acceptor's ACKs prove the other direction.
     pub fn build_transport_config(&self, is_dialer: bool) -> Arc<TransportConfig> {
         let rtt = self.estimate_rtt();
-        let udp_payload_bytes = PACKET_BYTES as u16 - self.header_bytes;
+        let probe_interval = self.scale_duration(20_000, 1000);
         let mut mtu_discovery = MtuDiscoveryConfig::default();
-        mtu_discovery.upper_bound(udp_payload_bytes).black_hole_cooldown(self.scale_duration(20_000, 1000));
+        // One size is probed. Packets between the two sizes would save under 0.6% of the link.
+        mtu_discovery
+            .upper_bound(PACKET_BYTES as u16 - self.header_bytes)
+            .minimum_change(PACKET_BYTES as u16 - BASE_PACKET_BYTES)
+            .black_hole_cooldown(probe_interval)
+            .interval(3 * probe_interval);
         let mut ack_frequency = AckFrequencyConfig::default();
         // quinn lowers the delay to the round-trip time. On a slow link, it must outlast the interval between packets, so
         // that ACKs can share them.
         let ack_delay = self.scale_duration(75, 25).max(self.compute_serialization_delay());
         ack_frequency.ack_eliciting_threshold(VarInt::from_u32(15)).max_ack_delay(Some(ack_delay));
-        let receive_window = 3.0 * self.compute_window_bytes(self.receive_rate, rtt);
-        let congestion_window = FixedWindow::default();
-        congestion_window.set_bytes(self.compute_window_bytes(self.send_rate, rtt));
+        let receive_window = self.compute_receive_window_bytes(self.receive_rate, rtt);
 
         let mut config = TransportConfig::default();
         config
             .max_concurrent_bidi_streams(VarInt::from_u32(0))
             .max_concurrent_uni_streams(VarInt::from_u32(2))
             .datagram_receive_buffer_size(None)
-            .stream_receive_window(VarInt::from_u32(receive_window.clamp(256e3, 2.0 * MAX_WINDOW_BYTES) as u32))
-            .send_window(3 * MAX_WINDOW_BYTES as u64)
+            // The connection's window is the one that binds, because quinn can change only that later.
+            .stream_receive_window(VarInt::from_u32(2 * MAX_WINDOW_BYTES as u32))
+            .receive_window(VarInt::from_u32(receive_window as u32))
+            .send_window(2 * MAX_WINDOW_BYTES as u64)
             // Without fairness, quinn finishes a partly sent stream before one of higher priority.
             .send_fairness(true)
+            .packet_threshold(u32::MAX)
+            .time_threshold(self.compute_loss_threshold())
             .initial_rtt(rtt)
-            .initial_mtu(udp_payload_bytes)
+            .initial_mtu(BASE_PACKET_BYTES - self.header_bytes)
             .mtu_discovery_config(Some(mtu_discovery))
             .ack_frequency_config(Some(ack_frequency))
             .max_idle_timeout(self.get_idle_timeout().try_into().ok())
             .keep_alive_interval(is_dialer.then(|| self.get_idle_timeout().mul_f64(0.4)))
-            .congestion_controller_factory(Arc::new(congestion_window));
+            .congestion_controller_factory(Arc::new(RateController::new(*self)));
         Arc::new(config)
     }
 }
 
-/// A congestion controller that ignores loss. Clones share their state, which the pacer reads and sets.
-#[derive(Clone, Default)]
-pub struct FixedWindow {
-    window_bytes: Arc<AtomicU64>,
-    acknowledged_bytes: Arc<AtomicU64>,
-}
+#[cfg(test)]
+pub mod tests {
+    use super::*;
 
-impl FixedWindow {
-    pub fn set_bytes(&self, window_bytes: f64) {
-        self.window_bytes.store(window_bytes as u64, Ordering::Relaxed);
+    const SCALE: LinkScale = LinkScale { speed: 1.0, payload_scale: 1.0 };
+    pub const CONTACT: Contact = Contact {
+        start_at: 0,
+        end_at: 300_000,
+        node_a: NodeId(0),
+        node_b: NodeId(1),
+        rate_ab_bps: 2_000_000,
+        rate_ba_bps: 2_000_000,
+        is_half_duplex: false,
+        delay_ms: 8.0,
+        loss: 0.0,
+    };
+
+    pub fn build_profile(contact: Contact) -> LinkProfile {
+        LinkProfile::new(PlanHint::Scheduled(contact), contact.node_a, SCALE, true)
     }
 
-    /// Returns the UDP payload bytes that the peer has acknowledged so far.
-    pub fn get_acknowledged_bytes(&self) -> u64 {
-        self.acknowledged_bytes.load(Ordering::Relaxed)
-    }
-}
-
-impl ControllerFactory for FixedWindow {
-    fn build(self: Arc<Self>, _now: Instant, _current_mtu: u16) -> Box<dyn Controller> {
-        self.clone_box()
-    }
-}
-
-impl Controller for FixedWindow {
-    fn on_ack(&mut self, _now: Instant, _sent: Instant, bytes: u64, _is_app_limited: bool, _rtt: &RttEstimator) {
-        self.acknowledged_bytes.fetch_add(bytes, Ordering::Relaxed);
-    }
-
-    fn on_congestion_event(&mut self, _now: Instant, _sent: Instant, _is_persistent: bool, _lost_bytes: u64) {}
-
-    fn on_mtu_update(&mut self, _new_mtu: u16) {}
-
-    fn window(&self) -> u64 {
-        self.window_bytes.load(Ordering::Relaxed)
+    #[test]
+    fn only_a_plausible_rate_of_a_scheduled_contact_limits_the_sender() {
+        let build_contact = |rate_ab_bps| Contact { rate_ab_bps, ..CONTACT };
+        for (hint, expected_bps) in [
+            (PlanHint::Scheduled(CONTACT), [2e6, 2e6]),
+            (PlanHint::Scheduled(build_contact(9600)), [9600.0, 64e3]),
+            (PlanHint::Scheduled(build_contact(2)), [64e3, f64::INFINITY]),
+            (PlanHint::Scheduled(build_contact(0)), [64e3, f64::INFINITY]),
+            (PlanHint::OffSchedule(build_contact(500_000)), [5e5, f64::INFINITY]),
+            (PlanHint::Unplanned, [2e6, f64::INFINITY]),
+        ] {
+            let limits = LinkProfile::new(hint, CONTACT.node_a, SCALE, true).get_rate_limits();
+            assert_eq!([8.0 * limits.initial_rate, 8.0 * limits.max_rate], expected_bps, "{hint:?}");
+        }
     }
 
-    fn clone_box(&self) -> Box<dyn Controller> {
-        Box::new(self.clone())
-    }
-
-    fn initial_window(&self) -> u64 {
-        self.window()
-    }
-
-    fn into_any(self: Box<Self>) -> Box<dyn Any> {
-        self
+    #[test]
+    fn no_published_delay_prevents_a_second_dial() {
+        let profile = build_profile(Contact { delay_ms: 3_600_000.0, ..CONTACT });
+        assert_eq!(profile.get_dial_timeout(), Duration::from_secs(60));
     }
 }

@@ -12,11 +12,11 @@ use cairn_model::frame::{FRAME_PREFIX_BYTES, Frame};
 use cairn_model::item::CHUNK_BYTES;
 use cairn_model::message::MAX_MESSAGE_BYTES;
 use cairn_store::{ReceptionWriter, StoreError, StoredPayload};
-use quinn::RecvStream;
 use tokio::io::AsyncReadExt;
 use tokio::sync::Semaphore;
 
 use super::profile::{LinkProfile, TIMER_RESOLUTION};
+use super::reassembly::{OrderedStream, ReceiveWindow};
 use super::{CHUNK_FOLLOWS, Link, TRANSFER_ABORTED};
 use crate::emulation::get_real_time_us;
 use crate::event_log::NodeEvent;
@@ -39,13 +39,15 @@ pub async fn receive_streams(link: &Arc<Link>, handle: &NodeHandle) {
             link.close(&error.to_string());
         }
     };
+    let window = Arc::new(ReceiveWindow::new(link.connection.clone(), link.profile));
     let Ok(control) = link.connection.accept_uni().await else { return };
+    let control = OrderedStream::new(control, window.clone());
     tokio::join!(async { close_link(receive_messages(link, handle, control).await) }, async {
-        close_link(receive_payloads(link, handle).await);
+        close_link(receive_payloads(link, handle, window).await);
     });
 }
 
-async fn receive_messages(link: &Arc<Link>, handle: &NodeHandle, mut stream: RecvStream) -> Result<Infallible> {
+async fn receive_messages(link: &Arc<Link>, handle: &NodeHandle, mut stream: OrderedStream) -> Result<Infallible> {
     let queue_limit = Arc::new(Semaphore::new(MAX_MESSAGE_BYTES));
     let is_robot = handle.get_snapshot().fleet.get_role(link.peer) == Some(Role::Robot);
     loop {
@@ -68,8 +70,8 @@ async fn receive_messages(link: &Arc<Link>, handle: &NodeHandle, mut stream: Rec
     }
 }
 
-async fn receive_payloads(link: &Link, handle: &NodeHandle) -> Result<Infallible> {
-    let mut stream = link.connection.accept_uni().await?;
+async fn receive_payloads(link: &Link, handle: &NodeHandle, window: Arc<ReceiveWindow>) -> Result<Infallible> {
+    let mut stream = OrderedStream::new(link.connection.accept_uni().await?, window);
     let mut first_payload = Some(NodeEvent::FirstPayloadReceived { peer: link.peer });
     loop {
         let mut prefix = [0; FRAME_PREFIX_BYTES];
@@ -118,7 +120,7 @@ impl Reception {
     }
 
     /// As [`Self::read_chunks`], but frees the transfer's space as soon as it is discarded, even on a stalled link.
-    async fn read_block(&mut self, stream: &mut RecvStream, link: &Link) -> Result<bool> {
+    async fn read_block(&mut self, stream: &mut OrderedStream, link: &Link) -> Result<bool> {
         let (mut writer, alias) = (self.writer.take(), self.frame.envelope.alias());
         let drop_writer_if_discarded = async {
             link.wait_until_discarded(alias).await;
@@ -136,8 +138,9 @@ impl Reception {
     }
 
     /// Reads whole chunks until the block is full. Returns whether the transfer continues after them.
-    async fn read_chunks(&mut self, stream: &mut RecvStream, profile: &LinkProfile) -> Result<bool> {
-        let block_bytes = ((profile.receive_rate * BLOCK_DURATION_S) as usize).clamp(1, MAX_BLOCK_BYTES);
+    async fn read_chunks(&mut self, stream: &mut OrderedStream, profile: &LinkProfile) -> Result<bool> {
+        let receive_rate = stream.get_peak_rate();
+        let block_bytes = ((receive_rate * BLOCK_DURATION_S) as usize).clamp(1, MAX_BLOCK_BYTES);
         let (chunk_bytes, range_bytes) = (CHUNK_BYTES as usize, self.frame.range.len());
         self.block.reserve_exact(block_bytes.next_multiple_of(chunk_bytes).min(range_bytes) - self.block.len());
         while self.received_bytes < range_bytes {
@@ -158,7 +161,7 @@ impl Reception {
                 ensure!(read_bytes > 0, "the payload stream ended inside a chunk");
                 self.received_bytes += read_bytes;
                 // Sleeping while the rest of the chunk is on the air saves a wake-up per packet.
-                let air_time = Duration::from_secs_f64((chunk_end - self.received_bytes) as f64 / profile.receive_rate);
+                let air_time = Duration::from_secs_f64((chunk_end - self.received_bytes) as f64 / receive_rate);
                 if air_time > 2 * TIMER_RESOLUTION {
                     tokio::time::sleep((air_time - TIMER_RESOLUTION).min(profile.scale_duration(130, 20))).await;
                 }

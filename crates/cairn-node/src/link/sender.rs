@@ -9,8 +9,10 @@ use bytes::Bytes;
 use cairn_core::driver::Transfer;
 use cairn_store::{PayloadReader, Store, StoreError};
 
+use super::congestion::RateController;
+use super::outbox::Burst;
 use super::pacer::Pacer;
-use super::profile::{FixedWindow, LinkProfile, TIMER_RESOLUTION};
+use super::profile::{LinkProfile, TIMER_RESOLUTION};
 use super::{CHUNK_FOLLOWS, Link, TRANSFER_ABORTED};
 use crate::handle::NodeHandle;
 
@@ -20,40 +22,47 @@ pub async fn write_bursts(link: &Link) -> Result<Infallible> {
     let Link { connection, outbox, profile, .. } = link;
     let (mut control, mut payload) = (connection.open_uni().await?, connection.open_uni().await?);
     control.set_priority(1)?;
-    let window = connection.congestion_state().into_any().downcast::<FixedWindow>();
-    let window = window.expect("every transport configuration has a fixed window");
+    let controller = RateController::restart_for(connection, *profile);
     let mut pacer = Pacer::new(*profile, connection.side().is_client(), Instant::now(), connection.stats());
     loop {
         outbox.wait_for_data().await;
-        let (now, stats) = (Instant::now(), connection.stats());
-        pacer.air_time_share = outbox.get_air_time_share();
-        pacer.adapt_rate(now, &stats.path, window.get_acknowledged_bytes());
-        window.set_bytes(profile.compute_window_bytes(pacer.get_rate(), stats.path.rtt));
-        let delay = pacer.compute_delay(now, stats);
+        controller.set_air_time_share(outbox.get_air_time_share());
+        let link_rate = controller.get_rate();
+        pacer.set_link_rate(link_rate);
+        outbox.set_read_ahead_bytes(compute_read_ahead_bytes(profile, link_rate));
+        let now = Instant::now();
+        let delay = pacer.compute_delay(now, connection.stats());
         // A delay that is too short to sleep stays in the pacer as debt.
-        if delay >= TIMER_RESOLUTION || pacer.is_stalled() {
+        let mut burst = if delay < TIMER_RESOLUTION && !pacer.is_stalled() {
+            outbox.pop_burst(pacer.get_burst_bytes())
+        } else if pacer.is_control_overdue(now) {
+            outbox.pop_urgent_burst(pacer.get_burst_bytes())
+        } else {
+            Burst::default()
+        };
+        if burst.byte_count == 0 {
             // The rate can rise during the sleep, with a new air time share.
             tokio::time::sleep(delay.clamp(TIMER_RESOLUTION, profile.scale_duration(250, 50))).await;
             continue;
         }
-        let mut burst = outbox.pop_burst(pacer.get_burst_bytes());
         control.write_all_chunks(&mut burst.control).await?;
         payload.write_all_chunks(&mut burst.payload).await?;
-        pacer.record_write(burst.byte_count);
+        pacer.record_write(now, burst.byte_count);
     }
 }
 
 /// Returns the payload bytes to keep queued: enough to cover a poll of the state machine and a disk read, and no more,
 /// because a queued transfer can no longer be overtaken by a better one.
-pub fn compute_read_ahead_bytes(profile: &LinkProfile) -> usize {
-    ((profile.send_rate * profile.scale_duration(500, 60).as_secs_f64()) as usize).min(MAX_READ_AHEAD_BYTES)
+pub fn compute_read_ahead_bytes(profile: &LinkProfile, link_rate: f64) -> usize {
+    ((link_rate * profile.scale_duration(500, 60).as_secs_f64()) as usize).clamp(1, MAX_READ_AHEAD_BYTES)
 }
 
 pub async fn read_transfers(link: &Arc<Link>, handle: &NodeHandle) -> Result<Infallible> {
     loop {
         link.outbox.transfers_ready.notified().await;
         loop {
-            let (unsent_bytes, credit_bytes) = (link.outbox.wait_for_space().await, link.outbox.read_ahead_bytes);
+            let unsent_bytes = link.outbox.wait_for_space().await;
+            let credit_bytes = link.outbox.get_read_ahead_bytes();
             let polled_link = link.clone();
             let poll = handle.reporter.call_driver(move |driver| {
                 driver.poll_transfers(&polled_link, credit_bytes as u64, unsent_bytes as u64)
@@ -88,7 +97,7 @@ impl TransferReader {
 
     /// Queues at least one chunk and about half the read-ahead. Returns `None` at the end of the transfer.
     fn queue_block(mut self, store: &Store, link: &Link) -> Option<Self> {
-        let target_bytes = self.remaining_bytes.saturating_sub(link.outbox.read_ahead_bytes / 2 + 1);
+        let target_bytes = self.remaining_bytes.saturating_sub(link.outbox.get_read_ahead_bytes() / 2 + 1);
         while self.remaining_bytes > target_bytes {
             match self.read_chunk(store) {
                 Ok([prefix, chunk]) => {

@@ -1,59 +1,84 @@
-//! The node's one UDP socket, which carries QUIC and beacons.
-//!
-//! A beacon is a four-byte datagram that names its sender. It finds out whether a link is up for 1/40 of the bytes of a
-//! dial, and without cryptography. It is not authenticated, and only ever causes a dial to an address from the
-//! manifest, or one beacon in reply.
+//! The UDP sockets that carry QUIC and beacons.
 
 use std::collections::HashMap;
 use std::io::{self, IoSliceMut};
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use cairn_model::fleet::NodeId;
 use parking_lot::Mutex;
 use quinn::udp::{RecvMeta, Transmit};
 use quinn::{AsyncUdpSocket, Runtime, TokioRuntime, UdpPoller};
 use quinn_proto::{DEFAULT_SUPPORTED_VERSIONS, FixedLengthConnectionIdParser, PartialDecode};
+use socket2::{Domain, SockRef, Socket, Type};
 use tokio::sync::mpsc;
 
-/// Followed by the sender's [`NodeId`], big-endian. The datagram is too short for a QUIC packet, so quinn drops it.
-const BEACON_PREFIX: [u8; 2] = [0x0C, 0x01];
+use super::beacon::{Beacon, ReceivedBeacon};
+
 /// The kernel grants at most `net.core.rmem_max` and `wmem_max`, and uses the memory only while packets wait.
 const BUFFER_BYTES: usize = 16 << 20;
 /// Set in the first byte of every QUIC packet of a handshake, and of no later one.
 const LONG_HEADER_BIT: u8 = 0x80;
+/// Dials that are never answered leave entries behind.
+const MAX_DUPLICATED_HANDSHAKE_COUNT: usize = 4096;
 
-pub struct Beacon {
-    pub sender: NodeId,
-    pub source: SocketAddr,
+/// Returns the socket of `listen`. An unspecified IP address means both families, so the other family's socket on the
+/// same port follows, if the machine has that family.
+pub fn bind_sockets(listen: SocketAddr) -> io::Result<Vec<UdpSocket>> {
+    if !listen.ip().is_unspecified() {
+        return Ok(vec![UdpSocket::bind(listen)?]);
+    }
+    let mut sockets = vec![bind_wildcard(listen.is_ipv6(), listen.port())?];
+    match bind_wildcard(!listen.is_ipv6(), sockets[0].local_addr()?.port()) {
+        Ok(socket) => sockets.push(socket),
+        Err(error) => tracing::info!(%listen, %error, "listening on one address family only"),
+    }
+    Ok(sockets)
+}
+
+/// Returns a socket on every address of one family.
+pub fn bind_wildcard(is_ipv6: bool, port: u16) -> io::Result<UdpSocket> {
+    let ip: IpAddr = if is_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
+    let address = SocketAddr::new(ip, port);
+    let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+    if is_ipv6 {
+        socket.set_only_v6(true)?;
+    } else {
+        // Discovery may name a subnet's broadcast address.
+        socket.set_broadcast(true)?;
+    }
+    socket.bind(&address.into())?;
+    Ok(socket.into())
 }
 
 #[derive(Debug)]
 pub struct BeaconSocket {
     inner: Arc<dyn AsyncUdpSocket>,
-    beacons: mpsc::Sender<Beacon>,
+    beacons: mpsc::Sender<ReceivedBeacon>,
     /// By destination: whether the first datagram has been sent.
     duplicated_handshakes: Mutex<HashMap<SocketAddr, bool>>,
 }
 
 impl BeaconSocket {
-    /// Returns the socket and the beacons that it receives.
-    pub fn new(socket: UdpSocket) -> io::Result<(Arc<Self>, mpsc::Receiver<Beacon>)> {
-        let options = socket2::SockRef::from(&socket);
+    /// The beacons that `socket` receives go to `beacons`.
+    pub fn new(socket: UdpSocket, beacons: mpsc::Sender<ReceivedBeacon>) -> io::Result<Arc<Self>> {
+        let options = SockRef::from(&socket);
         options.set_recv_buffer_size(BUFFER_BYTES)?;
         options.set_send_buffer_size(BUFFER_BYTES)?;
-        let (beacons, receiver) = mpsc::channel(1024);
         let inner = TokioRuntime.wrap_udp_socket(socket)?;
-        Ok((Arc::new(Self { inner, beacons, duplicated_handshakes: Mutex::default() }), receiver))
+        Ok(Arc::new(Self { inner, beacons, duplicated_handshakes: Mutex::default() }))
     }
 
     /// Sends each flight of the next handshake with `destination` twice. Nothing else can arrive before them, and quinn
-    /// repeats a lost one only after several round trips. `destination` must come from the manifest, so that a forged
-    /// dial draws no further bytes to an address outside the fleet.
+    /// repeats a lost one only after several round trips. The caller limits how often a forged dial can draw these
+    /// bytes.
     pub fn duplicate_handshake(&self, destination: SocketAddr) {
-        self.duplicated_handshakes.lock().insert(destination, false);
+        let mut handshakes = self.duplicated_handshakes.lock();
+        if handshakes.len() >= MAX_DUPLICATED_HANDSHAKE_COUNT {
+            handshakes.clear();
+        }
+        handshakes.insert(destination, false);
     }
 
     /// Selects the first datagram of a handshake, and the one that ends this side's part. Retransmissions come in pairs.
@@ -70,9 +95,8 @@ impl BeaconSocket {
     }
 
     /// A beacon that cannot be sent counts as lost.
-    pub fn send_beacon(&self, sender: NodeId, destination: SocketAddr) {
-        let contents = [BEACON_PREFIX, sender.0.to_be_bytes()];
-        let contents = contents.as_flattened();
+    pub fn send_beacon(&self, beacon: Beacon, destination: SocketAddr) {
+        let contents = &beacon.encode();
         let _ = self.inner.try_send(&Transmit { destination, ecn: None, contents, segment_size: None, src_ip: None });
     }
 }
@@ -93,12 +117,9 @@ impl AsyncUdpSocket for BeaconSocket {
     ) -> Poll<io::Result<usize>> {
         let count = ready!(self.inner.poll_recv(context, buffers, metadata))?;
         for (buffer, meta) in buffers.iter().zip(&metadata[..count]) {
-            // Receive offload may have appended the beacon to longer datagrams.
-            if let Some(&[first, second, high, low]) = buffer[..meta.len].chunks(meta.stride.max(1)).next_back()
-                && [first, second] == BEACON_PREFIX
-            {
-                let sender = NodeId(u16::from_be_bytes([high, low]));
-                let _ = self.beacons.try_send(Beacon { sender, source: meta.addr });
+            // Receive offload may have joined several datagrams.
+            for beacon in buffer[..meta.len].chunks(meta.stride.max(1)).filter_map(Beacon::decode) {
+                let _ = self.beacons.try_send(ReceivedBeacon { beacon, source: meta.addr });
             }
         }
         Poll::Ready(Ok(count))
@@ -140,7 +161,7 @@ mod tests {
 
     #[tokio::test]
     async fn each_flight_of_a_handshake_is_duplicated_once() {
-        let (socket, _) = BeaconSocket::new(UdpSocket::bind("127.0.0.1:0").unwrap()).unwrap();
+        let socket = BeaconSocket::new(UdpSocket::bind("127.0.0.1:0").unwrap(), mpsc::channel(1).0).unwrap();
         let destination = socket.local_addr().unwrap();
         let needs_duplicate = |contents: &[u8]| {
             socket.needs_duplicate(&Transmit { destination, ecn: None, contents, segment_size: None, src_ip: None })

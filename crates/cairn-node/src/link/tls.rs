@@ -66,7 +66,8 @@ impl TlsConfigs {
         server.send_tls13_tickets = 0;
 
         let mut server = quinn::ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(server)?));
-        server.migration(false).validation_token.sent(0);
+        // Migration keeps a link open when a NAT gives the dialer a new address.
+        server.migration(true).validation_token.sent(0);
         server.max_incoming(4096).incoming_buffer_size_total(8 << 20);
         Ok(Self { client: quinn::ClientConfig::new(Arc::new(QuicClientConfig::try_from(client)?)), server, reset_key })
     }

@@ -2,7 +2,6 @@
 //! and each that could cut off a node or hide its data has an inverse.
 
 use std::collections::HashMap;
-use std::net::SocketAddr;
 use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
@@ -10,6 +9,7 @@ use bytes::Bytes;
 use cairn_model::Timestamp;
 use cairn_model::fleet::Area;
 use cairn_model::value::Kind;
+use cairn_node::address::LinkAddress;
 use cairn_node::fleet::manifest::{Manifest, MemberEntry, Retraction, RetractionTarget};
 
 use super::{Operator, append_key};
@@ -70,7 +70,7 @@ impl Operator {
         })
     }
 
-    pub fn set_address(&mut self, name: &str, address: SocketAddr) -> Result<()> {
+    pub fn set_address(&mut self, name: &str, address: LinkAddress) -> Result<()> {
         self.change_member(name, |member, number| {
             member.address = address.to_string();
             member.address_number = number;

@@ -31,7 +31,7 @@ pub fn build_areas(indexes: std::ops::Range<u32>) -> Vec<Area> {
 }
 
 pub fn build_enrolment(name: &str, role: Role) -> Enrolment {
-    Enrolment { role, address: Some(([127, 0, 0, 1], 9).into()), config: Config::new(name, 1 << 30) }
+    Enrolment { role, address: "127.0.0.1:9".parse().ok(), config: Config::new(name, 1 << 30) }
 }
 
 /// Contacts alternate between the robot and the station, one a minute.
@@ -86,7 +86,7 @@ fn bundles_hold_the_manifest_and_only_their_slice() {
     let fleet = station.assembler.get_fleet();
     assert_eq!((fleet.get_role(robot.id), fleet.areas.len()), (Some(Role::Robot), 2000));
     assert_eq!(fleet.areas[1999].geometry, build_areas(0..1)[0].geometry);
-    assert_eq!(robot.keyring.get_address(STATION), Some(([127, 0, 0, 1], 9).into()));
+    assert_eq!(robot.keyring.get_address(STATION), "127.0.0.1:9".parse().ok());
 
     let changes = apply_records(&mut robot, &operator.list_records());
     assert!(changes.fleet.is_none() && changes.plan.is_none());

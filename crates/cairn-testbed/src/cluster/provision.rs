@@ -1,12 +1,14 @@
 //! Turns a scenario into a fleet directory with one bundle per node, as an operator would.
 
-use std::collections::BTreeMap;
-use std::net::Ipv4Addr;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use cairn_client::{Client, ClientOptions};
+use cairn_model::fleet::{NodeId, Role};
 use cairn_model::plan::Contact;
+use cairn_node::address::LinkAddress;
 use cairn_node::config::{Config, Scope};
 use cairn_node::emulation::EmulationConfig;
 use cairn_node::fleet::{CONFIG_FILE, FleetSettings};
@@ -43,6 +45,40 @@ pub(super) fn provision_fleet(
     Ok(operator.get_bundle_directory(""))
 }
 
+/// Where one node looks for its peers.
+#[derive(Clone, Default)]
+struct Addressing {
+    /// See [`EmulationConfig::peers`].
+    peers: BTreeMap<String, SocketAddr>,
+    /// Stands for a radio's broadcast: the nodes that ever come into range without a published contact.
+    discovery_addresses: BTreeSet<SocketAddr>,
+}
+
+/// Returns each node's addressing. As an operator would enrol them, robots have no address, unless the plan pairs two.
+fn list_addressing(scenario: &Scenario, options: &ClusterOptions, emulator: &Emulator) -> Vec<Addressing> {
+    let iter_contacts = || scenario.contacts.iter().chain(options.published_contacts.iter().flatten());
+    let is_robot = |node: NodeId| scenario.get_role(node) == Role::Robot;
+    let paired_robots: BTreeSet<_> = iter_contacts()
+        .filter(|contact| contact.is_published && is_robot(contact.node_a) && is_robot(contact.node_b))
+        .flat_map(|contact| [contact.node_a, contact.node_b])
+        .collect();
+    let mut addressing = vec![Addressing::default(); scenario.nodes.len()];
+    for contact in iter_contacts() {
+        for node in [contact.node_a, contact.node_b] {
+            let Addressing { peers, discovery_addresses } = &mut addressing[node.index()];
+            for end in [contact.node_a, contact.node_b] {
+                if !is_robot(end) || paired_robots.contains(&end) {
+                    peers.insert(scenario.get_name(end).to_owned(), emulator.get_public_address(end));
+                }
+            }
+            if !contact.is_published {
+                discovery_addresses.insert(emulator.get_public_address(contact.get_peer(node)));
+            }
+        }
+    }
+    addressing
+}
+
 /// Points the bundles of this host's nodes at `emulator`, and gives each an API port.
 pub(super) fn configure_nodes(
     bundles_directory: &Path,
@@ -51,14 +87,10 @@ pub(super) fn configure_nodes(
     options: &ClusterOptions,
     emulator: &Emulator,
 ) -> Result<Vec<NodeSetup>> {
-    let mut peers = vec![BTreeMap::new(); scenario.nodes.len()];
-    for contact in scenario.contacts.iter().chain(options.published_contacts.iter().flatten()) {
-        for (node, peer) in [(contact.node_a, contact.node_b), (contact.node_b, contact.node_a)] {
-            peers[node.index()].insert(scenario.get_name(peer).to_owned(), emulator.get_public_address(peer));
-        }
-    }
-    let local_nodes: Vec<_> = scenario.iter_nodes().zip(peers).filter(|(node, _)| emulator.is_local(*node)).collect();
-    let nodes = local_nodes.into_par_iter().map(|(node, peers)| {
+    let addressing = list_addressing(scenario, options, emulator);
+    let local_nodes: Vec<_> =
+        scenario.iter_nodes().zip(addressing).filter(|(node, _)| emulator.is_local(*node)).collect();
+    let nodes = local_nodes.into_par_iter().map(|(node, Addressing { peers, discovery_addresses })| {
         let bundle_directory = bundles_directory.join(scenario.get_name(node));
         let api_reservation = TcpSocket::new_v4()?;
         api_reservation.set_reuseaddr(true)?;
@@ -70,6 +102,7 @@ pub(super) fn configure_nodes(
         config.api.tokens = Config::load(&config_path)?.api.tokens;
         config.api.listen = api_reservation.local_addr()?;
         config.link.listen = emulator.get_private_address(node);
+        config.link.discovery.addresses = discovery_addresses.into_iter().map(LinkAddress::Ip).collect();
         config.policy = options.policy;
         config.event_log = Some(get_event_log_path(log_directory, &config.name));
         config.is_event_log_synced = options.host.is_some();

@@ -29,11 +29,17 @@ pub struct LinkOverride {
     pub rate_factor: f64,
     /// Replaces the published loss probability.
     pub loss: Option<f64>,
+    /// Replaces the published one-way delay.
+    pub delay_ms: Option<f64>,
+    /// Each packet is delayed by a further random time up to this, which reorders them.
+    pub jitter_ms: f64,
+    /// Larger packets vanish, without an ICMP message. It counts IP and UDP headers.
+    pub mtu_bytes: usize,
 }
 
 impl Default for LinkOverride {
     fn default() -> Self {
-        Self { rate_factor: 1.0, loss: None }
+        Self { rate_factor: 1.0, loss: None, delay_ms: None, jitter_ms: 0.0, mtu_bytes: MTU_BYTES }
     }
 }
 
@@ -45,11 +51,13 @@ pub struct Traffic {
     pub lost_packet_count: u64,
     /// Packets that found the queue full.
     pub overflow_packet_count: u64,
+    /// Packets above the MTU.
+    pub oversized_packet_count: u64,
 }
 
 struct Direction {
     link_override: LinkOverride,
-    loss_generator: ChaCha8Rng,
+    generator: ChaCha8Rng,
     /// The time at which each queued packet has left, and its wire bytes.
     queue: VecDeque<(f64, usize)>,
     queued_bytes: usize,
@@ -81,10 +89,10 @@ impl Link {
     pub fn new(mut contacts: Vec<(usize, Contact)>, payload_scale: f64, seed: u64) -> Self {
         contacts.sort_by_key(|(_, contact)| contact.start_at);
         let directions = [0, 1].map(|direction_index| {
-            let mut loss_generator = ChaCha8Rng::seed_from_u64(seed);
-            loss_generator.set_stream(2 * contacts[0].0 as u64 + direction_index);
+            let mut generator = ChaCha8Rng::seed_from_u64(seed);
+            generator.set_stream(2 * contacts[0].0 as u64 + direction_index);
             let (link_override, queue) = Default::default();
-            Direction { link_override, loss_generator, queue, queued_bytes: 0, busy_until_s: f64::MIN }
+            Direction { link_override, generator, queue, queued_bytes: 0, busy_until_s: f64::MIN }
         });
         let schedule = |(index, contact)| ScheduledContact { index, contact, traffic: Default::default() };
         let is_air_time_shared = contacts.iter().any(|(_, contact)| contact.is_half_duplex);
@@ -119,7 +127,11 @@ impl Link {
         let wire_bytes = datagram_bytes + HEADER_BYTES;
         let close_s = clock.to_offset_s(contact.end_at);
         let bytes_per_s = contact.get_rate_bps(sender) as f64 / 8.0 * direction.link_override.rate_factor;
-        if now_s >= close_s || bytes_per_s <= 0.0 || wire_bytes > MTU_BYTES {
+        if now_s >= close_s || bytes_per_s <= 0.0 {
+            return None;
+        }
+        if wire_bytes > direction.link_override.mtu_bytes {
+            traffic.oversized_packet_count += 1;
             return None;
         }
 
@@ -144,11 +156,16 @@ impl Link {
         traffic.wire_bytes += wire_bytes as u64;
 
         let loss = direction.link_override.loss.unwrap_or(f64::from(contact.loss));
-        if loss > 0.0 && direction.loss_generator.random::<f64>() < loss {
+        if loss > 0.0 && direction.generator.random::<f64>() < loss {
             traffic.lost_packet_count += 1;
             return None;
         }
-        Some(sent_s + f64::from(contact.delay_ms) / 1e3 / clock.speed).filter(|arrival_s| *arrival_s < close_s)
+        let LinkOverride { delay_ms, jitter_ms, .. } = direction.link_override;
+        let mut delay_ms = delay_ms.unwrap_or(contact.delay_ms.into());
+        if jitter_ms > 0.0 {
+            delay_ms += direction.generator.random_range(0.0..jitter_ms);
+        }
+        Some(sent_s + delay_ms / 1e3 / clock.speed).filter(|arrival_s| *arrival_s < close_s)
     }
 }
 
@@ -219,6 +236,19 @@ mod tests {
     fn packets_above_the_mtu_are_dropped() {
         let Fixture(mut link, clock) = Fixture::new(&[CONTACT], 1.0, 1.0, 0);
         assert_eq!([1472, 1473].map(|bytes| link.transmit_packet(&clock, 0.0, A, bytes).is_some()), [true, false]);
+        link.get_override_mut(A, B).mtu_bytes = 1280;
+        assert_eq!([1252, 1253].map(|bytes| link.transmit_packet(&clock, 0.0, A, bytes).is_some()), [true, false]);
+    }
+
+    #[test]
+    fn jitter_reorders_packets_within_its_bounds() {
+        let mut fixture = Fixture::new(&[CONTACT], 1.0, 1.0, 0);
+        let link_override = fixture.0.get_override_mut(A, B);
+        link_override.delay_ms = Some(300.0);
+        link_override.jitter_ms = 100.0;
+        let arrivals_us: Vec<_> = (0..50).map(|_| fixture.send_packet(0.0, A).unwrap()).collect();
+        assert!(!arrivals_us.is_sorted());
+        assert!(arrivals_us.iter().all(|arrival_us| (301_000..=450_000).contains(arrival_us)), "{arrivals_us:?}");
     }
 
     #[test]
@@ -239,7 +269,7 @@ mod tests {
     fn overrides_affect_one_direction() {
         for (rate_factor, loss, expected) in [(0.1, None, Some(20_000)), (0.0, None, None), (1.0, Some(1.0), None)] {
             let mut fixture = Fixture::new(&[CONTACT], 1.0, 1.0, 0);
-            *fixture.0.get_override_mut(A, B) = LinkOverride { rate_factor, loss };
+            *fixture.0.get_override_mut(A, B) = LinkOverride { rate_factor, loss, ..LinkOverride::default() };
             assert_eq!([A, B].map(|sender| fixture.send_packet(0.0, sender)), [expected, Some(12_000)]);
         }
     }

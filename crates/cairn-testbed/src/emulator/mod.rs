@@ -18,15 +18,13 @@ mod tunnel;
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::os::fd::AsRawFd;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::{self, JoinHandle};
 
 use cairn_model::fleet::NodeId;
 use cairn_model::plan::Contact;
-use mio::unix::SourceFd;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use rustc_hash::FxHashMap;
 
 pub use clock::ScenarioClock;
@@ -40,7 +38,7 @@ const MAX_SHARD_COUNT: usize = 8;
 
 struct Shared {
     /// By node index, followed by the tunnel's if there are several hosts.
-    ports: Vec<Port>,
+    ports: Vec<RwLock<Port>>,
     node_count: usize,
     hosts: HostList,
     senders: FxHashMap<SocketAddr, NodeId>,
@@ -64,6 +62,10 @@ impl Shared {
 pub struct Emulator {
     shared: Arc<Shared>,
     threads: Vec<JoinHandle<()>>,
+    /// By ingress thread.
+    registries: Vec<mio::Registry>,
+    /// Kept open after [`Self::rebind_node`], because each reserves a private address.
+    replaced_ports: Mutex<Vec<Port>>,
 }
 
 impl Emulator {
@@ -91,7 +93,7 @@ impl Emulator {
         let local_nodes = (0..node_count as u16).map(NodeId).filter(|node| hosts.is_local(*node));
         let shared = Arc::new(Shared {
             senders: local_nodes.map(|node| (ports[node.index()].private_address, node)).collect(),
-            ports,
+            ports: ports.into_iter().map(RwLock::new).collect(),
             node_count,
             hosts,
             links: schedules.into_iter().map(create_link).collect(),
@@ -99,16 +101,17 @@ impl Emulator {
             fidelity: Mutex::default(),
             is_stopping: AtomicBool::new(false),
         });
-        let mut emulator = Self { shared, threads: Vec::new() };
+        let mut emulator =
+            Self { shared, threads: Vec::new(), registries: Vec::new(), replaced_ports: Mutex::default() };
 
         let shard_count = (thread::available_parallelism()?.get() / 4).min(node_count).clamp(1, MAX_SHARD_COUNT);
         let (egress_queues, receivers): (Vec<_>, Vec<_>) = (0..shard_count).map(|_| mpsc::channel()).unzip();
         for (shard_index, receiver) in receivers.into_iter().enumerate() {
             let poll = mio::Poll::new()?;
             for (index, port) in emulator.shared.ports.iter().enumerate().skip(shard_index).step_by(shard_count) {
-                let descriptor = port.socket.as_raw_fd();
-                poll.registry().register(&mut SourceFd(&descriptor), mio::Token(index), mio::Interest::READABLE)?;
+                port.read().register(poll.registry(), index)?;
             }
+            emulator.registries.push(poll.registry().try_clone()?);
             let queues = egress_queues.clone();
             emulator.spawn_thread("link-ingress", move |shared| relay::run_ingress(shared, poll, &queues))?;
             emulator.spawn_thread("link-egress", move |shared| relay::run_egress(shared, &receiver))?;
@@ -134,12 +137,22 @@ impl Emulator {
 
     /// Returns the address by which the peers of `node` know it.
     pub fn get_public_address(&self, node: NodeId) -> SocketAddr {
-        self.shared.ports[node.index()].public_address
+        self.shared.ports[node.index()].read().public_address
     }
 
     /// Returns the address that `node` must bind, and send everything from.
     pub fn get_private_address(&self, node: NodeId) -> SocketAddr {
-        self.shared.ports[node.index()].private_address
+        self.shared.ports[node.index()].read().private_address
+    }
+
+    /// Gives `node` a new public address, as a NAT does. Datagrams to the old one vanish.
+    pub fn rebind_node(&self, node: NodeId) -> io::Result<()> {
+        let mut new_port = Port::bind((Ipv4Addr::LOCALHOST, 0).into())?;
+        let mut port = self.shared.ports[node.index()].write();
+        new_port.private_address = port.private_address;
+        new_port.register(&self.registries[node.index() % self.registries.len()], node.index())?;
+        self.replaced_ports.lock().push(std::mem::replace(&mut port, new_port));
+        Ok(())
     }
 
     /// Changes the direction from `sender` to `receiver` for later packets. A pair without contacts is ignored.
@@ -168,7 +181,7 @@ impl Emulator {
     pub fn measure_fidelity(&self) -> io::Result<Fidelity> {
         let mut fidelity = *self.shared.fidelity.lock();
         fidelity.unplanned_drop_count +=
-            self.shared.ports.iter().map(Port::read_drop_count).sum::<io::Result<u64>>()?;
+            self.shared.ports.iter().map(|port| port.read().read_drop_count()).sum::<io::Result<u64>>()?;
         fidelity.overflow_packet_count = self.list_traffic().iter().map(|row| row.2.overflow_packet_count).sum();
         Ok(fidelity)
     }

@@ -4,6 +4,7 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
 
+use mio::unix::SourceFd;
 use quinn_udp::UdpSocketState;
 
 /// The kernel limits this to `net.core.rmem_max`.
@@ -28,6 +29,11 @@ impl Port {
         state.set_send_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
         let public_address = socket.local_addr()?;
         Ok(Self { socket, state, public_address, private_address: (PRIVATE_IP, public_address.port()).into() })
+    }
+
+    /// Makes `registry` report `port_index` when the socket is readable.
+    pub fn register(&self, registry: &mio::Registry, port_index: usize) -> io::Result<()> {
+        registry.register(&mut SourceFd(&self.socket.as_raw_fd()), mio::Token(port_index), mio::Interest::READABLE)
     }
 
     /// Returns how many datagrams, or coalesced batches of them, found the receive buffer full.

@@ -45,7 +45,7 @@ pub(super) fn run_ingress(shared: &Shared, mut poll: mio::Poll, egress_queues: &
             readable.dedup();
         }
         readable.retain(|&port_index| {
-            let port = &shared.ports[port_index];
+            let port = shared.ports[port_index].read();
             let message_count = port.state.recv((&port.socket).into(), &mut buffers, &mut metadata).unwrap_or(0);
             for (buffer, message) in buffers.iter().zip(&metadata).take(message_count) {
                 shape_message(shared, port_index, message, &buffer[..message.len], &mut batches);
@@ -99,7 +99,7 @@ fn parse_datagram<'a>(
 }
 
 pub(super) fn run_egress(shared: &Shared, queue: &Receiver<Vec<Packet>>) {
-    // Keyed by arrival time in nanoseconds and then by order of receipt, so that no direction is reordered.
+    // Keyed by arrival time in nanoseconds and then by order of receipt, so that only a change of delay reorders a direction.
     let mut in_flight = BTreeMap::new();
     let mut sequence = 0u64;
     let (mut due, mut contents) = (Vec::<Packet>::new(), Vec::new());
@@ -134,11 +134,12 @@ fn send_packets(shared: &Shared, clock: &ScenarioClock, packets: &mut [Packet], 
     let get_run_key = |packet: &Packet| (packet.sender, packet.receiver, packet.bytes.len());
     for run in packets.chunk_by(|left, right| get_run_key(left) == get_run_key(right)) {
         let (sender, receiver, datagram_bytes) = get_run_key(&run[0]);
-        let (port, destination, header) = if shared.hosts.is_local(receiver) {
-            (&shared.ports[sender.index()], shared.ports[receiver.index()].private_address, &[][..])
+        let (port_index, destination, header) = if shared.hosts.is_local(receiver) {
+            (sender.index(), shared.ports[receiver.index()].read().private_address, &[][..])
         } else {
-            (&shared.ports[shared.node_count], shared.hosts.get_address(receiver), &encode_header(sender, receiver)[..])
+            (shared.node_count, shared.hosts.get_address(receiver), &encode_header(sender, receiver)[..])
         };
+        let port = shared.ports[port_index].read();
         let segment_bytes = header.len() + datagram_bytes;
         for segments in run.chunks(port.state.max_gso_segments().min(MAX_DATAGRAM_BYTES / segment_bytes)) {
             contents.clear();

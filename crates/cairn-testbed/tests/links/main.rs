@@ -2,6 +2,8 @@
 //!
 //! Contacts are long and the tests wait for outcomes, so a busy machine makes them slower but does not fail them.
 
+mod conditions;
+mod discovery;
 mod network;
 mod puts;
 mod transport;

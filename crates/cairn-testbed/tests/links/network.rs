@@ -16,7 +16,7 @@ use cairn_model::value::{Kind, ValueModel};
 use cairn_node::config::Config;
 use cairn_node::emulation::{ClockSetting, EmulationConfig, get_real_time_us};
 use cairn_node::event_log::{NodeEvent, read_events};
-use cairn_node::fleet::{Bundle, FleetSettings};
+use cairn_node::fleet::{Bundle, CONFIG_FILE, FleetSettings};
 use cairn_node::{Daemon, NodeError, NodeHandle, PutOutcome};
 use cairn_operator::{Enrolment, Operator};
 use cairn_testbed::emulator::{Emulator, ScenarioClock};
@@ -85,7 +85,7 @@ impl Network {
             config.link.listen = network.emulator.get_private_address(node);
             config.api.listen.set_port(0);
             network.set_clock_offset(node, 0);
-            Enrolment { role, address: Some(network.emulator.get_public_address(node)), config }
+            Enrolment { role, address: Some(network.emulator.get_public_address(node).into()), config }
         });
         let enrolments = enrolments.collect();
         network.operator.add_nodes(enrolments).unwrap();
@@ -103,6 +103,23 @@ impl Network {
 
     pub fn get_bundle_directory(&self, node: NodeId) -> PathBuf {
         self.operator.get_bundle_directory(&get_name(node))
+    }
+
+    /// Takes effect at the node's next start.
+    pub fn edit_config(&self, node: NodeId, edit: impl FnOnce(&mut Config)) {
+        let path = self.get_bundle_directory(node).join(CONFIG_FILE);
+        let mut config = Config::load(&path).unwrap();
+        edit(&mut config);
+        config.save(&path).unwrap();
+    }
+
+    /// Makes every node see `unlisted_node` as enrolled without an address.
+    pub fn remove_address(&self, unlisted_node: NodeId) {
+        for node in self.iter_nodes() {
+            self.edit_config(node, |config| {
+                config.emulation.as_mut().unwrap().peers.remove(&get_name(unlisted_node));
+            });
+        }
     }
 
     pub fn start_node(&self, node: NodeId) -> Daemon {

@@ -14,14 +14,14 @@ use crate::network::{Network, START, build_contact, build_observation, declare_i
 use crate::{NODES, OTHER_ROBOT, ROBOT, SATELLITE, STATIONS, TIMEOUT, wait_until};
 
 const SPEED: f64 = 10.0;
-const DAY_S: i64 = 86_400;
+pub const DAY_S: i64 = 86_400;
 
 /// Returns a network in which the robot sees the satellite all day.
 fn create_pair() -> Network {
     Network::create(&NODES[..4], &[build_contact(ROBOT, SATELLITE, 0..DAY_S)], SPEED)
 }
 
-fn start_pair(network: &Network) -> [Daemon; 2] {
+pub fn start_pair(network: &Network) -> [Daemon; 2] {
     [ROBOT, SATELLITE].map(|node| network.start_node(node))
 }
 
@@ -29,7 +29,7 @@ fn read_payload(daemon: &Daemon, id: ObservationId) -> Option<Vec<u8>> {
     Some(daemon.handle().store().open_verified_payload(id).unwrap()?.read_to_end().unwrap())
 }
 
-async fn wait_for_payload(daemon: &Daemon, id: ObservationId) {
+pub async fn wait_for_payload(daemon: &Daemon, id: ObservationId) {
     wait_until(&format!("{:?} holds the payload", daemon.handle().id()), async || read_payload(daemon, id).is_some())
         .await;
 }
@@ -38,7 +38,7 @@ fn count_events(network: &Network, node: NodeId, filter: impl Fn(&NodeEvent) -> 
     network.read_events(node).iter().filter(|(_, event)| filter(event)).count()
 }
 
-fn count_opened_links(network: &Network, node: NodeId) -> usize {
+pub fn count_opened_links(network: &Network, node: NodeId) -> usize {
     count_events(network, node, |event| matches!(event, NodeEvent::LinkOpened { .. }))
 }
 
@@ -52,7 +52,7 @@ fn list_stored_ranges(network: &Network) -> Vec<ByteRange> {
     network.read_events(SATELLITE).into_iter().filter_map(get_range).collect()
 }
 
-fn get_traffic(network: &Network, sender: NodeId) -> Traffic {
+pub fn get_traffic(network: &Network, sender: NodeId) -> Traffic {
     network.emulator.list_traffic().into_iter().find(|row| row.1 == sender).unwrap().2
 }
 

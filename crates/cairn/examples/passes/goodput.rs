@@ -13,13 +13,14 @@ use cairn_model::transfer::TransferClass::{self, Archive, Delivery};
 use cairn_node::event_log::NodeEvent;
 use cairn_testbed::cluster::{CaptureHistory, Cluster, ClusterOptions, PrefillTarget, StateLocation};
 use cairn_testbed::generate::{GenerateOptions, generate_scenario};
-use cairn_testbed::scenario::{ContactRow, Scenario};
+use cairn_testbed::scenario::Scenario;
 use futures_util::future::try_join_all;
 use rand::prelude::*;
 
+use crate::link::LinkArguments;
 use crate::measurement::{
-    build_contact, compute_volume_bytes, find_event_s, format_quantiles, read_cpu_s, read_peak_megabytes,
-    read_timed_events, verify_run,
+    compute_volume_bytes, find_event_s, format_quantiles, read_cpu_s, read_peak_megabytes, read_timed_events,
+    verify_run,
 };
 
 const PASS_START_S: f64 = 5.0;
@@ -41,13 +42,8 @@ pub struct Arguments {
     /// Each robot's backlog over the volume of its pass
     #[arg(long, default_value_t = 2.0)]
     backlog_factor: f64,
-    /// The real rate over the published one
-    #[arg(long, default_value_t = 1.0)]
-    rate_factor: f64,
-    #[arg(long, default_value_t = 0.0)]
-    loss: f32,
-    #[arg(long)]
-    half_duplex: bool,
+    #[command(flatten)]
+    link: LinkArguments,
     /// As in `cairn cluster run`; times are reported in scenario seconds
     #[arg(long, default_value_t = 1.0)]
     speed: f64,
@@ -77,13 +73,13 @@ pub struct Arguments {
 type Holder = Option<(NodeId, TransferClass)>;
 
 pub async fn measure_goodput(arguments: &Arguments, mut options: ClusterOptions) -> Result<()> {
-    let &Arguments { robots, seed, pass_s, loss, half_duplex: is_half_duplex, .. } = arguments;
+    let &Arguments { robots, seed, pass_s, .. } = arguments;
     let fleet = GenerateOptions { robots, seed, hours: 24.0, satellites: Some(1), stations: 2, ..Default::default() };
     let (mut scenario, satellite) = (generate_scenario(&fleet)?, NodeId(robots as u16));
     let step_s = (arguments.max_pass_s.unwrap_or(pass_s) - pass_s) / (robots.max(2) - 1) as f64;
     let build_pass = |robot: NodeId| {
         let end_s = PASS_START_S + pass_s + step_s * f64::from(robot.0);
-        ContactRow { loss, is_half_duplex, ..build_contact(robot, satellite, PASS_START_S..end_s) }
+        arguments.link.build_contact(robot, satellite, PASS_START_S..end_s)
     };
     scenario.contacts = scenario.iter_role(Role::Robot).map(build_pass).collect();
     let mut areas: Vec<_> = (0..scenario.areas.len()).collect();
@@ -113,6 +109,8 @@ pub async fn measure_goodput(arguments: &Arguments, mut options: ClusterOptions)
     (options.speed, options.payload_scale) = (arguments.speed, arguments.payload_scale);
     let tuning: cairn_core::config::Tuning = toml::from_str(&arguments.tuning)?;
     options.configure_node = std::sync::Arc::new(move |config| config.tuning = tuning.clone());
+    options.published_contacts =
+        Some(scenario.contacts.iter().map(|pass| arguments.link.publish_contact(pass)).collect());
     let cluster = Cluster::start(scenario, options).await?;
     let passes = &cluster.get_scenario().contacts;
     try_join_all(passes.iter().map(|pass| declare_demand(&cluster, &history, pass.node_a, &areas))).await?;
@@ -132,7 +130,7 @@ fn relocate_directory(source: &Path, destination: &Path) -> Result<()> {
 fn assign_holders(arguments: &Arguments, scenario: &mut Scenario, history: &mut CaptureHistory) -> Result<Vec<Holder>> {
     let (rows, satellite) = (&mut history.scenario.observations, scenario.contacts[0].node_b);
     let mut holders = vec![None; rows.len()];
-    let factor = arguments.backlog_factor * arguments.rate_factor;
+    let factor = arguments.backlog_factor * arguments.link.rate_factor;
     let mut missing_bytes: Vec<_> = scenario.contacts.iter().map(|pass| factor * compute_volume_bytes(pass)).collect();
     for (row, holder) in rows.iter().zip(&mut holders).rev() {
         *holder = (missing_bytes[row.robot.index()] > 0.0).then_some((row.robot, Archive));
@@ -179,11 +177,10 @@ async fn run_passes(arguments: &Arguments, cluster: &Cluster) -> Result<()> {
             Command::new("taskset").args(["--all-tasks", "--pid", "--cpu-list", cpus, &pid.to_string()]).output()?;
         ensure!(output.status.success(), "taskset refused --satellite-cpus {cpus}");
     }
-    for (sender, receiver) in passes.iter().flat_map(|pass| [(pass.node_a, pass.node_b), (pass.node_b, pass.node_a)]) {
-        cluster.get_emulator().override_link(sender, receiver, |link| link.rate_factor = arguments.rate_factor);
-    }
+    arguments.link.apply_conditions(cluster);
     cluster.sleep_until(PASS_START_S).await;
     let (start_cpu_s, end_s) = (read_cpu_s(satellite)?, passes[passes.len() - 1].end_s);
+    arguments.link.apply_changes(cluster).await?;
     cluster.sleep_until(end_s).await;
     let core_count = (read_cpu_s(satellite)? - start_cpu_s) * arguments.speed / (end_s - PASS_START_S);
     // The last payloads are being synced.
@@ -204,7 +201,7 @@ fn report_goodput(arguments: &Arguments, cluster: &Cluster) -> Result<()> {
     let passes = &cluster.get_scenario().contacts;
     let satellite = passes[0].node_b;
     let events = (0..=satellite.0).map(|node| read_timed_events(cluster, NodeId(node))).collect::<Result<Vec<_>>>()?;
-    let volume_factor = arguments.rate_factor * arguments.payload_scale;
+    let volume_factor = arguments.link.rate_factor * arguments.payload_scale;
     let volume_bytes = volume_factor * passes.iter().map(compute_volume_bytes).sum::<f64>();
     for (name, is_up) in [("up", true), ("down", false)] {
         let (mut percentages, mut delays_s, mut complete_bytes, mut stored_bytes) = (Vec::new(), Vec::new(), 0, 0);

@@ -2,6 +2,7 @@
 //! results.
 
 mod goodput;
+mod link;
 mod measurement;
 mod start;
 
@@ -22,7 +23,7 @@ struct Arguments {
 #[derive(Subcommand)]
 enum Command {
     /// Backlogged robots pass under one satellite, all from the same instant
-    Goodput(goodput::Arguments),
+    Goodput(Box<goodput::Arguments>),
     /// The time to the first payload, and control bytes, in a state directory that `benchmark prefill` has made
     Start(start::Arguments),
 }

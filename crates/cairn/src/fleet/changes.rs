@@ -1,9 +1,8 @@
 //! The subcommands that sign a new manifest. Each prints what it has changed.
 
-use std::net::SocketAddr;
-
 use anyhow::{Result, ensure};
 use cairn_model::fleet::Role;
+use cairn_node::address::LinkAddress;
 use cairn_operator::Operator;
 use cairn_operator::kinds::read_value_model;
 use cairn_operator::options::parse_time;
@@ -41,7 +40,7 @@ pub enum Change {
         undo: bool,
     },
     /// Change the IP:PORT at which peers dial a node
-    SetAddress { name: String, address: SocketAddr },
+    SetAddress { name: String, address: LinkAddress },
     /// Remove bad observations from all rankings; nothing is deleted
     Retract(RetractArguments),
     /// Add or change kinds, or replace the areas
@@ -86,7 +85,7 @@ fn apply_change(operator: &mut Operator, change: Change) -> Result<()> {
             ))
         }
         Change::SetAddress { name, address } => {
-            check_addresses(operator, [(name.as_str(), address)])?;
+            check_addresses(operator, [(name.as_str(), &address)])?;
             operator.set_address(&name, address)
         }
         Change::Retract(arguments) => retract_observations(operator, arguments),

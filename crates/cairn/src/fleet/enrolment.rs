@@ -1,11 +1,12 @@
 //! `cairn fleet add`.
 
 use std::collections::HashMap;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use cairn_model::fleet::{NodeId, Role};
+use cairn_node::address::LinkAddress;
 use cairn_node::config::{Config, DEFAULT_API_ADDRESS};
 use cairn_operator::nodes::{NodeRow, ROLES, read_nodes};
 use cairn_operator::options::parse_within;
@@ -27,7 +28,7 @@ pub struct AddArguments {
     storage_gb: Option<f64>,
     /// The UDP IP:PORT at which peers dial it. One end of every contact needs one
     #[arg(long)]
-    address: Option<SocketAddr>,
+    address: Option<LinkAddress>,
     /// The loopback IP:PORT of its HTTP API
     #[arg(long, default_value_t = DEFAULT_API_ADDRESS)]
     api_listen: SocketAddr,
@@ -51,14 +52,16 @@ pub fn add_nodes(operator: &mut Operator, arguments: AddArguments) -> Result<()>
         _ => unreachable!("clap requires --from, or a name with --role and --storage-gb"),
     };
     let addresses: Vec<_> =
-        enrolments.iter().filter_map(|node| Some((node.config.name.as_str(), node.address?))).collect();
+        enrolments.iter().filter_map(|node| Some((node.config.name.as_str(), node.address.as_ref()?))).collect();
     let (node_count, unaddressed_count) = (enrolments.len(), enrolments.len() - addresses.len());
     check_addresses(operator, addresses)?;
     let directory = operator.get_bundle_directory(if node_count == 1 { &enrolments[0].config.name } else { "NAME" });
     operator.add_nodes(enrolments)?;
     print_line(format!("Wrote {node_count} bundle(s). `cairn node {}` starts one.", directory.display()))?;
     if unaddressed_count > 0 {
-        eprintln!("note: {unaddressed_count} node(s) have no address, and can link only to nodes that have one");
+        eprintln!(
+            "note: {unaddressed_count} node(s) have no address, and link only to nodes that have one, or through discovery"
+        );
     }
     Ok(())
 }
@@ -68,7 +71,7 @@ fn read_enrolments(path: &Path) -> Result<Vec<Enrolment>> {
     let parse_address = |field: Field<'_>| field.text().parse().map_err(|_| field.reject("is not an IP:PORT address"));
     let addresses = read_table(path, ["node", "role", "address?", "api_listen?"], |[_, _, address, api_listen]| {
         Ok((
-            address.parse_optional(parse_address)?,
+            address.parse_optional(|field| field.text().parse().map_err(|error| field.reject(error)))?,
             api_listen.parse_optional(parse_address)?.unwrap_or(DEFAULT_API_ADDRESS),
         ))
     })?;
@@ -80,33 +83,29 @@ fn read_enrolments(path: &Path) -> Result<Vec<Enrolment>> {
 }
 
 /// The node listens on every interface, because its published address may be that of a NAT or of a modem that is down.
-fn build_enrolment(node: NodeRow, address: Option<SocketAddr>, api_listen: SocketAddr) -> Enrolment {
+fn build_enrolment(node: NodeRow, address: Option<LinkAddress>, api_listen: SocketAddr) -> Enrolment {
     let mut config = Config::new(node.name, node.storage_bytes);
     config.api.listen = api_listen;
-    if let Some(address) = address {
-        let listen_ip = match address.ip() {
-            ip if ip.is_loopback() => ip,
-            IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
-            IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
-        };
-        config.link.listen = SocketAddr::new(listen_ip, address.port());
+    match &address {
+        Some(LinkAddress::Ip(address)) if address.ip().is_loopback() => config.link.listen = *address,
+        Some(LinkAddress::Ip(SocketAddr::V6(address))) => {
+            config.link.listen = (Ipv6Addr::UNSPECIFIED, address.port()).into()
+        }
+        Some(address) => config.link.listen.set_port(address.get_port()),
+        None => {}
     }
     Enrolment { role: node.role, address, config }
 }
 
 pub fn check_addresses<'a>(
     operator: &Operator,
-    addresses: impl IntoIterator<Item = (&'a str, SocketAddr)>,
+    addresses: impl IntoIterator<Item = (&'a str, &'a LinkAddress)>,
 ) -> Result<()> {
     let members = operator.get_fleet()?.nodes.into_iter().zip(0..).filter(|(member, _)| !member.is_revoked);
     let mut owners: HashMap<_, _> =
         members.filter_map(|(member, index)| Some((operator.get_address(NodeId(index))?, member.name))).collect();
     for (name, address) in addresses {
-        ensure!(
-            !address.ip().is_unspecified() && address.port() != 0,
-            "address {address} of node {name:?} cannot be dialed"
-        );
-        if let Some(owner) = owners.insert(address, name.to_owned()).filter(|owner| owner != name) {
+        if let Some(owner) = owners.insert(address.clone(), name.to_owned()).filter(|owner| owner != name) {
             bail!("address {address} of node {name:?} already belongs to {owner:?}");
         }
     }

@@ -1,29 +1,24 @@
-//! When to dial each peer, and when to send it a beacon.
+//! When to dial each peer of the plan, and when to send it a beacon.
 //!
 //! Of each pair, one node is the dialer. During a contact it dials afresh until a link opens, because the
 //! retransmission timer of an old dial has backed off. The other node sends beacons then, so one right clock is enough.
-//! The dialer also sends slow beacons at all times, which the other node answers, so no right clock is needed at all.
+//! The dialer also sends slow beacons at all times, from [`super::search`], so no right clock is needed at all.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use cairn_model::Timestamp;
-use cairn_model::fleet::{NodeId, Role};
+use cairn_model::fleet::NodeId;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::LinkManager;
-use crate::handle::Snapshot;
 use crate::link::Link;
-use crate::link::socket::Beacon;
+use crate::link::beacon::BeaconKind;
 
 /// The dialer sends beacons for this long before a contact, in case the link opens early.
-pub const CONTACT_LEAD_MS: i64 = 5000;
-/// The interval of beacons to all peers while links open on schedule, and while they do not.
-const SLOW_SWEEP_INTERVAL_MS: i64 = 60_000;
-const FAST_SWEEP_INTERVAL_MS: i64 = 8000;
-const MIN_REAL_INTERVAL: Duration = Duration::from_millis(100);
+const CONTACT_LEAD_MS: i64 = 5000;
 /// Keeps the first packet of a dial from arriving just before the link opens.
 pub const START_MARGIN: Duration = Duration::from_millis(1);
 
@@ -35,6 +30,9 @@ pub struct Attempt {
     /// Set until the manager has taken the dial's result. A dial in between would replace the link that just opened.
     pub is_dialing: bool,
     dial_count: u32,
+    /// Where the peer was last heard. It serves one dial, so a false one cannot displace the manifest's addresses.
+    heard_address: Option<SocketAddr>,
+    next_duplicate_answer_at: Option<Instant>,
     /// When the answer to the running dial is overdue, and what ends the dial if it is still unanswered.
     dial_interrupt: Option<(Instant, oneshot::Sender<()>)>,
     /// A beacon interrupts one dial per link at most, so that a slow link, or forged beacons, cannot prevent all.
@@ -44,6 +42,15 @@ pub struct Attempt {
 }
 
 impl Attempt {
+    /// Allows one per `interval`, because anyone can claim a dial, from any source address.
+    pub fn allow_duplicate_answer(&mut self, interval: Duration) -> bool {
+        let is_allowed = self.next_duplicate_answer_at <= Some(Instant::now());
+        if is_allowed {
+            self.next_duplicate_answer_at = Some(Instant::now() + interval);
+        }
+        is_allowed
+    }
+
     /// A peer that has just come up missed the running dial, whose retransmissions have backed off.
     fn interrupt_overdue_dial(&mut self) {
         if !self.was_dial_interrupted
@@ -63,7 +70,7 @@ impl LinkManager {
             (self.handle.reporter.clock.clone(), self.handle.id, self.directory.snapshot.plan.clone());
         let (now, real_now) = (clock.now(), Instant::now());
         // Running at least once a second also catches steps of the machine's clock, and new plans.
-        let mut wake_at = self.sweep_peers(now).min(real_now + Duration::from_secs(1));
+        let mut wake_at = self.search_for_peers(now).min(real_now + Duration::from_secs(1));
         let horizon = now + CONTACT_LEAD_MS + (clock.speed() * 1000.0) as i64;
         for contact in plan.iter_contacts(node, now, horizon) {
             let (peer, wait_ms) = (contact.get_peer(node), contact.start_at - now);
@@ -87,7 +94,7 @@ impl LinkManager {
             let next_at = match (is_dialer && wait_ms <= 0, first_attempt_ms <= 0) {
                 (true, _) => self.dial_peer(peer),
                 (false, true) => {
-                    self.directory.addresses.get(&peer).copied().and_then(|address| self.send_beacon(peer, address))
+                    self.send_limited_beacon(peer, BeaconKind::Presence, &self.directory.list_addresses(peer))
                 }
                 (false, false) => None,
             };
@@ -96,59 +103,58 @@ impl LinkManager {
         wake_at
     }
 
-    /// Sends a beacon to every peer that this node dials, if that is due. Returns when it is next due.
-    fn sweep_peers(&mut self, now: Timestamp) -> Instant {
-        let Snapshot { fleet, plan, .. } = &*self.directory.snapshot;
-        let has_next_contact = plan.iter_contacts(self.handle.id, now, now + fleet.cycle_ms).next().is_some();
-        let is_plan_trusted = has_next_contact && self.was_last_link_scheduled;
-        let interval_ms = if is_plan_trusted { SLOW_SWEEP_INTERVAL_MS } else { FAST_SWEEP_INTERVAL_MS };
-        let interval = self.handle.reporter.clock.to_real_duration(interval_ms).max(MIN_REAL_INTERVAL);
-        if let Some(swept_at) = self.swept_at.filter(|swept_at| swept_at.elapsed() < interval) {
-            return swept_at + interval;
+    /// Sends a beacon to each of `addresses`, at most once a second per peer. Returns when the next is due.
+    pub(super) fn send_limited_beacon(
+        &mut self,
+        peer: NodeId,
+        kind: BeaconKind,
+        addresses: &[SocketAddr],
+    ) -> Option<Instant> {
+        if addresses.is_empty() {
+            return None;
         }
-        for (peer, address) in &self.directory.addresses {
-            let is_relay = fleet.get_role(*peer) != Some(Role::Robot);
-            let is_candidate = self.directory.planned_peers.contains(peer) || (is_relay && !is_plan_trusted);
-            if is_candidate && self.directory.is_dialer(*peer) && !self.links.contains_key(peer) {
-                self.socket.send_beacon(self.handle.id, *address);
-            }
-        }
-        *self.swept_at.insert(Instant::now()) + interval
-    }
-
-    /// Sends at most one beacon a second to `peer`. Returns when the next is due.
-    fn send_beacon(&mut self, peer: NodeId, address: SocketAddr) -> Option<Instant> {
+        let interval = self.to_real_interval(1000);
         let attempt = self.attempts.entry(peer).or_default();
         if attempt.next_beacon_at <= Some(Instant::now()) {
-            self.socket.send_beacon(self.handle.id, address);
-            let interval = self.handle.reporter.clock.to_real_duration(1000).max(MIN_REAL_INTERVAL);
+            addresses.iter().for_each(|address| self.endpoint.send_beacon(kind, *address));
             attempt.next_beacon_at = Some(Instant::now() + interval);
         }
         attempt.next_beacon_at
     }
 
-    pub(super) fn handle_beacon(&mut self, &Beacon { sender, source }: &Beacon) {
-        if sender == self.handle.id || self.directory.snapshot.fleet.get_role(sender).is_none() {
-            return;
-        }
+    /// `source` can be forged, so it is dialed only if the manifest lists it.
+    pub(super) fn handle_presence(&mut self, sender: NodeId, source: SocketAddr) {
         if !self.directory.is_dialer(sender) {
-            self.send_beacon(sender, source);
+            self.send_limited_beacon(sender, BeaconKind::Presence, &[source]);
         } else if !self.links.contains_key(&sender) {
-            self.attempts.entry(sender).or_default().interrupt_overdue_dial();
-            self.dial_peer(sender);
+            self.dial_responder(sender, self.directory.list_addresses(sender).contains(&source).then_some(source));
         }
+    }
+
+    /// Dials a peer that has just been heard, at `heard_address` or else at an address of the manifest.
+    pub(super) fn dial_responder(&mut self, peer: NodeId, heard_address: Option<SocketAddr>) {
+        let attempt = self.attempts.entry(peer).or_default();
+        attempt.heard_address = heard_address;
+        attempt.interrupt_overdue_dial();
+        self.dial_peer(peer);
     }
 
     /// Starts a dial, unless the last one is running or too recent. Returns when to call again; a dial that fails also
     /// causes a call.
     fn dial_peer(&mut self, peer: NodeId) -> Option<Instant> {
-        let (address, attempt) = (*self.directory.addresses.get(&peer)?, self.attempts.entry(peer).or_default());
+        let attempt = self.attempts.entry(peer).or_default();
         if attempt.is_dialing {
             return None;
         } else if attempt.next_dial_at > Some(Instant::now()) {
             return attempt.next_dial_at;
         }
-        let (_, profile) = self.directory.find_profile(Some(peer), address);
+        let addresses = self.directory.list_addresses(peer);
+        let listed_address = addresses.get(attempt.dial_count as usize % addresses.len().max(1));
+        let address = attempt.heard_address.take().or(listed_address.copied())?;
+        let profile = self.directory.build_profile(self.directory.find_hint(peer), address);
+        if profile.is_lossy() {
+            self.endpoint.duplicate_handshake(address);
+        }
         attempt.next_dial_at = Some(Instant::now() + profile.get_dial_interval());
         attempt.dial_count += 1;
         // A link that is much slower than published answers only the long dials.

@@ -1,0 +1,181 @@
+//! The congestion controller that quinn calls. It feeds a [`RateEstimator`], and sets the window from its rate.
+//!
+//! The pacer releases new data, so the window is normally too wide to bind. But quinn sends retransmissions as fast as
+//! the window allows, and after an overload they would keep the link overloaded. So while the wire runs ahead of the rate,
+//! the window is only one round trip's worth.
+
+use std::any::Any;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use quinn::congestion::{Controller, ControllerFactory};
+use quinn_proto::RttEstimator;
+
+use super::profile::{LinkProfile, PACKET_BYTES};
+use super::rate::{MIN_DATA_DATAGRAM_BYTES, RateEstimator};
+
+/// The wire may run this much faster than the rate before the window narrows.
+const MAX_OVERSHOOT: f64 = 1.05;
+
+struct State {
+    profile: LinkProfile,
+    /// Its rates are those of all the air time, so that a new share of a half-duplex link invalidates no measurement.
+    estimator: RateEstimator,
+    air_time_share: f64,
+    /// Counts until the estimator has measured one.
+    initial_rtt: Duration,
+    /// The bytes of data sent beyond [`MAX_OVERSHOOT`] times the rate, as of `excess_updated_at`.
+    excess_bytes: f64,
+    excess_updated_at: Instant,
+}
+
+impl State {
+    fn new(profile: LinkProfile) -> Self {
+        Self {
+            profile,
+            estimator: RateEstimator::new(profile.get_rate_limits()),
+            air_time_share: if profile.is_half_duplex { 0.5 } else { 1.0 },
+            initial_rtt: profile.estimate_rtt(),
+            excess_bytes: 0.0,
+            excess_updated_at: Instant::now(),
+        }
+    }
+
+    fn get_rate(&self) -> f64 {
+        self.estimator.get_rate() * self.air_time_share
+    }
+
+    /// Returns the excess that the pacer's own bursts can cause.
+    fn get_max_excess_bytes(&self) -> f64 {
+        self.get_rate() * self.profile.scale_duration(100, 30).as_secs_f64() + 4.0 * PACKET_BYTES
+    }
+
+    fn update_excess(&mut self, now: Instant, sent_bytes: f64) {
+        let elapsed_s = now.saturating_duration_since(self.excess_updated_at).as_secs_f64();
+        let remaining_bytes = (self.excess_bytes - MAX_OVERSHOOT * self.get_rate() * elapsed_s).max(0.0);
+        self.excess_bytes = (remaining_bytes + sent_bytes).min(2.0 * self.get_max_excess_bytes());
+        self.excess_updated_at = now;
+    }
+
+    fn compute_window_bytes(&self) -> f64 {
+        // quinn's own round-trip time would widen the window as a queue grows, before the rate has been lowered.
+        let rtt = self.estimator.get_rtt().unwrap_or(self.initial_rtt);
+        if self.excess_bytes > self.get_max_excess_bytes() {
+            (self.get_rate() * rtt.as_secs_f64()).max(4.0 * PACKET_BYTES)
+        } else {
+            self.profile.compute_window_bytes(self.get_rate(), rtt)
+        }
+    }
+}
+
+/// Clones share their state.
+#[derive(Clone)]
+pub struct RateController {
+    state: Arc<Mutex<State>>,
+    /// Outside the lock, because quinn reads it for every packet.
+    window_bytes: Arc<AtomicU64>,
+}
+
+impl RateController {
+    pub fn new(profile: LinkProfile) -> Self {
+        let controller = Self { state: Arc::new(Mutex::new(State::new(profile))), window_bytes: Arc::default() };
+        controller.update_window(&controller.state.lock());
+        controller
+    }
+
+    /// Returns the controller of `connection`, restarted with the `profile` of the authenticated peer.
+    pub fn restart_for(connection: &quinn::Connection, profile: LinkProfile) -> Self {
+        let controller = connection.congestion_state().into_any().downcast::<Self>();
+        let controller = *controller.expect("every transport configuration has a rate controller");
+        *controller.state.lock() =
+            State { initial_rtt: connection.rtt().max(profile.estimate_rtt()), ..State::new(profile) };
+        controller.update_window(&controller.state.lock());
+        controller
+    }
+
+    /// Returns the wire bytes per real second at which to send now.
+    pub fn get_rate(&self) -> f64 {
+        self.state.lock().get_rate()
+    }
+
+    /// Has an effect only on a link that the plan calls half duplex.
+    pub fn set_air_time_share(&self, share: f64) {
+        let mut state = self.state.lock();
+        if state.profile.is_half_duplex {
+            state.air_time_share = share.clamp(0.02, 0.98);
+            self.update_window(&state);
+        }
+    }
+
+    fn update_window(&self, state: &State) {
+        self.window_bytes.store(state.compute_window_bytes() as u64, Ordering::Relaxed);
+    }
+}
+
+impl ControllerFactory for RateController {
+    fn build(self: Arc<Self>, _now: Instant, _current_mtu: u16) -> Box<dyn Controller> {
+        self.clone_box()
+    }
+}
+
+impl Controller for RateController {
+    fn on_sent(&mut self, now: Instant, bytes: u64, _last_packet_number: u64) {
+        let mut state = self.state.lock();
+        let header_bytes = (bytes as f64 / PACKET_BYTES).ceil() * f64::from(state.profile.header_bytes);
+        let wire_bytes = (bytes as f64 + header_bytes) / state.air_time_share;
+        state.estimator.record_send(now, bytes, wire_bytes);
+        if bytes >= MIN_DATA_DATAGRAM_BYTES {
+            state.update_excess(now, bytes as f64);
+            self.update_window(&state);
+        }
+    }
+
+    fn on_ack(&mut self, now: Instant, sent_at: Instant, bytes: u64, _is_app_limited: bool, _rtt: &RttEstimator) {
+        self.state.lock().estimator.record_acknowledgement(now, sent_at, bytes);
+    }
+
+    fn on_end_acks(&mut self, now: Instant, _in_flight: u64, _is_app_limited: bool, _largest_acked: Option<u64>) {
+        let mut state = self.state.lock();
+        state.update_excess(now, 0.0);
+        self.update_window(&state);
+    }
+
+    fn on_congestion_event(&mut self, _now: Instant, _sent: Instant, _is_persistent: bool, _lost_bytes: u64) {}
+
+    fn on_mtu_update(&mut self, _new_mtu: u16) {}
+
+    fn window(&self) -> u64 {
+        self.window_bytes.load(Ordering::Relaxed)
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(self.clone())
+    }
+
+    fn initial_window(&self) -> u64 {
+        self.window()
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::link::profile::tests::{CONTACT, build_profile};
+
+    #[test]
+    fn only_a_half_duplex_direction_keeps_to_its_share() {
+        let rates = [false, true].map(|is_half_duplex| {
+            let controller =
+                RateController::new(build_profile(cairn_model::plan::Contact { is_half_duplex, ..CONTACT }));
+            controller.set_air_time_share(0.3);
+            controller.get_rate()
+        });
+        assert_eq!(rates, [250_000.0, 75_000.0]);
+    }
+}

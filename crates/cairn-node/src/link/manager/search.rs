@@ -1,0 +1,110 @@
+//! The beacons that look for links outside the published contacts: sweeps over the manifest's addresses, and discovery.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use cairn_model::Timestamp;
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::plan::DISCOVERY_INTERVAL_MS;
+use tokio::time::Instant;
+
+use super::LinkManager;
+use crate::handle::Snapshot;
+use crate::link::beacon::BeaconKind;
+use crate::link::directory::SCHEDULE_TOLERANCE_MS;
+
+/// A sweep takes this long per peer, which holds it to 160 bytes a second: 15 s for 60 satellites and 12 stations.
+const SWEEP_MS_PER_PEER: i64 = 200;
+/// The longest interval between sweeps while links open on schedule, and while they do not.
+const MAX_SWEEP_INTERVAL_MS: i64 = 60_000;
+const MAX_OFF_SCHEDULE_SWEEP_INTERVAL_MS: i64 = 8000;
+
+/// When each kind of search is next due. `None` means at once.
+#[derive(Default)]
+pub struct SearchTimers {
+    sweep_at: Option<Instant>,
+    probe_at: Option<Instant>,
+}
+
+impl LinkManager {
+    /// Sends the beacons that are due, and returns when to run again.
+    pub(super) fn search_for_peers(&mut self, now: Timestamp) -> Instant {
+        let real_now = Instant::now();
+        let sweep_at = match self.search_timers.sweep_at {
+            Some(sweep_at) if sweep_at > real_now => sweep_at,
+            _ => real_now + self.sweep_peers(now),
+        };
+        let probe_at = match self.search_timers.probe_at {
+            Some(probe_at) if probe_at > real_now => probe_at,
+            _ => real_now + self.probe_likely_peers(now),
+        };
+        self.search_timers = SearchTimers { sweep_at: Some(sweep_at), probe_at: Some(probe_at) };
+        sweep_at.min(probe_at)
+    }
+
+    /// Sends a beacon to every satellite, station and planned peer that this node dials. Returns the time until the next
+    /// sweep.
+    fn sweep_peers(&mut self, now: Timestamp) -> Duration {
+        let Snapshot { fleet, plan, .. } = &*self.directory.snapshot;
+        let has_next_contact = plan.iter_contacts(self.handle.id, now, now + fleet.cycle_ms).next().is_some();
+        let is_plan_trusted = has_next_contact && self.was_last_link_scheduled;
+        let max_interval_ms = if is_plan_trusted { MAX_SWEEP_INTERVAL_MS } else { MAX_OFF_SCHEDULE_SWEEP_INTERVAL_MS };
+        let is_candidate =
+            |peer: &NodeId| fleet.get_role(*peer) != Some(Role::Robot) || self.directory.is_planned(*peer);
+        let peers: Vec<_> = self.directory.iter_dialed_peers().filter(is_candidate).collect();
+        peers.iter().for_each(|peer| self.send_beacons_unless_linked(*peer));
+        self.to_real_interval(
+            (peers.len() as i64 * SWEEP_MS_PER_PEER).clamp(2 * DISCOVERY_INTERVAL_MS, max_interval_ms),
+        )
+    }
+
+    /// Sends discovery's probes, and a beacon to each dialed peer whose contact could be open early or late. Returns the
+    /// time until it is due again.
+    fn probe_likely_peers(&mut self, now: Timestamp) -> Duration {
+        let node = self.handle.id;
+        let plan = self.directory.snapshot.plan.clone();
+        let contacts = plan.iter_contacts(node, now - SCHEDULE_TOLERANCE_MS, now + SCHEDULE_TOLERANCE_MS);
+        let mut peers: Vec<_> = contacts.map(|contact| contact.get_peer(node)).collect();
+        peers.retain(|peer| self.directory.is_dialer(*peer));
+        peers.sort_unstable();
+        peers.dedup();
+        peers.into_iter().for_each(|peer| self.send_beacons_unless_linked(peer));
+
+        for destination in self.discovery.prepare_destinations(&self.directory.resolver) {
+            if !self.links.values().any(|link| link.connection.remote_address() == destination) {
+                self.endpoint
+                    .send_beacon(BeaconKind::Probe(self.discovery.compute_challenge(destination)), destination);
+            }
+        }
+        self.to_real_interval(DISCOVERY_INTERVAL_MS)
+    }
+
+    fn send_beacons_unless_linked(&mut self, peer: NodeId) {
+        if !self.links.contains_key(&peer) {
+            for address in self.directory.list_addresses(peer) {
+                self.endpoint.send_beacon(BeaconKind::Presence, address);
+            }
+        }
+    }
+
+    /// Handles a probe or an echo. The dialer of the pair probes `source` until that echoes its own cookie, and then dials
+    /// it. The other node only echoes.
+    pub(super) fn handle_discovery_beacon(&mut self, sender: NodeId, kind: BeaconKind, source: SocketAddr) {
+        let (BeaconKind::Probe(challenge) | BeaconKind::Echo(challenge)) = kind else { return };
+        if !self.discovery.is_own_fleet(&challenge) || self.links.contains_key(&sender) {
+            return;
+        }
+        if !self.directory.is_dialer(sender) {
+            if matches!(kind, BeaconKind::Probe(_)) {
+                self.endpoint.send_beacon(BeaconKind::Echo(challenge), source);
+            }
+        } else if self.discovery.is_enabled() {
+            let source_challenge = self.discovery.compute_challenge(source);
+            if kind == BeaconKind::Echo(source_challenge) {
+                self.dial_responder(sender, Some(source));
+            } else {
+                self.send_limited_beacon(sender, BeaconKind::Probe(source_challenge), &[source]);
+            }
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! A backlogged sender in virtual time, on a link with a queue of 100 ms.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use super::*;
+
+const PUBLISHED_RATE: f64 = 250_000.0;
+const PACKET_BYTES: f64 = 1500.0;
+
+#[derive(Clone, Copy)]
+struct Conditions {
+    /// Over [`PUBLISHED_RATE`].
+    capacity_factor: f64,
+    loss: f64,
+    rtt_ms: u64,
+    jitter_ms: u64,
+}
+
+const CLEAN: Conditions = Conditions { capacity_factor: 1.0, loss: 0.0, rtt_ms: 30, jitter_ms: 0 };
+
+struct Model {
+    estimator: RateEstimator,
+    random: StdRng,
+    origin: Instant,
+    elapsed_ms: u64,
+    token_bytes: f64,
+    busy_until_ms: f64,
+    /// The send times of the packets whose acknowledgements arrive at each millisecond.
+    acknowledgements: BTreeMap<u64, Vec<Instant>>,
+}
+
+/// Both are shares of the link's capacity.
+#[derive(Debug)]
+struct Load {
+    offered: f64,
+    carried: f64,
+}
+
+impl Model {
+    fn new(max_rate: f64, seed: u64) -> Self {
+        let limits = RateLimits {
+            initial_rate: PUBLISHED_RATE,
+            min_rate: 125.0,
+            max_rate,
+            random_loss: 0.0,
+            min_round_duration: Duration::from_millis(250),
+        };
+        Self {
+            estimator: RateEstimator::new(limits),
+            random: StdRng::seed_from_u64(seed),
+            origin: Instant::now(),
+            elapsed_ms: 0,
+            token_bytes: 0.0,
+            busy_until_ms: 0.0,
+            acknowledgements: BTreeMap::new(),
+        }
+    }
+
+    fn measure_load(&mut self, conditions: Conditions, duration_s: u64) -> Load {
+        let air_time_ms = 1000.0 * PACKET_BYTES / (PUBLISHED_RATE * conditions.capacity_factor);
+        let packet_share = air_time_ms / (1000 * duration_s) as f64;
+        let mut load = Load { offered: 0.0, carried: 0.0 };
+        for _ in 0..1000 * duration_s {
+            self.elapsed_ms += 1;
+            let now = self.origin + Duration::from_millis(self.elapsed_ms);
+            for sent_at in self.acknowledgements.remove(&self.elapsed_ms).unwrap_or_default() {
+                self.estimator.record_acknowledgement(now, sent_at, 1472);
+            }
+            self.token_bytes += self.estimator.get_rate() / 1000.0;
+            while self.token_bytes >= PACKET_BYTES {
+                self.token_bytes -= PACKET_BYTES;
+                self.estimator.record_send(now, 1472, PACKET_BYTES);
+                load.offered += packet_share;
+                if self.transmit_packet(now, conditions, air_time_ms) {
+                    load.carried += packet_share;
+                }
+            }
+        }
+        load
+    }
+
+    /// Returns whether the packet took air time. The receiver acknowledges every 25 ms.
+    fn transmit_packet(&mut self, now: Instant, conditions: Conditions, air_time_ms: f64) -> bool {
+        let queue_ms = (self.busy_until_ms - self.elapsed_ms as f64).max(0.0);
+        if queue_ms > (8.0 * air_time_ms).max(100.0) {
+            return false;
+        }
+        self.busy_until_ms = self.elapsed_ms as f64 + queue_ms + air_time_ms;
+        if !self.random.random_bool(conditions.loss) {
+            let delay_ms = conditions.rtt_ms + self.random.random_range(0..=conditions.jitter_ms);
+            let arrival_ms = (self.busy_until_ms as u64 + delay_ms).next_multiple_of(25);
+            self.acknowledgements.entry(arrival_ms).or_default().push(now);
+        }
+        true
+    }
+}
+
+#[track_caller]
+fn check_load(load: &Load, min_carried: f64, expected_offered: Range<f64>) {
+    assert!(load.carried >= min_carried && expected_offered.contains(&load.offered), "{load:?}");
+}
+
+#[test]
+fn clean_link_runs_at_exactly_its_published_rate() {
+    for loss in [0.0, 0.01] {
+        check_load(&Model::new(PUBLISHED_RATE, 1).measure_load(Conditions { loss, ..CLEAN }, 60), 0.999, 0.999..1.001);
+    }
+}
+
+#[test]
+fn unpublished_loss_delay_and_jitter_do_not_lower_the_rate() {
+    for seed in 0..10 {
+        let mut model = Model::new(PUBLISHED_RATE, seed);
+        for (loss, rtt_ms, jitter_ms) in [(0.2, 30, 0), (0.1, 600, 0), (0.1, 30, 200), (0.2, 2000, 0), (0.0, 30, 0)] {
+            let load = model.measure_load(Conditions { loss, rtt_ms, jitter_ms, ..CLEAN }, 60);
+            check_load(&load, 0.97, 0.97..1.001);
+        }
+        check_load(&model.measure_load(Conditions { loss: 0.35, rtt_ms: 2000, ..CLEAN }, 60), 0.85, 0.85..1.001);
+    }
+}
+
+#[test]
+fn rate_follows_a_slow_link_and_recovers_with_it() {
+    for (seed, loss) in (0..10).zip([0.0, 0.1].repeat(5)) {
+        let mut model = Model::new(PUBLISHED_RATE, seed);
+        let slow = Conditions { capacity_factor: 0.1, loss, ..CLEAN };
+        model.measure_load(slow, 10);
+        check_load(&model.measure_load(slow, 60), 0.95, 0.95..1.2);
+        model.measure_load(Conditions { loss, ..CLEAN }, 30);
+        check_load(&model.measure_load(Conditions { loss, ..CLEAN }, 20), 0.996, 0.996..1.002);
+    }
+}
+
+#[test]
+fn link_without_a_published_rate_is_filled_within_seconds() {
+    for capacity_factor in [0.1, 1.0, 50.0] {
+        for (loss, rtt_ms) in [(0.0, 2), (0.1, 100)] {
+            let mut model = Model::new(f64::INFINITY, 1);
+            let conditions = Conditions { capacity_factor, loss, rtt_ms, ..CLEAN };
+            model.measure_load(conditions, 6);
+            check_load(&model.measure_load(conditions, 40), 0.95, 0.95..1.2);
+        }
+    }
+}
