@@ -4,13 +4,13 @@
 //! interface. A dialer dials an address only after it has echoed a cookie made for that address, so a forged source
 //! address draws no handshake. The handshake then authenticates the peer as on any link.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::io;
 use std::net::{Ipv6Addr, SocketAddr, SocketAddrV6};
 use std::sync::Arc;
 
 use cairn_model::fleet::Fleet;
-use socket2::{Domain, SockRef, Socket, Type};
+use socket2::{Domain, Socket, Type};
 use tokio::net::UdpSocket;
 use tokio::sync::mpsc;
 
@@ -27,8 +27,8 @@ pub struct Discovery {
     cookie_key: [u8; 32],
     /// Receives the group's probes. `None` without interfaces.
     group_socket: Option<Arc<UdpSocket>>,
-    /// The interfaces whose failure has been logged.
-    failed_interfaces: HashSet<String>,
+    /// By interface name: the index on which the group is joined, or `None` after a failure.
+    memberships: HashMap<String, Option<u32>>,
 }
 
 impl Discovery {
@@ -47,7 +47,7 @@ impl Discovery {
             fleet_tag: (fleet.created_at as u32).to_be_bytes(),
             cookie_key: rand::random(),
             group_socket,
-            failed_interfaces: HashSet::new(),
+            memberships: HashMap::new(),
         })
     }
 
@@ -73,15 +73,19 @@ impl Discovery {
             self.config.addresses.iter().flat_map(|address| resolver.resolve_address(address)).collect();
         let Some(socket) = &self.group_socket else { return destinations };
         for interface in &self.config.interfaces {
-            match join_group(socket, interface) {
-                Ok(index) => {
-                    self.failed_interfaces.remove(interface);
-                    destinations.push(SocketAddrV6::new(GROUP, GROUP_PORT, 0, index).into());
-                }
-                Err(error) if self.failed_interfaces.insert(interface.clone()) => {
-                    tracing::warn!(interface, %error, "cannot discover peers on an interface of link.discovery");
-                }
-                Err(_) => {}
+            let result = join_group(socket, interface);
+            let index = result.as_ref().ok().copied();
+            destinations.extend(index.map(|index| SocketAddr::V6(SocketAddrV6::new(GROUP, GROUP_PORT, 0, index))));
+            let previous = self.memberships.insert(interface.clone(), index);
+            if previous == Some(index) {
+                continue;
+            }
+            if let Some(Some(previous_index)) = previous {
+                // The kernel limits a socket's memberships, and keeps those of an interface that has gone.
+                let _ = socket.leave_multicast_v6(&GROUP, previous_index);
+            }
+            if let Err(error) = result {
+                tracing::warn!(interface, %error, "cannot discover peers on an interface of link.discovery");
             }
         }
         destinations
@@ -101,7 +105,7 @@ fn bind_group_socket() -> io::Result<UdpSocket> {
 /// Returns the index of `interface`.
 fn join_group(socket: &UdpSocket, interface: &str) -> io::Result<u32> {
     let index = rustix::net::netdevice::name_to_index(socket, interface)?;
-    match SockRef::from(socket).join_multicast_v6(&GROUP, index) {
+    match socket.join_multicast_v6(&GROUP, index) {
         Err(error) if error.kind() != io::ErrorKind::AddrInUse => Err(error),
         _ => Ok(index),
     }
