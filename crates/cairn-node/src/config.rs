@@ -210,6 +210,9 @@ impl Config {
             let problem = format!("need an unspecified IP address in link.listen, which is {}", self.link.listen);
             return reject("link.discovery.interfaces", problem);
         }
+        if let Some(problem) = find_tuning_problem(&self.tuning) {
+            return reject("tuning", problem);
+        }
         if tokens.is_empty() {
             return reject("api.tokens", "is empty, so no client could connect".into());
         }
@@ -232,6 +235,20 @@ fn get_default_max_payload_bytes() -> u32 {
 
 fn get_default_api_address() -> SocketAddr {
     DEFAULT_API_ADDRESS
+}
+
+/// Every number must be finite and not negative. One whose name ends in a word for a fraction must be at most 1.
+pub fn find_tuning_problem(tuning: &Tuning) -> Option<String> {
+    let table = toml::Table::try_from(tuning).ok()?;
+    table.iter().find_map(|(name, value)| {
+        let number = value.as_float()?;
+        if ["_share", "_probability", "_confidence"].iter().any(|suffix| name.ends_with(suffix)) {
+            (!(0.0..=1.0).contains(&number)).then(|| format!("has {name} {number}, which is not from 0 to 1"))
+        } else {
+            (!(0.0..f64::INFINITY).contains(&number))
+                .then(|| format!("has {name} {number}, which is not a finite number of at least 0"))
+        }
+    })
 }
 
 fn is_default_tuning(tuning: &Tuning) -> bool {
@@ -275,6 +292,9 @@ tokens = [{ secret = "0123456789abcdef", scope = "write" }]
             ("0123456789abcdef", "short", ["line 7", "api.tokens entry 1"]),
             ("[api]", "discovery.addresses = [\"dock\"]\n[api]", ["line 6", "HOST:PORT"]),
             ("0.0.0.0:7701\"", "127.0.0.1:7701\"\ndiscovery.interfaces = [\"lo\"]", ["line 6", "link.listen"]),
+            ("[link]", "[tuning]\nurgency_s = nan\n[link]", ["tuning", "urgency_s NaN"]),
+            ("[link]", "[tuning]\nurgency_s = -1\n[link]", ["tuning", "urgency_s -1"]),
+            ("[link]", "[tuning]\nmin_upload_share = 1.5\n[link]", ["tuning", "min_upload_share 1.5"]),
             ("write", "root", ["line 7", "root"]),
         ] {
             std::fs::write(&path, MINIMAL.replace(original, replacement)).unwrap();

@@ -49,6 +49,9 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments) -> Result<()> {
     let tuning: Tuning = toml::from_str(&arguments.tune.join("\n")).context("invalid --tune")?;
+    if let Some(problem) = cairn_node::config::find_tuning_problem(&tuning) {
+        anyhow::bail!("--tune {problem}");
+    }
     let options = SimulationOptions {
         policy: arguments.policy,
         tuning,
