@@ -7,15 +7,17 @@ use anyhow::Result;
 use cairn_model::Timestamp;
 use cairn_model::fleet::NodeId;
 use cairn_model::plan::Contact;
+use jiff::tz::Offset;
 use rustc_hash::FxHashMap;
 
 use crate::nodes::NameIndex;
-use crate::table::{self, Field, read_table, write_table};
+use crate::table::{self, Field, check_column_names, read_table, write_table};
 
 /// The limits of `contacts.csv`.
 pub const MAX_TIME_S: u64 = 10_000_000_000;
 pub const MAX_RATE_BPS: u64 = 10_u64.pow(15);
 pub const MAX_DELAY_S: u64 = 3600;
+const MAX_DELAY_MS: f64 = MAX_DELAY_S as f64 * 1000.0;
 const TIME_RANGE_S: RangeInclusive<f64> = 0.0..=MAX_TIME_S as f64;
 
 const DUPLEX_MODES: [(&str, bool); 2] = [("full", false), ("half", true)];
@@ -31,6 +33,25 @@ const CONTACT_COLUMNS: [&str; 10] = [
     "delay_ms",
     "loss",
     "is_published?",
+];
+/// What the reader accepts in place of [`CONTACT_COLUMNS`].
+const ACCEPTED_COLUMNS: [&str; 10] = [
+    "start_s|start_at|start_time|start_utc|start",
+    "end_s|end_at|end_time|end_utc|end|stop_time|stop",
+    "node_a",
+    "node_b",
+    "rate_ab_bps",
+    "rate_ba_bps",
+    "duplex?",
+    "delay_ms?",
+    "loss?",
+    "is_published?",
+];
+const COLUMN_SYNONYMS: [(&str, &[&str]); 4] = [
+    ("duplex", &["duplex"]),
+    ("delay_ms", &["delay", "latency", "owlt", "rtt"]),
+    ("loss", &["loss"]),
+    ("is_published", &["published"]),
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -92,18 +113,65 @@ pub fn add_seconds(origin: Timestamp, time_s: f64) -> Timestamp {
     origin.saturating_add((time_s * 1000.0).round() as i64)
 }
 
-/// Returns the contacts in file order. A scenario sets `must_be_sorted`, because it identifies contacts by row index.
-pub fn read_contacts(path: &Path, node_names: &NameIndex<'_>, must_be_sorted: bool) -> Result<Vec<ContactRow>> {
+/// Returns a scenario's contacts. They must be sorted, because a scenario identifies contacts by row index.
+pub fn read_contacts(path: &Path, node_names: &NameIndex<'_>) -> Result<Vec<ContactRow>> {
     let mut previous_start_s = f64::NEG_INFINITY;
+    read_rows(path, node_names, |start, end| {
+        require_sorted(start, &mut previous_start_s)?;
+        Ok([parse_offset(start)?, parse_time(end)?])
+    })
+}
+
+/// How to read the times of a plan.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TimeBase {
+    /// The time from which seconds count. A file whose times are all ISO 8601 needs none.
+    pub start_at: Option<Timestamp>,
+    /// Whether ISO 8601 times without an offset are UTC. Otherwise they are refused.
+    pub assumes_utc: bool,
+}
+
+impl TimeBase {
+    /// Returns Unix time in seconds.
+    fn parse_field(self, field: Field<'_>) -> table::Result<f64> {
+        let text = field.text();
+        let is_date = text.trim_start_matches('-').matches(['-', '/']).count() == 2;
+        if !text.contains(':') && !is_date {
+            let offset_s = parse_offset(field)?;
+            let start_at = self.start_at.ok_or_else(|| field.reject("is in seconds, so the plan needs --start"))?;
+            return Ok(start_at as f64 / 1000.0 + offset_s);
+        }
+        let text = text.strip_suffix(" UTC").map_or_else(|| text.to_owned(), |rest| format!("{rest}Z"));
+        let time = match (text.parse::<jiff::Timestamp>(), text.parse::<jiff::civil::DateTime>()) {
+            (Ok(time), _) => time,
+            (_, Ok(time)) if self.assumes_utc => Offset::UTC.to_timestamp(time).map_err(|error| field.reject(error))?,
+            (_, Ok(_)) => return Err(field.reject("has no UTC offset; add one, such as Z, or pass --utc")),
+            _ => return Err(field.reject("is neither seconds nor an ISO 8601 time, such as 2027-07-01T12:00:00Z")),
+        };
+        Ok(time.as_millisecond() as f64 / 1000.0)
+    }
+}
+
+/// Returns the published contacts of an operator's plan, in file order.
+pub fn read_plan(path: &Path, node_names: &NameIndex<'_>, time_base: TimeBase) -> Result<Vec<Contact>> {
+    let rows =
+        read_rows(path, node_names, |start, end| Ok([time_base.parse_field(start)?, time_base.parse_field(end)?]))?;
+    Ok(rows.iter().filter(|row| row.is_published).map(|row| row.to_contact(0)).collect())
+}
+
+/// `parse_period` returns a row's start and end in seconds.
+fn read_rows(
+    path: &Path,
+    node_names: &NameIndex<'_>,
+    mut parse_period: impl FnMut(Field<'_>, Field<'_>) -> table::Result<[f64; 2]>,
+) -> Result<Vec<ContactRow>> {
+    check_column_names(path, ACCEPTED_COLUMNS, &COLUMN_SYNONYMS)?;
     // Per pair of nodes, sorted by start: the start, end and line of each contact.
     let mut periods_by_pair: FxHashMap<_, Vec<(f64, f64, u64)>> = FxHashMap::default();
-    Ok(read_table(path, CONTACT_COLUMNS, |fields| {
+    Ok(read_table(path, ACCEPTED_COLUMNS, |fields| {
         let [start, end, name_a, name_b, rate_ab, rate_ba, duplex, delay, loss, published] = fields;
-        let (start_s, end_s) = (start.parse_number_in(-TIME_RANGE_S.end()..=*TIME_RANGE_S.end())?, parse_time(end)?);
-        end.require(end_s > start_s, format_args!("is not after start_s {start_s}"))?;
-        if must_be_sorted {
-            require_sorted(start, &mut previous_start_s)?;
-        }
+        let [start_s, end_s] = parse_period(start, end)?;
+        end.require(end_s > start_s, format_args!("is not after start_s {}", start.text()))?;
         let (node_a, node_b) = (node_names.parse_node(name_a)?, node_names.parse_node(name_b)?);
         name_b.require(node_a != node_b, "equals node_a")?;
         let periods = periods_by_pair.entry((node_a.min(node_b), node_a.max(node_b))).or_default();
@@ -119,12 +187,17 @@ pub fn read_contacts(path: &Path, node_names: &NameIndex<'_>, must_be_sorted: bo
             node_b,
             rate_ab_bps: parse_rate(rate_ab)?,
             rate_ba_bps: parse_rate(rate_ba)?,
-            is_half_duplex: duplex.parse_keyword(&DUPLEX_MODES)?,
-            delay_ms: delay.parse_number_in(0.0..=MAX_DELAY_S as f64 * 1000.0)? as f32,
-            loss: loss.parse_number_in(0.0..=1.0)? as f32,
+            is_half_duplex: duplex.parse_or(false, |field| field.parse_keyword(&DUPLEX_MODES))?,
+            delay_ms: delay.parse_or(0.0, |field| field.parse_number_in(0.0..=MAX_DELAY_MS))? as f32,
+            loss: loss.parse_or(0.0, |field| field.parse_number_in(0.0..=1.0))? as f32,
             is_published: published.parse_optional(|field| field.parse_keyword(&BOOLEANS))?.unwrap_or(true),
         })
     })?)
+}
+
+/// A contact may start before second 0.
+fn parse_offset(field: Field<'_>) -> table::Result<f64> {
+    field.parse_number_in(-TIME_RANGE_S.end()..=*TIME_RANGE_S.end())
 }
 
 pub fn parse_time(field: Field<'_>) -> table::Result<f64> {

@@ -73,6 +73,10 @@ impl Operator {
         Ok(operator)
     }
 
+    pub fn exists(directory: &Path) -> bool {
+        directory.join(OPERATOR_KEY_FILE).exists()
+    }
+
     /// Waits while another process has the directory open.
     pub fn open(directory: &Path) -> Result<Self> {
         let mut operator = Self::lock_directory(directory)?;

@@ -2,13 +2,19 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use cairn_model::grid::Resolution;
+use cairn_model::observation::MAX_KIND_BYTES;
 use cairn_model::value::{Kind, MAX_KIND_COUNT, ValueModel};
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 
 use crate::table::read_text;
+
+/// The fields of [`KindTable`].
+const KEYS: [&str; 4] = ["weight", "half_life_s", "distinct", "max_age_s"];
+/// The keys that shape generated captures, so that one file serves a fleet and its scenarios.
+const GENERATOR_KEYS: [&str; 4] = ["share", "size_bytes", "radius_m", "mean_importance"];
 
 #[derive(Serialize, Deserialize)]
 pub struct KindTable {
@@ -44,19 +50,32 @@ pub fn parse_kinds_file<T>(path: Option<&Path>, parse: impl Fn(&str) -> Result<T
     }
 }
 
-/// Parses the `[kinds.NAME]` tables of a TOML document, and ignores its other keys.
+/// Parses the `[kinds.NAME]` tables of a kinds file or a `scenario.toml`. Any other key is probably misspelled.
 fn parse_kinds(text: &str) -> Result<Vec<Kind>> {
     #[derive(Deserialize)]
-    struct KindsFile {
-        kinds: IndexMap<String, KindTable>,
+    struct KindsFile<T> {
+        kinds: IndexMap<String, T>,
+        #[serde(flatten)]
+        others: toml::Table,
     }
-    validate_kinds(toml::from_str::<KindsFile>(text)?.kinds)
+    let KindsFile::<toml::Table> { kinds, others } = toml::from_str(text)?;
+    if let Some(key) = others.keys().next().filter(|_| !others.contains_key("duration_s")) {
+        bail!("key {key:?} is unknown; the file has only [kinds.NAME] tables");
+    }
+    for (name, table) in &kinds {
+        let is_known = |key: &&String| KEYS.iter().chain(&GENERATOR_KEYS).any(|known| known == key);
+        if let Some(key) = table.keys().find(|key| !is_known(key)) {
+            bail!("key {key:?} of kind {name:?} is unknown; expected {}", KEYS.join(", "));
+        }
+    }
+    validate_kinds(toml::from_str::<KindsFile<KindTable>>(text)?.kinds)
 }
 
 pub fn validate_kinds(kinds: IndexMap<String, KindTable>) -> Result<Vec<Kind>> {
     let kind_count = kinds.len();
     ensure!((1..=MAX_KIND_COUNT).contains(&kind_count), "kinds has {kind_count} tables, not 1 to {MAX_KIND_COUNT}");
-    let parse_kind = |(name, KindTable { weight, half_life_s, distinct, max_age_s })| {
+    let parse_kind = |(name, KindTable { weight, half_life_s, distinct, max_age_s }): (String, _)| {
+        ensure!((1..=MAX_KIND_BYTES).contains(&name.len()), "kind {name:?} is not 1 to {MAX_KIND_BYTES} bytes long");
         ensure!(weight.is_finite() && weight >= 0.0, "weight {weight} of kind {name:?} is negative or not finite");
         ensure!(half_life_s > 0.0, "half_life_s {half_life_s} of kind {name:?} is not a positive number");
         if let Some(max_age_s) = max_age_s {

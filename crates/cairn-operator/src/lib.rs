@@ -8,6 +8,7 @@ pub mod nodes;
 pub mod options;
 pub mod orbit;
 pub mod plan;
+pub mod sites;
 pub mod table;
 
 mod authority;

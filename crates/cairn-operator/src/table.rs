@@ -70,7 +70,7 @@ pub fn read_text(path: &Path) -> Result<String> {
 }
 
 /// Returns `parse_row` of each data row, in file order. Its fields are in the order of `columns`. A column whose name
-/// ends in `?` may be absent from the file, and its fields are then empty.
+/// ends in `?` may be absent from the file, and its fields are then empty. `lat|latitude` is a column with two names.
 pub fn read_table<T, const N: usize>(
     path: &Path,
     columns: [&str; N],
@@ -197,7 +197,9 @@ struct Layout<'a, const N: usize> {
     columns: [&'a str; N],
     indexes: [Option<usize>; N],
     separator: u8,
-    field_count: usize,
+    /// The names as the file spells them.
+    header: Vec<String>,
+    header_line: u64,
 }
 
 impl<const N: usize> Layout<'_, N> {
@@ -218,13 +220,14 @@ impl<const N: usize> Layout<'_, N> {
             if record.iter().all(|text| text.trim().is_empty()) {
                 continue;
             }
-            if let Some(extra) = (self.field_count..record.len()).find(|index| !record[*index].trim().is_empty()) {
-                let (text, count) = (&record[extra], self.field_count);
+            if let Some(extra) = (self.header.len()..record.len()).find(|index| !record[*index].trim().is_empty()) {
+                let (text, count) = (&record[extra], self.header.len());
                 return reject(format!("field {text:?} is beyond the header's {count} columns"));
             }
             rows.push(parse_row(std::array::from_fn(|column| Field {
                 text: self.indexes[column].and_then(|index| record.get(index)).unwrap_or_default().trim(),
                 column: self.columns[column],
+                has_column: self.indexes[column].is_some(),
                 path: self.path,
                 line,
                 separator: self.separator,
@@ -243,11 +246,18 @@ fn open_table<'a, const N: usize>(path: &'a Path, columns: [&'a str; N]) -> Resu
     let mut blocks = BlockReader { path, input: BufReader::new(open_text(path)?), buffered: Vec::new(), next_line: 1 };
     let head = blocks.read_block()?.map(|block| block.bytes).unwrap_or_default();
 
-    let expected_names = columns.map(|column| normalize_name(column.as_bytes()));
-    let list_missing = |names: &[Vec<u8>]| -> Vec<&str> {
-        let absent = columns.iter().zip(&expected_names).filter(|(_, name)| !names.contains(name));
-        absent.map(|(column, _)| *column).filter(|column| !column.ends_with('?')).collect()
+    // Each column's names, in order of preference.
+    let expected_names =
+        columns.map(|column| Vec::from_iter(column.split('|').map(|name| normalize_name(name.as_bytes()))));
+    let find_column = |names: &[Vec<u8>], index: usize| {
+        expected_names[index].iter().find_map(|expected| names.iter().position(|name| name == expected))
     };
+    let first_names = columns.map(|column| column.trim_end_matches('?').split('|').next().unwrap_or_default());
+    let list_missing = |names: &[Vec<u8>]| -> Vec<&str> {
+        let missing = (0..N).filter(|index| !columns[*index].ends_with('?') && find_column(names, *index).is_none());
+        missing.map(|index| first_names[index]).collect()
+    };
+    let mut header = csv::ByteRecord::new();
     let (mut names, mut separator, mut header_end) = (Vec::new(), b',', 0);
     for candidate_separator in SEPARATORS {
         let (mut reader, mut record) = (create_csv_reader(&head, candidate_separator), csv::ByteRecord::new());
@@ -256,6 +266,7 @@ fn open_table<'a, const N: usize>(path: &'a Path, columns: [&'a str; N]) -> Resu
             let candidate_names: Vec<_> = record.iter().map(normalize_name).collect();
             if list_missing(&candidate_names).len() < list_missing(&names).len() {
                 (names, separator) = (candidate_names, candidate_separator);
+                header.clone_from(&record);
                 header_end = reader.position().byte() as usize;
             }
         }
@@ -263,16 +274,40 @@ fn open_table<'a, const N: usize>(path: &'a Path, columns: [&'a str; N]) -> Resu
     let line = 1 + count_lines(head[..header_end].trim_ascii_end());
     let reject = |message| Err(TableError::Content { path: path.to_owned(), line, message });
     let (missing, required) = (list_missing(&names).join(", "), list_missing(&[]).join(","));
+    if head.starts_with(b"PK\x03\x04") {
+        return reject("the file is a ZIP archive, such as an .xlsx or .ods workbook; save it as CSV".to_owned());
+    }
     if !missing.is_empty() {
         return reject(format!("the header row lacks {missing}; expected the columns {required}"));
     }
-    let columns = columns.map(|column| column.trim_end_matches('?'));
-    if let Some(index) = expected_names.iter().position(|name| names.iter().filter(|other| *other == name).count() > 1)
-    {
-        return reject(format!("the header row has column {} more than once", columns[index]));
+    let indexes: [_; N] = std::array::from_fn(|index| find_column(&names, index));
+    let is_repeated = |index: usize| names.iter().filter(|name| **name == names[index]).count() > 1;
+    if let Some(column) = indexes.iter().position(|index| index.is_some_and(is_repeated)) {
+        return reject(format!("the header row has column {} more than once", first_names[column]));
     }
     blocks.next_line = 1 + count_lines(&head[..header_end]);
     blocks.buffered = head[header_end..].to_vec();
-    let indexes = expected_names.each_ref().map(|expected| names.iter().position(|name| name == expected));
-    Ok((Layout { path, columns, indexes, separator, field_count: names.len() }, blocks))
+    let header = header.iter().map(|name| String::from_utf8_lossy(name).trim().to_owned()).collect();
+    Ok((Layout { path, columns: first_names, indexes, separator, header, header_line: line }, blocks))
+}
+
+/// Fails if an optional column is absent, and the header has a column that was probably meant as it. Each entry of
+/// `synonyms` is an optional column and the lower-case words that suggest it, such as `("address", &["ip", "host"])`.
+pub fn check_column_names<const N: usize>(path: &Path, columns: [&str; N], synonyms: &[(&str, &[&str])]) -> Result<()> {
+    let (layout, _) = open_table(path, columns)?;
+    let is_absent = |column: &str| {
+        layout.columns.iter().zip(layout.indexes).any(|(name, index)| *name == column && index.is_none())
+    };
+    for (index, name) in layout.header.iter().enumerate().filter(|(index, _)| !layout.indexes.contains(&Some(*index))) {
+        let lower_name = name.to_lowercase();
+        let words: Vec<_> = lower_name.split(|character: char| !character.is_alphanumeric()).collect();
+        let meant =
+            synonyms.iter().find(|(column, hints)| is_absent(column) && hints.iter().any(|hint| words.contains(hint)));
+        if let Some((column, _)) = meant {
+            let message =
+                format!("column {} is {name:?}, which would be ignored; name it {column}, or remove it", index + 1);
+            return Err(TableError::Content { path: path.to_owned(), line: layout.header_line, message });
+        }
+    }
+    Ok(())
 }

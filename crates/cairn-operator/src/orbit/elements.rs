@@ -1,16 +1,28 @@
-//! Orbital elements from TLE or OMM JSON files, or of a Walker constellation. SGP4 propagates all of them.
+//! Orbital elements from TLE or OMM files, or of a Walker constellation. SGP4 propagates all of them.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use cairn_model::Timestamp;
-use serde_json::{Map, Value};
 use sgp4::{Constants, Elements, MinutesSinceEpoch};
 
+use super::omm;
 use crate::table::read_text;
 
 pub const MAX_SATELLITE_COUNT: usize = 2000;
+/// No orbit lasts below this altitude.
+const REENTRY_ALTITUDE_KM: f64 = 100.0;
+/// SGP4's drag terms are polynomials in time. After a re-entry they raise the orbit again, without bound.
+const MAX_APOGEE_GROWTH: f64 = 1.5;
+/// The search for a re-entry takes steps of this length, or longer ones if there would be more than the maximum.
+const REENTRY_STEP_MS: i64 = 600_000;
+const MAX_REENTRY_STEP_COUNT: i64 = 20_000;
+const EARTH_GRAVITY_KM3_PER_S2: f64 = 398_600.44;
+const LIGHT_SPEED_KM_PER_MS: f64 = 299.792;
+/// The ephemeris types that mean SGP4 or its deep-space form. Type 4 is SGP4-XP, whose fields have other meanings.
+const SGP4_EPHEMERIS_TYPES: [u8; 3] = [0, 2, 3];
 const JULIAN_YEAR_MINUTES: f64 = 365.25 * 1440.0;
 /// An altitude of about 780 km.
 const WALKER_ORBITS_PER_DAY: f64 = 14.34;
@@ -25,6 +37,12 @@ pub struct Orbit {
 
 impl Orbit {
     fn new(name: String, elements: Elements) -> Result<Self> {
+        let ephemeris_type = elements.ephemeris_type;
+        ensure!(
+            SGP4_EPHEMERIS_TYPES.contains(&ephemeris_type),
+            "satellite {name:?} has ephemeris type {ephemeris_type}{}; only SGP4 elements (type 0) can be predicted",
+            if ephemeris_type == 4 { " (SGP4-XP)" } else { "" }
+        );
         let constants = Constants::from_elements(&elements).with_context(|| format!("satellite {name:?}"))?;
         Ok(Self { name, elements, constants })
     }
@@ -35,6 +53,31 @@ impl Orbit {
 
     pub fn get_period_s(&self) -> f64 {
         86_400.0 / self.elements.mean_motion
+    }
+
+    /// Returns the greatest distance from the Earth's centre at the epoch.
+    fn compute_apogee_km(&self) -> f64 {
+        let seconds_per_radian = self.get_period_s() / std::f64::consts::TAU;
+        (EARTH_GRAVITY_KM3_PER_S2 * seconds_per_radian.powi(2)).cbrt() * (1.0 + self.elements.eccentricity)
+    }
+
+    /// Returns the longest light time to a site that sees the satellite above `mask_deg`: from the apogee, at the mask.
+    pub fn compute_max_delay_ms(&self, mask_deg: f64) -> f64 {
+        let (sin, cos) = mask_deg.to_radians().sin_cos();
+        let earth_km = sgp4::WGS84.ae;
+        ((self.compute_apogee_km().powi(2) - (earth_km * cos).powi(2)).sqrt() - earth_km * sin) / LIGHT_SPEED_KM_PER_MS
+    }
+
+    /// Returns the first time, from the epoch or the start of `period` to its end, at which the elements give no orbit.
+    /// Positions in `period` are meaningless then, even where SGP4 reports no error.
+    pub fn find_reentry(&self, period: Range<Timestamp>) -> Option<Timestamp> {
+        let start_at = period.start.min(self.get_epoch());
+        let step_ms = REENTRY_STEP_MS.max((period.end - start_at) / MAX_REENTRY_STEP_COUNT);
+        let valid_radii_km = sgp4::WGS84.ae + REENTRY_ALTITUDE_KM..self.compute_apogee_km() * MAX_APOGEE_GROWTH;
+        let is_in_orbit = |time| {
+            self.compute_position(time).is_ok_and(|[x, y, z]| valid_radii_km.contains(&(x * x + y * y + z * z).sqrt()))
+        };
+        (start_at..period.end + step_ms).step_by(step_ms as usize).find(|time| !is_in_orbit(*time))
     }
 
     /// Returns Earth-fixed coordinates in kilometres.
@@ -79,17 +122,23 @@ pub fn build_walker_star(satellite_count: usize, epoch: Timestamp) -> Result<Vec
     (0..satellite_count).map(build_orbit).collect()
 }
 
-/// Reads two-line elements, with or without name lines, or OMM JSON.
+/// Reads two-line elements, with or without name lines, or OMM as JSON, XML, KVN or CSV.
 pub fn read_orbits(path: &Path) -> Result<Vec<Orbit>> {
-    parse_orbits(&read_text(path)?).with_context(|| path.display().to_string())
+    let text = read_text(path)?;
+    let orbits = if omm::is_csv(&text) { build_orbits(omm::read_csv(path)?) } else { parse_orbits(&text) };
+    orbits.with_context(|| path.display().to_string())
 }
 
-pub(super) fn parse_orbits(text: &str) -> Result<Vec<Orbit>> {
-    let element_sets = match text.trim_start().chars().next() {
-        Some('[') => parse_omm(serde_json::from_str(text)?)?,
-        Some('{') => parse_omm(vec![serde_json::from_str(text)?])?,
+fn parse_orbits(text: &str) -> Result<Vec<Orbit>> {
+    build_orbits(match text.trim_start().chars().next() {
+        Some('[' | '{') => omm::parse_json(text)?,
+        Some('<') => omm::parse_xml(text)?,
+        _ if omm::is_kvn(text) => omm::parse_kvn(text)?,
         _ => parse_tle(text)?,
-    };
+    })
+}
+
+fn build_orbits(element_sets: Vec<Elements>) -> Result<Vec<Orbit>> {
     let count = element_sets.len();
     ensure!(
         (1..=MAX_SATELLITE_COUNT).contains(&count),
@@ -110,22 +159,6 @@ pub(super) fn parse_orbits(text: &str) -> Result<Vec<Orbit>> {
         Orbit::new(if is_shared { format!("{name} ({id})") } else { String::clone(name) }, elements)
     };
     element_sets.into_iter().zip(&names).map(build_orbit).collect()
-}
-
-fn parse_omm(objects: Vec<Map<String, Value>>) -> Result<Vec<Elements>> {
-    let parse_object = |mut object: Map<String, Value>| {
-        // The sgp4 crate accepts only one of the spellings of a time.
-        if let Some(Value::String(epoch)) = object.get_mut("EPOCH") {
-            let time = epoch.parse().map(|time| jiff::tz::Offset::UTC.to_datetime(time)).or_else(|_| epoch.parse());
-            *epoch = time.ok().with_context(|| format!("EPOCH {epoch:?} is not an ISO 8601 time"))?.to_string();
-        }
-        anyhow::Ok(serde_json::from_value(object.into())?)
-    };
-    objects
-        .into_iter()
-        .zip(0..)
-        .map(|(object, index)| parse_object(object).with_context(|| format!("OMM object {index}")))
-        .collect()
 }
 
 /// The sgp4 crate's own file parsers report no line numbers, and refuse blank lines and trailing spaces.

@@ -69,7 +69,7 @@ impl Observer {
     }
 }
 
-/// Returns each observer's windows by start time.
+/// Returns each observer's windows by start time. A satellite that re-enters before the end has none.
 pub fn compute_windows(
     orbits: &[Orbit],
     observers: &[Observer],
@@ -77,6 +77,9 @@ pub fn compute_windows(
     duration_s: f64,
 ) -> Result<Vec<Vec<Window>>> {
     let by_satellite = orbits.par_iter().enumerate().map(|(satellite_index, orbit)| {
+        if orbit.find_reentry(start_at..start_at + (duration_s * 1000.0) as i64).is_some() {
+            return Ok(vec![Vec::new(); observers.len()]);
+        }
         let track = (0..=(duration_s / SAMPLE_INTERVAL_S).ceil() as i64)
             .map(|index| orbit.compute_position(start_at + index * (SAMPLE_INTERVAL_S * 1000.0) as i64))
             .collect::<Result<Vec<_>>>()?;

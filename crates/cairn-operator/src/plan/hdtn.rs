@@ -52,9 +52,11 @@ fn parse_contact(entry: &Map<String, Value>, notes: &mut Notes) -> Result<OneWay
         let text = get_text(key).with_context(|| format!("{key} is missing"))?;
         text.parse().with_context(|| format!("{key} {text:?} is not a node number"))
     };
-    let rate_bps = match parse_number("rateBitsPerSec", MAX_RATE_BPS)? {
-        0.0 => parse_number("rate", MAX_RATE_BPS / 1_000_000)? * 1e6,
-        rate_bps => rate_bps,
+    // HDTN reads `rate` only if `rateBitsPerSec` is absent, not if it is 0.
+    let rate_bps = if entry.contains_key("rateBitsPerSec") {
+        parse_number("rateBitsPerSec", MAX_RATE_BPS)?
+    } else {
+        parse_number("rate", MAX_RATE_BPS / 1_000_000)? * 1e6
     };
     let is_unlimited = notes.count_if(rate_bps == 0.0, "assumed: 1 Gbit/s for contacts with an unlimited rate");
     Ok(OneWayContact {

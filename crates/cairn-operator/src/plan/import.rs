@@ -9,12 +9,15 @@ use jiff::Timestamp;
 
 use super::{hdtn, ion};
 use crate::contacts::{ContactRow, MAX_RATE_BPS};
-use crate::options::parse_within;
+use crate::options::{parse_time, parse_within};
 use crate::table::{read_table, read_text};
+
+pub(super) const EMPTY_CONTACT_NOTE: &str = "dropped: contacts that do not end after they start";
+pub(super) const ZERO_RATE_NOTE: &str = "dropped: contacts with rate 0";
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum PlanFormat {
-    /// An ionrc file
+    /// An ionrc file, or a combined .rc file
     Ion,
     /// An HDTN contact plan in JSON
     Hdtn,
@@ -25,7 +28,7 @@ pub struct ImportOptions {
     #[arg(long, value_enum)]
     pub format: PlanFormat,
     /// RFC 3339 time of second 0, for a file with absolute times [default: its earliest contact]
-    #[arg(long)]
+    #[arg(long, value_parser = parse_time)]
     pub start: Option<Timestamp>,
     /// Read HDTN times as Unix times, as its --use-unix-timestamp does
     #[arg(long)]
@@ -96,14 +99,14 @@ pub(super) fn convert_plan(text: &str, options: &ImportOptions) -> Result<Import
     };
     contacts.retain(|contact| {
         !(notes.count_if(contact.sender == contact.receiver, "dropped: contacts of a node with itself")
-            || notes.count_if(contact.end_s <= contact.start_s, "dropped: contacts that do not end after they start")
-            || notes.count_if(contact.rate_bps == 0, "dropped: contacts with rate 0"))
+            || notes.count_if(contact.end_s <= contact.start_s, EMPTY_CONTACT_NOTE)
+            || notes.count_if(contact.rate_bps == 0, ZERO_RATE_NOTE))
     });
     let earliest_s = contacts.iter().map(|contact| contact.start_s).min().filter(|_| is_absolute);
     let start = options.start.or(earliest_s.map(Timestamp::from_second).transpose()?);
     let origin_s = start.filter(|_| is_absolute).map_or(0, |start| start.as_second());
     contacts.retain(|contact| !notes.count_if(contact.end_s <= origin_s, "dropped: contacts that end before --start"));
-    ensure!(!contacts.is_empty(), "the file has no usable contact between two nodes; is --format right?");
+    ensure!(!contacts.is_empty(), "the file has no usable contact between two different nodes; is --format right?");
 
     let numbers =
         Vec::from_iter(BTreeSet::from_iter(contacts.iter().flat_map(|contact| [contact.sender, contact.receiver])));

@@ -1,4 +1,4 @@
-//! The contact and range commands of ION's ionrc files.
+//! The contact and range commands of ION's ionrc files, and of the combined files that `ionstart -I` takes.
 
 use std::collections::BTreeMap;
 
@@ -7,11 +7,19 @@ use jiff::Timestamp;
 use jiff::civil::DateTime;
 use jiff::tz::Offset;
 
-use super::import::{Notes, OneWayContact, SourcePlan};
+use super::import::{EMPTY_CONTACT_NOTE, Notes, OneWayContact, SourcePlan, ZERO_RATE_NOTE};
 use crate::contacts::{MAX_DELAY_S, MAX_TIME_S};
 
 /// The start times that register a node in a region, as typed and as exported.
 const REGISTRATION_STARTS: [&str; 2] = ["-1", "2038/01/19-03:14:07"];
+
+/// ION's last second, in January 2038.
+const LAST_TIME_S: i64 = i32::MAX as i64;
+/// What the administration programs other than `ionadmin` add, for combined files without `## begin` lines.
+const OTHER_PROGRAMS_NOUNS: [&str; 16] = [
+    "span", "seat", "scheme", "endpoint", "protocol", "induct", "outduct", "plan", "planduct", "group", "exit", "rule",
+    "service", "key", "entity", "pubkey",
+];
 
 /// A contact with its rate in bytes per second, or a range with its light time in seconds.
 #[derive(Clone, Copy)]
@@ -21,7 +29,7 @@ struct Entry {
     value: u64,
 }
 
-/// By sender and receiver.
+/// By sender and receiver. Contacts are sorted by start time, and do not overlap.
 type EntryTable = BTreeMap<(u64, u64), Vec<Entry>>;
 
 #[derive(Default)]
@@ -34,6 +42,8 @@ struct Interpreter {
 
 #[derive(Default)]
 struct Clock {
+    /// The time at which ionadmin would have started, as a Unix time.
+    start_s: Option<i64>,
     reference_s: i64,
     is_reference_absolute: bool,
     /// Whether the entries so far have absolute times.
@@ -43,10 +53,18 @@ struct Clock {
 /// `start` is the time at which ionadmin would have started.
 pub fn parse_plan(text: &str, start: Option<Timestamp>) -> Result<SourcePlan> {
     let mut interpreter = Interpreter::default();
-    if let Some(start) = start {
-        (interpreter.clock.reference_s, interpreter.clock.is_reference_absolute) = (start.as_second(), true);
-    }
+    interpreter.clock.start_s = start.map(Timestamp::as_second);
+    interpreter.clock.reset_reference();
+    let mut is_other_section = false;
     for (line, line_number) in text.lines().flat_map(|line| line.split('\r')).zip(1..) {
+        match line.split_whitespace().collect::<Vec<_>>()[..] {
+            ["##", "begin", program, ..] => is_other_section = program != "ionadmin",
+            ["##", "end", _, ..] => is_other_section = false,
+            _ => {}
+        }
+        if is_other_section {
+            continue;
+        }
         let command = line.split('#').next().unwrap_or_default().to_lowercase();
         let words: Vec<_> = command.split_whitespace().collect();
         interpreter.execute_command(&words).with_context(|| format!("line {line_number}"))?;
@@ -75,6 +93,10 @@ impl Interpreter {
     fn execute_command(&mut self, words: &[&str]) -> Result<()> {
         let Self { clock, notes, .. } = self;
         let (table, value_name, limit) = match *words {
+            ["@", "0"] => {
+                clock.reset_reference();
+                return Ok(());
+            }
             ["@", time] => {
                 (clock.reference_s, clock.is_reference_absolute) = clock.resolve_time(time)?;
                 return Ok(());
@@ -88,7 +110,9 @@ impl Interpreter {
             }
             ["a" | "c" | "d", "contact", ..] => (&mut self.contacts, "rate in bytes per second", u32::MAX.into()),
             ["a" | "d", "range", ..] => (&mut self.ranges, "range in seconds", MAX_DELAY_S),
-            ["a" | "c" | "d", noun, ..] => bail!("{noun:?} is not \"contact\" or \"range\""),
+            ["a" | "c" | "d", noun, ..] if !OTHER_PROGRAMS_NOUNS.contains(&noun) => {
+                bail!("{noun:?} is not \"contact\" or \"range\"")
+            }
             _ => {
                 notes.count_if(!words.is_empty(), "ignored: lines with other commands");
                 return Ok(());
@@ -107,14 +131,19 @@ impl Interpreter {
         };
         let parse_pair = |sender, receiver| anyhow::Ok((parse_node(sender)?, parse_node(receiver)?));
         match words {
-            ["a", _, start, end, sender, receiver, value, confidence @ ..] => {
+            ["a", noun, start, end, sender, receiver, value, confidence @ ..] => {
                 check_confidence(confidence)?;
                 let entry = Entry {
                     start_s: clock.parse_time(start)?,
-                    end_s: clock.parse_time(end)?,
+                    end_s: if notes.count_if(*end == "-1", "assumed: that a stop time of -1 means no end") {
+                        LAST_TIME_S
+                    } else {
+                        clock.parse_time(end)?
+                    },
                     value: parse_value(value)?,
                 };
-                table.entry(parse_pair(sender, receiver)?).or_default().push(entry);
+                let entries = table.entry(parse_pair(sender, receiver)?).or_default();
+                if *noun == "contact" { insert_contact(entries, entry, notes) } else { entries.push(entry) }
             }
             ["c", _, start, sender, receiver, value, confidence @ ..] => {
                 check_confidence(confidence)?;
@@ -139,7 +168,25 @@ impl Interpreter {
     }
 }
 
+/// Adds `contact` unless ION would refuse it. A refused contact does not keep a later one out.
+fn insert_contact(contacts: &mut Vec<Entry>, contact: Entry, notes: &mut Notes) {
+    let index = contacts.partition_point(|other| other.end_s <= contact.start_s);
+    let overlaps = contacts.get(index).is_some_and(|other| other.start_s < contact.end_s);
+    let is_refused = notes.count_if(contact.end_s <= contact.start_s, EMPTY_CONTACT_NOTE)
+        || notes.count_if(contact.value == 0, ZERO_RATE_NOTE)
+        || notes.count_if(overlaps, "dropped: contacts that overlap one on an earlier line, which ION ignores");
+    if !is_refused {
+        contacts.insert(index, contact);
+    }
+}
+
 impl Clock {
+    /// `@ 0` sets the reference to the present, which for a file is the time at which ionadmin starts.
+    fn reset_reference(&mut self) {
+        self.reference_s = self.start_s.unwrap_or(0);
+        self.is_reference_absolute = self.start_s.is_some();
+    }
+
     /// Returns seconds, and whether they are a Unix time.
     fn resolve_time(&self, text: &str) -> Result<(i64, bool)> {
         let time = match text.strip_prefix('+') {

@@ -59,6 +59,24 @@ fn ion_absolute_times_set_the_start() {
 }
 
 #[test]
+fn ion_combined_files_reset_references_and_open_ends() {
+    let contacts = "@ +500\n@ 0\na contact +1 +9 1 2 1\na contact +20 -1 1 2 1\n";
+    let expected = ["1 9 1 2 8 0 0", "20 2147483647 1 2 8 0 0"];
+    let sections = format!(
+        "## begin ltpadmin\na widget 7\n## end ltpadmin\n## begin ionadmin \n1 1 ''\n{contacts}## end ionadmin"
+    );
+    check_import(&sections, &ION, &expected);
+    check_import(&format!("{contacts}a span 1 32 'udplso x'\na scheme ipn 'ipnfw' 'ipnadminep'"), &ION, &expected);
+}
+
+#[test]
+fn ion_ignores_a_contact_that_overlaps_an_earlier_line() {
+    let text = "a contact +10 +20 1 2 1\na contact +0 +15 1 2 9\na contact +20 +30 1 2 2\na contact +0 +5 1 2 0\na contact +0 +5 1 2 3";
+    let plan = check_import(text, &ION, &["0 5 1 2 24 0 0", "10 20 1 2 8 0 0", "20 30 1 2 16 0 0"]);
+    assert_eq!(count_notes(&plan, "dropped: contacts that overlap"), 1);
+}
+
+#[test]
 fn ion_errors_name_the_line_and_value() {
     check_refusal("\na contact +08 +9 1 2 1", &ION, "line 2: time \"+08\"");
     check_refusal("a contact +0 +9 1 2 4294967296", &ION, "rate in bytes per second \"4294967296\"");
@@ -74,7 +92,7 @@ fn hdtn_units_and_overlaps() {
         {"source": 1, "dest": "2", "endTime": 20, "rateBitsPerSec": "500", "owlt": 1},
         {"source": 1, "dest": 2, "startTime": 10, "endTime": 30, "rateBitsPerSec": 500, "owlt": 1},
         {"source": 2, "dest": 1, "startTime": 0, "endTime": 30, "rate": 3},
-        {"source": 1, "dest": 3, "startTime": 5, "endTime": 6, "rateBitsPerSec": 0},
+        {"source": 1, "dest": 3, "startTime": 5, "endTime": 6, "rateBitsPerSec": 0, "rate": 7},
         {"source": 1, "dest": 3, "startTime": 9, "endTime": 8}]}"#;
     let plan = check_import(text, &options, &["0 30 1 2 500 3000000 1000", "5 6 1 3 1000000000 0 0"]);
     assert_eq!(["merged", "dropped", "warning"].map(|prefix| count_notes(&plan, prefix)), [1, 1, 1]);

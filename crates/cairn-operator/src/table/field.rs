@@ -16,6 +16,7 @@ const FORMULA_PREFIXES: [char; 4] = ['=', '+', '-', '@'];
 pub struct Field<'a> {
     pub(super) text: &'a str,
     pub(super) column: &'a str,
+    pub(super) has_column: bool,
     pub(super) path: &'a Path,
     pub(super) line: u64,
     pub(super) separator: u8,
@@ -51,6 +52,11 @@ impl<'a> Field<'a> {
     /// Returns `None` for an empty field.
     pub fn parse_optional<T>(self, parse: impl FnOnce(Self) -> Result<T>) -> Result<Option<T>> {
         (!self.is_empty()).then(|| parse(self)).transpose()
+    }
+
+    /// Returns `default` if the file lacks the column. An empty field of a column that it has is parsed like any other.
+    pub fn parse_or<T>(self, default: T, parse: impl FnOnce(Self) -> Result<T>) -> Result<T> {
+        if self.has_column { parse(self) } else { Ok(default) }
     }
 
     pub fn parse_number(self) -> Result<f64> {

@@ -20,7 +20,7 @@ impl Scenario {
         let settings = Settings::read(&directory.join("scenario.toml"))?;
         let nodes = read_nodes(&find_table(directory, "nodes"))?;
         let node_names = NameIndex::new("nodes.csv", nodes.iter().map(|node| node.name.as_str()));
-        let contacts = read_contacts(&find_table(directory, "contacts"), &node_names, true)?;
+        let contacts = read_contacts(&find_table(directory, "contacts"), &node_names)?;
         let areas = read_areas(&directory.join("areas.geojson"), settings.model.resolution, DuplicateNames::Refuse)?;
         let reader = WorkloadReader { settings: &settings, nodes: &nodes, node_names };
         let visits = reader.read_visits(&find_table(directory, "visits"), &areas)?;

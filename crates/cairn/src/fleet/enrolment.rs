@@ -10,10 +10,16 @@ use cairn_node::address::LinkAddress;
 use cairn_node::config::{Config, DEFAULT_API_ADDRESS};
 use cairn_operator::nodes::{NodeRow, ROLES, read_nodes};
 use cairn_operator::options::parse_within;
-use cairn_operator::table::{Field, read_table};
+use cairn_operator::table::{Field, check_column_names, read_table};
 use cairn_operator::{Enrolment, Operator};
 
 use crate::output::print_line;
+
+const ADDRESS_COLUMNS: [&str; 4] = ["node", "role", "address?", "api_listen?"];
+const COLUMN_SYNONYMS: [(&str, &[&str]); 2] = [
+    ("api_listen", &["api"]),
+    ("address", &["address", "adress", "addr", "ip", "ipv4", "ipv6", "host", "hostname", "port", "endpoint"]),
+];
 
 #[derive(clap::Args)]
 pub struct AddArguments {
@@ -68,8 +74,9 @@ pub fn add_nodes(operator: &mut Operator, arguments: AddArguments) -> Result<()>
 
 fn read_enrolments(path: &Path) -> Result<Vec<Enrolment>> {
     let nodes = read_nodes(path)?;
+    check_column_names(path, ADDRESS_COLUMNS, &COLUMN_SYNONYMS)?;
     let parse_address = |field: Field<'_>| field.text().parse().map_err(|_| field.reject("is not an IP:PORT address"));
-    let addresses = read_table(path, ["node", "role", "address?", "api_listen?"], |[_, _, address, api_listen]| {
+    let addresses = read_table(path, ADDRESS_COLUMNS, |[_, _, address, api_listen]| {
         Ok((
             address.parse_optional(|field| field.text().parse().map_err(|error| field.reject(error)))?,
             api_listen.parse_optional(parse_address)?.unwrap_or(DEFAULT_API_ADDRESS),

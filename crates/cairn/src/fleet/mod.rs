@@ -14,7 +14,7 @@ use cairn_model::geometry::DuplicateNames;
 use cairn_model::grid::Resolution;
 use cairn_node::fleet::{FleetSettings, initialize_data_directory};
 use cairn_operator::Operator;
-use cairn_operator::areas::read_areas;
+use cairn_operator::areas::read_areas_named_by;
 use cairn_operator::kinds::read_value_model;
 use cairn_operator::options::parse_within;
 use jiff::Timestamp;
@@ -81,6 +81,9 @@ pub struct SettingsFiles {
     /// GeoJSON file of named polygons
     #[arg(long, value_name = "FILE")]
     areas: Option<PathBuf>,
+    /// The property of --areas that names each area
+    #[arg(long, value_name = "KEY", default_value = "name", requires = "areas")]
+    name_property: String,
 }
 
 pub fn run_command(Arguments { directory: FleetDirectory { path }, command }: Arguments) -> Result<()> {
@@ -111,6 +114,9 @@ pub fn run_command(Arguments { directory: FleetDirectory { path }, command }: Ar
 
 impl SettingsFiles {
     fn read_areas(&self, resolution: Resolution) -> Result<Option<Vec<Area>>> {
-        self.areas.as_ref().map(|path| read_areas(path, resolution, DuplicateNames::AppendId)).transpose()
+        self.areas
+            .as_ref()
+            .map(|path| read_areas_named_by(path, &self.name_property, resolution, DuplicateNames::AppendId))
+            .transpose()
     }
 }

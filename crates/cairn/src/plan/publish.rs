@@ -7,7 +7,7 @@ use cairn_client::Client;
 use cairn_model::fleet::{Fleet, NodeId};
 use cairn_model::plan::Contact;
 use cairn_node::config::Scope;
-use cairn_operator::contacts::read_contacts;
+use cairn_operator::contacts::{TimeBase, read_plan};
 use cairn_operator::nodes::NameIndex;
 use cairn_operator::options::{parse_time, parse_within};
 use cairn_operator::plan::{Assessment, Findings, MAX_LOAD, assess_plan, compare_plans, find_mistakes};
@@ -23,9 +23,12 @@ use crate::output::{format_age, format_fields, format_list, format_table, format
 pub struct PublishArguments {
     /// A contacts.csv
     file: PathBuf,
-    /// RFC 3339 time of the file's second 0. The previous plan stays in force until then
+    /// Time of the file's second 0. The previous plan stays in force until then [default for ISO times: the first]
     #[arg(long, value_parser = parse_time)]
-    start: Timestamp,
+    start: Option<Timestamp>,
+    /// Read the file's ISO times that have no offset as UTC
+    #[arg(long)]
+    utc: bool,
     /// Report every node's load, and change nothing
     #[arg(long)]
     dry_run: bool,
@@ -55,10 +58,10 @@ pub struct PublishArguments {
 
 pub fn publish_plan(arguments: PublishArguments) -> Result<()> {
     let mut operator = Operator::open(&arguments.directory.path)?;
-    let (fleet, start_at) = (operator.get_fleet()?, arguments.start.as_millisecond());
+    let fleet = operator.get_fleet()?;
     let names = NameIndex::new("the manifest", fleet.nodes.iter().map(|member| member.name.as_str()));
-    let rows = read_contacts(&arguments.file, &names, false)?;
-    let contacts: Vec<_> = rows.iter().filter(|row| row.is_published).map(|row| row.to_contact(start_at)).collect();
+    let time_base = TimeBase { start_at: arguments.start.map(Timestamp::as_millisecond), assumes_utc: arguments.utc };
+    let contacts = read_plan(&arguments.file, &names, time_base)?;
     ensure!(!contacts.is_empty(), "{} has no contacts", arguments.file.display());
     let assessment = assess_plan(&fleet, &contacts, arguments.gb_per_day * 1e9);
     write_stdout(format_assessment(&fleet, &assessment, arguments.dry_run)?.as_bytes())?;
@@ -100,8 +103,7 @@ fn review_plan(
     warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
     ensure!(
         contacts.iter().any(|contact| contact.end_at > now) || arguments.allow_expired || arguments.dry_run,
-        "with --start {}, every contact has already ended; correct it, or pass --allow-expired",
-        arguments.start
+        "every contact has already ended; correct the times or --start, or pass --allow-expired"
     );
 
     let queued_plans = match (arguments.keep_queued, arguments.discard_queued) {
@@ -109,7 +111,8 @@ fn review_plan(
         (_, true) => QueuedPlans::Discard,
         _ => QueuedPlans::KeepUnlessOverlapped,
     };
-    let draft = match operator.draft_plan(arguments.start.as_millisecond(), contacts, now, queued_plans) {
+    let start_at = arguments.start.map_or(i64::MAX, Timestamp::as_millisecond);
+    let draft = match operator.draft_plan(start_at, contacts, now, queued_plans) {
         Err(error) if arguments.dry_run => {
             eprintln!("refused: {error:#}");
             return Ok(None);

@@ -1,11 +1,12 @@
 //! Arguments that queries and intents share.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::str::FromStr;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use cairn_client::{Client, Route};
-use cairn_operator::table::read_text;
+use cairn_operator::areas::read_geojson;
+use cairn_operator::options::parse_time;
 use jiff::{SignedDuration, Span, SpanRelativeTo, Timestamp};
 use serde_json::Value;
 
@@ -31,12 +32,12 @@ pub struct Target {
 
 impl Target {
     pub fn read_geometry(&self) -> Result<Option<Value>> {
-        self.geometry.as_deref().map(read_json).transpose()
+        self.geometry.as_deref().map(read_geojson).transpose()
     }
 
     pub async fn read_route(&self, client: &Client) -> Result<Option<Route>> {
         let (Some(path), Some(buffer_m)) = (&self.route, self.buffer_m) else { return Ok(None) };
-        let mut route = Route { geometry: read_json(path)?, buffer_m, times: None };
+        let mut route = Route { geometry: read_geojson(path)?, buffer_m, times: None };
         if let Some(times) = &self.times {
             // One reading of the node's clock keeps the relative times in order.
             let now = client.get_status().await?.time;
@@ -44,10 +45,6 @@ impl Target {
         }
         Ok(Some(route))
     }
-}
-
-pub fn read_json(path: &Path) -> Result<Value> {
-    serde_json::from_str(&read_text(path)?).with_context(|| format!("{} is not JSON", path.display()))
 }
 
 #[derive(Clone, Copy)]
@@ -85,10 +82,12 @@ impl FromStr for TimeArgument {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        match (text.parse(), text.parse::<Span>()) {
+        match (parse_time(text), text.parse::<Span>()) {
             (Ok(time), _) => Ok(Self::Absolute(time)),
             (_, Ok(span)) => Ok(Self::Relative(span.to_duration(SpanRelativeTo::days_are_24_hours())?)),
-            _ => bail!("expected a time with an offset, such as 2027-07-01T12:00:00Z, or a duration, such as 90m"),
+            _ => bail!(
+                "expected a time with an offset, such as 2027-07-01T12:00:00Z, a date, or a duration, such as 90m"
+            ),
         }
     }
 }

@@ -9,9 +9,9 @@ use cairn_model::observation::DEFAULT_MEDIA_TYPE;
 use cairn_node::config::Scope;
 use jiff::Timestamp;
 
-use super::arguments::read_json;
 use crate::connection::{Connection, read_file};
 use crate::output::Output;
+use cairn_operator::areas::read_geojson;
 
 #[derive(clap::Args)]
 #[command(allow_negative_numbers = true)]
@@ -68,7 +68,8 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         (read_file(&file)?, file.metadata()?.modified()?.try_into()?)
     };
     let captured_at = arguments.captured_at.unwrap_or(default_time);
-    let footprint = arguments.footprint.as_deref().map(read_json).transpose()?.map(|footprint| footprint.to_string());
+    let footprint =
+        arguments.footprint.as_deref().map(read_geojson).transpose()?.map(|footprint| footprint.to_string());
     let parameters =
         PutParameters { kind, lat, lon, captured_at, radius_m, importance, properties, footprint, width_m, supersedes };
     arguments.connection.run_requests(Scope::Write, async |client| {

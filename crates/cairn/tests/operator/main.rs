@@ -1,5 +1,6 @@
 //! The operator's commands, on real processes.
 
+mod files;
 mod mistakes;
 mod season;
 mod workspace;

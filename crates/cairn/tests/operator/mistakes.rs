@@ -297,3 +297,32 @@ fn plan_publication_leaves_withheld_changes_and_queued_plans_alone() {
     fleet.write_plan(&["new,relay"], 3600);
     fleet.assert_refused(&correct, "lacks node \"new\"");
 }
+
+#[test]
+fn prediction_takes_reported_positions_and_leaves_out_a_reentered_satellite() {
+    let fleet = Fleet::create();
+    // A robot reports when a link opens, so it has its position before the others start.
+    let _rover = fleet.install_bundle("rover");
+    fleet.put_observation("rover", fleet.start);
+    let _nodes = ["north", "relay"].map(|node| fleet.install_bundle(node));
+    fleet.wait_until("north", "status --fleet", |view| view["nodes"][3]["health"]["position"].is_object());
+    let format_orbit = |name: &str, id: u32, mean_motion: f64, drag_term: f64| {
+        format!("{name},{id},2027-01-01T00:00:00,{mean_motion},0.0005,87,0,0,0,{drag_term}\n")
+    };
+    let header = "OBJECT_NAME,NORAD_CAT_ID,EPOCH,MEAN_MOTION,ECCENTRICITY,INCLINATION,RA_OF_ASC_NODE,ARG_OF_PERICENTER,MEAN_ANOMALY,BSTAR\n";
+    fleet.write_file(
+        "orbits.csv",
+        [header, &format_orbit("relay", 1, 14.3, 0.0), &format_orbit("decayed", 2, 15.95, 0.04)].concat(),
+    );
+    let predict_plan = |position: &str, options: &str| {
+        fleet.write_file("sites.csv", format!("node,role,lat,lon\nnorth,station,78,15\nrover,robot,{position}\n"));
+        let command =
+            "plan predict --orbits orbits.csv --sites sites.csv --start 2027-01-12 --output predicted.csv --fresh";
+        assert!(fleet.read_warnings(&format!("{command} {options}")).contains("\"decayed\" is left out"));
+        fleet.read_file("predicted.csv")
+    };
+    let expected = predict_plan("68.01,20.01", "");
+    assert!(expected.contains("rover,relay") && !expected.contains("decayed"));
+    assert_ne!(predict_plan("60,-150", ""), expected);
+    assert_eq!(predict_plan("60,-150", "--reported-positions --config north"), expected);
+}

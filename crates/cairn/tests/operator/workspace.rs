@@ -1,8 +1,9 @@
 //! A directory in which the tests run the executable, or another release of it that `CAIRN_EXECUTABLE` names.
 
 use std::fs;
-use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::net::Ipv4Addr;
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
 use jiff::Timestamp;
@@ -30,6 +31,10 @@ impl Workspace {
 
     pub fn write_file(&self, name: &str, content: impl AsRef<[u8]>) {
         fs::write(self.0.path().join(name), content).unwrap();
+    }
+
+    pub fn read_file(&self, name: &str) -> String {
+        fs::read_to_string(self.0.path().join(name)).unwrap()
     }
 
     pub fn build_command(&self, arguments: &str) -> Command {
@@ -129,10 +134,10 @@ impl Workspace {
     }
 }
 
-/// Returns free link and API addresses. They are on a loopback address that only this process uses, so no other test
-/// takes a port before the node binds it.
+/// Returns link and API addresses that nothing else takes, even while their node is stopped: they are on a loopback
+/// address that only this process uses, and below the range of ephemeral ports.
 pub fn allocate_addresses<const N: usize>() -> [[String; 2]; N] {
+    static NEXT_PORT: AtomicU16 = AtomicU16::new(21_000);
     let ip = Ipv4Addr::from(127 << 24 | 1 << 22 | std::process::id());
-    let sockets = std::array::from_fn(|_| (UdpSocket::bind((ip, 0)).unwrap(), TcpListener::bind((ip, 0)).unwrap()));
-    sockets.map(|(link, api)| [link.local_addr(), api.local_addr()].map(|address| address.unwrap().to_string()))
+    std::array::from_fn(|_| std::array::from_fn(|_| format!("{ip}:{}", NEXT_PORT.fetch_add(1, Ordering::Relaxed))))
 }

@@ -1,0 +1,29 @@
+# Revising a contact plan
+
+**Problem.** `plan predict` drew every robot's jitter from one random sequence, and ranked satellites by how long their
+channels had been idle. Both couple all robots. Moving one of 400 robots by 55 km changed 89.9% of 201,126 contacts
+(80 Iridium satellites, 12 stations, eight days). A robot hears of a new plan hours late, and meanwhile follows the old one.
+
+| Change, each by itself on top of the previous | Contacts changed after moving one robot |
+| --- | --- |
+| None | 180,867 (89.9%) |
+| A random sequence per site, seeded by its name, and no idle time while channels cannot run out | 470 (0.23%), all that robot's |
+| Keeping the signed plan's contacts that still work | 232 trimmed by seconds, none removed |
+
+With every robot moved by up to 45 km, 4.2% of the contacts are trimmed and none is removed. Each robot's air time stays
+at 0.219 to 0.221 of the time, for a target of 0.22. Trimming lengthened the longest gap from 2,400 to 2,406 s. The
+prediction takes 1.0 s without a previous plan and 1.5 s with one (dev profile, on a loaded machine).
+
+**Cost.** The satellites' shares of the air time vary more: a coefficient of variation of 0.24 against 0.18. A wider
+random factor (0 to 1 in place of 1 to 2) left that at 0.24, and made 2% more, shorter contacts. Generated scenarios keep
+the coupled allocation, so that a seed still gives the scenario that the published figures were measured on.
+
+**Wrong guess.** Trimming alone looked harmless. A robot moved by 550 km kept 82% of its contacts but only 0.187 of air
+time, which at the mission's load is a backlog that never drains. Trimmed time now accumulates, and is replaced as soon
+as it is worth a contact.
+
+## Re-entry
+
+After a re-entry, SGP4 reports no error: its drag polynomial raises the orbit again, and the satellite appeared to hang
+over the pole for eight days. Checking positions within the plan's period therefore finds nothing if the re-entry was
+before it. The search starts at the elements' epoch.
