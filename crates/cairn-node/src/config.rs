@@ -17,6 +17,7 @@ pub const DEFAULT_API_ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4
 pub const DEFAULT_MAX_PAYLOAD_BYTES: u32 = 64 << 20;
 const MIN_STORAGE_BYTES: u64 = 1 << 16;
 const MIN_TOKEN_LENGTH: usize = 16;
+const MAX_TOKEN_NAME_BYTES: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -46,6 +47,9 @@ pub struct Config {
     pub tuning: Tuning,
     /// Set only by a test cluster.
     pub emulation: Option<EmulationConfig>,
+    /// The file that [`Config::load`] has read. The API reads its tokens again from there.
+    #[serde(skip)]
+    pub path: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,13 +108,15 @@ pub struct TlsFiles {
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Token {
+    /// Identifies the token's holder in the log. A new bundle has no names, because the first release refuses the key.
+    pub name: Option<String>,
     pub secret: String,
     pub scope: Scope,
 }
 
 impl std::fmt::Debug for Token {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.debug_struct("Token").field("scope", &self.scope).finish_non_exhaustive()
+        formatter.debug_struct("Token").field("name", &self.name).field("scope", &self.scope).finish_non_exhaustive()
     }
 }
 
@@ -142,8 +148,11 @@ pub struct InvalidField {
 impl Config {
     /// Returns the defaults, with a random token for each scope and an ephemeral link port.
     pub fn new(name: impl Into<String>, storage_bytes: u64) -> Self {
-        let tokens = [Scope::Read, Scope::Write, Scope::Admin]
-            .map(|scope| Token { secret: hex::encode(rand::random::<[u8; 20]>()), scope });
+        let tokens = [Scope::Read, Scope::Write, Scope::Admin].map(|scope| Token {
+            name: None,
+            secret: hex::encode(rand::random::<[u8; 20]>()),
+            scope,
+        });
         Self {
             name: name.into(),
             data_directory: "data".into(),
@@ -157,12 +166,14 @@ impl Config {
             api: ApiConfig { listen: DEFAULT_API_ADDRESS, tokens: tokens.into(), tls: None },
             tuning: Tuning::default(),
             emulation: None,
+            path: None,
         }
     }
 
     pub fn load(path: &Path) -> Result<Self> {
         let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
         let mut config = Self::parse(&text).with_context(|| path.display().to_string())?;
+        config.path = Some(path.into());
         let directory = path.parent().unwrap_or(Path::new(""));
         let tls_paths = config.api.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
         for path in tls_paths.chain(&mut config.event_log).chain([&mut config.data_directory]) {
@@ -216,10 +227,20 @@ impl Config {
         if tokens.is_empty() {
             return reject("api.tokens", "is empty, so no client could connect".into());
         }
-        for (index, Token { secret, .. }) in tokens.iter().enumerate() {
+        for (index, Token { name, secret, .. }) in tokens.iter().enumerate() {
             if secret.len() < MIN_TOKEN_LENGTH || !secret.bytes().all(|byte| byte.is_ascii_graphic()) {
                 let problem = format!("needs a secret of at least {MIN_TOKEN_LENGTH} visible ASCII characters");
                 return reject("api.tokens", format!("entry {} {problem}", index + 1));
+            }
+            if let Some(name) = name {
+                if !(1..=MAX_TOKEN_NAME_BYTES).contains(&name.len()) || name.contains(char::is_control) {
+                    let problem =
+                        format!("needs a name of 1 to {MAX_TOKEN_NAME_BYTES} bytes without control characters");
+                    return reject("api.tokens", format!("entry {} {problem}", index + 1));
+                }
+                if tokens[..index].iter().any(|earlier| earlier.name.as_ref() == Some(name)) {
+                    return reject("api.tokens", format!("entry {} repeats the name {name:?}", index + 1));
+                }
             }
             if tokens[..index].iter().any(|earlier| earlier.secret == *secret) {
                 return reject("api.tokens", format!("entry {} repeats the secret of an earlier entry", index + 1));
@@ -295,6 +316,7 @@ tokens = [{ secret = "0123456789abcdef", scope = "write" }]
             ("[link]", "[tuning]\nurgency_s = nan\n[link]", ["tuning", "urgency_s NaN"]),
             ("[link]", "[tuning]\nurgency_s = -1\n[link]", ["tuning", "urgency_s -1"]),
             ("[link]", "[tuning]\nmin_upload_share = 1.5\n[link]", ["tuning", "min_upload_share 1.5"]),
+            ("secret =", "name = \"\", secret =", ["line 7", "entry 1 needs a name"]),
             ("write", "root", ["line 7", "root"]),
         ] {
             std::fs::write(&path, MINIMAL.replace(original, replacement)).unwrap();

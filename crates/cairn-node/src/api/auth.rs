@@ -1,28 +1,21 @@
-//! Bearer tokens and their scopes.
+//! The scope that each request needs, and the log of administrative requests.
+
+use std::sync::Arc;
 
 use axum::extract::Request;
-use axum::http::StatusCode;
 use axum::http::header::AUTHORIZATION;
+use axum::http::{HeaderMap, Method, StatusCode};
 use axum::middleware::Next;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 
 use super::Api;
 use super::problem::{ApiError, ApiResult};
-use crate::config::{Scope, Token};
+use super::tokens::Holder;
+use crate::config::Scope;
 
-/// Holds hashes, because `blake3::Hash` compares in constant time and hides a secret's length.
-pub struct Tokens(Vec<(blake3::Hash, Scope)>);
-
-impl Tokens {
-    pub fn new(tokens: &[Token]) -> Self {
-        Self(tokens.iter().map(|token| (blake3::hash(token.secret.as_bytes()), token.scope)).collect())
-    }
-
-    fn find_scope(&self, request: &Request) -> Option<Scope> {
-        let (scheme, secret) = request.headers().get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-        let hash = scheme.eq_ignore_ascii_case("bearer").then(|| blake3::hash(secret.trim().as_bytes()))?;
-        self.0.iter().filter(|(expected, _)| *expected == hash).map(|(_, scope)| *scope).max()
-    }
+fn get_bearer_secret(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, secret) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| secret.trim())
 }
 
 /// Covers every route, so that a new one cannot be left open.
@@ -33,15 +26,45 @@ pub async fn authorize_request(api: Api, request: Request, next: Next) -> ApiRes
         _ if request.method().is_safe() => Scope::Read,
         _ => Scope::Write,
     };
-    match api.tokens.find_scope(&request) {
-        Some(scope) if scope >= required => Ok(next.run(request).await),
-        Some(scope) => {
-            let detail = format!("the token has scope {scope:?}, and this request needs {required:?}");
-            Err(ApiError::new(StatusCode::FORBIDDEN, detail.to_lowercase()))
-        }
-        None => {
-            let detail = "header Authorization must be \"Bearer TOKEN\", with one of this node's api.tokens";
-            Err(ApiError::new(StatusCode::UNAUTHORIZED, detail))
-        }
+    let holder = match get_bearer_secret(request.headers()) {
+        Some(secret) => api.tokens.find_holder(secret).await,
+        None => None,
+    };
+    let Some(Holder { name, scope }) = holder else {
+        let detail = "header Authorization must be \"Bearer TOKEN\", with one of this node's api.tokens";
+        return Err(ApiError::new(StatusCode::UNAUTHORIZED, detail));
+    };
+    let mut entry = (required == Scope::Admin).then(|| LogEntry {
+        token_name: name,
+        method: request.method().clone(),
+        path: format!("{:.200}", request.uri().path()),
+        status: None,
+    });
+    let response = if scope >= required {
+        next.run(request).await
+    } else {
+        let detail = format!("the token has scope {scope:?}, and this request needs {required:?}");
+        ApiError::new(StatusCode::FORBIDDEN, detail.to_lowercase()).into_response()
+    };
+    if let Some(entry) = &mut entry {
+        entry.status = Some(response.status());
+    }
+    Ok(response)
+}
+
+/// An administrative request. It is logged when dropped, because a request also takes effect if its client disconnects
+/// before the response. Requests without a valid token are not logged, so that they cannot fill the disk.
+struct LogEntry {
+    token_name: Arc<str>,
+    method: Method,
+    path: String,
+    status: Option<StatusCode>,
+}
+
+impl Drop for LogEntry {
+    fn drop(&mut self) {
+        let Self { token_name, method, path, status } = self;
+        let status = status.map(|status| status.as_u16());
+        tracing::info!(target: "admin", token = &**token_name, %method, path = path.as_str(), status, "administrative request");
     }
 }

@@ -24,6 +24,7 @@ mod server;
 mod stac;
 mod status;
 mod target;
+mod tokens;
 mod watch;
 
 use std::sync::Arc;
@@ -44,7 +45,7 @@ struct Context {
     max_payload_bytes: u32,
     uses_tls: bool,
     limits: concurrency::Limits,
-    tokens: auth::Tokens,
+    tokens: tokens::Tokens,
     request_durations: metrics::RequestDurations,
 }
 
@@ -86,7 +87,7 @@ fn build_router(node: NodeHandle, config: &Config) -> Router {
         max_payload_bytes: config.max_payload_bytes,
         uses_tls: config.api.tls.is_some(),
         limits: concurrency::Limits::default(),
-        tokens: auth::Tokens::new(&config.api.tokens),
+        tokens: tokens::Tokens::new(config),
         request_durations: metrics::create_request_durations(),
     });
     Router::from(collect_routes())

@@ -90,6 +90,7 @@ pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
             .filter(|(is_met, _)| *is_met)
             .map(|(_, warning)| warning.into())
             .chain(list_operator_warnings(&snapshot, id, now))
+            .chain(api.tokens.get_warning())
             .chain(damage.list_warnings())
             .collect(),
     }))

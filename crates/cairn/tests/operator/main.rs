@@ -3,4 +3,5 @@
 mod files;
 mod mistakes;
 mod season;
+mod tokens;
 mod workspace;

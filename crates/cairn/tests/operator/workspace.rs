@@ -16,7 +16,7 @@ pub const CONTACT_HEADER: &str = "start_s,end_s,node_a,node_b,rate_ab_bps,rate_b
 pub struct Workspace(pub tempfile::TempDir);
 
 /// Dropping it kills the process.
-pub struct NodeProcess(Child);
+pub struct NodeProcess(pub Child);
 
 impl Drop for NodeProcess {
     fn drop(&mut self) {
