@@ -90,8 +90,17 @@ impl Daemon {
         };
         let node = Node::new(node_config, restored, clock.now());
         let read_ahead_permits = Arc::new(Semaphore::new(MAX_READ_AHEAD_PUT_COUNT));
-        let handle =
-            NodeHandle { id, reporter, snapshot, store, keyring, pins: Arc::default(), commits, read_ahead_permits };
+        let handle = NodeHandle {
+            id,
+            reporter,
+            snapshot,
+            store,
+            keyring,
+            pins: Arc::default(),
+            commits,
+            uploads: Arc::default(),
+            read_ahead_permits,
+        };
         // The state machine learns which pages the bundle has, so that no peer resends them.
         let build_event = |request| Event::OperatorRecordsPublished { request, records: manifest_records };
         handle.reporter.submit_command(|driver| driver.start_request(build_event, oneshot::channel().0));

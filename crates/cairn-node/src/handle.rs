@@ -21,7 +21,7 @@ use crate::driver::{Command, Driver};
 use crate::event_log::{EventLog, NodeEvent};
 use crate::fleet::{HeldPages, Keyring};
 use crate::pins::Pins;
-use crate::put::Admission;
+use crate::put::{Admission, Uploads};
 
 const RECENT_CLOSED_PASS_COUNT: usize = 16;
 
@@ -34,6 +34,8 @@ pub enum NodeError {
     Store(#[from] StoreError),
     #[error("the payload could not be read from the client: {0}")]
     Body(String),
+    #[error("the upload was cancelled, because it was slow and another put needed its space; retry later")]
+    Preempted,
     #[error("the node is stopping")]
     Stopping,
 }
@@ -154,6 +156,7 @@ pub struct NodeHandle {
     pub(crate) keyring: Arc<Keyring>,
     pub(crate) pins: Arc<Pins>,
     pub(crate) commits: watch::Sender<()>,
+    pub(crate) uploads: Arc<Uploads>,
     pub(crate) read_ahead_permits: Arc<Semaphore>,
 }
 

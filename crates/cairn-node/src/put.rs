@@ -1,6 +1,7 @@
 //! A client's put: admission, streaming to the store, signing and repeat detection.
 
 mod pipeline;
+mod preemption;
 
 use std::fmt::Display;
 use std::pin::pin;
@@ -13,10 +14,13 @@ use cairn_model::alias::Alias;
 use cairn_model::fleet::NodeId;
 use cairn_model::grid::{Cell, Region};
 use cairn_model::observation::{Metadata, ObservationId, validate_size};
+use cairn_model::storage::get_footprint_bytes;
 use cairn_store::{Store, StoreError, StoredPayload};
-use futures_util::{Stream, TryStreamExt};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 
 pub(crate) use self::pipeline::MAX_READ_AHEAD_PUT_COUNT;
+pub(crate) use self::preemption::Uploads;
+use self::preemption::read_sample;
 use crate::event_log::NodeEvent;
 use crate::handle::{NodeError, NodeHandle, Reporter};
 
@@ -55,10 +59,16 @@ pub(crate) fn build_stored_event(stored: StoredPayload, sender: Option<NodeId>) 
     Event::Stored { item, range, is_complete, class, sender }
 }
 
+/// Returns whether a refused put would fit without the puts in progress.
+fn is_blocked_by_uploads(result: &Result<Admission, NodeError>) -> bool {
+    matches!(result, Err(NodeError::Refused(RequestError::StorageFull { size_bytes, custody_bytes, capacity_bytes, incomplete_bytes }))
+        if *incomplete_bytes > 0 && custody_bytes + get_footprint_bytes(*size_bytes) <= *capacity_bytes)
+}
+
 impl NodeHandle {
     /// Stores an observation whose payload is the `size_bytes` of `body`, and returns once it is durable.
     /// `metadata.source` must be this node's name. `body` is not read if the put is invalid or does not fit, unless it
-    /// may be a repeat.
+    /// may be a repeat, or only other uploads are in its way.
     pub async fn put_observation<E: Display>(
         &self,
         metadata: Metadata,
@@ -67,11 +77,27 @@ impl NodeHandle {
     ) -> Result<PutOutcome, NodeError> {
         let resolution = self.get_snapshot().fleet.model.resolution;
         metadata.validate(resolution).and(validate_size(size_bytes)).map_err(StoreError::from)?;
-        let body = pin!(body.map_err(|error| NodeError::Body(error.to_string())));
-        match self.submit_request(move |request| Event::PutRequested { request, size_bytes }).await {
+        let mut body = pin!(body.map_err(|error| NodeError::Body(error.to_string())).fuse());
+        let mut result = self.request_admission(size_bytes).await;
+        let mut sampled_bytes = None;
+        if is_blocked_by_uploads(&result) {
+            let sample = read_sample(size_bytes, &mut body).await?;
+            sampled_bytes = Some(Ok(sample.bytes));
+            let mut slow_uploads = self.uploads.find_slow_uploads(sample.remaining_s).await.into_iter();
+            // An upload may have failed meanwhile.
+            result = self.request_admission(size_bytes).await;
+            while is_blocked_by_uploads(&result)
+                && let Some(upload) = slow_uploads.next()
+            {
+                upload.cancel_upload().await;
+                result = self.request_admission(size_bytes).await;
+            }
+        }
+        let body = stream::iter(sampled_bytes).chain(body);
+        match result {
             Ok(admission) => {
-                let admission = admission.expect("a put that is not refused is admitted");
-                match pipeline::store_body(self, admission, metadata, size_bytes, body).await {
+                let upload = self.uploads.add_upload(size_bytes);
+                match pipeline::store_body(self, admission, metadata, size_bytes, pin!(upload.track_body(body))).await {
                     Err(NodeError::Store(StoreError::RepeatedPut(id))) => self.confirm_repeat(id).await,
                     result => result.map(|id| PutOutcome { id, is_repeat: false }),
                 }
@@ -83,6 +109,11 @@ impl NodeHandle {
             }
             Err(error) => Err(error),
         }
+    }
+
+    async fn request_admission(&self, size_bytes: u32) -> Result<Admission, NodeError> {
+        let admission = self.submit_request(move |request| Event::PutRequested { request, size_bytes }).await?;
+        Ok(admission.expect("a put that is not refused is admitted"))
     }
 
     /// Acknowledges a repeat only if eviction cannot take an unsaved copy. After a wipe or rollback, a peer may deliver

@@ -43,6 +43,10 @@ impl HeaderArena {
         id.to_prefix() == id_prefix
     }
 
+    pub fn get_allocated_bytes(&self) -> usize {
+        self.blocks.len() * BLOCK_BYTES
+    }
+
     fn get_bytes(&self, key: HeaderKey) -> &[u8] {
         &self.blocks[key.block_index as usize][key.start.into()..key.end.into()]
     }

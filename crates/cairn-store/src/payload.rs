@@ -11,7 +11,7 @@ use cairn_model::alias::Alias;
 use cairn_model::chunk::get_chunk_indexes;
 use cairn_model::envelope::Envelope;
 use cairn_model::frame::{Frame, validate_range};
-use cairn_model::item::ByteRange;
+use cairn_model::item::{ByteRange, CHUNK_BYTES};
 use cairn_model::observation::ObservationId;
 use cairn_model::transfer::TransferClass;
 
@@ -52,12 +52,21 @@ impl PayloadReader {
         let Some(index) = self.unread_chunks.clone().next() else { return Ok(None) };
         let chunk = self.store.read_record(&self.row, |records| records.read_chunk(&self.head, index))?;
         self.unread_chunks.start += 1;
-        Ok(Some(chunk))
+        let offset = index * CHUNK_BYTES;
+        let start = self.range.start.saturating_sub(offset) as usize;
+        Ok(Some(chunk.slice(start..chunk.len().min((self.range.end - offset) as usize))))
     }
 
-    /// Verifies all held chunks, without consuming any.
-    pub fn verify_record(self) -> Result<Self> {
-        self.store.verify_row(&self.row).map(|()| self)
+    /// Narrows the reader to any non-empty `range` within its own. Whole chunks are still read and verified.
+    pub fn select_bytes(self, range: Range<u32>) -> Self {
+        assert!(self.range.start <= range.start && range.start < range.end && range.end <= self.range.end);
+        Self { unread_chunks: get_chunk_indexes(&range), range, ..self }
+    }
+
+    /// Verifies the unread chunks, without consuming any.
+    pub fn verify_range(self) -> Result<Self> {
+        self.store.read_record(&self.row, |records| records.verify_chunks(&self.head, self.unread_chunks.clone()))?;
+        Ok(self)
     }
 
     /// Reads at least `min_bytes`, or all that remain.
@@ -90,7 +99,7 @@ impl Store {
     /// Verifies the whole payload of `id` and opens it, so that corruption is found before a response starts.
     /// Returns `None` if it is not held, and [`StoreError::Corrupt`] if this call quarantined its last copy.
     pub fn open_verified_payload(&self, id: ObservationId) -> Result<Option<PayloadReader>> {
-        self.read_first_intact(id, PayloadReader::verify_record)
+        self.read_first_intact(id, PayloadReader::verify_range)
     }
 
     /// As [`Self::open_verified_payload`], but `read` verifies each copy, so that it can keep the bytes.
@@ -111,10 +120,6 @@ impl Store {
             }
         }
         result
-    }
-
-    fn verify_row(&self, row: &PayloadRow) -> Result<()> {
-        self.read_record(row, |records| row.verify_record(records))
     }
 
     /// Runs `read` on the record of `row`, and quarantines the record if it is corrupt.

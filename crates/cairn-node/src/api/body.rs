@@ -14,13 +14,14 @@ use tokio::io::{AsyncSeekExt, AsyncWrite, AsyncWriteExt, BufWriter};
 use tokio::time::timeout;
 use tokio_util::io::ReaderStream;
 
+use super::connections::{Charge, Connection, Resource};
 use super::problem::{ApiError, ApiResult};
 use crate::NodeError;
 
 /// A stalled upload holds reserved space, so the wait for each part of a body is bounded.
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(10);
-const SPOOL_BUFFER_BYTES: usize = 256 << 10;
+const SPOOL_BUFFER_BYTES: usize = 64 << 10;
 
 /// Discards the rest of a body when dropped. Many clients send the whole body before they read, and closing the
 /// connection would show them a reset in place of status 413 or 507.
@@ -28,12 +29,15 @@ struct GuardedBody {
     stream: BodyDataStream,
     /// False while the client still waits for `100 Continue`.
     is_client_sending: bool,
+    connection: Connection,
 }
 
 impl GuardedBody {
     async fn read_chunk(mut self) -> Result<Option<(Bytes, Self)>, BoxError> {
         self.is_client_sending = true;
+        self.connection.set_waiting_for_body(true);
         let result = timeout(READ_TIMEOUT, self.stream.try_next()).await;
+        self.connection.set_waiting_for_body(false);
         Ok(result.map_err(|_| format!("no data arrived for {READ_TIMEOUT:?}"))??.map(|chunk| (chunk, self)))
     }
 }
@@ -50,10 +54,15 @@ impl Drop for GuardedBody {
     }
 }
 
+fn get_connection(request: &Request) -> &Connection {
+    request.extensions().get().expect("the server adds the connection to every request")
+}
+
 pub async fn guard_body(request: Request) -> Request {
+    let connection = get_connection(&request).clone();
     let is_client_sending = !request.headers().contains_key(EXPECT);
     request.map(|body| {
-        let guarded = GuardedBody { stream: body.into_data_stream(), is_client_sending };
+        let guarded = GuardedBody { stream: body.into_data_stream(), is_client_sending, connection };
         Body::from_stream(stream::try_unfold(guarded, GuardedBody::read_chunk))
     })
 }
@@ -67,8 +76,9 @@ pub struct BodyLimit {
 
 impl BodyLimit {
     pub async fn read_bytes(self, request: Request) -> ApiResult<Vec<u8>> {
-        let mut bytes = Vec::with_capacity(self.check_declared_size(&request)?.unwrap_or(0) as usize);
-        self.copy_body(request.into_body(), &mut bytes).await?;
+        self.check_declared_size(&request)?;
+        let (mut bytes, mut charge) = (Vec::new(), get_connection(&request).open_charge(Resource::Memory));
+        self.copy_body(request.into_body(), &mut bytes, &mut charge).await?;
         Ok(bytes)
     }
 
@@ -79,16 +89,18 @@ impl BodyLimit {
             return Ok((size_bytes, request.into_body().into_data_stream()));
         }
         let mut file = tokio::fs::File::from_std(tempfile::tempfile().map_err(StoreError::from)?);
-        let size_bytes =
-            self.copy_body(request.into_body(), BufWriter::with_capacity(SPOOL_BUFFER_BYTES, &mut file)).await?;
+        let mut charge = get_connection(&request).open_charge(Resource::TemporaryFile);
+        let writer = BufWriter::with_capacity(SPOOL_BUFFER_BYTES, &mut file);
+        let size_bytes = self.copy_body(request.into_body(), writer, &mut charge).await?;
         file.rewind().await.map_err(StoreError::from)?;
         Ok((size_bytes, Body::from_stream(ReaderStream::with_capacity(file, SPOOL_BUFFER_BYTES)).into_data_stream()))
     }
 
-    async fn copy_body(self, body: Body, mut writer: impl AsyncWrite + Unpin) -> ApiResult<u32> {
+    async fn copy_body(self, body: Body, mut writer: impl AsyncWrite + Unpin, charge: &mut Charge) -> ApiResult<u32> {
         let (mut stream, mut size_bytes) = (body.into_data_stream(), 0);
         while let Some(chunk) = stream.try_next().await.map_err(|error| NodeError::Body(error.to_string()))? {
             size_bytes = self.check_size(u64::from(size_bytes) + chunk.len() as u64)?;
+            charge.add_bytes(chunk.len());
             writer.write_all(&chunk).await.map_err(StoreError::from)?;
         }
         writer.flush().await.map_err(StoreError::from)?;

@@ -1,4 +1,6 @@
-//! Limits on requests in progress. Queries, scans and puts are counted apart, so that none can starve another.
+//! Limits on requests in progress. Queries, scans and watches are counted apart, so that none can starve another.
+//!
+//! No request is counted while it waits for its client, so puts have no limit here; `connections` bounds them.
 
 use axum::http::StatusCode;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -40,7 +42,6 @@ pub struct Limits {
     pub scans: Limit,
     /// A waiting watch runs nothing. Its reads count as running queries.
     pub watches: Limit,
-    pub puts: Limit,
 }
 
 impl Default for Limits {
@@ -50,7 +51,6 @@ impl Default for Limits {
             queries: Limit::new("queries", 64, 3),
             scans: Limit::new("listings and searches", 32, 2),
             watches: Limit::new("watches", 64, 64),
-            puts: Limit::new("puts", 128, 128),
         }
     }
 }

@@ -7,6 +7,7 @@ use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::body::Body;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
@@ -19,6 +20,9 @@ use serde_json::value::RawValue;
 
 use super::convert::{convert_outline, convert_time, get_width_m, list_successor_ids};
 use super::matches::Matches;
+use super::metering::HeldMemory;
+use cairn_model::ranking::RankedItem;
+use cairn_store::HeaderKey;
 
 const BATCH_FEATURE_COUNT: usize = 128;
 const TYPICAL_FEATURE_BYTES: usize = 640;
@@ -31,6 +35,9 @@ pub fn stream_features(summary: &impl Serialize, matches: Matches, route: Option
     let prefix = summary.strip_suffix(EMPTY_LISTS).expect("features and pending are the last members");
     let held_count = matches.ranking.items.len();
     let total_count = matches.keys.len();
+    let held_bytes = size_of_val(&matches.scan.rows[..])
+        + matches.scan.headers.get_allocated_bytes()
+        + total_count * (size_of::<RankedItem>() + size_of::<HeaderKey>());
     let encoder = Arc::new(FeatureEncoder { matches, route });
     let parts = [format!(r#"{prefix}"features":["#).into_bytes()]
         .into_iter()
@@ -39,7 +46,7 @@ pub fn stream_features(summary: &impl Serialize, matches: Matches, route: Option
         .chain(encoder.iter_batches(held_count..total_count))
         .chain([b"]}".into()]);
     let body = Body::from_stream(futures_util::stream::iter(parts.map(Ok::<_, Infallible>)));
-    ([(CONTENT_TYPE, "application/json")], body).into_response()
+    ([(CONTENT_TYPE, "application/json")], Extension(HeldMemory { size_bytes: held_bytes }), body).into_response()
 }
 
 struct FeatureEncoder {

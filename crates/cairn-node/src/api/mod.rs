@@ -4,9 +4,11 @@ mod archive;
 mod auth;
 mod body;
 mod concurrency;
+mod connections;
 mod convert;
 mod cursor;
 mod dashboard;
+mod download;
 mod extract;
 mod features;
 mod fleet;
@@ -14,6 +16,7 @@ mod intents;
 mod listing;
 mod matches;
 mod metadata;
+mod metering;
 mod metrics;
 mod observations;
 mod openapi;
@@ -46,6 +49,7 @@ struct Context {
     uses_tls: bool,
     limits: concurrency::Limits,
     tokens: tokens::Tokens,
+    download_buffers: download::DownloadBuffers,
     request_durations: metrics::RequestDurations,
 }
 
@@ -56,7 +60,7 @@ fn collect_routes() -> OpenApiRouter<Arc<Context>> {
     OpenApiRouter::new()
         .routes(routes!(observations::put_observation, listing::list_observations))
         .routes(routes!(observations::get_observation))
-        .routes(routes!(observations::get_payload))
+        .routes(routes!(download::get_payload))
         .routes(routes!(observations::get_explanation))
         .routes(routes!(query::query_area))
         .routes(routes!(watch::watch_area))
@@ -88,6 +92,7 @@ fn build_router(node: NodeHandle, config: &Config) -> Router {
         uses_tls: config.api.tls.is_some(),
         limits: concurrency::Limits::default(),
         tokens: tokens::Tokens::new(config),
+        download_buffers: download::DownloadBuffers::default(),
         request_durations: metrics::create_request_durations(),
     });
     Router::from(collect_routes())

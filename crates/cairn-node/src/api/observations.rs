@@ -3,16 +3,13 @@
 use std::sync::Arc;
 
 use axum::Json;
-use axum::body::Body;
 use axum::extract::Request;
 use axum::http::{StatusCode, header};
-use axum::response::{IntoResponse, Response};
 use cairn_client::{Explanation, Observation, PutParameters, PutResponse, State};
 use cairn_core::status::CustodyState;
 use cairn_model::envelope::Envelope;
 use cairn_model::observation::{DEFAULT_MEDIA_TYPE, ObservationId};
 use cairn_model::storage::StorageClass;
-use cairn_store::{PayloadReader, Store, StoreError};
 
 use super::Api;
 use super::body::BodyLimit;
@@ -21,11 +18,7 @@ use super::extract::{Parameters, Segment};
 use super::metadata::build_metadata;
 use super::openapi::Payload;
 use super::problem::{ApiError, ApiResult};
-use crate::{NodeError, NodeHandle};
-
-/// A payload up to this size is in memory before its response starts, so that no eviction can interrupt it.
-const MAX_BUFFERED_PAYLOAD_BYTES: u32 = 8 << 20;
-const STREAMED_BLOCK_BYTES: usize = 512 << 10;
+use crate::NodeHandle;
 
 /// Store an observation
 ///
@@ -48,7 +41,6 @@ pub async fn put_observation(
     let warnings = Vec::from_iter(fleet.model.find_kind(&metadata.kind).is_none().then(|| {
         format!("kind {:?} is not in the manifest, so the observation is archived but has no value", metadata.kind)
     }));
-    let _permits = api.limits.puts.admit_request().await?;
     let limit = BodyLimit { name: "max_payload_bytes", max_bytes: api.max_payload_bytes };
     let (size_bytes, body) = limit.open_stream(request).await?;
     let outcome = api.node.put_observation(metadata, size_bytes, body).await?;
@@ -91,42 +83,6 @@ pub async fn get_explanation(api: Api, Segment(id): Segment) -> ApiResult<Json<E
         archive_term: explanation.archive_term,
         score: explanation.score,
         reason: explanation.reason,
-    }))
-}
-
-/// Get an observation's verified payload
-#[utoipa::path(get, path = "/v1/observations/{id}/payload", params(("id" = String, Path)),
-    responses((status = 200, description = "`ETag` is the payload hash", body = Payload, content_type = "*/*")))]
-pub async fn get_payload(api: Api, Segment(id): Segment) -> ApiResult<Response> {
-    let (id, node) = (id.parse()?, api.node.clone());
-    let read_payload = move |store: &Store| store.read_first_intact(id, |reader| build_payload_response(&node, reader));
-    api.node.run_on_store(read_payload).await??.ok_or_else(|| build_not_held_error(id))
-}
-
-/// Verifies the whole payload before the response starts.
-fn build_payload_response(node: &NodeHandle, reader: PayloadReader) -> Result<Response, StoreError> {
-    let (id, stored) = (reader.envelope().id(), reader.envelope().header());
-    let headers = [
-        (header::CONTENT_TYPE, stored.metadata.media_type.clone()),
-        (header::CONTENT_LENGTH, stored.size_bytes.to_string()),
-        (header::ETAG, format!("\"{}\"", blake3::Hash::from(stored.payload_hash))),
-        // Any robot chooses the bytes and the media type, so a browser must not run them in this origin.
-        (header::CONTENT_DISPOSITION, format!("attachment; filename=\"{id}\"")),
-        (header::CONTENT_SECURITY_POLICY, "sandbox; default-src 'none'".into()),
-        (header::X_CONTENT_TYPE_OPTIONS, "nosniff".into()),
-    ];
-    if stored.size_bytes > MAX_BUFFERED_PAYLOAD_BYTES {
-        return Ok((headers, stream_payload(node.clone(), reader.verify_record()?)).into_response());
-    }
-    Ok((headers, reader.read_to_end()?).into_response())
-}
-
-/// A failed read closes the connection short of `Content-Length`, which clients report as an error.
-fn stream_payload(node: NodeHandle, reader: PayloadReader) -> Body {
-    node.pin_items([reader.envelope().alias()].into_iter().collect());
-    Body::from_stream(futures_util::stream::try_unfold((node, reader), async |(node, mut reader)| {
-        let (block, reader) = node.run_on_store(move |_| (reader.read_block(STREAMED_BLOCK_BYTES), reader)).await?;
-        Ok::<_, NodeError>(Some(block?).filter(|block| !block.is_empty()).map(|block| (block, (node, reader))))
     }))
 }
 

@@ -85,6 +85,7 @@ impl From<NodeError> for ApiError {
             NodeError::Body(_) | NodeError::Refused(RequestError::InvalidOperatorRecord(_)) => StatusCode::BAD_REQUEST,
             NodeError::Refused(RequestError::UnknownIntent(_)) => StatusCode::NOT_FOUND,
             NodeError::Refused(RequestError::TooManyIntents | RequestError::NotRobot) => StatusCode::CONFLICT,
+            NodeError::Preempted => StatusCode::TOO_MANY_REQUESTS,
             NodeError::Stopping | NodeError::Refused(RequestError::SyncFailed) => StatusCode::SERVICE_UNAVAILABLE,
             NodeError::Refused(RequestError::StorageFull { .. }) => StatusCode::INSUFFICIENT_STORAGE,
         };

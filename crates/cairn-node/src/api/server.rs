@@ -6,17 +6,25 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use axum::Router;
+use axum::http::{Request, StatusCode};
+use futures_util::TryFutureExt;
+use hyper::body::Incoming;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
+use rustix::process::Resource::Nofile;
+use rustix::process::{Rlimit, getrlimit, setrlimit};
 use rustls_pki_types::pem::PemObject;
 use rustls_pki_types::{CertificateDer, PrivateKeyDer};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{MissedTickBehavior, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
 
+use super::connections::ConnectionTable;
+use super::metering::{MeteredStream, meter_response};
 use crate::NodeHandle;
 use crate::config::{Config, TlsFiles};
 
@@ -27,30 +35,71 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Per connection and direction. It also bounds a request's head. A put in progress holds about four such buffers.
 const MAX_BUFFER_BYTES: usize = 128 << 10;
+const MAX_CONNECTION_COUNT: u64 = 512;
+const MIN_CONNECTION_COUNT: u64 = 8;
+/// For the store, the links, the runtimes and the archive's connections.
+const RESERVED_DESCRIPTOR_COUNT: u64 = 160;
+/// Its socket, and the temporary file of a chunked put.
+const DESCRIPTORS_PER_CONNECTION: u64 = 2;
+/// The limits of [`ConnectionTable`].
+const MEMORY_LIMIT_BYTES: u64 = 64 << 20;
+const TEMPORARY_FILE_LIMIT_BYTES: u64 = 256 << 20;
+/// While every connection makes progress, a new one waits this long for the next attempt to make room.
+const ROOM_RETRY_DELAY: Duration = Duration::from_millis(50);
+const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Server {
     router: Router,
     tls: Option<TlsAcceptor>,
+    table: Arc<ConnectionTable>,
+    max_connection_count: usize,
+}
+
+/// Raises the process's soft limit on file descriptors to its hard limit, and returns the connections that fit in it.
+fn compute_max_connection_count() -> usize {
+    let _ = setrlimit(Nofile, Rlimit { current: getrlimit(Nofile).maximum, ..getrlimit(Nofile) });
+    let descriptor_count = getrlimit(Nofile).current.unwrap_or(u64::MAX).saturating_sub(RESERVED_DESCRIPTOR_COUNT);
+    (descriptor_count / DESCRIPTORS_PER_CONNECTION).clamp(MIN_CONNECTION_COUNT, MAX_CONNECTION_COUNT) as usize
 }
 
 impl Server {
     pub fn new(node: NodeHandle, config: &Config) -> Result<Self> {
-        let tls = config.api.tls.as_ref().map(load_tls_acceptor).transpose()?;
-        Ok(Self { router: super::build_router(node, config), tls })
+        let temporary_file_bytes = TEMPORARY_FILE_LIMIT_BYTES.max(2 * u64::from(config.max_payload_bytes));
+        Ok(Self {
+            tls: config.api.tls.as_ref().map(load_tls_acceptor).transpose()?,
+            router: super::build_router(node, config),
+            table: ConnectionTable::new(MEMORY_LIMIT_BYTES, temporary_file_bytes),
+            max_connection_count: compute_max_connection_count(),
+        })
     }
 
     /// Serves until `shutdown` completes, and then gives requests in progress [`SHUTDOWN_TIMEOUT`] to finish.
     pub async fn serve(self, listener: TcpListener, shutdown: impl Future<Output = ()>) {
-        let (graceful, mut connections, mut shutdown) = (GracefulShutdown::new(), JoinSet::new(), pin!(shutdown));
+        let (graceful, mut tasks, mut shutdown) = (GracefulShutdown::new(), JoinSet::new(), pin!(shutdown));
+        let mut stall_checks = tokio::time::interval(STALL_CHECK_INTERVAL);
+        stall_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut waiting_stream = None;
         loop {
+            if let Some(stream) = waiting_stream.take_if(|_| tasks.len() < self.max_connection_count) {
+                let (router, tls, watcher) = (self.router.clone(), self.tls.clone(), graceful.watcher());
+                let connection = self.table.add_connection();
+                tasks.spawn(async move {
+                    let stream = MeteredStream { stream, connection: connection.clone() };
+                    tokio::select! {
+                        result = serve_connection(stream, router, tls, watcher) => tracing::trace!(?result, "an API connection ended"),
+                        () = connection.wait_until_closing() => tracing::debug!("closed an idle or slow API connection"),
+                    }
+                });
+            } else if waiting_stream.is_some() {
+                self.table.make_room(self.max_connection_count);
+            }
             tokio::select! {
                 () = &mut shutdown => break,
-                Some(result) = connections.join_next() => tracing::trace!(?result, "an API connection ended"),
-                result = listener.accept() => match result {
-                    Ok((stream, _)) => {
-                        let (router, tls) = (self.router.clone(), self.tls.clone());
-                        connections.spawn(serve_connection(stream, router, tls, graceful.watcher()));
-                    }
+                Some(_) = tasks.join_next() => {}
+                _ = stall_checks.tick(), if !tasks.is_empty() => self.table.close_stalled(),
+                () = tokio::time::sleep(ROOM_RETRY_DELAY), if waiting_stream.is_some() => {}
+                result = listener.accept(), if waiting_stream.is_none() => match result {
+                    Ok((stream, _)) => waiting_stream = Some(stream),
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept an API connection");
                         tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
@@ -60,23 +109,40 @@ impl Server {
         }
         drop(listener);
         let _ = timeout(SHUTDOWN_TIMEOUT, graceful.shutdown()).await;
-        connections.shutdown().await;
+        tasks.shutdown().await;
     }
 }
 
-async fn serve_connection(stream: TcpStream, router: Router, tls: Option<TlsAcceptor>, watcher: Watcher) -> Result<()> {
-    stream.set_nodelay(true)?;
+async fn serve_connection(
+    stream: MeteredStream,
+    router: Router,
+    tls: Option<TlsAcceptor>,
+    watcher: Watcher,
+) -> Result<()> {
+    stream.stream.set_nodelay(true)?;
+    let connection = stream.connection.clone();
     let stream = match tls {
         Some(acceptor) => Either::Left(timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??),
         None => Either::Right(stream),
     };
-    let connection = hyper::server::conn::http1::Builder::new()
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(move |mut request: Request<Incoming>| {
+        let (connection, request_guard) = (connection.clone(), connection.begin_request());
+        request.extensions_mut().insert(connection.clone());
+        router.call(request).map_ok(move |response| {
+            if response.status() != StatusCode::UNAUTHORIZED {
+                connection.mark_accepted();
+            }
+            meter_response(response, &connection, request_guard)
+        })
+    });
+    let serving = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)
         .max_buf_size(MAX_BUFFER_BYTES)
         .half_close(true)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
-    Ok(watcher.watch(connection).await?)
+        .serve_connection(TokioIo::new(stream), service);
+    Ok(watcher.watch(serving).await?)
 }
 
 fn load_tls_acceptor(TlsFiles { certificate, key }: &TlsFiles) -> Result<TlsAcceptor> {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use cairn_model::observation::{Metadata, ObservationId};
 use cairn_store::{PayloadHasher, PutWriter, Store, StoreError};
 use futures_util::{Stream, TryStreamExt};
@@ -13,6 +13,7 @@ use crate::fleet::Keyring;
 use crate::handle::{NodeError, NodeHandle};
 
 const MIN_BATCH_BYTES: usize = 64 << 10;
+const MIN_UNCOPIED_PART_BYTES: usize = 4 << 10;
 /// A queue of this length keeps the writer busy. It also bounds how long one put keeps a blocking thread.
 const READ_AHEAD_BATCH_COUNT: usize = 8;
 /// Further puts queue only one batch, to keep a robot within its memory budget.
@@ -60,7 +61,7 @@ async fn read_batches(
     let mut hasher = PayloadHasher::new(size_bytes);
     // The queue closes if a write fails.
     while let Ok(slot) = sender.reserve().await {
-        let (mut parts, mut batch_bytes) = (Vec::new(), 0);
+        let (mut parts, mut batch_bytes) = (Vec::<Bytes>::new(), 0);
         while batch_bytes < MIN_BATCH_BYTES {
             let Some(part) = body.try_next().await? else {
                 slot.send(Batch { parts, hasher: Some(hasher) });
@@ -68,11 +69,21 @@ async fn read_batches(
             };
             hasher.hash_bytes(&part);
             batch_bytes += part.len();
-            parts.push(part);
+            append_part(&mut parts, part);
         }
         slot.send(Batch { parts, hasher: None });
     }
     Ok(())
+}
+
+/// A part keeps the whole buffer in which it arrived allocated, so short ones are copied together.
+fn append_part(parts: &mut Vec<Bytes>, part: Bytes) {
+    if part.len() >= MIN_UNCOPIED_PART_BYTES {
+        return parts.push(part);
+    }
+    let mut copy = parts.pop_if(|last| last.is_unique()).map_or_else(BytesMut::new, BytesMut::from);
+    copy.extend_from_slice(&part);
+    parts.push(copy.freeze());
 }
 
 struct BatchWriter {

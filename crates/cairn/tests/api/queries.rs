@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::fixture::{AREAS, TestNode, VALID_PUT, build_parameters, build_polygon, expect_problem};
+use crate::fixture::{AREAS, TestNode, VALID_PUT, build_parameters, build_polygon};
 
 #[tokio::test]
 async fn answer_is_ranked_by_marginal_value() {
@@ -58,11 +58,11 @@ async fn answer_is_ranked_by_marginal_value() {
 }
 
 #[tokio::test]
-async fn puts_beyond_the_concurrency_limit_are_refused_while_queries_are_answered() {
+async fn stalled_puts_delay_no_put_or_query_and_still_finish() {
     let node = TestNode::start_robot();
     let (client, token) = (node.build_client(Scope::Read), node.get_token(Scope::Write));
     let mut stalled_uploads = Vec::new();
-    for _ in 0..128 {
+    for _ in 0..200 {
         let mut stream = TcpStream::connect(node.address).await.unwrap();
         let headers = format!("Authorization: Bearer {token}\r\nExpect: 100-continue\r\nContent-Length: 1");
         stream.write_all(format!("POST {VALID_PUT} HTTP/1.1\r\n{headers}\r\n\r\n").as_bytes()).await.unwrap();
@@ -71,13 +71,17 @@ async fn puts_beyond_the_concurrency_limit_are_refused_while_queries_are_answere
         assert_eq!(&interim_response, b"HTTP/1.1 100 Continue\r\n\r\n");
         stalled_uploads.push(stream);
     }
-    let problem = expect_problem(node.build_request("POST", VALID_PUT).body("y"), 429).await;
-    assert!(problem.detail.contains("128 puts"), "{problem:?}");
     assert_eq!(client.query_area(&QueryRequest::for_area("valley")).await.unwrap().features, []);
-
-    stalled_uploads[0].write_all(b"x").await.unwrap();
-    stalled_uploads[0].read_u8().await.unwrap();
     assert_eq!(node.build_request("POST", VALID_PUT).body("y").send().await.unwrap().status(), 201);
+
+    for (stream, byte) in stalled_uploads.iter_mut().zip(0..) {
+        stream.write_u8(byte).await.unwrap();
+    }
+    for stream in &mut stalled_uploads {
+        let mut status_line = [0; 11];
+        stream.read_exact(&mut status_line).await.unwrap();
+        assert_eq!(&status_line, b"HTTP/1.1 20");
+    }
 }
 
 #[tokio::test]

@@ -1,5 +1,7 @@
 //! Data directories and resource limits, through `cairn` processes.
 
+mod clients;
+mod downloads;
 mod released;
 mod repair;
 mod support;

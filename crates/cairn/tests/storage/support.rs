@@ -1,11 +1,13 @@
 //! Runs `cairn node` on a bundle, and talks to it.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::time::Duration;
 
-use cairn_client::{Client, ClientOptions};
+use cairn_client::{Client, ClientOptions, PutParameters, Timestamp};
 use cairn_node::ReadyMessage;
 use cairn_node::config::{Config, Scope};
 
@@ -35,6 +37,31 @@ impl NodeProcess {
         let ready: ReadyMessage = serde_json::from_str(&line.unwrap()).unwrap();
         let config = Config::load(&bundle.join("node.toml")).unwrap();
         Self { child, url: ready.api_url, token: config.api.find_token(Scope::Admin).unwrap().into() }
+    }
+
+    /// Opens a connection, and sends the head of an authorized request with the given further header lines.
+    pub fn send_head(&self, request_line: &str, headers: &str) -> TcpStream {
+        let mut stream = self.connect();
+        write!(stream, "{request_line} HTTP/1.1\r\nAuthorization: Bearer {}\r\n{headers}\r\n", self.token).unwrap();
+        stream
+    }
+
+    pub fn connect(&self) -> TcpStream {
+        let stream = TcpStream::connect(self.url.strip_prefix("http://").unwrap()).unwrap();
+        stream.set_nodelay(true).unwrap();
+        stream.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        stream
+    }
+
+    /// Returns the highest resident size that the process has had.
+    pub fn read_peak_memory_bytes(&self) -> u64 {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.child.id())).unwrap();
+        let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+        line.trim().trim_end_matches(" kB").parse::<u64>().unwrap() << 10
+    }
+
+    pub fn count_descriptors(&self) -> usize {
+        fs::read_dir(format!("/proc/{}/fd", self.child.id())).unwrap().count()
     }
 
     /// Returns a client that never retries.
@@ -70,4 +97,17 @@ pub fn edit_config(bundle: &Path, edit: impl FnOnce(&mut toml::Table)) {
     let mut config = fs::read_to_string(&path).unwrap().parse().unwrap();
     edit(&mut config);
     fs::write(path, config.to_string()).unwrap();
+}
+
+/// Starts the released robot with a quota of `storage_bytes`, through `command`.
+pub fn start_robot(directory: &Path, storage_bytes: i64, command: Command) -> NodeProcess {
+    let bundle = copy_released_bundle("robot", directory);
+    edit_config(&bundle, |config| config["storage_bytes"] = storage_bytes.into());
+    NodeProcess::start_with(&bundle, command)
+}
+
+/// Returns the id.
+pub async fn put_payload(client: &Client, payload: Vec<u8>) -> Result<String, cairn_client::Error> {
+    let parameters = PutParameters::new("terrain_scan", 68.05, -150.0, Timestamp::now());
+    Ok(client.put_observation(&parameters, "application/octet-stream", payload).await?.id)
 }
