@@ -10,7 +10,7 @@ import httpx
 
 from support import Endpoint
 
-Fault = Literal["drop", "truncate", "corrupt", 404, 502] | None
+Fault = Literal["drop", "truncate", "corrupt", 404, 429, 502] | None
 
 
 @contextmanager
@@ -26,6 +26,8 @@ def start_proxy(node: Endpoint, choose_fault: Callable[[str], Fault]) -> Iterato
                 return
             self.send_response_only(fault if isinstance(fault, int) else response.status_code)
             self.send_header("Content-Length", str(len(body)))
+            if fault == 429:
+                self.send_header("Retry-After", "1")
             self.end_headers()
             self.wfile.write(body[:-1] if fault == "truncate" else body[::-1] if fault == "corrupt" else body)
 

@@ -100,10 +100,12 @@ def write_scenario(directory: Path) -> None:
     )
     write_csv("observations.csv", "time_s,robot,kind,lat,lon,radius_m,importance,size_bytes", [])
     write_csv("visits.csv", "robot,area,declared_s,expected_s,entry_s", [])
-    features = [
+    features: list[dict[str, Any]] = [
         {"type": "Feature", "properties": {"name": name}, "geometry": build_box(west, 68.5, west + 0.04, 68.52)}
         for name, west in [("alder", -150.0), (MARKUP_AREA, -149.94)]
     ]
+    # Shapefiles have clockwise outer rings.
+    features[0]["geometry"]["coordinates"][0].reverse()
     (directory / "areas.geojson").write_text(json.dumps({"type": "FeatureCollection", "features": features}))
 
 

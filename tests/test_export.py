@@ -51,6 +51,15 @@ def test_geojsonseq_keeps_names_and_opens_in_gdal(station: Endpoint, captures: l
     assert "Feature Count: 15" in summary
 
 
+def test_geojsons_has_record_separators(station: Endpoint, captures: list[Capture], tmp_path: Path) -> None:
+    path = tmp_path / "all.geojsons"
+    station.run_command(CAIRN, "export", "--output", path)
+    prefix, *records = path.read_text().split("\x1e")
+    assert prefix == ""
+    assert {json.loads(record)["id"] for record in records} == {capture.id for capture in captures}
+    assert "Feature Count: 30" in station.run_command("ogrinfo", "-ro", "-so", "-al", path).stdout
+
+
 def test_filters_combine(station: Endpoint, captures: list[Capture]) -> None:
     bbox, since = f"-150,68,-149,{captures[20].lat}", captures[5].captured_at.isoformat()
     output = station.run_command(CAIRN, "export", "--bbox", bbox, "--since", since, "--kind", "thaw_hole").stdout

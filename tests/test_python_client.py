@@ -3,6 +3,7 @@
 import io
 import random
 import sys
+import time
 from collections.abc import Iterator
 from datetime import timedelta, timezone
 from typing import Any
@@ -118,6 +119,23 @@ def test_retries_are_bounded(station: Endpoint) -> None:
     with start_proxy(station, lambda _: faults.pop(0)) as proxy, pytest.raises(TransportError):
         Client(proxy.url, proxy.token, retry_count=1).get_status()
     assert faults == [None]
+
+
+def test_retries_outlast_a_restart(station: Endpoint) -> None:
+    restarted_s = time.monotonic() + 2
+    with start_proxy(station, lambda _: "drop" if time.monotonic() < restarted_s else None) as proxy:
+        assert proxy.create_client().get_status().node == "south"
+
+
+def test_a_retry_waits_for_retry_after_unless_that_is_too_long(station: Endpoint) -> None:
+    faults: list[Fault] = [429, None, 429]
+    with start_proxy(station, lambda _: faults.pop(0)) as proxy:
+        started_s = time.monotonic()
+        proxy.create_client().get_status()
+        assert time.monotonic() - started_s >= 1
+        with pytest.raises(ApiError) as failure:
+            Client(proxy.url, proxy.token, retry_timeout_s=0.5).get_status()
+    assert (failure.value.status, failure.value.retry_after_s) == (429, 1)
 
 
 def test_a_corrupt_payload_is_refused(station: Endpoint, captures: list[Capture]) -> None:

@@ -8,13 +8,15 @@ import pystac_client
 import pytest
 from blake3 import blake3
 
-from support import FORMULA_KIND, KINDS, START, Capture, Endpoint
+from support import FORMULA_KIND, KINDS, START, Capture, Endpoint, build_box
 
 # pystac-client only warns when a conformance class or link is missing.
 pytestmark = pytest.mark.filterwarnings("error::pystac_client.warnings.PystacClientWarning")
 
 # Its bounding box contains every capture, and the triangle itself only those from the 17th on.
 TRIANGLE = {"type": "Polygon", "coordinates": [[[-150, 68.4995], [-149.96, 68.52], [-150, 68.52], [-150, 68.4995]]]}
+
+INVALID_DATETIMES = ["/", "../..", "/..", "../", "2027-07-01T12:00:00-0100", "2027-07-01T12:00:00,5Z", "20270701T12Z"]
 
 
 @pytest.fixture
@@ -78,6 +80,38 @@ def test_search_pages_through_exactly_the_matches(
     assert search_ids(ids=[*odd_ids, odd_ids[0], "absent"]) == sorted(expected_ids.intersection(odd_ids))
 
 
+def test_intersects_crosses_the_antimeridian_as_a_query_does(endpoints: dict[str, Endpoint]) -> None:
+    robot = endpoints["offline"]
+    client = robot.create_client()
+    fields: dict[str, Any] = {"kind": "thaw_hole", "lat": -69, "captured_at": START}
+    ids = [client.put_observation(b"x", lon=lon, **fields).id for lon in (179.99, -179.99, 20)]
+    box = build_box(179.95, -69.01, -179.95, -68.99)
+    assert {header.id for header in client.query_area(geometry=box).observations} == set(ids[:2])
+    catalog = pystac_client.Client.open(f"{robot.url}/stac", headers=robot.get_headers())
+    for geometry, expected_ids in [
+        (box, ids[:2]),
+        ({"type": "LineString", "coordinates": [[179, -69], [-179, -69]]}, ids[:2]),
+        ({"type": "GeometryCollection", "geometries": [box, build_box(19, -70, 21, -68)]}, ids),
+        (build_box(-180, -70, 180, -68), ids),
+    ]:
+        assert [item.id for item in catalog.search(intersects=geometry).items()] == expected_ids
+
+
+@pytest.mark.parametrize(
+    "headers",
+    [
+        {"X-Forwarded-Proto": "https", "Host": "archive.example"},
+        {"X-Forwarded-Proto": "https, http", "X-Forwarded-Host": "archive.example, inner.example"},
+        {"Forwarded": 'for=192.0.2.1;Proto=https;host="archive.example", proto=http'},
+    ],
+)
+def test_an_item_list_links_to_its_collection_through_a_tls_proxy(station: Endpoint, headers: dict[str, str]) -> None:
+    page = httpx.get(f"{station.url}/stac/collections/thaw_hole/items", headers=station.get_headers() | headers).json()
+    links = {link["rel"]: link["href"] for link in page["links"]}
+    assert links["collection"] == "https://archive.example/stac/collections/thaw_hole"
+    assert page["features"][0]["assets"]["payload"]["href"].startswith("https://archive.example/v1/")
+
+
 def test_an_unknown_kind_is_an_item_without_a_collection(endpoints: dict[str, Endpoint]) -> None:
     robot = endpoints["offline"]
     response = robot.create_client().put_observation(b"x", kind="unknown", lat=0, lon=0, captured_at=START)
@@ -109,6 +143,8 @@ def test_ogrinfo_reads_every_page(
         ('search?intersects={"type":"LineString","coordinates":[[0],[]]}', 400, "intersects"),
         ('search?intersects={"type":"Polygon","coordinates":[]}', 400, "intersects"),
         ("search?datetime=yesterday", 400, "datetime"),
+        *((f"search?datetime={text}", 400, "datetime") for text in INVALID_DATETIMES),
+        ("search?datetime=1990-12-31t23:59:60.123456789z/", 200, None),
         ("search?limit=0", 400, "limit"),
         ("search?limit=1000000", 200, None),
         ("search?sortby=datetime", 400, "sortby"),

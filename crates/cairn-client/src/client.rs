@@ -8,17 +8,17 @@ use reqwest::header::CONTENT_TYPE;
 use reqwest::{Certificate, Method, RequestBuilder, StatusCode, Url};
 use serde::de::DeserializeOwned;
 
+use crate::transport::Transport;
 use crate::*;
-
-const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug)]
 pub struct ClientOptions {
     /// How often to repeat a request after a transport error or status 429 or 502 to 504; 0 turns retries off.
     /// Every request of the API is idempotent.
     pub retry_count: u32,
-    /// The longest wait for a connection, for a response, and between two reads of its body.
+    /// No retry starts later than this after the first failure. Each waits for as long as `Retry-After` asks.
+    pub retry_timeout: Duration,
+    /// The longest time in which no part of a request leaves, and no part of its response arrives.
     pub timeout: Duration,
     /// PEM certificates to trust for an `https` URL, in place of the system's.
     pub root_certificates_pem: Option<Vec<u8>>,
@@ -26,17 +26,21 @@ pub struct ClientOptions {
 
 impl Default for ClientOptions {
     fn default() -> Self {
-        Self { retry_count: 4, timeout: Duration::from_secs(60), root_certificates_pem: None }
+        Self {
+            retry_count: 10,
+            retry_timeout: Duration::from_secs(30),
+            timeout: Duration::from_secs(60),
+            root_certificates_pem: None,
+        }
     }
 }
 
 /// A client of one node. Clones share a connection pool.
 #[derive(Clone)]
 pub struct Client {
-    http: reqwest::Client,
+    transport: Transport,
     base_url: Url,
     token: String,
-    retry_count: u32,
 }
 
 impl Client {
@@ -50,10 +54,7 @@ impl Client {
         // This fails only if the program has already chosen a provider, which is then used.
         #[allow(deprecated, reason = "the project uses ring, which lacks post-quantum key exchange")]
         rustls::crypto::ring::default_provider().install_default().ok();
-        let mut builder = reqwest::Client::builder()
-            .connect_timeout(options.timeout)
-            .read_timeout(options.timeout)
-            .redirect(reqwest::redirect::Policy::none());
+        let mut builder = reqwest::Client::builder().redirect(reqwest::redirect::Policy::none());
         // Plain HTTP must not depend on, or spend time loading, the system's certificate store.
         if base_url.scheme() == "http" || options.root_certificates_pem.is_some() {
             let pem = options.root_certificates_pem.unwrap_or_default();
@@ -63,7 +64,9 @@ impl Client {
         if host == "localhost" || host.parse().is_ok_and(|address: IpAddr| address.is_loopback()) {
             builder = builder.no_proxy();
         }
-        Ok(Self { http: builder.build()?, base_url, token: token.to_owned(), retry_count: options.retry_count })
+        let ClientOptions { retry_count, retry_timeout, timeout, .. } = options;
+        let transport = Transport { http: builder.build()?, retry_count, retry_timeout, timeout };
+        Ok(Self { transport, base_url, token: token.to_owned() })
     }
 
     /// Returns once the observation is durable on the node. A full node answers with status 507.
@@ -74,7 +77,8 @@ impl Client {
         payload: impl Into<Bytes>,
     ) -> Result<PutResponse, Error> {
         let request = self.build_request(Method::POST, &["observations"]).query(parameters);
-        let (status, body) = self.send_request(request.header(CONTENT_TYPE, media_type).body(payload.into())).await?;
+        let request = request.header(CONTENT_TYPE, media_type).build()?;
+        let (status, body) = self.transport.send_request(request, Some(payload.into())).await?;
         Ok(PutResponse { is_new: status == StatusCode::CREATED, ..serde_json::from_slice(&body)? })
     }
 
@@ -167,7 +171,7 @@ impl Client {
     fn build_request(&self, method: Method, path_segments: &[&str]) -> RequestBuilder {
         let mut url = self.base_url.clone();
         url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().push("v1").extend(path_segments);
-        self.http.request(method, url).bearer_auth(&self.token)
+        self.transport.http.request(method, url).bearer_auth(&self.token)
     }
 
     async fn get_json<T: DeserializeOwned>(&self, path_segments: &[&str]) -> Result<T, Error> {
@@ -179,27 +183,6 @@ impl Client {
     }
 
     async fn send_request(&self, request: RequestBuilder) -> Result<(StatusCode, Bytes), Error> {
-        let request = request.build()?;
-        let mut delay = FIRST_RETRY_DELAY;
-        for _ in 0..self.retry_count {
-            match self.send_once(request.try_clone().expect("request bodies are in memory")).await {
-                Err(error) if error.is_transient() => tokio::time::sleep(delay).await,
-                result => return result,
-            }
-            delay = MAX_RETRY_DELAY.min(delay * 2);
-        }
-        self.send_once(request).await
-    }
-
-    async fn send_once(&self, request: reqwest::Request) -> Result<(StatusCode, Bytes), Error> {
-        let response = self.http.execute(request).await?;
-        let (status, body) = (response.status(), response.bytes().await?);
-        if status.is_success() {
-            return Ok((status, body));
-        }
-        // A reverse proxy answers with a body of its own.
-        let problem = serde_json::from_slice(&body)
-            .unwrap_or_else(|_| Problem::new(status, format!("{:.200}", String::from_utf8_lossy(&body))));
-        Err(Error::Api(Box::new(problem)))
+        self.transport.send_request(request.build()?, None).await
     }
 }

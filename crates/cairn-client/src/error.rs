@@ -36,6 +36,9 @@ pub enum Error {
     /// No complete response arrived, so the outcome of a write is unknown. Repeating the request is safe.
     #[error(transparent)]
     Transport(#[from] reqwest::Error),
+    /// As [`Self::Transport`], after no progress for [`crate::ClientOptions::timeout`].
+    #[error("the request made no progress for {0:?}")]
+    Timeout(std::time::Duration),
     #[error("the response is not that of a Cairn node")]
     InvalidResponse(#[from] serde_json::Error),
     #[error("the payload of observation {id} has hash {actual}, expected payload_hash {expected}")]
@@ -54,6 +57,7 @@ impl Error {
     /// A full node (507) is not transient: space returns only after passes.
     pub(crate) fn is_transient(&self) -> bool {
         matches!(self, Self::Transport(error) if !error.is_builder())
+            || matches!(self, Self::Timeout(_))
             || matches!(self.get_status(), Some(429 | 502..=504))
     }
 }

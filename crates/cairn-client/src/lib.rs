@@ -4,6 +4,7 @@
 
 mod client;
 mod error;
+mod transport;
 mod types {
     pub mod intent;
     pub mod observation;

@@ -255,11 +255,15 @@ fn build_polygon(polygon_index: usize, rings: &[Vec<Vec<f64>>]) -> Result<Polygo
     });
     let mut rings = rings.collect::<Result<Vec<_>, _>>()?;
     let polygon = Polygon::new(rings.remove(0), rings);
-    // An edge from -180 to 180 is the side of a box around the world, not a crossing.
-    if iter_longitude_spans(&polygon).any(|span| span > 180.0 && span < 360.0) {
+    if crosses_antimeridian(polygon.exterior()) {
         return Ok(polygon.map_coords(|Coord { x, y }| Coord { x: x.rem_euclid(360.0), y }));
     }
     Ok(polygon)
+}
+
+/// Returns whether an edge spans over 180 degrees of longitude. One from -180 to 180 is the side of a box around the world.
+pub fn crosses_antimeridian(path: &LineString) -> bool {
+    path.lines().any(|edge| edge.dx().abs() > 180.0 && edge.dx().abs() < 360.0)
 }
 
 fn check_size(polygons: &MultiPolygon, resolution: Resolution) -> Result<(), GeometryError> {

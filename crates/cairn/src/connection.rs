@@ -2,11 +2,15 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use cairn_client::{Client, ClientOptions};
 use cairn_node::config::{ApiConfig, Config, DEFAULT_API_ADDRESS, Scope};
 use cairn_node::fleet::CONFIG_FILE;
+
+/// Outlasts the two seconds after which `deploy/cairn.service` restarts a node.
+const INTERACTIVE_RETRY_TIMEOUT: Duration = Duration::from_secs(4);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -38,7 +42,11 @@ impl Connection {
 
     fn build_client(&self, scope: Scope) -> Result<Client> {
         let root_certificates_pem = self.ca_certificate.as_deref().map(read_file).transpose()?;
-        let options = ClientOptions { root_certificates_pem, ..ClientOptions::default() };
+        let mut options = ClientOptions { root_certificates_pem, ..ClientOptions::default() };
+        // A capture loop must not lose a put, but a person wants to hear soon that the node is down.
+        if scope != Scope::Write {
+            options.retry_timeout = INTERACTIVE_RETRY_TIMEOUT;
+        }
         let Some(path) = &self.config else {
             let token = self.token.as_deref().context("no token: pass --token or --config, or set CAIRN_TOKEN")?;
             return Ok(Client::with_options(&self.url, token.trim(), options)?);

@@ -1,10 +1,12 @@
 """One method per endpoint."""
 
 import json
+import math
 import ssl
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from datetime import datetime
+from email.utils import mktime_tz, parsedate_tz
 from http import HTTPStatus
 from os import PathLike
 from typing import Any, Literal, Self, TypeVar
@@ -30,7 +32,9 @@ class Client:
     """A client of one node. It is thread-safe, and a context manager that closes its connections.
 
     Every request is idempotent, and is repeated up to `retry_count` times after a transport error or status 429 or
-    502 to 504. `ca_certificate` is a PEM file to trust for an https `url`, in place of the system's certificates.
+    502 to 504. Each retry waits for as long as `Retry-After` asks, and none starts later than `retry_timeout_s` after
+    the first failure. `ca_certificate` is a PEM file to trust for an https `url`, in place of the system's
+    certificates.
     """
 
     def __init__(
@@ -38,13 +42,15 @@ class Client:
         url: str,
         token: str,
         *,
-        retry_count: int = 4,
+        retry_count: int = 10,
+        retry_timeout_s: float = 30.0,
         timeout_s: float = 60.0,
         ca_certificate: str | PathLike[str] | None = None,
     ) -> None:
         if not url.startswith(("http://", "https://")):
             raise ValueError(f"url {url!r} is not an http:// or https:// address, such as http://127.0.0.1:7700")
         self._retry_count = retry_count
+        self._retry_timeout_s = retry_timeout_s
         self._http = httpx.Client(
             base_url=f"{url.rstrip('/')}/v1",
             headers={"Authorization": f"Bearer {token.strip()}"},
@@ -249,15 +255,19 @@ class Client:
         # Dots are encoded too, so that the name ".." stays a name.
         path = "/".join(quote(segment, safe="").replace(".", "%2E") for segment in segments)
         request = self._http.build_request(method, path, **options)
-        delay_s = FIRST_RETRY_DELAY_S
+        backoff_s = FIRST_RETRY_DELAY_S
+        deadline_s = math.inf
         for _ in range(self._retry_count):
             try:
                 return self._send_once(request)
             except (ApiError, TransportError) as error:
-                if isinstance(error, ApiError) and error.status not in TRANSIENT_STATUSES:
+                is_transient = isinstance(error, TransportError) or error.status in TRANSIENT_STATUSES
+                delay_s = max(backoff_s, error.retry_after_s if isinstance(error, ApiError) else 0)
+                deadline_s = min(deadline_s, time.monotonic() + self._retry_timeout_s)
+                if not is_transient or time.monotonic() + delay_s > deadline_s:
                     raise
             time.sleep(delay_s)
-            delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
+            backoff_s = min(2 * backoff_s, MAX_RETRY_DELAY_S)
         return self._send_once(request)
 
     def _send_once(self, request: httpx.Request) -> httpx.Response:
@@ -272,13 +282,23 @@ class Client:
         except ValidationError:
             # A reverse proxy answers with a body of its own.
             problem = _Problem(detail=response.text[:200])
-        raise ERROR_TYPES.get(response.status_code, ApiError)(response.status_code, **problem.model_dump())
+        error_type = ERROR_TYPES.get(response.status_code, ApiError)
+        raise error_type(response.status_code, **problem.model_dump(), retry_after_s=_parse_retry_after(response))
 
 
 class _Problem(BaseModel):
     detail: str
     field: str | None = None
     value: str | None = None
+
+
+def _parse_retry_after(response: httpx.Response) -> float:
+    """Return the header's delay, or 0. It has seconds, or from a reverse proxy perhaps a date."""
+    text = response.headers.get("Retry-After", "")
+    if text.isdecimal():
+        return float(text)
+    date = parsedate_tz(text)
+    return max(mktime_tz(date) - time.time(), 0) if date else 0
 
 
 def _parse_response(model: type[ModelT], response: httpx.Response) -> ModelT:

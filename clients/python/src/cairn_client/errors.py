@@ -14,11 +14,17 @@ class PayloadMismatchError(CairnError):
 
 
 class ApiError(CairnError):
-    """The node answered with an error status. `field` and `value` name the input that it refused, if any."""
+    """The node answered with an error status.
 
-    def __init__(self, status: int, detail: str, field: str | None = None, value: str | None = None) -> None:
+    `field` and `value` name the input that it refused, if any. `retry_after_s` is the header `Retry-After`, or 0.
+    """
+
+    def __init__(
+        self, status: int, detail: str, field: str | None = None, value: str | None = None, retry_after_s: float = 0
+    ) -> None:
         super().__init__(status, detail, field, value)
         self.status, self.detail, self.field, self.value = status, detail, field, value
+        self.retry_after_s = retry_after_s
 
     def __str__(self) -> str:
         return f"{self.detail} (HTTP {self.status})"

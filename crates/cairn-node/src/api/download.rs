@@ -50,8 +50,10 @@ impl DownloadBuffers {
 ///
 /// Takes one `Range` of bytes, and the conditions `If-Range`, `If-None-Match` and `If-Match`.
 #[utoipa::path(get, path = "/v1/observations/{id}/payload", params(("id" = String, Path)),
-    responses((status = 200, description = "`ETag` is the payload hash", body = Payload, content_type = "*/*"),
-              (status = 206, description = "The requested range", body = Payload, content_type = "*/*"),
+    responses((status = 200, description = "`ETag` is the payload hash",
+               content((Payload = "application/octet-stream"), (Payload = "*/*"))),
+              (status = 206, description = "The requested range",
+               content((Payload = "application/octet-stream"), (Payload = "*/*"))),
               (status = 304, description = "`If-None-Match` names the payload hash")))]
 pub async fn get_payload(api: Api, Segment(id): Segment, method: Method, headers: HeaderMap) -> ApiResult<Response> {
     let id = id.parse()?;

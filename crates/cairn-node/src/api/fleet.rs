@@ -11,6 +11,7 @@ use cairn_model::fleet::NodeId;
 use cairn_model::geometry::format_geometry;
 use cairn_model::record::Record;
 use cairn_store::Store;
+use geo::orient::{Direction, Orient};
 
 use super::Api;
 use super::convert::{convert_position, convert_role, convert_time};
@@ -85,7 +86,8 @@ pub async fn list_areas(api: Api) -> ApiResult<Response> {
         let features = fleet.areas.iter().map(|area| AreaFeature {
             r#type: GeoJsonType::Feature,
             properties: AreaProperties { name: area.name.clone() },
-            geometry: format_geometry(&area.geometry),
+            // RFC 7946 has outer rings run counterclockwise, and holes clockwise.
+            geometry: format_geometry(&area.geometry.orient(Direction::Default)),
         });
         Json(AreaCollection { r#type: GeoJsonType::FeatureCollection, features: features.collect() }).into_response()
     };

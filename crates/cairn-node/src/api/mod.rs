@@ -9,6 +9,7 @@ mod convert;
 mod cursor;
 mod dashboard;
 mod download;
+mod encoding;
 mod extract;
 mod features;
 mod fleet;
@@ -21,6 +22,7 @@ mod metrics;
 mod observations;
 mod openapi;
 mod operator_warnings;
+mod preconditions;
 mod problem;
 mod query;
 mod server;
@@ -102,6 +104,8 @@ fn build_router(node: NodeHandle, config: &Config) -> Router {
         .method_not_allowed_fallback(async |method: Method| {
             ApiError::new(StatusCode::METHOD_NOT_ALLOWED, format!("method {method} is not allowed on this path"))
         })
+        .layer(map_request(encoding::decode_body))
+        .layer(map_request(preconditions::refuse_conditional_write))
         .layer(from_fn_with_state(context.clone(), auth::authorize_request))
         .layer(from_fn_with_state(context.clone(), metrics::record_request))
         .layer(map_request(body::guard_body))

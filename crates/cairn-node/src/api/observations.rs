@@ -25,7 +25,7 @@ use crate::NodeHandle;
 /// The body is the payload, and `Content-Type` its media type. Status 409: `footprint` and `supersedes`
 /// are not enabled in this fleet. Status 413: too large. Status 507: the node is full.
 #[utoipa::path(post, path = "/v1/observations", params(PutParameters),
-    request_body(content = Payload, content_type = "*/*"),
+    request_body(content((Payload = "application/octet-stream"), (Payload = "*/*"))),
     responses((status = 201, description = "Durable on this node", body = PutResponse),
               (status = 200, description = "A repeat of an earlier put", body = PutResponse)))]
 pub async fn put_observation(

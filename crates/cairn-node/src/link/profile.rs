@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cairn_model::fleet::NodeId;
-use cairn_model::plan::{Contact, UNPLANNED_RATE_BPS};
+use cairn_model::plan::{Contact, UNPLANNED_RATE_BPS, compute_packets_per_ack};
 use quinn::{AckFrequencyConfig, MtuDiscoveryConfig, TransportConfig, VarInt};
 
 use super::congestion::RateController;
@@ -186,7 +186,8 @@ impl LinkProfile {
         // quinn lowers the delay to the round-trip time. On a slow link, it must outlast the interval between packets, so
         // that ACKs can share them.
         let ack_delay = self.scale_duration(75, 25).max(self.compute_serialization_delay());
-        ack_frequency.ack_eliciting_threshold(VarInt::from_u32(15)).max_ack_delay(Some(ack_delay));
+        let packets_per_ack = compute_packets_per_ack(self.send_rate, self.receive_rate);
+        ack_frequency.ack_eliciting_threshold(VarInt::from_u32(packets_per_ack - 1)).max_ack_delay(Some(ack_delay));
         let receive_window = self.compute_receive_window_bytes(self.receive_rate, rtt);
 
         let mut config = TransportConfig::default();

@@ -60,6 +60,8 @@ enum Format {
     Csv,
     /// One GeoJSON Feature per line
     Geojsonseq,
+    /// The same, each after the record separator of RFC 8142
+    Geojsons,
 }
 
 #[derive(Serialize)]
@@ -116,7 +118,8 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
 fn infer_format(path: &Path) -> Result<Format> {
     match path.extension().unwrap_or_default().to_ascii_lowercase().to_str() {
         Some("csv") => Ok(Format::Csv),
-        Some("geojsonl" | "geojsons") => Ok(Format::Geojsonseq),
+        Some("geojsonl") => Ok(Format::Geojsonseq),
+        Some("geojsons") => Ok(Format::Geojsons),
         _ => bail!("--output {} does not end in .csv, .geojsonl or .geojsons; pass --format", path.display()),
     }
 }
@@ -153,7 +156,8 @@ async fn export_observations(
         }
         match format {
             Format::Csv => encode_csv(&rows, &mut buffer)?,
-            Format::Geojsonseq => encode_features(&rows, &mut buffer)?,
+            Format::Geojsonseq => encode_features(&rows, b"", &mut buffer)?,
+            Format::Geojsons => encode_features(&rows, b"\x1e", &mut buffer)?,
         }
         output.write_all(&buffer)?;
         buffer.clear();
@@ -240,8 +244,9 @@ async fn download_payload(client: &Client, header: &Header, directory: &Path) ->
     Ok(Some(relative_path))
 }
 
-fn encode_features(rows: &[Feature<Row>], buffer: &mut Vec<u8>) -> Result<()> {
+fn encode_features(rows: &[Feature<Row>], line_prefix: &[u8], buffer: &mut Vec<u8>) -> Result<()> {
     for row in rows {
+        buffer.extend(line_prefix);
         serde_json::to_writer(&mut *buffer, row)?;
         buffer.push(b'\n');
     }

@@ -1,9 +1,11 @@
 //! The client's retries.
 
+use std::time::{Duration, Instant};
+
 use cairn_client::{Client, ClientOptions, Error, PutResponse};
 use cairn_node::config::Scope;
-use tokio::io::AsyncReadExt;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::fixture::{TestNode, build_parameters};
 
@@ -39,4 +41,62 @@ async fn retry_after_a_lost_response_is_a_repeat() {
 #[tokio::test]
 async fn retries_can_be_turned_off() {
     assert!(matches!(put_with_lost_response(0).await, Err(Error::Transport(_))));
+}
+
+/// Returns a socket that refuses connections until it listens, and a client of it.
+fn reserve_address(token: &str, options: ClientOptions) -> (TcpSocket, Client) {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(64 << 10).unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let client = Client::with_options(&format!("http://{}", socket.local_addr().unwrap()), token, options).unwrap();
+    (socket, client)
+}
+
+#[tokio::test]
+async fn put_outlasts_a_restart_and_then_waits_for_retry_after() {
+    let node = TestNode::start_robot();
+    let (socket, client) = reserve_address(node.get_token(Scope::Write), ClientOptions::default());
+    let node_address = node.address;
+    let relay = tokio::spawn(async move {
+        tokio::time::sleep(Duration::from_millis(2000)).await;
+        let listener = socket.listen(1).unwrap();
+        let mut refused = listener.accept().await.unwrap().0;
+        refused.read_u8().await.unwrap();
+        let refused_at = Instant::now();
+        let response = b"HTTP/1.1 503 \r\nretry-after: 4\r\nconnection: close\r\ncontent-length: 0\r\n\r\n";
+        refused.write_all(response).await.unwrap();
+        let mut downstream = listener.accept().await.unwrap().0;
+        let mut upstream = TcpStream::connect(node_address).await.unwrap();
+        tokio::spawn(async move { tokio::io::copy_bidirectional(&mut downstream, &mut upstream).await });
+        refused_at.elapsed()
+    });
+    assert!(client.put_observation(&build_parameters("scan", 0), "text/plain", "x").await.unwrap().is_new);
+    assert!(relay.await.unwrap() >= Duration::from_secs(4));
+}
+
+#[tokio::test]
+async fn upload_may_take_longer_than_the_timeout_while_it_progresses() {
+    let node = TestNode::start_robot();
+    let timeout = Duration::from_secs(4);
+    let options = ClientOptions { retry_count: 0, timeout, ..ClientOptions::default() };
+    let (socket, client) = reserve_address(node.get_token(Scope::Write), options);
+    let listener = socket.listen(1).unwrap();
+    let mut upstream = TcpStream::connect(node.address).await.unwrap();
+    tokio::spawn(async move {
+        let mut downstream = listener.accept().await.unwrap().0;
+        for _ in 0..20 {
+            tokio::time::sleep(timeout / 16).await;
+            tokio::io::copy(&mut (&mut downstream).take(1_000_000), &mut upstream).await.unwrap();
+        }
+        tokio::io::copy_bidirectional(&mut downstream, &mut upstream).await
+    });
+    client.put_observation(&build_parameters("scan", 0), "text/plain", vec![0; 20_000_000]).await.unwrap();
+}
+
+#[tokio::test]
+async fn frozen_node_times_out() {
+    let options = ClientOptions { retry_count: 1, timeout: Duration::from_millis(100), ..ClientOptions::default() };
+    let (socket, client) = reserve_address("token", options);
+    let _listener = socket.listen(2).unwrap();
+    assert!(matches!(client.get_status().await, Err(Error::Timeout(_))));
 }

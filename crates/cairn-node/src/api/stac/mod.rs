@@ -1,21 +1,16 @@
 //! The STAC API, which is also an OGC API - Features: one collection per kind, and one item per observation.
 
 pub mod catalog;
+mod filters;
 mod item;
+mod origin;
 pub mod search;
 
-use std::sync::Arc;
-
-use axum::extract::FromRequestParts;
-use axum::http::header::HOST;
-use axum::http::request::Parts;
-use axum::http::uri::Authority;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 use serde_json::Value;
 
-use super::Context;
-use super::problem::{ApiError, ApiResult};
+use self::origin::Origin;
 
 const STAC_VERSION: &str = "1.1.0";
 const JSON: &str = "application/json";
@@ -33,9 +28,6 @@ struct Link {
     body: Option<Value>,
 }
 
-/// The scheme and authority by which the client reached this node. STAC clients need absolute links.
-pub struct Origin(String);
-
 impl Origin {
     fn build_link(&self, rel: &'static str, r#type: &'static str, path: &str) -> Link {
         Link { rel, r#type, href: [&self.0, path].concat(), method: None, body: None }
@@ -43,17 +35,6 @@ impl Origin {
 
     fn build_root_link(&self) -> Link {
         self.build_link("root", JSON, "/stac")
-    }
-}
-
-impl FromRequestParts<Arc<Context>> for Origin {
-    type Rejection = ApiError;
-
-    async fn from_request_parts(parts: &mut Parts, context: &Arc<Context>) -> ApiResult<Self> {
-        let host = parts.headers.get(HOST).map_or(&[][..], |value| value.as_bytes());
-        let authority = Authority::try_from(host)
-            .map_err(|reason| ApiError::for_field("Host", String::from_utf8_lossy(host), reason))?;
-        Ok(Self(format!("{}://{authority}", if context.uses_tls { "https" } else { "http" })))
     }
 }
 

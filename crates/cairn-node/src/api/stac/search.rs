@@ -6,20 +6,18 @@ use axum::http::{StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use cairn_client::GeoJsonType;
 use cairn_model::envelope::Envelope;
-use cairn_model::geometry::MAX_VERTEX_COUNT;
-use cairn_model::grid::Position;
 use cairn_store::{ListingFilter, ListingPage, Store};
-use geo::{BoundingRect, CoordsIter, Geometry, Intersects, Point};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::{IntoParams, ToSchema};
 
 use super::catalog::find_kind;
+use super::filters::{SearchGeometry, parse_datetime};
 use super::item::{Item, build_item};
-use super::{GEOJSON, Link, Origin};
+use super::{GEOJSON, JSON, Link, Origin, format_collection_path};
 use crate::api::Api;
 use crate::api::archive::{
-    DEFAULT_PAGE_SIZE, MAX_PAGE_SIZE, check_caught_up, convert_bbox, parse_interval, parse_numbers, parse_parameter,
+    DEFAULT_PAGE_SIZE, MAX_PAGE_SIZE, check_caught_up, convert_bbox, parse_numbers, parse_parameter,
 };
 use crate::api::extract::{JsonBody, Parameters, Segment};
 use crate::api::observations::build_not_held_error;
@@ -99,7 +97,10 @@ pub async fn search_by_get(
     Parameters(parameters): Parameters<SearchParameters>,
 ) -> ApiResult<Response> {
     let search = parameters.clone().into_search()?;
-    run_search(api, origin, search, move |origin, rel, cursor| parameters.build_link(origin, rel, &uri, cursor)).await
+    run_search(api, origin, search, Vec::new(), move |origin, rel, cursor| {
+        parameters.build_link(origin, rel, &uri, cursor)
+    })
+    .await
 }
 
 /// Search STAC items with a JSON body
@@ -113,7 +114,7 @@ pub async fn search_by_post(api: Api, origin: Origin, JsonBody(search): JsonBody
         body["cursor"] = cursor.unwrap_or(0).into();
         Link { method: Some("POST"), body: Some(body), ..origin.build_link(rel, GEOJSON, "/stac/search") }
     };
-    run_search(api, origin, search, build_link).await
+    run_search(api, origin, search, Vec::new(), build_link).await
 }
 
 /// List the STAC items of a collection
@@ -131,7 +132,9 @@ pub async fn list_items(
         return Err(ApiError::for_field("collections", collections, format!("the collection in the path is {kind:?}")));
     }
     let search = Search { collections: Some(vec![find_kind(&api, &kind)?.name]), ..parameters.clone().into_search()? };
-    run_search(api, origin, search, move |origin, rel, cursor| parameters.build_link(origin, rel, &uri, cursor)).await
+    let links = vec![origin.build_link("collection", JSON, &format_collection_path(&kind))];
+    run_search(api, origin, search, links, move |origin, rel, cursor| parameters.build_link(origin, rel, &uri, cursor))
+        .await
 }
 
 /// Get a STAC item
@@ -151,11 +154,12 @@ fn encode_geojson(body: impl Serialize) -> Response {
     ([(CONTENT_TYPE, GEOJSON)], Json(body)).into_response()
 }
 
-/// `build_link` returns the link that repeats the request with another cursor.
+/// Every page has `links`. `build_link` returns the link that repeats the request with another cursor.
 async fn run_search(
     api: Api,
     origin: Origin,
     search: Search,
+    mut links: Vec<Link>,
     build_link: impl Fn(&Origin, &'static str, Option<u64>) -> Link + Send + 'static,
 ) -> ApiResult<Response> {
     let (snapshot, cursor) = (api.node.get_snapshot(), search.cursor);
@@ -173,7 +177,7 @@ async fn run_search(
             .iter()
             .map(|envelope| build_item(&origin, &snapshot.fleet, envelope, &corrections))
             .collect();
-        let mut links = vec![origin.build_root_link(), build_link(&origin, "self", cursor)];
+        links.extend([origin.build_root_link(), build_link(&origin, "self", cursor)]);
         links.extend(page.has_more.then(|| build_link(&origin, "next", Some(page.next_cursor))));
         let (r#type, item_count) = (GeoJsonType::FeatureCollection, features.len());
         Ok(encode_geojson(ItemCollection { r#type, item_count, features, links }))
@@ -185,7 +189,7 @@ async fn run_search(
 /// The validated filters of a [`Search`].
 struct Selection {
     filter: ListingFilter,
-    geometry: Option<Geometry>,
+    geometry: Option<SearchGeometry>,
     /// Sorted and distinct. The cursor of a search by id is an index into it.
     ids: Vec<String>,
 }
@@ -198,13 +202,13 @@ impl Selection {
                 let refuse = |reason| ApiError::for_field("bbox", format!("{bbox:?}"), reason);
                 (None, Some(convert_bbox(&bbox).map_err(refuse)?))
             }
-            (Some(value), None) => {
-                Some(parse_intersects(&value).map_err(|reason| ApiError::for_field("intersects", &value, reason))?)
-                    .unzip()
-            }
+            (Some(value), None) => Some(
+                SearchGeometry::parse(&value).map_err(|reason| ApiError::for_field("intersects", &value, reason))?,
+            )
+            .unzip(),
             (Some(value), Some(_)) => return Err(ApiError::for_field("intersects", value, "bbox is also set")),
         };
-        let captured_at = parse_parameter("datetime", search.datetime, parse_interval)?;
+        let captured_at = parse_parameter("datetime", search.datetime, parse_datetime)?;
         let filter = ListingFilter { bounds, captured_at, kinds: search.collections.unwrap_or_default(), source: None };
         let mut ids = search.ids.unwrap_or_default();
         ids.sort_unstable();
@@ -214,7 +218,7 @@ impl Selection {
 
     fn intersects_position(&self, envelope: &Envelope) -> bool {
         let position = envelope.header().metadata.position;
-        self.geometry.as_ref().is_none_or(|geometry| geometry.intersects(&Point::new(position.lon(), position.lat())))
+        self.geometry.as_ref().is_none_or(|geometry| geometry.contains_position(position))
     }
 
     /// Only the last page can be empty, because clients stop at an empty one.
@@ -241,23 +245,4 @@ impl Selection {
         let next_cursor = cursor.saturating_add(limit as u64);
         Ok(ListingPage { envelopes, next_cursor, has_more: next_cursor < self.ids.len() as u64 })
     }
-}
-
-fn has_short_array(value: &Value) -> bool {
-    match value {
-        Value::Array(values) => matches!(values[..], [] | [Value::Number(_)]) || values.iter().any(has_short_array),
-        Value::Object(members) => members.values().any(has_short_array),
-        _ => false,
-    }
-}
-
-/// Returns the geometry and the corners of its bounding box.
-fn parse_intersects(value: &Value) -> anyhow::Result<(Geometry, (Position, Position))> {
-    // The conversion below panics on such a position.
-    anyhow::ensure!(!has_short_array(value), "an array is empty, or a position has only one number");
-    let geometry = Geometry::try_from(geojson::Geometry::deserialize(value)?)?;
-    let vertex_count = geometry.coords_count();
-    anyhow::ensure!(vertex_count <= MAX_VERTEX_COUNT, "vertex count {vertex_count} exceeds {MAX_VERTEX_COUNT}");
-    let bounds = geometry.bounding_rect().ok_or(anyhow::anyhow!("the geometry is empty"))?;
-    Ok((geometry, convert_bbox(&[bounds.min().x, bounds.min().y, bounds.max().x, bounds.max().y])?))
 }

@@ -1,0 +1,114 @@
+//! Sends one request, with its timeout and retries.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use reqwest::header::{CONTENT_LENGTH, RETRY_AFTER};
+use reqwest::{Body, Request, Response, StatusCode};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{Error, Problem};
+
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// An upload counts as progressing whenever the connection takes another block.
+const UPLOAD_BLOCK_BYTES: usize = 64 << 10;
+
+#[derive(Clone)]
+pub(crate) struct Transport {
+    pub http: reqwest::Client,
+    /// See [`crate::ClientOptions`].
+    pub retry_count: u32,
+    pub retry_timeout: Duration,
+    pub timeout: Duration,
+}
+
+struct Failure {
+    error: Error,
+    /// From the header `Retry-After`, or zero.
+    retry_after: Duration,
+}
+
+impl<E: Into<Error>> From<E> for Failure {
+    fn from(error: E) -> Self {
+        Self { error: error.into(), retry_after: Duration::ZERO }
+    }
+}
+
+impl Transport {
+    /// `payload` replaces the body of `request`.
+    pub async fn send_request(&self, request: Request, payload: Option<Bytes>) -> Result<(StatusCode, Bytes), Error> {
+        let mut first_failure_at = None;
+        let mut backoff = FIRST_RETRY_DELAY;
+        let mut remaining_count = self.retry_count;
+        loop {
+            let copy = request.try_clone().expect("request bodies are in memory");
+            let Failure { error, retry_after } = match self.send_once(copy, payload.clone()).await {
+                Ok(response) => return Ok(response),
+                Err(failure) => failure,
+            };
+            let delay = backoff.max(retry_after);
+            let elapsed = first_failure_at.get_or_insert_with(Instant::now).elapsed();
+            if !error.is_transient() || remaining_count == 0 || elapsed.saturating_add(delay) > self.retry_timeout {
+                return Err(error);
+            }
+            sleep(delay).await;
+            backoff = MAX_RETRY_DELAY.min(2 * backoff);
+            remaining_count -= 1;
+        }
+    }
+
+    async fn send_once(&self, mut request: Request, payload: Option<Bytes>) -> Result<(StatusCode, Bytes), Failure> {
+        let progress = Arc::new(Notify::new());
+        if let Some(payload) = payload {
+            request.headers_mut().insert(CONTENT_LENGTH, payload.len().into());
+            *request.body_mut() = Some(stream_payload(payload, progress.clone()));
+        }
+        let wait_for_stall = async { while timeout(self.timeout, progress.notified()).await.is_ok() {} };
+        tokio::select! {
+            result = self.exchange_messages(request, &progress) => result,
+            () = wait_for_stall => Err(Error::Timeout(self.timeout).into()),
+        }
+    }
+
+    async fn exchange_messages(&self, request: Request, progress: &Notify) -> Result<(StatusCode, Bytes), Failure> {
+        let mut response = self.http.execute(request).await?;
+        let status = response.status();
+        let mut chunks = Vec::new();
+        progress.notify_one();
+        while let Some(chunk) = response.chunk().await? {
+            progress.notify_one();
+            chunks.push(chunk);
+        }
+        let body = Bytes::from(chunks.concat());
+        if status.is_success() {
+            return Ok((status, body));
+        }
+        // A reverse proxy answers with a body of its own.
+        let problem = serde_json::from_slice(&body)
+            .unwrap_or_else(|_| Problem::new(status, format!("{:.200}", String::from_utf8_lossy(&body))));
+        Err(Failure {
+            error: Error::Api(Box::new(problem)),
+            retry_after: parse_retry_after(&response).unwrap_or_default(),
+        })
+    }
+}
+
+fn stream_payload(payload: Bytes, progress: Arc<Notify>) -> Body {
+    Body::wrap_stream(futures_util::stream::iter((0..payload.len()).step_by(UPLOAD_BLOCK_BYTES).map(move |offset| {
+        progress.notify_one();
+        Ok::<_, Infallible>(payload.slice(offset..payload.len().min(offset + UPLOAD_BLOCK_BYTES)))
+    })))
+}
+
+/// The header has seconds, or from a reverse proxy perhaps a date.
+fn parse_retry_after(response: &Response) -> Option<Duration> {
+    let text = response.headers().get(RETRY_AFTER)?.to_str().ok()?;
+    text.parse().ok().map(Duration::from_secs).or_else(|| {
+        let retry_at = jiff::fmt::rfc2822::DateTimeParser::new().parse_timestamp(text).ok()?;
+        retry_at.duration_since(jiff::Timestamp::now()).try_into().ok()
+    })
+}
