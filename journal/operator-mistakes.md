@@ -63,3 +63,9 @@ station's permanent link to another station.
 In QUIC the dialer finishes its handshake before the other side has seen its certificate, so a revoked robot opened a
 link at every dial. Waiting for a confirmation would add half a round trip to every pass. The link instead starts at
 once, and counts as a contact from the peer's first message, which every release sends on opening.
+
+## A mistyped address
+
+A robot that only dials, and has a wrong address for its only satellite, can never hear the correction. The manifest
+keeps two previous addresses. Dialing them in turn would start a share of all passes one dial late after every genuine
+change, so they get a beacon instead, and a dial only if the peer answers from there.

@@ -131,6 +131,10 @@ impl Operator {
         self.manifest_pages.iter().chain(self.plan_pages.iter()).cloned().collect()
     }
 
+    pub fn list_manifest_records(&self) -> Vec<Record> {
+        self.manifest_pages.iter().cloned().collect()
+    }
+
     pub fn list_plan_records(&self) -> Vec<Record> {
         self.plan_pages.iter().cloned().collect()
     }

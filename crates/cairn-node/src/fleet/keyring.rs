@@ -46,6 +46,13 @@ impl Keyring {
         self.peers.read().get(node.index())?.entry.address.parse().ok()
     }
 
+    /// Returns the addresses that `node` had before its current one.
+    pub fn list_previous_addresses(&self, node: NodeId) -> Vec<LinkAddress> {
+        let peers = self.peers.read();
+        let texts = peers.get(node.index()).into_iter().flat_map(|peer| &peer.entry.previous_addresses);
+        texts.filter_map(|text| text.parse().ok()).collect()
+    }
+
     /// Returns the node that `certificate` names, if it may have a link. The caller has verified the chain to the CA.
     ///
     /// A key that the manifest lacks is accepted: the CA certified it, so it is from a manifest that is still to arrive.

@@ -126,6 +126,10 @@ pub struct MemberEntry {
     /// Present if the node is revoked: its observations from this time on are retracted.
     #[prost(int64, optional, tag = "5")]
     pub revoked_from: Option<Timestamp>,
+    /// The last values of `address` before the current one, oldest first. Peers still listen for the node there, because
+    /// a mistyped address could otherwise close the only link over which its correction can arrive.
+    #[prost(string, repeated, tag = "12")]
+    pub previous_addresses: Vec<String>,
     #[prost(uint64, tag = "13")]
     pub address_number: u64,
     #[prost(uint64, tag = "14")]

@@ -56,6 +56,15 @@ impl PeerDirectory {
         self.addresses.get(&peer).map_or_else(Vec::new, |address| self.resolver.resolve_address(address))
     }
 
+    /// Returns the IP addresses that `peer` had before. It may still be there, if its new address is a mistake.
+    pub fn list_previous_addresses(&self, peer: NodeId) -> Vec<SocketAddr> {
+        let addresses = self.handle.keyring.list_previous_addresses(peer).into_iter();
+        addresses
+            .filter(|_| self.emulation.is_none())
+            .flat_map(|address| self.resolver.resolve_address(&address))
+            .collect()
+    }
+
     /// Returns the peer whose IP address in the manifest is `address`.
     pub fn find_peer(&self, address: SocketAddr) -> Option<NodeId> {
         self.addresses.iter().find(|(_, listed)| **listed == LinkAddress::Ip(address)).map(|(peer, _)| *peer)

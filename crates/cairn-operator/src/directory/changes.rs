@@ -14,6 +14,9 @@ use cairn_node::fleet::manifest::{Manifest, MemberEntry, Retraction, RetractionT
 
 use super::{Operator, append_key};
 
+/// Allows for a typing mistake in the correction of another.
+const MAX_PREVIOUS_ADDRESS_COUNT: usize = 2;
+
 impl Operator {
     /// Signs the manifest as `change` leaves it. `change` receives the manifest's number.
     fn change_manifest<T>(&mut self, change: impl FnOnce(&mut Manifest, u64) -> Result<T>) -> Result<T> {
@@ -72,7 +75,11 @@ impl Operator {
 
     pub fn set_address(&mut self, name: &str, address: LinkAddress) -> Result<()> {
         self.change_member(name, |member, number| {
-            member.address = address.to_string();
+            let previous = std::mem::replace(&mut member.address, address.to_string());
+            let history = &mut member.previous_addresses;
+            history.push(previous);
+            history.retain(|text| !text.is_empty() && *text != member.address);
+            history.drain(..history.len().saturating_sub(MAX_PREVIOUS_ADDRESS_COUNT));
             member.address_number = number;
             Ok(())
         })

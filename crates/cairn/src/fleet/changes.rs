@@ -1,8 +1,10 @@
 //! The subcommands that sign a new manifest. Each prints what it has changed.
 
 use anyhow::{Result, ensure};
-use cairn_model::fleet::Role;
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::plan::ContactPlan;
 use cairn_node::address::LinkAddress;
+use cairn_node::fleet::abbreviate_list;
 use cairn_operator::Operator;
 use cairn_operator::kinds::read_value_model;
 use cairn_operator::options::parse_time;
@@ -25,7 +27,7 @@ pub enum Change {
         /// Time from which its observations leave all rankings
         #[arg(long, value_parser = parse_time, required_unless_present = "undo")]
         cutoff: Option<Timestamp>,
-        /// Accept a cutoff more than a day in the future
+        /// Accept a cutoff more than a day in the future, and the loss of a robot's only planned peer
         #[arg(long)]
         force: bool,
         /// Readmit a node that was revoked by mistake
@@ -69,6 +71,12 @@ fn apply_change(operator: &mut Operator, change: Change) -> Result<()> {
         Change::Revoke { name, cutoff: None, .. } => operator.undo_revocation(&name),
         Change::Revoke { name, cutoff: Some(cutoff), force, .. } => {
             check_not_in_future("--cutoff", cutoff, force, "the node's captures until then stay ranked")?;
+            let isolated = abbreviate_list(&list_dependent_robots(operator, &name)?);
+            ensure!(
+                isolated.is_empty() || force,
+                "{name:?} is the only planned peer of these robots, which could then not even hear of an undo: {isolated}; \
+                 publish a plan with other peers first, or pass --force"
+            );
             operator.revoke_node(&name, cutoff.as_millisecond())?;
             if operator.get_fleet()?.iter_role(Role::Station).count() < 2 {
                 eprintln!("warning: fewer than two stations remain, so nothing can be saved until another is enrolled");
@@ -98,4 +106,17 @@ fn apply_change(operator: &mut Operator, change: Change) -> Result<()> {
             operator.update_settings(&model.kinds, files.read_areas(model.resolution)?.as_deref())
         }
     }
+}
+
+/// Returns the names of the robots that have a contact with the node `name`, and with no other that is not revoked.
+fn list_dependent_robots(operator: &Operator, name: &str) -> Result<Vec<String>> {
+    let (fleet, node) = (operator.get_fleet()?, operator.get_manifest().find_node(name)?);
+    let plan = ContactPlan::new(operator.list_contacts()?);
+    let is_dependent = |robot: &NodeId| {
+        let peers = plan.iter_contacts(*robot, i64::MIN, i64::MAX).map(|contact| contact.get_peer(*robot));
+        let mut peers = peers.filter(|peer| fleet.get_role(*peer).is_some()).peekable();
+        peers.peek().is_some() && peers.all(|peer| peer == node)
+    };
+    let robots = fleet.iter_role(Role::Robot).filter(is_dependent);
+    Ok(robots.map(|robot| format!("{:?}", fleet.nodes[robot.index()].name)).collect())
 }

@@ -66,7 +66,13 @@ enum Command {
     /// List what `fleet publish` would change at a station
     Diff(Connection),
     /// Hand the current manifest and plan to a running station, which spreads them over the links
-    Publish(Connection),
+    Publish {
+        /// Do not send a plan that was signed with --offline
+        #[arg(long)]
+        manifest_only: bool,
+        #[command(flatten)]
+        connection: Connection,
+    },
     /// Bring the operator's directory up to date from a station, such as after restoring a backup
     Pull(Connection),
     /// On a node: prepare the data directory on a new or replaced disk
@@ -102,7 +108,10 @@ pub fn run_command(Arguments { directory: FleetDirectory { path }, command }: Ar
         Command::Change(change) => sign_change(&mut Operator::open(&path)?, change)?,
         Command::Show(arguments) => show_manifest(&path, arguments)?,
         Command::Diff(connection) => show_differences(&Operator::open(&path)?, &connection)?,
-        Command::Publish(connection) => station::publish_directory(&Operator::open(&path)?, &connection)?,
+        Command::Publish { manifest_only, connection } => {
+            let publish = if manifest_only { station::publish_manifest } else { station::publish_directory };
+            publish(&Operator::open(&path)?, &connection)?;
+        }
         Command::Pull(connection) => station::pull_directory(&path, &connection)?,
         Command::InitDisk { bundle_directory } => {
             initialize_data_directory(&bundle_directory)?;

@@ -7,6 +7,7 @@ use cairn_client::{Client, Role, Status};
 use cairn_model::record::Record;
 use cairn_node::config::Scope;
 use cairn_node::fleet::HeldPages;
+use cairn_node::fleet::manifest::MemberEntry;
 use cairn_node::fleet::pages::split_by_size;
 use cairn_operator::Operator;
 use cairn_operator::contacts::write_plan;
@@ -50,6 +51,11 @@ impl<'a> Recipient<'a> {
         ensure!(status.role != Role::Robot, "node {name:?} is a robot, which relays no plans; publish at a station");
         let in_force = fetch_records(client).await?.map(|records| operator.verify_pages(records)).transpose()?;
         if let Some(in_force) = &in_force {
+            let is_revoked = |member: &MemberEntry| member.name == *name && member.revoked_from.is_some();
+            ensure!(
+                !in_force.to_manifest()?.members.iter().any(is_revoked),
+                "node {name:?} is revoked, so nothing would spread from it; publish at another station"
+            );
             operator.check_descent(in_force).context(STALE_DIRECTORY_MESSAGE)?;
         } else {
             let is_later = status.manifest_number > operator.get_manifest_number()
@@ -60,6 +66,11 @@ impl<'a> Recipient<'a> {
             );
             eprintln!(
                 "warning: {name:?} runs a release that cannot detect a change that was signed from an old backup"
+            );
+        }
+        if status.open_links.is_empty() {
+            eprintln!(
+                "note: {name:?} has no open link, so the rest of the fleet hears of this only at its next contact"
             );
         }
         Ok(Self { client, status, in_force })
@@ -85,6 +96,16 @@ pub fn confirm_number(document: &str, sent_number: u64, number_in_force: u64) ->
         "{document} {sent_number} was sent, but {document} {number_in_force} is in force; run `cairn fleet pull`"
     );
     Ok(())
+}
+
+/// Leaves a plan that is signed but withheld where it is.
+pub fn publish_manifest(operator: &Operator, connection: &Connection) -> Result<()> {
+    connection.run_requests(Scope::Admin, async |client| {
+        let status =
+            Recipient::connect(client, operator).await?.send_records(&operator.list_manifest_records()).await?;
+        confirm_number("manifest", operator.get_manifest_number(), status.manifest_number)?;
+        print_line(format!("Manifest {} is in force at {:?}.", status.manifest_number, status.node))
+    })
 }
 
 pub fn publish_directory(operator: &Operator, connection: &Connection) -> Result<()> {

@@ -102,6 +102,64 @@ fn implausible_links_are_refused() {
 }
 
 #[test]
+fn next_plan_reaches_a_robot_whatever_link_was_forced_on_it() {
+    let links = ["2,2,full,1,0", "2,2,half,1,0", "0,0,full,1,0", "1e15,1e15,full,3600000,1"];
+    let recover_fleet = |link: &str| {
+        let fleet = Fleet::create();
+        let publish = format!("plan publish contacts.csv --start {}", fleet.start);
+        fleet.write_contacts(&PAIRS.map(|pair| format!("0,3600,{pair},{link}")).join("\n"));
+        fleet.run_command(&format!("{publish} --offline --force"));
+        // Each node starts before those that dial it. With the largest delay, a lost dial is repeated only after 60 s.
+        let _nodes = ["south", "north", "relay", "rover"].map(|node| fleet.install_bundle(node));
+        fleet.put_observation("rover", fleet.start - 1.hour());
+        fleet.wait_until("rover", "status", |status| status["open_links"].to_string().contains("relay"));
+
+        fleet.write_plan(&PAIRS, 7200);
+        // The repair of an absurdly high rate is a thousandfold fall.
+        fleet.run_command(&format!(
+            "{publish} --config south {}",
+            if link.starts_with("1e15") { "--force" } else { "" }
+        ));
+        fleet.wait_until("rover", "status", |status| status["plan_expires_at"] == json!(fleet.start + 2.hours()));
+        fleet.save_observation(fleet.start);
+    };
+    std::thread::scope(|scope| {
+        for link in links {
+            std::thread::Builder::new().name(link.into()).spawn_scoped(scope, move || recover_fleet(link)).unwrap();
+        }
+    });
+}
+
+#[test]
+fn robot_still_reaches_a_satellite_whose_address_was_mistyped() {
+    let fleet = Fleet::create();
+    for [address, _] in allocate_addresses::<2>() {
+        fleet.run_command(&format!("fleet set-address relay {address}"));
+    }
+    let _nodes = ["relay", "rover"].map(|node| fleet.install_bundle(node));
+    let id = fleet.put_observation("rover", fleet.start);
+    fleet.wait_until("relay", &format!("get {id}"), |observation| observation["id"] == id);
+}
+
+#[test]
+fn mistaken_revocation_of_a_station_can_be_undone() {
+    let fleet = Fleet::create();
+    let _nodes = fleet.start_all();
+    fleet.assert_refused(&format!("fleet revoke relay --cutoff {}", fleet.start), "only planned peer of these robots");
+    fleet.run_command(&format!("fleet revoke south --cutoff {}", fleet.start));
+    fleet.run_command("fleet publish --config south");
+    fleet.assert_refused("fleet publish --config south", "is revoked, so nothing would spread");
+    fleet.run_command("fleet publish --config north");
+    fleet.wait_until("rover", "status --fleet", |view| view["nodes"][1]["revoked"] == true);
+    let id = fleet.put_observation("rover", fleet.start);
+    fleet.wait_until("north", &format!("get {id}"), |observation| observation["id"] == id);
+
+    fleet.run_command("fleet revoke south --undo");
+    fleet.run_command("fleet publish --config north");
+    fleet.wait_until_saved("rover", &id);
+}
+
+#[test]
 fn station_refuses_an_old_backup_until_it_is_pulled() {
     let fleet = Fleet::create();
     let _nodes = fleet.start_all();
@@ -252,7 +310,10 @@ fn refused_link_is_no_contact_and_a_mistaken_refusal_can_be_undone() {
     ] {
         drop(rover);
         fleet.run_command(&format!("fleet {mistake}"));
-        fleet.run_command("fleet publish --config relay");
+        // The robot dials every node that has an address.
+        for node in ["relay", "north", "south"] {
+            fleet.run_command(&format!("fleet publish --config {node}"));
+        }
         let restarted_at = Timestamp::now();
         rover = fleet.start_node("rover");
         fleet.wait_until("rover", "status", |status| {
@@ -260,12 +321,12 @@ fn refused_link_is_no_contact_and_a_mistaken_refusal_can_be_undone() {
         });
         let status = fleet.request_json("rover", "status");
         let last_contact_at = status["last_contact_at"].as_str().map(|text| text.parse::<Timestamp>().unwrap());
-        assert!(last_contact_at < Some(restarted_at) && has_warning(&status, "\"relay\" refused a link"), "{status}");
+        assert!(last_contact_at < Some(restarted_at) && has_warning(&status, "\" refused a link"), "{status}");
 
         fleet.run_command(&format!("fleet {undo}"));
         fleet.run_command("fleet publish --config relay");
         fleet.save_observation(Timestamp::now());
-        assert!(!has_warning(&fleet.request_json("rover", "status"), "refused"));
+        fleet.wait_until("rover", "status", |status| status["node"] == "rover" && !has_warning(status, "refused"));
     }
 }
 
@@ -292,6 +353,11 @@ fn plan_publication_leaves_withheld_changes_and_queued_plans_alone() {
     assert_eq!(read_status("plan_expires_at"), queued_end);
     fleet.run_command(&format!("{correct} --discard-queued"));
     assert_eq!(read_status("plan_expires_at"), json!(next_week + 24.hours()));
+
+    let plan_number = read_status("plan_number");
+    fleet.run_command(&format!("plan publish contacts.csv --start {} --offline", fleet.start));
+    fleet.run_command("fleet publish --manifest-only --config north");
+    assert!(read_status("plan_number") == plan_number && read_status("manifest_number") != manifest_number);
 
     fleet.run_command("fleet add new --role robot --storage-gb 1");
     fleet.write_plan(&["new,relay"], 3600);

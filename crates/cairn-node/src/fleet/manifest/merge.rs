@@ -151,6 +151,7 @@ impl MemberEntry {
         self.add_replaced_keys(replaced_keys);
         if precedence.selects_other((self.address_number, &self.address), (other.address_number, &other.address)) {
             self.address = other.address;
+            self.previous_addresses = other.previous_addresses;
             self.address_number = other.address_number;
         }
         let is_revocation_later = match (self.revoked_from, other.revoked_from) {

@@ -127,7 +127,8 @@ impl LinkManager {
         if !self.directory.is_dialer(sender) {
             self.send_limited_beacon(sender, BeaconKind::Presence, &[source]);
         } else if !self.links.contains_key(&sender) {
-            self.dial_responder(sender, self.directory.list_addresses(sender).contains(&source).then_some(source));
+            let addresses = [self.directory.list_addresses(sender), self.directory.list_previous_addresses(sender)];
+            self.dial_responder(sender, addresses.concat().contains(&source).then_some(source));
         }
     }
 
@@ -147,6 +148,12 @@ impl LinkManager {
             return None;
         } else if attempt.next_dial_at > Some(Instant::now()) {
             return attempt.next_dial_at;
+        }
+        if attempt.heard_address.is_none() {
+            // A beacon, unlike a dial, delays no dial of the current address. A peer that answers it is dialed there.
+            for address in self.directory.list_previous_addresses(peer) {
+                self.endpoint.send_beacon(BeaconKind::Presence, address);
+            }
         }
         let addresses = self.directory.list_addresses(peer);
         let listed_address = addresses.get(attempt.dial_count as usize % addresses.len().max(1));
