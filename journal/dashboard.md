@@ -42,3 +42,26 @@ every area was grey, which reads as "never observed", so the legend now says tha
 A query parameter would reach logs, and a cookie would need protection from cross-site requests. The fragment reaches no
 server, and the page moves it to session storage. With `trusted-types 'none'` the browser refuses `innerHTML`, so a later
 edit cannot turn a name into markup unnoticed.
+
+## Refreshing without rebuilding
+
+Every refresh replaced the rows, so tooltips vanished, the focus was lost, and so was a click that spanned a refresh.
+
+| Option | |
+| --- | --- |
+| A rendering library | It would have to be committed as a bundle, because `cargo install` cannot run npm. Those that use templates also need a Trusted Types policy. Not built. |
+| Pause refreshes while the pointer is over the table | A frozen table that looks live is the fault that we were fixing. Not built. |
+| Build the elements as before, and patch the page to match | 60 lines, and the views stayed pure functions. Chosen. |
+
+A patch that moves a row with `insertBefore` still blurs it, so the siblings of the focused row move instead. A tooltip whose text
+changes also closes, so an area's now has the time of its newest observation, not the age.
+
+An open query is polled, not watched. A watch reports neither retractions nor evictions, and the ages would need their own timer.
+The delay is 20 times the query's duration, as for the fleet. That made a frozen node look live for up to a minute, so the status,
+which is cheap, has its own loop with a limit of 4 s.
+
+A robot's page said "0 B unsaved" with 75 MB on board, because it summed health records, and a robot writes its own only when a link
+opens. The node's own entry in `/v1/fleet` now comes from its status, and a missing report is "unknown" everywhere.
+
+At 390 px, the first attempt let the answer's columns wrap. The screenshot showed `thaw_hole` on three lines, and the test for
+clipped elements failed. Rows are now blocks of labelled values there.

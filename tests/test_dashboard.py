@@ -1,13 +1,17 @@
 """The dashboard in headless Chromium. Screenshots go to target/screenshots."""
 
+import json
 import os
 import re
 import shutil
-from collections.abc import Iterator
+import signal
+from collections.abc import Callable, Iterator
+from datetime import timedelta
+from pathlib import Path
 from typing import Any
 
 import pytest
-from playwright.sync_api import Browser, Error, Page, Request, expect, sync_playwright
+from playwright.sync_api import Browser, Error, Page, Request, Route, expect, sync_playwright
 
 from support import (
     FORMULA_KIND,
@@ -36,10 +40,11 @@ def browser() -> Iterator[Browser]:
 @pytest.fixture
 def page(browser: Browser, request: pytest.FixtureRequest) -> Iterator[Page]:
     """Fails the test on any uncaught exception or violation of the content security policy."""
-    page = browser.new_page(viewport={"width": 1440, "height": 900})
+    page = browser.new_page(viewport={"width": 1280, "height": 900})
     page.set_default_timeout(TIMEOUT_S * 1000)
     yield page
     page.screenshot(path=REPOSITORY / f"target/screenshots/{request.node.name}.png")
+    page.unroute_all(behavior="ignoreErrors")
     assert page.page_errors() == []
     assert [message for message in page.console_messages() if "Content Security Policy" in message.text] == []
     page.close()
@@ -49,6 +54,34 @@ def open_dashboard(page: Page, node: Endpoint) -> None:
     page.goto(f"{node.url}/#token={node.token}")
 
 
+def edit_responses(page: Page, path: str, edit: Callable[[Any], None]) -> None:
+    """Let `edit` change the node's real JSON response, for states that would take hours to reach."""
+
+    def handle_route(route: Route) -> None:
+        body = route.fetch().json()
+        edit(body)
+        route.fulfill(json=body)
+
+    page.route(f"**/v1/{path}", handle_route)
+
+
+def edit_rover_report(page: Page, **fields: Any) -> None:
+    """Also give the rover a position, because its real report precedes its first capture."""
+    position = {"lat": 68.51, "lon": -149.98}
+    edit_responses(page, "fleet", lambda fleet: fleet["nodes"][0]["health"].update(position=position, **fields))
+
+
+def submit_search(page: Page, text: str) -> None:
+    page.get_by_label("Area name").fill(text)
+    page.get_by_role("button", name="Query", exact=True).click()
+
+
+def wait_for_refreshes(page: Page, path: str) -> None:
+    """The second request starts only after the response to the first was drawn."""
+    for _ in range(2):
+        page.wait_for_event("request", lambda request: request.url.endswith(f"/v1/{path}"))
+
+
 def test_the_fleet_and_its_passes_are_shown(page: Page, station: Endpoint) -> None:
     open_dashboard(page, station)
     rows = page.locator("#nodes tbody tr")
@@ -56,11 +89,14 @@ def test_the_fleet_and_its_passes_are_shown(page: Page, station: Endpoint) -> No
     expect(page.locator("#figures dd").first).to_have_text("30")
     expect(page.locator("#warnings")).to_contain_text("the contact plan ends within")
     expect(rows.filter(has_text="offline")).to_contain_text("no report")
-    expect(rows.filter(has_text="rover")).to_have_text(re.compile(r"robot\d+ (s|min) ago.*B \(\d+\).*B of \d+ MB"))
-    expect(rows.filter(has_text="relay").locator("path")).to_have_class(["station", "robot", "now"])
+    expect(page.locator("#nodes tr[data-key=rover]")).to_have_text(
+        re.compile(r"robot\d+ (s|min) ago.*B \(\d+\).*B of \d+ MB")
+    )
+    expect(page.locator("#nodes tr[data-key=relay] path")).to_have_class(["station", "robot", "now"])
     expect(page.locator("#map-areas .age-0")).to_have_attribute("data-area", "alder")
     expect(page.locator("#map-areas .age-none")).to_have_attribute("data-area", MARKUP_AREA)
-    page.get_by_label("Filter nodes").fill("stat")
+    expect(page.locator("#nodes tr[data-key=rover]")).to_contain_text("now, relay")
+    page.get_by_label("Filter nodes").fill("STAT")
     expect(rows).to_contain_text(["north", "south"])
 
 
@@ -76,7 +112,7 @@ def test_a_robot_shows_its_unsaved_data_before_any_pass(page: Page, endpoints: d
 
 def test_robots_without_a_report_never_count_as_empty(page: Page, station: Endpoint) -> None:
     open_dashboard(page, station)
-    expect(page.locator("#figures div", has_text="Unsaved on robots")).to_contain_text("and 2 unknown")
+    expect(page.locator("#figures div", has_text="Unsaved on robots")).to_contain_text(", 2 unknown")
 
 
 def test_a_click_queries_an_area(page: Page, station: Endpoint, captures: list[Capture]) -> None:
@@ -84,21 +120,120 @@ def test_a_click_queries_an_area(page: Page, station: Endpoint, captures: list[C
     open_dashboard(page, station)
     page.locator("[data-area=alder]").click(position={"x": 20, "y": 20})
     expect(page.locator("#answer h2")).to_have_text("alder")
-    expect(page.locator("#answer tr[title] td:nth-child(3)")).to_have_text([header.kind for header in expected_headers])
+    expect(page.locator("#on-board tbody td:nth-child(3)")).to_have_text([header.kind for header in expected_headers])
     expect(page.locator("#map-observations circle")).to_have_count(len(expected_headers))
     with page.expect_download() as download:
-        page.locator("#answer button").first.click()
+        page.get_by_title("Download").first.click()
     [capture] = [capture for capture in captures if capture.id == expected_headers[0].id]
     assert download.value.path().read_bytes() == capture.payload
+    assert download.value.suggested_filename == f"{capture.id}.txt"
+    expect(page.locator("#on-board .notes").first).to_contain_text(
+        f"index: {capture.properties['index']}; note: =HYPER"
+    )
+
+
+def test_an_open_query_follows_arrivals_and_keeps_the_focus(page: Page, endpoints: dict[str, Endpoint]) -> None:
+    client = endpoints["offline"].create_client()
+    fields: dict[str, Any] = {"kind": "thaw_hole", "lat": 50.0, "lon": 20.0, "captured_at": client.get_status().time}
+    first_id = client.put_observation(b"first", importance=0.5, **fields).id
+    open_dashboard(page, endpoints["offline"])
+    expect(page.locator("#map-areas path")).to_have_count(2)
+    submit_search(page, "50.0, 20.0")
+    details_button = page.get_by_title("Show the details")
+    details_button.click()
+    age_cell = page.locator("#coverage tr", has_text="thaw_hole").locator("td").nth(4)
+    expect(age_cell).not_to_have_text(age_cell.inner_text())
+
+    line = {"type": "LineString", "coordinates": [[19.99, 50.0], [20.01, 50.002]]}
+    client.put_observation(b"line", footprint=line, width_m=40, **fields)
+    client.put_observation(b"polygon", footprint=build_box(19.995, 49.995, 20.005, 50.001), **fields)
+    expect(page.locator("#map-observations :is(polyline, path, circle.selected)")).to_have_count(3)
+    expect(details_button.last).to_be_focused()
+    expect(page.locator("#answer")).to_contain_text(first_id)
+
+
+def test_pending_headers_completeness_and_corrections_are_shown(page: Page, station: Endpoint) -> None:
+    def make_pending(answer: dict[str, Any]) -> None:
+        answer["pending"] = [answer["features"].pop()]
+        answer["coverage"][answer["pending"][0]["properties"]["kind"]]["pending_count"] = 1
+        answer["features"][0]["properties"]["superseded_by"] = ["abc"]
+
+    edit_responses(page, "query", make_pending)
+    open_dashboard(page, station)
+    expect(page.locator("#map-areas path")).to_have_count(2)
+    submit_search(page, "ALD")
+    expect(page.locator("#answer h2")).to_have_text("alder")
+    expect(page.locator("#pending caption")).to_have_text("Known, without their payloads: 1")
+    expect(page.locator("#pending").get_by_title("Download")).to_have_count(0)
+    expect(page.locator("#map-observations .pending")).to_have_count(1)
+    expect(page.locator("#on-board .warning")).to_have_text("Superseded by abc")
+    expect(page.get_by_title("every header that south held").first).to_have_text("0 s ago")
+
+
+def test_hover_focus_and_a_slow_click_survive_refreshes(page: Page, station: Endpoint) -> None:
+    edit_rover_report(page)
+    open_dashboard(page, station)
+    row = page.locator("#nodes tr[data-key=rover]")
+    row.get_by_role("button").focus()
+    row.locator("svg").hover()
+    elements = row.evaluate_handle("row => [row.querySelector('button'), row.querySelector('title')]")
+    wait_for_refreshes(page, "fleet")
+    assert elements.evaluate("elements => elements.every(element => element.isConnected)")
+    expect(row.locator("svg:hover title")).to_have_text("relay: 00:00\N{EN DASH}02:00")
+    expect(row.get_by_role("button")).to_be_focused()
+
+    row.get_by_role("button").hover()
+    page.mouse.down()
+    wait_for_refreshes(page, "fleet")
+    page.mouse.up()
+    expect(page.locator("#map-labels .selected")).to_have_text("rover")
+
+
+def test_a_silent_robot_is_flagged(page: Page, station: Endpoint) -> None:
+    edit_rover_report(page, reported_at=(START - timedelta(hours=7)).isoformat())
+    open_dashboard(page, station)
+    expect(page.locator("#nodes tr[data-key=rover] .warning")).to_have_text(re.compile(r"7\.\d h ago, silent"))
+    expect(page.locator("#warnings")).to_contain_text("silent for over 3 h: rover")
+    expect(page.locator("#map-robots .silent")).to_have_text("rover")
+
+
+def test_a_frozen_node_marks_the_view_stale(page: Page, endpoints: dict[str, Endpoint], state_directory: Path) -> None:
+    pid = json.loads((state_directory / "endpoints.json").read_text())["offline"]["pid"]
+    open_dashboard(page, endpoints["offline"])
+    expect(page.locator("main")).to_be_visible()
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        expect(page.locator("#stale")).to_contain_text("not sent its status", timeout=20_000)
+    finally:
+        os.kill(pid, signal.SIGCONT)
+    expect(page.locator("#stale")).to_be_empty()
+
+
+def test_a_phone_shows_whole_values_the_chosen_robot_and_errors(page: Page, station: Endpoint) -> None:
+    page.set_viewport_size({"width": 390, "height": 800})
+    edit_rover_report(page)
+    page.route("**/payload", lambda route: route.fulfill(status=404, json={"detail": "not held here"}))
+    open_dashboard(page, station)
+    page.get_by_title("Show rover on the map").click()
+    expect(page.locator("#map-labels .selected")).to_be_in_viewport()
+    submit_search(page, "alder")
+    page.get_by_title("Download").last.click()
+    expect(page.get_by_text("The download failed: not held here")).to_be_in_viewport(ratio=1)
+    containers = page.locator("html, #answer, #node-scroller, td")
+    list_clipped = "elements => elements.filter(e => e.scrollWidth > e.clientWidth + 1).map(e => e.id || e.textContent)"
+    assert containers.evaluate_all(list_clipped) == []
 
 
 def test_markup_stays_text(page: Page, station: Endpoint) -> None:
     open_dashboard(page, station)
     expect(page.locator("#nodes")).to_contain_text(FORMULA_ROBOT)
     expect(page.locator("#map-labels")).to_contain_text(MARKUP_AREA)
-    for area_name, text in [(MARKUP_AREA, "unknown, not safe"), (MARKUP, "no such area"), ("alder", FORMULA_KIND)]:
-        page.get_by_label("Area name").fill(area_name)
-        page.get_by_role("button", name="Query").click()
+    for area_name, text in [
+        (MARKUP_AREA, "unknown, not safe"),
+        (f"{MARKUP}?", "no such area"),
+        ("alder", FORMULA_KIND),
+    ]:
+        submit_search(page, area_name)
         expect(page.locator("#answer h2")).to_have_text(area_name)
         expect(page.locator("#answer")).to_contain_text(text)
         expect(page.locator("main img, main b")).to_have_count(0)
@@ -121,7 +256,7 @@ def test_the_token_travels_only_in_a_header_to_the_node(page: Page, station: End
     assert page.context.storage_state() == {"cookies": [], "origins": []}
 
 
-def test_sign_in_refuses_a_wrong_token(page: Page, station: Endpoint) -> None:
+def test_sign_in_refuses_a_wrong_token_and_sign_out_forgets_the_right_one(page: Page, station: Endpoint) -> None:
     page.goto(station.url)
     for token, selector, text in [("wrong", "#error", "refused the token"), (station.token, "h1", "south")]:
         expect(page.locator("main")).to_be_hidden()
@@ -129,6 +264,10 @@ def test_sign_in_refuses_a_wrong_token(page: Page, station: Endpoint) -> None:
         page.get_by_role("button", name="Sign in").click()
         expect(page.locator(selector)).to_contain_text(text)
     assert page.url == f"{station.url}/"
+    page.get_by_role("button", name="Sign out").click()
+    expect(page.get_by_label("API token")).to_be_visible()
+    expect(page.locator("#nodes tbody tr")).to_have_count(0)
+    assert page.evaluate("sessionStorage.length") == 0
 
 
 def test_an_unreachable_node_marks_the_view_stale(page: Page, station: Endpoint) -> None:
@@ -136,7 +275,7 @@ def test_an_unreachable_node_marks_the_view_stale(page: Page, station: Endpoint)
     page.context.set_offline(True)
     expect(page.get_by_role("alert")).to_contain_text("stale")
     page.context.set_offline(False)
-    expect(page.locator("#error")).to_be_empty()
+    expect(page.locator("#stale")).to_be_empty()
 
 
 def test_a_large_fleet_across_the_antimeridian_is_navigable(page: Page, station: Endpoint) -> None:

@@ -6,10 +6,16 @@ const TOKEN_KEY = "cairn-token";
 const TIMEOUT_MS = 60_000;
 
 export class UnauthorizedError extends Error {}
+/** The node found the request invalid, so repeating it is useless. */
+export class RefusalError extends Error {}
+
+/** Dispatches "stored" for a new token, and "refused" after the node has refused one. */
+export const tokenEvents = new EventTarget();
 
 /** @param {string} token */
 export function storeToken(token) {
   sessionStorage.setItem(TOKEN_KEY, token.trim());
+  tokenEvents.dispatchEvent(new Event("stored"));
 }
 
 export function hasToken() {
@@ -29,15 +35,24 @@ export function adoptFragmentToken() {
  * @param {object} [body] Makes the request a POST.
  */
 export async function sendRequest(path, body) {
+  const token = sessionStorage.getItem(TOKEN_KEY);
   const response = await fetch(`v1/${path}`, {
-    headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
+    headers: { Authorization: `Bearer ${token}` },
     signal: AbortSignal.timeout(TIMEOUT_MS),
     ...(body && { method: "POST", body: JSON.stringify(body) }),
   });
   if (response.ok) return response;
-  if (response.status !== 401) throw new Error((await response.json()).detail);
-  sessionStorage.removeItem(TOKEN_KEY);
-  throw new UnauthorizedError("The node refused the token.");
+  if (response.status === 401) {
+    // A new token may have replaced this one meanwhile.
+    if (token !== null && token === sessionStorage.getItem(TOKEN_KEY)) {
+      sessionStorage.removeItem(TOKEN_KEY);
+      tokenEvents.dispatchEvent(new Event("refused"));
+    }
+    throw new UnauthorizedError("The node refused the token.");
+  }
+  // A reverse proxy answers with a body of its own.
+  const { detail } = await response.json().catch(() => ({ detail: `HTTP status ${response.status}` }));
+  throw response.status === 400 ? new RefusalError(detail) : new Error(detail);
 }
 
 /**

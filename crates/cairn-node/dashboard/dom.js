@@ -43,12 +43,21 @@ export function createButton(text, title, handleClick) {
   return Object.assign(createElement("button", { title }, text), { onclick: handleClick });
 }
 
+/** @param {(Node | string)[]} titles */
+export function createHeaderRow(titles) {
+  return createElement("tr", { class: "titles" }, ...titles.map((title) => createElement("th", {}, title)));
+}
+
 /**
- * @param {"th" | "td"} tag
+ * A narrow screen has no room for columns, so each cell carries its column's title.
+ * @param {string[]} titles
  * @param {(Node | string | (Node | string)[])[]} cells
  */
-export function createRow(tag, cells) {
-  return createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, ...[cell].flat())));
+export function createRow(titles, cells) {
+  const elements = cells.map((cell, index) =>
+    createElement("td", { "data-label": titles[index] ?? "" }, ...[cell].flat()),
+  );
+  return createElement("tr", {}, ...elements);
 }
 
 /** @param {string} selector */
@@ -59,4 +68,10 @@ export function findElement(selector) {
 /** @param {string} selector */
 export function findInput(selector) {
   return /** @type {HTMLInputElement} */ (findElement(selector));
+}
+
+/** @param {string} message Stays in view until it is dismissed. An empty one hides the last. */
+export function showError(message) {
+  findElement("#error span").textContent = message;
+  findElement("#error").hidden = message === "";
 }

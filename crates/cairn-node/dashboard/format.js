@@ -41,3 +41,11 @@ export function formatError(error) {
 export function computeAgeS(time, now) {
   return (Date.parse(now) - Date.parse(time)) / 1000;
 }
+
+/**
+ * @param {string} time
+ * @param {string} now
+ */
+export function formatAge(time, now) {
+  return `${formatDuration(computeAgeS(time, now))} ago`;
+}

@@ -2,15 +2,21 @@
 //
 // Map units are kilometres in an equirectangular projection around the survey's centre, with y growing southwards.
 
-/** @import { Area, FleetNode, Point, RankedHeader } from "./types.d.ts" */
+/** @import { Area, FleetNode, Observation, Point } from "./types.d.ts" */
 import { createElement, createShape, findElement } from "./dom.js";
-import { computeAgeS, formatDuration } from "./format.js";
+import { computeAgeS, formatDateTime } from "./format.js";
+import { isSilent } from "./health.js";
+import { patchChildren } from "./patch.js";
 
 const KM_PER_DEGREE = 111.195;
 /** With more names in view, none is shown. */
 const MAX_LABEL_COUNT = 120;
 const LABEL_CHARACTER_PX = { width: 7.5, height: 16 };
 const DRAG_THRESHOLD_PX = 4;
+/** Pixels per kilometre at which a valley fills the map. */
+const VALLEY_SCALE = 40;
+/** A smaller disc or a narrower line would be invisible. */
+const MIN_RADIUS_M = 15;
 const AGE_CLASSES = [
   { maxAgeS: 3600, label: "under 1 h" },
   { maxAgeS: 21_600, label: "6 h" },
@@ -33,6 +39,9 @@ function roundStep(value) {
   return power * ([5, 2].find((factor) => factor * power <= value) ?? 1);
 }
 
+/** @param {Point[][]} rings */
+const formatRings = (rings) => rings.map((ring) => `M${ring.join(" ")}Z`).join("");
+
 /** @param {Point[]} points */
 function computeBounds(points) {
   let [left, top, right, bottom] = [Infinity, Infinity, -Infinity, -Infinity];
@@ -44,11 +53,10 @@ function computeBounds(points) {
 
 /** @param {FleetNode[]} nodes */
 function listRobots(nodes) {
-  return nodes.flatMap(({ name, role, revoked, health }) =>
-    role === "robot" && !revoked && health?.position
-      ? [{ name, position: /** @type {Point} */ ([health.position.lon, health.position.lat]) }]
-      : [],
-  );
+  return nodes.flatMap((node) => {
+    const position = node.role === "robot" && !node.revoked ? node.health?.position : null;
+    return position ? [{ node, position: /** @type {Point} */ ([position.lon, position.lat]) }] : [];
+  });
 }
 
 export class FleetMap {
@@ -58,7 +66,8 @@ export class FleetMap {
   #view = { x: 0, y: 0, scale: 1 };
   /** Until the user pans or zooms, the view follows the extent of the data. */
   #isFollowingExtent = true;
-  #selectedName = "";
+  #selectedArea = "";
+  #selectedRobot = "";
   /** @type {Map<string, {shape: SVGPathElement, points: Point[], labelPoint: Point}>} */
   #areas = new Map();
   /** @type {Map<string, Point>} */
@@ -95,6 +104,8 @@ export class FleetMap {
       ...AGE_CLASSES.map(({ label }, index) => createElement("span", { class: `key age-${index}` }, label)),
       createElement("span", { class: "key age-none" }, "none"),
       createElement("span", { class: "key robot" }, "robot"),
+      createElement("span", { class: "key silent" }, "silent"),
+      createElement("span", { class: "key pending" }, "pending"),
     );
   }
 
@@ -116,14 +127,14 @@ export class FleetMap {
     this.#origin = { lon: Math.atan2(sine, cosine) / convertToRadians(1), lat: meanLat };
     this.#areas.clear();
     for (const { properties, geometry } of areas) {
-      const rings = geometry.coordinates.flat().map((ring) => ring.map((position) => this.#projectPosition(position)));
-      const attributes = { d: rings.map((ring) => `M${ring.join(" ")}Z`).join(""), "data-area": properties.name };
+      const rings = this.#projectRings(geometry.coordinates.flat());
+      const attributes = { d: formatRings(rings), "data-area": properties.name };
       const [shape, points] = [createShape("path", { ...attributes, class: "age-none" }), rings.flat()];
       const { x, y } = computeBounds(points);
       this.#areas.set(properties.name, { shape, points, labelPoint: [x, y] });
     }
     findElement("#map-areas").replaceChildren(...[...this.#areas.values()].map((area) => area.shape));
-    this.drawObservations([]);
+    this.selectArea(this.#selectedArea);
     findElement("#map-legend").ariaBusy = "true";
     return positions.length > 0;
   }
@@ -142,37 +153,81 @@ export class FleetMap {
       // An area that gains coverage moves above its neighbours.
       if (time && shape.classList.contains("age-none")) shape.parentElement?.append(shape);
       shape.classList.replace(shape.classList[0], `age-${ageClass}`);
-      const description = time ? `newest observation ${formatDuration(ageS)} ago` : "no observation";
-      shape.replaceChildren(createShape("title", {}, `${name}: ${description}`));
+      const description = time ? `newest observation at ${formatDateTime(time)} UTC` : "no observation";
+      patchChildren(shape, [createShape("title", {}, `${name}: ${description}`)]);
     }
   }
 
-  /** @param {FleetNode[]} nodes */
-  drawRobots(nodes) {
-    this.#robots = new Map(listRobots(nodes).map(({ name, position }) => [name, this.#projectPosition(position)]));
-    findElement("#map-robots").replaceChildren(
-      ...[...this.#robots].map(([name, point]) =>
-        createShape("path", { d: `M${point}h0.001` }, createShape("title", {}, name)),
-      ),
-    );
+  /**
+   * @param {FleetNode[]} nodes
+   * @param {string} now
+   */
+  drawRobots(nodes, now) {
+    const robots = listRobots(nodes);
+    this.#robots = new Map(robots.map(({ node, position }) => [node.name, this.#projectPosition(position)]));
+    const markers = robots.map(({ node }) => {
+      const attributes = { "data-key": node.name, class: isSilent(node, now) ? "silent" : "robot" };
+      const d = `M${this.#robots.get(node.name)}h0.001`;
+      return createShape("path", { ...attributes, d }, createShape("title", {}, node.name));
+    });
+    patchChildren(findElement("#map-robots"), markers);
     this.#updateView();
   }
 
-  /** @param {RankedHeader[]} observations */
-  drawObservations(observations) {
-    const circles = observations.map(({ lon, lat, radius_m }) => {
-      const [cx, cy] = this.#projectPosition([lon, lat]);
-      return createShape("circle", { cx, cy, r: Math.max(radius_m, 15) / 1000 });
+  /**
+   * @param {Observation[]} observations
+   * @param {string} selectedId
+   */
+  drawObservations(observations, selectedId) {
+    const shapes = observations.map((observation) => {
+      const shape = this.#createFootprint(observation);
+      shape.classList.toggle("pending", observation.isPending);
+      shape.classList.toggle("selected", observation.id === selectedId);
+      return shape;
     });
-    findElement("#map-observations").replaceChildren(...circles);
+    findElement("#map-observations").replaceChildren(...shapes);
   }
 
-  /** @param {string} selectedName */
+  /** @param {Observation} observation */
+  #createFootprint({ lon, lat, radius_m, footprint, width_m = 0 }) {
+    if (footprint?.type === "Polygon")
+      return createShape("path", { d: formatRings(this.#projectRings(footprint.coordinates)) });
+    if (footprint) {
+      const [points] = this.#projectRings([footprint.coordinates]);
+      return createShape("polyline", {
+        points: points.join(" "),
+        "stroke-width": Math.max(width_m, MIN_RADIUS_M) / 1000,
+      });
+    }
+    const [cx, cy] = this.#projectPosition([lon, lat]);
+    return createShape("circle", { cx, cy, r: Math.max(radius_m, MIN_RADIUS_M) / 1000 });
+  }
+
+  /** @param {string} selectedName Empty for none. */
   selectArea(selectedName) {
     for (const [name, { shape }] of this.#areas) shape.classList.toggle("selected", name === selectedName);
-    this.#selectedName = selectedName;
-    this.drawObservations([]);
+    this.#selectedArea = selectedName;
     this.#drawView();
+  }
+
+  /** Returns the visible ground as a GeoJSON Polygon. */
+  getViewPolygon() {
+    const { x, y, scale } = this.#view;
+    const { width, height } = this.#element.getBoundingClientRect();
+    // An edge of over 180 degrees would go the other way around the world.
+    const halfWidthDegrees = Math.min(width / 2 / scale / this.#getKmPerDegreeEast(), 89);
+    const centerLon = this.#origin.lon + x / this.#getKmPerDegreeEast();
+    const ring = [
+      [-1, 1],
+      [1, 1],
+      [1, -1],
+      [-1, -1],
+      [-1, 1],
+    ].map(([east, south]) => {
+      const lat = this.#origin.lat - (y + (south * height) / 2 / scale) / KM_PER_DEGREE;
+      return [wrapLongitude(centerLon + east * halfWidthDegrees), Math.min(Math.max(lat, -90), 90)];
+    });
+    return { type: "Polygon", coordinates: [ring] };
   }
 
   /** @param {string} name */
@@ -180,10 +235,25 @@ export class FleetMap {
     this.#fitPoints(this.#areas.get(name)?.points ?? []);
   }
 
-  /** @param {string} name */
-  zoomToRobot(name) {
+  /** @param {Point} position Longitude and latitude. */
+  zoomToPosition(position) {
+    this.#setView(...this.#projectPosition(position), VALLEY_SCALE);
+  }
+
+  /**
+   * Highlights the robot, and brings it into view.
+   * @param {string} name
+   */
+  selectRobot(name) {
+    this.#selectedRobot = name;
     const point = this.#robots.get(name);
-    if (point) this.#setView(...point, Math.max(this.#view.scale, 10));
+    if (point) this.#setView(...point, Math.max(this.#view.scale, VALLEY_SCALE));
+    this.#element.scrollIntoView({ block: "nearest" });
+  }
+
+  /** @param {Point[][]} rings */
+  #projectRings(rings) {
+    return rings.map((ring) => ring.map((position) => this.#projectPosition(position)));
   }
 
   /**
@@ -247,13 +317,27 @@ export class FleetMap {
     // A wide outline keeps the colour of an area visible when it is smaller than a marker.
     findElement("#map-areas").setAttribute("stroke-width", String(Math.max(6 - 2 * scale, 1.5)));
 
+    const selectedPoint = this.#robots.get(this.#selectedRobot);
+    findElement("#map-selection").setAttribute("d", selectedPoint ? `M${selectedPoint}h0.001` : "");
+
     const areaLabels = [...this.#areas].map(([name, area]) => /** @type {const} */ ([name, area.labelPoint]));
-    const labels = [...areaLabels.filter(([name]) => name === this.#selectedName), ...this.#robots, ...areaLabels]
-      .map(([name, point]) => ({ name, x: left + point[0] * scale, y: top + point[1] * scale - 9 }))
+    const isSelected = (/** @type {{name: string}} */ { name }) =>
+      name === this.#selectedRobot || name === this.#selectedArea;
+    const labels = [...this.#robots, ...areaLabels]
+      .map(([name, point]) => ({
+        name,
+        x: left + point[0] * scale,
+        y: top + point[1] * scale - (name === this.#selectedRobot ? 17 : 9),
+      }))
       .filter((label) => label.x > 0 && label.x < width && label.y > 0 && label.y < height);
-    const shownLabels = labels.length <= MAX_LABEL_COUNT ? removeOverlaps(labels) : [];
+    const shownLabels = removeOverlaps([
+      ...labels.filter(isSelected),
+      ...(labels.length <= MAX_LABEL_COUNT ? labels : []),
+    ]);
     findElement("#map-labels").replaceChildren(
-      ...shownLabels.map(({ name, ...point }) => createShape("text", point, name)),
+      ...shownLabels.map(({ name, ...point }) =>
+        createShape("text", { ...point, class: isSelected({ name }) ? "selected" : "" }, name),
+      ),
     );
 
     findElement("#map-graticule").replaceChildren(

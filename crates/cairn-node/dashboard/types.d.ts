@@ -9,6 +9,7 @@ export interface Status {
   time: string;
   observation_count: number;
   open_links: string[];
+  last_contact_at: string | null;
   manifest_number: number;
   plan_expires_at: string | null;
   warnings: string[];
@@ -57,14 +58,33 @@ export interface RankedHeader {
   media_type: string;
   size_bytes: number;
   properties: object;
+  footprint?: { type: "LineString"; coordinates: Point[] } | { type: "Polygon"; coordinates: Point[][] };
+  width_m?: number;
+  superseded_by?: string[];
   value: number;
+}
+
+/** An entry of either list of an answer. */
+export type Observation = RankedHeader & { isPending: boolean };
+
+export type Query = { area: string } | { geometry: object };
+
+export interface KindCoverage {
+  observation_count: number;
+  pending_count: number;
+  covered_share: number;
+  newest_age_s: number | null;
+  complete_since: string | null;
+  complete_through: string | null;
+  complete_station: string | null;
 }
 
 export interface Answer {
   answered_at: string;
-  coverage: Record<string, { observation_count: number; covered_share: number; newest_age_s: number | null }>;
+  coverage: Record<string, KindCoverage>;
   catching_up: boolean;
   features: { properties: RankedHeader }[];
+  pending: { properties: RankedHeader }[];
 }
 
 /** By path below `/v1`. */

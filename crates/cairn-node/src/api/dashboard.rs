@@ -38,9 +38,16 @@ const FILES: &[(&str, &str, &str)] = &[
     embed_file!("answer.js", SCRIPT),
     embed_file!("api.js", SCRIPT),
     embed_file!("dom.js", SCRIPT),
+    embed_file!("download.js", SCRIPT),
     embed_file!("format.js", SCRIPT),
+    embed_file!("health.js", SCRIPT),
     embed_file!("map.js", SCRIPT),
     embed_file!("nodes.js", SCRIPT),
+    embed_file!("patch.js", SCRIPT),
+    embed_file!("poll.js", SCRIPT),
+    embed_file!("session.js", SCRIPT),
+    embed_file!("summary.js", SCRIPT),
+    embed_file!("timeline.js", SCRIPT),
 ];
 
 /// These routes need no token: the files are the same on every node, and hold no data.

@@ -1,0 +1,88 @@
+// The header, the warnings and the key figures.
+
+/** @import { FleetNode, Status } from "./types.d.ts" */
+import { createElement, findElement } from "./dom.js";
+import { computeAgeS, formatAge, formatBytes, formatCount, formatDateTime, formatDuration } from "./format.js";
+import { isSilent, SILENCE_HOURS } from "./health.js";
+import { patchChildren } from "./patch.js";
+
+const MAX_LISTED_NAME_COUNT = 5;
+
+/**
+ * @param {Status} status
+ * @param {FleetNode[]} nodes
+ */
+export function drawSummary(status, nodes) {
+  const members = nodes.filter((node) => !node.revoked);
+  const planRemainingS = computeAgeS(status.time, status.plan_expires_at ?? status.time);
+  const figures = {
+    "Observations held here": formatCount(status.observation_count),
+    ...(status.role === "station" ? listFleetFigures(status, members) : listOwnFigures(status)),
+    "Open links": formatCount(status.open_links.length),
+    "Contact plan": planRemainingS > 0 ? `${formatDuration(planRemainingS)} left` : "expired",
+  };
+  patchChildren(
+    findElement("#figures"),
+    Object.entries(figures).map(([name, value]) =>
+      createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value)),
+    ),
+  );
+  const warnings = [...status.warnings, ...(status.role === "station" ? listFleetWarnings(status, members) : [])];
+  patchChildren(
+    findElement("#warnings"),
+    warnings.map((warning) => createElement("li", {}, warning)),
+  );
+  patchChildren(findElement("#node-name"), [status.node]);
+  findElement("#clock").textContent = `${formatDateTime(status.time)} UTC`;
+  document.title = `Cairn: ${status.node}`;
+}
+
+/** @param {Status} status */
+function listOwnFigures({ backlog, last_contact_at, time }) {
+  return {
+    "Unsaved on this node": `${formatBytes(backlog.bytes)} (${formatCount(backlog.count)})`,
+    "Last contact": last_contact_at ? formatAge(last_contact_at, time) : "never",
+  };
+}
+
+/**
+ * @param {Status} status
+ * @param {FleetNode[]} members
+ */
+function listFleetFigures(status, members) {
+  const heardCount = members.filter((node) => node.health && !isSilent(node, status.time)).length;
+  return {
+    "Unsaved on robots, as reported": formatRobotBacklog(members.filter((node) => node.role === "robot")),
+    [`Nodes heard within ${SILENCE_HOURS} h`]: `${heardCount} of ${members.length}`,
+  };
+}
+
+/**
+ * A robot without a report may hold anything, so it never counts as zero.
+ * @param {FleetNode[]} robots
+ */
+function formatRobotBacklog(robots) {
+  const reports = robots.flatMap((robot) => robot.health ?? []);
+  if (reports.length === 0) return "unknown";
+  const total = formatBytes(reports.reduce((sum, health) => sum + health.backlog_bytes, 0));
+  return reports.length === robots.length ? total : `${total}, ${robots.length - reports.length} unknown`;
+}
+
+/**
+ * @param {Status} status
+ * @param {FleetNode[]} members
+ */
+function listFleetWarnings(status, members) {
+  /** @type {[string, (node: FleetNode) => unknown][]} */
+  const conditions = [
+    [`silent for over ${SILENCE_HOURS} h`, (node) => isSilent(node, status.time)],
+    ["unsaved observations were lost to corruption on", (node) => node.health?.lost_count],
+  ];
+  return conditions.flatMap(([description, isAffected]) => {
+    const names = members.filter(isAffected).map((node) => node.name);
+    const omittedCount = names.length - MAX_LISTED_NAME_COUNT;
+    const list =
+      names.slice(0, MAX_LISTED_NAME_COUNT).join(", ") + (omittedCount > 0 ? ` and ${omittedCount} more` : "");
+    return names.length > 0 ? [`${description}: ${list}`] : [];
+  });
+}
