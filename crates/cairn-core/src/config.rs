@@ -25,8 +25,6 @@ pub struct NodeConfig {
     pub speed: f64,
     /// The factor by which an emulated cluster has multiplied payload sizes, rates and quotas; otherwise 1.
     pub payload_scale: f64,
-    /// Always `None` in the daemon.
-    pub defect: Option<Defect>,
 }
 
 /// What a node keeps and sends. Custody and transport are the same under all policies.
@@ -57,15 +55,4 @@ impl std::str::FromStr for Policy {
     fn from_str(name: &str) -> Result<Self, Self::Err> {
         Self::deserialize(serde::de::value::StrDeserializer::new(name))
     }
-}
-
-/// A deliberate bug, with which the simulator's tests show that the promise validators can fail.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Defect {
-    ReleaseAfterOneReceipt,
-    SignBeforeSync,
-    EvictCustody,
-    /// Acts in the simulated driver, because payload bytes never enter the state machine.
-    SkipVerification,
-    ReverseSendOrder,
 }

@@ -83,6 +83,10 @@ pub enum Event {
         alias: Alias,
         size_bytes: u32,
     },
+    /// Payloads may now use this many bytes, because the file system has less room than the quota, or has regained it.
+    CapacityChanged {
+        capacity_bytes: u64,
+    },
     /// The result of the one outstanding `Commit`. If `is_durable` is false, the node issues its changes again later.
     Committed {
         is_durable: bool,
@@ -209,4 +213,21 @@ pub struct Transfer {
     /// When the input arrived that made the item worth sending here: the item itself, a changed demand, free space at
     /// the receiver. `None` if it already was when the link opened.
     pub eligible_at: Option<Timestamp>,
+}
+
+impl Transfer {
+    /// Returns a transfer of the whole of `item`.
+    pub fn new(
+        item: &Arc<Item>,
+        class: TransferClass,
+        score: f32,
+        ranked_at: Timestamp,
+        eligible_at: Option<Timestamp>,
+    ) -> Self {
+        Self { item: item.clone(), range: 0..item.size_bytes, class, score, ranked_at, eligible_at }
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.range == (0..self.item.size_bytes)
+    }
 }

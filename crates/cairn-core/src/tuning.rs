@@ -15,13 +15,8 @@ pub struct Tuning {
     pub distance_scale: f64,
     /// The share of the prediction that follows the heading of a robot that travels straight.
     pub heading_confidence: f64,
-    /// Whether the prediction uses the area that the robot is in, and those that it has just visited.
-    pub use_visits: bool,
     /// How much each recent visit by any robot adds to an area's prior.
     pub popularity_weight: f64,
-    /// How much each observed move from the robot's last area adds to an area's prior. Off: it changed recall by
-    /// -0.0002 (journal/planner.md). Try 3 for a fleet that follows fixed routes.
-    pub transition_weight: f64,
     /// Value counts half in an area that has as much of it as this many cells can hold.
     pub typical_cell_count: f32,
     /// A delivery this long before the entry counts half, because later passes could make it too.
@@ -29,16 +24,14 @@ pub struct Tuning {
     /// The error of an expected entry time, as a share of the time until then.
     pub arrival_spread: f32,
 
+    /// The payload size that `archive_weight` and `download_threshold` refer to.
+    pub typical_size_bytes: f64,
     /// The demand for ground outside every named area, relative to ground inside one.
     pub background_demand: f32,
     /// How much the other robots' demand for an area raises the score of uploads from it.
     pub upload_demand_weight: f32,
     /// The size of the archive term, in units of the smallest kind weight.
     pub archive_weight: f32,
-    /// Whether spare air time repeats valuable uploads on a satellite that reaches a station sooner. Off: it gained
-    /// only 0.0006 of recall (journal/planner.md), and reseeding uses the same air time. Turn it on where satellites
-    /// differ by hours in reaching a station.
-    pub use_second_copies: bool,
     /// Whether spare air time hands a satellite what the robot's neighbours may need.
     pub use_reseeding: bool,
 
@@ -52,10 +45,6 @@ pub struct Tuning {
     /// backlogged uplink. It is off because neither satellite can then deliver that item, and its ranges may reach
     /// different stations. Turn it on for saturated uplinks and connected stations: see journal/transport.md.
     pub use_tail_ranges: bool,
-    /// Whether staging counts what other satellites are booked to deliver.
-    pub use_bookings: bool,
-    /// Whether items that arrive during a pass can leave in it.
-    pub use_replanning: bool,
     /// The least time between two plans of a busy link to a satellite.
     pub staging_replan_s: u32,
     /// Whether the station uplink that staging leaves idle carries stock for later passes.
@@ -66,15 +55,13 @@ pub struct Tuning {
     pub stock_diversity: f32,
     /// How often a station ranks its stock.
     pub stock_period_s: u32,
-    /// Whether eviction uses the full score, and not each item's own value per byte.
-    pub use_scored_eviction: bool,
 
     /// Bounds of the uploads' share of a half-duplex link at any moment.
     pub min_upload_share: f64,
     pub max_upload_share: f64,
     /// On half-duplex links, the share of its uploads that a robot may postpone for downloads.
     pub download_allowance: f64,
-    /// The score, in smallest kind weights per megabyte, that a download needs once the allowance is used up.
+    /// The score, in smallest kind weights per `typical_size_bytes`, that a download needs once the allowance is used up.
     pub download_threshold: f64,
     /// That threshold falls by a factor of e for each this much air time that is left of the allowance.
     pub download_credit_s: f64,
@@ -90,29 +77,24 @@ impl Default for Tuning {
             undeclared_share: 0.1,
             distance_scale: 0.5,
             heading_confidence: 0.9,
-            use_visits: true,
             popularity_weight: 1.0,
-            transition_weight: 0.0,
             typical_cell_count: 20.0,
             urgency_s: 3600.0,
             arrival_spread: 0.25,
+            typical_size_bytes: 1e6,
             background_demand: 0.01,
             upload_demand_weight: 20.0,
             archive_weight: 0.02,
-            use_second_copies: false,
             use_reseeding: true,
             staging_horizon_cycles: 1.0,
             min_staging_weight: 0.01,
             carried_cost: 0.3,
             use_tail_ranges: false,
-            use_bookings: true,
-            use_replanning: true,
             staging_replan_s: 240,
             use_stocking: true,
             max_stock_weight: 0.01,
             stock_diversity: 16.0,
             stock_period_s: 7200,
-            use_scored_eviction: true,
             min_upload_share: 0.05,
             max_upload_share: 0.98,
             download_allowance: 0.09,

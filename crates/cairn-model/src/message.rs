@@ -31,6 +31,13 @@ pub enum ProtocolError {
     LimitExceeded { name: &'static str, value: usize, limit: usize },
 }
 
+impl ProtocolError {
+    /// Fails if `value`, the size called `name`, exceeds `limit`.
+    pub fn check_limit(name: &'static str, value: usize, limit: usize) -> Result<(), Self> {
+        if value > limit { Err(Self::LimitExceeded { name, value, limit }) } else { Ok(()) }
+    }
+}
+
 #[derive(Clone, PartialEq, prost::Message)]
 struct Container {
     #[prost(oneof = "Message", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 21")]
@@ -90,6 +97,9 @@ impl Message {
         Ok(Container::decode(bytes)?.message)
     }
 }
+
+/// A satellite promises no delivery later than this many cycles.
+pub const MAX_LEASE_CYCLES: i64 = 16;
 
 /// A satellite's onward contacts. Times are relative, so that they hold whatever the two clocks say.
 #[derive(Clone, Copy, PartialEq, prost::Message)]

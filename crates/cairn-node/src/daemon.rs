@@ -75,18 +75,20 @@ impl Daemon {
             last_refusal: None,
             last_closed_at: None,
         }));
+        let payload_scale = config.emulation.as_ref().map_or(1.0, |emulation| emulation.payload_scale);
+        let mut tuning = config.tuning;
+        tuning.typical_size_bytes *= payload_scale;
         let node_config = NodeConfig {
             id,
             fleet,
             plan,
             signer: keyring.clone(),
             policy: config.policy,
-            tuning: config.tuning,
+            tuning,
             storage_bytes: config.storage_bytes,
             seed: rand::random(),
             speed: clock.speed(),
-            payload_scale: config.emulation.as_ref().map_or(1.0, |emulation| emulation.payload_scale),
-            defect: None,
+            payload_scale,
         };
         let node = Node::new(node_config, restored, clock.now());
         let read_ahead_permits = Arc::new(Semaphore::new(MAX_READ_AHEAD_PUT_COUNT));

@@ -50,7 +50,7 @@ pub(crate) struct Driver {
 
 impl Driver {
     /// Performs the node's first actions, so that a restored manifest applies before any link or query.
-    pub fn new(mut node: Node, handle: NodeHandle, assembler: Assembler, runtime: tokio::runtime::Handle) -> Self {
+    pub fn new(node: Node, handle: NodeHandle, assembler: Assembler, runtime: tokio::runtime::Handle) -> Self {
         let (last_contact_at, links, replies) = (node.get_status().last_contact_at, HashMap::new(), HashMap::new());
         let mut driver = Self {
             node,

@@ -218,7 +218,7 @@ impl NodeHandle {
     }
 
     pub async fn get_status(&self) -> Result<Status, NodeError> {
-        self.inspect_node(Node::get_status).await
+        self.inspect_node(|node| node.get_status()).await
     }
 
     pub async fn get_custody_state(&self, alias: Alias) -> Result<CustodyState, NodeError> {

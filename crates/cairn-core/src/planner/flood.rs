@@ -8,9 +8,9 @@ use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::item::Item;
 use cairn_model::value::KindId;
 
-use super::score::compute_baseline_score;
-use crate::config::{NodeConfig, Policy};
-use crate::send_queue::get_link_bytes;
+use super::strategy::get_strategy;
+use crate::config::NodeConfig;
+use crate::contacts::get_link_bytes;
 
 const MAX_ITEM_COUNT_PER_KIND: usize = 200_000;
 
@@ -22,15 +22,7 @@ pub struct FloodOrder(BTreeMap<Option<KindId>, RankedItems>);
 
 impl FloodOrder {
     pub fn insert(&mut self, config: &NodeConfig, item: &Arc<Item>) {
-        let key = match (config.policy, config.fleet.model.get_kind(item.kind)) {
-            (Policy::Epidemic, _) => item.effective_at,
-            // The time at which the item's value per byte would be 1.
-            (Policy::Rapid, Some(kind)) => {
-                let half_lives = f64::from(compute_baseline_score(config, item, item.effective_at).log2());
-                item.effective_at.saturating_add((half_lives * kind.half_life_s * 1000.0) as i64)
-            }
-            _ => return,
-        };
+        let Some(key) = get_strategy(config.policy).compute_flood_key(config, item) else { return };
         let items = self.0.entry(item.kind).or_default();
         items.insert((key, item.alias), item.clone());
         if items.len() > MAX_ITEM_COUNT_PER_KIND {

@@ -13,9 +13,10 @@ use smallvec::SmallVec;
 
 use super::index::Candidate;
 use super::level::get_level_values;
-use super::score::{compute_baseline_score, to_score};
-use crate::config::{NodeConfig, Policy};
-use crate::send_queue::get_link_bytes;
+use super::score::to_score;
+use super::strategy::get_strategy;
+use crate::config::NodeConfig;
+use crate::contacts::get_link_bytes;
 
 /// A cell of one receiver that an item could improve.
 #[derive(Clone, Copy, Default)]
@@ -48,6 +49,7 @@ pub struct Selected<'a> {
 
 pub struct GreedyOrder<'a> {
     config: &'a NodeConfig,
+    ranks_by_marginal_gain: bool,
     pub(super) now: Timestamp,
     pub(super) levels: Vec<u8>,
     pub(super) receiver_budgets: Vec<u64>,
@@ -66,7 +68,17 @@ fn to_heap_entry(score: f32, index: u32) -> u64 {
 impl<'a> GreedyOrder<'a> {
     pub(super) fn new(config: &'a NodeConfig, now: Timestamp) -> Self {
         let (levels, receiver_budgets, choices, slots, heap) = Default::default();
-        Self { config, now, levels, receiver_budgets, shared_budget_bytes: u64::MAX, choices, slots, heap }
+        Self {
+            config,
+            ranks_by_marginal_gain: get_strategy(config.policy).ranks_by_marginal_gain(),
+            now,
+            levels,
+            receiver_budgets,
+            shared_budget_bytes: u64::MAX,
+            choices,
+            slots,
+            heap,
+        }
     }
 
     /// Groups `slots`, which are in order of receiver, by the index of their choice, and scores each choice.
@@ -104,8 +116,12 @@ impl<'a> GreedyOrder<'a> {
     }
 
     fn compute_score(&self, choice: &Choice<'a>, gain: f32) -> f32 {
-        if self.config.policy != Policy::Utility {
-            return compute_baseline_score(self.config, &choice.candidate.item, self.now);
+        if !self.ranks_by_marginal_gain {
+            return get_strategy(self.config.policy).compute_standalone_score(
+                self.config,
+                &choice.candidate.item,
+                self.now,
+            );
         }
         to_score(gain, choice.size_bytes) / if choice.is_on_carrier { self.config.tuning.carried_cost } else { 1.0 }
     }
@@ -116,7 +132,7 @@ impl<'a> GreedyOrder<'a> {
             self.receiver_budgets[*receiver as usize] -= get_link_bytes(choice.size_bytes);
         }
         // The baselines rank each item by itself, so one item never makes another redundant.
-        if self.config.policy == Policy::Utility {
+        if self.ranks_by_marginal_gain {
             let slots = &self.slots[choice.slots.start as usize..choice.slots.end as usize];
             for slot in slots.iter().filter(|slot| receivers.contains(&slot.receiver)) {
                 let level = &mut self.levels[slot.level_index as usize];

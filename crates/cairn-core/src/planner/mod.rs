@@ -8,6 +8,8 @@ pub mod index;
 pub mod level;
 pub mod need;
 pub mod prediction;
+pub mod retention;
 pub mod score;
 pub mod selection;
+pub mod strategy;
 pub mod track;

@@ -36,10 +36,10 @@ struct Presence {
 
 #[derive(Default)]
 pub struct Predictor {
-    pub track: Track,
+    track: Track,
     presences: BTreeMap<u32, Presence>,
     /// Area indexes, oldest first.
-    pub visits: VecDeque<(u32, Timestamp)>,
+    visits: VecDeque<(u32, Timestamp)>,
 }
 
 fn project_outline(frame: &LocalFrame, area: &Area) -> Vec<Coord> {
@@ -68,6 +68,15 @@ fn compute_heading_likelihood(outline: &[Coord], course: &Course) -> f64 {
 }
 
 impl Predictor {
+    pub fn get_latest_position(&self) -> Option<(Timestamp, Position)> {
+        self.track.latest
+    }
+
+    /// Returns the indexes of the areas that the robot last worked in, oldest first.
+    pub fn iter_visited_areas(&self) -> impl Iterator<Item = u32> {
+        self.visits.iter().map(|(area, _)| *area)
+    }
+
     pub fn record_position(&mut self, fleet: &Fleet, time: Timestamp, position: Position) {
         let Some(step_m) = self.track.record_position(time, position) else { return };
         let frame = LocalFrame::new(position);
@@ -118,7 +127,7 @@ impl Predictor {
         now: Timestamp,
     ) -> Vec<(u32, f64, f64)> {
         let (fleet, tuning) = (&*config.fleet, &config.tuning);
-        let departure = self.find_departure(fleet, frame, course).filter(|_| tuning.use_visits);
+        let departure = self.find_departure(fleet, frame, course);
         let start = departure.unwrap_or_default();
         let nearest = frame.find_nearest_areas(&fleet.areas, 2 * tuning.predicted_area_count);
         let outlines: Vec<_> =
@@ -139,13 +148,9 @@ impl Predictor {
         for ((index, outline), distance_m) in nearest.iter().zip(&outlines).zip(&distances) {
             let mut prior = (-distance_m / scale_m).exp();
             if let Some(area) = activity.find_area(*index) {
-                prior *= 1.0
-                    + tuning.popularity_weight * f64::from(area.visit_count)
-                    + tuning.transition_weight * f64::from(area.transition_count);
+                prior *= 1.0 + tuning.popularity_weight * f64::from(area.visit_count);
             }
-            if let Some((_, visited_at)) =
-                self.visits.iter().rfind(|(visited, _)| visited == index && tuning.use_visits)
-            {
+            if let Some((_, visited_at)) = self.visits.iter().rfind(|(visited, _)| visited == index) {
                 prior *= ((now - visited_at) as f64 / REVISIT_MS).powi(2).clamp(0.02, 1.0);
             }
             priors.push(prior);

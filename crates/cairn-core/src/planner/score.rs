@@ -3,8 +3,8 @@
 use cairn_model::Timestamp;
 use cairn_model::item::Item;
 
-use crate::config::{NodeConfig, Policy};
-use crate::send_queue::get_link_bytes;
+use crate::config::NodeConfig;
+use crate::contacts::get_link_bytes;
 
 /// Returns the value of `item` summed over its cells, whatever else exists.
 pub fn compute_own_value(config: &NodeConfig, item: &Item, now: Timestamp) -> f32 {
@@ -31,8 +31,8 @@ pub fn get_value_unit(config: &NodeConfig) -> f32 {
 /// size grows with age without bound, so items that add no value leave oldest first and none starves.
 pub fn compute_archive_term(config: &NodeConfig, item: &Item, now: Timestamp) -> f32 {
     let age_hours = now.saturating_sub(item.effective_at).max(0) as f32 / 3.6e6;
-    let megabytes = get_link_bytes(item.size_bytes) as f32 / 1e6 / config.payload_scale as f32;
-    get_value_unit(config) * config.tuning.archive_weight * (0.5 + megabytes * (1.0 + age_hours).log2())
+    let relative_size = get_link_bytes(item.size_bytes) as f32 / config.tuning.typical_size_bytes as f32;
+    get_value_unit(config) * config.tuning.archive_weight * (0.5 + relative_size * (1.0 + age_hours).log2())
 }
 
 pub fn to_score(gain: f32, size_bytes: u32) -> f32 {
@@ -42,25 +42,4 @@ pub fn to_score(gain: f32, size_bytes: u32) -> f32 {
 /// Returns a positive number that falls with the age of `item`.
 pub fn compute_recency(item: &Item, now: Timestamp) -> f32 {
     1.0 / (1.0 + now.saturating_sub(item.effective_at).max(0) as f32 / 1000.0)
-}
-
-/// Returns the score of an item on its way to the archive. Without an `expected_gain`, its own value stands in.
-pub fn compute_archive_score(config: &NodeConfig, item: &Item, expected_gain: Option<f32>, now: Timestamp) -> f32 {
-    let gain = match config.policy {
-        Policy::ArchiveOnly => return 1.0 / compute_recency(item, now),
-        Policy::Epidemic => return compute_recency(item, now),
-        Policy::Cgr | Policy::Rapid => compute_own_value(config, item, now),
-        Policy::Utility => {
-            expected_gain.unwrap_or_else(|| config.tuning.background_demand * compute_own_value(config, item, now))
-        }
-    };
-    to_score(gain + compute_archive_term(config, item, now), item.size_bytes)
-}
-
-/// Returns the score by which a baseline policy replicates and evicts, which depends on the item alone.
-pub fn compute_baseline_score(config: &NodeConfig, item: &Item, now: Timestamp) -> f32 {
-    match config.policy {
-        Policy::ArchiveOnly | Policy::Epidemic => compute_recency(item, now),
-        _ => to_score(compute_own_value(config, item, now), item.size_bytes),
-    }
 }

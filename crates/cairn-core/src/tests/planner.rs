@@ -158,8 +158,8 @@ fn popularity_decides_between_equally_distant_areas() {
 #[test]
 fn traversal_is_a_visit_and_a_short_incursion_is_not() {
     let config = create_config_with_areas();
-    assert_eq!(drive_east(&config, 6000, 7600).visits.len(), 0);
-    assert_eq!(drive_east(&config, 6000, 10_000).visits.len(), 1);
+    assert_eq!(drive_east(&config, 6000, 7600).iter_visited_areas().count(), 0);
+    assert_eq!(drive_east(&config, 6000, 10_000).iter_visited_areas().count(), 1);
 }
 
 #[test]

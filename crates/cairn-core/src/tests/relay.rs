@@ -17,7 +17,7 @@ use super::harness::*;
 use crate::Node;
 use crate::driver::{Action, Event};
 use crate::planner::track::to_coord;
-use crate::record_table::get_robot_subjects;
+use crate::records::table::get_robot_subjects;
 
 /// Returns how many items a robot offers from a cache of one, of `age_ms`, in an area that other robots demand.
 fn count_reseeded(age_ms: i64, is_relaying: bool) -> usize {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use cairn_model::alias::{Alias, AliasSet, AliasSetError, EncodedStream, SEQUENCE_LIMIT, StreamId};
 use cairn_model::fleet::{Area, Areas, NodeId};
 use cairn_model::grid::{Position, Resolution};
-use cairn_model::item::Item;
+use cairn_model::item::{CHUNK_BYTES, Item};
 use cairn_model::message::{Reply, Verdict};
 use cairn_model::plan::{Contact, ContactPlan};
 use cairn_model::priority_queue::PriorityQueue;
@@ -18,12 +18,13 @@ use proptest::prelude::*;
 use roaring::RoaringBitmap;
 
 use super::harness::*;
+use crate::context::Context;
 use crate::driver::Transfer;
-use crate::holdings::Holdings;
-use crate::link_budget::LinkBudget;
+use crate::durability::ledger::ReceiptLedger;
+use crate::inventory::{Inventory, StoredRange};
+use crate::link::budget::LinkBudget;
+use crate::link::queue::{LinkLimits, SendQueue};
 use crate::planner::track::LocalFrame;
-use crate::record_table::{HeardRecord, RecordTable};
-use crate::send_queue::{LinkLimits, SendQueue};
 
 const LIMITS: LinkLimits = LinkLimits {
     window_bytes: 300_000,
@@ -55,6 +56,18 @@ fn create_contact(start_at: i64, end_at: i64, node_a: NodeId, node_b: NodeId) ->
 fn create_transfer(template: &Item, sequence: u32, size_bytes: u32, class: TransferClass, score: f32) -> Transfer {
     let item = Arc::new(Item { alias: create_alias(sequence), size_bytes, ..template.clone() });
     Transfer { item, range: 0..size_bytes, class, score, ranked_at: 0, eligible_at: None }
+}
+
+fn create_inventory() -> Inventory {
+    Inventory::restore(&Context::new(create_config(SATELLITE, create_fleet()), START), 1 << 30, Default::default())
+}
+
+/// Stores the first `end` bytes of `item` in the cache class.
+fn store_prefix(inventory: &mut Inventory, item: &Arc<Item>, end: u32) {
+    let is_complete = end == item.size_bytes;
+    let stored =
+        StoredRange { item: item.clone(), range: 0..end, is_complete, class: StorageClass::Cache, sender: None };
+    inventory.commit_range(&stored, &create_fleet(), START);
 }
 
 /// Answers one offer and sends one transfer per round trip. Returns what was sent and the number of offers.
@@ -124,17 +137,17 @@ proptest! {
     }
 
     #[test]
-    fn evidence_counts_the_latest_receipts(receipts in vec((0..6_u16, btree_set(0..4_u32, 0..=4), any::<bool>()), 0..40)) {
-        let (mut fleet, mut table, mut latest) = (create_fleet(), RecordTable::default(), BTreeMap::new());
+    fn ledger_counts_the_latest_receipts(receipts in vec((0..6_u16, btree_set(0..4_u32, 0..=4), any::<bool>()), 0..40)) {
+        let (mut fleet, mut ledger, mut latest) = (create_fleet(), ReceiptLedger::default(), BTreeMap::new());
         Arc::make_mut(&mut fleet).nodes = vec![fleet.nodes[STATION.index()].clone(); 6];
-        let to_heard = |record| HeardRecord { record, heard_at: 0, sender_role: None };
-        (0..6).for_each(|station| table.insert(to_heard(sign_incarnations(NodeId(station), 1, &[1], &[]))));
+        ledger.set_stations(&fleet);
+        (0..6).for_each(|station| ledger.insert_record(&sign_incarnations(NodeId(station), 1, &[1], &[])));
         for (station, sequences, is_read) in receipts {
-            table.insert(to_heard(sign_receipt(NodeId(station), 1, &Vec::from_iter(sequences.clone()))));
+            ledger.insert_record(&sign_receipt(NodeId(station), 1, &Vec::from_iter(sequences.clone())));
             latest.insert(station, sequences);
             if is_read {
-                let evidence = table.get_evidence(create_alias(0).stream, &fleet);
-                for (min_count, actual) in (1..).zip([&evidence.receipted, &evidence.saved, &evidence.redundant]) {
+                let summary = ledger.get_summary(create_alias(0).stream);
+                for (min_count, actual) in (1..).zip([&summary.receipted, &summary.saved, &summary.redundant]) {
                     let count_receipts = |sequence: &u32| latest.values().filter(|set| set.contains(sequence)).count();
                     prop_assert!(actual.iter().eq((0..4).filter(|sequence| count_receipts(sequence) >= min_count)));
                 }
@@ -144,17 +157,17 @@ proptest! {
 
     #[test]
     fn backlog_totals_follow_custody(operations in vec((0..4_u32, 0..4), 0..40)) {
-        let (mut holdings, template) = (Holdings::default(), create_item(0));
+        let (mut inventory, template) = (create_inventory(), create_item(0));
         for (sequence, operation) in operations {
             let item = create_transfer(&template, sequence, 1000 << sequence, TransferClass::Archive, 0.0).item;
             match operation {
-                0 if holdings.insert_whole(&item) => holdings.insert_item(item),
-                1 => _ = holdings.set_class(item.alias, StorageClass::Custody),
-                2 => _ = holdings.set_class(item.alias, StorageClass::Cache),
-                _ => holdings.remove(item.alias, item.size_bytes),
+                0 => store_prefix(&mut inventory, &item, item.size_bytes),
+                1 => _ = inventory.set_class(item.alias, StorageClass::Custody),
+                2 => _ = inventory.set_class(item.alias, StorageClass::Cache),
+                _ => _ = inventory.remove_corrupt(item.alias, item.size_bytes),
             }
-            let sizes: Vec<_> = holdings.iter_items(&holdings.custody).map(|item| u64::from(item.size_bytes)).collect();
-            let backlog = holdings.backlog;
+            let sizes: Vec<_> = inventory.iter_items(inventory.custody()).map(|item| u64::from(item.size_bytes)).collect();
+            let backlog = inventory.backlog();
             prop_assert_eq!((backlog.item_count, backlog.payload_bytes), (sizes.len() as u64, sizes.iter().sum()));
         }
     }
@@ -212,24 +225,24 @@ proptest! {
     }
 
     #[test]
-    fn holdings_count_each_payload_once(operations in vec((0..5_u8, 0..4_u32), 0..60)) {
-        let (mut holdings, items) = (Holdings::default(), [0, 1, 2, 3].map(create_item));
+    fn inventory_counts_each_payload_once(operations in vec((0..5_u8, 0..4_u32), 0..60)) {
+        let (mut inventory, items) = (create_inventory(), [0, 1, 2, 3].map(create_item));
         for (operation, sequence) in operations {
             let (item, alias) = (&items[sequence as usize], create_alias(sequence));
             match operation {
-                0 if !holdings.held.contains(alias) => holdings.reserve(alias, SIZE_BYTES, Some(ROBOT), 0),
-                1 if !holdings.held.contains(alias) => holdings.insert_chunks(item, [0].into(), 0),
-                2 => _ = holdings.insert_whole(item),
-                3 if holdings.contains(alias) && holdings.get_reservation(alias).is_none() => {
-                    let used_bytes = holdings.get_used_bytes();
-                    holdings.begin_deletion(item);
-                    prop_assert_eq!(holdings.get_used_bytes(), used_bytes);
-                    holdings.finish_deletion(alias);
+                0 if !inventory.held().contains(alias) => inventory.reserve_space(alias, SIZE_BYTES, Some(ROBOT), 0),
+                1 if !inventory.held().contains(alias) => store_prefix(&mut inventory, item, CHUNK_BYTES),
+                2 => store_prefix(&mut inventory, item, SIZE_BYTES),
+                3 if inventory.contains(alias) && inventory.get_reservation(alias).is_none() => {
+                    let used_bytes = inventory.get_used_bytes();
+                    inventory.begin_deletions([alias].into_iter());
+                    prop_assert_eq!(inventory.get_used_bytes(), used_bytes);
+                    inventory.finish_deletion(alias);
                 }
-                _ => holdings.cancel_reservation(alias),
+                _ => inventory.cancel_reservation(alias),
             }
-            let counted = (0..4).map(create_alias).filter(|alias| holdings.contains(*alias) || holdings.get_reservation(*alias).is_some());
-            prop_assert_eq!(holdings.get_used_bytes(), counted.count() as u64 * get_footprint_bytes(SIZE_BYTES));
+            let counted = (0..4).map(create_alias).filter(|alias| inventory.contains(*alias) || inventory.get_reservation(*alias).is_some());
+            prop_assert_eq!(inventory.get_used_bytes(), counted.count() as u64 * get_footprint_bytes(SIZE_BYTES));
         }
     }
 }
@@ -281,9 +294,9 @@ fn granted_transfer_waits_for_a_higher_one_whose_offer_is_overdue() {
 fn unused_grant_is_cancelled_and_offered_again() {
     let mut queue = create_granted_queue();
     queue.return_stale_grants();
-    assert!(queue.has_grants() && queue.cancelled.is_empty());
+    assert!(queue.has_grants() && queue.take_cancelled().is_none());
     queue.return_stale_grants();
-    assert!(!queue.has_grants() && queue.cancelled.contains(create_alias(0)));
+    assert!(!queue.has_grants() && queue.take_cancelled().unwrap().contains(create_alias(0)));
     assert_eq!(drain_queue(&mut queue, |_| false).0.len(), 1);
 }
 

@@ -63,7 +63,6 @@ pub fn create_config(id: NodeId, fleet: Arc<Fleet>) -> NodeConfig {
         seed: [1; 32],
         speed: 1.0,
         payload_scale: 1.0,
-        defect: None,
     }
 }
 

@@ -9,13 +9,12 @@ mod shrink;
 mod stressors;
 
 use anyhow::Result;
-use cairn_core::config::Defect;
 use parking_lot::Mutex;
 
 pub use self::fleet::{Trial, generate_trial};
 pub use self::stressors::Stressor;
 use crate::check::{Verdicts, check_run_within_capacity};
-use crate::simulator::{Simulation, SimulationOptions, simulate_scenario};
+use crate::simulator::{Defect, Simulation, SimulationOptions, simulate_scenario};
 
 /// One broken rule of one seed.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]

@@ -4,6 +4,7 @@ pub mod catalog;
 pub mod store;
 
 mod connection;
+mod defect;
 mod group;
 mod host;
 mod queue;
@@ -18,7 +19,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use anyhow::Result;
-use cairn_core::config::{Defect, NodeConfig, Policy, Tuning};
+use cairn_core::config::{NodeConfig, Policy, Tuning};
 use cairn_model::fleet::{Fleet, NodeId};
 use cairn_model::plan::ContactPlan;
 use rand::SeedableRng;
@@ -27,6 +28,7 @@ use rayon::prelude::*;
 
 use self::catalog::Catalog;
 use self::connection::{Connection, list_connections};
+pub use self::defect::Defect;
 use self::host::{Host, OperatorView, create_hosts};
 use self::signer::TagSigner;
 use self::store::SimulatedStore;
@@ -136,7 +138,6 @@ impl<'a> Environment<'a> {
             seed,
             speed: 1.0,
             payload_scale: 1.0,
-            defect: self.options.defect,
         }
     }
 }

@@ -1,12 +1,12 @@
 //! Whole runs: the main job, determinism and the options.
 
-use cairn_core::config::{Defect, Policy};
+use cairn_core::config::Policy;
 use cairn_model::fleet::NodeId;
 use cairn_testbed::check::Promise;
 use cairn_testbed::generate::{GenerateOptions, generate_scenario};
 use cairn_testbed::run::{Cause, PutStatus, Run};
 use cairn_testbed::scenario::{ContactRow, FaultKind, NodeRow, Notice, Scenario, Visit};
-use cairn_testbed::simulator::{SimulationOptions, simulate_scenario};
+use cairn_testbed::simulator::{Defect, SimulationOptions, simulate_scenario};
 use cairn_testbed::workload::{ClientRequest, list_client_events};
 
 use crate::fixture::*;

@@ -4,10 +4,9 @@ use std::collections::HashSet;
 use std::mem::discriminant;
 use std::path::Path;
 
-use cairn_core::config::Defect;
 use cairn_testbed::scenario::{FaultKind, Scenario};
 use cairn_testbed::search::{Stressor, Trial, generate_trial, search_faults};
-use cairn_testbed::simulator::{SimulationOptions, simulate_scenario};
+use cairn_testbed::simulator::{Defect, SimulationOptions, simulate_scenario};
 use clap::ValueEnum;
 use rayon::prelude::*;
 

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use cairn_core::config::Defect;
 use cairn_core::driver::Event;
 use cairn_model::alias::AliasSet;
 use cairn_model::fleet::Role;
@@ -13,6 +12,7 @@ use rand::RngExt;
 
 use super::Host;
 use crate::run::{Arrival, PutStatus};
+use crate::simulator::Defect;
 use crate::simulator::catalog::get_observation_index;
 
 /// Syncs run back to back. An operation waits for the one in progress, and is durable at the end of the next.
@@ -29,7 +29,8 @@ pub enum DiskOperation {
 }
 
 impl Host<'_> {
-    pub(super) fn start_disk_operation(&mut self, operation: DiskOperation) {
+    pub(super) fn start_disk_operation(&mut self, mut operation: DiskOperation) {
+        self.plant_disk_defect(&mut operation);
         // Checked at issue. A write that is still in progress may yet make the store refuse it, as the contract allows.
         if matches!(&operation, DiskOperation::Commit(transaction) if self.store.deletes_custody(transaction)) {
             self.record_violation("I4: a transaction would delete a payload in custody");
@@ -81,8 +82,7 @@ impl Host<'_> {
             return false;
         }
         let observation = get_observation_index(item);
-        let is_intact =
-            self.environment.options.defect == Some(Defect::SkipVerification) || self.store.verify_payload(observation);
+        let is_intact = self.has_defect(Defect::SkipVerification) || self.store.verify_payload(observation);
         if !is_intact {
             self.checked_receipts.remove(item.alias);
             self.recorder.record_lost(self.now_s, observation);

@@ -17,6 +17,7 @@ use cairn_model::storage::StorageClass;
 use super::disk::DiskOperation;
 use super::{Host, Transmission};
 use crate::run::{Arrival, Departure};
+use crate::simulator::Defect;
 use crate::simulator::catalog::get_observation_index;
 use crate::simulator::connection::{Connection, get_idle_timeout_s};
 use crate::simulator::scheduler::compute_delivery_s;
@@ -136,7 +137,10 @@ impl<'a> Host<'a> {
             (LinkInput::Messages(batch), Some(link)) => {
                 link.transmitter.send_acks(now_s, batch.stream_bytes, 0.0);
                 self.faults.has_heard_peer = true;
-                batch.messages.into_iter().for_each(|bytes| self.pass_event(Event::Message { peer, bytes }));
+                for bytes in batch.messages {
+                    self.plant_message_defect(&bytes);
+                    self.pass_event(Event::Message { peer, bytes });
+                }
             }
             (LinkInput::PeerShare(share), Some(link)) => {
                 link.peer_share = share;
@@ -246,6 +250,9 @@ impl<'a> Host<'a> {
         }
         self.summary.traffic[self.environment.scenario.get_role(peer) as usize].transfer_count +=
             transfers.len() as u64;
+        if self.has_defect(Defect::ReverseSendOrder) {
+            transfers.reverse();
+        }
         for transfer in transfers {
             let Transfer { item, range, .. } = &transfer;
             validate_range(range, item.size_bytes)?;

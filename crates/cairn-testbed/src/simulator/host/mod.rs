@@ -1,6 +1,7 @@
 //! One simulated machine: the driver of a [`Node`], as [`cairn_core::driver`] defines it.
 
 mod client;
+mod defects;
 mod disk;
 mod faults;
 mod invariants;
@@ -201,7 +202,7 @@ impl<'a> Host<'a> {
     pub fn into_summary(mut self) -> NodeSummary {
         self.abandon_puts();
         self.recorder.record_final_contents(self.store.list_intact());
-        let status = self.node.map(|mut node| node.get_status());
+        let status = self.node.map(|node| node.get_status());
         NodeSummary { status, intact: self.store.list_intact(), custody: self.store.list_custody(), ..self.summary }
     }
 

@@ -1,0 +1,161 @@
+//! The decision on each payload that a peer offers. Nothing here changes any state.
+
+use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::fleet::Role;
+use cairn_model::item::ByteRange;
+use cairn_model::message::{OfferEntry, Verdict};
+use cairn_model::storage::{StorageClass, get_footprint_bytes};
+use cairn_model::transfer::TransferClass;
+
+use super::eviction::{Eviction, SpaceRequest, get_surplus_bytes};
+use crate::context::Context;
+use crate::inventory::{Inventory, list_missing_ranges};
+use crate::link::connection::{GRANT_EXCLUSION_MS, Link};
+use crate::timer::has_elapsed;
+
+/// What a role adds to the rules that all nodes apply to offers.
+#[derive(Clone, Copy, Default)]
+pub struct OfferLimits<'a> {
+    /// The free space that the peer's payloads must leave. A link's first payload is exempt, because it must start
+    /// within 20 s.
+    pub reserved_bytes: u64,
+    /// Payloads that the node does not want, although it lacks them.
+    pub declined: Option<&'a AliasSet>,
+    /// Whether the node takes nothing now, whatever space it has.
+    pub is_throttled: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum OfferDecision {
+    Granted,
+    /// The node lacks only these parts of the offered range.
+    GrantedInPart(Vec<ByteRange>),
+    Held,
+    /// The node lacks the payload and does not want it.
+    Declined,
+    /// Another transfer is bringing the payload.
+    InProgress,
+    /// The node may take the payload later.
+    Postponed,
+    NoSpace,
+    Throttled,
+}
+
+impl OfferDecision {
+    pub fn is_grant(&self) -> bool {
+        matches!(self, Self::Granted | Self::GrantedInPart(_))
+    }
+
+    pub fn to_verdict(&self) -> Verdict {
+        match self {
+            Self::Granted => Verdict::Granted,
+            Self::GrantedInPart(_) => Verdict::GrantedInPart,
+            // Only this verdict ends the sender's retries. From a robot it starts no lease.
+            Self::Held | Self::Declined => Verdict::Held,
+            Self::InProgress | Self::Postponed => Verdict::Busy,
+            Self::NoSpace | Self::Throttled => Verdict::NoSpace,
+        }
+    }
+}
+
+/// Returns whether a node of `role` stores the payload of `entry` in custody.
+pub fn is_custody(entry: &OfferEntry, role: Role) -> bool {
+    entry.get_class().get_storage_class(role) == StorageClass::Custody
+}
+
+/// Returns the class that decides what `entry` may displace on a node of `role`, or `None` if it displaces nothing.
+pub fn get_eviction_class(entry: &OfferEntry, role: Role) -> Option<TransferClass> {
+    match entry.get_class() {
+        _ if is_custody(entry, role) => Some(TransferClass::Archive),
+        TransferClass::Spare => (role != Role::Robot).then_some(TransferClass::Spare),
+        TransferClass::Replication if entry.is_whole() => Some(TransferClass::Replication),
+        _ => Some(TransferClass::Delivery),
+    }
+}
+
+/// The state that decides an offer on `link`.
+pub struct OfferView<'a> {
+    pub context: &'a Context,
+    pub inventory: &'a Inventory,
+    pub link: &'a Link,
+    pub limits: OfferLimits<'a>,
+}
+
+impl OfferView<'_> {
+    fn get_reserved_bytes(&self) -> u64 {
+        if self.link.receiver().has_granted() { self.limits.reserved_bytes } else { 0 }
+    }
+
+    fn is_declined(&self, alias: Alias) -> bool {
+        self.limits.declined.is_some_and(|declined| declined.contains(alias))
+            || self.link.receiver().is_discarded(alias)
+    }
+}
+
+/// Returns the space to make before deciding `entries`: that of the new payloads in their most important class.
+pub fn compute_space_request(view: &OfferView, entries: &[OfferEntry]) -> Option<SpaceRequest> {
+    let OfferView { context, inventory, .. } = view;
+    let reserved_bytes = view.get_reserved_bytes();
+    let offered_bytes: u64 = entries.iter().map(|entry| get_footprint_bytes(entry.size_bytes)).sum();
+    if offered_bytes + reserved_bytes <= inventory.get_free_bytes() {
+        return None;
+    }
+    let is_new = |entry: &&OfferEntry| !inventory.held().contains(entry.alias()) && !view.is_declined(entry.alias());
+    let mut new_entries: Vec<_> = entries.iter().filter(is_new).collect();
+    new_entries.dedup_by_key(|entry| entry.alias());
+    let class = new_entries.iter().filter_map(|entry| get_eviction_class(entry, context.role)).min()?;
+    new_entries.retain(|entry| get_eviction_class(entry, context.role) == Some(class));
+    let sizes = new_entries.iter().map(|entry| inventory.get_needed_bytes(entry.alias(), entry.size_bytes));
+    let needed_bytes = sizes.clone().sum::<u64>() + reserved_bytes;
+    let min_bytes = sizes.min()? + reserved_bytes;
+    (needed_bytes > inventory.get_free_bytes()).then_some(SpaceRequest { needed_bytes, min_bytes, class })
+}
+
+pub fn decide_offer(view: &OfferView, entry: &OfferEntry) -> OfferDecision {
+    let OfferView { context, inventory, link, limits } = view;
+    let alias = entry.alias();
+    let missing = inventory.partials().get(&alias).map(|partial| list_missing_ranges(&entry.range(), &partial.chunks));
+    if inventory.held().contains(alias) || missing.as_ref().is_some_and(Vec::is_empty) {
+        return OfferDecision::Held;
+    }
+    if view.is_declined(alias) {
+        return OfferDecision::Declined;
+    }
+    let is_in_progress = inventory.get_reservation(alias).is_some_and(|reservation| {
+        (reservation.sender != Some(link.peer()) || entry.is_whole())
+            && !has_elapsed(context.now, reservation.granted_at, GRANT_EXCLUSION_MS)
+    });
+    if is_in_progress && !link.receiver().may_race(context.now) {
+        return OfferDecision::InProgress;
+    }
+    let needed_bytes = inventory.get_needed_bytes(alias, entry.size_bytes);
+    let needs_surplus = get_eviction_class(entry, context.role).is_none();
+    // At the end of a pass only the short last ranges fit, and each would take the space of its whole item.
+    let is_stray_range = entry.range().start > 0 && needs_surplus && needed_bytes > 0;
+    if is_stray_range || inventory.is_deleting(alias) {
+        return OfferDecision::Postponed;
+    }
+    if needed_bytes > inventory.get_free_bytes().saturating_sub(view.get_reserved_bytes())
+        || (needs_surplus && needed_bytes > get_surplus_bytes(inventory))
+    {
+        return OfferDecision::NoSpace;
+    }
+    if limits.is_throttled {
+        return OfferDecision::Throttled;
+    }
+    missing.map_or(OfferDecision::Granted, OfferDecision::GrantedInPart)
+}
+
+/// Returns the size below which a payload may still be granted after the refusal of `entry`, evictions included.
+pub fn compute_size_limit(view: &OfferView, eviction: &Eviction, entry: &OfferEntry) -> u64 {
+    if view.limits.is_throttled {
+        return 0;
+    }
+    let limit_bytes = match get_eviction_class(entry, view.context.role) {
+        Some(class) => {
+            view.inventory.get_free_bytes() + eviction.get_evictable_bytes(class, view.context.now).unwrap_or(0)
+        }
+        None => get_surplus_bytes(view.inventory),
+    };
+    limit_bytes.saturating_sub(view.get_reserved_bytes()).min(entry.size_bytes.into())
+}

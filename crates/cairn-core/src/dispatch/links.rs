@@ -1,0 +1,266 @@
+//! The life of a link: its start, its messages, its periodic work, its transfers, and its end.
+
+use bytes::Bytes;
+use cairn_model::alias::StreamId;
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::message::{Inventory, Message, ProtocolError, Reply, Verdict};
+use cairn_model::record::Record;
+use cairn_model::transfer::TransferClass;
+
+use super::offers::answer_offers;
+use crate::driver::Transfer;
+use crate::gossip::{self, Announcement};
+use crate::link::connection::Link;
+use crate::link::exchange::AnnouncementCause;
+use crate::role::{LinkEvent, RoleHandler};
+use crate::services::Services;
+
+pub fn open_link(services: &mut Services, role: &mut dyn RoleHandler, peer: NodeId, peer_role: Role) {
+    services.links.insert(Link::new(&services.context, peer, peer_role));
+    role.handle_link_event(services, peer, LinkEvent::Opened);
+    if !services.links[peer].is_backbone() {
+        announce_records(services, role, peer);
+    }
+}
+
+/// Returns whether a link to `peer` was open.
+pub fn close_link(services: &mut Services, role: &mut dyn RoleHandler, peer: NodeId) -> bool {
+    let Some(link) = services.links.remove(peer) else { return false };
+    services.inventory.cancel_reservations(|_, reservation| reservation.sender == Some(peer));
+    services.deliveries.remove_robot(peer);
+    services.robot_relay.remove_link(peer);
+    role.handle_link_event(services, peer, LinkEvent::Closed(&link));
+    true
+}
+
+/// Runs the timers of every link, and then each link's periodic work.
+pub fn refresh_links(services: &mut Services, role: &mut dyn RoleHandler) {
+    let mut due_peers = Vec::new();
+    for link in services.links.iter_mut() {
+        link.handle_tick(&services.context);
+        if !link.is_backbone() || link.poll_reconciliation(&services.context) {
+            link.request_flush();
+            due_peers.push((link.peer(), link.is_backbone()));
+        }
+    }
+    for (peer, is_backbone) in due_peers {
+        if is_backbone {
+            role.handle_link_event(services, peer, LinkEvent::Refresh);
+        } else {
+            refresh_pass(services, role, peer);
+        }
+    }
+}
+
+fn refresh_pass(services: &mut Services, role: &mut dyn RoleHandler, peer: NodeId) {
+    announce_records(services, role, peer);
+    role.handle_link_event(services, peer, LinkEvent::Refresh);
+    let Services { context, inventory, records, links, deliveries, robot_relay, .. } = services;
+    let link = &mut links[peer];
+    deliveries.deliver_arrivals(context, inventory.index(), link);
+    if let Some(aliases) = robot_relay.poll_spare_copies(context, records, inventory, link) {
+        role.handle_link_event(services, peer, LinkEvent::SpareCopiesNeeded(&aliases));
+    }
+    let link = &mut services.links[peer];
+    if services.context.role != Role::Robot && link.budget().is_half_duplex() {
+        services.actions.extend(link.apply_assigned_share(services.context.now));
+    }
+    if link.is_plan_due(&services.context) {
+        plan_link(services, role, peer);
+    }
+}
+
+/// Ranks what goes to a robot, or onto a satellite for others.
+fn plan_link(services: &mut Services, role: &mut dyn RoleHandler, peer: NodeId) {
+    let link = &mut services.links[peer];
+    if link.peer_role() == Role::Robot {
+        services.deliveries.plan_link(&services.context, services.inventory.index(), link);
+    } else {
+        let eligible_at = link.begin_plan(services.context.now);
+        role.handle_link_event(services, peer, LinkEvent::StagingDue { eligible_at });
+    }
+}
+
+/// Announces the records that `peer` needs and has not been told of, if an announcement is due.
+fn announce_records(services: &mut Services, role: &dyn RoleHandler, peer: NodeId) {
+    let link = &mut services.links[peer];
+    let peer_role = link.peer_role();
+    let generation = services.records.get_generation(peer_role);
+    let Some(cause) = link.exchange_mut().poll_announcement(services.context.now, generation) else { return };
+    let mut entries = if peer_role == Role::Robot {
+        let mut announcement = Announcement::new(&services.context, &services.records, &mut services.ledger);
+        announcement.add_linked_robot(peer, services.deliveries.get_demand(peer));
+        announcement.into_entries()
+    } else {
+        role.list_records(services, peer)
+    };
+    let link = &mut services.links[peer];
+    entries.retain(|entry| link.exchange_mut().record_announced(entry));
+    if cause == AnnouncementCause::Requested || !entries.is_empty() {
+        gossip::send_announcement(link, entries);
+    }
+}
+
+/// Ignores a message on a link that is not open. After an error, the caller closes the link.
+pub fn handle_message(
+    services: &mut Services,
+    role: &mut dyn RoleHandler,
+    peer: NodeId,
+    bytes: Bytes,
+) -> Result<(), ProtocolError> {
+    let message = Message::parse(bytes)?;
+    if services.links.get(peer).is_none() {
+        return Ok(());
+    }
+    match message {
+        Some(Message::Record(bytes)) => {
+            if let Some(change) = services.receive_record(peer, Record::parse(bytes)?) {
+                role.handle_record_change(services, change);
+            }
+        }
+        Some(message) => {
+            route_message(services, role, peer, message)?;
+            let link = &mut services.links[peer];
+            link.request_flush();
+            link.check_limits()?;
+        }
+        None => {}
+    }
+    role.handle_link_event(services, peer, LinkEvent::MessageHandled);
+    Ok(())
+}
+
+fn route_message(
+    services: &mut Services,
+    role: &mut dyn RoleHandler,
+    peer: NodeId,
+    message: Message,
+) -> Result<(), ProtocolError> {
+    let link = &mut services.links[peer];
+    match message {
+        Message::Hello(hello) => {
+            link.peer_state_mut().hello = hello;
+            role.handle_link_event(services, peer, LinkEvent::HelloReceived);
+        }
+        Message::Offer(offer) => {
+            link.receiver_mut().push_offer(offer)?;
+            answer_offers(services, role, peer);
+        }
+        Message::Reply(reply) => apply_reply(services, role, peer, &reply)?,
+        Message::Acknowledge(acknowledged) => {
+            for entry in acknowledged.entries {
+                entry.validate()?;
+                services.links[peer].record_acknowledgement(entry.alias());
+                let event = LinkEvent::RangeConfirmed { alias: entry.alias(), range: entry.range() };
+                role.handle_link_event(services, peer, event);
+            }
+        }
+        Message::Cancel(aliases) => {
+            // Other ranges of a partial payload may be in flight, and its reservation keeps eviction away.
+            let aliases = aliases.to_set()?.difference(&services.inventory.partials().keys().copied().collect());
+            services
+                .inventory
+                .cancel_reservations(|alias, reservation| reservation.sender == Some(peer) && aliases.contains(alias));
+        }
+        Message::Inventory(inventory) if link.peer_role() == Role::Satellite => {
+            receive_satellite_inventory(services, role, peer, &inventory)?;
+        }
+        Message::Relaying(aliases) => services.robot_relay.set_peer_copies(peer, aliases.to_set()?),
+        Message::Announce(announced) => {
+            let audit = role.get_claim_audit(services);
+            gossip::request_records(
+                &services.context,
+                &mut services.records,
+                &mut services.links[peer],
+                &announced,
+                audit,
+            );
+        }
+        Message::Request(requested) => gossip::send_requested_records(&services.records, link, &requested),
+        Message::AirTime(share) if (0.0..=1.0).contains(&share) => {
+            link.assign_share(share.into());
+            services.actions.extend(link.apply_assigned_share(services.context.now));
+        }
+        message => role.handle_message(services, peer, message)?,
+    }
+    Ok(())
+}
+
+fn apply_reply(
+    services: &mut Services,
+    role: &mut dyn RoleHandler,
+    peer: NodeId,
+    reply: &Reply,
+) -> Result<(), ProtocolError> {
+    if reply.verdicts.contains(&Verdict::NoSpace.into()) {
+        role.handle_link_event(services, peer, LinkEvent::OfferRefused);
+    }
+    for transfer in services.links[peer].queue_mut().apply_reply(reply)? {
+        record_peer_copy(services, role, peer, &transfer);
+        let event = LinkEvent::RangeConfirmed { alias: transfer.item.alias, range: transfer.range };
+        role.handle_link_event(services, peer, event);
+    }
+    Ok(())
+}
+
+fn receive_satellite_inventory(
+    services: &mut Services,
+    role: &mut dyn RoleHandler,
+    peer: NodeId,
+    inventory: &Inventory,
+) -> Result<(), ProtocolError> {
+    let aliases = inventory.aliases.to_set()?;
+    role.handle_link_event(services, peer, LinkEvent::InventoryReceived(&aliases));
+    let state = services.links[peer].peer_state_mut();
+    state.holdings.insert_all(&aliases);
+    state.free_bytes = inventory.free_bytes;
+    state.custody_streams.extend(inventory.custody_streams.iter().copied().map(StreamId));
+    if inventory.is_last && services.context.role != Role::Robot {
+        plan_link(services, role, peer);
+        services.links[peer].exchange_mut().request_announcement();
+    }
+    Ok(())
+}
+
+/// Notes that `peer` holds, or is being sent, the bytes of `transfer`.
+fn record_peer_copy(services: &mut Services, role: &mut dyn RoleHandler, peer: NodeId, transfer: &Transfer) {
+    let alias = transfer.item.alias;
+    let link = &mut services.links[peer];
+    if !link.is_backbone()
+        && transfer.range.end == transfer.item.size_bytes
+        && (transfer.range.start == 0 || services.inventory.held().contains(alias))
+    {
+        link.peer_state_mut().holdings.insert(alias);
+        role.handle_link_event(services, peer, LinkEvent::PayloadSent(transfer));
+    }
+}
+
+/// See [`crate::Node::poll_transfers`].
+pub fn poll_transfers(
+    services: &mut Services,
+    role: &mut dyn RoleHandler,
+    peer: NodeId,
+    credit_bytes: u64,
+    unsent_bytes: u64,
+    transfers: &mut Vec<Transfer>,
+) {
+    let Services { context, inventory, links, .. } = services;
+    let Some((link, other_links)) = links.split_mut(peer) else { return };
+    // The simultaneous links of a robot draw on one backlog.
+    let is_uploaded_elsewhere = move |transfer: &Transfer| {
+        let has_copy = |other: &Link| {
+            other.peer_role() != Role::Robot && other.peer_state().holdings.contains(transfer.item.alias)
+        };
+        transfer.class == TransferClass::Archive && other_links.clone().any(has_copy)
+    };
+    let is_robot = context.role == Role::Robot;
+    let is_needed = move |transfer: &Transfer| {
+        inventory.contains(transfer.item.alias) && !(is_robot && is_uploaded_elsewhere(transfer))
+    };
+    let first_index = transfers.len();
+    link.poll_transfers(context.now, credit_bytes, unsent_bytes, is_needed, transfers);
+    for transfer in &transfers[first_index..] {
+        services.counters.payload_bytes_sent += transfer.range.len() as u64;
+        record_peer_copy(services, role, peer, transfer);
+    }
+}

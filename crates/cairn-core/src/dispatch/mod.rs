@@ -1,0 +1,7 @@
+//! The steps that all roles share when an event arrives. Each function updates the services, and then reports the change
+//! to the role. Nothing here has state.
+
+pub mod links;
+pub mod offers;
+pub mod storage;
+pub mod views;

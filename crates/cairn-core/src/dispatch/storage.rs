@@ -1,0 +1,137 @@
+//! What the store reports, and the transactions and entries that go to it.
+
+use bytes::Bytes;
+use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::message::OfferEntry;
+use cairn_model::record::Record;
+use cairn_model::storage::{StorageClass, Transaction};
+use cairn_model::transfer::TransferClass;
+
+use super::offers::resume_offers;
+use crate::driver::{Action, RequestError};
+use crate::inventory::StoredRange;
+use crate::persistence::EntryKey;
+use crate::role::{InventoryChange, RoleHandler};
+use crate::services::{RecordChange, Services};
+
+pub fn handle_stored(services: &mut Services, role: &mut dyn RoleHandler, stored: &StoredRange) {
+    let StoredRange { item, range, is_complete, class, sender } = stored;
+    let Services { context, inventory, links, .. } = services;
+    if inventory.is_deleting(item.alias) {
+        // The write raced with an eviction. It goes unacknowledged, and a second deletion settles the outcome.
+        return services.persistence.delete_again(item.alias);
+    }
+    if sender.is_some() {
+        services.counters.payload_bytes_received += range.len() as u64;
+    }
+    if let Some(link) = sender.and_then(|sender| links.get_mut(sender)) {
+        link.receiver_mut().record_payload();
+        if link.peer_role() == Role::Robot && context.role != Role::Robot {
+            let range = if *is_complete { &(0..item.size_bytes) } else { range };
+            link.send_acknowledgement(OfferEntry::new(item.alias, item.size_bytes, range, TransferClass::Archive));
+        }
+        if *is_complete && !link.is_backbone() {
+            link.peer_state_mut().holdings.insert(item.alias);
+        }
+    }
+    let is_new = inventory.commit_range(stored, context.fleet(), context.now);
+    if *class == StorageClass::Cache {
+        services.eviction.invalidate_exhaustion();
+    }
+    if is_new {
+        let holder = if context.role == Role::Station { stored.get_whole_sender() } else { *sender };
+        for link in links.select_mut(|peer, role| role == Role::Satellite && Some(peer) != holder) {
+            link.invalidate_plan(context.now);
+        }
+        services.deliveries.add_arrival(item, holder, context.now);
+    }
+    role.handle_inventory_change(services, InventoryChange::Stored { stored, is_new });
+}
+
+pub fn handle_store_failure(services: &mut Services, alias: Alias, sender: Option<NodeId>) {
+    if services.inventory.get_reservation(alias).is_some_and(|reservation| reservation.sender == sender) {
+        services.inventory.cancel_reservation(alias);
+    }
+    if let Some(link) = sender.and_then(|sender| services.links.get_mut(sender)) {
+        link.request_reconciliation();
+    }
+}
+
+pub fn handle_corruption(services: &mut Services, role: &mut dyn RoleHandler, alias: Alias, size_bytes: u32) {
+    let Some(corrupt) = services.inventory.remove_corrupt(alias, size_bytes) else { return };
+    services.counters.quarantined_count += 1;
+    services.links.iter_mut().for_each(|link| link.forget_payload(alias));
+    role.handle_inventory_change(services, InventoryChange::Corrupted(&corrupt));
+}
+
+pub fn change_capacity(services: &mut Services, role: &mut dyn RoleHandler, capacity_bytes: u64) {
+    services.inventory.set_capacity_bytes(capacity_bytes);
+    services.eviction.invalidate_exhaustion();
+    role.handle_inventory_change(services, InventoryChange::CapacityChanged);
+    resume_offers(services, role);
+}
+
+/// Issues the next transaction, if one is due.
+pub fn start_commit(services: &mut Services, role: &dyn RoleHandler) {
+    if !services.persistence.poll_commit(services.context.now) {
+        return;
+    }
+    let changes = services.persistence.get_commit().expect("a transaction has just started");
+    let custody = services.inventory.custody();
+    let transaction = Transaction {
+        entries: changes.keys.iter().map(|key| (key.to_bytes(), encode_entry(services, role, key))).collect(),
+        to_cache: if services.context.role == Role::Station {
+            changes.reclassified.intersection(&changes.deletions)
+        } else {
+            changes.reclassified.difference(custody)
+        },
+        to_custody: changes.reclassified.intersection(custody),
+        deletions: changes.deletions.clone(),
+        ..Transaction::default()
+    };
+    services.actions.push(Action::Commit(transaction));
+}
+
+pub fn finish_commit(services: &mut Services, role: &mut dyn RoleHandler, is_durable: bool) {
+    let Some(outcome) = services.persistence.finish_commit(is_durable, services.context.now) else { return };
+    let result = if is_durable { Ok(()) } else { Err(RequestError::SyncFailed) };
+    services
+        .actions
+        .extend(outcome.requests.into_iter().map(|request| Action::Completed { request, result: result.clone() }));
+    outcome.deleted.iter().for_each(|alias| services.inventory.finish_deletion(alias));
+    role.handle_inventory_change(services, InventoryChange::Committed);
+    resume_offers(services, role);
+}
+
+/// Issues again the deletions that the driver deferred.
+pub fn resume_deletions(services: &mut Services, aliases: &AliasSet) {
+    for alias in aliases.iter().filter(|alias| services.inventory.is_deleting(*alias)) {
+        services.persistence.delete_payload(alias);
+    }
+}
+
+fn encode_entry(services: &Services, role: &dyn RoleHandler, key: &EntryKey) -> Option<Bytes> {
+    match key {
+        EntryKey::Record(key) => Some(services.records.get(*key)?.record.as_bytes().clone()),
+        EntryKey::Position => services.location.encode_entry().map(Bytes::from),
+        _ => role.encode_entry(services, key).map(Bytes::from),
+    }
+}
+
+/// Passes each stored entry to the module that owns it.
+pub fn restore_entries(services: &mut Services, role: &mut dyn RoleHandler, entries: Vec<(Bytes, Bytes)>) {
+    for (key, value) in entries {
+        match EntryKey::parse(&key) {
+            Some(EntryKey::Record(_)) => {
+                if let Ok(record) = Record::parse(value) {
+                    let is_first = services.insert_record(&record, None);
+                    role.handle_record_change(services, RecordChange::Accepted { record, is_first });
+                }
+            }
+            Some(EntryKey::Position) => services.location.restore_entry(services.context.fleet(), &value),
+            Some(key) => role.restore_entry(services, key, value),
+            None => {}
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! Status, health and explanations, assembled from the services and the role.
+
+use std::collections::BTreeSet;
+
+use cairn_model::Timestamp;
+use cairn_model::alias::Alias;
+use cairn_model::item::Item;
+
+use crate::planner::score::{compute_archive_term, compute_own_value, to_score};
+use crate::role::RoleHandler;
+use crate::services::Services;
+use crate::status::{CustodyState, Explanation, Health, Status};
+
+/// `last_contact_at` is when a link last opened or closed.
+pub fn build_status(services: &Services, role: &dyn RoleHandler, last_contact_at: Option<Timestamp>) -> Status {
+    let inventory = &services.inventory;
+    Status {
+        is_catching_up: role.is_catching_up(),
+        is_full: services.admission.is_full(),
+        item_count: inventory.held().len(),
+        capacity_bytes: inventory.capacity_bytes(),
+        custody_bytes: inventory.get_custody_bytes(),
+        cache_bytes: inventory.get_cache_bytes(),
+        partial_bytes: inventory.get_incomplete_bytes(),
+        position: services.location.get_position(),
+        open_links: services.links.list_peers(),
+        last_contact_at: if services.links.is_empty() { last_contact_at } else { Some(services.context.now) },
+        lost: role.list_lost(services),
+        counters: services.counters.clone(),
+        backlog_count: inventory.backlog().item_count,
+        backlog_bytes: inventory.backlog().payload_bytes,
+        oldest_unsaved_at: inventory.iter_items(inventory.custody()).map(|item| item.effective_at).min(),
+    }
+}
+
+pub fn build_health(services: &Services, role: &dyn RoleHandler) -> Health {
+    let Services { context, inventory, .. } = services;
+    Health {
+        reported_at: context.now,
+        item_count: inventory.held().len(),
+        backlog_count: inventory.backlog().item_count,
+        backlog_bytes: inventory.backlog().payload_bytes,
+        used_bytes: inventory.get_used_bytes(),
+        capacity_bytes: inventory.capacity_bytes(),
+        position: services.location.get_position(),
+        lost_count: role.list_lost(services).len() as u64,
+        plan_expires_at: context.config.plan.get_expiry(context.id()),
+    }
+}
+
+pub fn get_custody_state(services: &mut Services, role: &dyn RoleHandler, alias: Alias) -> CustodyState {
+    if services.ledger.is_saved(alias) {
+        CustodyState::Saved
+    } else if alias.stream.source() != services.context.id()
+        || services.ledger.is_receipted(alias)
+        || !role.list_carriers(services, alias).is_empty()
+    {
+        CustodyState::InTransit
+    } else {
+        CustodyState::Local
+    }
+}
+
+pub fn explain_item(services: &mut Services, role: &dyn RoleHandler, item: &Item) -> Explanation {
+    let state = get_custody_state(services, role, item.alias);
+    let context = &services.context;
+    let expected_gain = role.compute_expected_gain(services, item);
+    let archive_term =
+        if state == CustodyState::Saved { 0.0 } else { compute_archive_term(&context.config, item, context.now) };
+    Explanation {
+        state,
+        storage_class: services.inventory.get_class(item.alias),
+        receipted_by: services.ledger.list_receipting_stations(item.alias),
+        carried_by: BTreeSet::from_iter(role.list_carriers(services, item.alias)).into_iter().collect(),
+        own_value: compute_own_value(&context.config, item, context.now).into(),
+        expected_gain: expected_gain.into(),
+        archive_term: archive_term.into(),
+        score: to_score(expected_gain + archive_term, item.size_bytes).into(),
+        reason: describe_progress(services, role, item, state, expected_gain),
+    }
+}
+
+fn describe_progress(
+    services: &Services,
+    role: &dyn RoleHandler,
+    item: &Item,
+    state: CustodyState,
+    expected_gain: f32,
+) -> String {
+    let alias = item.alias;
+    let fleet = services.context.fleet();
+    if let Some(link) = services.links.iter().find(|link| link.queue().collect_aliases().contains(alias)) {
+        return format!("queued by class and score on the open link to {}", fleet.nodes[link.peer().index()].name);
+    }
+    match state {
+        _ if !services.inventory.held().contains(alias) => "not sent: this node does not hold it",
+        CustodyState::Local => "waits for a pass with air time left after the observations of higher score",
+        _ if role.is_undelivered(alias) => "waits for the next contact with a station",
+        CustodyState::InTransit if services.inventory.custody().contains(alias) => {
+            "sent; kept in custody until two stations' receipts arrive"
+        }
+        _ if fleet.retractions.contains(item) => "not sent to robots: the operator has retracted it",
+        _ if expected_gain > 0.0 => "sent to a robot when its demand covers it and the pass has space at this score",
+        _ => "not sent to robots: it adds no value to the other observations held here",
+    }
+    .into()
+}

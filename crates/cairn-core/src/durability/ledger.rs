@@ -1,0 +1,210 @@
+//! What the receipts known to this node prove.
+//!
+//! A receipt is valid while its author is a station of the manifest, the author's newest incarnations record lists the
+//! receipt's incarnation as valid, and no incarnations record has ever revoked it. Only valid receipts count here.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use cairn_model::alias::{Alias, AliasSet, StreamId};
+use cairn_model::fleet::{Fleet, NodeId, Role};
+use cairn_model::record::{Record, RecordKey, RecordKind};
+use cairn_model::record_body::{Incarnations, Receipt};
+use prost::Message;
+use roaring::{MultiOps, RoaringBitmap};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+/// The payloads whose storage class no longer agrees with the receipts.
+#[derive(Default)]
+pub struct CustodyChange {
+    /// In custody, and now saved.
+    pub released: AliasSet,
+    /// In the cache, and no longer saved.
+    pub returned: AliasSet,
+}
+
+/// What the valid receipts of one stream prove.
+#[derive(Default)]
+pub struct ReceiptSummary {
+    /// Sequences with at least one receipt.
+    pub receipted: RoaringBitmap,
+    /// Sequences with receipts from at least two stations.
+    pub saved: RoaringBitmap,
+    /// Sequences with receipts from at least three stations.
+    pub redundant: RoaringBitmap,
+    /// A few stations whose receipts together prove `receipted` and `saved`.
+    pub covering_stations: SmallVec<[NodeId; 8]>,
+    /// The decoded receipts that prove all three sets. The others add nothing.
+    contributions: Vec<(NodeId, RoaringBitmap)>,
+    /// The stations whose receipts have changed since the summary was computed.
+    changed_stations: SmallVec<[NodeId; 8]>,
+}
+
+impl ReceiptSummary {
+    fn from_receipts(mut receipts: Vec<(NodeId, RoaringBitmap)>) -> Self {
+        receipts.sort_by_cached_key(|(_, sequences)| std::cmp::Reverse(sequences.len()));
+        let mut summary = Self::default();
+        // The sizes of `receipted` plus `saved`, and of `redundant`, before the next receipt.
+        let mut covered_count = 0;
+        let mut redundant_count = 0;
+        for (station, sequences) in receipts {
+            if sequences.len() <= redundant_count && sequences.is_subset(&summary.redundant) {
+                continue;
+            }
+            summary.redundant |= &summary.saved & &sequences;
+            summary.saved |= &summary.receipted & &sequences;
+            summary.receipted |= &sequences;
+            let is_covering = summary.receipted.len() + summary.saved.len() > covered_count;
+            if is_covering {
+                summary.covering_stations.push(station);
+            }
+            if is_covering || summary.redundant.len() > redundant_count {
+                summary.contributions.push((station, sequences));
+            }
+            covered_count = summary.receipted.len() + summary.saved.len();
+            redundant_count = summary.redundant.len();
+        }
+        summary
+    }
+}
+
+#[derive(Default)]
+pub struct ReceiptLedger {
+    /// The stations of the manifest that it does not revoke.
+    stations: BTreeSet<NodeId>,
+    /// The incarnations that the newest record of each station lists, less those in `revoked`.
+    valid: BTreeMap<NodeId, BTreeSet<u64>>,
+    revoked: BTreeSet<(NodeId, u64)>,
+    /// The encoded [`Receipt`]s of each stream, by ascending author.
+    bodies: FxHashMap<StreamId, Vec<(NodeId, Bytes)>>,
+    /// Computed on demand: a station receives far more receipts than it reads.
+    summaries: FxHashMap<StreamId, ReceiptSummary>,
+}
+
+impl ReceiptLedger {
+    /// Takes the list of stations from `fleet`. No receipt is valid before the first call.
+    pub fn set_stations(&mut self, fleet: &Fleet) {
+        self.stations = fleet.iter_role(Role::Station).collect();
+        self.summaries.clear();
+    }
+
+    /// Applies the newest version of a receipt or an incarnations record, and ignores other kinds.
+    pub fn insert_record(&mut self, record: &Record) {
+        let author = record.key.author;
+        if record.key.kind == RecordKind::RECEIPT {
+            let stream = StreamId(record.key.subject);
+            let bodies = self.bodies.entry(stream).or_default();
+            match bodies.binary_search_by_key(&author, |(station, _)| *station) {
+                Ok(index) => bodies[index].1 = record.body(),
+                Err(index) => bodies.insert(index, (author, record.body())),
+            }
+            if let Some(summary) = self.summaries.get_mut(&stream)
+                && !summary.changed_stations.contains(&author)
+            {
+                summary.changed_stations.push(author);
+            }
+        } else if record.key.kind == RecordKind::INCARNATIONS {
+            let Incarnations { valid, revoked } = Incarnations::decode(record.body()).unwrap_or_default();
+            self.revoked.extend(revoked.into_iter().map(|incarnation| (author, incarnation)));
+            let valid = valid.into_iter().filter(|incarnation| !self.revoked.contains(&(author, *incarnation)));
+            self.valid.insert(author, valid.collect());
+            self.summaries.clear();
+        }
+    }
+
+    pub fn remove_receipt(&mut self, key: RecordKey) {
+        let stream = StreamId(key.subject);
+        self.summaries.remove(&stream);
+        if let Some(bodies) = self.bodies.get_mut(&stream) {
+            bodies.retain(|(station, _)| *station != key.author);
+            if bodies.is_empty() {
+                self.bodies.remove(&stream);
+            }
+        }
+    }
+
+    /// Returns the sequences of a receipt, unless it is malformed or not valid.
+    fn decode_receipt(&self, author: NodeId, body: &[u8]) -> Option<RoaringBitmap> {
+        let valid = self.valid.get(&author).filter(|_| self.stations.contains(&author))?;
+        let receipt = Receipt::decode(body).ok().filter(|receipt| valid.contains(&receipt.incarnation))?;
+        receipt.sequences.to_bitmap().ok()
+    }
+
+    /// Returns the valid receipts of `stream` from the stations for which `is_selected` holds, by ascending station.
+    fn iter_receipts(
+        &self,
+        stream: StreamId,
+        is_selected: impl Fn(NodeId) -> bool,
+    ) -> impl Iterator<Item = (NodeId, RoaringBitmap)> {
+        let bodies = self.bodies.get(&stream).into_iter().flatten().filter(move |(author, _)| is_selected(*author));
+        bodies.filter_map(|(author, body)| Some((*author, self.decode_receipt(*author, body)?)))
+    }
+
+    /// Returns the stations that have a valid receipt for `alias`.
+    pub fn list_receipting_stations(&self, alias: Alias) -> Vec<NodeId> {
+        let receipts = self.iter_receipts(alias.stream, |_| true);
+        receipts.filter(|(_, sequences)| sequences.contains(alias.sequence)).map(|(station, _)| station).collect()
+    }
+
+    /// Returns everything that has a valid receipt from a station for which `is_selected` holds.
+    pub fn collect_receipted(&self, is_selected: impl Fn(NodeId) -> bool) -> AliasSet {
+        let mut aliases = AliasSet::new();
+        for &stream in self.bodies.keys() {
+            self.iter_receipts(stream, &is_selected)
+                .for_each(|(_, sequences)| aliases.insert_stream(stream, sequences));
+        }
+        aliases
+    }
+
+    pub fn get_summary(&mut self, stream: StreamId) -> &ReceiptSummary {
+        if self.summaries.get(&stream).is_none_or(|previous| !previous.changed_stations.is_empty()) {
+            let updated = self.summaries.remove(&stream).and_then(|previous| self.update_summary(stream, previous));
+            let summary = updated
+                .unwrap_or_else(|| ReceiptSummary::from_receipts(self.iter_receipts(stream, |_| true).collect()));
+            self.summaries.insert(stream, summary);
+        }
+        &self.summaries[&stream]
+    }
+
+    /// Decodes only the changed receipts. The others that did not contribute are subsets of `previous.redundant`, so
+    /// they matter only if that set has shrunk, and then this returns `None`.
+    fn update_summary(&self, stream: StreamId, previous: ReceiptSummary) -> Option<ReceiptSummary> {
+        let mut receipts = previous.contributions;
+        receipts.retain(|(station, _)| !previous.changed_stations.contains(station));
+        for changed in previous.changed_stations {
+            receipts.extend(self.iter_receipts(stream, |station| station == changed));
+        }
+        let summary = ReceiptSummary::from_receipts(receipts);
+        previous.redundant.is_subset(&summary.redundant).then_some(summary)
+    }
+
+    pub fn is_receipted(&mut self, alias: Alias) -> bool {
+        self.get_summary(alias.stream).receipted.contains(alias.sequence)
+    }
+
+    pub fn is_saved(&mut self, alias: Alias) -> bool {
+        self.get_summary(alias.stream).saved.contains(alias.sequence)
+    }
+
+    /// Returns the members of `aliases` that lack a receipt from some station.
+    pub fn filter_unreplicated(&self, aliases: &AliasSet) -> AliasSet {
+        let mut unreplicated = AliasSet::new();
+        for (stream, sequences) in aliases.iter_streams() {
+            let receipts: Vec<_> = self.iter_receipts(stream, |_| true).map(|(_, sequences)| sequences).collect();
+            let replicated =
+                if receipts.len() == self.stations.len() { receipts.intersection() } else { RoaringBitmap::new() };
+            unreplicated.insert_stream(stream, sequences - replicated);
+        }
+        unreplicated
+    }
+
+    /// Returns the members of `aliases` that lack receipts from two stations.
+    pub fn filter_unsaved(&mut self, aliases: &AliasSet) -> AliasSet {
+        let mut unsaved = AliasSet::new();
+        for (stream, sequences) in aliases.iter_streams() {
+            unsaved.insert_stream(stream, sequences - &self.get_summary(stream).saved);
+        }
+        unsaved
+    }
+}

@@ -1,0 +1,177 @@
+//! Spreading records: who needs which, and the messages that move them.
+//!
+//! A sender announces versions and the receiver requests what it lacks, so no node keeps a history per peer.
+//! Stations also push new records to each other at once.
+
+use std::collections::BTreeSet;
+
+use cairn_model::alias::StreamId;
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::message::{Message, RecordList, RecordVersion};
+use cairn_model::record::{Record, RecordKind};
+use cairn_model::record_body::Demand;
+use smallvec::SmallVec;
+
+use crate::context::Context;
+use crate::durability::ledger::ReceiptLedger;
+use crate::link::connection::Link;
+use crate::link::table::LinkTable;
+use crate::records::spec::{self, RecordSpec, Storage};
+use crate::records::table::{ReceivedRecord, RecordTable, get_robot_subjects};
+
+const ANNOUNCEMENT_ENTRY_COUNT: usize = 256;
+const MAX_OPEN_STREAM_COUNT: usize = 1024;
+/// The kinds that every robot and satellite carries.
+pub const FLEET_KINDS: [RecordKind; 3] = [RecordKind::INCARNATIONS, RecordKind::OPERATOR, RecordKind::RELAY_REQUEST];
+
+/// Which receipts and incarnations a station requests beyond the newer ones.
+#[derive(Clone, Copy, Default)]
+pub struct ClaimAudit {
+    /// Whether it requests every other version of its own receipts.
+    pub checks_own_receipts: bool,
+    /// Whether its comparison of state waits for the claims that it requests.
+    pub awaits_claims: bool,
+}
+
+pub fn to_version(record: &Record) -> RecordVersion {
+    RecordVersion::new(record.key, record.version)
+}
+
+pub fn list_versions(records: &RecordTable, is_selected: impl Fn(&ReceivedRecord) -> bool) -> Vec<RecordVersion> {
+    records.iter().filter(|received| is_selected(received)).map(|received| to_version(&received.record)).collect()
+}
+
+/// Sends `entries` as one complete announcement, lower kinds first.
+pub fn send_announcement(link: &mut Link, mut entries: Vec<RecordVersion>) {
+    entries.sort_by_key(|entry| entry.key().kind);
+    let mut parts = entries.chunks(ANNOUNCEMENT_ENTRY_COUNT);
+    let last_part = parts.next_back().unwrap_or_default();
+    for (part, is_last) in parts.map(|part| (part, false)).chain([(last_part, true)]) {
+        link.send_bulk(Message::Announce(RecordList { entries: part.to_vec(), is_last }).into_bytes());
+    }
+}
+
+/// Passes a new version on to the open links that neither `sender` nor its neighbours are at the other end of.
+pub fn forward_record(context: &Context, links: &mut LinkTable, record: &Record, sender: Option<NodeId>) {
+    let is_urgent = RecordSpec::for_kind(record.key.kind).storage == Storage::Urgent;
+    let is_demand = record.key.kind == RecordKind::DEMAND;
+    let neighbors = sender.iter().flat_map(|sender| &links[*sender].peer_state().neighbors);
+    let served: SmallVec<[NodeId; 16]> = neighbors.copied().chain(sender).collect();
+    let mut message = None;
+    for link in links.select_mut(|peer, role| (is_urgent || role != Role::Robot) && !served.contains(&peer)) {
+        if link.is_backbone() {
+            link.send_bulk(
+                message.get_or_insert_with(|| Message::Record(record.as_bytes().clone()).into_bytes()).clone(),
+            );
+        } else if is_urgent {
+            link.exchange_mut().request_announcement();
+        } else if is_demand && link.peer_role() == Role::Satellite {
+            link.invalidate_plan(context.now);
+        }
+    }
+    if let Some(sender) = sender.filter(|sender| is_demand && links[*sender].peer_role() == Role::Satellite) {
+        links[sender].invalidate_plan(context.now);
+    }
+}
+
+/// Requests the announced records that this node lacks, or must check.
+pub fn request_records(
+    context: &Context,
+    records: &mut RecordTable,
+    link: &mut Link,
+    announced: &RecordList,
+    audit: ClaimAudit,
+) {
+    let mut entries = Vec::new();
+    for entry in &announced.entries {
+        let key = entry.key();
+        let version = records.get_version(key);
+        if !link.is_backbone() {
+            link.exchange_mut().record_announced(entry);
+        }
+        if key.kind == RecordKind::RECEIPT && version == Some(entry.version) {
+            // A satellite passes on what it has received recently, and a wiped station needs old receipts too.
+            records.refresh_record(key, context.now);
+        }
+        let is_claim = RecordSpec::for_kind(key.kind).is_custody_claim;
+        // Any other version of an own claim may come from a disk that this station has lost.
+        let is_own_claim = is_claim && key.author == context.id() && version != Some(entry.version);
+        let needs_check = is_own_claim && (key.kind == RecordKind::INCARNATIONS || audit.checks_own_receipts);
+        if needs_check || (version < Some(entry.version) && !spec::has_expired(context, key.kind, entry.version)) {
+            if is_claim && audit.awaits_claims {
+                link.exchange_mut().await_record(key);
+            }
+            entries.push(RecordVersion::new(key, 0));
+        }
+    }
+    if announced.is_last {
+        link.exchange_mut().record_complete_announcement();
+    }
+    if !entries.is_empty() {
+        link.send_urgent(Message::Request(RecordList { entries, is_last: false }));
+    }
+}
+
+pub fn send_requested_records(records: &RecordTable, link: &mut Link, requested: &RecordList) {
+    let keys: BTreeSet<_> = requested.entries.iter().take(ANNOUNCEMENT_ENTRY_COUNT).map(RecordVersion::key).collect();
+    for received in keys.into_iter().filter_map(|key| records.get(key)) {
+        link.send_bulk(Message::Record(received.record.as_bytes().clone()).into_bytes());
+    }
+}
+
+/// Collects the versions for one announcement.
+pub struct Announcement<'a> {
+    context: &'a Context,
+    records: &'a RecordTable,
+    ledger: &'a mut ReceiptLedger,
+    entries: Vec<RecordVersion>,
+}
+
+impl<'a> Announcement<'a> {
+    pub fn new(context: &'a Context, records: &'a RecordTable, ledger: &'a mut ReceiptLedger) -> Self {
+        Self { context, records, ledger, entries: Vec::new() }
+    }
+
+    pub fn into_entries(self) -> Vec<RecordVersion> {
+        self.entries
+    }
+
+    pub fn add_records(&mut self, records: impl IntoIterator<Item = &'a Record>) {
+        self.entries.extend(records.into_iter().map(to_version));
+    }
+
+    /// Adds everything that `robot` needs, for a link to it. `demand` is the one that it sent on that link.
+    pub fn add_linked_robot(&mut self, robot: NodeId, demand: Option<&Demand>) {
+        let records = self.records;
+        self.add_records(
+            records.iter_kind(RecordKind::INCARNATIONS).chain(records.iter_kind(RecordKind::RELAY_REQUEST)),
+        );
+        let operator_records = records.iter_kind(RecordKind::OPERATOR);
+        self.add_records(operator_records.filter(|record| spec::is_addressed_to(record.key, robot, Role::Robot)));
+        self.add_robot_records(robot, demand);
+    }
+
+    /// Adds the leases and activity of `robot`, and receipts for the streams that it may still have in custody.
+    pub fn add_robot_records(&mut self, robot: NodeId, demand: Option<&Demand>) {
+        let Self { context, records, .. } = *self;
+        self.add_records(records.iter_subjects(RecordKind::LEASE, get_robot_subjects(robot)));
+        self.add_records(records.find_activity_record(robot));
+        // A record from a clock that ran ahead hides its successors until the robot receives it and republishes above it.
+        let own = [RecordKind::DEMAND, RecordKind::HEALTH].map(|kind| records.get_singleton(kind, robot));
+        let own = own.into_iter().flatten().map(|received| &received.record);
+        self.add_records(own.filter(|record| spec::is_postdated(context, record)));
+        let receipts = records.iter_subjects(RecordKind::RECEIPT, get_robot_subjects(robot));
+        let recent =
+            receipts.filter(|record| demand.is_none() || spec::is_recent(context, record.key.kind, record.version));
+        let open = demand.into_iter().flat_map(|demand| &demand.open_streams).take(MAX_OPEN_STREAM_COUNT);
+        let streams: BTreeSet<_> = recent.map(|record| record.key.subject).chain(open.copied()).map(StreamId).collect();
+        streams.into_iter().for_each(|stream| self.add_covering_receipts(stream));
+    }
+
+    /// Adds a few receipts of `stream` that prove as much as all of them.
+    pub fn add_covering_receipts(&mut self, stream: StreamId) {
+        let stations = &self.ledger.get_summary(stream).covering_stations;
+        let receipts = self.records.iter_subjects(RecordKind::RECEIPT, stream.0..=stream.0);
+        self.entries.extend(receipts.filter(|record| stations.contains(&record.key.author)).map(to_version));
+    }
+}

@@ -1,0 +1,458 @@
+//! The payloads on this node, their storage classes, and the space that they leave.
+//!
+//! A payload is in one of four states, and counts once against the capacity in each: *reserved* (space is granted, no
+//! byte is stored), *partial*, *held* (whole and verified), or *deleting* (evicted, but the deletion is not yet durable).
+//! The planner's candidate index follows the held payloads. No method evicts a payload in custody (invariant I4).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet, StreamId};
+use cairn_model::chunk::get_chunk_indexes;
+use cairn_model::fleet::{Fleet, NodeId, Role};
+use cairn_model::item::{ByteRange, CHUNK_BYTES, Item};
+use cairn_model::storage::{RestoredState, StorageClass, get_footprint_bytes};
+use roaring::RoaringBitmap;
+use rustc_hash::FxHashMap;
+
+use crate::context::Context;
+use crate::planner::index::TileIndex;
+
+/// Returns the maximal byte ranges that `chunks` cover in a payload of `size_bytes`.
+pub fn list_byte_ranges(chunks: &RoaringBitmap, size_bytes: u32) -> Vec<ByteRange> {
+    let mut iterator = chunks.iter();
+    std::iter::from_fn(|| iterator.next_range())
+        .map(|run| run.start() * CHUNK_BYTES..(run.end() + 1).saturating_mul(CHUNK_BYTES).min(size_bytes))
+        .collect()
+}
+
+/// Returns the parts of `range` outside `chunks`.
+pub fn list_missing_ranges(range: &ByteRange, chunks: &RoaringBitmap) -> Vec<ByteRange> {
+    list_byte_ranges(&(get_chunk_indexes(range).collect::<RoaringBitmap>() - chunks), range.end)
+}
+
+pub struct Partial {
+    pub item: Arc<Item>,
+    pub chunks: RoaringBitmap,
+    pub written_at: Timestamp,
+}
+
+/// Space granted to a put or to a peer's transfers of one item.
+pub struct Reservation {
+    /// `None` for a put.
+    pub sender: Option<NodeId>,
+    pub granted_at: Timestamp,
+    transfer_count: u32,
+    allocated_bytes: u64,
+}
+
+/// Totals over the whole payloads in a robot's or satellite's custody.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Backlog {
+    pub item_count: u64,
+    pub payload_bytes: u64,
+    pub allocated_bytes: u64,
+}
+
+impl Backlog {
+    fn add_item(&mut self, item: &Item) {
+        self.item_count += 1;
+        self.payload_bytes += u64::from(item.size_bytes);
+        self.allocated_bytes += get_footprint_bytes(item.size_bytes);
+    }
+
+    fn subtract_item(&mut self, item: &Item) {
+        self.item_count -= 1;
+        self.payload_bytes -= u64::from(item.size_bytes);
+        self.allocated_bytes -= get_footprint_bytes(item.size_bytes);
+    }
+}
+
+/// A range that the store has verified and synced.
+pub struct StoredRange {
+    pub item: Arc<Item>,
+    pub range: ByteRange,
+    /// Whether the whole payload is now on disk.
+    pub is_complete: bool,
+    pub class: StorageClass,
+    /// `None` for a put.
+    pub sender: Option<NodeId>,
+}
+
+impl StoredRange {
+    /// Returns the sender, if it sent the whole payload. The sender of a last range may lack the others.
+    pub fn get_whole_sender(&self) -> Option<NodeId> {
+        self.sender.filter(|_| self.range == (0..self.item.size_bytes))
+    }
+}
+
+/// A payload that failed verification and is no longer on disk.
+pub struct CorruptPayload {
+    pub alias: Alias,
+    /// `None` for a partial payload, and on a station.
+    pub id_prefix: Option<u64>,
+    pub was_whole: bool,
+    pub was_in_custody: bool,
+}
+
+#[derive(Default)]
+pub struct Inventory {
+    /// A station archives: it evicts no whole payload, and has too many to keep their items in memory. So `custody`
+    /// lists only its partial payloads, and `items` stays empty.
+    is_archive: bool,
+    capacity_bytes: u64,
+    held: AliasSet,
+    /// Counts the changes to `held` since the start.
+    held_generation: u64,
+    /// The whole and partial payloads that eviction cannot touch.
+    custody: AliasSet,
+    /// The totals over the members of `items` that are in `custody`.
+    backlog: Backlog,
+    /// The items of `held`.
+    items: FxHashMap<Alias, Arc<Item>>,
+    partials: BTreeMap<Alias, Partial>,
+    /// The allocated bytes of each evicted payload whose deletion is not yet durable.
+    deleting: BTreeMap<Alias, u64>,
+    reservations: FxHashMap<Alias, Reservation>,
+    held_bytes: u64,
+    partial_bytes: u64,
+    deleting_bytes: u64,
+    reserved_bytes: u64,
+    index: TileIndex,
+}
+
+impl Inventory {
+    /// Reads everything of `restored` but its `entries`.
+    pub fn restore(context: &Context, capacity_bytes: u64, restored: RestoredState) -> Self {
+        let mut inventory = Self {
+            is_archive: context.role == Role::Station,
+            capacity_bytes,
+            held: restored.held,
+            custody: restored.custody,
+            held_bytes: restored.held_footprint_bytes,
+            ..Self::default()
+        };
+        for partial in restored.partials {
+            inventory.insert_chunks(&partial.item, partial.chunks, context.now);
+        }
+        for item in &restored.items {
+            inventory.insert_item(item, context.fleet());
+        }
+        if inventory.is_archive {
+            inventory.custody.remove_all(&inventory.held);
+        }
+        inventory
+    }
+
+    pub fn held(&self) -> &AliasSet {
+        &self.held
+    }
+
+    /// Changes whenever [`Self::held`] does.
+    pub fn held_generation(&self) -> u64 {
+        self.held_generation
+    }
+
+    pub fn custody(&self) -> &AliasSet {
+        &self.custody
+    }
+
+    pub fn backlog(&self) -> Backlog {
+        self.backlog
+    }
+
+    pub fn partials(&self) -> &BTreeMap<Alias, Partial> {
+        &self.partials
+    }
+
+    pub fn index(&self) -> &TileIndex {
+        &self.index
+    }
+
+    /// For a station, which loads candidates from its store after a start, and drops those of little value.
+    pub fn index_mut(&mut self) -> &mut TileIndex {
+        &mut self.index
+    }
+
+    pub fn capacity_bytes(&self) -> u64 {
+        self.capacity_bytes
+    }
+
+    pub fn set_capacity_bytes(&mut self, capacity_bytes: u64) {
+        self.capacity_bytes = capacity_bytes;
+    }
+
+    pub fn held_bytes(&self) -> u64 {
+        self.held_bytes
+    }
+
+    pub fn deleting_bytes(&self) -> u64 {
+        self.deleting_bytes
+    }
+
+    pub fn get_used_bytes(&self) -> u64 {
+        self.held_bytes + self.deleting_bytes + self.get_incomplete_bytes()
+    }
+
+    /// Returns the space of partial payloads and reservations.
+    pub fn get_incomplete_bytes(&self) -> u64 {
+        self.partial_bytes + self.reserved_bytes
+    }
+
+    pub fn get_free_bytes(&self) -> u64 {
+        self.capacity_bytes.saturating_sub(self.get_used_bytes())
+    }
+
+    /// Returns the space of the whole payloads that eviction cannot free.
+    pub fn get_custody_bytes(&self) -> u64 {
+        if self.is_archive { self.held_bytes } else { self.backlog.allocated_bytes }
+    }
+
+    /// Returns the space of the whole payloads that eviction can free.
+    pub fn get_cache_bytes(&self) -> u64 {
+        self.held_bytes.saturating_sub(self.get_custody_bytes())
+    }
+
+    /// Returns how much must be evicted, beyond the pending deletions, to free `needed_bytes`.
+    pub fn get_shortfall_bytes(&self, needed_bytes: u64) -> u64 {
+        (self.get_used_bytes() - self.deleting_bytes + needed_bytes).saturating_sub(self.capacity_bytes)
+    }
+
+    /// Returns the further space that receiving any range of an item that is not held whole would take.
+    pub fn get_needed_bytes(&self, alias: Alias, size_bytes: u32) -> u64 {
+        let is_counted = self.partials.contains_key(&alias) || self.reservations.contains_key(&alias);
+        if is_counted { 0 } else { get_footprint_bytes(size_bytes) }
+    }
+
+    /// Returns whether the payload is held or partial.
+    pub fn contains(&self, alias: Alias) -> bool {
+        self.held.contains(alias) || self.partials.contains_key(&alias)
+    }
+
+    /// Returns the item of a held payload. A station keeps none.
+    pub fn get_item(&self, alias: Alias) -> Option<&Arc<Item>> {
+        self.items.get(&alias)
+    }
+
+    pub fn iter_items<'a>(&'a self, aliases: &'a AliasSet) -> impl Iterator<Item = &'a Arc<Item>> {
+        aliases.iter().filter_map(|alias| self.items.get(&alias))
+    }
+
+    /// Returns the items of the held payloads outside custody, in no particular order.
+    pub fn iter_cached_items(&self) -> impl Iterator<Item = &Arc<Item>> {
+        self.items.iter().filter(|(alias, _)| !self.custody.contains(**alias)).map(|(_, item)| item)
+    }
+
+    /// Returns the aliases of [`Self::iter_cached_items`].
+    pub fn collect_cache(&self) -> AliasSet {
+        if self.is_archive { AliasSet::new() } else { self.held.difference(&self.custody) }
+    }
+
+    /// Returns the streams that have a held payload or one in custody. A stream may appear twice.
+    pub fn iter_streams(&self) -> impl Iterator<Item = StreamId> {
+        self.held.iter_streams().chain(self.custody.iter_streams()).map(|(stream, _)| stream)
+    }
+
+    /// Returns the held sequences of `stream`, after converting them to their most compact form.
+    pub fn compact_stream(&mut self, stream: StreamId) -> Option<&RoaringBitmap> {
+        self.held.compact_stream(stream);
+        self.held.get_stream(stream)
+    }
+
+    /// Returns `None` unless the payload is held.
+    pub fn get_class(&self, alias: Alias) -> Option<StorageClass> {
+        let is_custody = self.is_archive || self.custody.contains(alias);
+        self.held.contains(alias).then_some(if is_custody { StorageClass::Custody } else { StorageClass::Cache })
+    }
+
+    /// Returns whether the class has changed. That of a station's whole payload never does.
+    pub fn set_class(&mut self, alias: Alias, class: StorageClass) -> bool {
+        let has_changed = match class {
+            StorageClass::Custody if self.is_archive && self.held.contains(alias) => false,
+            StorageClass::Custody => self.custody.insert(alias),
+            StorageClass::Cache => self.custody.remove(alias),
+        };
+        if has_changed && let Some(item) = self.items.get(&alias) {
+            match class {
+                StorageClass::Custody => self.backlog.add_item(item),
+                StorageClass::Cache => self.backlog.subtract_item(item),
+            }
+        }
+        has_changed
+    }
+
+    pub fn get_reservation(&self, alias: Alias) -> Option<&Reservation> {
+        self.reservations.get(&alias)
+    }
+
+    pub fn has_reservations(&self, sender: NodeId) -> bool {
+        self.reservations.values().any(|reservation| reservation.sender == Some(sender))
+    }
+
+    pub fn sum_put_reservations(&self) -> u64 {
+        let puts = self.reservations.values().filter(|reservation| reservation.sender.is_none());
+        puts.map(|reservation| reservation.allocated_bytes).sum()
+    }
+
+    /// Returns the grant time and alias of each peer's reservation, in no particular order.
+    pub fn list_downloads(&self) -> Vec<(Timestamp, Alias)> {
+        let downloads = self.reservations.iter().filter(|(_, reservation)| reservation.sender.is_some());
+        downloads.map(|(alias, reservation)| (reservation.granted_at, *alias)).collect()
+    }
+
+    /// Reserves the space of the whole payload for one transfer from `sender`, or for a put.
+    pub fn reserve_space(&mut self, alias: Alias, size_bytes: u32, sender: Option<NodeId>, now: Timestamp) {
+        let allocated_bytes = self.get_needed_bytes(alias, size_bytes);
+        self.reserved_bytes += allocated_bytes;
+        let new_reservation = Reservation { sender, granted_at: now, transfer_count: 0, allocated_bytes };
+        let reservation = self.reservations.entry(alias).or_insert(new_reservation);
+        reservation.transfer_count = if reservation.sender == sender { reservation.transfer_count + 1 } else { 1 };
+        reservation.sender = sender;
+        reservation.granted_at = now;
+    }
+
+    pub fn cancel_reservation(&mut self, alias: Alias) {
+        if let Some(reservation) = self.reservations.remove(&alias) {
+            self.reserved_bytes -= reservation.allocated_bytes;
+        }
+    }
+
+    pub fn cancel_reservations(&mut self, is_cancelled: impl Fn(Alias, &Reservation) -> bool) {
+        let cancelled = self.reservations.extract_if(|alias, reservation| is_cancelled(*alias, reservation));
+        self.reserved_bytes -= cancelled.map(|(_, reservation)| reservation.allocated_bytes).sum::<u64>();
+    }
+
+    /// Counts a stored range, and returns whether it has made its payload held.
+    pub fn commit_range(&mut self, stored: &StoredRange, fleet: &Fleet, now: Timestamp) -> bool {
+        let item = &stored.item;
+        debug_assert!(!self.is_deleting(item.alias), "{} was stored while its deletion was pending", item.alias);
+        let mut is_new = false;
+        if stored.is_complete {
+            self.cancel_reservation(item.alias);
+            self.remove_partial(item.alias);
+            is_new = self.held.insert(item.alias);
+        } else if !self.held.contains(item.alias) {
+            self.insert_chunks(item, get_chunk_indexes(&stored.range).collect(), now);
+        }
+        if self.is_archive && self.held.contains(item.alias) {
+            self.custody.remove(item.alias);
+        } else if stored.class == StorageClass::Custody {
+            self.set_class(item.alias, StorageClass::Custody);
+        }
+        if is_new {
+            self.held_generation += 1;
+            self.held_bytes += get_footprint_bytes(item.size_bytes);
+            self.insert_item(item, fleet);
+        }
+        is_new
+    }
+
+    fn insert_item(&mut self, item: &Arc<Item>, fleet: &Fleet) {
+        self.index.insert(item, fleet);
+        if !self.is_archive {
+            if self.custody.contains(item.alias) {
+                self.backlog.add_item(item);
+            }
+            self.items.insert(item.alias, item.clone());
+        }
+    }
+
+    fn insert_chunks(&mut self, item: &Arc<Item>, chunks: RoaringBitmap, now: Timestamp) {
+        if let Some(reservation) = self.reservations.get_mut(&item.alias) {
+            self.reserved_bytes -= std::mem::take(&mut reservation.allocated_bytes);
+            reservation.transfer_count -= 1;
+            if reservation.transfer_count == 0 {
+                self.reservations.remove(&item.alias);
+            }
+        }
+        let partial = self.partials.entry(item.alias).or_insert_with(|| {
+            self.partial_bytes += get_footprint_bytes(item.size_bytes);
+            Partial { item: item.clone(), chunks: RoaringBitmap::new(), written_at: now }
+        });
+        partial.chunks |= chunks;
+        partial.written_at = now;
+    }
+
+    fn remove_partial(&mut self, alias: Alias) {
+        if let Some(partial) = self.partials.remove(&alias) {
+            self.partial_bytes -= get_footprint_bytes(partial.item.size_bytes);
+        }
+    }
+
+    /// Forgets a whole or partial payload. The caller updates the index.
+    fn remove_payload(&mut self, alias: Alias, size_bytes: u32) {
+        self.remove_partial(alias);
+        if self.held.remove(alias) {
+            self.held_generation += 1;
+            self.held_bytes = self.held_bytes.saturating_sub(get_footprint_bytes(size_bytes));
+        }
+        self.set_class(alias, StorageClass::Cache);
+        self.items.remove(&alias);
+    }
+
+    /// Forgets a payload that the store has quarantined. Returns `None` if it was neither held nor partial.
+    pub fn remove_corrupt(&mut self, alias: Alias, size_bytes: u32) -> Option<CorruptPayload> {
+        if !self.contains(alias) {
+            return None;
+        }
+        let corrupt = CorruptPayload {
+            alias,
+            id_prefix: self.items.get(&alias).map(|item| item.id_prefix),
+            was_whole: self.held.contains(alias),
+            was_in_custody: self.custody.contains(alias),
+        };
+        match self.items.get(&alias) {
+            Some(item) => self.index.remove(std::slice::from_ref(item)),
+            None => self.index.retain(|candidate| candidate.alias() != alias),
+        }
+        self.remove_payload(alias, size_bytes);
+        Some(corrupt)
+    }
+
+    pub fn is_deleting(&self, alias: Alias) -> bool {
+        self.deleting.contains_key(&alias)
+    }
+
+    pub fn iter_deleting(&self) -> impl Iterator<Item = Alias> {
+        self.deleting.keys().copied()
+    }
+
+    /// Forgets the cached payloads, whole or partial, of `aliases`. Their space counts until [`Self::finish_deletion`].
+    pub fn begin_deletions(&mut self, aliases: impl Iterator<Item = Alias>) {
+        let get_item = |alias| self.items.get(&alias).unwrap_or_else(|| &self.partials[&alias].item).clone();
+        let items: Vec<_> = aliases.map(get_item).collect();
+        for item in &items {
+            assert!(!self.custody.contains(item.alias), "eviction selected {}, which is in custody", item.alias);
+            self.remove_payload(item.alias, item.size_bytes);
+            self.insert_deletion(item.alias, get_footprint_bytes(item.size_bytes));
+        }
+        self.index.remove(&items);
+    }
+
+    /// As [`Self::begin_deletions`], for the reservation and any partial payload of `alias`.
+    pub fn cancel_download(&mut self, alias: Alias) {
+        assert!(!self.custody.contains(alias), "the cancelled download {alias} is in custody");
+        let mut allocated_bytes = self.get_reservation(alias).map_or(0, |reservation| reservation.allocated_bytes);
+        self.cancel_reservation(alias);
+        if let Some(partial) = self.partials.get(&alias) {
+            allocated_bytes = get_footprint_bytes(partial.item.size_bytes);
+            self.remove_partial(alias);
+        }
+        self.insert_deletion(alias, allocated_bytes);
+    }
+
+    fn insert_deletion(&mut self, alias: Alias, allocated_bytes: u64) {
+        self.deleting_bytes += allocated_bytes;
+        self.deleting_bytes -= self.deleting.insert(alias, allocated_bytes).unwrap_or(0);
+    }
+
+    pub fn finish_deletion(&mut self, alias: Alias) {
+        self.deleting_bytes -= self.deleting.remove(&alias).unwrap_or(0);
+    }
+
+    /// Values the candidates again, after the value model or the retractions of `fleet` have changed.
+    pub fn rebuild_index(&mut self, fleet: &Fleet) {
+        self.index = self.index.rebuild(fleet);
+    }
+}

@@ -1,0 +1,133 @@
+//! How much one direction of an open link can still carry.
+
+use cairn_model::Timestamp;
+use cairn_model::fleet::NodeId;
+use cairn_model::plan::{Contact, UNPLANNED_RATE_BPS};
+
+use super::queue::LinkLimits;
+use crate::config::NodeConfig;
+use crate::contacts::get_payload_rate;
+
+/// Time kept free at the end of a contact for the last acknowledgement.
+const END_MARGIN_MS: i64 = 300;
+/// A link that is still open this long after its planned end shows that the clock or the plan is wrong.
+const OVERRUN_MS: i64 = 5000;
+const MEASUREMENT_MS: i64 = 20_000;
+/// A message waits for the packet that is on the air, and arrives at the end of its own.
+const QUEUED_BYTES: f64 = 3000.0;
+
+/// Returns the time from an offer to its reply while both directions are full.
+fn estimate_reply_delay_ms(contact: &Contact) -> f64 {
+    let rates_bps = [contact.rate_ab_bps, contact.rate_ba_bps].into_iter().filter(|rate_bps| *rate_bps > 0);
+    2.0 * f64::from(contact.delay_ms) + rates_bps.map(|rate_bps| 8000.0 * QUEUED_BYTES / rate_bps as f64).sum::<f64>()
+}
+
+pub struct LinkBudget {
+    /// `None` when the link is open outside the plan.
+    end_at: Option<Timestamp>,
+    is_half_duplex: bool,
+    air_time_share: f64,
+    /// In payload bytes per millisecond.
+    published_rate: f64,
+    /// Set while the link is clearly slower than published.
+    measured_rate: Option<f64>,
+    duration_ms: i64,
+    window_ms: f64,
+    /// The start of the current period without an empty queue, and the bytes that the driver has had to send in it.
+    busy_period: Option<(Timestamp, u64)>,
+    /// When the driver will have sent all that it has polled.
+    drained_at: Timestamp,
+}
+
+impl LinkBudget {
+    pub fn new(config: &NodeConfig, peer: NodeId, now: Timestamp) -> Self {
+        let contact = config.plan.find_nearest_contact(config.id, peer, now);
+        let is_half_duplex = contact.is_some_and(|contact| contact.is_half_duplex);
+        let unplanned_rate = UNPLANNED_RATE_BPS as f64 / 8000.0 * config.payload_scale;
+        // A link that opens late in its contact suggests a wrong clock, by which little would seem to fit.
+        let is_on_time = |contact: &&Contact| now - contact.start_at < (contact.end_at - contact.start_at) / 4;
+        Self {
+            end_at: contact.filter(is_on_time).map(|contact| contact.end_at),
+            is_half_duplex,
+            air_time_share: if is_half_duplex { 0.5 } else { 1.0 },
+            published_rate: contact.map_or(unplanned_rate, |contact| get_payload_rate(contact, config.id)),
+            measured_rate: None,
+            duration_ms: contact.map_or(300_000, |contact| contact.end_at - contact.start_at),
+            window_ms: (300.0 * config.speed).max(3000.0) + 2.0 * contact.map_or(0.0, estimate_reply_delay_ms),
+            busy_period: None,
+            drained_at: now,
+        }
+    }
+
+    pub fn end_at(&self) -> Option<Timestamp> {
+        self.end_at
+    }
+
+    pub fn is_half_duplex(&self) -> bool {
+        self.is_half_duplex
+    }
+
+    pub fn air_time_share(&self) -> f64 {
+        self.air_time_share
+    }
+
+    /// Returns whether the contact is over, and the link has either outlived it or entered the next one.
+    pub fn is_outdated(&self, config: &NodeConfig, peer: NodeId, now: Timestamp) -> bool {
+        let is_planned = || config.plan.has_contact(config.id, peer, now);
+        self.end_at.is_some_and(|end_at| now >= end_at && (now - end_at > OVERRUN_MS || is_planned()))
+    }
+
+    /// Returns the expected payload bytes per millisecond.
+    pub fn get_rate(&self) -> f64 {
+        self.measured_rate.unwrap_or(self.published_rate * self.air_time_share)
+    }
+
+    /// Returns the payload bytes per millisecond that all the air time would carry.
+    pub fn get_published_rate(&self) -> f64 {
+        self.published_rate
+    }
+
+    pub fn set_air_time_share(&mut self, share: f64) {
+        (self.air_time_share, self.measured_rate, self.busy_period) = (share, None, None);
+    }
+
+    pub fn get_remaining_bytes(&self, now: Timestamp) -> u64 {
+        // A robot raises the share of a half-duplex direction that has something to send.
+        let rate = self.get_rate() / self.air_time_share * self.air_time_share.max(0.95);
+        self.end_at.map_or(u64::MAX, |end_at| ((end_at - now - END_MARGIN_MS) as f64 * rate) as u64)
+    }
+
+    /// Returns what the contact can carry after the transfers that the driver has polled.
+    pub fn get_unused_bytes(&self, now: Timestamp) -> u64 {
+        self.get_remaining_bytes(self.drained_at.max(now + END_MARGIN_MS))
+    }
+
+    /// Returns the volume worth planning for: what all the air time carries until the contact ends, or for 15 minutes.
+    pub fn get_planning_bytes(&self, now: Timestamp) -> u64 {
+        let remaining_ms = self.end_at.map_or(self.duration_ms, |end_at| end_at - now).min(900_000);
+        (remaining_ms as f64 * self.published_rate) as u64
+    }
+
+    pub fn get_limits(&self, now: Timestamp) -> LinkLimits {
+        LinkLimits {
+            window_bytes: (self.window_ms * self.get_rate()).max(3.0) as u64,
+            remaining_bytes: self.get_remaining_bytes(now),
+            max_transfer_bytes: (self.duration_ms as f64 * self.measured_rate.unwrap_or(self.published_rate) / 8.0)
+                as u64,
+            max_spare_bytes: (self.duration_ms as f64 * self.get_rate() / 2.0) as u64,
+        }
+    }
+
+    /// Measures the link's rate from the pace at which the driver takes transfers.
+    pub fn record_poll(&mut self, now: Timestamp, unsent_bytes: u64, polled_bytes: u64, is_backlogged: bool) {
+        let (mut started_at, mut total_bytes) = self.busy_period.unwrap_or((now, unsent_bytes));
+        if now - started_at >= MEASUREMENT_MS {
+            let rate = total_bytes.saturating_sub(unsent_bytes) as f64 / (now - started_at) as f64;
+            let expected_rate = self.published_rate * self.air_time_share;
+            self.measured_rate = (rate < 0.75 * expected_rate).then_some(rate.max(expected_rate / 100.0));
+            (started_at, total_bytes) = (now, unsent_bytes);
+        }
+        self.drained_at = now.saturating_add(((unsent_bytes + polled_bytes) as f64 / self.get_rate()) as i64);
+        self.busy_period = is_backlogged.then_some((started_at, total_bytes + polled_bytes));
+    }
+}

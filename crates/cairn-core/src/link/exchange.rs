@@ -1,0 +1,102 @@
+//! The exchange of records on one link: which versions both ends know of, and when to announce more.
+
+use std::collections::BTreeSet;
+
+use cairn_model::Timestamp;
+use cairn_model::message::{ProtocolError, RecordVersion};
+use cairn_model::record::RecordKey;
+use rustc_hash::FxHashMap;
+
+use crate::timer::Timer;
+
+const MAX_ANNOUNCED_COUNT: usize = 1 << 22;
+/// A scan for records to announce costs time in proportion to their number, so its period does too.
+const PERIOD_PER_RECORD_MS: i64 = 250;
+const MIN_PERIOD_MS: i64 = 1000;
+const MAX_PERIOD_MS: i64 = 120_000;
+
+/// Why an announcement is due.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum AnnouncementCause {
+    /// It is sent even if it is empty, because a station that has just started waits for a complete one.
+    Requested,
+    RecordsChanged,
+}
+
+#[derive(Default)]
+pub struct RecordExchange {
+    /// The highest version of each record that either end has announced or sent. Not kept between stations.
+    known_versions: FxHashMap<RecordKey, u64>,
+    /// The generation of the record table at the last announcement. `None` while one is requested.
+    announced_generation: Option<u64>,
+    timer: Timer,
+    /// The receipts and incarnations that this station has requested in order to compare state.
+    awaited: BTreeSet<RecordKey>,
+    has_complete_announcement: bool,
+}
+
+impl RecordExchange {
+    /// Makes the next tick announce records, whether or not any has changed.
+    pub fn request_announcement(&mut self) {
+        self.announced_generation = None;
+        self.skip_announcement_delay();
+    }
+
+    /// Makes the next tick announce any changed records.
+    pub fn skip_announcement_delay(&mut self) {
+        self.timer = Timer::default();
+    }
+
+    /// Makes the next announcement scan the records again, because the peer's needs have changed.
+    pub fn invalidate_announcement(&mut self) {
+        self.announced_generation = Some(0);
+    }
+
+    /// Returns why an announcement is due, if one is, for a record table at `generation`.
+    pub fn poll_announcement(&mut self, now: Timestamp, generation: u64) -> Option<AnnouncementCause> {
+        let period_ms = (self.known_versions.len() as i64 * PERIOD_PER_RECORD_MS).clamp(MIN_PERIOD_MS, MAX_PERIOD_MS);
+        if self.announced_generation == Some(generation) || !self.timer.poll(now, period_ms) {
+            return None;
+        }
+        Some(match self.announced_generation.replace(generation) {
+            None => AnnouncementCause::Requested,
+            Some(_) => AnnouncementCause::RecordsChanged,
+        })
+    }
+
+    /// Notes a version that either end has announced, and returns whether it is above every earlier one.
+    pub fn record_announced(&mut self, entry: &RecordVersion) -> bool {
+        let is_new = self.known_versions.get(&entry.key()).is_none_or(|version| *version < entry.version);
+        if is_new {
+            self.known_versions.insert(entry.key(), entry.version);
+        }
+        is_new
+    }
+
+    /// Notes the version of a record that either end has sent.
+    pub fn record_sent(&mut self, key: RecordKey, version: u64) {
+        self.known_versions.insert(key, version);
+    }
+
+    pub fn await_record(&mut self, key: RecordKey) {
+        self.awaited.insert(key);
+    }
+
+    pub fn stop_awaiting(&mut self, key: RecordKey) {
+        self.awaited.remove(&key);
+    }
+
+    pub fn record_complete_announcement(&mut self) {
+        self.has_complete_announcement = true;
+    }
+
+    /// Returns whether the peer has announced its records, and sent each awaited one.
+    pub fn is_complete(&self) -> bool {
+        self.has_complete_announcement && self.awaited.is_empty()
+    }
+
+    pub fn check_limits(&self) -> Result<(), ProtocolError> {
+        let record_count = self.known_versions.len().max(self.awaited.len());
+        ProtocolError::check_limit("announced_record_count", record_count, MAX_ANNOUNCED_COUNT)
+    }
+}

@@ -1,0 +1,343 @@
+//! The payloads that wait for one link, from ranked through offered and granted to sent.
+
+use std::cmp::Ordering;
+use std::collections::{BinaryHeap, VecDeque};
+
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::item::CHUNK_BYTES;
+use cairn_model::message::{Offer, OfferEntry, ProtocolError, Reply, Verdict, validate_range};
+use cairn_model::priority_queue::PriorityQueue;
+use cairn_model::transfer::TransferClass;
+
+use crate::contacts::{FRAME_BYTES, get_link_bytes};
+use crate::driver::Transfer;
+use crate::timer::has_elapsed;
+
+pub const MAX_OFFER_ENTRY_COUNT: usize = 2048;
+pub const MAX_OUTSTANDING_OFFER_COUNT: usize = 16;
+const MAX_OVERTAKING_MS: i64 = 1500;
+/// The first offer of a link is this short, so that its reply returns quickly. Each next one may be twice as long.
+const FIRST_OFFER_ENTRY_COUNT: usize = 32;
+
+/// Orders transfers so that the greatest leaves first.
+struct Ranked {
+    priority: u64,
+    transfer: Transfer,
+    /// Whether it was already granted at the last call of [`SendQueue::return_stale_grants`].
+    is_stale: bool,
+}
+
+impl Ranked {
+    fn get_link_bytes(&self) -> u64 {
+        get_link_bytes(self.transfer.range.end - self.transfer.range.start)
+    }
+
+    fn with_range(&self, range: std::ops::Range<u32>) -> Self {
+        Self { priority: self.priority, transfer: Transfer { range, ..self.transfer.clone() }, is_stale: false }
+    }
+}
+
+impl Ord for Ranked {
+    fn cmp(&self, other: &Self) -> Ordering {
+        let get_tie_key = |ranked: &Self| (ranked.transfer.item.alias, ranked.transfer.range.start);
+        self.priority.cmp(&other.priority).then_with(|| get_tie_key(other).cmp(&get_tie_key(self)))
+    }
+}
+
+impl PartialOrd for Ranked {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Ranked {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Ranked {}
+
+/// What the link can take now.
+#[derive(Clone, Copy)]
+pub struct LinkLimits {
+    /// How far offers run ahead of sending.
+    pub window_bytes: u64,
+    /// What the rest of the contact can carry.
+    pub remaining_bytes: u64,
+    /// Longer transfers are split into ranges.
+    pub max_transfer_bytes: u64,
+    /// The same for spare transfers, which never win a larger share of a half-duplex link.
+    pub max_spare_bytes: u64,
+}
+
+#[derive(Default)]
+pub struct SendQueue {
+    waiting: PriorityQueue<Ranked>,
+    waiting_bytes: u64,
+    offered: VecDeque<Vec<Ranked>>,
+    granted: BinaryHeap<Ranked>,
+    /// Declined for now by the receiver.
+    deferred: Vec<Ranked>,
+    /// Too long for the rest of the contact.
+    overflow: Vec<Ranked>,
+    /// After `NoSpace`: from this class down, only payloads up to this size are offered.
+    space_limit: Option<(TransferClass, u64)>,
+    offer_entry_limit: usize,
+    /// A priority and a window that the outstanding transfers are known to fill.
+    full_window: Option<(u64, u64)>,
+    /// Consecutive replies that granted nothing. Each doubles the window, so that declined items soon give way.
+    declined_offer_count: u32,
+    /// Grants that will not be used, of which the receiver has not been told.
+    cancelled: AliasSet,
+}
+
+impl SendQueue {
+    pub fn push(&mut self, transfer: Transfer) {
+        // The bits of a non-negative float sort like its value.
+        let priority = u64::from(!(transfer.class as u8)) << 32 | u64::from(transfer.score.max(0.0).to_bits());
+        self.push_ranked(Ranked { priority, transfer, is_stale: false });
+    }
+
+    /// Pushes `transfer` as ranges of about `range_bytes`.
+    pub fn push_split(&mut self, transfer: &Transfer, range_bytes: u64) {
+        let step = (range_bytes / u64::from(CHUNK_BYTES)).clamp(1, 1024) as u32 * CHUNK_BYTES;
+        for start in (transfer.range.start..transfer.range.end.max(1)).step_by(step as usize) {
+            self.push(Transfer {
+                range: start..start.saturating_add(step).min(transfer.range.end),
+                ..transfer.clone()
+            });
+        }
+    }
+
+    fn push_ranked(&mut self, ranked: Ranked) {
+        self.waiting_bytes += ranked.get_link_bytes();
+        self.waiting.push(ranked);
+    }
+
+    /// Tells the receiver that any grant of `alias` will not be used.
+    pub fn cancel_grant(&mut self, alias: Alias) {
+        self.cancelled.insert(alias);
+    }
+
+    /// Returns the grants that will not be used, if the receiver has not been told of some.
+    pub fn take_cancelled(&mut self) -> Option<AliasSet> {
+        (!self.cancelled.is_empty()).then(|| std::mem::take(&mut self.cancelled))
+    }
+
+    pub fn count_waiting(&self) -> usize {
+        self.waiting.len() + self.deferred.len() + self.overflow.len()
+    }
+
+    pub fn get_waiting_bytes(&self) -> u64 {
+        self.waiting_bytes
+    }
+
+    /// Returns whether the best waiting transfer, or an outstanding one, is of `class`.
+    pub fn has_class(&self, class: TransferClass) -> bool {
+        self.waiting.peek().into_iter().chain(self.iter_outstanding()).any(|ranked| ranked.transfer.class == class)
+    }
+
+    pub fn has_grants(&self) -> bool {
+        !self.granted.is_empty()
+    }
+
+    /// Returns whether a granted transfer may leave. It overtakes a higher one only while that one's offer is fresh.
+    pub fn can_send(&self, now: Timestamp) -> bool {
+        let Some(next) = self.granted.peek() else { return false };
+        let is_higher = |ranked: &&Ranked| ranked.priority > next.priority;
+        let mut unanswered = self.offered.iter().flat_map(|batch| batch.iter().take_while(is_higher));
+        self.waiting.peek().filter(is_higher).is_none()
+            && !unanswered.any(|ranked| has_elapsed(now, ranked.transfer.ranked_at, MAX_OVERTAKING_MS))
+    }
+
+    fn iter_outstanding(&self) -> impl Iterator<Item = &Ranked> {
+        self.offered.iter().flatten().chain(&self.granted)
+    }
+
+    /// Returns the aliases of every transfer that has not left yet.
+    pub fn collect_aliases(&self) -> AliasSet {
+        let unoffered = self.waiting.iter().chain(&self.deferred).chain(&self.overflow);
+        // A loop that only reads the items overlaps their cache misses.
+        let queued = unoffered.chain(self.iter_outstanding());
+        let mut aliases = Vec::with_capacity(queued.size_hint().0);
+        queued.for_each(|ranked| aliases.push(ranked.transfer.item.alias));
+        AliasSet::from_iter(aliases)
+    }
+
+    /// Returns the transfers that are outstanding, or that wait in a class ahead of `class`.
+    pub fn iter_ahead(&self, class: TransferClass) -> impl Iterator<Item = &Transfer> {
+        let waiting = self.waiting.iter_highest(move |ranked| ranked.transfer.class < class);
+        waiting.chain(self.iter_outstanding()).map(|ranked| &ranked.transfer)
+    }
+
+    pub fn compute_bytes_ahead(&self, class: TransferClass) -> u64 {
+        self.iter_ahead(class).map(|transfer| get_link_bytes(transfer.range.end - transfer.range.start)).sum()
+    }
+
+    /// Drops the selected transfers that have not been offered.
+    pub fn remove_unoffered(&mut self, is_selected: impl Fn(&Transfer) -> bool) {
+        self.waiting.retain(|ranked| !is_selected(&ranked.transfer));
+        self.deferred.retain(|ranked| !is_selected(&ranked.transfer));
+        self.overflow.retain(|ranked| !is_selected(&ranked.transfer));
+        self.waiting_bytes = self.waiting.iter().map(Ranked::get_link_bytes).sum();
+    }
+
+    pub fn retry_deferred(&mut self, now: Timestamp) {
+        self.space_limit = None;
+        for mut ranked in std::mem::take(&mut self.deferred) {
+            (ranked.transfer.ranked_at, ranked.transfer.eligible_at) = (now, Some(now));
+            self.push_ranked(ranked);
+        }
+    }
+
+    /// Gives up the grants that higher transfers have kept waiting since before the last call. The receiver would soon
+    /// grant their items to another sender too.
+    pub fn return_stale_grants(&mut self) {
+        self.full_window = None;
+        for ranked in std::mem::take(&mut self.granted) {
+            if ranked.is_stale {
+                self.cancelled.insert(ranked.transfer.item.alias);
+                self.push_ranked(Ranked { is_stale: false, ..ranked });
+            } else {
+                self.granted.push(Ranked { is_stale: true, ..ranked });
+            }
+        }
+    }
+
+    /// Reconsiders what did not fit, because the link has outlived its contact.
+    pub fn retry_overflow(&mut self, now: Timestamp) {
+        self.deferred.append(&mut self.overflow);
+        self.retry_deferred(now);
+    }
+
+    /// Once no whole transfer fits, queues as much of the best archive transfer as `unused_bytes` allow. That range has
+    /// no value until the rest follows in a later pass, so its score is zero.
+    pub fn push_tail_range(&mut self, now: Timestamp, unused_bytes: u64) {
+        let chunk_count = (unused_bytes.saturating_sub(FRAME_BYTES) / u64::from(CHUNK_BYTES)).min(1024) as u32;
+        if chunk_count == 0 || !self.waiting.is_empty() || self.iter_outstanding().next().is_some() {
+            return;
+        }
+        let range_bytes = chunk_count * CHUNK_BYTES;
+        let splittable = self.overflow.iter_mut().filter(|Ranked { transfer, .. }| {
+            transfer.class == TransferClass::Archive && transfer.range.len() > range_bytes as usize
+        });
+        let Some(Ranked { transfer, .. }) = splittable.max() else { return };
+        let range = transfer.range.start..transfer.range.start + range_bytes;
+        transfer.range.start = range.end;
+        let tail = Transfer { range, score: 0.0, ranked_at: now, eligible_at: Some(now), ..transfer.clone() };
+        self.push(tail);
+    }
+
+    /// Returns the next offer. Outstanding transfers of lower rank do not count against the window, so a new item of
+    /// high rank waits for one round trip at most.
+    pub fn build_offer(&mut self, limits: LinkLimits) -> Option<Offer> {
+        let top_priority = self.waiting.peek()?.priority;
+        // The length doubles once per round trip. A series of offers would delay the payloads that the first one wins.
+        let last_entry_count = self.offered.back().map(Vec::len);
+        if self.offer_entry_limit < MAX_OFFER_ENTRY_COUNT && last_entry_count == Some(self.offer_entry_limit) {
+            return None;
+        }
+        if self.full_window == Some((top_priority, limits.window_bytes)) {
+            return None;
+        }
+        let ahead = self.iter_outstanding().filter(|ranked| ranked.priority >= top_priority);
+        let mut ahead_bytes: u64 = ahead.map(|ranked| ranked.get_link_bytes().min(limits.window_bytes / 3)).sum();
+        if ahead_bytes > limits.window_bytes * 3 / 4 || self.offered.len() >= MAX_OUTSTANDING_OFFER_COUNT {
+            self.full_window = Some((top_priority, limits.window_bytes));
+            return None;
+        }
+        self.offer_entry_limit = (self.offer_entry_limit * 2).clamp(FIRST_OFFER_ENTRY_COUNT, MAX_OFFER_ENTRY_COUNT);
+        let mut batch = Vec::new();
+        while ahead_bytes >> self.declined_offer_count <= limits.window_bytes && batch.len() < self.offer_entry_limit {
+            let Some(ranked) = self.waiting.pop() else { break };
+            let (link_bytes, transfer) = (ranked.get_link_bytes(), &ranked.transfer);
+            self.waiting_bytes -= link_bytes;
+            if self
+                .space_limit
+                .is_some_and(|(class, limit)| transfer.class >= class && u64::from(transfer.item.size_bytes) >= limit)
+            {
+                self.deferred.push(ranked);
+            } else if link_bytes > limits.max_transfer_bytes.max(get_link_bytes(CHUNK_BYTES)) {
+                self.push_split(transfer, limits.max_transfer_bytes / 4);
+            } else if transfer.class == TransferClass::Spare
+                && link_bytes > get_link_bytes(CHUNK_BYTES).max(limits.max_spare_bytes)
+            {
+                self.push_split(transfer, limits.max_spare_bytes / 2);
+            } else if link_bytes > limits.remaining_bytes {
+                self.overflow.push(ranked);
+            } else {
+                ahead_bytes += link_bytes.min(limits.window_bytes / 3);
+                batch.push(ranked);
+            }
+        }
+        if batch.is_empty() {
+            return None;
+        }
+        let entries = batch
+            .iter()
+            .map(|Ranked { transfer, .. }| {
+                OfferEntry::new(transfer.item.alias, transfer.item.size_bytes, &transfer.range, transfer.class)
+            })
+            .collect();
+        let top_score = batch[0].transfer.score;
+        self.offered.push_back(batch);
+        Some(Offer { entries, top_score })
+    }
+
+    /// Applies the reply to the oldest offer, and returns the transfers whose bytes the receiver already holds.
+    pub fn apply_reply(&mut self, reply: &Reply) -> Result<Vec<Transfer>, ProtocolError> {
+        self.full_window = None;
+        let batch = self.offered.pop_front().filter(|batch| batch.len() == reply.verdicts.len());
+        let batch = batch.ok_or(ProtocolError::UnexpectedReply(reply.verdicts.len()))?;
+        let (mut held, mut ranges) = (Vec::new(), reply.ranges.iter().peekable());
+        let previous_grant_count = self.granted.len();
+        for ((index, ranked), verdict) in (0..).zip(batch).zip(&reply.verdicts) {
+            match Verdict::try_from(*verdict).unwrap_or_default() {
+                Verdict::Granted => self.granted.push(ranked),
+                Verdict::GrantedInPart => {
+                    while let Some(part) = ranges.next_if(|part| part.index == index) {
+                        let offered = &ranked.transfer.range;
+                        let range = part.start.max(offered.start)..part.end.min(offered.end);
+                        validate_range(&range, ranked.transfer.item.size_bytes)?;
+                        self.granted.push(ranked.with_range(range));
+                    }
+                }
+                Verdict::Held => held.push(ranked.transfer),
+                Verdict::Busy => self.deferred.push(ranked),
+                Verdict::NoSpace => {
+                    let class =
+                        self.space_limit.map_or(ranked.transfer.class, |(class, _)| class.min(ranked.transfer.class));
+                    self.space_limit = Some((class, reply.free_bytes));
+                    self.deferred.push(ranked);
+                }
+            }
+        }
+        let has_new_grant = self.granted.len() > previous_grant_count;
+        self.declined_offer_count = if has_new_grant { 0 } else { (self.declined_offer_count + 1).min(10) };
+        Ok(held)
+    }
+
+    /// Returns the highest granted transfer that fits in `remaining_bytes` and that still `is_needed`.
+    pub fn pop_granted(
+        &mut self,
+        now: Timestamp,
+        remaining_bytes: u64,
+        is_needed: impl Fn(&Transfer) -> bool,
+    ) -> Option<Transfer> {
+        while self.can_send(now) {
+            let ranked = self.granted.pop()?;
+            self.full_window = None;
+            let alias = ranked.transfer.item.alias;
+            if is_needed(&ranked.transfer) {
+                if ranked.get_link_bytes() <= remaining_bytes {
+                    return Some(ranked.transfer);
+                }
+                self.overflow.push(ranked);
+            }
+            self.cancelled.insert(alias);
+        }
+        None
+    }
+}

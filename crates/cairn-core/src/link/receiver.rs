@@ -1,0 +1,99 @@
+//! The receiving side of one link: the peer's unanswered offers, and what this node has granted and stored.
+
+use std::collections::VecDeque;
+
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::fleet::Role;
+use cairn_model::message::{Offer, OfferEntry, ProtocolError};
+use cairn_model::storage::StorageClass;
+
+use super::queue::{MAX_OFFER_ENTRY_COUNT, MAX_OUTSTANDING_OFFER_COUNT};
+use crate::timer::has_elapsed;
+
+/// A link that has been granted nothing for this long may race another link that brings the same item.
+const RACE_DELAY_MS: i64 = 3000;
+
+#[derive(Default)]
+pub struct Receiver {
+    /// Oldest first. An offer waits here while an eviction becomes durable.
+    pending_offers: VecDeque<Offer>,
+    /// The top score of the peer's latest offer.
+    offered_score: f32,
+    has_granted: bool,
+    has_received_payload: bool,
+    /// When the peer first offered an item that another transfer was bringing.
+    first_conflict_at: Option<Timestamp>,
+    /// The aliases of every [`crate::driver::Action::DiscardTransfers`] since the link opened.
+    discarded: AliasSet,
+}
+
+impl Receiver {
+    /// Fails if the offer is invalid or exceeds a limit.
+    pub fn push_offer(&mut self, offer: Offer) -> Result<(), ProtocolError> {
+        offer.entries.iter().try_for_each(OfferEntry::validate)?;
+        ProtocolError::check_limit(
+            "unanswered_offer_count",
+            self.pending_offers.len() + 1,
+            MAX_OUTSTANDING_OFFER_COUNT,
+        )?;
+        ProtocolError::check_limit("offer_entry_count", offer.entries.len(), MAX_OFFER_ENTRY_COUNT)?;
+        self.offered_score = offer.top_score;
+        self.pending_offers.push_back(offer);
+        Ok(())
+    }
+
+    pub fn pop_offer(&mut self) -> Option<Offer> {
+        self.pending_offers.pop_front()
+    }
+
+    /// Undoes [`Self::pop_offer`].
+    pub fn restore_offer(&mut self, offer: Offer) {
+        self.pending_offers.push_front(offer);
+    }
+
+    /// Returns whether an unanswered offer starts with a payload that a node of `role` stores in custody.
+    pub fn has_custody_offer(&self, role: Role) -> bool {
+        let mut first_entries = self.pending_offers.iter().filter_map(|offer| offer.entries.first());
+        first_entries.any(|entry| entry.get_class().get_storage_class(role) == StorageClass::Custody)
+    }
+
+    pub fn offered_score(&self) -> f32 {
+        self.offered_score
+    }
+
+    pub fn has_granted(&self) -> bool {
+        self.has_granted
+    }
+
+    pub fn record_grant(&mut self) {
+        self.has_granted = true;
+    }
+
+    pub fn has_received_payload(&self) -> bool {
+        self.has_received_payload
+    }
+
+    pub fn record_payload(&mut self) {
+        self.has_received_payload = true;
+    }
+
+    /// Notes that the peer has offered an item that another transfer is bringing.
+    pub fn record_conflict(&mut self, now: Timestamp) {
+        self.first_conflict_at.get_or_insert(now);
+    }
+
+    /// Returns whether this link, which would otherwise carry nothing, is granted items that another one is bringing.
+    /// That other link may be far slower.
+    pub fn may_race(&self, now: Timestamp) -> bool {
+        !self.has_granted && self.first_conflict_at.is_some_and(|time| has_elapsed(now, time, RACE_DELAY_MS))
+    }
+
+    pub fn is_discarded(&self, alias: Alias) -> bool {
+        self.discarded.contains(alias)
+    }
+
+    pub fn discard_transfers(&mut self, aliases: &AliasSet) {
+        self.discarded.insert_all(aliases);
+    }
+}

@@ -1,0 +1,263 @@
+//! The state machine's entry points.
+
+use std::sync::Arc;
+
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::fleet::{Fleet, NodeId, Role};
+use cairn_model::item::Item;
+use cairn_model::record::{Record, RecordKind};
+use cairn_model::storage::RestoredState;
+use prost::Message as _;
+
+use crate::config::NodeConfig;
+use crate::context::Context;
+use crate::dispatch::{links, storage, views};
+use crate::driver::{Action, Event, Intent, JobRunner, RequestError, RequestId, Transfer};
+use crate::inventory::StoredRange;
+use crate::persistence::EntryKey;
+use crate::records::spec::is_authentic;
+use crate::robot::Robot;
+use crate::role::{InventoryChange, Request, RoleHandler};
+use crate::satellite::Satellite;
+use crate::services::Services;
+use crate::station::Station;
+use crate::status::{CustodyState, Explanation, Health, Status};
+use crate::timer::{Timer, has_elapsed};
+
+const MAINTENANCE_PERIOD_MS: i64 = 600_000;
+const HEALTH_PERIOD_MS: i64 = 600_000;
+/// Space that a peer was granted this long ago, and has not used, is freed.
+const GRANT_TIMEOUT_MS: i64 = 3_600_000;
+
+/// One robot, satellite or station.
+///
+/// A driver calls it in this order, with the time of its wall clock:
+///
+/// 1. [`Self::new`], with what the store holds.
+/// 2. [`Self::handle_event`] for any number of events, and [`Self::poll_transfers`] for each link that can take payloads.
+/// 3. [`Self::poll_actions`], whose actions it performs in order. Their results return as events in step 2.
+///
+/// The other methods only report. Equal calls with an equal [`NodeConfig::seed`] give equal actions.
+pub struct Node {
+    services: Services,
+    role: Box<dyn RoleHandler>,
+    /// When a link last opened or closed.
+    last_contact_at: Option<Timestamp>,
+    maintenance_timer: Timer,
+    health_timer: Timer,
+}
+
+impl Node {
+    pub fn new(config: NodeConfig, mut restored: RestoredState, now: Timestamp) -> Self {
+        let entries = std::mem::take(&mut restored.entries);
+        let mut services = Services::new(Context::new(config, now), restored);
+        let mut role: Box<dyn RoleHandler> = match services.context.role {
+            Role::Robot => Box::new(Robot::default()),
+            Role::Satellite => Box::new(Satellite::new(&services.inventory)),
+            Role::Station => Box::new(Station::new(now)),
+        };
+        storage::restore_entries(&mut services, &mut *role, entries);
+        role.finish_start(&mut services);
+        Self {
+            services,
+            role,
+            last_contact_at: None,
+            maintenance_timer: Timer::started_at(now),
+            health_timer: Timer::default(),
+        }
+    }
+
+    /// Lets a driver that has threads shorten planning and eviction. No result depends on it.
+    pub fn set_job_runner(&mut self, job_runner: JobRunner) {
+        self.services.context.job_runner = job_runner;
+    }
+
+    pub fn handle_event(&mut self, now: Timestamp, event: Event) {
+        let services = &mut self.services;
+        let role = &mut *self.role;
+        services.context.now = now;
+        match event {
+            Event::Tick => self.handle_tick(),
+            Event::LinkOpened { peer } => self.open_link(peer),
+            Event::LinkClosed { peer } => self.close_link(peer),
+            Event::Message { peer, bytes } => {
+                if let Err(error) = links::handle_message(services, role, peer, bytes) {
+                    self.reject_link(peer, error.to_string());
+                }
+            }
+            Event::PutRequested { request, size_bytes } => {
+                role.handle_request(services, request, Request::Put { size_bytes })
+            }
+            Event::Stored { item, range, is_complete, class, sender } => {
+                storage::handle_stored(services, role, &StoredRange { item, range, is_complete, class, sender })
+            }
+            Event::StoreFailed { alias, sender } => storage::handle_store_failure(services, alias, sender),
+            Event::Corrupted { alias, size_bytes } => storage::handle_corruption(services, role, alias, size_bytes),
+            Event::CapacityChanged { capacity_bytes } => storage::change_capacity(services, role, capacity_bytes),
+            Event::Committed { is_durable } => storage::finish_commit(services, role, is_durable),
+            Event::DeletionsDeferred { aliases } => services.persistence.defer_deletions(&aliases),
+            Event::DeletionsDue { aliases } => storage::resume_deletions(services, &aliases),
+            Event::Loaded { items } => role.handle_inventory_change(services, InventoryChange::Loaded(&items)),
+            Event::IntentDeclared { request, intent } => {
+                role.handle_request(services, request, Request::DeclareIntent(intent))
+            }
+            Event::IntentWithdrawn { request, name } => {
+                role.handle_request(services, request, Request::WithdrawIntent { name })
+            }
+            Event::PositionReported { request, position } => {
+                services.location.record_position(services.context.fleet(), now, position);
+                services.persistence.write_for_request(request, [EntryKey::Position]);
+            }
+            Event::OperatorRecordsPublished { request, records } => self.publish_operator_records(request, &records),
+            Event::Pinned { aliases } => services.eviction.pin_payloads(aliases, now),
+            Event::FleetChanged { fleet } => self.change_fleet(fleet),
+            Event::PlanChanged { plan } => {
+                services.context.config.plan = plan;
+                services.links.iter_mut().for_each(|link| link.reset_budget(&services.context));
+            }
+        }
+    }
+
+    /// Appends the actions that earlier calls caused.
+    pub fn poll_actions(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
+        let services = &mut self.services;
+        services.context.now = now;
+        self.role.update_custody(services);
+        storage::start_commit(services, &*self.role);
+        if let Some(aliases) = self.role.poll_load(services) {
+            services.actions.push(Action::Load { aliases });
+        }
+        actions.append(&mut services.actions);
+        for link in services.links.drain_modified() {
+            services.counters.control_bytes_sent += link.flush(now, actions);
+        }
+    }
+
+    /// Appends the next transfers to `peer` until their sizes reach `credit_bytes`; the last may exceed it.
+    /// `unsent_bytes` is what the driver has polled for this link and not yet put on the wire.
+    pub fn poll_transfers(
+        &mut self,
+        now: Timestamp,
+        peer: NodeId,
+        credit_bytes: u64,
+        unsent_bytes: u64,
+        transfers: &mut Vec<Transfer>,
+    ) {
+        self.services.context.now = now;
+        links::poll_transfers(&mut self.services, &mut *self.role, peer, credit_bytes, unsent_bytes, transfers);
+    }
+
+    /// Computes the cells of the areas that the next forecast will name, which would otherwise delay the start of a pass.
+    /// It changes no decision, so a driver need not call it.
+    pub fn prepare_forecast(&self) {
+        self.role.prepare_forecast(&self.services);
+    }
+
+    pub fn get_status(&self) -> Status {
+        views::build_status(&self.services, &*self.role, self.last_contact_at)
+    }
+
+    /// The constant-time form of [`Status::is_catching_up`].
+    pub fn is_catching_up(&self) -> bool {
+        self.role.is_catching_up()
+    }
+
+    /// Returns the intents that have not expired.
+    pub fn list_intents(&self) -> Vec<Intent> {
+        self.role.list_intents(self.services.context.now)
+    }
+
+    /// Returns the payloads whose eviction is decided but not yet durable. No pin can keep them.
+    pub fn list_pending_deletions(&self) -> AliasSet {
+        self.services.inventory.iter_deleting().collect()
+    }
+
+    pub fn list_fleet_health(&self) -> Vec<(NodeId, Health)> {
+        let records = self.services.records.iter_kind(RecordKind::HEALTH);
+        records.filter_map(|record| Some((record.key.author, Health::decode(record.body()).ok()?))).collect()
+    }
+
+    /// Takes `&mut self` only to cache the decoded receipts.
+    pub fn get_custody_state(&mut self, alias: Alias) -> CustodyState {
+        views::get_custody_state(&mut self.services, &*self.role, alias)
+    }
+
+    pub fn explain_item(&mut self, now: Timestamp, item: &Item) -> Explanation {
+        self.services.context.now = now;
+        views::explain_item(&mut self.services, &*self.role, item)
+    }
+
+    fn handle_tick(&mut self) {
+        let services = &mut self.services;
+        let now = services.context.now;
+        if self.maintenance_timer.poll(now, MAINTENANCE_PERIOD_MS) {
+            services.remove_expired_records();
+            services.inventory.cancel_reservations(|_, reservation| {
+                reservation.sender.is_some() && has_elapsed(now, reservation.granted_at, GRANT_TIMEOUT_MS)
+            });
+            self.role.run_maintenance(services);
+        }
+        self.role.handle_tick(services);
+        if !services.links.is_empty() {
+            self.publish_health();
+        }
+        links::refresh_links(&mut self.services, &mut *self.role);
+    }
+
+    fn publish_health(&mut self) {
+        if self.health_timer.poll(self.services.context.now, HEALTH_PERIOD_MS) {
+            let health = views::build_health(&self.services, &*self.role);
+            self.services.publish_record(RecordKind::HEALTH, 0, &health.encode_to_vec());
+        }
+    }
+
+    fn open_link(&mut self, peer: NodeId) {
+        self.close_link(peer);
+        let context = &self.services.context;
+        let Some(peer_role) = context.fleet().get_role(peer).filter(|_| peer != context.id()) else {
+            return self.reject_link(peer, format!("node index {} is not an active peer in the manifest", peer.0));
+        };
+        self.last_contact_at = Some(context.now);
+        self.publish_health();
+        links::open_link(&mut self.services, &mut *self.role, peer, peer_role);
+    }
+
+    fn close_link(&mut self, peer: NodeId) {
+        if links::close_link(&mut self.services, &mut *self.role, peer) {
+            self.last_contact_at = Some(self.services.context.now);
+        }
+    }
+
+    fn reject_link(&mut self, peer: NodeId, reason: String) {
+        self.close_link(peer);
+        self.services.actions.push(Action::CloseLink { peer, reason });
+    }
+
+    fn change_fleet(&mut self, fleet: Arc<Fleet>) {
+        let previous = std::mem::replace(&mut self.services.context.config.fleet, fleet.clone());
+        if previous.model != fleet.model || previous.retractions != fleet.retractions {
+            self.services.inventory.rebuild_index(&fleet);
+        }
+        for peer in self.services.links.list_peers().into_iter().filter(|peer| fleet.get_role(*peer).is_none()) {
+            self.reject_link(peer, "the manifest revokes the peer".into());
+        }
+        self.services.ledger.set_stations(&fleet);
+        self.role.handle_fleet_change(&mut self.services);
+    }
+
+    fn publish_operator_records(&mut self, request: RequestId, records: &[Record]) {
+        let services = &mut self.services;
+        let is_invalid =
+            |record: &Record| record.key.kind != RecordKind::OPERATOR || !is_authentic(&services.context, record);
+        if let Some(index) = records.iter().position(is_invalid) {
+            return services.fail_request(request, RequestError::InvalidOperatorRecord(index));
+        }
+        services.persistence.write_for_request(request, records.iter().map(|record| EntryKey::Record(record.key)));
+        for record in records {
+            if services.records.get_version(record.key) < Some(record.version) {
+                services.accept_record(record, None);
+            }
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! The rules of each kind of record: who may write it, how fast it spreads, whether it is stored, and how long it lasts.
+
+use cairn_model::Timestamp;
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::record::{Audience, Record, RecordKey, RecordKind};
+
+use crate::context::Context;
+
+/// A record is *recent* while its version is within this many cycles of the clock.
+pub const RECENT_CYCLES: i64 = 3;
+/// A version is a time. That of a custody claim is followed by this many random bits, because a station that has lost
+/// its disk and its clock could otherwise sign two claims with one version, and the second would never replace the first.
+pub const CLAIM_NONCE_BITS: u32 = 16;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Authors {
+    Operator,
+    Roles(&'static [Role]),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Storage {
+    /// Kept in memory only.
+    Volatile,
+    /// Written with the next transaction.
+    Deferred,
+    DeferredOnStations,
+    /// Written at once, and announced at once on every link.
+    Urgent,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Lifetime {
+    Permanent,
+    /// Dropped and refused unless it is recent, so that nodes do not keep sending it to each other.
+    WhileRecent,
+    /// A satellite drops it some time after receiving it. Other nodes keep it.
+    LimitedOnSatellites,
+    /// A robot or satellite drops it some time after receiving it, unless it has payloads of the subject stream.
+    WhileStreamIsHeld,
+}
+
+/// When a new version can change what a robot is told.
+#[derive(Clone, Copy, PartialEq)]
+pub enum RobotRelevance {
+    Always,
+    /// Only if its version is in the future: its author must then receive it, to republish above it.
+    IfPostdated,
+    Never,
+}
+
+pub struct RecordSpec {
+    pub authors: Authors,
+    pub storage: Storage,
+    pub lifetime: Lifetime,
+    pub robot_relevance: RobotRelevance,
+    /// Whether a station must compare a record of this kind in its own name with what it holds.
+    pub is_custody_claim: bool,
+}
+
+impl RecordSpec {
+    /// A kind of a later release is relayed and kept, whichever node wrote it.
+    pub fn for_kind(kind: RecordKind) -> Self {
+        const STATIONS: Authors = Authors::Roles(&[Role::Station]);
+        const CARRIERS: Authors = Authors::Roles(&[Role::Satellite, Role::Station]);
+        let base = Self {
+            authors: Authors::Roles(&[Role::Robot, Role::Satellite, Role::Station]),
+            storage: Storage::Volatile,
+            lifetime: Lifetime::Permanent,
+            robot_relevance: RobotRelevance::Always,
+            is_custody_claim: false,
+        };
+        match kind {
+            RecordKind::INCARNATIONS => {
+                Self { authors: STATIONS, storage: Storage::Urgent, is_custody_claim: true, ..base }
+            }
+            RecordKind::DEMAND => Self {
+                authors: Authors::Roles(&[Role::Robot]),
+                lifetime: Lifetime::LimitedOnSatellites,
+                robot_relevance: RobotRelevance::IfPostdated,
+                ..base
+            },
+            RecordKind::RECEIPT => Self {
+                authors: STATIONS,
+                storage: Storage::Deferred,
+                lifetime: Lifetime::WhileStreamIsHeld,
+                is_custody_claim: true,
+                ..base
+            },
+            RecordKind::LEASE => Self { authors: CARRIERS, lifetime: Lifetime::WhileRecent, ..base },
+            RecordKind::BOOKING => Self {
+                authors: CARRIERS,
+                lifetime: Lifetime::WhileRecent,
+                robot_relevance: RobotRelevance::Never,
+                ..base
+            },
+            RecordKind::RELAY_REQUEST => Self { authors: STATIONS, ..base },
+            RecordKind::OPERATOR => Self { authors: Authors::Operator, storage: Storage::Urgent, ..base },
+            RecordKind::ACTIVITY => Self { authors: STATIONS, lifetime: Lifetime::LimitedOnSatellites, ..base },
+            RecordKind::HEALTH => {
+                Self { storage: Storage::DeferredOnStations, robot_relevance: RobotRelevance::IfPostdated, ..base }
+            }
+            _ => base,
+        }
+    }
+}
+
+/// Returns whether the author of `record` may write its kind, and has signed it.
+pub fn is_authentic(context: &Context, record: &Record) -> bool {
+    let author = record.key.author;
+    let is_authorized = match RecordSpec::for_kind(record.key.kind).authors {
+        Authors::Operator => author == NodeId::OPERATOR,
+        Authors::Roles(roles) => context.fleet().get_role(author).is_some_and(|role| roles.contains(&role)),
+    };
+    is_authorized && record.verify(&*context.config.signer)
+}
+
+/// Returns the time on its author's clock at which `version` was signed.
+pub fn get_version_time(kind: RecordKind, version: u64) -> Timestamp {
+    let nonce_bits = if RecordSpec::for_kind(kind).is_custody_claim { CLAIM_NONCE_BITS } else { 0 };
+    (version >> nonce_bits) as Timestamp
+}
+
+pub fn is_recent(context: &Context, kind: RecordKind, version: u64) -> bool {
+    context.is_within_cycles(get_version_time(kind, version), RECENT_CYCLES)
+}
+
+/// Returns whether a node refuses this version because of its age.
+pub fn has_expired(context: &Context, kind: RecordKind, version: u64) -> bool {
+    RecordSpec::for_kind(kind).lifetime == Lifetime::WhileRecent && !is_recent(context, kind, version)
+}
+
+/// Returns whether the clock of the author of `record` ran more than half a cycle ahead of this node's.
+pub fn is_postdated(context: &Context, record: &Record) -> bool {
+    get_version_time(record.key.kind, record.version) > context.now + context.cycle_ms() / 2
+}
+
+/// Returns whether `node`, which has `role`, applies the operator record of `key`.
+pub fn is_addressed_to(key: RecordKey, node: NodeId, role: Role) -> bool {
+    match key.split_operator_subject().0 {
+        Audience::All => true,
+        Audience::Stations => role == Role::Station,
+        Audience::Node(addressee) => addressee == node,
+    }
+}

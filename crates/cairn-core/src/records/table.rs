@@ -1,0 +1,200 @@
+//! The newest version of each record that this node has received or written.
+//!
+//! The table stores only records that its caller has authenticated. Demand and activity bodies, which plans read many
+//! times, are decoded at most once. What receipts prove is the subject of [`crate::durability::ledger`].
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::sync::OnceLock;
+
+use cairn_model::Timestamp;
+use cairn_model::alias::{AliasSet, StreamId};
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::record::{MAX_RECORD_BYTES, Record, RecordKey, RecordKind};
+use cairn_model::record_body::{Activity, Demand};
+use prost::Message;
+use rustc_hash::FxHashMap;
+
+use super::spec::{self, CLAIM_NONCE_BITS, Lifetime, RecordSpec, RobotRelevance};
+use crate::context::Context;
+use crate::entropy::Entropy;
+
+/// A record of limited lifetime is dropped this many cycles after it was last received.
+const RETENTION_CYCLES: i64 = 24;
+
+enum DecodedBody {
+    Demand(Demand),
+    Activity(Activity),
+}
+
+pub struct ReceivedRecord {
+    pub record: Record,
+    pub received_at: Timestamp,
+    /// `None` for a record written here or restored from disk.
+    pub sender_role: Option<Role>,
+    body: OnceLock<Option<Box<DecodedBody>>>,
+}
+
+impl ReceivedRecord {
+    fn get_body(&self) -> Option<&DecodedBody> {
+        let decode_body = || match self.record.key.kind {
+            RecordKind::DEMAND => Demand::decode(self.record.body()).ok().map(DecodedBody::Demand),
+            RecordKind::ACTIVITY => Activity::decode(self.record.body()).ok().map(DecodedBody::Activity),
+            _ => None,
+        };
+        self.body.get_or_init(|| decode_body().map(Box::new)).as_deref()
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("record {key:?} of {size_bytes} bytes exceeds the limit of {MAX_RECORD_BYTES}")]
+pub struct RecordTooLarge {
+    key: RecordKey,
+    size_bytes: usize,
+}
+
+#[derive(Default)]
+pub struct RecordTable {
+    records: FxHashMap<RecordKey, ReceivedRecord>,
+    /// The keys of `records`, for scans in order.
+    keys: BTreeSet<RecordKey>,
+    /// Counts the new versions.
+    generation: u64,
+    /// Counts those of them that can change what a robot is told.
+    robot_generation: u64,
+}
+
+/// Returns the subjects of the receipts, leases and activity that concern `robot`.
+pub fn get_robot_subjects(robot: NodeId) -> RangeInclusive<u64> {
+    StreamId::new(robot, 0).0..=StreamId::new(robot, u64::MAX).0
+}
+
+impl RecordTable {
+    pub fn get(&self, key: RecordKey) -> Option<&ReceivedRecord> {
+        self.records.get(&key)
+    }
+
+    pub fn get_version(&self, key: RecordKey) -> Option<u64> {
+        self.get(key).map(|received| received.record.version)
+    }
+
+    /// Returns the record of a kind that each author has one of.
+    pub fn get_singleton(&self, kind: RecordKind, author: NodeId) -> Option<&ReceivedRecord> {
+        self.get(RecordKey { kind, subject: 0, author })
+    }
+
+    pub fn get_demand(&self, robot: NodeId) -> Option<&Demand> {
+        match self.get_singleton(RecordKind::DEMAND, robot)?.get_body()? {
+            DecodedBody::Demand(demand) => Some(demand),
+            DecodedBody::Activity(_) => None,
+        }
+    }
+
+    /// Returns each robot's demand, by ascending robot.
+    pub fn iter_demands(&self) -> impl Iterator<Item = (NodeId, &Demand)> {
+        let robots = self.iter_kind(RecordKind::DEMAND).map(|record| record.key.author);
+        robots.filter_map(|robot| Some((robot, self.get_demand(robot)?)))
+    }
+
+    /// Returns the newest activity record that any station has written for `robot`.
+    pub fn find_activity_record(&self, robot: NodeId) -> Option<&Record> {
+        self.iter_subjects(RecordKind::ACTIVITY, get_robot_subjects(robot)).max_by_key(|record| record.version)
+    }
+
+    /// Returns the body of [`Self::find_activity_record`], or an empty one.
+    pub fn get_activity(&self, robot: NodeId) -> &Activity {
+        static EMPTY: Activity = Activity { areas: Vec::new() };
+        match self.find_activity_record(robot).and_then(|record| self.records[&record.key].get_body()) {
+            Some(DecodedBody::Activity(activity)) => activity,
+            _ => &EMPTY,
+        }
+    }
+
+    /// Returns the records in no particular order.
+    pub fn iter(&self) -> impl Iterator<Item = &ReceivedRecord> {
+        self.records.values()
+    }
+
+    pub fn iter_subjects(&self, kind: RecordKind, subjects: RangeInclusive<u64>) -> impl Iterator<Item = &Record> {
+        let first = RecordKey { kind, subject: *subjects.start(), author: NodeId(0) };
+        let last = RecordKey { kind, subject: *subjects.end(), author: NodeId::OPERATOR };
+        self.keys.range(first..=last).map(|key| &self.records[key].record)
+    }
+
+    pub fn iter_kind(&self, kind: RecordKind) -> impl Iterator<Item = &Record> {
+        self.iter_subjects(kind, 0..=u64::MAX)
+    }
+
+    /// Returns a number that changes whenever there may be something new to announce to a peer of `peer_role`.
+    pub fn get_generation(&self, peer_role: Role) -> u64 {
+        if peer_role == Role::Robot { self.robot_generation } else { self.generation }
+    }
+
+    /// Signs `body` in a version above every version of its key that this node has seen. It does not insert the record.
+    pub fn sign_next_version(
+        &self,
+        context: &Context,
+        entropy: &mut Entropy,
+        key: RecordKey,
+        body: &[u8],
+    ) -> Result<Record, RecordTooLarge> {
+        let previous_time = self.get_version(key).map_or(0, |version| spec::get_version_time(key.kind, version));
+        let mut version = context.now.max(previous_time.saturating_add(1)).max(0) as u64;
+        if RecordSpec::for_kind(key.kind).is_custody_claim {
+            version = version << CLAIM_NONCE_BITS | entropy.generate_nonce() >> (u64::BITS - CLAIM_NONCE_BITS);
+        }
+        let record = Record::sign(key, version, body, &*context.config.signer);
+        let size_bytes = record.as_bytes().len();
+        if size_bytes > MAX_RECORD_BYTES { Err(RecordTooLarge { key, size_bytes }) } else { Ok(record) }
+    }
+
+    /// Inserts a version that peers should learn of. Returns whether it is the first of its key.
+    pub fn insert_record(&mut self, context: &Context, record: Record, sender_role: Option<Role>) -> bool {
+        self.generation += 1;
+        self.robot_generation += u64::from(match RecordSpec::for_kind(record.key.kind).robot_relevance {
+            RobotRelevance::Always => true,
+            RobotRelevance::IfPostdated => spec::is_postdated(context, &record),
+            RobotRelevance::Never => false,
+        });
+        self.insert_unannounced(context, record, sender_role)
+    }
+
+    /// As [`Self::insert_record`], for a version that this node is about to replace with one of its own.
+    pub fn insert_unannounced(&mut self, context: &Context, record: Record, sender_role: Option<Role>) -> bool {
+        let key = record.key;
+        let received = ReceivedRecord { record, received_at: context.now, sender_role, body: OnceLock::new() };
+        self.records.insert(key, received).is_none() && self.keys.insert(key)
+    }
+
+    /// Notes that a peer still spreads the record.
+    pub fn refresh_record(&mut self, key: RecordKey, now: Timestamp) {
+        self.records.entry(key).and_modify(|received| received.received_at = now);
+    }
+
+    /// Removes the records whose [`Lifetime`] has ended on a node that holds `held`, and returns their keys.
+    pub fn remove_expired(&mut self, context: &Context, held: &AliasSet) -> Vec<RecordKey> {
+        let has_expired = |received: &&ReceivedRecord| {
+            let key = received.record.key;
+            let is_old = !context.is_within_cycles(received.received_at, RETENTION_CYCLES);
+            match RecordSpec::for_kind(key.kind).lifetime {
+                Lifetime::Permanent => false,
+                Lifetime::WhileRecent => !spec::is_recent(context, key.kind, received.record.version),
+                Lifetime::LimitedOnSatellites => is_old && context.role == Role::Satellite,
+                Lifetime::WhileStreamIsHeld => {
+                    // A robot may download its own evicted observation again, and would take custody without receipts.
+                    let stream = StreamId(key.subject);
+                    is_old
+                        && context.role != Role::Station
+                        && stream.source() != context.id()
+                        && held.get_stream(stream).is_none()
+                }
+            }
+        };
+        let keys: Vec<_> = self.iter().filter(has_expired).map(|received| received.record.key).collect();
+        for key in &keys {
+            self.records.remove(key);
+            self.keys.remove(key);
+        }
+        keys
+    }
+}

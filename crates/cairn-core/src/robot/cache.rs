@@ -1,0 +1,124 @@
+//! A robot's cache: the order in which it is evicted, and what evictions imply for later downloads.
+
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::item::Item;
+use cairn_model::transfer::TransferClass;
+
+use super::forecast::collect_own_demand;
+use super::intents::Intents;
+use crate::admission::eviction::{PIN_MS, SpaceRequest, Tier, Victim, get_batch_bytes, get_surplus_bytes};
+use crate::admission::offers::OfferLimits;
+use crate::context::Context;
+use crate::inventory::Inventory;
+use crate::planner::retention::Gains;
+use crate::planner::score::{compute_archive_term, to_score};
+use crate::planner::strategy::get_strategy;
+use crate::services::Services;
+use crate::timer::has_elapsed;
+
+#[derive(Default)]
+pub struct RobotCache {
+    /// When a put last displaced a pinned payload, and the free space that this left. If downloads took that space,
+    /// restoring it would displace further pinned payloads.
+    put_reserve: Option<(Timestamp, u64)>,
+    /// What the robot has evicted under `intent_times`, and so declines while it is full.
+    evicted: AliasSet,
+    /// The name and expected entry time of each intent at the last eviction.
+    intent_times: Vec<(String, Timestamp)>,
+    /// The time of the last ranking, and the score up to which one batch evicts.
+    marginal_score: Option<(Timestamp, f32)>,
+}
+
+impl RobotCache {
+    pub fn get_offer_limits(&self, inventory: &Inventory, now: Timestamp) -> OfferLimits<'_> {
+        let reserve = self.put_reserve.filter(|(time, _)| !has_elapsed(now, *time, PIN_MS));
+        let is_full = inventory.held_bytes() > inventory.capacity_bytes() / 10 * 9;
+        OfferLimits {
+            reserved_bytes: reserve.map_or(0, |(_, bytes)| bytes),
+            declined: is_full.then_some(&self.evicted),
+            is_throttled: false,
+        }
+    }
+
+    pub fn is_declined(&self, inventory: &Inventory, now: Timestamp, alias: Alias) -> bool {
+        self.get_offer_limits(inventory, now).declined.is_some_and(|declined| declined.contains(alias))
+    }
+
+    /// Forgets what was evicted, if the intents have changed since or space has become free.
+    pub fn review_evicted(&mut self, inventory: &Inventory, intents: &Intents, now: Timestamp) {
+        let times: Vec<_> = intents.iter_current(now).map(|intent| (intent.name.clone(), intent.expected_at)).collect();
+        if times != self.intent_times || get_surplus_bytes(inventory) > 0 {
+            self.intent_times = times;
+            self.evicted = AliasSet::new();
+        }
+    }
+
+    /// Returns the score that a delivery must exceed to be worth what it would evict. It is zero while an intent is declared.
+    pub fn get_admission_score(&self, context: &Context, inventory: &Inventory, intents: &Intents) -> f32 {
+        if get_surplus_bytes(inventory) > 0 || intents.iter_current(context.now).next().is_some() {
+            return 0.0;
+        }
+        self.marginal_score
+            .filter(|(ranked_at, _)| context.is_within_cycles(*ranked_at, 2))
+            .map_or(0.0, |(_, score)| score)
+    }
+
+    /// Evicts towards `request`. The storage classes must be up to date with the receipts.
+    pub fn evict_payloads(&mut self, services: &mut Services, intents: &Intents, request: SpaceRequest) {
+        let now = services.context.now;
+        let Some(shortfall) = services.eviction.find_shortfall(&services.inventory, request, now) else { return };
+        let ranked = self.rank_victims(services, intents, request.class);
+        if !services.eviction.check_ranking(&ranked, shortfall, now) {
+            return;
+        }
+        let victims = services.select_victims(&ranked, shortfall.needed_bytes);
+        self.review_evicted(&services.inventory, intents, now);
+        if !self.intent_times.is_empty() {
+            let aliases = victims.iter().map(|victim| victim.alias);
+            self.evicted.extend(aliases.filter(|alias| services.inventory.held().contains(*alias)));
+        }
+        services.evict_victims(victims);
+        if victims.last().is_some_and(|victim| victim.tier == Tier::Pinned) {
+            self.put_reserve = Some((now, services.inventory.get_free_bytes() + services.inventory.deleting_bytes()));
+        }
+    }
+
+    fn rank_victims(&mut self, services: &mut Services, intents: &Intents, class: TransferClass) -> Vec<Victim> {
+        let strategy = get_strategy(services.context.config.policy);
+        let cache = services.inventory.collect_cache();
+        let gains = if strategy.ranks_by_marginal_gain() && !cache.is_empty() {
+            collect_own_demand(services, intents).compute_cache_gains(
+                &services.context,
+                services.inventory.index(),
+                &cache,
+            )
+        } else {
+            Gains::default()
+        };
+        let Services { context, inventory, eviction, ledger, .. } = services;
+        let compute_score = |item: &Item| {
+            if !strategy.ranks_by_marginal_gain() {
+                return strategy.compute_standalone_score(&context.config, item, context.now);
+            }
+            let alias = item.alias;
+            let mut gain = gains.get(&alias).copied().unwrap_or(0.0);
+            if alias.stream.source() == context.id()
+                && !ledger.get_summary(alias.stream).redundant.contains(alias.sequence)
+            {
+                // Of released observations that add equally little, those with the fewest receipts go last.
+                gain += 1e-4 * compute_archive_term(&context.config, item, item.effective_at);
+            }
+            to_score(gain, item.size_bytes)
+        };
+        let victims = eviction.rank_victims(inventory, class, context.now, compute_score, |_| Some(Tier::Unreserved));
+        let mut batch_bytes = get_batch_bytes(inventory);
+        let marginal = victims.iter().find(|victim| {
+            batch_bytes = batch_bytes.saturating_sub(victim.size_bytes.into());
+            batch_bytes == 0
+        });
+        self.marginal_score =
+            marginal.filter(|_| strategy.ranks_by_marginal_gain()).map(|victim| (context.now, victim.score));
+        victims
+    }
+}

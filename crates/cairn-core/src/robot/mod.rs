@@ -1,0 +1,421 @@
+//! A robot: it takes puts, uploads them until two stations have them, and asks for the ground that it may enter.
+
+mod air_time;
+mod cache;
+mod custody;
+mod forecast;
+mod intents;
+mod leases;
+mod puts;
+mod uploads;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet, StreamId};
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::item::{ByteRange, Item};
+use cairn_model::message::{Message, RecordVersion};
+use cairn_model::record::{Record, RecordKind};
+use cairn_model::record_body::{Demand, LeaseRenewal};
+use cairn_model::storage::{StorageClass, get_footprint_bytes};
+use cairn_model::transfer::TransferClass;
+use prost::Message as _;
+
+use self::air_time::AirTime;
+use self::cache::RobotCache;
+use self::custody::RobotCustody;
+use self::forecast::{build_demand, collect_own_demand, list_targets};
+use self::intents::Intents;
+use self::leases::Leases;
+use self::puts::{AliasAllocator, cancel_downloads};
+use self::uploads::UploadView;
+use crate::admission::eviction::{SpaceRequest, SpaceStatus};
+use crate::admission::offers::OfferLimits;
+use crate::admission::waiting::PendingPut;
+use crate::driver::{Action, Intent, RequestError, RequestId};
+use crate::durability::issuer::AUDIT_CYCLES;
+use crate::forwarding::enqueue_spare_copies;
+use crate::gossip::{FLEET_KINDS, list_versions};
+use crate::link::connection::LONG_LINK_PERIOD_MS;
+use crate::link::table::LinkTable;
+use crate::persistence::EntryKey;
+use crate::role::{InventoryChange, LinkEvent, Request, RoleHandler};
+use crate::services::{RecordChange, Services};
+use crate::timer::Timer;
+
+/// The space that a robot keeps free for puts after a query, but at most a quarter of its capacity.
+const PUT_HEADROOM_BYTES: u64 = 16 << 20;
+
+#[derive(Default)]
+pub struct Robot {
+    aliases: AliasAllocator,
+    custody: RobotCustody,
+    leases: Leases,
+    intents: Intents,
+    cache: RobotCache,
+    air_time: AirTime,
+    /// By peer: when to plan its open link again, as if a new pass had begun.
+    pass_timers: BTreeMap<NodeId, Timer>,
+}
+
+impl Robot {
+    fn create_upload_view<'a>(&'a self, services: &'a mut Services) -> (UploadView<'a>, &'a mut LinkTable) {
+        let Services { context, inventory, records, links, .. } = services;
+        (UploadView { context, inventory, activity: records.get_activity(context.id()), leases: &self.leases }, links)
+    }
+
+    fn plan_uploads(&self, services: &mut Services, peer: NodeId, eligible_at: Option<Timestamp>) {
+        if services.links[peer].peer_role() != Role::Robot {
+            let orphans = self.custody.collect_orphans(&services.context, services.inventory.held());
+            let (view, links) = self.create_upload_view(services);
+            view.plan_uploads(&mut links[peer], &orphans, eligible_at);
+        }
+    }
+
+    fn plan_reuploads(&self, services: &mut Services, peer: NodeId) {
+        let (view, links) = self.create_upload_view(services);
+        let budget_bytes = view.compute_reupload_bytes(&links[peer]);
+        if budget_bytes > 0 {
+            let targets = list_targets(services, &self.intents);
+            let (view, links) = self.create_upload_view(services);
+            view.plan_reuploads(&mut links[peer], &targets, budget_bytes);
+        }
+    }
+
+    fn divide_air_time(&mut self, services: &mut Services, peer: NodeId) {
+        let link = &mut services.links[peer];
+        if link.peer_role() != Role::Robot
+            && let Some(share) = self.air_time.poll_upload_share(&services.context, &services.inventory, link)
+        {
+            services.actions.extend(link.set_air_time_share(services.context.now, share));
+            link.send_urgent(Message::AirTime(1.0 - share as f32));
+        }
+    }
+
+    fn send_demand(&self, services: &mut Services, peer: NodeId) {
+        let demand = Demand {
+            min_score: self.cache.get_admission_score(&services.context, &services.inventory, &self.intents),
+            open_streams: self.custody.list_open_streams(&services.inventory),
+            ..build_demand(services, &self.intents, &services.links[peer])
+        };
+        if let Some(record) = services.publish_record(RecordKind::DEMAND, 0, &demand.encode_to_vec()) {
+            let link = &mut services.links[peer];
+            link.exchange_mut().record_sent(record.key, record.version);
+            link.send_urgent(Message::Record(record.as_bytes().clone()));
+        }
+    }
+
+    fn refresh_link(&mut self, services: &mut Services, peer: NodeId) {
+        let now = services.context.now;
+        if self.pass_timers.entry(peer).or_insert(Timer::started_at(now)).poll(now, LONG_LINK_PERIOD_MS) {
+            self.leases.seal_lease(peer);
+            services.links[peer].peer_state_mut().holdings = AliasSet::new();
+            self.plan_uploads(services, peer, Some(now));
+            self.send_demand(services, peer);
+        }
+        self.divide_air_time(services, peer);
+    }
+
+    fn confirm_upload(&mut self, services: &mut Services, peer: NodeId, alias: Alias, range: &ByteRange) {
+        let link = &services.links[peer];
+        if link.peer_role() != Role::Robot
+            && services.inventory.custody().contains(alias)
+            && let Some(item) = services.inventory.get_item(alias)
+            && self.leases.record_acknowledgement(&services.context, &mut services.entropy, link, item, range)
+        {
+            self.air_time.add_upload(item.size_bytes);
+            self.write_leases(services);
+        }
+    }
+
+    fn renew_lease(&mut self, services: &mut Services, record: &Record) {
+        let renewal = LeaseRenewal::decode(record.body()).unwrap_or_default();
+        let renewed = renewal.aliases.to_set().unwrap_or_default().intersection(services.inventory.custody());
+        if !renewed.is_empty() {
+            for link in services.links.iter_mut() {
+                link.queue_mut().remove_unoffered(|transfer| renewed.contains(transfer.item.alias));
+            }
+            self.leases.renew_lease(
+                &services.context,
+                &mut services.entropy,
+                record.key.author,
+                renewed,
+                renewal.lease_s,
+            );
+            self.write_leases(services);
+        }
+    }
+
+    fn write_leases(&mut self, services: &mut Services) {
+        self.leases
+            .drain_changed()
+            .for_each(|lease_id| services.persistence.write_entry_later(EntryKey::Lease(lease_id)));
+    }
+
+    fn add_capture(&mut self, services: &mut Services, item: &Arc<Item>) {
+        let now = services.context.now;
+        self.air_time.add_capture(item.size_bytes);
+        services.location.record_position(services.context.fleet(), item.effective_at.min(now), item.position);
+        if services.links.is_empty() {
+            return;
+        }
+        let aliases = AliasSet::from_iter([item.alias]);
+        let (view, links) = self.create_upload_view(services);
+        for link in links.iter_mut() {
+            if link.peer_role() != Role::Robot {
+                view.enqueue_uploads(link, &aliases, TransferClass::Archive, Some(now));
+            }
+            link.request_flush();
+        }
+    }
+
+    /// Makes space in custody for `needed_bytes`, unless not even `min_bytes` can be had.
+    fn make_custody_space(&mut self, services: &mut Services, needed_bytes: u64, min_bytes: u64) -> SpaceStatus {
+        if needed_bytes <= services.inventory.get_free_bytes() {
+            return SpaceStatus::Settled;
+        }
+        self.make_space(services, SpaceRequest { needed_bytes, min_bytes, class: TransferClass::Archive })
+    }
+
+    /// Answers the waiting puts in order, until one must wait for an eviction.
+    fn answer_puts(&mut self, services: &mut Services) {
+        while let Some(PendingPut { request, size_bytes }) = services.admission.peek_put() {
+            let needed_bytes = get_footprint_bytes(size_bytes);
+            let mut status = self.make_custody_space(services, needed_bytes, needed_bytes);
+            if status == SpaceStatus::Settled
+                && needed_bytes > services.inventory.get_free_bytes()
+                && cancel_downloads(services, needed_bytes)
+            {
+                status = self.make_custody_space(services, needed_bytes, needed_bytes);
+            }
+            if status == SpaceStatus::DeletionsPending {
+                return;
+            }
+            services.admission.pop_put();
+            let inventory = &mut services.inventory;
+            services.admission.set_full(needed_bytes > inventory.get_free_bytes());
+            if services.admission.is_full() {
+                let error = RequestError::StorageFull {
+                    size_bytes,
+                    custody_bytes: inventory.get_custody_bytes(),
+                    capacity_bytes: inventory.capacity_bytes(),
+                    incomplete_bytes: inventory.sum_put_reservations(),
+                };
+                services.fail_request(request, error);
+                continue;
+            }
+            let alias = self.aliases.allocate_alias(services.context.id(), &mut services.entropy);
+            inventory.reserve_space(alias, size_bytes, None, services.context.now);
+            services.actions.push(Action::PutAdmitted { request, alias });
+            if services.eviction.has_pins(services.context.now) {
+                // A driver delays the deletion of a payload that a query has just listed. Evicting ahead of need spares
+                // the next puts that wait.
+                let headroom_bytes = PUT_HEADROOM_BYTES.min(inventory.capacity_bytes() / 4);
+                self.make_custody_space(services, headroom_bytes, 1);
+            }
+        }
+    }
+
+    /// Evicts what exceeds the capacity. A write can outlive its reservation, if its link closes or its download is
+    /// cancelled; a put that was admitted to the same space then waits in the store for this eviction.
+    fn evict_excess(&mut self, services: &mut Services) {
+        if services.inventory.get_shortfall_bytes(0) > 0 {
+            self.make_custody_space(services, 1, 1);
+        }
+    }
+}
+
+impl RoleHandler for Robot {
+    fn restore_entry(&mut self, services: &mut Services, key: EntryKey, value: Bytes) {
+        match key {
+            EntryKey::Intent(name) => self.intents.restore_entry(name, value),
+            EntryKey::Lease(lease_id) => self.leases.restore_entry(lease_id, &value, services.inventory.custody()),
+            _ => _ = self.custody.restore_entry(&key, &value),
+        }
+    }
+
+    fn encode_entry(&self, _services: &Services, key: &EntryKey) -> Option<Vec<u8>> {
+        match key {
+            EntryKey::Intent(name) => self.intents.encode_entry(name),
+            EntryKey::Lease(lease_id) => self.leases.encode_entry(*lease_id),
+            _ => self.custody.encode_entry(key),
+        }
+    }
+
+    fn finish_start(&mut self, services: &mut Services) {
+        let unsent = services.inventory.custody().difference(&self.leases.collect_leased());
+        services.inventory.iter_items(&unsent).for_each(|item| self.air_time.add_capture(item.size_bytes));
+        self.custody.invalidate_all(&services.context, &services.inventory);
+        self.update_custody(services);
+    }
+
+    fn handle_tick(&mut self, services: &mut Services) {
+        for name in self.intents.remove_expired(services.context.now) {
+            services.persistence.write_entry(EntryKey::Intent(name));
+        }
+    }
+
+    fn handle_link_event(&mut self, services: &mut Services, peer: NodeId, event: LinkEvent) {
+        let now = services.context.now;
+        match event {
+            LinkEvent::Opened => {
+                self.pass_timers.insert(peer, Timer::started_at(now));
+                self.plan_uploads(services, peer, None);
+                self.divide_air_time(services, peer);
+                self.send_demand(services, peer);
+            }
+            LinkEvent::Closed(link) => {
+                self.pass_timers.remove(&peer);
+                self.air_time.remove_link(peer);
+                if link.peer_role() != Role::Robot {
+                    self.leases.finish_link(link, services.inventory.custody());
+                    services.persistence.flush_entries();
+                }
+            }
+            LinkEvent::Refresh => self.refresh_link(services, peer),
+            LinkEvent::HelloReceived => self.plan_reuploads(services, peer),
+            LinkEvent::SpareCopiesNeeded(aliases) => {
+                enqueue_spare_copies(
+                    &services.context,
+                    &services.inventory,
+                    &mut services.links[peer],
+                    aliases,
+                    Some(now),
+                );
+            }
+            LinkEvent::OfferPending(offer) => {
+                let has_declined =
+                    offer.entries.iter().any(|entry| self.cache.is_declined(&services.inventory, now, entry.alias()));
+                if has_declined {
+                    self.cache.review_evicted(&services.inventory, &self.intents, now);
+                }
+            }
+            LinkEvent::RangeConfirmed { alias, range } => self.confirm_upload(services, peer, alias, &range),
+            _ => {}
+        }
+    }
+
+    fn handle_inventory_change(&mut self, services: &mut Services, change: InventoryChange) {
+        match change {
+            InventoryChange::Stored { stored, is_new } => {
+                match stored.sender {
+                    _ if !is_new => {}
+                    None => self.add_capture(services, &stored.item),
+                    Some(_) => self.custody.add_download(&services.context, stored.item.alias),
+                }
+                self.evict_excess(services);
+            }
+            InventoryChange::Corrupted(corrupt) => {
+                self.leases.remove_chunks(&AliasSet::from_iter([corrupt.alias]));
+                if corrupt.was_in_custody {
+                    self.custody.add_loss(&services.context, &mut services.persistence, corrupt);
+                }
+            }
+            InventoryChange::Committed => self.answer_puts(services),
+            InventoryChange::CapacityChanged => {
+                self.evict_excess(services);
+                self.answer_puts(services);
+            }
+            InventoryChange::Loaded(_) => {}
+        }
+    }
+
+    fn handle_record_change(&mut self, services: &mut Services, change: RecordChange) {
+        let RecordChange::Accepted { record, is_first } = change else { return };
+        let stream = StreamId(record.key.subject);
+        match record.key.kind {
+            RecordKind::INCARNATIONS => {
+                self.custody.handle_incarnations(&services.context, &services.inventory, &record, is_first)
+            }
+            RecordKind::RECEIPT => self.custody.invalidate_stream(&services.context, stream),
+            RecordKind::LEASE if stream.source() == services.context.id() => self.renew_lease(services, &record),
+            _ => {}
+        }
+    }
+
+    fn handle_fleet_change(&mut self, services: &mut Services) {
+        self.custody.invalidate_all(&services.context, &services.inventory);
+    }
+
+    fn handle_request(&mut self, services: &mut Services, id: RequestId, request: Request) {
+        let (name, result) = match request {
+            Request::Put { size_bytes } => {
+                services.admission.push_put(PendingPut { request: id, size_bytes });
+                return self.answer_puts(services);
+            }
+            Request::DeclareIntent(intent) => (intent.name.clone(), self.intents.declare_intent(intent)),
+            Request::WithdrawIntent { name } => (name.clone(), self.intents.withdraw_intent(&name)),
+        };
+        if let Err(error) = result {
+            return services.fail_request(id, error);
+        }
+        services.persistence.write_for_request(id, [EntryKey::Intent(name)]);
+        services.links.list_peers().into_iter().for_each(|peer| self.send_demand(services, peer));
+    }
+
+    fn update_custody(&mut self, services: &mut Services) {
+        let Services { context, inventory, ledger, persistence, .. } = services;
+        let Some(change) = self.custody.review_streams(context, inventory, ledger, persistence) else { return };
+        services.counters.released_count += change.released.len();
+        services.release_custody(&change.released);
+        services.return_to_custody(&change.returned);
+        self.leases.remove_chunks(&change.released);
+        services.counters.lapsed_lease_count +=
+            self.leases.review_leases(&services.context, services.inventory.custody(), &mut services.ledger);
+        if !change.returned.is_empty() {
+            self.leases.postpone_uploads(&services.context, &mut services.entropy, &change.returned);
+        }
+        self.write_leases(services);
+    }
+
+    fn make_space(&mut self, services: &mut Services, request: SpaceRequest) -> SpaceStatus {
+        // A revocation that has just arrived must take effect before anything is chosen.
+        self.update_custody(services);
+        self.cache.evict_payloads(services, &self.intents, request);
+        services.get_space_status()
+    }
+
+    fn get_offer_limits(&self, services: &Services, _peer: NodeId) -> OfferLimits<'_> {
+        self.cache.get_offer_limits(&services.inventory, services.context.now)
+    }
+
+    fn list_records(&self, services: &mut Services, peer: NodeId) -> Vec<RecordVersion> {
+        // A robot may hold the only receipt that shows a restarted station what it has lost.
+        let returns_receipts = self.custody.has_station_restarted_within(&services.context, AUDIT_CYCLES / 2);
+        list_versions(&services.records, |received| match received.record.key {
+            key if key.kind == RecordKind::RECEIPT => returns_receipts || key.author == peer,
+            key => FLEET_KINDS.contains(&key.kind) || key.author == services.context.id(),
+        })
+    }
+
+    fn list_intents(&self, now: Timestamp) -> Vec<Intent> {
+        self.intents.iter_current(now).cloned().collect()
+    }
+
+    fn prepare_forecast(&self, services: &Services) {
+        for target in list_targets(services, &self.intents) {
+            target.iter_tiles(services.context.fleet()).next();
+        }
+    }
+
+    fn list_lost(&self, services: &Services) -> Vec<(Alias, Option<u64>)> {
+        self.custody.list_lost(services.inventory.held())
+    }
+
+    fn list_carriers(&self, services: &Services, alias: Alias) -> Vec<NodeId> {
+        self.leases.iter_holders(alias).filter(|holder| *holder != services.context.id()).collect()
+    }
+
+    fn compute_expected_gain(&self, services: &Services, item: &Item) -> f32 {
+        let Services { context, inventory, records, .. } = services;
+        if inventory.get_class(item.alias) != Some(StorageClass::Custody) {
+            return collect_own_demand(services, &self.intents).compute_item_gain(context, inventory.index(), item);
+        }
+        let view =
+            UploadView { context, inventory, activity: records.get_activity(context.id()), leases: &self.leases };
+        view.compute_gains(&AliasSet::from_iter([item.alias])).get(&item.alias).copied().unwrap_or(0.0)
+    }
+}

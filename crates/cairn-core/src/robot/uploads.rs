@@ -1,0 +1,153 @@
+//! Which observations a robot uploads on a link, and in which order.
+
+use cairn_model::Timestamp;
+use cairn_model::alias::AliasSet;
+use cairn_model::fleet::Role;
+use cairn_model::record_body::Activity;
+use cairn_model::transfer::TransferClass;
+
+use super::leases::Leases;
+use crate::context::Context;
+use crate::driver::Transfer;
+use crate::inventory::{Inventory, list_missing_ranges};
+use crate::link::connection::Link;
+use crate::planner::demand::{Target, TileWeights};
+use crate::planner::index::TileIndex;
+use crate::planner::retention::{Gains, add_prior_demand};
+use crate::planner::selection::{HeldItems, SelectionBuilder};
+use crate::planner::strategy::{compute_archive_score, get_strategy};
+
+/// Without terrestrial links, saving takes up to this long. A cached copy that is uploaded sooner can save its item ahead
+/// of the bookings, which starts a replication deadline that no other station knows of. See journal/relay.md.
+const RELAYED_SAVE_CYCLES: i64 = 3;
+
+/// The state that upload planning reads.
+pub struct UploadView<'a> {
+    pub context: &'a Context,
+    pub inventory: &'a Inventory,
+    pub activity: &'a Activity,
+    pub leases: &'a Leases,
+}
+
+impl UploadView<'_> {
+    /// Queues the unsaved observations without a lease, and then, as spare copies, overdue ones and `orphans`.
+    pub fn plan_uploads(&self, link: &mut Link, orphans: &AliasSet, eligible_at: Option<Timestamp>) {
+        let mut unsent = self.inventory.custody().difference(&link.queue().collect_aliases());
+        unsent.remove_all(&link.peer_state().holdings);
+        let first_copies = unsent.difference(&self.leases.collect_leased());
+        self.enqueue_uploads(link, &first_copies, TransferClass::Archive, eligible_at);
+
+        // Without later uploads, nothing proves that a lease has lapsed, so overdue items go again in spare air time.
+        // A station in direct contact gets every unsaved item that way.
+        unsent.remove_all(&first_copies);
+        if link.peer_role() != Role::Station {
+            unsent.remove_all(&self.leases.collect_covered(self.context));
+        }
+        unsent.insert_all(orphans);
+        let mut budget_bytes = link.budget().get_planning_bytes(self.context.now) as i64;
+        let overdue = self.inventory.iter_items(&unsent).take_while(|item| {
+            let has_space = budget_bytes > 0;
+            budget_bytes -= i64::from(item.size_bytes);
+            has_space
+        });
+        let overdue: AliasSet = overdue.map(|item| item.alias).collect();
+        tracing::debug!(
+            peer = link.peer().0,
+            first_count = first_copies.len(),
+            repeat_count = overdue.len(),
+            "planned uploads"
+        );
+        self.enqueue_uploads(link, &overdue, TransferClass::Spare, eligible_at);
+    }
+
+    pub fn enqueue_uploads(
+        &self,
+        link: &mut Link,
+        aliases: &AliasSet,
+        class: TransferClass,
+        eligible_at: Option<Timestamp>,
+    ) {
+        let Context { config, now, .. } = self.context;
+        let gains = if get_strategy(config.policy).ranks_by_marginal_gain() {
+            self.compute_gains(aliases)
+        } else {
+            Gains::default()
+        };
+        let range_bytes = link.budget().get_limits(*now).max_transfer_bytes / 16;
+        for item in self.inventory.iter_items(aliases) {
+            let gain = gains.get(&item.alias).copied().unwrap_or(0.0);
+            let score = compute_archive_score(config, item, Some(gain), *now);
+            let transfer = Transfer::new(item, class, score, *now, eligible_at);
+            if let Some(chunks) = self.leases.get_acknowledged_chunks(item.alias) {
+                for range in list_missing_ranges(&transfer.range, chunks) {
+                    link.enqueue_ranges(&Transfer { range, ..transfer.clone() }, range_bytes);
+                }
+            } else if self.leases.was_interrupted(item.alias) {
+                link.enqueue_ranges(&transfer, range_bytes);
+            } else {
+                link.enqueue_transfer(transfer);
+            }
+        }
+    }
+
+    /// Returns what each of `aliases` adds to the fleet's knowledge, for which the rest of this robot's store stands.
+    pub fn compute_gains(&self, aliases: &AliasSet) -> Gains {
+        let context = self.context;
+        let candidates = TileIndex::from_items(self.inventory.iter_items(aliases), context.fleet());
+        let mut builder = SelectionBuilder::for_receiver(&context.config, context.now, &candidates, u64::MAX);
+        let held = HeldItems { index: Some(self.inventory.index()), contains: &|alias| !aliases.contains(alias) };
+        for tile in candidates.list_tiles() {
+            let position = candidates.get_candidates(tile)[0].item.position;
+            builder.add_tile(tile, &held, |need| add_prior_demand(context, need, tile, position, 1.0, self.activity));
+        }
+        builder.build().map(|selected| (selected.alias, selected.gain)).collect()
+    }
+
+    /// Returns the spare air time of `link` that cache re-uploads may fill.
+    pub fn compute_reupload_bytes(&self, link: &Link) -> u64 {
+        let config = &self.context.config;
+        if !get_strategy(config.policy).is_speculative()
+            || !config.tuning.use_reseeding
+            || link.budget().is_half_duplex()
+        {
+            return 0;
+        }
+        link.budget()
+            .get_planning_bytes(self.context.now)
+            .saturating_sub(link.queue().compute_bytes_ahead(TransferClass::Spare))
+    }
+
+    /// Queues up to `budget_bytes` of the cache in `targets`, by what it adds for the other robots that are heading there.
+    pub fn plan_reuploads(&self, link: &mut Link, targets: &[Target], budget_bytes: u64) {
+        let context = self.context;
+        let mut weights = TileWeights::new();
+        for target in targets {
+            let Some(area) = target.area.and_then(|index| self.activity.find_area(index)) else { continue };
+            target.add_weights(context.fleet(), area.demand, &mut weights);
+        }
+        let mut builder =
+            SelectionBuilder::for_receiver(&context.config, context.now, self.inventory.index(), budget_bytes);
+        let is_relaying = link.peer_state().hello.is_relaying;
+        let is_recent = |alias| {
+            let max_age_ms = RELAYED_SAVE_CYCLES * context.cycle_ms();
+            self.inventory.get_item(alias).is_some_and(|item| context.now - item.effective_at < max_age_ms)
+        };
+        let is_excluded = |alias| self.inventory.custody().contains(alias) || (is_relaying && is_recent(alias));
+        let held = HeldItems { index: None, contains: &is_excluded };
+        for (tile, masks) in weights {
+            builder
+                .add_tile(tile, &held, |need| masks.iter().for_each(|(mask, weight)| need.add_demand(mask, *weight)));
+        }
+        // A range of a cached item would only take space on the satellite.
+        let max_bytes = link.budget().get_limits(context.now).max_transfer_bytes / 2;
+        for selected in builder.build().filter(|selected| u64::from(selected.item.size_bytes) < max_bytes) {
+            link.enqueue_transfer(Transfer::new(
+                selected.item,
+                TransferClass::Spare,
+                selected.score,
+                context.now,
+                None,
+            ));
+        }
+    }
+}

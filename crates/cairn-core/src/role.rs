@@ -1,0 +1,177 @@
+//! What the dispatcher tells a role, and what it asks of one.
+//!
+//! The dispatcher first updates the services, and then reports the change to the role. A role may call any service, and
+//! nothing calls it back meanwhile. The `peer` of every call has an open link, except with [`LinkEvent::Closed`].
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::fleet::NodeId;
+use cairn_model::item::{ByteRange, Item};
+use cairn_model::message::{Message, Offer, ProtocolError, RecordVersion};
+
+use crate::admission::eviction::{SpaceRequest, SpaceStatus};
+use crate::admission::offers::{OfferDecision, OfferLimits};
+use crate::driver::{Intent, RequestError, RequestId, Transfer};
+use crate::gossip::ClaimAudit;
+use crate::inventory::{CorruptPayload, StoredRange};
+use crate::link::connection::Link;
+use crate::persistence::EntryKey;
+use crate::services::{RecordChange, Services};
+
+pub enum LinkEvent<'a> {
+    Opened,
+    Closed(&'a Link),
+    /// The link's periodic work is due: about once a second, and between stations when they should compare holdings.
+    Refresh,
+    /// The peer's `hello` is in the link's peer state.
+    HelloReceived,
+    /// One part of a satellite's inventory has arrived.
+    InventoryReceived(&'a AliasSet),
+    /// Any message has been handled.
+    MessageHandled,
+    /// The payloads to load onto the peer, a satellite, must be ranked. See [`Transfer::eligible_at`].
+    StagingDue {
+        eligible_at: Option<Timestamp>,
+    },
+    /// The peer, which relays through robots, lacks these payloads.
+    SpareCopiesNeeded(&'a AliasSet),
+    /// The peer's offer is about to be decided.
+    OfferPending(&'a Offer),
+    /// The peer's offer has been answered, with one decision per entry.
+    OfferAnswered {
+        offer: &'a Offer,
+        decisions: &'a [OfferDecision],
+    },
+    /// The peer had no space for some entry of an offer.
+    OfferRefused,
+    /// The peer holds, or is being sent, the last range of this transfer's payload. Not reported between stations.
+    PayloadSent(&'a Transfer),
+    /// The peer has stated that it durably holds this range.
+    RangeConfirmed {
+        alias: Alias,
+        range: ByteRange,
+    },
+}
+
+pub enum InventoryChange<'a> {
+    /// `is_new` says that the range has made its payload held.
+    Stored {
+        stored: &'a StoredRange,
+        is_new: bool,
+    },
+    Corrupted(&'a CorruptPayload),
+    /// A transaction has ended, so puts that waited for its deletions can be answered.
+    Committed,
+    CapacityChanged,
+    /// The result of [`crate::driver::Action::Load`].
+    Loaded(&'a [Arc<Item>]),
+}
+
+/// A client's request that depends on the role.
+pub enum Request {
+    Put { size_bytes: u32 },
+    DeclareIntent(Intent),
+    WithdrawIntent { name: String },
+}
+
+/// A method with a default concerns only some roles.
+pub trait RoleHandler: Send {
+    /// Restores a stored entry that the services do not own.
+    fn restore_entry(&mut self, _services: &mut Services, _key: EntryKey, _value: Bytes) {}
+
+    /// Returns the value of an entry that the services do not own, or `None` to delete it.
+    fn encode_entry(&self, _services: &Services, _key: &EntryKey) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// Called once, after every entry has been restored.
+    fn finish_start(&mut self, services: &mut Services);
+
+    fn handle_tick(&mut self, services: &mut Services);
+
+    /// Called every ten minutes, before [`Self::handle_tick`].
+    fn run_maintenance(&mut self, _services: &mut Services) {}
+
+    fn handle_link_event(&mut self, services: &mut Services, peer: NodeId, event: LinkEvent);
+
+    /// Handles a message that the services do not. A role ignores messages that its peer should not send it.
+    fn handle_message(
+        &mut self,
+        _services: &mut Services,
+        _peer: NodeId,
+        _message: Message,
+    ) -> Result<(), ProtocolError> {
+        Ok(())
+    }
+
+    fn handle_inventory_change(&mut self, services: &mut Services, change: InventoryChange);
+
+    fn handle_record_change(&mut self, services: &mut Services, change: RecordChange);
+
+    /// Called after a new manifest has taken effect.
+    fn handle_fleet_change(&mut self, _services: &mut Services) {}
+
+    fn handle_request(&mut self, services: &mut Services, id: RequestId, request: Request) {
+        let error = match request {
+            Request::WithdrawIntent { name } => RequestError::UnknownIntent(name),
+            Request::Put { .. } | Request::DeclareIntent(_) => RequestError::NotRobot,
+        };
+        services.fail_request(id, error);
+    }
+
+    /// Brings the storage classes up to date with the receipts. Called before each transaction can start.
+    fn update_custody(&mut self, _services: &mut Services) {}
+
+    /// Returns the items to read from the store's index next, unless a read is in progress.
+    fn poll_load(&mut self, _services: &mut Services) -> Option<AliasSet> {
+        None
+    }
+
+    /// Evicts towards `request`, which exceeds the free space.
+    fn make_space(&mut self, services: &mut Services, request: SpaceRequest) -> SpaceStatus;
+
+    fn get_offer_limits(&self, _services: &Services, _peer: NodeId) -> OfferLimits<'_> {
+        OfferLimits::default()
+    }
+
+    /// Returns the records to announce to `peer`, which is not a robot.
+    fn list_records(&self, services: &mut Services, peer: NodeId) -> Vec<RecordVersion>;
+
+    fn get_claim_audit(&self, _services: &Services) -> ClaimAudit {
+        ClaimAudit::default()
+    }
+
+    fn is_catching_up(&self) -> bool {
+        false
+    }
+
+    fn list_intents(&self, _now: Timestamp) -> Vec<Intent> {
+        Vec::new()
+    }
+
+    /// See [`crate::Node::prepare_forecast`].
+    fn prepare_forecast(&self, _services: &Services) {}
+
+    /// See [`crate::status::Status::lost`].
+    fn list_lost(&self, _services: &Services) -> Vec<(Alias, Option<u64>)> {
+        Vec::new()
+    }
+
+    /// Returns the other nodes that have acknowledged `alias`, or on which it is booked.
+    fn list_carriers(&self, _services: &Services, _alias: Alias) -> Vec<NodeId> {
+        Vec::new()
+    }
+
+    /// Returns whether this node carries `alias` to a station, and has not yet sent it to one.
+    fn is_undelivered(&self, _alias: Alias) -> bool {
+        false
+    }
+
+    /// Returns the value that `item` adds, weighted by the demand that this node knows of.
+    fn compute_expected_gain(&self, services: &Services, item: &Item) -> f32 {
+        services.collect_fleet_demand().compute_item_gain(&services.context, services.inventory.index(), item)
+    }
+}

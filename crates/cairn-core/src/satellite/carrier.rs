@@ -1,0 +1,221 @@
+//! A satellite's part in archiving: carrying uploads to the stations, and renewing its leases meanwhile.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet, EncodedAliasSet};
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::item::Item;
+use cairn_model::message::{self, Hello, MAX_LEASE_CYCLES, Message, Offer};
+use cairn_model::transfer::TransferClass;
+use prost::Message as _;
+use rustc_hash::FxHashMap;
+
+use crate::contacts::iter_coming_contacts;
+use crate::context::Context;
+use crate::driver::Transfer;
+use crate::forwarding::enqueue_partials;
+use crate::inventory::Inventory;
+use crate::link::connection::Link;
+use crate::link::table::LinkTable;
+use crate::planner::strategy::compute_archive_score;
+
+const INVENTORY_PART_BYTES: usize = 8192;
+/// After a crash in mid-pass, up to this many delivered items are offered again, which delays the first payload.
+const DELIVERY_BATCH_COUNT: u64 = 128;
+
+/// The last inventory sent on one link.
+struct SentInventory {
+    sent_at: Timestamp,
+    /// What was queued at the first of the many answers to it, and what they have added.
+    queued: Option<AliasSet>,
+}
+
+#[derive(Default)]
+pub struct Carrier {
+    /// What the satellite carries towards the stations and has not yet sent to one.
+    undelivered: AliasSet,
+    delivered_count: u64,
+    /// The start of the previous contact with a station, and `undelivered` then.
+    previous_backlog: Option<(Timestamp, AliasSet)>,
+    /// The score of the offer in which a station loaded each item for others. A full downlink takes the highest first.
+    relay_scores: FxHashMap<Alias, f32>,
+    inventories: BTreeMap<NodeId, SentInventory>,
+    /// The linked satellites that reach a station no later than this one does.
+    earlier_satellites: BTreeSet<NodeId>,
+}
+
+/// Returns the onward contacts that a satellite states to robots and other satellites.
+pub fn build_hello(context: &Context, is_relaying: bool) -> Hello {
+    let to_delay_s =
+        |time: Timestamp| ((time - context.now).clamp(0, MAX_LEASE_CYCLES * context.cycle_ms()) / 1000) as u32;
+    let contacts: Vec<_> = iter_coming_contacts(context, context.id(), Role::Station, i64::MAX).take(2).collect();
+    // Without terrestrial links, the receipts of later uploads can overtake those of earlier ones by cycles.
+    let margin_ms = if is_relaying { 2 * context.cycle_ms() } else { 0 };
+    Hello {
+        station_delay_s: contacts.first().map(|contact| to_delay_s(contact.start_at)),
+        lease_s: to_delay_s(
+            contacts.last().map_or(context.now + context.cycle_ms(), |contact| contact.start_at) + margin_ms,
+        ),
+        is_relaying,
+    }
+}
+
+impl Carrier {
+    pub fn new(inventory: &Inventory) -> Self {
+        Self { undelivered: inventory.custody().intersection(inventory.held()), ..Self::default() }
+    }
+
+    pub fn is_undelivered(&self, alias: Alias) -> bool {
+        self.undelivered.contains(alias)
+    }
+
+    pub fn add_undelivered(&mut self, alias: Alias) {
+        self.undelivered.insert(alias);
+    }
+
+    /// Forgets payloads that were released, evicted or lost.
+    pub fn remove_undelivered(&mut self, aliases: &AliasSet) {
+        self.undelivered.remove_all(aliases);
+    }
+
+    /// Notes that a station holds, or is being sent, `alias`. Returns whether the entry should be written now.
+    pub fn record_delivery(&mut self, alias: Alias) -> bool {
+        let was_undelivered = self.undelivered.remove(alias);
+        self.delivered_count += u64::from(was_undelivered);
+        was_undelivered && self.delivered_count.is_multiple_of(DELIVERY_BATCH_COUNT)
+    }
+
+    pub fn record_relay_scores(&mut self, offer: &Offer) {
+        let relayed = offer.entries.iter().filter(|entry| entry.get_class() == TransferClass::Replication);
+        self.relay_scores.extend(relayed.map(|entry| (entry.alias(), offer.top_score)));
+    }
+
+    pub fn remove_link(&mut self, peer: NodeId) {
+        self.inventories.remove(&peer);
+        self.earlier_satellites.remove(&peer);
+    }
+
+    /// Queues the backlog on a new link to a station, without waiting for any summary. Returns, by robot, the custody
+    /// that the previous such contact should already have delivered, whose leases must be renewed.
+    pub fn start_station_pass(
+        &mut self,
+        context: &Context,
+        inventory: &Inventory,
+        link: &mut Link,
+    ) -> BTreeMap<NodeId, AliasSet> {
+        self.relay_scores.retain(|alias, _| inventory.held().contains(*alias));
+        self.enqueue_backlog(context, inventory, link);
+        let overdue = match self.previous_backlog.replace((context.now, self.undelivered.clone())) {
+            Some((time, backlog)) if context.is_within_cycles(time, 2) => backlog.intersection(&self.undelivered),
+            _ => self.undelivered.clone(),
+        };
+        let mut by_robot: BTreeMap<NodeId, AliasSet> = BTreeMap::new();
+        for (stream, sequences) in overdue.intersection(inventory.custody()).iter_streams() {
+            by_robot.entry(stream.source()).or_default().insert_stream(stream, sequences.clone());
+        }
+        by_robot
+    }
+
+    /// Queues the backlog on `link`, which leads to a satellite, if its hello says that it reaches a station no later.
+    pub fn compare_hello(&mut self, context: &Context, inventory: &Inventory, link: &mut Link) {
+        let get_delay_s = |hello: Hello| hello.station_delay_s.unwrap_or(u32::MAX);
+        if get_delay_s(link.peer_state().hello) <= get_delay_s(build_hello(context, false))
+            && self.earlier_satellites.insert(link.peer())
+        {
+            self.enqueue_backlog(context, inventory, link);
+        }
+    }
+
+    fn enqueue_backlog(&self, context: &Context, inventory: &Inventory, link: &mut Link) {
+        for item in inventory.iter_items(&self.undelivered) {
+            link.enqueue_transfer(self.create_transfer(context, inventory, item, None));
+        }
+        enqueue_partials(context, inventory, link, TransferClass::Archive, None);
+    }
+
+    /// Lists everything held, in parts that payloads can overtake.
+    pub fn send_inventory(&mut self, now: Timestamp, inventory: &Inventory, link: &mut Link) {
+        self.inventories.insert(link.peer(), SentInventory { sent_at: now, queued: None });
+        let mut custody_streams = inventory.custody().iter_streams().map(|(stream, _)| stream.0).collect();
+        let mut streams = inventory.held().to_encoded().streams.into_iter();
+        loop {
+            let mut part = message::Inventory {
+                custody_streams: std::mem::take(&mut custody_streams),
+                free_bytes: inventory.get_free_bytes(),
+                ..Default::default()
+            };
+            let mut part_bytes = 0;
+            while part_bytes < INVENTORY_PART_BYTES
+                && let Some(stream) = streams.next()
+            {
+                part_bytes += stream.encoded_len();
+                part.aliases.streams.push(stream);
+            }
+            part.is_last = streams.len() == 0;
+            link.send_bulk(Message::Inventory(part).into_bytes());
+            if streams.len() == 0 {
+                return;
+            }
+        }
+    }
+
+    /// Queues what a station says that it lacks. Stations recover everything, so this includes cache.
+    pub fn enqueue_missing(&mut self, context: &Context, inventory: &Inventory, link: &mut Link, missing: &AliasSet) {
+        let Some(sent) = self.inventories.get_mut(&link.peer()) else { return };
+        let eligible_at = Some(sent.sent_at).filter(|time| *time != link.opened_at());
+        let queued = sent.queued.get_or_insert_with(|| link.queue().collect_aliases());
+        let unqueued = missing.difference(queued).difference(&link.peer_state().holdings);
+        queued.insert_all(&unqueued);
+        for item in inventory.iter_items(&unqueued) {
+            link.enqueue_transfer(self.create_transfer(context, inventory, item, eligible_at));
+        }
+    }
+
+    /// Offers `item` on the open links that lead to a station which may lack it, except that to `excluded_peer`.
+    pub fn forward_item(
+        &self,
+        context: &Context,
+        inventory: &Inventory,
+        links: &mut LinkTable,
+        item: &Arc<Item>,
+        excluded_peer: Option<NodeId>,
+    ) {
+        let transfer = self.create_transfer(context, inventory, item, Some(context.now));
+        let is_undelivered = self.undelivered.contains(item.alias);
+        let leads_to_station = |peer, role| match role {
+            Role::Robot => false,
+            Role::Satellite => is_undelivered && self.earlier_satellites.contains(&peer),
+            Role::Station => true,
+        };
+        for link in links.select_mut(|peer, role| leads_to_station(peer, role) && Some(peer) != excluded_peer) {
+            if !link.peer_state().holdings.contains(item.alias) {
+                link.enqueue_transfer(transfer.clone());
+            }
+        }
+    }
+
+    fn create_transfer(
+        &self,
+        context: &Context,
+        inventory: &Inventory,
+        item: &Arc<Item>,
+        eligible_at: Option<Timestamp>,
+    ) -> Transfer {
+        let class =
+            if inventory.custody().contains(item.alias) { TransferClass::Archive } else { TransferClass::Replication };
+        let relay_score = self.relay_scores.get(&item.alias).copied().unwrap_or(0.0);
+        let score = compute_archive_score(&context.config, item, None, context.now).max(relay_score);
+        Transfer::new(item, class, score, context.now, eligible_at)
+    }
+
+    /// Encodes the whole payloads in custody that have been sent to a station.
+    pub fn encode_entry(&self, inventory: &Inventory) -> Vec<u8> {
+        inventory.custody().intersection(inventory.held()).difference(&self.undelivered).to_encoded().encode_to_vec()
+    }
+
+    pub fn restore_entry(&mut self, value: &[u8]) {
+        self.undelivered.remove_all(&EncodedAliasSet::decode(value).unwrap_or_default().to_set().unwrap_or_default());
+    }
+}

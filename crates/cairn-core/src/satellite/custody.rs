@@ -1,0 +1,106 @@
+//! Which of a satellite's payloads must be in custody, given the receipts (invariants I4 and I8).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet, StreamId};
+use cairn_model::chunk::get_chunk_indexes;
+use cairn_model::fleet::NodeId;
+use cairn_model::item::ByteRange;
+use roaring::RoaringBitmap;
+use rustc_hash::FxHashMap;
+
+use crate::durability::ledger::{CustodyChange, ReceiptLedger};
+use crate::inventory::Inventory;
+use crate::link::connection::GRANT_EXCLUSION_MS;
+use crate::timer::has_elapsed;
+
+/// After a link closes, the writes of what has already arrived on it end within this time.
+const WRITE_DURATION_MS: i64 = 2000;
+
+#[derive(Default)]
+pub struct SatelliteCustody {
+    /// Streams whose receipts or holdings have changed since the last review.
+    outdated_streams: BTreeSet<StreamId>,
+    /// What was saved at the last review.
+    saved: AliasSet,
+    /// The chunks of partial payloads that a station has confirmed.
+    confirmed_chunks: BTreeMap<Alias, RoaringBitmap>,
+    /// To whom and when each custody transfer that has not yet arrived was granted.
+    grants: FxHashMap<Alias, (NodeId, Timestamp)>,
+}
+
+/// Returns the custody that one station has receipted. Its origin still holds it, so a full satellite may drop it.
+pub fn collect_expendable(inventory: &Inventory, ledger: &mut ReceiptLedger) -> AliasSet {
+    let mut expendable = AliasSet::new();
+    for (stream, sequences) in inventory.custody().iter_streams() {
+        expendable.insert_stream(stream, sequences & &ledger.get_summary(stream).receipted);
+    }
+    expendable
+}
+
+impl SatelliteCustody {
+    /// Schedules a comparison of the storage classes of `streams` with their receipts.
+    pub fn invalidate_streams(&mut self, streams: impl IntoIterator<Item = StreamId>) {
+        self.outdated_streams.extend(streams);
+    }
+
+    /// Performs the scheduled comparisons. Returns `None` if there were none.
+    pub fn review_streams(&mut self, inventory: &Inventory, ledger: &mut ReceiptLedger) -> Option<CustodyChange> {
+        if self.outdated_streams.is_empty() {
+            return None;
+        }
+        let mut change = CustodyChange::default();
+        for stream in std::mem::take(&mut self.outdated_streams) {
+            let get_sequences = |set: &AliasSet| set.get_stream(stream).cloned().unwrap_or_default();
+            let held = get_sequences(inventory.held());
+            let custody = get_sequences(inventory.custody());
+            let saved = &ledger.get_summary(stream).saved;
+            change.released.insert_stream(stream, &custody & saved);
+            // A satellite receives no receipts for most of its cache, so it takes back only what it knew to be saved.
+            change.returned.insert_stream(stream, (&held - saved - custody) & self.saved.remove_stream(stream));
+            self.saved.insert_stream(stream, held & saved);
+        }
+        Some(change)
+    }
+
+    /// Notes that a station holds `range` of a payload. Returns whether that is partial, in custody, and now confirmed as
+    /// far as it is here. It can then be released: no receipt covers it, and its other ranges may never come.
+    pub fn confirm_range(&mut self, inventory: &Inventory, alias: Alias, range: &ByteRange) -> bool {
+        let Some(partial) = inventory.partials().get(&alias).filter(|_| inventory.custody().contains(alias)) else {
+            return false;
+        };
+        let confirmed = self.confirmed_chunks.entry(alias).or_default();
+        confirmed.insert_range(get_chunk_indexes(range));
+        partial.chunks.is_subset(confirmed)
+    }
+
+    /// Forgets the confirmed chunks of payloads that have left custody.
+    pub fn remove_chunks(&mut self, aliases: &AliasSet) {
+        self.confirmed_chunks.retain(|alias, _| !aliases.contains(*alias));
+    }
+
+    pub fn add_grant(&mut self, alias: Alias, sender: NodeId, now: Timestamp) {
+        self.grants.insert(alias, (sender, now));
+    }
+
+    pub fn remove_grant(&mut self, alias: Alias) {
+        self.grants.remove(&alias);
+    }
+
+    /// Lets the grants of `sender`, whose link has closed, expire once its last writes can have ended.
+    pub fn shorten_grants(&mut self, sender: NodeId, now: Timestamp) {
+        for (_, granted_at) in self.grants.values_mut().filter(|(grantee, _)| *grantee == sender) {
+            *granted_at = now - GRANT_EXCLUSION_MS + WRITE_DURATION_MS;
+        }
+    }
+
+    pub fn remove_expired_grants(&mut self, now: Timestamp) {
+        self.grants.retain(|_, (_, granted_at)| !has_elapsed(now, *granted_at, GRANT_EXCLUSION_MS));
+    }
+
+    /// Returns whether a transfer in flight may put the cached payload of `alias` in custody.
+    pub fn expects_custody(&self, alias: Alias, now: Timestamp) -> bool {
+        self.grants.get(&alias).is_some_and(|(_, granted_at)| !has_elapsed(now, *granted_at, GRANT_EXCLUSION_MS))
+    }
+}

@@ -1,0 +1,365 @@
+//! A satellite: it carries uploads to the stations in custody, and caches what robots and other stations will need.
+
+mod carrier;
+mod custody;
+mod protection;
+
+use bytes::Bytes;
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet, StreamId};
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::item::Item;
+use cairn_model::message::{Message, Offer, ProtocolError, RecordVersion};
+use cairn_model::record::RecordKind;
+use cairn_model::record_body::{Booking, LeaseRenewal};
+use cairn_model::storage::StorageClass;
+use cairn_model::transfer::TransferClass;
+use prost::Message as _;
+
+use self::carrier::{Carrier, build_hello};
+use self::custody::{SatelliteCustody, collect_expendable};
+use self::protection::Protection;
+use crate::admission::eviction::{SpaceRequest, SpaceStatus, Tier, Victim, get_batch_bytes, sum_allocated_bytes};
+use crate::admission::offers::{OfferDecision, get_eviction_class, is_custody};
+use crate::forwarding::{MAX_SPARE_COUNT, enqueue_spare_copies};
+use crate::gossip::{FLEET_KINDS, list_versions};
+use crate::inventory::{Inventory, StoredRange};
+use crate::link::connection::Link;
+use crate::persistence::EntryKey;
+use crate::planner::bookings::{Bookings, encode_delivery};
+use crate::planner::score::to_score;
+use crate::planner::strategy::{Staging, get_strategy};
+use crate::records::spec::RECENT_CYCLES;
+use crate::records::table::get_robot_subjects;
+use crate::role::{InventoryChange, LinkEvent, RoleHandler};
+use crate::services::{RecordChange, Services};
+use crate::staging::{Load, StagingView};
+
+/// A satellite evicts ahead of need while less than this fraction of its capacity is free.
+const HEADROOM_DIVISOR: u64 = 48;
+
+pub struct Satellite {
+    carrier: Carrier,
+    custody: SatelliteCustody,
+    protection: Protection,
+    /// The value of `payload_bytes_received` from which the headroom may be restored again.
+    next_headroom_check_bytes: u64,
+}
+
+impl Satellite {
+    pub fn new(inventory: &Inventory) -> Self {
+        Self {
+            carrier: Carrier::new(inventory),
+            custody: SatelliteCustody::default(),
+            protection: Protection::default(),
+            next_headroom_check_bytes: 0,
+        }
+    }
+
+    fn start_pass(&mut self, services: &mut Services, peer: NodeId) {
+        let link = &mut services.links[peer];
+        let peer_role = link.peer_role();
+        let hello = build_hello(&services.context, self.protection.is_relaying(&services.context));
+        if peer_role == Role::Station {
+            for (robot, aliases) in self.carrier.start_station_pass(&services.context, &services.inventory, link) {
+                let renewal = LeaseRenewal { aliases: aliases.to_encoded(), lease_s: hello.lease_s };
+                services.publish_record(
+                    RecordKind::LEASE,
+                    *get_robot_subjects(robot).start(),
+                    &renewal.encode_to_vec(),
+                );
+            }
+        } else {
+            link.send_urgent(Message::Hello(hello));
+        }
+        if peer_role != Role::Robot {
+            self.carrier.send_inventory(services.context.now, &services.inventory, &mut services.links[peer]);
+        }
+    }
+
+    /// Updates protection and custody for each entry of an offer that has been answered.
+    fn apply_decisions(&mut self, services: &mut Services, peer: NodeId, offer: &Offer, decisions: &[OfferDecision]) {
+        let peer_role = services.links[peer].peer_role();
+        for (entry, decision) in offer.entries.iter().zip(decisions) {
+            let context = &services.context;
+            let alias = entry.alias();
+            let is_custody = is_custody(entry, Role::Satellite);
+            // Cache on its way to a station is protected however its bytes get here: now, earlier, or as a delivery.
+            let is_spare_range = !is_custody && !entry.is_whole() && alias.stream.source() == peer;
+            if is_spare_range || entry.get_class() == TransferClass::Replication {
+                self.protection.protect_payload(context, alias, TransferClass::Replication);
+            }
+            if get_eviction_class(entry, Role::Satellite) == Some(TransferClass::Replication) {
+                self.protection.record_relay_offer(context.now);
+            }
+            if decision.is_grant() && is_custody {
+                self.custody.add_grant(alias, peer, context.now);
+            } else if decision.is_grant() {
+                self.protection.protect_payload(context, alias, entry.get_class());
+            }
+            // Another satellite keeps its own custody. Taking it back would pass a range in a circle for ever.
+            if *decision == OfferDecision::Held
+                && is_custody
+                && peer_role != Role::Satellite
+                && services.take_custody(alias)
+            {
+                self.custody.invalidate_streams([alias.stream]);
+                if let Some(item) = services.inventory.get_item(alias) {
+                    self.carrier.forward_item(
+                        &services.context,
+                        &services.inventory,
+                        &mut services.links,
+                        item,
+                        Some(peer),
+                    );
+                }
+            }
+        }
+        if peer_role == Role::Station {
+            self.carrier.record_relay_scores(offer);
+        }
+    }
+
+    fn add_item(&mut self, services: &mut Services, StoredRange { item, sender, .. }: &StoredRange) {
+        let is_custody = services.inventory.custody().contains(item.alias);
+        if is_custody && services.ledger.is_saved(item.alias) {
+            self.custody.invalidate_streams([item.alias.stream]);
+        }
+        if is_custody || *sender == Some(item.alias.stream.source()) {
+            self.carrier.add_undelivered(item.alias);
+        }
+        self.carrier.forward_item(&services.context, &services.inventory, &mut services.links, item, None);
+    }
+
+    fn release_custody(&mut self, services: &mut Services, aliases: &AliasSet) {
+        services.release_custody(aliases);
+        self.forget_payloads(aliases);
+    }
+
+    fn forget_payloads(&mut self, aliases: &AliasSet) {
+        if !aliases.is_empty() {
+            self.carrier.remove_undelivered(aliases);
+            self.custody.remove_chunks(aliases);
+        }
+    }
+
+    fn rank_victims(&mut self, services: &Services, class: TransferClass) -> Vec<Victim> {
+        let Services { context, inventory, .. } = services;
+        let strategy = get_strategy(context.config.policy);
+        let cache = inventory.collect_cache();
+        self.protection.review_cache(context, &services.ledger, &cache);
+        // A satellite that is nearly full of custody evicts for most offers, and each time takes all of its cache.
+        let needs_gains = strategy.ranks_by_marginal_gain() && inventory.get_cache_bytes() > get_batch_bytes(inventory);
+        let gains = needs_gains
+            .then(|| services.collect_fleet_demand().compute_cache_gains(context, inventory.index(), &cache));
+        let compute_score = |item: &Item| match &gains {
+            Some(gains) => to_score(gains.get(&item.alias).copied().unwrap_or(0.0), item.size_bytes),
+            None => strategy.compute_standalone_score(&context.config, item, context.now),
+        };
+        let get_tier = |alias| {
+            let tier = if self.carrier.is_undelivered(alias) { Tier::Relayed } else { self.protection.get_tier(alias) };
+            (!self.custody.expects_custody(alias, context.now)).then_some(tier)
+        };
+        services.eviction.rank_victims(inventory, class, context.now, compute_score, get_tier)
+    }
+
+    fn evict_payloads(&mut self, services: &mut Services, ranked: &[Victim], shortfall_bytes: u64) {
+        let victims = services.select_victims(ranked, shortfall_bytes);
+        self.carrier.remove_undelivered(&victims.iter().map(|victim| victim.alias).collect());
+        services.evict_victims(victims);
+    }
+
+    /// Evicts unreserved cache before the satellite is full, so that no offer waits for a ranking and its deletions.
+    fn restore_headroom(&mut self, services: &mut Services) {
+        let headroom_bytes = services.inventory.capacity_bytes() / HEADROOM_DIVISOR;
+        let shortfall_bytes = services.inventory.get_shortfall_bytes(headroom_bytes);
+        if shortfall_bytes == 0 || services.counters.payload_bytes_received < self.next_headroom_check_bytes {
+            return;
+        }
+        self.next_headroom_check_bytes = services.counters.payload_bytes_received + headroom_bytes;
+        self.update_custody(services);
+        let mut ranked = self.rank_victims(services, TransferClass::Spare);
+        ranked.retain(|victim| victim.tier == Tier::Unreserved);
+        self.evict_payloads(services, &ranked, shortfall_bytes);
+    }
+}
+
+/// Loads another satellite for its coming passes, and then with spare copies of what some station may lack.
+fn plan_crosslink(services: &mut Services, peer: NodeId, eligible_at: Option<Timestamp>) {
+    let Services { context, inventory, records, ledger, links, .. } = services;
+    let link = &mut links[peer];
+    if get_strategy(context.config.policy).get_staging() == Staging::Booked {
+        let view =
+            StagingView { context, index: inventory.index(), records, bookings: &Bookings::default(), min_weight: 0.0 };
+        let plan = view.plan_load(&Load::new(link, context.now, eligible_at));
+        plan.transfers.into_iter().for_each(|transfer| link.enqueue_transfer(transfer));
+    }
+    let unsent = inventory.held().difference(&link.peer_state().holdings).difference(&link.queue().collect_aliases());
+    let spare = ledger.filter_unreplicated(&unsent).select_first(MAX_SPARE_COUNT);
+    enqueue_spare_copies(context, inventory, link, &spare, eligible_at);
+}
+
+/// Tells the stations what the closed `link` brought its robot, whose demand describes its holdings before the pass.
+fn publish_delivery(services: &mut Services, link: &Link) {
+    let context = &services.context;
+    if get_strategy(context.config.policy).get_staging() == Staging::Booked {
+        let contact = context.config.plan.find_nearest_contact(context.id(), link.peer(), link.opened_at());
+        let delivered_at = contact.map_or(context.now, |contact| contact.end_at);
+        let deliveries = vec![encode_delivery(link.peer(), delivered_at, &link.peer_state().holdings)];
+        let booking = Booking { carrier: context.id().0.into(), deliveries };
+        services.publish_record(RecordKind::BOOKING, link.peer().0.into(), &booking.encode_to_vec());
+    }
+}
+
+impl RoleHandler for Satellite {
+    fn restore_entry(&mut self, _services: &mut Services, key: EntryKey, value: Bytes) {
+        if key == EntryKey::Delivered {
+            self.carrier.restore_entry(&value);
+        }
+    }
+
+    fn encode_entry(&self, services: &Services, key: &EntryKey) -> Option<Vec<u8>> {
+        (*key == EntryKey::Delivered).then(|| self.carrier.encode_entry(&services.inventory))
+    }
+
+    fn finish_start(&mut self, services: &mut Services) {
+        self.custody.invalidate_streams(services.inventory.iter_streams());
+        self.update_custody(services);
+    }
+
+    fn handle_tick(&mut self, services: &mut Services) {
+        self.restore_headroom(services);
+    }
+
+    fn run_maintenance(&mut self, services: &mut Services) {
+        self.custody.remove_expired_grants(services.context.now);
+    }
+
+    fn handle_link_event(&mut self, services: &mut Services, peer: NodeId, event: LinkEvent) {
+        let Services { context, inventory, links, .. } = services;
+        match event {
+            LinkEvent::Opened => self.start_pass(services, peer),
+            LinkEvent::Closed(link) => {
+                self.custody.shorten_grants(peer, context.now);
+                self.carrier.remove_link(peer);
+                match link.peer_role() {
+                    Role::Robot => publish_delivery(services, link),
+                    Role::Station => services.persistence.write_entry(EntryKey::Delivered),
+                    Role::Satellite => {}
+                }
+            }
+            LinkEvent::Refresh => {
+                let link = &mut links[peer];
+                if link.peer_role() == Role::Station && link.poll_reconciliation(context) {
+                    link.peer_state_mut().holdings = AliasSet::new();
+                    self.carrier.send_inventory(context.now, inventory, link);
+                }
+            }
+            LinkEvent::HelloReceived if links[peer].peer_role() == Role::Satellite => {
+                self.carrier.compare_hello(context, inventory, &mut links[peer]);
+            }
+            LinkEvent::StagingDue { eligible_at } => plan_crosslink(services, peer, eligible_at),
+            LinkEvent::SpareCopiesNeeded(aliases) => {
+                enqueue_spare_copies(context, inventory, &mut links[peer], aliases, Some(context.now))
+            }
+            LinkEvent::OfferAnswered { offer, decisions } => self.apply_decisions(services, peer, offer, decisions),
+            LinkEvent::PayloadSent(transfer) if links[peer].peer_role() == Role::Station => {
+                let is_write_due = self.carrier.record_delivery(transfer.item.alias);
+                if is_write_due {
+                    services.persistence.write_entry(EntryKey::Delivered);
+                }
+            }
+            LinkEvent::RangeConfirmed { alias, range } if links[peer].peer_role() == Role::Station => {
+                let is_confirmed = self.custody.confirm_range(inventory, alias, &range);
+                if is_confirmed {
+                    self.release_custody(services, &AliasSet::from_iter([alias]));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_message(&mut self, services: &mut Services, peer: NodeId, message: Message) -> Result<(), ProtocolError> {
+        let link = &mut services.links[peer];
+        if let Message::Missing(aliases) = message
+            && link.peer_role() == Role::Station
+        {
+            self.carrier.enqueue_missing(&services.context, &services.inventory, link, &aliases.to_set()?);
+        }
+        Ok(())
+    }
+
+    fn handle_inventory_change(&mut self, services: &mut Services, change: InventoryChange) {
+        match change {
+            InventoryChange::Stored { stored, is_new } => {
+                if stored.class == StorageClass::Custody {
+                    self.custody.remove_grant(stored.item.alias);
+                }
+                if is_new {
+                    self.add_item(services, stored);
+                }
+            }
+            InventoryChange::Corrupted(corrupt) => self.forget_payloads(&AliasSet::from_iter([corrupt.alias])),
+            InventoryChange::CapacityChanged => self.next_headroom_check_bytes = 0,
+            InventoryChange::Committed | InventoryChange::Loaded(_) => {}
+        }
+    }
+
+    fn handle_record_change(&mut self, services: &mut Services, change: RecordChange) {
+        let RecordChange::Accepted { record, .. } = change else { return };
+        match record.key.kind {
+            RecordKind::INCARNATIONS => self.custody.invalidate_streams(services.inventory.iter_streams()),
+            RecordKind::RECEIPT => self.custody.invalidate_streams([StreamId(record.key.subject)]),
+            _ => {}
+        }
+    }
+
+    fn handle_fleet_change(&mut self, services: &mut Services) {
+        self.custody.invalidate_streams(services.inventory.iter_streams());
+    }
+
+    fn update_custody(&mut self, services: &mut Services) {
+        let Some(change) = self.custody.review_streams(&services.inventory, &mut services.ledger) else { return };
+        services.counters.released_count += change.released.len();
+        self.release_custody(services, &change.released);
+        services.return_to_custody(&change.returned);
+        if !change.returned.is_empty() {
+            services.links.iter_mut().for_each(Link::request_reconciliation);
+        }
+    }
+
+    fn make_space(&mut self, services: &mut Services, request: SpaceRequest) -> SpaceStatus {
+        let now = services.context.now;
+        // A revocation that has just arrived must take effect before anything is chosen.
+        self.update_custody(services);
+        if let Some(shortfall) = services.eviction.find_shortfall(&services.inventory, request, now) {
+            let mut ranked = self.rank_victims(services, request.class);
+            if request.class == TransferClass::Archive && sum_allocated_bytes(&ranked) < shortfall.needed_bytes {
+                let expendable = collect_expendable(&services.inventory, &mut services.ledger);
+                if !expendable.is_empty() {
+                    self.release_custody(services, &expendable);
+                    ranked = self.rank_victims(services, request.class);
+                }
+            }
+            if services.eviction.check_ranking(&ranked, shortfall, now) {
+                self.evict_payloads(services, &ranked, shortfall.needed_bytes);
+            }
+        }
+        services.get_space_status()
+    }
+
+    fn list_records(&self, services: &mut Services, peer: NodeId) -> Vec<RecordVersion> {
+        let is_crosslink = services.links[peer].peer_role() == Role::Satellite;
+        list_versions(&services.records, |received| {
+            let key = received.record.key;
+            is_crosslink
+                || FLEET_KINDS.contains(&key.kind)
+                || (key.kind == RecordKind::RECEIPT && key.author == peer)
+                || services.context.is_within_cycles(received.received_at, RECENT_CYCLES)
+        })
+    }
+
+    fn is_undelivered(&self, alias: Alias) -> bool {
+        self.carrier.is_undelivered(alias)
+    }
+}

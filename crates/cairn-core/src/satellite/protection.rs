@@ -1,0 +1,86 @@
+//! The eviction tier of each payload that a satellite caches for others.
+
+use std::collections::BTreeSet;
+
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::fleet::Role;
+use cairn_model::transfer::TransferClass;
+
+use crate::admission::eviction::Tier;
+use crate::contacts::iter_coming_contacts;
+use crate::context::Context;
+use crate::durability::ledger::ReceiptLedger;
+use crate::timer::Timer;
+
+/// A satellite relays for this long after an offer in the replication class, to the stations that it meets as soon.
+const RELAY_CYCLES: i64 = 8;
+
+#[derive(Default)]
+pub struct Protection {
+    /// What arrived for robots, and for stations, in this cycle and in the previous one.
+    staged: [AliasSet; 2],
+    relayed: [AliasSet; 2],
+    rotation_timer: Timer,
+    /// When a station last offered a whole item for another station.
+    relay_offered_at: Option<Timestamp>,
+    /// At the last review: the cache that some station on this satellite's way has not receipted.
+    unreplicated: AliasSet,
+}
+
+impl Protection {
+    /// Protects a payload that arrives in `class`, for one to two cycles.
+    pub fn protect_payload(&mut self, context: &Context, alias: Alias, class: TransferClass) {
+        self.rotate_sets(context);
+        let sets = if class == TransferClass::Replication { &mut self.relayed } else { &mut self.staged };
+        sets[0].insert(alias);
+    }
+
+    fn rotate_sets(&mut self, context: &Context) {
+        if self.rotation_timer.poll(context.now, context.cycle_ms()) {
+            for sets in [&mut self.staged, &mut self.relayed] {
+                sets[1] = std::mem::take(&mut sets[0]);
+            }
+        }
+    }
+
+    pub fn record_relay_offer(&mut self, now: Timestamp) {
+        self.relay_offered_at = Some(now);
+    }
+
+    /// Returns whether this satellite connects stations that no terrestrial link does.
+    pub fn is_relaying(&self, context: &Context) -> bool {
+        self.relay_offered_at.is_some_and(|time| context.is_within_cycles(time, RELAY_CYCLES))
+    }
+
+    /// Finds the members of `cache` that a station on a relaying satellite's way lacks. The others need no protection.
+    pub fn review_cache(&mut self, context: &Context, ledger: &ReceiptLedger, cache: &AliasSet) {
+        self.rotate_sets(context);
+        self.unreplicated = AliasSet::new();
+        if !self.is_relaying(context) {
+            return;
+        }
+        let contacts = iter_coming_contacts(context, context.id(), Role::Station, RELAY_CYCLES * context.cycle_ms());
+        let mut stations: BTreeSet<_> = contacts.map(|contact| contact.get_peer(context.id())).collect();
+        if stations.is_empty() {
+            stations.extend(context.fleet().iter_role(Role::Station));
+        }
+        for station in stations {
+            self.unreplicated.insert_all(&cache.difference(&ledger.collect_receipted(|author| author == station)));
+        }
+        let delivered = cache.difference(&self.unreplicated);
+        self.relayed.iter_mut().for_each(|relayed| relayed.remove_all(&delivered));
+    }
+
+    pub fn get_tier(&self, alias: Alias) -> Tier {
+        if self.relayed.iter().any(|set| set.contains(alias)) {
+            return Tier::Relayed;
+        }
+        match (self.staged.iter().any(|set| set.contains(alias)), self.unreplicated.contains(alias)) {
+            (true, true) => Tier::StagedAndUnreplicated,
+            (false, true) => Tier::Unreplicated,
+            (true, false) => Tier::Staged,
+            (false, false) => Tier::Unreserved,
+        }
+    }
+}

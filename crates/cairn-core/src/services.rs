@@ -1,0 +1,249 @@
+//! The services that every role has, and the few operations that must change several of them together.
+//!
+//! Each field guards its own state. The operations here exist so that no role can do half of one: for example, move a
+//! payload to the cache class without writing that to disk. They return what they changed, and never call a role.
+
+use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::message::Message;
+use cairn_model::record::{Record, RecordKey, RecordKind};
+use cairn_model::storage::{RestoredState, StorageClass, get_capacity_bytes};
+
+use crate::admission::eviction::{Eviction, SpaceStatus, Victim, get_batch_bytes, select_victims};
+use crate::admission::waiting::AdmissionQueue;
+use crate::context::Context;
+use crate::delivery::Deliveries;
+use crate::driver::{Action, RequestError, RequestId};
+use crate::durability::ledger::ReceiptLedger;
+use crate::entropy::Entropy;
+use crate::gossip::forward_record;
+use crate::inventory::Inventory;
+use crate::link::table::LinkTable;
+use crate::location::Location;
+use crate::persistence::{EntryKey, Persistence};
+use crate::planner::retention::KnownDemand;
+use crate::records::spec::{self, RecordSpec, Storage};
+use crate::records::table::RecordTable;
+use crate::robot_relay::RobotRelay;
+use crate::status::Counters;
+
+pub struct Services {
+    pub context: Context,
+    pub entropy: Entropy,
+    pub inventory: Inventory,
+    pub admission: AdmissionQueue,
+    pub eviction: Eviction,
+    pub records: RecordTable,
+    pub ledger: ReceiptLedger,
+    pub links: LinkTable,
+    pub deliveries: Deliveries,
+    pub robot_relay: RobotRelay,
+    pub location: Location,
+    pub persistence: Persistence,
+    pub counters: Counters,
+    /// The actions that the driver has not yet polled, apart from the links' own.
+    pub actions: Vec<Action>,
+}
+
+pub enum RecordChange {
+    /// A newer version is now in the table. `is_first` says that the table had no version of its key.
+    Accepted { record: Record, is_first: bool },
+    /// A peer has sent a receipt or incarnations record in this station's name. `is_newer` says that its version is
+    /// above the one that the station had.
+    OwnClaimReceived { record: Record, is_newer: bool },
+}
+
+impl Services {
+    /// Reads everything of `restored` but its `entries`.
+    pub fn new(context: Context, restored: RestoredState) -> Self {
+        let mut location = Location::default();
+        let mut captures: Vec<_> =
+            restored.items.iter().filter(|item| item.alias.stream.source() == context.id()).collect();
+        captures.sort_by_key(|item| item.effective_at);
+        captures
+            .into_iter()
+            .for_each(|item| location.record_position(context.fleet(), item.effective_at, item.position));
+        let mut ledger = ReceiptLedger::default();
+        ledger.set_stations(context.fleet());
+        Self {
+            entropy: Entropy::new(&context.config.seed),
+            inventory: Inventory::restore(&context, get_capacity_bytes(context.config.storage_bytes), restored),
+            admission: AdmissionQueue::default(),
+            eviction: Eviction::default(),
+            records: RecordTable::default(),
+            ledger,
+            links: LinkTable::default(),
+            deliveries: Deliveries::default(),
+            robot_relay: RobotRelay::default(),
+            location,
+            persistence: Persistence::default(),
+            counters: Counters::default(),
+            actions: Vec::new(),
+            context,
+        }
+    }
+
+    pub fn fail_request(&mut self, request: RequestId, error: RequestError) {
+        tracing::debug!(request, %error, "refusing a request");
+        self.counters.refused_put_count += u64::from(matches!(error, RequestError::StorageFull { .. }));
+        self.actions.push(Action::Completed { request, result: Err(error) });
+    }
+
+    /// Moves payloads to the cache class. The receipts that justify it must be in the same transaction or an earlier one.
+    pub fn release_custody(&mut self, aliases: &AliasSet) {
+        if !aliases.is_empty() {
+            tracing::debug!(item_count = aliases.len(), "releasing custody");
+            self.set_classes(aliases, StorageClass::Cache);
+            self.eviction.invalidate_exhaustion();
+        }
+    }
+
+    /// Moves payloads that are no longer saved back to the custody class (invariant I8).
+    pub fn return_to_custody(&mut self, aliases: &AliasSet) {
+        if !aliases.is_empty() {
+            tracing::debug!(item_count = aliases.len(), "returning payloads to custody");
+            self.set_classes(aliases, StorageClass::Custody);
+        }
+    }
+
+    fn set_classes(&mut self, aliases: &AliasSet, class: StorageClass) {
+        aliases.iter().for_each(|alias| _ = self.inventory.set_class(alias, class));
+        self.persistence.write_classes(aliases);
+    }
+
+    /// Takes custody of a payload that is already here. Returns whether its class has changed.
+    pub fn take_custody(&mut self, alias: Alias) -> bool {
+        let has_changed = self.inventory.set_class(alias, StorageClass::Custody);
+        if has_changed {
+            self.persistence.write_classes(&AliasSet::from_iter([alias]));
+        }
+        has_changed
+    }
+
+    /// Returns the prefix of `ranked` that one eviction takes to free `shortfall_bytes`.
+    pub fn select_victims<'a>(&self, ranked: &'a [Victim], shortfall_bytes: u64) -> &'a [Victim] {
+        select_victims(ranked, shortfall_bytes, get_batch_bytes(&self.inventory))
+    }
+
+    pub fn evict_victims(&mut self, victims: &[Victim]) {
+        tracing::debug!(
+            victim_count = victims.len(),
+            top_score = victims.last().map(|victim| victim.score),
+            "evicting"
+        );
+        for victim in victims {
+            if self.inventory.held().contains(victim.alias) {
+                self.counters.evicted_count += 1;
+            } else {
+                self.counters.evicted_partial_count += 1;
+            }
+            self.persistence.delete_payload(victim.alias);
+        }
+        self.inventory.begin_deletions(victims.iter().map(|victim| victim.alias));
+    }
+
+    /// Returns the sum of the demands that this node has received.
+    pub fn collect_fleet_demand(&self) -> KnownDemand {
+        KnownDemand::for_fleet(&self.context, self.records.iter_demands().map(|(_, demand)| demand))
+    }
+
+    pub fn get_space_status(&self) -> SpaceStatus {
+        let is_pending = self.inventory.iter_deleting().next().is_some() && !self.persistence.is_failing();
+        if is_pending { SpaceStatus::DeletionsPending } else { SpaceStatus::Settled }
+    }
+
+    /// Signs, stores and spreads a new version of one of this node's records. Logs an error and returns `None` if the
+    /// record exceeds the size limit.
+    pub fn publish_record(&mut self, kind: RecordKind, subject: u64, body: &[u8]) -> Option<Record> {
+        let key = RecordKey { kind, subject, author: self.context.id() };
+        let signed = self.records.sign_next_version(&self.context, &mut self.entropy, key, body);
+        let record = signed.inspect_err(|error| tracing::error!(%error, "cannot publish a record")).ok()?;
+        self.accept_record(&record, None);
+        Some(record)
+    }
+
+    /// Stores and forwards an authentic record that is newer than the one held. Returns whether it is the first of its key.
+    pub fn accept_record(&mut self, record: &Record, sender: Option<NodeId>) -> bool {
+        let key = EntryKey::Record(record.key);
+        match RecordSpec::for_kind(record.key.kind).storage {
+            Storage::Urgent => self.persistence.write_entry(key),
+            Storage::Deferred => self.persistence.write_entry_later(key),
+            Storage::DeferredOnStations if self.context.role == Role::Station => {
+                self.persistence.write_entry_later(key)
+            }
+            Storage::DeferredOnStations | Storage::Volatile => {}
+        }
+        forward_record(&self.context, &mut self.links, record, sender);
+        self.insert_record(record, sender.map(|sender| self.links[sender].peer_role()))
+    }
+
+    /// As [`Self::accept_record`], for a record that is already on disk or on its way there.
+    pub fn insert_record(&mut self, record: &Record, sender_role: Option<Role>) -> bool {
+        let key = record.key;
+        if key.kind == RecordKind::OPERATOR && spec::is_addressed_to(key, self.context.id(), self.context.role) {
+            self.actions.push(Action::ApplyOperatorRecord(record.clone()));
+        }
+        self.ledger.insert_record(record);
+        self.records.insert_record(&self.context, record.clone(), sender_role)
+    }
+
+    /// Authenticates a record that `peer` has sent on an open link, and accepts it if it is new.
+    pub fn receive_record(&mut self, peer: NodeId, record: Record) -> Option<RecordChange> {
+        let key = record.key;
+        let link = &mut self.links[peer];
+        link.exchange_mut().stop_awaiting(key);
+        if !link.is_backbone() {
+            link.exchange_mut().record_sent(key, record.version);
+        }
+        let current = self.records.get(key).map(|received| &received.record);
+        if let Some(newer) = current.filter(|current| key.author == peer && current.version > record.version) {
+            // The author has lost its disk or its clock. It republishes above the version that it gets back.
+            link.send_bulk(Message::Record(newer.as_bytes().clone()).into_bytes());
+        }
+        let is_newer = current.is_none_or(|current| current.version < record.version);
+        let is_own = key.author == self.context.id();
+        let is_peer_demand = key.kind == RecordKind::DEMAND && key.author == peer;
+        if !(is_newer || is_own || is_peer_demand) || spec::has_expired(&self.context, key.kind, record.version) {
+            return None;
+        }
+        if !spec::is_authentic(&self.context, &record) {
+            tracing::debug!(?key, peer = peer.0, "rejecting a record with a wrong author or signature");
+            self.counters.rejected_record_count += 1;
+            return None;
+        }
+        if is_own {
+            return self.receive_own_record(record, is_newer);
+        }
+        if is_peer_demand {
+            self.deliveries.set_demand(&self.context, peer, &record);
+            self.deliveries.plan_link(&self.context, self.inventory.index(), link);
+            // The demand names the streams whose receipts the robot needs.
+            link.exchange_mut().invalidate_announcement();
+        }
+        is_newer.then(|| RecordChange::Accepted { is_first: self.accept_record(&record, Some(peer)), record })
+    }
+
+    /// Handles a record that this node wrote, perhaps on a disk that it no longer has.
+    fn receive_own_record(&mut self, record: Record, is_newer: bool) -> Option<RecordChange> {
+        let key = record.key;
+        let current_body = self.records.get(key).map(|received| received.record.body());
+        if is_newer {
+            self.ledger.insert_record(&record);
+            self.records.insert_unannounced(&self.context, record.clone(), None);
+        }
+        if RecordSpec::for_kind(key.kind).is_custody_claim {
+            return Some(RecordChange::OwnClaimReceived { record, is_newer });
+        }
+        let record = self.publish_record(key.kind, key.subject, &current_body.filter(|_| is_newer)?)?;
+        Some(RecordChange::Accepted { record, is_first: false })
+    }
+
+    pub fn remove_expired_records(&mut self) {
+        for key in self.records.remove_expired(&self.context, self.inventory.held()) {
+            if key.kind == RecordKind::RECEIPT {
+                self.ledger.remove_receipt(key);
+                self.persistence.write_entry_later(EntryKey::Record(key));
+            }
+        }
+    }
+}

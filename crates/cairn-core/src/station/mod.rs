@@ -1,0 +1,462 @@
+//! A station: it archives everything, signs receipts, replicates to the other stations, and loads passing satellites.
+
+mod activity;
+mod loader;
+mod prefetch;
+mod reachability;
+mod relay;
+mod replication;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::item::Item;
+use cairn_model::message::{Message, ProtocolError, RecordVersion};
+use cairn_model::record::{Record, RecordKind};
+use cairn_model::record_body::{Booking, Incarnations};
+use cairn_model::transfer::TransferClass;
+use prost::Message as _;
+
+use self::activity::ActivityPublisher;
+use self::loader::{LoadPurpose, Loader};
+use self::prefetch::{Prefetch, is_prefetching};
+use self::reachability::{has_live_remote_station, list_remote_stations};
+use self::relay::planner::Relay;
+use self::relay::request::RelayRequester;
+use self::replication::Replication;
+use crate::admission::eviction::{SpaceRequest, SpaceStatus, Tier};
+use crate::admission::offers::{OfferDecision, OfferLimits};
+use crate::contacts::{compute_staging_horizon_ms, get_link_bytes, iter_coming_contacts};
+use crate::driver::Transfer;
+use crate::durability::issuer::{ClaimCheck, ReceiptIssuer};
+use crate::forwarding::enqueue_partials;
+use crate::gossip::{Announcement, ClaimAudit, FLEET_KINDS, list_versions};
+use crate::inventory::StoredRange;
+use crate::link::connection::Link;
+use crate::planner::bookings::Bookings;
+use crate::planner::flood::FloodOrder;
+use crate::planner::strategy::{Staging, compute_archive_score, get_strategy};
+use crate::records::spec::RECENT_CYCLES;
+use crate::records::table::get_robot_subjects;
+use crate::role::{InventoryChange, LinkEvent, RoleHandler};
+use crate::services::{RecordChange, Services};
+use crate::staging::{Load, StagingPlan, StagingView};
+
+/// Set in the subject of a booking for stations, so that it does not replace the booking of the same pass for robots.
+const RELAY_SUBJECT_BIT: u64 = 1 << 48;
+
+#[derive(Default)]
+pub struct Station {
+    issuer: ReceiptIssuer,
+    replication: Replication,
+    loader: Loader,
+    relay: Relay,
+    relay_requester: RelayRequester,
+    bookings: Bookings,
+    flood_order: FloodOrder,
+    prefetch: Prefetch,
+    activity: ActivityPublisher,
+}
+
+/// Returns the subject of a booking that is made during `link`.
+fn get_booking_subject(link: &Link) -> u64 {
+    u64::from(link.peer().0) << 32 | u64::from((link.opened_at() / 1000) as u32)
+}
+
+impl Station {
+    pub fn new(now: Timestamp) -> Self {
+        Self { activity: ActivityPublisher::new(now), ..Self::default() }
+    }
+
+    fn publish_incarnations(&self, services: &mut Services) {
+        services.publish_record(RecordKind::INCARNATIONS, 0, &self.issuer.incarnations().encode_to_vec());
+    }
+
+    /// Ends the comparison of state once `peer` has announced its records and sent this station's own.
+    fn check_comparison(&mut self, services: &Services, peer: NodeId) {
+        if !self.issuer.has_compared() && services.links[peer].exchange().is_complete() {
+            let peer_role = services.links[peer].peer_role();
+            self.issuer.finish_comparison(&services.context, peer_role, &services.ledger, services.inventory.held());
+        }
+    }
+
+    /// Signs what is held of each changed stream. A payload is held only once it is verified and synced.
+    fn issue_receipts(&mut self, services: &mut Services) {
+        if !self.issuer.has_compared() {
+            return services.links.list_peers().into_iter().for_each(|peer| self.check_comparison(services, peer));
+        }
+        self.issuer.review_recovery(&services.context, &mut services.ledger);
+        let Some(streams) = self.issuer.start_round(&services.context, services.links.iter_peers(Role::Station)) else {
+            return;
+        };
+        let mut signed_bytes = 0;
+        for stream in streams {
+            let Some(sequences) = services.inventory.compact_stream(stream) else { continue };
+            let body = self.issuer.build_receipt(stream, sequences).encode_to_vec();
+            signed_bytes += services
+                .publish_record(RecordKind::RECEIPT, stream.0, &body)
+                .map_or(0, |record| record.as_bytes().len());
+        }
+        self.issuer.finish_round(&services.context, signed_bytes);
+    }
+
+    fn publish_booking(&mut self, services: &mut Services, subject: u64, booking: &Booking) {
+        if let Some(record) = services.publish_record(RecordKind::BOOKING, subject, &booking.encode_to_vec()) {
+            self.apply_booking(services, &record);
+        }
+    }
+
+    fn apply_booking(&mut self, services: &Services, record: &Record) {
+        self.bookings.insert(record);
+        self.relay.apply_booking(&services.context, record);
+    }
+
+    /// Ranks what goes onto the satellite `peer`: for remote stations first, and then for robots.
+    fn plan_satellite(&mut self, services: &mut Services, peer: NodeId, eligible_at: Option<Timestamp>) {
+        let subject = get_booking_subject(&services.links[peer]);
+        if let Some(booking) = self.relay.build_booking(&services.links[peer]) {
+            self.publish_booking(services, RELAY_SUBJECT_BIT | subject, &booking);
+        }
+        let remote_stations = list_remote_stations(services);
+        let load = self.relay.plan_link(services, peer, &remote_stations);
+        self.loader.replace_backlog(peer, load.required, load.spare);
+        if !remote_stations.is_empty() {
+            let link = &mut services.links[peer];
+            enqueue_partials(&services.context, &services.inventory, link, TransferClass::Replication, eligible_at);
+        }
+        let load = Load::new(&services.links[peer], services.context.now, eligible_at);
+        match get_strategy(services.context.config.policy).get_staging() {
+            Staging::Booked => {
+                let booking = self.stage_for_robots(services, &load);
+                if !booking.deliveries.is_empty() {
+                    self.publish_booking(services, subject, &booking);
+                }
+            }
+            Staging::Flood => self.flood_satellite(services, &load),
+            Staging::Nothing => {}
+        }
+        self.relay.remove_deliveries(&mut services.links[peer]);
+    }
+
+    /// Queues what the robots on the satellite's coming passes will lack, and speculative prefetch in the air time that
+    /// this leaves. Returns the booking of the former.
+    fn stage_for_robots(&self, services: &mut Services, load: &Load) -> Booking {
+        let is_prefetching = is_prefetching(services);
+        let Services { context, inventory, records, links, .. } = services;
+        let link = &mut links[load.satellite];
+        // Speculative prefetch uses only the satellite's free space, because its score is below that of any cached item.
+        let prefetch_bytes = if is_prefetching {
+            link.budget().get_planning_bytes(context.now).min(link.peer_state().free_bytes)
+        } else {
+            0
+        };
+        // Without named areas, the demand is spread thinly over much ground.
+        let stages_everything = self.prefetch.is_empty() || context.fleet().areas.is_empty();
+        let min_weight = if stages_everything { 0.0 } else { context.tuning().min_staging_weight };
+        let view = StagingView { context, index: inventory.index(), records, bookings: &self.bookings, min_weight };
+        let mut plan = StagingPlan::default();
+        let mut prefetched = Vec::new();
+        (context.job_runner)(vec![
+            Box::new(|| plan = view.plan_load(load)),
+            Box::new(|| prefetched = self.prefetch.select_transfers(context, load, prefetch_bytes)),
+        ]);
+        plan.transfers.into_iter().for_each(|transfer| link.enqueue_transfer(transfer));
+        if !prefetched.is_empty() {
+            let mut idle_bytes = prefetch_bytes.saturating_sub(link.queue().compute_bytes_ahead(TransferClass::Spare));
+            let queued = link.queue().collect_aliases();
+            for transfer in prefetched.into_iter().filter(|transfer| !queued.contains(transfer.item.alias)) {
+                if idle_bytes == 0 {
+                    break;
+                }
+                idle_bytes = idle_bytes.saturating_sub(get_link_bytes(transfer.range.end));
+                link.enqueue_transfer(transfer);
+            }
+        }
+        Booking { carrier: load.satellite.0.into(), deliveries: plan.deliveries }
+    }
+
+    fn flood_satellite(&self, services: &mut Services, load: &Load) {
+        let context = &services.context;
+        let link = &mut services.links[load.satellite];
+        for item in self.flood_order.iter_best(&load.carried, load.budget_bytes) {
+            let score =
+                get_strategy(context.config.policy).compute_standalone_score(&context.config, item, context.now);
+            link.enqueue_transfer(Transfer::new(item, TransferClass::Delivery, score, context.now, load.eligible_at));
+        }
+    }
+
+    fn close_link(&mut self, services: &mut Services, link: &Link) {
+        if let Some(booking) = self.relay.build_booking(link) {
+            self.publish_booking(services, RELAY_SUBJECT_BIT | get_booking_subject(link), &booking);
+        }
+        self.relay.remove_link(link.peer());
+        self.loader.remove_link(link.peer());
+        let Services { context, inventory, links, .. } = services;
+        if link.is_backbone() {
+            replication::broadcast_neighbors(context, links);
+            // What the lost peer was sending must now come from the others.
+            links.iter_mut().for_each(Link::request_reconciliation);
+        } else if !inventory.partials().is_empty() {
+            for other in links.iter_mut() {
+                if other.is_backbone() {
+                    enqueue_partials(context, inventory, other, TransferClass::Archive, Some(context.now));
+                }
+                other.request_flush();
+            }
+        }
+    }
+
+    fn add_item(&mut self, services: &mut Services, stored: &StoredRange) {
+        let item = &stored.item;
+        let sender = stored.get_whole_sender();
+        self.flood_order.insert(&services.context.config, item);
+        self.issuer.add_item(item.alias);
+        // A pass may end before its next plan.
+        for peer in self.relay.iter_relaying_peers().filter(|peer| Some(*peer) != sender) {
+            self.loader.add_spare(peer, &AliasSet::from_iter([item.alias]));
+        }
+        replication::forward_item(&services.context, &mut services.links, item, sender);
+    }
+
+    fn enqueue_loaded(&self, services: &mut Services, peer: NodeId, items: &[Arc<Item>]) {
+        let Services { context, ledger, links, .. } = services;
+        let Some(link) = links.get_mut(peer) else { return };
+        link.request_flush();
+        for item in items {
+            let is_saved = ledger.is_saved(item.alias);
+            let class = match link.peer_role() {
+                Role::Station if !is_saved => TransferClass::Archive,
+                _ if self.loader.is_spare(peer, item.alias) => TransferClass::Spare,
+                _ => TransferClass::Replication,
+            };
+            let score = self
+                .relay
+                .compute_score(peer, item)
+                .unwrap_or_else(|| compute_archive_score(&context.config, item, None, context.now));
+            link.enqueue_transfer(Transfer::new(item, class, score, context.now, Some(context.now)));
+        }
+    }
+}
+
+impl RoleHandler for Station {
+    fn finish_start(&mut self, services: &mut Services) {
+        let id = services.context.id();
+        let held = services.inventory.held();
+        let previous = services.records.get_singleton(RecordKind::INCARNATIONS, id);
+        let previous =
+            previous.and_then(|received| Incarnations::decode(received.record.body()).ok()).unwrap_or_default();
+        let receipted = services.ledger.collect_receipted(|author| author == id);
+        self.loader = Loader::new(held);
+        self.issuer = ReceiptIssuer::start(previous, &receipted, held, &mut services.entropy);
+        self.publish_incarnations(services);
+    }
+
+    fn handle_tick(&mut self, services: &mut Services) {
+        self.issue_receipts(services);
+        for (robot, activity) in self.activity.poll_activities(services) {
+            services.publish_record(
+                RecordKind::ACTIVITY,
+                *get_robot_subjects(robot).start(),
+                &activity.encode_to_vec(),
+            );
+        }
+        if self.prefetch.advance_ranking(services) {
+            services.links.iter_mut().for_each(|link| link.invalidate_plan(services.context.now));
+        }
+    }
+
+    fn run_maintenance(&mut self, services: &mut Services) {
+        self.bookings.remove_before(services.context.now - RECENT_CYCLES * services.context.cycle_ms());
+        self.loader.trim_index(&services.context, &mut services.inventory);
+    }
+
+    fn handle_link_event(&mut self, services: &mut Services, peer: NodeId, event: LinkEvent) {
+        match event {
+            LinkEvent::Opened if services.links[peer].is_backbone() => {
+                self.replication.send_digest(services, peer, false);
+                replication::broadcast_neighbors(&services.context, &mut services.links);
+            }
+            LinkEvent::Closed(link) => self.close_link(services, link),
+            LinkEvent::Refresh if services.links[peer].is_backbone() => {
+                self.replication.send_digest(services, peer, true)
+            }
+            LinkEvent::Refresh => {
+                if let Some(body) = self.relay_requester.poll_request(services) {
+                    services.publish_record(RecordKind::RELAY_REQUEST, 0, &body);
+                }
+                if self.relay.needs_plan(peer) {
+                    let eligible_at = services.links[peer].begin_plan(services.context.now);
+                    self.plan_satellite(services, peer, eligible_at);
+                }
+            }
+            LinkEvent::InventoryReceived(aliases) => {
+                let missing = aliases.difference(services.inventory.held());
+                if !missing.is_empty() {
+                    services.links[peer].send_urgent(Message::Missing(missing.to_encoded()));
+                }
+            }
+            LinkEvent::MessageHandled => self.check_comparison(services, peer),
+            LinkEvent::StagingDue { eligible_at } => self.plan_satellite(services, peer, eligible_at),
+            LinkEvent::SpareCopiesNeeded(aliases) => self.loader.add_spare(peer, aliases),
+            LinkEvent::OfferAnswered { offer, decisions } => {
+                for (entry, decision) in offer.entries.iter().zip(decisions) {
+                    if *decision == OfferDecision::Held {
+                        services.take_custody(entry.alias());
+                    } else if decision.is_grant() && entry.get_class() != TransferClass::Archive {
+                        self.relay.add_relayed(entry.alias());
+                    }
+                }
+            }
+            // The receipts for what the satellite has just delivered let it evict that.
+            LinkEvent::OfferRefused if self.relay.is_relaying(peer) => {
+                services.links[peer].exchange_mut().skip_announcement_delay()
+            }
+            LinkEvent::PayloadSent(transfer) if transfer.class == TransferClass::Replication => {
+                self.relay.add_carried(peer, transfer.item.alias)
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_message(&mut self, services: &mut Services, peer: NodeId, message: Message) -> Result<(), ProtocolError> {
+        match message {
+            _ if !services.links[peer].is_backbone() => {}
+            Message::Digest(digest) => self.replication.receive_digest(services, peer, &digest),
+            Message::Inventory(inventory) => {
+                self.loader.add_required(peer, &replication::collect_missing(services.inventory.held(), &inventory)?);
+            }
+            Message::Neighbors(neighbors) => {
+                replication::receive_neighbors(&services.context, &mut services.links, peer, &neighbors)
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn handle_inventory_change(&mut self, services: &mut Services, change: InventoryChange) {
+        match change {
+            InventoryChange::Stored { stored, is_new } => {
+                let link = stored.sender.and_then(|sender| services.links.get(sender));
+                if let Some(link) = link.filter(|link| stored.is_complete && !link.is_backbone()) {
+                    self.relay.add_received(link.peer(), stored.item.alias);
+                }
+                if is_new {
+                    self.add_item(services, stored);
+                }
+            }
+            InventoryChange::Corrupted(corrupt) => {
+                self.relay.remove_carried(corrupt.alias);
+                if corrupt.was_whole {
+                    self.issuer.revoke_incarnations(services.inventory.held(), &mut services.entropy);
+                    self.publish_incarnations(services);
+                }
+            }
+            InventoryChange::Loaded(items) => match self.loader.finish_load() {
+                Some(LoadPurpose::Link(peer)) => self.enqueue_loaded(services, peer, items),
+                Some(LoadPurpose::Index) => {
+                    self.loader.index_items(&services.context, &mut services.inventory, &mut self.flood_order, items);
+                    services.links.iter_mut().for_each(|link| link.invalidate_plan(services.context.now));
+                }
+                None => {}
+            },
+            InventoryChange::Committed | InventoryChange::CapacityChanged => {}
+        }
+    }
+
+    fn handle_record_change(&mut self, services: &mut Services, change: RecordChange) {
+        match change {
+            RecordChange::Accepted { record, .. } if record.key.kind == RecordKind::BOOKING => {
+                self.apply_booking(services, &record)
+            }
+            RecordChange::Accepted { .. } => {}
+            RecordChange::OwnClaimReceived { record, is_newer } => {
+                let check =
+                    self.issuer.check_own_claim(&record, is_newer, services.inventory.held(), &mut services.entropy);
+                if check == ClaimCheck::MustPublish {
+                    self.publish_incarnations(services);
+                }
+            }
+        }
+    }
+
+    fn poll_load(&mut self, services: &mut Services) -> Option<AliasSet> {
+        self.loader.poll_load(&services.links, &mut services.ledger, &mut self.relay)
+    }
+
+    /// A station evicts only the prefixes of interrupted transfers (invariant I5).
+    fn make_space(&mut self, services: &mut Services, request: SpaceRequest) -> SpaceStatus {
+        let now = services.context.now;
+        if let Some(shortfall) = services.eviction.find_shortfall(&services.inventory, request, now) {
+            let ranked = services.eviction.rank_victims(
+                &services.inventory,
+                request.class,
+                now,
+                |_| 0.0,
+                |_| Some(Tier::Unreserved),
+            );
+            if services.eviction.check_ranking(&ranked, shortfall, now) {
+                services.evict_victims(services.select_victims(&ranked, shortfall.needed_bytes));
+            }
+        }
+        services.get_space_status()
+    }
+
+    fn get_offer_limits(&self, services: &Services, peer: NodeId) -> OfferLimits<'_> {
+        let link = &services.links[peer];
+        // A link's first grants are exempt: they are the peer's best items, and must start within 20 s.
+        let is_throttled = !link.is_backbone()
+            && link.receiver().has_granted()
+            && replication::is_backbone_congested(&services.context, &services.links);
+        OfferLimits { is_throttled, ..OfferLimits::default() }
+    }
+
+    fn list_records(&self, services: &mut Services, satellite: NodeId) -> Vec<RecordVersion> {
+        let cycle_ms = services.context.cycle_ms();
+        if has_live_remote_station(services)
+            || iter_coming_contacts(&services.context, satellite, Role::Satellite, cycle_ms).next().is_some()
+        {
+            // The satellite carries all records, for remote stations or for other satellites.
+            return list_versions(&services.records, |_| true);
+        }
+        let Services { context, records, ledger, links, .. } = services;
+        let link = &links[satellite];
+        let mut announcement = Announcement::new(context, records, ledger);
+        announcement.add_records(FLEET_KINDS.into_iter().flat_map(|kind| records.iter_kind(kind)));
+        // The health record tells stations across a partition that this one is alive.
+        announcement
+            .add_records(records.get_singleton(RecordKind::HEALTH, context.id()).map(|received| &received.record));
+        let robots: BTreeSet<_> = if context.config.plan.has_contact(context.id(), satellite, link.opened_at()) {
+            let passes =
+                iter_coming_contacts(context, satellite, Role::Robot, compute_staging_horizon_ms(context, satellite));
+            passes.map(|contact| contact.get_peer(satellite)).collect()
+        } else {
+            // The clock or the plan is wrong, so the satellite may pass any robot.
+            context.fleet().iter_role(Role::Robot).collect()
+        };
+        robots.into_iter().for_each(|robot| announcement.add_robot_records(robot, records.get_demand(robot)));
+        link.peer_state().custody_streams.iter().for_each(|stream| announcement.add_covering_receipts(*stream));
+        announcement.into_entries()
+    }
+
+    fn get_claim_audit(&self, services: &Services) -> ClaimAudit {
+        ClaimAudit {
+            checks_own_receipts: self.issuer.is_auditing_claims(&services.context),
+            awaits_claims: self.issuer.is_catching_up(),
+        }
+    }
+
+    fn is_catching_up(&self) -> bool {
+        self.issuer.is_catching_up()
+    }
+
+    fn list_carriers(&self, _services: &Services, alias: Alias) -> Vec<NodeId> {
+        self.bookings
+            .iter_carriers()
+            .filter(|(_, aliases)| aliases.contains(alias))
+            .map(|(carrier, _)| carrier)
+            .collect()
+    }
+}

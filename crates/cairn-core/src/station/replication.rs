@@ -1,0 +1,165 @@
+//! Replication over links between stations. The station at which an item enters pushes it to its neighbours, and a
+//! comparison of digests repairs whatever that misses.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cairn_model::alias::{AliasSet, EncodedAliasSet, StreamId};
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::item::Item;
+use cairn_model::message::{self, Digest, Message, Neighbors, ProtocolError};
+use cairn_model::record::{Record, SIGNATURE_BYTES};
+use cairn_model::transfer::TransferClass;
+use prost::Message as _;
+use smallvec::SmallVec;
+
+use crate::context::Context;
+use crate::driver::Transfer;
+use crate::forwarding::enqueue_partials;
+use crate::gossip::{list_versions, send_announcement};
+use crate::inventory::Inventory;
+use crate::link::table::LinkTable;
+use crate::planner::strategy::compute_archive_score;
+use crate::records::table::RecordTable;
+use crate::services::Services;
+
+const BUCKET_COUNT: usize = 64;
+
+fn get_stream_bucket(stream: StreamId) -> usize {
+    stream.0 as usize % BUCKET_COUNT
+}
+
+fn get_record_bucket(record: &Record) -> usize {
+    (record.key.subject as usize ^ record.key.author.index()) % BUCKET_COUNT
+}
+
+fn read_hash_prefix(bytes: &[u8]) -> u64 {
+    u64::from_le_bytes(*bytes.first_chunk().expect("hashes and signatures are longer than 8 bytes"))
+}
+
+/// What the station holds of the streams in one bucket.
+struct Bucket {
+    hash: u64,
+    /// The encoded message that lists it.
+    inventory: Bytes,
+}
+
+/// The links between stations open together, so they also compare together, and share one summary of the holdings.
+#[derive(Default)]
+pub struct Replication {
+    /// The [`Inventory::held_generation`] that `buckets` describes.
+    generation: Option<u64>,
+    buckets: Vec<Bucket>,
+}
+
+impl Replication {
+    fn update_buckets(&mut self, inventory: &Inventory) {
+        if self.generation.replace(inventory.held_generation()) == Some(inventory.held_generation()) {
+            return;
+        }
+        let mut sets = vec![EncodedAliasSet::default(); BUCKET_COUNT];
+        for stream in inventory.held().to_encoded().streams {
+            sets[get_stream_bucket(StreamId(stream.stream))].streams.push(stream);
+        }
+        let summarize_bucket = |(bucket, aliases): (u32, EncodedAliasSet)| Bucket {
+            hash: read_hash_prefix(blake3::hash(&aliases.encode_to_vec()).as_bytes()),
+            inventory: Message::Inventory(message::Inventory { aliases, bucket, ..Default::default() }).into_bytes(),
+        };
+        self.buckets = (0..).zip(sets).map(summarize_bucket).collect();
+    }
+
+    fn compute_digest(&mut self, inventory: &Inventory, records: &RecordTable, needs_digest: bool) -> Digest {
+        self.update_buckets(inventory);
+        // A signature is already a hash of its record.
+        let mut record_hashes = vec![0; BUCKET_COUNT];
+        for received in records.iter() {
+            let bytes = received.record.as_bytes();
+            record_hashes[get_record_bucket(&received.record)] ^=
+                read_hash_prefix(&bytes[bytes.len() - SIGNATURE_BYTES..]);
+        }
+        Digest { item_hashes: self.buckets.iter().map(|bucket| bucket.hash).collect(), record_hashes, needs_digest }
+    }
+
+    /// `needs_digest` asks `peer` to send its own digest too.
+    pub fn send_digest(&mut self, services: &mut Services, peer: NodeId, needs_digest: bool) {
+        let digest = self.compute_digest(&services.inventory, &services.records, needs_digest);
+        services.counters.summary_bytes_sent += digest.encoded_len() as u64;
+        services.links[peer].send_urgent(Message::Digest(digest));
+    }
+
+    /// States what this station holds in each bucket that differs, so that `peer` can push the rest.
+    pub fn receive_digest(&mut self, services: &mut Services, peer: NodeId, digest: &Digest) {
+        let Services { context, inventory, records, links, counters, .. } = services;
+        let link = &mut links[peer];
+        let own = self.compute_digest(inventory, records, false);
+        for (index, bucket) in self.buckets.iter().enumerate() {
+            if digest.item_hashes.get(index) != Some(&bucket.hash) {
+                counters.summary_bytes_sent += bucket.inventory.len() as u64;
+                link.send_bulk(bucket.inventory.clone());
+            }
+        }
+        let differs = |bucket: usize| digest.record_hashes.get(bucket) != Some(&own.record_hashes[bucket]);
+        send_announcement(link, list_versions(records, |received| differs(get_record_bucket(&received.record))));
+        enqueue_partials(context, inventory, link, TransferClass::Archive, Some(context.now));
+        if digest.needs_digest {
+            link.postpone_reconciliation(context.now);
+            counters.summary_bytes_sent += own.encoded_len() as u64;
+            link.send_urgent(Message::Digest(own));
+        }
+    }
+}
+
+/// Returns the members of `held` in the bucket of another station's `inventory` that this station lacks.
+pub fn collect_missing(held: &AliasSet, inventory: &message::Inventory) -> Result<AliasSet, ProtocolError> {
+    let mut missing = AliasSet::new();
+    for (stream, sequences) in held.iter_streams() {
+        if get_stream_bucket(stream) == inventory.bucket as usize {
+            missing.insert_stream(stream, sequences.clone());
+        }
+    }
+    missing.remove_all(&inventory.aliases.to_set()?);
+    Ok(missing)
+}
+
+/// Queues a new item for the linked stations that `sender` does not reach itself.
+pub fn forward_item(context: &Context, links: &mut LinkTable, item: &Arc<Item>, sender: Option<NodeId>) {
+    let served = sender.and_then(|sender| links.get(sender)).map_or(&[][..], |link| &link.peer_state().neighbors);
+    let is_unserved = |peer: &NodeId| Some(*peer) != sender && !served.contains(peer);
+    let peers: SmallVec<[NodeId; 16]> = links.iter_peers(Role::Station).filter(is_unserved).collect();
+    if peers.is_empty() {
+        return;
+    }
+    let score = compute_archive_score(&context.config, item, None, context.now);
+    let transfer = Transfer::new(item, TransferClass::Archive, score, context.now, Some(context.now));
+    links.select_mut(|peer, _| peers.contains(&peer)).for_each(|link| link.enqueue_transfer(transfer.clone()));
+}
+
+/// Returns whether even the least loaded link to a station has over a quarter of a cycle of data waiting.
+pub fn is_backbone_congested(context: &Context, links: &LinkTable) -> bool {
+    let backbone = links.iter().filter(|link| link.is_backbone());
+    let backlog_ms =
+        backbone.map(|link| (link.queue().get_waiting_bytes() as f64 / link.budget().get_rate()) as i64).min();
+    backlog_ms.is_some_and(|backlog_ms| backlog_ms > context.cycle_ms() / 4)
+}
+
+/// Tells each linked station of the others, after a link to one has opened or closed.
+pub fn broadcast_neighbors(context: &Context, links: &mut LinkTable) {
+    let neighbors = Neighbors { stations: links.iter_peers(Role::Station).map(|peer| peer.0.into()).collect() };
+    for link in links.iter_mut() {
+        if link.is_backbone() {
+            link.send_urgent(Message::Neighbors(neighbors.clone()));
+        } else {
+            link.invalidate_plan(context.now);
+        }
+    }
+}
+
+pub fn receive_neighbors(context: &Context, links: &mut LinkTable, peer: NodeId, neighbors: &Neighbors) {
+    let is_listed = |station: &NodeId| neighbors.stations.contains(&station.0.into());
+    let stations = context.fleet().iter_role(Role::Station).filter(is_listed).collect();
+    let previous = std::mem::replace(&mut links[peer].peer_state_mut().neighbors, stations);
+    // What the peer had not yet pushed to a neighbour that it lost must now go there from here.
+    for link in links.select_mut(|other, _| previous.contains(&other) && !is_listed(&other)) {
+        link.request_reconciliation();
+    }
+}

@@ -1,0 +1,16 @@
+//! Deliberate bugs, with which tests show that the checks can fail. The simulated driver plants them around an
+//! unmodified state machine, so the daemon contains none.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Defect {
+    /// A robot's store releases whatever one receipt lists.
+    ReleaseAfterOneReceipt,
+    /// A station is told that a payload is stored before it is synced.
+    SignBeforeSync,
+    /// A transaction that evicts also releases all custody.
+    EvictCustody,
+    /// Payloads are read without verification.
+    SkipVerification,
+    /// Each batch of polled transfers leaves in reverse order.
+    ReverseSendOrder,
+}
