@@ -156,7 +156,7 @@ impl CellMask {
     }
 
     pub fn is_empty(&self) -> bool {
-        *self == Self::default()
+        self.0.iter().fold(0, |bits, word| bits | word) == 0
     }
 
     pub fn count_cells(&self) -> usize {

@@ -353,14 +353,6 @@ pub struct HeaderFields<'a> {
 }
 
 impl<'a> HeaderFields<'a> {
-    pub fn radius_m(&self) -> f64 {
-        f64::from(self.radius_mm) / 1000.0
-    }
-
-    pub fn importance(&self) -> f64 {
-        f64::from(self.importance_e9) / IMPORTANCE_SCALE
-    }
-
     pub fn parse(mut bytes: &'a [u8]) -> Result<Self, FieldError> {
         let format = bytes.try_get_u8()?;
         if !(BASIC_HEADER_FORMAT..=EXTENDED_HEADER_FORMAT).contains(&format) {

@@ -1,7 +1,7 @@
 //! The cells that one observation covers.
 //!
 //! A node keeps one [`Coverage`] per item in memory, so it is compact at both extremes: a few cells of one tile need no
-//! allocation, and the largest footprint, of 20,000 cells, takes about 4 KB.
+//! allocation, and the largest footprint, of 20,000 cells, takes about 2 KB.
 
 use smallvec::SmallVec;
 
@@ -9,6 +9,9 @@ use super::{Cell, CellMask, Region, Tile};
 
 /// With the tile and the count, this many offsets fill 32 bytes.
 const MAX_INLINE_CELL_COUNT: usize = 11;
+const EMPTY_WORD: u8 = 0;
+const FULL_WORD: u8 = 1;
+const MIXED_WORD: u8 = 2;
 
 /// An immutable set of cells. Equal sets have equal representations.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,8 +21,38 @@ pub struct Coverage(Representation);
 enum Representation {
     /// The first `cell_count` of `offsets` are ascending, and the others are 0.
     Inline { tile: Tile, cell_count: u8, offsets: [u16; MAX_INLINE_CELL_COUNT] },
-    /// Ascending by tile, without empty masks.
-    Masks { cell_count: u32, tiles: Box<[(Tile, CellMask)]> },
+    /// The results of [`pack_tile`], ascending by tile and without empty masks.
+    Packed { cell_count: u32, words: Box<[u64]> },
+}
+
+/// Appends the tile, a word with one byte per word of the mask, and then the words of the mask that those bytes mark as
+/// [`MIXED_WORD`]. Most words of a wide footprint are empty or full.
+fn pack_tile(words: &mut SmallVec<[u64; 16]>, tile: Tile, mask: CellMask) {
+    let mut word_types = [EMPTY_WORD; 8];
+    for (index, word) in mask.0.into_iter().enumerate().filter(|(_, word)| *word != 0) {
+        word_types[index] = if word == CellMask::FULL.0[index] { FULL_WORD } else { MIXED_WORD };
+    }
+    words.extend_from_slice(&[tile.0, u64::from_le_bytes(word_types)]);
+    words.extend(
+        mask.0.into_iter().zip(word_types).filter(|(_, word_type)| *word_type == MIXED_WORD).map(|(word, _)| word),
+    );
+}
+
+/// Removes the result of one [`pack_tile`] from the start of `words`, and returns it without the tile.
+fn split_packed_tile<'a>(words: &mut &'a [u64]) -> Option<(Tile, &'a [u64])> {
+    let [tile, word_types] = *words.first_chunk()?;
+    let mixed_count = word_types.to_le_bytes().iter().filter(|word_type| **word_type == MIXED_WORD).count();
+    Some((Tile(tile), &words.split_off(..2 + mixed_count)?[1..]))
+}
+
+fn unpack_mask(packed: &[u64]) -> CellMask {
+    let word_types = packed[0].to_le_bytes();
+    let mut mixed_words = packed[1..].iter();
+    CellMask(std::array::from_fn(|index| match word_types[index] {
+        EMPTY_WORD => 0,
+        FULL_WORD => CellMask::FULL.0[index],
+        _ => *mixed_words.next().expect("a mixed word follows"),
+    }))
 }
 
 impl Coverage {
@@ -34,14 +67,18 @@ impl Coverage {
                 mask.iter().enumerate().for_each(|(index, offset)| offsets[index] = offset);
                 Self(Representation::Inline { tile, cell_count: cell_count as u8, offsets })
             }
-            _ => Self(Representation::Masks { cell_count: cell_count as u32, tiles: tiles[..].into() }),
+            _ => {
+                let mut words = SmallVec::new();
+                tiles.into_iter().for_each(|(tile, mask)| pack_tile(&mut words, tile, mask));
+                Self(Representation::Packed { cell_count: cell_count as u32, words: words[..].into() })
+            }
         }
     }
 
     pub fn len(&self) -> usize {
         match self.0 {
             Representation::Inline { cell_count, .. } => cell_count.into(),
-            Representation::Masks { cell_count, .. } => cell_count as usize,
+            Representation::Packed { cell_count, .. } => cell_count as usize,
         }
     }
 
@@ -51,24 +88,30 @@ impl Coverage {
 
     /// Returns each covered tile with its covered cells, in ascending order.
     pub fn iter_tiles(&self) -> impl Iterator<Item = (Tile, CellMask)> + '_ {
-        let (inline_tile, tiles) = match &self.0 {
+        let (mut inline_tile, mut words) = match &self.0 {
             Representation::Inline { tile, cell_count, offsets } => {
                 (Some((*tile, offsets[..usize::from(*cell_count)].iter().copied().collect())), &[][..])
             }
-            Representation::Masks { tiles, .. } => (None, &tiles[..]),
+            Representation::Packed { words, .. } => (None, &words[..]),
         };
-        inline_tile.into_iter().chain(tiles.iter().copied())
+        std::iter::from_fn(move || {
+            inline_tile
+                .take()
+                .or_else(|| split_packed_tile(&mut words).map(|(tile, packed)| (tile, unpack_mask(packed))))
+        })
     }
 
     /// Returns the covered cells of `tile`; an empty mask if it has none.
     pub fn get_mask(&self, tile: Tile) -> CellMask {
-        let entry = match &self.0 {
-            Representation::Inline { .. } => self.iter_tiles().find(|(other, _)| *other == tile),
-            Representation::Masks { tiles, .. } => {
-                tiles.binary_search_by_key(&tile, |(other, _)| *other).ok().map(|index| tiles[index])
+        let mask = match &self.0 {
+            Representation::Inline { .. } => self.iter_tiles().find(|(other, _)| *other == tile).map(|(_, mask)| mask),
+            Representation::Packed { words, .. } => {
+                let mut words = &words[..];
+                let mut packed_tiles = std::iter::from_fn(|| split_packed_tile(&mut words));
+                packed_tiles.find(|(other, _)| *other == tile).map(|(_, packed)| unpack_mask(packed))
             }
         };
-        entry.map_or_else(CellMask::default, |(_, mask)| mask)
+        mask.unwrap_or_default()
     }
 
     /// Returns the cells in ascending order.
@@ -106,6 +149,16 @@ mod tests {
 
     use super::*;
     use crate::grid::{Position, Resolution, compute_coverage};
+
+    #[test]
+    fn the_largest_disc_keeps_its_cells_in_little_memory() {
+        let mut region = Region::default();
+        let origin = h3o::LatLng::new(68.0, -150.0).unwrap().to_cell(Resolution::Ten);
+        origin.grid_disk::<Vec<_>>(81).into_iter().for_each(|cell| region.insert(Cell(cell.into())));
+        let coverage = Coverage::from_tiles(region.tiles.clone());
+        assert!(coverage.iter_tiles().eq(region.tiles.clone()) && coverage.len() == region.count_cells());
+        assert!(matches!(&coverage.0, Representation::Packed { words, .. } if size_of_val(&**words) < 2500));
+    }
 
     proptest! {
         #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]

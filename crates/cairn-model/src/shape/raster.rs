@@ -148,9 +148,12 @@ impl TileCentres {
             }
         }
         let undecided = neighbourhood.get_undecided_range(reach_m);
-        for ((is_inside, min_square), centre) in is_inside.iter_mut().zip(min_squares).zip(iter_centres()) {
-            *is_inside |= u8::from(min_square < *undecided.start());
-            if undecided.contains(&min_square) {
+        for (is_inside, min_square) in is_inside.iter_mut().zip(&min_squares) {
+            *is_inside |= u8::from(min_square < undecided.start());
+        }
+        for ((is_inside, min_square), centre) in is_inside.iter_mut().zip(&min_squares).zip(iter_centres()) {
+            // One rarely taken branch is predicted far better than two that each divide the cells in halves.
+            if (*is_inside == 0) & (min_square <= undecided.end()) {
                 *is_inside |= u8::from(iter_near_edges().any(|edge| neighbourhood.is_within(edge, centre, reach_m)));
             }
         }

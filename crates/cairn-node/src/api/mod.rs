@@ -11,6 +11,7 @@ mod dashboard;
 mod download;
 mod encoding;
 mod extract;
+mod feature_json;
 mod features;
 mod fleet;
 mod intents;

@@ -1,6 +1,6 @@
 //! Checks an answer against the definition of value, without the node's index or ranking.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result, ensure};
 use cairn_client::Answer;
@@ -14,7 +14,7 @@ use rayon::prelude::*;
 /// A degree of longitude is longer than this below 80 degrees of latitude.
 const MIN_DEGREE_M: f64 = 19_000.0;
 
-/// The observations that a node holds of one area, by id, with their cells in the area.
+/// The observations that a node holds in or near one area, by id, with their cells in the area.
 pub struct AreaHoldings {
     model: ValueModel,
     pub observations: HashMap<String, (Metadata, KindId, Vec<Cell>)>,
@@ -31,14 +31,12 @@ impl AreaHoldings {
         });
         let model = history.scenario.settings.model.clone();
         let observations = rows.map(|(index, row)| {
-            let mut cells: Vec<_> =
-                compute_coverage(row.position, row.radius_m.into(), model.resolution).iter().collect();
-            cells.retain(|cell| area.get_region().contains(*cell));
+            let coverage = compute_coverage(row.position, row.radius_m.into(), model.resolution);
+            let cells: Vec<_> = coverage.iter().filter(|cell| area.get_region().contains(*cell)).collect();
             let header = history.build_observation(index)?.0;
             Ok((header.compute_id()?.to_string(), (header.metadata, row.kind, cells)))
         });
-        let mut observations: HashMap<_, (_, _, Vec<_>)> = observations.collect::<Result<_>>()?;
-        observations.retain(|_, (_, _, cells)| !cells.is_empty());
+        let observations = observations.collect::<Result<_>>()?;
         Ok(Self { model, observations })
     }
 
@@ -54,7 +52,8 @@ impl AreaHoldings {
         maxima.values().sum()
     }
 
-    /// Fails unless `answer` lists only held observations, with their true headers, and has the value of all of them.
+    /// Fails unless `answer` lists only held observations, with their true headers, has the value of all of them,
+    /// and lists each distinct one that covers a cell.
     pub fn check_answer(&self, answer: &Answer) -> Result<()> {
         for header in answer.features.iter().map(|feature| &feature.properties.header) {
             let (expected, ..) =
@@ -64,8 +63,11 @@ impl AreaHoldings {
         let now = answer.answered_at.as_millisecond();
         let expected = self.compute_value(self.observations.keys(), now);
         let listed = self.compute_value(answer.features.iter().map(|feature| &feature.id), now);
-        for actual in [listed, answer.features.iter().map(|feature| feature.properties.value).sum()] {
-            ensure!((actual / expected - 1.0).abs() < 1e-6, "the answer has value {actual}, expected {expected}");
+        ensure!((listed / expected - 1.0).abs() < 1e-6, "the answer has value {listed}, expected {expected}");
+        let listed_ids: HashSet<_> = answer.features.iter().map(|feature| &feature.id).collect();
+        for (id, (_, kind, cells)) in &self.observations {
+            let is_required = self.model.is_distinct(Some(*kind)) && !cells.is_empty();
+            ensure!(!is_required || listed_ids.contains(id), "the answer lacks the distinct observation {id}");
         }
         Ok(())
     }

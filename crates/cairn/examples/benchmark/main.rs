@@ -33,7 +33,7 @@ enum Command {
     /// Synced puts on a robot, against raw synced writes and dtn7
     Puts(puts::Arguments),
     /// Queries on a robot during a pass
-    Queries,
+    Queries(queries::Arguments),
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -43,6 +43,6 @@ async fn main() -> anyhow::Result<()> {
         Command::Prefill(arguments) => prefill::prefill_fleet(&arguments),
         Command::Stations(arguments) => stations::measure_stations(&arguments, &executable).await,
         Command::Puts(arguments) => puts::measure_puts(&arguments, &executable).await,
-        Command::Queries => queries::measure_queries(&executable).await,
+        Command::Queries(arguments) => queries::measure_queries(&arguments, &executable).await,
     }
 }

@@ -1,0 +1,193 @@
+//! The JSON of one `Feature<RankedHeader>`, straight from its encoded header.
+//!
+//! The members that every feature has are written into a fixed template, because serde takes twice as long for them,
+//! which adds a quarter to the time of a large answer (journal/footprints.md). A test checks that the two agree.
+
+use std::ops::Range;
+
+use cairn_model::observation::{HeaderFields, ObservationId};
+use cairn_model::route::Route;
+use cairn_store::StoredCorrection;
+use jiff::fmt::temporal::DateTimePrinter;
+use serde::Serialize;
+
+use super::convert::{convert_outline, convert_time, get_width_m, list_successor_ids};
+
+/// Appends `scaled / 10^DIGIT_COUNT` exactly, which is faster than formatting a float. Returns its range in `buffer`.
+fn append_decimal<const DIGIT_COUNT: u32>(buffer: &mut Vec<u8>, scaled: i64) -> Range<usize> {
+    let (start, magnitude, scale) = (buffer.len(), scaled.unsigned_abs(), 10_u64.pow(DIGIT_COUNT));
+    buffer.extend((scaled < 0).then_some(b'-'));
+    append_integer(buffer, magnitude / scale);
+    // The leading 1 keeps the fraction's leading zeros, and then becomes the point.
+    let point_index = buffer.len();
+    append_integer(buffer, scale + magnitude % scale);
+    buffer[point_index] = b'.';
+    while buffer.len() > point_index + 2 && buffer.pop_if(|digit| *digit == b'0').is_some() {}
+    start..buffer.len()
+}
+
+fn append_integer(buffer: &mut Vec<u8>, value: u64) {
+    buffer.extend(itoa::Buffer::new().format(value).as_bytes());
+}
+
+/// Appends the content of a JSON string. A valid header's names are UTF-8 without control characters.
+fn append_name(buffer: &mut Vec<u8>, mut name: &[u8]) {
+    while let Some(index) = name.iter().position(|byte| matches!(byte, b'"' | b'\\')) {
+        buffer.extend(&name[..index]);
+        buffer.extend([b'\\', name[index]]);
+        name = &name[index + 1..];
+    }
+    buffer.extend(name);
+}
+
+fn append_hash(buffer: &mut Vec<u8>, hash: &[u8; 32]) {
+    buffer.extend(hex::Buffer::<32>::new().format(hash).as_bytes());
+}
+
+/// Appends a comma and one member of an object, unless `value` is `None`. `name` needs no escapes.
+fn append_member(buffer: &mut Vec<u8>, name: &str, value: Option<impl Serialize>) {
+    let Some(value) = value else { return };
+    for part in [",\"", name, "\":"] {
+        buffer.extend(part.as_bytes());
+    }
+    serde_json::to_writer(buffer, &value).expect("a vector takes any bytes");
+}
+
+/// `header_bytes` must be a valid encoded header, and `corrections` sorted.
+pub fn append_feature(
+    buffer: &mut Vec<u8>,
+    id: ObservationId,
+    header_bytes: &[u8],
+    value: f64,
+    corrections: &[StoredCorrection],
+    route: Option<&Route>,
+) {
+    let header = HeaderFields::parse(header_bytes).expect("header_bytes have the hash of a valid header");
+    buffer.extend(br#"{"type":"Feature","id":""#);
+    append_hash(buffer, &id.0);
+    buffer.extend(br#"","geometry":{"type":"Point","coordinates":["#);
+    let lon_range = append_decimal::<7>(buffer, header.position.lon_e7.into());
+    buffer.push(b',');
+    let lat_range = append_decimal::<7>(buffer, header.position.lat_e7.into());
+    buffer.extend(br#"]},"properties":{"id":""#);
+    append_hash(buffer, &id.0);
+    buffer.extend(br#"","source":""#);
+    append_name(buffer, header.source);
+    buffer.extend(br#"","captured_at":""#);
+    let captured_at = convert_time(header.captured_at);
+    DateTimePrinter::new().print_timestamp(&captured_at, &mut *buffer).expect("a vector takes any bytes");
+    buffer.extend(br#"","kind":""#);
+    append_name(buffer, header.kind);
+    buffer.extend(br#"","lat":"#);
+    buffer.extend_from_within(lat_range);
+    buffer.extend(br#","lon":"#);
+    buffer.extend_from_within(lon_range);
+    buffer.extend(br#","radius_m":"#);
+    append_decimal::<3>(buffer, header.radius_mm.into());
+    buffer.extend(br#","importance":"#);
+    append_decimal::<9>(buffer, header.importance_e9.into());
+    buffer.extend(br#","media_type":""#);
+    append_name(buffer, header.media_type);
+    buffer.extend(br#"","properties":"#);
+    // A valid header holds a JSON object or the empty string.
+    buffer.extend(if header.properties.is_empty() { b"{}" } else { header.properties });
+    buffer.extend(br#","size_bytes":"#);
+    append_integer(buffer, header.size_bytes.into());
+    buffer.extend(br#","payload_hash":""#);
+    append_hash(buffer, &header.payload_hash);
+    buffer.push(b'"');
+
+    let omit_empty = |ids: Vec<String>| Some(ids).filter(|ids| !ids.is_empty());
+    let route_point =
+        route.and_then(|route| route.locate_observation(header.position, f64::from(header.radius_mm) / 1000.0));
+    append_member(buffer, "footprint", header.outline.as_ref().map(convert_outline));
+    append_member(buffer, "width_m", header.outline.as_ref().and_then(get_width_m));
+    append_member(buffer, "supersedes", omit_empty(header.supersedes.iter().map(ObservationId::to_string).collect()));
+    append_member(buffer, "value", Some(value));
+    append_member(buffer, "superseded_by", omit_empty(list_successor_ids(corrections, id)));
+    append_member(buffer, "route_offset_m", route_point.map(|point| point.offset_m));
+    append_member(buffer, "passed_at", route_point.and_then(|point| point.passed_at).map(convert_time));
+    buffer.extend(b"}}");
+}
+
+#[cfg(test)]
+mod tests {
+    use cairn_client::RankedHeader;
+    use cairn_model::alias::{Alias, StreamId};
+    use cairn_model::envelope::Envelope;
+    use cairn_model::fleet::NodeId;
+    use cairn_model::footprint::Outline;
+    use cairn_model::grid::Position;
+    use cairn_model::observation::{Header, Metadata};
+    use cairn_model::record::{SIGNATURE_BYTES, Signer};
+    use serde_json::Value;
+
+    use super::*;
+    use crate::api::convert::build_feature;
+
+    struct ZeroSigner;
+
+    impl Signer for ZeroSigner {
+        fn sign(&self, _: &[u8]) -> [u8; SIGNATURE_BYTES] {
+            [0; SIGNATURE_BYTES]
+        }
+
+        fn verify(&self, _: NodeId, _: &[u8], _: &[u8; SIGNATURE_BYTES]) -> bool {
+            false
+        }
+    }
+
+    #[test]
+    fn a_feature_equals_that_of_the_client() {
+        let position = Position { lat_e7: 1, lon_e7: -1_499_512_345 };
+        let basic = Metadata {
+            source: "robot é".into(),
+            captured_at: -1001,
+            kind: "scan".into(),
+            position,
+            radius_mm: 1500,
+            importance_e9: 123_456_789,
+            media_type: "text/plain".into(),
+            ..Metadata::default()
+        };
+        let extended = Metadata {
+            kind: r#"a"b\c"#.into(),
+            properties: r#" {"note": ["é\n", 1.5]} "#.into(),
+            outline: Some(Outline::Line {
+                vertices: vec![position, Position { lat_e7: 9, ..position }],
+                width_mm: 500,
+            }),
+            supersedes: vec![ObservationId([7; 32])],
+            ..basic.clone()
+        };
+        let line = vec![(position.lon(), -0.001), (position.lon(), 0.001)].into();
+        let route = Route::new(line, 1.0, Some(vec![0, 2000]), cairn_model::grid::Resolution::Ten).unwrap();
+        for (metadata, route) in [(basic, None), (extended, Some(&route))] {
+            let header = Header::for_payload(metadata, b"payload");
+            let envelope = Envelope::sign(&header, Alias { stream: StreamId(0), sequence: 0 }, &ZeroSigner).unwrap();
+            let successor = ObservationId([9; 32]);
+            let correction =
+                route.map(|_| StoredCorrection { predecessor_prefix: envelope.id().to_prefix(), successor });
+            let mut actual = Vec::new();
+            append_feature(&mut actual, envelope.id(), &header.encode().unwrap(), 1e-300, correction.as_slice(), route);
+            let expected = build_feature(&envelope, |header| RankedHeader {
+                header,
+                value: 1e-300,
+                superseded_by: correction.iter().map(|_| successor.to_string()).collect(),
+                route_offset_m: route.map(|route| route.locate_observation(position, 0.0).unwrap().offset_m),
+                passed_at: route.map(|_| convert_time(1000)),
+            });
+            assert_eq!(serde_json::from_slice::<Value>(&actual).unwrap(), serde_json::to_value(expected).unwrap());
+        }
+    }
+
+    #[test]
+    fn a_decimal_keeps_its_sign_and_leading_zeros_and_one_trailing_digit() {
+        for (scaled, expected) in [(0, "0.0"), (-5, "-0.005"), (120_000, "120.0"), (-10_010, "-10.01"), (999, "0.999")]
+        {
+            let mut buffer = b"10".to_vec();
+            let range = append_decimal::<3>(&mut buffer, scaled);
+            assert_eq!(str::from_utf8(&buffer[range]), Ok(expected));
+        }
+    }
+}
