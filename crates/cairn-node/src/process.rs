@@ -20,7 +20,7 @@ use crate::fleet::Bundle;
 use crate::{Daemon, api};
 
 const LOG_FILTER_VARIABLE: &str = "CAIRN_LOG";
-const API_THREAD_NAME: &str = "cairn-api";
+pub(crate) const API_THREAD_NAME: &str = "cairn-api";
 const API_BLOCKING_THREAD_COUNT: usize = 8;
 /// How long requests in progress may delay a stop.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);

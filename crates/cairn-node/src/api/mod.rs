@@ -26,6 +26,7 @@ mod operator_warnings;
 mod preconditions;
 mod problem;
 mod query;
+mod query_threads;
 mod server;
 mod stac;
 mod status;
@@ -51,6 +52,7 @@ struct Context {
     max_payload_bytes: u32,
     uses_tls: bool,
     limits: concurrency::Limits,
+    query_threads: query_threads::QueryThreads,
     tokens: tokens::Tokens,
     download_buffers: download::DownloadBuffers,
     request_durations: metrics::RequestDurations,
@@ -94,6 +96,7 @@ fn build_router(node: NodeHandle, config: &Config) -> Router {
         max_payload_bytes: config.max_payload_bytes,
         uses_tls: config.api.tls.is_some(),
         limits: concurrency::Limits::default(),
+        query_threads: query_threads::QueryThreads::default(),
         tokens: tokens::Tokens::new(config),
         download_buffers: download::DownloadBuffers::default(),
         request_durations: metrics::create_request_durations(),

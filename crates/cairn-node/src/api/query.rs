@@ -31,8 +31,7 @@ use crate::{NodeHandle, Snapshot};
 pub async fn query_area(api: Api, JsonBody(request): JsonBody<QueryRequest>) -> ApiResult<Response> {
     let _permits = api.limits.queries.admit_request().await?;
     let node = api.node.clone();
-    // Tiling and ranking a watershed take milliseconds each, so they run on a blocking thread.
-    api.node.run_on_store(move |_| compute_answer(&node, &request)).await?
+    api.query_threads.run_operation(move || compute_answer(&node, &request)).await
 }
 
 fn compute_answer(node: &NodeHandle, request: &QueryRequest) -> ApiResult<Response> {

@@ -70,14 +70,14 @@ pub async fn watch_area(api: Api, JsonBody(request): JsonBody<WatchRequest>) -> 
     }
 }
 
-/// Runs `operation` on a blocking thread, within the limit on running queries.
+/// Runs `operation` within the limit on running queries.
 async fn run_as_query<T: Send + 'static>(
     api: &Api,
     operation: impl FnOnce(&NodeHandle) -> ApiResult<T> + Send + 'static,
 ) -> ApiResult<T> {
     let _permit = api.limits.queries.wait_until_running().await;
     let node = api.node.clone();
-    api.node.run_on_store(move |_| operation(&node)).await?
+    api.query_threads.run_operation(move || operation(&node)).await
 }
 
 /// Returns the watch and the arrival number after which it starts.

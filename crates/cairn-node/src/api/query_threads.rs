@@ -1,0 +1,70 @@
+//! The threads on which queries and watches read the index.
+//!
+//! The allocator keeps the memory that a thread has used, which is over 10 MB after a large answer. The runtime's
+//! blocking threads take turns, so each of the eight would keep that much. Here the thread that became idle last runs the
+//! next operation, so successive queries share one. Callers bound how many operations run at once.
+
+use std::sync::{Arc, mpsc};
+use std::thread;
+
+use axum::http::StatusCode;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use super::problem::{ApiError, ApiResult};
+use crate::process::API_THREAD_NAME;
+
+type Job = Box<dyn FnOnce() + Send>;
+
+/// A thread ends when its sender is dropped: with this value, or by a job that panics.
+#[derive(Default)]
+pub struct QueryThreads {
+    idle_senders: Arc<Mutex<Vec<mpsc::Sender<Job>>>>,
+}
+
+impl QueryThreads {
+    /// Runs `operation`, which may block, on an idle thread or on a new one.
+    pub async fn run_operation<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce() -> ApiResult<T> + Send + 'static,
+    ) -> ApiResult<T> {
+        let fail = |detail: String| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, detail);
+        let idle_sender = self.idle_senders.lock().pop();
+        let job_sender = match idle_sender {
+            Some(job_sender) => job_sender,
+            None => spawn_thread().map_err(|error| fail(format!("cannot start a thread for the query: {error}")))?,
+        };
+        let (result_sender, result_receiver) = oneshot::channel();
+        let idle_senders = self.idle_senders.clone();
+        let own_sender = job_sender.clone();
+        let job = move || {
+            let result = operation();
+            // The thread is idle before the client can send its next request.
+            idle_senders.lock().push(own_sender);
+            let _ = result_sender.send(result);
+        };
+        job_sender.send(Box::new(job)).expect("a thread runs while it has a sender");
+        result_receiver.await.map_err(|_| fail("the query panicked; see the node's log".into()))?
+    }
+}
+
+fn spawn_thread() -> std::io::Result<mpsc::Sender<Job>> {
+    let (sender, receiver) = mpsc::channel::<Job>();
+    thread::Builder::new().name(API_THREAD_NAME.into()).spawn(move || receiver.into_iter().for_each(|job| job()))?;
+    Ok(sender)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn successive_operations_share_a_thread_and_a_panic_fails_only_its_own() {
+        let threads = QueryThreads::default();
+        let get_thread_id = async || threads.run_operation(|| Ok(thread::current().id())).await.ok().unwrap();
+        let first_id = get_thread_id().await;
+        assert_eq!(get_thread_id().await, first_id);
+        assert!(threads.run_operation::<()>(|| panic!("a planted panic")).await.is_err());
+        assert_ne!(get_thread_id().await, first_id);
+    }
+}
