@@ -155,9 +155,15 @@ impl Footprint<'_> {
     /// Returns a superset of the covered cells, such that every point of the footprint is within
     /// [`get_search_margin_m`] of one of their centres. A thin line can pass between the centres of many cells.
     pub fn compute_touched_cells(&self, rasterizer: &mut Rasterizer) -> Coverage {
-        let Some(outline) = self.outline else { return self.compute_covered_cells(rasterizer) };
-        let shape = outline.to_shape().with_min_reach(get_max_cell_radius_m(rasterizer.resolution()));
-        self.rasterize_shape(&shape, rasterizer)
+        match self.outline {
+            None => self.compute_covered_cells(rasterizer),
+            Some(_) => self.rasterize_shape(&self.to_touched_shape(rasterizer.resolution()), rasterizer),
+        }
+    }
+
+    /// Returns the shape in which the centres of the touched cells lie.
+    pub fn to_touched_shape(&self, resolution: Resolution) -> Shape {
+        self.to_shape().with_min_reach(if self.outline.is_some() { get_max_cell_radius_m(resolution) } else { 0.0 })
     }
 
     /// Returns [`crate::item::Item::cells`]. A distinct observation is needed wherever it touches. Any other counts only

@@ -9,7 +9,7 @@ use geo::{Coord, MultiPolygon};
 
 use crate::fleet::Area;
 use crate::footprint::{Footprint, get_search_margin_m};
-use crate::grid::{Cell, Coverage, Region, Resolution, Tile};
+use crate::grid::{Cell, Coverage, Position, Region, Resolution, Tile};
 use crate::route::Route;
 use crate::shape::{Rasterizer, Shape, get_max_tile_radius_m};
 
@@ -78,14 +78,12 @@ impl QueryArea {
 /// Tests footprints against one area. The time for each is bounded by the area's tiles, however wide the footprint is.
 pub struct Matcher<'a> {
     area: &'a QueryArea,
-    rasterizer: Rasterizer,
-    /// The tiles of the area's region with their centres, computed when the first footprint needs them.
-    tile_centres: Option<Vec<(Tile, Coord)>>,
+    clipper: Clipper<'a>,
 }
 
 impl<'a> Matcher<'a> {
     pub fn new(area: &'a QueryArea) -> Self {
-        Self { area, rasterizer: Rasterizer::new(area.resolution), tile_centres: None }
+        Self { area, clipper: Clipper::new(&area.region, area.resolution) }
     }
 
     /// Returns `None` if `footprint` does not match, and otherwise at least those of its covered cells that are in the
@@ -94,20 +92,37 @@ impl<'a> Matcher<'a> {
         let area = self.area;
         let Some(cells) = known_cells else {
             let shape = footprint.to_shape();
-            let cells = self.compute_cells_in_region(footprint, &shape);
+            let cells = self.clipper.compute_cells(&shape, footprint.position);
             return (cells.overlaps(&area.inner_region) || area.shape.intersects(&shape)).then_some(cells);
         };
+        if cells.overlaps(&area.inner_region) {
+            return Some(cells);
+        }
         // The covered cells of a disc are its touched cells.
-        let is_near = || footprint.outline.is_some() || cells.overlaps(&area.search_region);
-        (cells.overlaps(&area.inner_region) || is_near() && area.shape.intersects(&footprint.to_shape()))
-            .then_some(cells)
+        let is_near = footprint.outline.is_some() || cells.overlaps(&area.search_region);
+        (is_near && area.shape.intersects(&footprint.to_shape())).then_some(cells)
+    }
+}
+
+/// Computes the cells of footprints only in the tiles of one region.
+pub struct Clipper<'a> {
+    region: &'a Region,
+    rasterizer: Rasterizer,
+    /// The region's tiles with their centres, computed when the first footprint needs them.
+    tile_centres: Option<Vec<(Tile, Coord)>>,
+}
+
+impl<'a> Clipper<'a> {
+    pub fn new(region: &'a Region, resolution: Resolution) -> Self {
+        Self { region, rasterizer: Rasterizer::new(resolution), tile_centres: None }
     }
 
-    fn compute_cells_in_region(&mut self, footprint: Footprint, shape: &Shape) -> Coverage {
-        let area = self.area;
-        let list_centres = || area.region.tiles.keys().map(|tile| (*tile, tile.get_centre())).collect();
-        let (own_tile, own_offset) = Cell::from_position(footprint.position, area.resolution).split();
-        let is_near = shape.build_proximity_filter(get_max_tile_radius_m(area.resolution));
+    /// Returns the cell of `position` and the cells whose centres lie in `shape`, where they are in the region's tiles.
+    pub fn compute_cells(&mut self, shape: &Shape, position: Position) -> Coverage {
+        let resolution = self.rasterizer.resolution();
+        let list_centres = || self.region.tiles.keys().map(|tile| (*tile, tile.get_centre())).collect();
+        let (own_tile, own_offset) = Cell::from_position(position, resolution).split();
+        let is_near = shape.build_proximity_filter(get_max_tile_radius_m(resolution));
         let tile_centres = self.tile_centres.get_or_insert_with(list_centres).iter();
         let near_tiles = tile_centres.filter(|(tile, centre)| is_near(*centre) || *tile == own_tile);
         Coverage::from_tiles(near_tiles.map(|&(tile, centre)| {

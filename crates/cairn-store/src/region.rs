@@ -1,23 +1,26 @@
-//! Reads of the whole items that cover a set of cells. Queries use `area_scan`, which also tests exact footprints.
+//! Reads of the items that touch a set of cells. Queries use `area_scan`, which also tests exact footprints.
+//!
+//! The `cells` of these items are complete only within the region, so that a wide footprint costs no more than the region.
 
 use cairn_model::grid::Region;
 use cairn_model::item::Item;
+use cairn_model::query_area::Clipper;
 use rustc_hash::FxHashSet;
 
 use crate::error::Result;
-use crate::index::item_row::{ItemDecoder, decode_id_prefix, get_item_bytes};
+use crate::index::item_row::{ItemRow, get_item_bytes};
 use crate::index::tiles::list_search_keys;
 use crate::store::Store;
 
 impl Store {
-    /// Returns the items that cover a cell of `region` and pass `filter`, one per id.
+    /// Returns the items that touch a cell of `region` and pass `filter`, one per id.
     pub fn find_items(&self, region: &Region, mut filter: impl FnMut(&Item) -> bool) -> Result<Vec<Item>> {
         let mut items = Vec::new();
         self.scan_region(region, usize::MAX, |item| filter(item).then(|| items.push(item.clone())).is_some())?;
         Ok(items)
     }
 
-    /// Offers the items that cover a cell of `region` to `accept_item`, but no further alias of an accepted id. Each
+    /// Offers the items that touch a cell of `region` to `accept_item`, but no further alias of an accepted id. Each
     /// key of the index is read from its latest capture, until `count_per_key` are accepted.
     pub fn scan_region(
         &self,
@@ -30,7 +33,8 @@ impl Store {
             let snapshot = connection.unchecked_transaction()?;
             let mut statement =
                 snapshot.prepare_cached("SELECT item FROM tiles WHERE tile = ? ORDER BY captured_at DESC")?;
-            let mut decoder = ItemDecoder::new(&fleet.model);
+            let mut clipper = Clipper::new(region, fleet.model.resolution);
+            let mut item_row = ItemRow::default();
             let mut accepted_ids = FxHashSet::default();
             for key in list_search_keys(region, fleet.model.resolution) {
                 let max_count = accepted_ids.len().saturating_add(count_per_key);
@@ -38,11 +42,12 @@ impl Store {
                 while accepted_ids.len() < max_count
                     && let Some(row) = rows.next()?
                 {
+                    item_row.load(get_item_bytes(row)?)?;
                     // An item has a row under each of its keys, and an id may have several aliases.
-                    if accepted_ids.contains(&decode_id_prefix(get_item_bytes(row)?)?) {
+                    if accepted_ids.contains(&item_row.id_prefix()) {
                         continue;
                     }
-                    let item = decoder.decode_item(row)?;
+                    let item = item_row.to_clipped_item(&fleet.model, &mut clipper)?;
                     if item.cells.overlaps(region) && accept_item(&item) {
                         accepted_ids.insert(item.id_prefix);
                     }

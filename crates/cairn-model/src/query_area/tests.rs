@@ -10,7 +10,7 @@ use proptest::prelude::*;
 
 use super::*;
 use crate::footprint::Outline;
-use crate::grid::{EARTH_RADIUS_M, Position};
+use crate::grid::EARTH_RADIUS_M;
 use crate::shape::{get_max_cell_radius_m, unwrap_longitudes};
 
 const RESOLUTION: Resolution = Resolution::Ten;

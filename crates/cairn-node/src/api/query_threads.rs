@@ -1,8 +1,8 @@
 //! The threads on which queries and watches read the index.
 //!
-//! The allocator keeps the memory that a thread has used, which is over 10 MB after a large answer. The runtime's
-//! blocking threads take turns, so each of the eight would keep that much. Here the thread that became idle last runs the
-//! next operation, so successive queries share one. Callers bound how many operations run at once.
+//! The allocator keeps memory for each thread that has used it, and the runtime's blocking threads take turns, which cost
+//! a robot 4 to 8 MB after large answers. Here the thread that became idle last runs the next operation, so successive
+//! queries share one. Callers bound how many operations run at once.
 
 use std::sync::{Arc, mpsc};
 use std::thread;

@@ -8,7 +8,7 @@ use cairn_model::footprint::{Footprint, Outline};
 use cairn_model::grid::{Cell, Coverage, Position, Resolution};
 use cairn_model::item::Item;
 use cairn_model::observation::{BASIC_HEADER_FORMAT, HeaderFields, convert_radius};
-use cairn_model::query_area::Matcher;
+use cairn_model::query_area::{Clipper, Matcher};
 use cairn_model::shape::Rasterizer;
 use cairn_model::value::ValueModel;
 use prost::Message;
@@ -142,6 +142,15 @@ impl ItemRow {
             _ => self.get_footprint(outline.as_ref(), model)?.compute_item_cells(is_distinct, rasterizer),
         };
         Ok(self.build_item(model, cells))
+    }
+
+    /// Returns the item with at least those of its touched cells that are in the region of `clipper`.
+    pub fn to_clipped_item(&self, model: &ValueModel, clipper: &mut Clipper) -> Result<Item> {
+        let outline = self.decode_outline()?;
+        let footprint = self.get_footprint(outline.as_ref(), model)?;
+        let stored_cells = self.decode_cells(model.resolution).filter(|_| outline.is_none());
+        let compute_cells = || clipper.compute_cells(&footprint.to_touched_shape(model.resolution), self.position);
+        Ok(self.build_item(model, stored_cells.unwrap_or_else(compute_cells)))
     }
 
     /// Returns the item if it matches. Its cells are then those of [`Matcher::match_footprint`].

@@ -56,7 +56,11 @@ fn region_queries_agree_with_a_scan_for_every_radius() {
         let expected = items.iter().filter(|item| item.cells.iter().any(|cell| region.contains(cell)));
         let mut actual = store.find_items(&region, |_| true).unwrap();
         actual.sort_by_key(|item| item.alias);
-        assert!(!actual.is_empty() && actual.iter().eq(expected.map(|item| &**item)));
+        let clip_item = |item: &Item| Item {
+            cells: item.cells.iter().filter(|cell| region.contains(*cell)).collect(),
+            ..item.clone()
+        };
+        assert!(!actual.is_empty() && actual.iter().map(clip_item).eq(expected.map(|item| clip_item(item))));
     }
 }
 

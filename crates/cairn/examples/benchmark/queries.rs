@@ -159,7 +159,7 @@ pub async fn measure_queries(arguments: &Arguments, executable: &Path) -> Result
     }
     if "largest polygons".contains(&arguments.filter) {
         let corner = [-140.0, 68.0];
-        put_largest_polygons(&robot.get_client(), corner, robot.get_client().get_status().await?.time).await?;
+        put_largest_polygons(robot.get_client(), corner, robot.get_client().get_status().await?.time).await?;
         let answer = measure_query("largest polygons", QueryRequest::for_geometry(build_box(corner, VALLEY))).await?;
         ensure!(answer.features.len() == LARGEST_COUNT, "{} polygons are listed", answer.features.len());
     }
