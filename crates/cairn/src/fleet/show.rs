@@ -51,6 +51,7 @@ struct ManifestView {
     created_at: String,
     cycle_s: f64,
     cell_resolution: u8,
+    header_format: u8,
     nodes: Vec<NodeView>,
     kinds: Vec<KindView>,
     retractions: Vec<String>,
@@ -98,6 +99,7 @@ impl ManifestView {
             created_at: format_time(fleet.created_at),
             cycle_s: fleet.cycle_ms as f64 / 1000.0,
             cell_resolution: fleet.model.resolution.into(),
+            header_format: fleet.header_format,
             nodes: nodes.collect(),
             kinds: kinds.collect(),
             retractions: manifest.iter_retracted().map(|target| manifest.describe_retraction(target)).collect(),
@@ -111,6 +113,7 @@ impl ManifestView {
             ("created", self.created_at.clone()),
             ("cycle", format!("{} s", self.cycle_s)),
             ("cell resolution", self.cell_resolution.to_string()),
+            ("header format", self.header_format.to_string()),
             ("areas", self.areas.len().to_string()),
         ]);
         let nodes = self.nodes.iter().map(|node| {

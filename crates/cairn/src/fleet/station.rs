@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use cairn_client::{Client, Role, Status};
+use cairn_client::{Client, FleetNode, Role, Status};
 use cairn_model::record::Record;
 use cairn_node::config::Scope;
 use cairn_node::fleet::HeldPages;
@@ -64,8 +64,9 @@ impl<'a> Recipient<'a> {
                 !is_later,
                 "nothing was published, because {name:?} has a later manifest or plan than the directory"
             );
+            check_members(&client.get_fleet().await?.nodes, &operator.get_manifest().members)?;
             eprintln!(
-                "warning: {name:?} runs a release that cannot detect a change that was signed from an old backup"
+                "warning: {name:?} runs the first release, so only its nodes and revocations were compared with the directory"
             );
         }
         if status.open_links.is_empty() {
@@ -87,6 +88,24 @@ impl<'a> Recipient<'a> {
         }
         Ok(self.client.get_status().await?)
     }
+}
+
+/// Does the part of [`Operator::check_descent`] that the first release's API allows.
+fn check_members(in_force: &[FleetNode], members: &[MemberEntry]) -> Result<()> {
+    for (index, node) in in_force.iter().enumerate() {
+        let is_kept = members.get(index).is_some_and(|member| {
+            // A number shows that the operator has undone the revocation.
+            let is_readmitted = node.revoked && member.revoked_from.is_none() && member.revocation_number == 0;
+            member.name == node.name && !is_readmitted
+        });
+        ensure!(
+            is_kept,
+            "nothing was published, because the directory lacks the enrolment or revocation of {:?}; upgrade a station, \
+             and run `cairn fleet pull`",
+            node.name
+        );
+    }
+    Ok(())
 }
 
 /// Fails unless the `document` that is in force after a publication is the one that was sent.
@@ -164,4 +183,29 @@ pub fn pull_directory(directory: &Path, connection: &Connection) -> Result<()> {
         print_lines(&report.unpublished_changes)?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn first_release_is_protected_from_a_backup_without_its_nodes_or_revocations() {
+        let node = serde_json::json!({"name": "rover", "role": "robot", "revoked": true});
+        let in_force = [serde_json::from_value(node).unwrap()];
+        let build_member = |name: &str, revoked_from, revocation_number| {
+            let mut member = MemberEntry::new(name.into(), cairn_model::fleet::Role::Robot, String::new());
+            (member.revoked_from, member.revocation_number) = (revoked_from, revocation_number);
+            vec![member]
+        };
+        for (members, is_accepted) in [
+            (build_member("rover", Some(0), 0), true),
+            (build_member("rover", None, 7), true),
+            (build_member("rover", None, 0), false),
+            (build_member("other", Some(0), 0), false),
+            (Vec::new(), false),
+        ] {
+            assert_eq!(check_members(&in_force, &members).is_ok(), is_accepted, "{members:?}");
+        }
+    }
 }
