@@ -14,7 +14,7 @@ pages over its first link.
 | --- | --- |
 | A hash chain of manifests, checked at the API | Closes only the first way. Changes of the first release have no chain. It says that two copies differ, not how to merge them. |
 | The core refuses a page that does not descend | The fleet splits by which page came first, and each pass offers the refused page again. Old nodes accept it anyway. |
-| One record per revocation or retraction, never replaced | Converges without the operator, but every pass announces every such record for ever, and it does not protect enrolments or addresses. |
+| One record per revocation or retraction, never replaced | Converges without the operator, but every pass announces every such record for ever, and it does not protect enrolments or addresses. Added for revocations only: see below. |
 | **Mergeable content** | Chosen. |
 
 Nothing is ever removed from members, keys, kinds or retractions, and each value that can change carries the number of
@@ -24,8 +24,11 @@ superseded. It costs no control bytes until a value changes, and then 6 bytes. U
 or a retraction is one more numbered value, which is why those commands now have `--undo`. An undone retraction is
 encoded as an empty period, which the first release reads correctly.
 
-What it does not give: a node that never saw the later page follows the backup until the operator pulls and publishes.
-The nodes that saw both warn in their status.
+Merging alone leaves a gap: a node that never saw the later page follows the backup until the operator pulls and
+publishes, and would admit a revoked robot meanwhile. So a revocation is also signed as its own record, keyed by the node
+index, which only another change of that revocation replaces. That is one announced record per node ever revoked. A ring
+of 32 records for all recent changes was considered: it is bounded, but a backup's few changes overwrite the slot that
+matters about one time in ten. Retractions and enrolments keep the gap, and the nodes that saw both pages warn of it.
 
 Two nodes with one index cannot both stay. The one in force wins, and the other's key becomes a replaced key of the
 winner. Its signatures then verify under the winner's name. Rejecting them would be cleaner, but a station may already

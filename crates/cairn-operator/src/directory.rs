@@ -201,6 +201,9 @@ impl Operator {
                 }
             }
         }
+        for (key, body) in manifest.encode_revocations(&self.manifest_pages) {
+            pages.insert(Record::sign(key, number, &body, &self.keyring));
+        }
         // The plan file's version closes the directory to the first release, before the manifest can have later fields.
         self.write_plan_file(&self.plan_pages)?;
         replace_file(&self.directory.join(MANIFEST_FILE), &encode_record_file(FileVersion::One, pages.iter()))?;

@@ -4,7 +4,8 @@
 //! content. A station refuses such a page at its API ([`HeldPages::check_descent`]), but one can still arrive over a
 //! link: in the bundle of a new node, or from a station that was behind. A node therefore keeps each *superseded* page
 //! that has something which the current pages lack, and applies the merge of all of them. The operator's next manifest
-//! that descends from both makes the superseded page redundant.
+//! that descends from both makes the superseded page redundant. A node that never had the superseded page still learns
+//! its revocations, from [`Section::Revocations`].
 
 use std::cmp::Reverse;
 
@@ -28,7 +29,10 @@ pub struct HeldPages {
 
 /// Returns whether pages of this key take part in merges.
 fn is_mergeable(key: RecordKey) -> bool {
-    matches!(Section::from_key(key), Some(Section::Members | Section::Settings | Section::Retractions))
+    matches!(
+        Section::from_key(key),
+        Some(Section::Members | Section::Settings | Section::Retractions | Section::Revocations)
+    )
 }
 
 impl FromIterator<Record> for HeldPages {
@@ -70,7 +74,8 @@ impl HeldPages {
         &self.plan
     }
 
-    /// After [`Self::merge_manifest`], these are only the pages that have something which the current ones lack.
+    /// After [`Self::merge_manifest`], these are the superseded pages and the revocations that have something which
+    /// the current manifest lacks. There are none unless that was signed from an old backup.
     pub fn get_superseded_pages(&self) -> &[Record] {
         &self.superseded
     }
@@ -82,18 +87,20 @@ impl HeldPages {
     /// Returns the manifest in force, and drops the superseded pages that add nothing to it.
     pub fn merge_manifest(&mut self) -> Result<Manifest> {
         let mut manifest = Manifest::decode(&self.manifest)?;
-        if self.superseded.is_empty() {
-            return Ok(manifest);
+        let is_revocation = |page: &Record| Section::from_key(page.key) == Some(Section::Revocations);
+        let mut pages: Vec<_> =
+            self.manifest.iter().filter(|page| is_revocation(page)).chain(&self.superseded).collect();
+        if !self.superseded.is_empty() {
+            // A current page of members can follow one that only a superseded version fills.
+            pages.extend(self.manifest.iter_section(Section::Members, Audience::All));
         }
-        // A current page of members is merged too, because it can follow one that only a superseded version fills.
-        let current_members = self.manifest.iter_section(Section::Members, Audience::All);
-        let mut pages: Vec<_> = current_members.chain(&self.superseded).collect();
         pages.sort_by_key(|page| (page.key, Reverse(page.version)));
         let mut needed = Vec::new();
         for page in pages {
             // A malformed page adds nothing, and must not stop its replacement from taking effect.
             let is_needed = manifest.merge_page(page).unwrap_or(false);
-            if is_needed && self.manifest.get(page.key) != Some(page) {
+            if is_needed && (is_revocation(page) || self.manifest.get(page.key) != Some(page)) && !needed.contains(page)
+            {
                 needed.push(page.clone());
             }
         }

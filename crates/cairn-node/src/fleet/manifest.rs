@@ -15,7 +15,7 @@ use cairn_model::Timestamp;
 use cairn_model::fleet::{Area, Fleet, Member, NodeId, Retractions, Role};
 use cairn_model::grid::{Position, Resolution};
 use cairn_model::observation::{BASIC_HEADER_FORMAT, EXTENDED_HEADER_FORMAT};
-use cairn_model::record::{Audience, MAX_RECORD_BYTES, Record};
+use cairn_model::record::{Audience, MAX_RECORD_BYTES, Record, RecordKey};
 use cairn_model::value::{Kind, MAX_KIND_COUNT, ValueModel};
 use geo::{LineString, Polygon};
 use prost::Message;
@@ -335,6 +335,7 @@ impl Manifest {
             Some(Section::Settings) => has_unknown_fields::<SettingsPage>(page),
             Some(Section::Retractions) => has_unknown_fields::<ListPage<RetractionEntry>>(page),
             Some(Section::Areas) => has_unknown_fields::<ListPage<AreaEntry>>(page),
+            Some(Section::Revocations) => has_unknown_fields::<MemberEntry>(page),
             Some(Section::Plan) | None => true,
         }
     }
@@ -349,6 +350,17 @@ impl Manifest {
             (Section::Retractions, retractions.chunks(RETRACTIONS_PER_PAGE).map(encode_list).collect()),
             (Section::Areas, area_pages.map(encode_list).collect()),
         ]
+    }
+
+    /// Returns the key and body of each page of [`Section::Revocations`] that `pages` lacks, or has with another value.
+    pub fn encode_revocations(&self, pages: &PageSet) -> Vec<(RecordKey, Vec<u8>)> {
+        let members = self.members.iter().zip(0..);
+        let changed = members.filter_map(|(member, index)| {
+            let key = Section::Revocations.get_key(Audience::All, index);
+            let signed = pages.get(key).and_then(|page| MemberEntry::decode(page.body()).ok());
+            (signed.and_then(|entry| entry.revoked_from) != member.revoked_from).then(|| (key, member.encode_to_vec()))
+        });
+        changed.collect()
     }
 
     pub fn decode(pages: &PageSet) -> Result<Self> {

@@ -38,12 +38,15 @@ pub enum Section {
     Retractions = 3,
     Plan = 4,
     Areas = 5,
+    /// A copy of a member's entry as of the last change of its revocation. The page index is the node index. No other
+    /// change replaces it, so a revocation reaches every node even if an old backup has replaced its page of members.
+    Revocations = 6,
 }
 
 impl Section {
     /// Returns `None` for a section of a later release.
     pub fn from_key(key: RecordKey) -> Option<Self> {
-        [Self::Members, Self::Settings, Self::Retractions, Self::Plan, Self::Areas]
+        [Self::Members, Self::Settings, Self::Retractions, Self::Plan, Self::Areas, Self::Revocations]
             .into_iter()
             .find(|section| *section as u32 == key.split_operator_subject().1 >> 16)
     }

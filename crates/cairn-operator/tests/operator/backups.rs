@@ -85,6 +85,12 @@ fn nodes_lose_nothing_to_a_forced_backup_and_converge_after_a_pull() {
             make_change(copy, random.random_range(0..8), variant);
             records.extend(copy.list_records());
         }
+        // A node that joins now receives only the highest version of each page.
+        let newest: PageSet = records.iter().cloned().collect();
+        let members = newest.iter().cloned().collect::<HeldPages>().to_manifest().unwrap().members;
+        let is_revoked = copies.iter().any(|(_, copy)| copy.get_fleet().unwrap().nodes[2].is_revoked);
+        assert_eq!(members[2].revoked_from.is_some(), is_revoked, "seed {seed}");
+
         let nodes = [(); 3].map(|()| {
             records.shuffle(&mut random);
             let mut pages: HeldPages = operator.list_records().into_iter().collect();

@@ -97,14 +97,14 @@ fn bundles_hold_the_manifest_and_only_their_slice() {
 }
 
 #[test]
-fn revocation_is_one_small_record_and_keeps_history() {
+fn revocation_is_two_small_records_and_keeps_history() {
     let (_directory, mut operator) = create_fleet();
     let (mut station, robot) = (load_bundle(&operator, "station"), load_bundle(&operator, "robot"));
     assert_eq!(station.keyring.authenticate_peer(&robot.credentials.certificate).unwrap(), ROBOT);
     operator.revoke_node("robot", 5000).unwrap();
     let mut records = operator.list_records();
     records.retain(|record| !station.manifest_records.contains(record));
-    assert!(records.len() == 1 && records[0].as_bytes().len() < 400);
+    assert!(records.len() == 2 && records.iter().all(|record| record.as_bytes().len() < 400));
 
     let fleet = apply_records(&mut station, &records).fleet.unwrap();
     assert_eq!((fleet.get_role(ROBOT), &fleet.retractions.periods[..]), (None, &[(ROBOT, 5000..i64::MAX)][..]));

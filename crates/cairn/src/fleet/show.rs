@@ -150,6 +150,13 @@ pub fn list_differences(operator: &Operator, in_force: &HeldPages) -> Result<Vec
     if !in_force.get_superseded_pages().is_empty() {
         changes.push("replace the pages that were signed from an old backup".into());
     }
+    let manifest_numbers = [in_force.get_manifest_pages().get_number(), operator.get_manifest_number()];
+    if changes.is_empty() && manifest_numbers[0] != manifest_numbers[1] {
+        changes.push(format!(
+            "replace manifest {} with {}, which has the same content",
+            manifest_numbers[0], manifest_numbers[1]
+        ));
+    }
     let plan_pages = in_force.get_plan_pages();
     let (number_in_force, number) = (plan_pages.get_number(), operator.get_plan_number());
     let is_same_plan = get_first_page(plan_pages).is_none_or(|page| operator.list_plan_records().contains(page));

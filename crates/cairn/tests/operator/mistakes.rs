@@ -226,12 +226,15 @@ fn old_backup_that_arrives_over_a_link_readmits_no_robot() {
     let north = fleet.start_node("north");
     fleet.wait_until("north", "status", |status| status["manifest_number"] == backup_number);
     assert!(fleet.is_revoked("north"));
+    // The revocation also reaches the station that never had its page of members.
+    fleet.wait_until("south", "status", |status| has_warning(status, "old backup"));
+    assert!(fleet.is_revoked("south"));
 
-    // The station stores the backup's page, and still remembers the revocation after a restart.
+    // The station stores the backup's page, and still remembers the enrolment after a restart.
     fleet.wait_until("north", "status", |_| fleet.0.path().join("north/data/superseded.records").exists());
     drop(north);
     let _north = fleet.start_node("north");
-    assert!(fleet.is_revoked("north"));
+    assert_eq!(fleet.request_json("north", "status --fleet")["nodes"][4]["name"], "deployed");
     fleet.wait_until("north", "status", |status| has_warning(status, "old backup"));
 
     let warnings = fleet.read_warnings("fleet pull --fleet backup --config north");

@@ -51,6 +51,9 @@ impl Manifest {
                 let entries = ListPage::decode(page.body())?.entries;
                 self.merge_retractions(entries.into_iter().map(RetractionEntry::into_retraction), precedence)
             }
+            Some(Section::Revocations) => {
+                self.merge_members(get_page_index(page.key).into(), vec![MemberEntry::decode(page.body())?], precedence)
+            }
             _ => false,
         })
     }
