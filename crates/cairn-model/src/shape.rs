@@ -10,7 +10,7 @@ mod raster;
 use geo::{Coord, Intersects, Line, LineString, Polygon, Rect};
 
 pub use self::distance::compute_distance_m;
-use self::distance::{Neighbourhood, find_nearest_point};
+use self::distance::{METRES_PER_DEGREE, Neighbourhood, find_nearest_point};
 pub use self::raster::{Rasterizer, get_max_cell_radius_m, get_max_tile_radius_m};
 
 /// Shapes this close count as intersecting, because stored coordinates are rounded to about 1 cm.
@@ -130,10 +130,25 @@ impl Part {
             .filter(move |(_, edge)| get_bounds(edge).intersects(&bounds))
     }
 
-    /// Returns the edges that a ray due east from a point of `bounds` may cross.
+    /// Returns false only if the part is further than `distance_m` from `bounds`. It needs no trigonometry.
+    fn is_near_latitudes(&self, bounds: Rect, distance_m: f64) -> bool {
+        let margin = distance_m / METRES_PER_DEGREE + 1e-9;
+        self.bounds.min().y <= bounds.max().y + margin && bounds.min().y - margin <= self.bounds.max().y
+    }
+
+    /// Returns edges that a ray due east from a point of `bounds` crosses an odd number of times exactly if it so crosses
+    /// the rings. Successive edges wholly east of `bounds` are merged, because only their latitudes matter.
     fn iter_edges_east_of(&self, bounds: Rect) -> impl Iterator<Item = Line> + '_ {
         let band = Rect::new(bounds.min(), Coord { x: f64::INFINITY, y: bounds.max().y });
-        self.iter_edges_in(band).map(|(_, edge)| edge)
+        let is_east = move |edge: &Line| edge.start.x.min(edge.end.x) > bounds.max().x;
+        let mut edges = self.iter_edges_in(band).map(|(_, edge)| edge).peekable();
+        std::iter::from_fn(move || {
+            let mut merged = edges.next()?;
+            while let Some(next) = edges.next_if(|next| is_east(&merged) && is_east(next) && next.start == merged.end) {
+                merged.end = next.end;
+            }
+            Some(merged)
+        })
     }
 
     /// Returns whether `point`, which is already shifted, is inside the rings.
@@ -146,6 +161,9 @@ impl Part {
     }
 
     fn is_within(&self, other: &Self, distance_m: f64) -> bool {
+        if !self.is_near_latitudes(other.bounds, distance_m) {
+            return false;
+        }
         let offset = self.shift_point(other.bounds.center()) - other.bounds.center();
         let other_bounds = Rect::new(other.bounds.min() + offset, other.bounds.max() + offset);
         if !Neighbourhood::new(other_bounds, distance_m).bounds.intersects(&self.bounds) {

@@ -3,16 +3,18 @@
 //! The H3 hierarchy is descended to the tiles, and a tile that is wholly inside or outside is decided at once. Only the
 //! tiles on the shape's boundary are tested cell by cell, so the cost follows the perimeter and not the area.
 
+use std::f64::consts::FRAC_PI_2;
+
 use geo::{Coord, Intersects, Rect};
 use h3o::{CellIndex, LatLng};
 use rustc_hash::FxHashMap;
 
 use super::distance::{Neighbourhood, find_nearest_point};
 use super::{Part, Shape, compute_inverse_slope, is_crossed_by_ray, merge_bounds, shift_longitude};
-use crate::grid::{Cell, CellMask, Region, Resolution, TILE_CELL_COUNT, Tile};
+use crate::grid::{Cell, CellMask, EARTH_RADIUS_M, Region, Resolution, TILE_CELL_COUNT, Tile};
 
-/// The centres of a tile take 5.5 KB and about 0.1 ms to compute.
-const MAX_CACHED_TILE_COUNT: usize = 512;
+/// The centres of a tile take 14 KB and about 0.1 ms to compute.
+const MAX_CACHED_TILE_COUNT: usize = 256;
 
 /// Returns a bound on the distance from a cell's centre to any point of it, and to the centre of any of its descendants.
 /// Cells are up to 11% wider than the average, and descendants reach up to 5% beyond their ancestor.
@@ -32,6 +34,12 @@ fn get_tile_resolution(resolution: Resolution) -> Resolution {
 fn get_centre(cell: CellIndex) -> Coord {
     let centre = LatLng::from(cell);
     Coord { x: centre.lng(), y: centre.lat() }
+}
+
+fn to_unit_vector(point: Coord) -> [f64; 3] {
+    let (lon_sine, lon_cosine) = point.x.to_radians().sin_cos();
+    let (lat_sine, lat_cosine) = point.y.to_radians().sin_cos();
+    [lat_cosine * lon_cosine, lat_cosine * lon_sine, lat_sine]
 }
 
 /// How much of a disc lies in a shape.
@@ -60,7 +68,8 @@ impl Shape {
                 Overlap::Partial
             }
         };
-        self.parts.iter().map(classify_part).max().unwrap_or(Overlap::None)
+        let is_near = |part: &&Part| part.is_near_latitudes(Rect::new(centre, centre), self.reach_m + radius_m);
+        self.parts.iter().filter(is_near).map(classify_part).max().unwrap_or(Overlap::None)
     }
 
     /// Returns the H3 cells of `resolution` that may have a descendant whose centre lies in the shape.
@@ -83,10 +92,12 @@ impl Shape {
     }
 }
 
-/// The centres of a tile's cells, by offset. An offset without a cell, as in a pentagon, repeats the first centre.
+/// The centres of a tile's cells, by offset. The entries of an offset without a cell, as in a pentagon, mean nothing.
 struct TileCentres {
     longitudes: [f64; TILE_CELL_COUNT],
     latitudes: [f64; TILE_CELL_COUNT],
+    /// The three coordinates of each centre on the unit sphere.
+    vectors: [[f64; TILE_CELL_COUNT]; 3],
     bounds: Rect,
     existing: CellMask,
 }
@@ -97,6 +108,7 @@ impl TileCentres {
         let mut centres = Box::new(Self {
             longitudes: [first.x; _],
             latitudes: [first.y; _],
+            vectors: [[0.0; _]; 3],
             bounds: Rect::new(first, first),
             existing: list_existing_cells(tile),
         });
@@ -104,13 +116,33 @@ impl TileCentres {
             let centre = tile.join(offset).get_centre().expect("the cell exists");
             centres.longitudes[usize::from(offset)] = centre.x;
             centres.latitudes[usize::from(offset)] = centre.y;
+            for (coordinates, coordinate) in centres.vectors.iter_mut().zip(to_unit_vector(centre)) {
+                coordinates[usize::from(offset)] = coordinate;
+            }
             centres.bounds = merge_bounds(centres.bounds, Rect::new(centre, centre));
         }
         centres
     }
 
+    /// Compares chords, which is exact without any trigonometry per cell.
+    fn mark_disc(&self, centre: Coord, radius_m: f64, is_inside: &mut [u8; TILE_CELL_COUNT]) {
+        let [x, y, z] = to_unit_vector(centre);
+        let max_chord = 2.0 * (radius_m / EARTH_RADIUS_M / 2.0).min(FRAC_PI_2).sin();
+        let [xs, ys, zs] = &self.vectors;
+        for (offset, is_inside) in is_inside.iter_mut().enumerate() {
+            let squared_chord = (xs[offset] - x).powi(2) + (ys[offset] - y).powi(2) + (zs[offset] - z).powi(2);
+            *is_inside |= u8::from(squared_chord <= max_chord * max_chord);
+        }
+    }
+
     /// Sets the entries of `is_inside` for the centres that are enclosed by `part` or within `reach_m` of it.
     fn mark_part(&self, part: &Part, reach_m: f64, is_inside: &mut [u8; TILE_CELL_COUNT]) {
+        if !part.is_near_latitudes(self.bounds, reach_m) {
+            return;
+        }
+        if part.bounds.min() == part.bounds.max() {
+            return self.mark_disc(part.bounds.min(), reach_m, is_inside);
+        }
         let reference = part.bounds.center().x;
         let shifted_longitudes;
         let mut longitudes = &self.longitudes;
