@@ -82,6 +82,9 @@ pub struct Health {
     pub lost_count: u64,
     #[prost(int64, optional, tag = "9")]
     pub plan_expires_at: Option<Timestamp>,
+    /// The newest header format that the node reads. The first release, which reads only 1, leaves it out.
+    #[prost(uint32, optional, tag = "20")]
+    pub header_format: Option<u32>,
 }
 
 /// What one node knows about one observation, and how it ranks it.

@@ -237,6 +237,8 @@ class Health(BaseModel):
     position: Position | None
     lost_count: int
     plan_expires_at: datetime | None
+    header_format: int | None = None
+    """The newest header format that the node reads; None for the first release, which reads only 1."""
 
 
 class FleetNode(BaseModel):

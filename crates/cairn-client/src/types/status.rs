@@ -138,6 +138,8 @@ pub struct Health {
     pub position: Option<Position>,
     pub lost_count: u64,
     pub plan_expires_at: Option<Timestamp>,
+    /// The newest header format that the node reads; null for the first release, which reads only 1.
+    pub header_format: Option<u32>,
 }
 
 /// Manifests, plans and retractions that the operator has signed.

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use cairn_model::Timestamp;
 use cairn_model::alias::Alias;
 use cairn_model::item::Item;
+use cairn_model::observation::EXTENDED_HEADER_FORMAT;
 
 use crate::planner::score::{compute_archive_term, compute_own_value, to_score};
 use crate::role::RoleHandler;
@@ -43,6 +44,7 @@ pub fn build_health(services: &Services, role: &dyn RoleHandler) -> Health {
         used_bytes: inventory.get_used_bytes(),
         capacity_bytes: inventory.capacity_bytes(),
         position: services.location.get_position(),
+        header_format: Some(EXTENDED_HEADER_FORMAT.into()),
         lost_count: role.list_lost(services).len() as u64,
         plan_expires_at: context.config.plan.get_expiry(context.id()),
     }

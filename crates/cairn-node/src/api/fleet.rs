@@ -9,6 +9,7 @@ use cairn_client::{
 };
 use cairn_model::fleet::NodeId;
 use cairn_model::geometry::format_geometry;
+use cairn_model::observation::EXTENDED_HEADER_FORMAT;
 use cairn_model::record::Record;
 use cairn_store::Store;
 use geo::orient::{Direction, Orient};
@@ -47,6 +48,7 @@ pub async fn get_fleet(api: Api) -> ApiResult<Json<Fleet>> {
             used_bytes: health.used_bytes,
             capacity_bytes: health.capacity_bytes,
             position: health.position.map(convert_position),
+            header_format: health.header_format,
             lost_count: health.lost_count,
             plan_expires_at: health.plan_expires_at.map(convert_time),
         });
@@ -73,6 +75,7 @@ fn convert_own_status(status: &Status) -> Health {
         used_bytes: custody_bytes + cache_bytes + partial_bytes,
         capacity_bytes,
         position: status.position,
+        header_format: Some(EXTENDED_HEADER_FORMAT.into()),
         lost_count: status.lost.len() as u64,
         plan_expires_at: status.plan_expires_at,
     }

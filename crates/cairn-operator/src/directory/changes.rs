@@ -140,6 +140,14 @@ impl Operator {
         Ok(RetractionTarget { id: Bytes::new(), source, start_at: period.start, end_at: period.end })
     }
 
+    /// Allows puts to use the header formats up to `header_format`.
+    pub fn enable_header_format(&mut self, header_format: u8) -> Result<()> {
+        self.change_manifest(|manifest, _| {
+            manifest.enable_header_format(header_format);
+            Ok(())
+        })
+    }
+
     /// Adds or changes `kinds`, and replaces all areas if `areas` is given.
     pub fn update_settings(&mut self, kinds: &[Kind], areas: Option<&[Area]>) -> Result<()> {
         self.change_manifest(|manifest, number| {

@@ -12,6 +12,7 @@ use jiff::Timestamp;
 
 use super::SettingsFiles;
 use super::enrolment::{AddArguments, add_nodes, check_addresses};
+use super::footprints::{FootprintArguments, enable_footprints};
 use super::retraction::{RetractArguments, check_not_in_future, retract_observations};
 use crate::output::{print_line, print_lines};
 
@@ -47,6 +48,8 @@ pub enum Change {
     Retract(RetractArguments),
     /// Add or change kinds, or replace the areas
     Update(SettingsFiles),
+    /// Allow puts with a line, a polygon or supersedes; lists the nodes that a station knows to lack that release
+    EnableFootprints(FootprintArguments),
 }
 
 pub fn sign_change(operator: &mut Operator, change: Change) -> Result<()> {
@@ -97,6 +100,7 @@ fn apply_change(operator: &mut Operator, change: Change) -> Result<()> {
             operator.set_address(&name, address)
         }
         Change::Retract(arguments) => retract_observations(operator, arguments),
+        Change::EnableFootprints(arguments) => enable_footprints(operator, arguments),
         Change::Update(files) => {
             ensure!(files.kinds.is_some() || files.areas.is_some(), "nothing to update: pass --kinds or --areas");
             let mut model = operator.get_fleet()?.model;

@@ -2,6 +2,7 @@
 
 mod changes;
 mod enrolment;
+mod footprints;
 mod retraction;
 pub mod show;
 pub mod station;

@@ -1,6 +1,7 @@
 //! The operator's commands, on real processes.
 
 mod files;
+mod footprints;
 mod mistakes;
 mod season;
 mod tokens;
