@@ -72,3 +72,9 @@ once, and counts as a contact from the peer's first message, which every release
 A robot that only dials, and has a wrong address for its only satellite, can never hear the correction. The manifest
 keeps two previous addresses. Dialing them in turn would start a share of all passes one dial late after every genuine
 change, so they get a beacon instead, and a dial only if the peer answers from there.
+
+## A rate that is forced through
+
+A floor in the transport was not enough. With 2 bit/s in the plan, links opened and the next plan arrived, but nothing
+was saved within a minute, because the core sized each link's budget from the same number. The budget now treats a rate
+below 2,400 bit/s, or a loss above 0.9, as unpublished, and its measurement then follows a link that really is slow.

@@ -42,8 +42,6 @@ const GRANT_TIMEOUT_MS: i64 = 3_600_000;
 pub struct Node {
     services: Services,
     role: Box<dyn RoleHandler>,
-    /// When a link last opened or closed.
-    last_contact_at: Option<Timestamp>,
     maintenance_timer: Timer,
     health_timer: Timer,
 }
@@ -59,13 +57,7 @@ impl Node {
         };
         storage::restore_entries(&mut services, &mut *role, entries);
         role.finish_start(&mut services);
-        Self {
-            services,
-            role,
-            last_contact_at: None,
-            maintenance_timer: Timer::started_at(now),
-            health_timer: Timer::default(),
-        }
+        Self { services, role, maintenance_timer: Timer::started_at(now), health_timer: Timer::default() }
     }
 
     /// Lets a driver that has threads shorten planning and eviction. No result depends on it.
@@ -155,7 +147,7 @@ impl Node {
     }
 
     pub fn get_status(&self) -> Status {
-        views::build_status(&self.services, &*self.role, self.last_contact_at)
+        views::build_status(&self.services, &*self.role)
     }
 
     /// The constant-time form of [`Status::is_catching_up`].
@@ -218,15 +210,12 @@ impl Node {
         let Some(peer_role) = context.fleet().get_role(peer).filter(|_| peer != context.id()) else {
             return self.reject_link(peer, format!("node index {} is not an active peer in the manifest", peer.0));
         };
-        self.last_contact_at = Some(context.now);
         self.publish_health();
         links::open_link(&mut self.services, &mut *self.role, peer, peer_role);
     }
 
     fn close_link(&mut self, peer: NodeId) {
-        if links::close_link(&mut self.services, &mut *self.role, peer) {
-            self.last_contact_at = Some(self.services.context.now);
-        }
+        links::close_link(&mut self.services, &mut *self.role, peer);
     }
 
     fn reject_link(&mut self, peer: NodeId, reason: String) {

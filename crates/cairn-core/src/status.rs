@@ -54,7 +54,6 @@ pub struct Status {
     pub partial_bytes: u64,
     pub position: Option<Position>,
     pub open_links: Vec<NodeId>,
-    pub last_contact_at: Option<Timestamp>,
     /// This node's own unsaved observations whose copy here was corrupt, and of which no other copy is known.
     /// Each has its id prefix, unless an earlier release recorded the loss.
     pub lost: Vec<(Alias, Option<u64>)>,

@@ -21,6 +21,10 @@ pub fn compute_packets_per_ack(send_rate: f64, return_rate: f64) -> u32 {
     ((send_rate * ACK_TO_PACKET_RATIO / (return_rate * MAX_ACK_SHARE)).ceil() as u32).clamp(16, 1024)
 }
 
+/// A published rate below this is taken for a mistake, such as Mbit/s in a column of bit/s, and ignored.
+pub const MIN_PLAUSIBLE_RATE_BPS: f64 = 2400.0;
+/// No link opens at a higher loss, so an open one shows that such a published loss is a mistake.
+const MAX_PLAUSIBLE_LOSS: f32 = 0.9;
 /// A node without a pass for longer than this has reached the end of its plan, whatever contacts follow.
 pub const MAX_PLAN_GAP_MS: i64 = 24 * 3_600_000;
 
@@ -41,6 +45,17 @@ pub struct Contact {
 impl Contact {
     pub fn get_peer(&self, node: NodeId) -> NodeId {
         if node == self.node_a { self.node_b } else { self.node_a }
+    }
+
+    /// Returns what to assume of this contact once its link is open. A rate or loss at which nothing could pass, not even
+    /// a corrected plan, gives way to that of an unplanned link. `payload_scale` is 1, except on a test cluster.
+    pub fn replace_implausible_values(&self, payload_scale: f64) -> Self {
+        let [rate_ab_bps, rate_ba_bps] = [self.rate_ab_bps, self.rate_ba_bps].map(|rate_bps| {
+            let is_plausible = rate_bps as f64 >= MIN_PLAUSIBLE_RATE_BPS * payload_scale;
+            if is_plausible { rate_bps } else { (UNPLANNED_RATE_BPS as f64 * payload_scale) as u64 }
+        });
+        let loss = if self.loss <= MAX_PLAUSIBLE_LOSS { self.loss } else { 0.0 };
+        Self { rate_ab_bps, rate_ba_bps, loss, ..*self }
     }
 
     pub fn joins_stations(&self, fleet: &Fleet) -> bool {

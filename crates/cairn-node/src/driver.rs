@@ -51,19 +51,17 @@ pub(crate) struct Driver {
 impl Driver {
     /// Performs the node's first actions, so that a restored manifest applies before any link or query.
     pub fn new(node: Node, handle: NodeHandle, assembler: Assembler, runtime: tokio::runtime::Handle) -> Self {
-        let (last_contact_at, links, replies) = (node.get_status().last_contact_at, HashMap::new(), HashMap::new());
         let mut driver = Self {
             node,
             is_stopping: false,
             handle,
             assembler,
             runtime,
-            links,
+            links: HashMap::new(),
             unaccepted_peers: HashSet::new(),
-            replies,
+            replies: HashMap::new(),
             next_request: 0,
         };
-        driver.update_snapshot(|snapshot, _| snapshot.last_closed_at = last_contact_at);
         driver.perform_actions();
         driver
     }

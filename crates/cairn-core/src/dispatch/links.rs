@@ -23,14 +23,13 @@ pub fn open_link(services: &mut Services, role: &mut dyn RoleHandler, peer: Node
     }
 }
 
-/// Returns whether a link to `peer` was open.
-pub fn close_link(services: &mut Services, role: &mut dyn RoleHandler, peer: NodeId) -> bool {
-    let Some(link) = services.links.remove(peer) else { return false };
+/// Does nothing if no link to `peer` is open.
+pub fn close_link(services: &mut Services, role: &mut dyn RoleHandler, peer: NodeId) {
+    let Some(link) = services.links.remove(peer) else { return };
     services.inventory.cancel_reservations(|_, reservation| reservation.sender == Some(peer));
     services.deliveries.remove_robot(peer);
     services.robot_relay.remove_link(peer);
     role.handle_link_event(services, peer, LinkEvent::Closed(&link));
-    true
 }
 
 /// Runs the timers of every link, and then each link's periodic work.

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use cairn_model::Timestamp;
 use cairn_model::alias::Alias;
 use cairn_model::item::Item;
 use cairn_model::observation::EXTENDED_HEADER_FORMAT;
@@ -12,8 +11,7 @@ use crate::role::RoleHandler;
 use crate::services::Services;
 use crate::status::{CustodyState, Explanation, Health, Status};
 
-/// `last_contact_at` is when a link last opened or closed.
-pub fn build_status(services: &Services, role: &dyn RoleHandler, last_contact_at: Option<Timestamp>) -> Status {
+pub fn build_status(services: &Services, role: &dyn RoleHandler) -> Status {
     let inventory = &services.inventory;
     Status {
         is_catching_up: role.is_catching_up(),
@@ -25,7 +23,6 @@ pub fn build_status(services: &Services, role: &dyn RoleHandler, last_contact_at
         partial_bytes: inventory.get_incomplete_bytes(),
         position: services.location.get_position(),
         open_links: services.links.list_peers(),
-        last_contact_at: if services.links.is_empty() { last_contact_at } else { Some(services.context.now) },
         lost: role.list_lost(services),
         counters: services.counters.clone(),
         backlog_count: inventory.backlog().item_count,
@@ -46,7 +43,7 @@ pub fn build_health(services: &Services, role: &dyn RoleHandler) -> Health {
         position: services.location.get_position(),
         header_format: Some(EXTENDED_HEADER_FORMAT.into()),
         lost_count: role.list_lost(services).len() as u64,
-        plan_expires_at: context.config.plan.get_expiry(context.id()),
+        plan_expires_at: context.config.plan.find_coverage_end(context.fleet(), context.id(), context.now),
     }
 }
 

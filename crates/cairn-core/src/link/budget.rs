@@ -41,7 +41,9 @@ pub struct LinkBudget {
 
 impl LinkBudget {
     pub fn new(config: &NodeConfig, peer: NodeId, now: Timestamp) -> Self {
-        let contact = config.plan.find_nearest_contact(config.id, peer, now);
+        let published = config.plan.find_nearest_contact(config.id, peer, now);
+        let plausible = published.map(|contact| contact.replace_implausible_values(config.payload_scale));
+        let contact = plausible.as_ref();
         let is_half_duplex = contact.is_some_and(|contact| contact.is_half_duplex);
         let unplanned_rate = UNPLANNED_RATE_BPS as f64 / 8000.0 * config.payload_scale;
         // A link that opens late in its contact suggests a wrong clock, by which little would seem to fit.

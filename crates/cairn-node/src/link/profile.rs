@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cairn_model::fleet::NodeId;
-use cairn_model::plan::{Contact, UNPLANNED_RATE_BPS, compute_packets_per_ack};
+use cairn_model::plan::{Contact, MIN_PLAUSIBLE_RATE_BPS, UNPLANNED_RATE_BPS, compute_packets_per_ack};
 use quinn::{AckFrequencyConfig, MtuDiscoveryConfig, TransportConfig, VarInt};
 
 use super::congestion::RateController;
@@ -23,8 +23,6 @@ pub const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 const UNPLANNED_DELAY_MS: f32 = 15.0;
 /// A sender may always use this rate if the link carries it, whatever the plan says.
 const FLOOR_RATE_BPS: f64 = 64_000.0;
-/// A published rate below this is taken for a mistake, such as Mbit/s in a column of bit/s, and ignored.
-const MIN_PLAUSIBLE_RATE_BPS: f64 = 2400.0;
 /// The lowest rate to which a sender backs off.
 const MIN_RATE_BPS: f64 = 1000.0;
 /// Bounds the wait for an answer, so that no published delay keeps a lost dial from being repeated.

@@ -111,8 +111,8 @@ fn next_plan_reaches_a_robot_whatever_link_was_forced_on_it() {
         fleet.run_command(&format!("{publish} --offline --force"));
         // Each node starts before those that dial it. With the largest delay, a lost dial is repeated only after 60 s.
         let _nodes = ["south", "north", "relay", "rover"].map(|node| fleet.install_bundle(node));
-        fleet.put_observation("rover", fleet.start - 1.hour());
-        fleet.wait_until("rover", "status", |status| status["open_links"].to_string().contains("relay"));
+        // The plan is only a hint, so the links work even before it is corrected.
+        fleet.save_observation(fleet.start - 1.hour());
 
         fleet.write_plan(&PAIRS, 7200);
         // The repair of an absurdly high rate is a thousandfold fall.
@@ -280,7 +280,7 @@ fn retraction_of_future_captures_is_refused_and_any_can_be_undone() {
 #[test]
 fn gap_in_the_plan_is_refused_and_the_expiry_follows_it() {
     let fleet = Fleet::create();
-    let _north = fleet.install_bundle("north");
+    let north = fleet.install_bundle("north");
     let publish = format!("plan publish contacts.csv --start {} --config north", fleet.start);
     fleet.assert_refused("plan publish contacts.csv --start 2072-07-01T00:00:00Z --config north", "to 2072-07-01");
     let unix_s = fleet.start.as_second();
@@ -300,6 +300,11 @@ fn gap_in_the_plan_is_refused_and_the_expiry_follows_it() {
     let status = fleet.request_json("north", "status");
     assert_eq!(status["plan_expires_at"], json!(fleet.start + 1.hour()));
     assert!(has_warning(&status, "ends within 48 hours, and resumes only at 2072-07-01"), "{status}");
+    // The health report, on which the fleet's alerts rest, is renewed when a link opens.
+    drop(north);
+    let _nodes = [fleet.install_bundle("south"), fleet.start_node("north")];
+    let expected = json!(fleet.start + 1.hour());
+    fleet.wait_until("south", "status --fleet", |view| view["nodes"][0]["health"]["plan_expires_at"] == expected);
 }
 
 #[test]
