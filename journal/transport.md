@@ -270,3 +270,8 @@ With eight passes of data it gave 95.4 to 95.5%, and with sixteen 95.5%. So the 
 | Connection ids of 2 bytes | 0.13%, computed | Reset tokens derive from the id and a lasting key, so all 65,536 could be collected |
 | An end margin of 120 ms, not 300 | 0.1%, computed | One lost last acknowledgement repeats an item, about 3% of the pass |
 | Keeping small items for the end | Up to 0.7% | It skips higher items that fit, which promise 4 forbids |
+
+## Since then
+
+The back-off of "Back-off on a slow link" was replaced: see [rate-estimation.md](rate-estimation.md). [discovery.md](discovery.md) continues
+"Finding a peer when clocks are wrong".
