@@ -22,7 +22,7 @@ use crate::role::{InventoryChange, Request, RoleHandler};
 use crate::satellite::Satellite;
 use crate::services::Services;
 use crate::station::Station;
-use crate::status::{CustodyState, Explanation, Health, Status};
+use crate::status::{ArchiveProgress, CustodyState, DriverReport, Explanation, Health, ReceivedHealth, Status};
 use crate::timer::{Timer, has_elapsed};
 
 const MAINTENANCE_PERIOD_MS: i64 = 600_000;
@@ -44,6 +44,7 @@ pub struct Node {
     role: Box<dyn RoleHandler>,
     maintenance_timer: Timer,
     health_timer: Timer,
+    driver_report: Option<DriverReport>,
 }
 
 impl Node {
@@ -57,7 +58,13 @@ impl Node {
         };
         storage::restore_entries(&mut services, &mut *role, entries);
         role.finish_start(&mut services);
-        Self { services, role, maintenance_timer: Timer::started_at(now), health_timer: Timer::default() }
+        Self {
+            services,
+            role,
+            maintenance_timer: Timer::started_at(now),
+            health_timer: Timer::default(),
+            driver_report: None,
+        }
     }
 
     /// Lets a driver that has threads shorten planning and eviction. No result depends on it.
@@ -165,9 +172,24 @@ impl Node {
         self.services.inventory.iter_deleting().collect()
     }
 
-    pub fn list_fleet_health(&self) -> Vec<(NodeId, Health)> {
-        let records = self.services.records.iter_kind(RecordKind::HEALTH);
-        records.filter_map(|record| Some((record.key.author, Health::decode(record.body()).ok()?))).collect()
+    /// Sets what the next health record says for the driver. It changes no decision.
+    pub fn set_driver_report(&mut self, driver_report: DriverReport) {
+        self.driver_report = Some(driver_report);
+    }
+
+    /// Returns what a health record would say now.
+    pub fn build_health(&self) -> Health {
+        views::build_health(&self.services, &*self.role, self.driver_report)
+    }
+
+    pub fn list_fleet_health(&self) -> Vec<ReceivedHealth> {
+        views::list_received_health(&self.services)
+    }
+
+    /// Takes `&mut self` only to cache the decoded receipts.
+    pub fn compute_archive_progress(&mut self) -> ArchiveProgress {
+        let item_count = self.build_health().item_count;
+        views::compute_archive_progress(&mut self.services, item_count)
     }
 
     /// Takes `&mut self` only to cache the decoded receipts.
@@ -199,7 +221,7 @@ impl Node {
 
     fn publish_health(&mut self) {
         if self.health_timer.poll(self.services.context.now, HEALTH_PERIOD_MS) {
-            let health = views::build_health(&self.services, &*self.role);
+            let health = self.build_health();
             self.services.publish_record(RecordKind::HEALTH, 0, &health.encode_to_vec());
         }
     }

@@ -1,7 +1,7 @@
 //! Read-only views of a node, for the API and for checks.
 
 use cairn_model::Timestamp;
-use cairn_model::alias::Alias;
+use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::NodeId;
 use cairn_model::grid::Position;
 use cairn_model::storage::StorageClass;
@@ -84,6 +84,44 @@ pub struct Health {
     /// The newest header format that the node reads. The first release, which reads only 1, leaves it out.
     #[prost(uint32, optional, tag = "20")]
     pub header_format: Option<u32>,
+    /// This and `driver_report` are `None` from the first release.
+    #[prost(uint64, optional, tag = "10")]
+    pub cache_bytes: Option<u64>,
+    #[prost(message, optional, tag = "11")]
+    pub driver_report: Option<DriverReport>,
+}
+
+/// The part of a node's health that only its driver knows.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct DriverReport {
+    #[prost(uint64, tag = "1")]
+    pub manifest_number: u64,
+    #[prost(uint64, tag = "2")]
+    pub plan_number: u64,
+    /// The planned contacts that ended without a link, since the start.
+    #[prost(uint64, tag = "3")]
+    pub missed_pass_count: u64,
+    /// The node's clock less the time on which its peers agree, if they do.
+    #[prost(sint64, optional, tag = "4")]
+    pub clock_error_ms: Option<i64>,
+}
+
+/// The last health record of another node.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ReceivedHealth {
+    pub node: NodeId,
+    pub health: Health,
+    /// By this node's clock.
+    pub received_at: Timestamp,
+}
+
+/// What the receipts say about the observations that a station holds.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ArchiveProgress {
+    pub saved_count: u64,
+    pub unsaved_count: u64,
+    /// Saved, and without a receipt from some station.
+    pub unreplicated: AliasSet,
 }
 
 /// What one node knows about one observation, and how it ranks it.

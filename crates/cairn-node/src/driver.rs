@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use cairn_core::Node;
 use cairn_core::driver::{Action, Event, RequestError, RequestId, Transfer};
+use cairn_core::status::DriverReport;
 use cairn_model::Timestamp;
 use cairn_model::alias::AliasSet;
 use cairn_model::fleet::NodeId;
@@ -18,6 +19,7 @@ use crate::event_log::NodeEvent;
 use crate::fleet::{Assembler, Changes};
 use crate::handle::{NodeHandle, Pass, Refusal, Snapshot};
 use crate::link::Link;
+use crate::missed_passes::MissedPassCounter;
 use crate::put::Admission;
 
 /// Bounds how long the actions of the first command in a batch are delayed.
@@ -46,12 +48,14 @@ pub(crate) struct Driver {
     unaccepted_peers: HashSet<NodeId>,
     replies: HashMap<RequestId, Reply>,
     next_request: RequestId,
+    missed_passes: MissedPassCounter,
 }
 
 impl Driver {
     /// Performs the node's first actions, so that a restored manifest applies before any link or query.
     pub fn new(node: Node, handle: NodeHandle, assembler: Assembler, runtime: tokio::runtime::Handle) -> Self {
         let mut driver = Self {
+            missed_passes: MissedPassCounter::new(handle.id, handle.now()),
             node,
             is_stopping: false,
             handle,
@@ -81,10 +85,22 @@ impl Driver {
             }
             if get_tick_delay().is_zero() {
                 ticked_at = Some(Instant::now());
+                self.update_driver_report();
                 self.handle_event(Event::Tick);
             }
             self.perform_actions();
         }
+    }
+
+    pub fn update_driver_report(&mut self) {
+        let snapshot = self.handle.snapshot.load();
+        let now = self.handle.now();
+        self.node.set_driver_report(DriverReport {
+            manifest_number: snapshot.manifest_number,
+            plan_number: snapshot.plan_number,
+            missed_pass_count: self.missed_passes.update_count(now, &snapshot.plan, &snapshot.recent_passes),
+            clock_error_ms: None,
+        });
     }
 
     fn get_tick_interval(&self) -> Duration {

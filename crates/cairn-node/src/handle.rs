@@ -5,7 +5,7 @@ use std::sync::{Arc, mpsc};
 use arc_swap::ArcSwap;
 use cairn_core::Node;
 use cairn_core::driver::{Event, Intent, RequestError, RequestId};
-use cairn_core::status::{CustodyState, Explanation, Health, Status};
+use cairn_core::status::{CustodyState, Explanation, Status};
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::{Fleet, NodeId};
@@ -227,10 +227,6 @@ impl NodeHandle {
 
     pub async fn list_intents(&self) -> Result<Vec<Intent>, NodeError> {
         self.inspect_node(|node| node.list_intents()).await
-    }
-
-    pub async fn list_fleet_health(&self) -> Result<Vec<(NodeId, Health)>, NodeError> {
-        self.inspect_node(|node| node.list_fleet_health()).await
     }
 
     pub async fn explain_item(&self, item: Arc<Item>) -> Result<Explanation, NodeError> {

@@ -12,6 +12,7 @@ mod daemon;
 mod driver;
 mod handle;
 mod link;
+mod missed_passes;
 mod pins;
 mod process;
 mod put;

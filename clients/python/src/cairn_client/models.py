@@ -227,6 +227,14 @@ class Kind(BaseModel):
     max_age_s: float | None = None
 
 
+class HealthDetails(BaseModel):
+    free_bytes: int
+    manifest_number: int
+    plan_number: int
+    missed_pass_count: int
+    clock_error_s: float | None
+
+
 class Health(BaseModel):
     reported_at: datetime
     observation_count: int
@@ -239,6 +247,7 @@ class Health(BaseModel):
     plan_expires_at: datetime | None
     header_format: int | None = None
     """The newest header format that the node reads; None for the first release, which reads only 1."""
+    details: HealthDetails | None = None
 
 
 class FleetNode(BaseModel):

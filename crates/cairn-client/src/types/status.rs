@@ -129,6 +129,7 @@ pub struct FleetNode {
 /// What a node last reported about itself.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Health {
+    /// Corrected for that node's clock error, and never later than the report's arrival.
     pub reported_at: Timestamp,
     pub observation_count: u64,
     pub backlog_count: u64,
@@ -140,6 +141,20 @@ pub struct Health {
     pub plan_expires_at: Option<Timestamp>,
     /// The newest header format that the node reads; null for the first release, which reads only 1.
     pub header_format: Option<u32>,
+    /// Null from a node of the first release.
+    pub details: Option<HealthDetails>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct HealthDetails {
+    /// Space that is empty, or that eviction can free.
+    pub free_bytes: u64,
+    pub manifest_number: u64,
+    pub plan_number: u64,
+    /// Planned contacts that ended without a link, since the node's start.
+    pub missed_pass_count: u64,
+    /// The node's clock less the time on which its peers agree; null if they do not.
+    pub clock_error_s: Option<f64>,
 }
 
 /// Manifests, plans and retractions that the operator has signed.

@@ -3,13 +3,16 @@
 use std::collections::BTreeSet;
 
 use cairn_model::alias::Alias;
+use cairn_model::fleet::NodeId;
 use cairn_model::item::Item;
 use cairn_model::observation::EXTENDED_HEADER_FORMAT;
+use cairn_model::record::RecordKind;
+use prost::Message as _;
 
 use crate::planner::score::{compute_archive_term, compute_own_value, to_score};
 use crate::role::RoleHandler;
 use crate::services::Services;
-use crate::status::{CustodyState, Explanation, Health, Status};
+use crate::status::{ArchiveProgress, CustodyState, DriverReport, Explanation, Health, ReceivedHealth, Status};
 
 pub fn build_status(services: &Services, role: &dyn RoleHandler) -> Status {
     let inventory = &services.inventory;
@@ -31,7 +34,7 @@ pub fn build_status(services: &Services, role: &dyn RoleHandler) -> Status {
     }
 }
 
-pub fn build_health(services: &Services, role: &dyn RoleHandler) -> Health {
+pub fn build_health(services: &Services, role: &dyn RoleHandler, driver_report: Option<DriverReport>) -> Health {
     let Services { context, inventory, .. } = services;
     Health {
         reported_at: context.now,
@@ -44,6 +47,32 @@ pub fn build_health(services: &Services, role: &dyn RoleHandler) -> Health {
         header_format: Some(EXTENDED_HEADER_FORMAT.into()),
         lost_count: role.list_lost(services).len() as u64,
         plan_expires_at: context.config.plan.find_coverage_end(context.fleet(), context.id(), context.now),
+        cache_bytes: Some(inventory.get_cache_bytes()),
+        driver_report,
+    }
+}
+
+pub fn list_received_health(services: &Services) -> Vec<ReceivedHealth> {
+    let nodes = (0..services.context.fleet().nodes.len() as u16).map(NodeId);
+    let decode_health = |node| {
+        let received = services.records.get_singleton(RecordKind::HEALTH, node)?;
+        Some(ReceivedHealth {
+            node,
+            health: Health::decode(received.record.body()).ok()?,
+            received_at: received.received_at,
+        })
+    };
+    nodes.filter_map(decode_health).collect()
+}
+
+/// `item_count` is the number of observations held.
+pub fn compute_archive_progress(services: &mut Services, item_count: u64) -> ArchiveProgress {
+    let unreplicated = services.ledger.filter_unreplicated(services.inventory.held());
+    let unsaved = services.ledger.filter_unsaved(services.inventory.held());
+    ArchiveProgress {
+        saved_count: item_count - unsaved.len(),
+        unsaved_count: unsaved.len(),
+        unreplicated: unreplicated.difference(&unsaved),
     }
 }
 

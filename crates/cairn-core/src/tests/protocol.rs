@@ -60,7 +60,7 @@ fn robot_cannot_publish_in_the_name_of_another() {
     let mut station = Harness::new(STATION);
     station.open_link(SECOND_ROBOT);
     let genuine = sign_record(RecordKind::HEALTH, 0, ROBOT, 1, &Health::default());
-    let has_health = |station: &Harness| station.node.list_fleet_health().iter().any(|(node, _)| *node == ROBOT);
+    let has_health = |station: &Harness| station.node.list_fleet_health().iter().any(|received| received.node == ROBOT);
     station.pass_record(SECOND_ROBOT, &Record::sign(genuine.key, 2, &genuine.body(), &HashSigner(SECOND_ROBOT)));
     assert!(!has_health(&station));
     station.pass_record(SECOND_ROBOT, &genuine);

@@ -3,22 +3,17 @@
 use axum::Json;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use cairn_client::{
-    AreaCollection, AreaFeature, AreaProperties, Fleet, FleetNode, GeoJsonType, Health, Kind, OperatorRecords, Status,
-    Storage,
-};
+use cairn_client::{AreaCollection, AreaFeature, AreaProperties, Fleet, GeoJsonType, Kind, OperatorRecords};
 use cairn_model::fleet::NodeId;
 use cairn_model::geometry::format_geometry;
-use cairn_model::observation::EXTENDED_HEADER_FORMAT;
 use cairn_model::record::Record;
 use cairn_store::Store;
 use geo::orient::{Direction, Orient};
 
 use super::Api;
-use super::convert::{convert_position, convert_role, convert_time};
 use super::extract::JsonBody;
 use super::problem::{ApiError, ApiResult};
-use super::status::get_status;
+use super::reports::list_fleet_nodes;
 
 /// Holds 8 MiB of records in hexadecimal, with room for one more record.
 type RecordsBody = JsonBody<OperatorRecords, { 20 << 20 }>;
@@ -28,32 +23,8 @@ type RecordsBody = JsonBody<OperatorRecords, { 20 << 20 }>;
 /// The answering node's own entry is current.
 #[utoipa::path(get, path = "/v1/fleet", responses((status = 200, description = "As heard here", body = Fleet)))]
 pub async fn get_fleet(api: Api) -> ApiResult<Json<Fleet>> {
-    let reports = api.node.list_fleet_health().await?;
-    let own_status = get_status(api.clone()).await?;
+    let nodes = list_fleet_nodes(&api.node).await?;
     let fleet = &api.node.get_snapshot().fleet;
-    let nodes = fleet.nodes.iter().map(|member| FleetNode {
-        name: member.name.clone(),
-        role: convert_role(member.role),
-        revoked: member.is_revoked,
-        health: None,
-    });
-    let mut nodes: Vec<_> = nodes.collect();
-    for (id, health) in reports {
-        let Some(node) = nodes.get_mut(id.index()) else { continue };
-        node.health = Some(Health {
-            reported_at: convert_time(health.reported_at),
-            observation_count: health.item_count,
-            backlog_count: health.backlog_count,
-            backlog_bytes: health.backlog_bytes,
-            used_bytes: health.used_bytes,
-            capacity_bytes: health.capacity_bytes,
-            position: health.position.map(convert_position),
-            header_format: health.header_format,
-            lost_count: health.lost_count,
-            plan_expires_at: health.plan_expires_at.map(convert_time),
-        });
-    }
-    nodes[api.node.id().index()].health = Some(convert_own_status(&own_status));
     let kinds = (fleet.model.kinds.iter()).map(|kind| Kind {
         name: kind.name.clone(),
         weight: kind.weight,
@@ -62,23 +33,6 @@ pub async fn get_fleet(api: Api) -> ApiResult<Json<Fleet>> {
         max_age_s: Some(kind.max_age_s),
     });
     Ok(Json(Fleet { cell_resolution: fleet.model.resolution.into(), kinds: kinds.collect(), nodes }))
-}
-
-/// A node's own health record is as old as its last link, so it omits the captures since then.
-fn convert_own_status(status: &Status) -> Health {
-    let Storage { capacity_bytes, custody_bytes, cache_bytes, partial_bytes, .. } = status.storage;
-    Health {
-        reported_at: status.time,
-        observation_count: status.observation_count,
-        backlog_count: status.backlog.count,
-        backlog_bytes: status.backlog.bytes,
-        used_bytes: custody_bytes + cache_bytes + partial_bytes,
-        capacity_bytes,
-        position: status.position,
-        header_format: Some(EXTENDED_HEADER_FORMAT.into()),
-        lost_count: status.lost.len() as u64,
-        plan_expires_at: status.plan_expires_at,
-    }
 }
 
 /// List the fleet's named areas

@@ -1,4 +1,4 @@
-//! Prometheus metrics: the node's status, and the duration of API requests.
+//! Prometheus metrics: the node's status, a station's view of the fleet, and the duration of API requests.
 
 use std::time::Instant;
 
@@ -6,7 +6,8 @@ use axum::extract::{MatchedPath, Request};
 use axum::http::header::CONTENT_TYPE;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use cairn_client::Status;
+use cairn_client::{Role, Status};
+use cairn_core::Node;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
@@ -14,7 +15,9 @@ use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 
 use super::Api;
+use super::fleet_metrics::{register_archive, register_fleet};
 use super::problem::ApiResult;
+use super::reports::list_fleet_nodes;
 use super::status::get_status;
 
 const MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -45,6 +48,15 @@ pub async fn get_metrics(api: Api) -> ApiResult<impl IntoResponse> {
     let status = get_status(api.clone()).await?;
     let mut registry = Registry::with_prefix("cairn");
     register_status(&mut registry, &status);
+    let snapshot = api.node.get_snapshot();
+    let cycle_s = snapshot.fleet.cycle_ms as f64 / 1000.0;
+    registry.register("cycle_seconds", "One contact cycle", ConstGauge::new(cycle_s));
+    if status.role == Role::Station {
+        let progress = api.node.inspect_node(Node::compute_archive_progress).await?;
+        register_archive(&mut registry, progress, &mut api.replication_lag.lock(), api.node.now());
+        let nodes = list_fleet_nodes(&api.node).await?;
+        register_fleet(&mut registry, &nodes, &snapshot, api.node.now());
+    }
     registry.register("http_request_duration_seconds", "Time until the response starts", api.request_durations.clone());
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a string cannot fail");
@@ -68,6 +80,10 @@ fn register_status(registry: &mut Registry, status: &Status) {
         ("full", "1 if the latest put or custody offer was refused", status.full.into()),
         ("catching_up", "1 while a station catches up with its peers", status.catching_up.into()),
         ("open_links", "Peers connected now", status.open_links.len() as u64),
+        ("warnings", "Conditions that /v1/status lists for an operator", status.warnings.len() as u64),
+        ("manifest_number", "The manifest in force", status.manifest_number),
+        ("plan_number", "The plan in force, or 0", status.plan_number),
+        ("time_seconds", "The node's clock", get_unix_s(Some(status.time))),
         ("last_contact_timestamp_seconds", "Time of the last contact, or 0", get_unix_s(status.last_contact_at)),
         (
             "plan_expiry_timestamp_seconds",

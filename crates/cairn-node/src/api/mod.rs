@@ -14,6 +14,8 @@ mod extract;
 mod feature_json;
 mod features;
 mod fleet;
+mod fleet_metrics;
+mod health;
 mod intents;
 mod listing;
 mod matches;
@@ -27,6 +29,7 @@ mod preconditions;
 mod problem;
 mod query;
 mod query_threads;
+mod reports;
 mod server;
 mod stac;
 mod status;
@@ -56,6 +59,7 @@ struct Context {
     tokens: tokens::Tokens,
     download_buffers: download::DownloadBuffers,
     request_durations: metrics::RequestDurations,
+    replication_lag: parking_lot::Mutex<fleet_metrics::ReplicationLag>,
 }
 
 type Api = axum::extract::State<Arc<Context>>;
@@ -100,6 +104,7 @@ fn build_router(node: NodeHandle, config: &Config) -> Router {
         tokens: tokens::Tokens::new(config),
         download_buffers: download::DownloadBuffers::default(),
         request_durations: metrics::create_request_durations(),
+        replication_lag: Default::default(),
     });
     Router::from(collect_routes())
         .fallback(async |uri: Uri| {
@@ -113,6 +118,7 @@ fn build_router(node: NodeHandle, config: &Config) -> Router {
         .layer(from_fn_with_state(context.clone(), auth::authorize_request))
         .layer(from_fn_with_state(context.clone(), metrics::record_request))
         .layer(map_request(body::guard_body))
+        .merge(health::build_health_router())
         .with_state(context)
         .merge(dashboard::build_file_router())
 }

@@ -1,0 +1,137 @@
+//! The metrics that only a station has: each node's last report, and how far the archive is saved and replicated.
+//!
+//! Times are exported as ages on the station's clock, so alert rules do not depend on the clock of Prometheus.
+
+use std::sync::atomic::AtomicU64;
+
+use cairn_client::{FleetNode, Health, HealthDetails};
+use cairn_core::status::ArchiveProgress;
+use cairn_model::Timestamp;
+use cairn_model::alias::AliasSet;
+use cairn_model::fleet::NodeId;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::registry::Registry;
+
+use crate::Snapshot;
+
+type NodeLabels = [(&'static str, String); 2];
+
+/// Bounds from below how long a saved observation has been missing at some station.
+#[derive(Default)]
+pub struct ReplicationLag {
+    /// What was unreplicated at `observed_at`, and has been at each call since.
+    unreplicated: AliasSet,
+    observed_at: Timestamp,
+}
+
+impl ReplicationLag {
+    fn update_lag_ms(&mut self, now: Timestamp, unreplicated: AliasSet) -> i64 {
+        self.unreplicated = self.unreplicated.intersection(&unreplicated);
+        if self.unreplicated.is_empty() || now < self.observed_at {
+            *self = Self { unreplicated, observed_at: now };
+        }
+        now - self.observed_at
+    }
+}
+
+pub fn register_archive(registry: &mut Registry, progress: ArchiveProgress, lag: &mut ReplicationLag, now: Timestamp) {
+    let ArchiveProgress { saved_count, unsaved_count, unreplicated } = progress;
+    let gauges = [
+        ("saved_observations", "Observations held here that two stations have", saved_count),
+        ("unsaved_observations", "Observations held here that no second station has", unsaved_count),
+        ("unreplicated_observations", "Saved observations that some station lacks", unreplicated.len()),
+        (
+            "replication_lag_seconds",
+            "Some station has lacked a saved observation for at least this long",
+            lag.update_lag_ms(now, unreplicated) as u64 / 1000,
+        ),
+    ];
+    for (name, help, value) in gauges {
+        registry.register(name, help, ConstGauge::new(value as f64));
+    }
+}
+
+/// `nodes` is by node index. A value that a node has not reported has no series.
+pub fn register_fleet(registry: &mut Registry, nodes: &[FleetNode], snapshot: &Snapshot, now: Timestamp) {
+    let registry = registry.sub_registry_with_prefix("fleet");
+    let members: Vec<_> = (0..).map(NodeId).zip(nodes).filter(|(_, node)| !node.revoked).collect();
+    let mut register_gauge = |name, help, find_value: &dyn Fn(NodeId, Option<&Health>) -> Option<f64>| {
+        let family = Family::<NodeLabels, Gauge<f64, AtomicU64>>::default();
+        for (id, node) in &members {
+            if let Some(value) = find_value(*id, node.health.as_ref()) {
+                family.get_or_create(&build_labels(node)).set(value);
+            }
+        }
+        registry.register(name, help, family);
+    };
+    let iter_contacts = |id| snapshot.plan.iter_contacts(id, Timestamp::MIN, Timestamp::MAX);
+    register_gauge(
+        "report_age_seconds",
+        "Age of the node's last report or, without one, of its first planned contact",
+        &|id, health| {
+            let heard_at = health.map(|health| health.reported_at.as_millisecond());
+            let heard_at = heard_at.or_else(|| Some(iter_contacts(id).next()?.start_at))?;
+            Some((now - heard_at).max(0) as f64 / 1000.0)
+        },
+    );
+    register_gauge("plan_remaining_seconds", "Time until the node's passes in this station's plan end", &|id, _| {
+        iter_contacts(id).next()?;
+        Some((snapshot.plan.find_coverage_end(&snapshot.fleet, id, now).unwrap_or(now) - now).max(0) as f64 / 1000.0)
+    });
+    for (name, help, find_value) in REPORTED_GAUGES {
+        register_gauge(name, help, &|_, health| find_value(health?));
+    }
+
+    let missed_passes = Family::<NodeLabels, Counter>::default();
+    for (_, node) in &members {
+        if let Some(details) = node.health.as_ref().and_then(get_details) {
+            missed_passes.get_or_create(&build_labels(node)).inc_by(details.missed_pass_count);
+        }
+    }
+    registry.register("missed_passes", "Planned contacts without a link since the node's start", missed_passes);
+}
+
+/// Name, help text and value.
+type ReportedGauge = (&'static str, &'static str, fn(&Health) -> Option<f64>);
+
+const REPORTED_GAUGES: [ReportedGauge; 9] = [
+    ("observations", "Observations held", |health| Some(health.observation_count as f64)),
+    ("backlog_observations", "Unsaved observations in custody", |health| Some(health.backlog_count as f64)),
+    ("backlog_bytes", "Unsaved payload bytes in custody", |health| Some(health.backlog_bytes as f64)),
+    ("lost_observations", "Unsaved observations lost to corruption", |health| Some(health.lost_count as f64)),
+    ("capacity_bytes", "Space for payloads", |health| Some(health.capacity_bytes as f64)),
+    ("free_bytes", "Space that is empty, or that eviction can free", |health| {
+        Some(get_details(health)?.free_bytes as f64)
+    }),
+    ("clock_error_seconds", "The node's clock less the time on which its peers agree", |health| {
+        get_details(health)?.clock_error_s
+    }),
+    ("manifest_number", "The manifest in force", |health| Some(get_details(health)?.manifest_number as f64)),
+    ("plan_number", "The plan in force", |health| Some(get_details(health)?.plan_number as f64)),
+];
+
+fn get_details(health: &Health) -> Option<&HealthDetails> {
+    health.details.as_ref()
+}
+
+fn build_labels(node: &FleetNode) -> NodeLabels {
+    [("node", node.name.clone()), ("role", format!("{:?}", node.role).to_lowercase())]
+}
+
+#[cfg(test)]
+mod tests {
+    use cairn_model::alias::{Alias, StreamId};
+
+    use super::*;
+
+    #[test]
+    fn lag_grows_only_while_the_same_observation_stays_unreplicated() {
+        let mut lag = ReplicationLag::default();
+        let lags_ms = [(10, 0..0), (20, 1..3), (30, 2..5), (40, 3..6), (50, 5..6)].map(|(now, sequences)| {
+            lag.update_lag_ms(now, sequences.map(|sequence| Alias { stream: StreamId(1), sequence }).collect())
+        });
+        assert_eq!(lags_ms, [0, 0, 10, 0, 10]);
+    }
+}

@@ -1,0 +1,59 @@
+//! Each node's last report, as this node has it.
+
+use cairn_client::{FleetNode, Health, HealthDetails};
+use cairn_core::status::{self, ReceivedHealth};
+use cairn_model::Timestamp;
+
+use super::convert::{convert_position, convert_role, convert_time};
+use crate::{NodeError, NodeHandle};
+
+/// Returns the members of the manifest, by node index. This node's own entry is current, because its own record is as old
+/// as its last link.
+pub async fn list_fleet_nodes(handle: &NodeHandle) -> Result<Vec<FleetNode>, NodeError> {
+    let read_reports = handle.reporter.call_driver(|driver| {
+        driver.update_driver_report();
+        (driver.node.build_health(), driver.node.list_fleet_health())
+    });
+    let (own_health, reports) = read_reports.await?;
+    let fleet = &handle.get_snapshot().fleet;
+    let nodes = fleet.nodes.iter().map(|member| FleetNode {
+        name: member.name.clone(),
+        role: convert_role(member.role),
+        revoked: member.is_revoked,
+        health: None,
+    });
+    let mut nodes: Vec<_> = nodes.collect();
+    for ReceivedHealth { node, health, received_at } in reports {
+        // A wrong clock must neither hide a silent node nor make a working one look silent.
+        let clock_error_ms = health.driver_report.and_then(|report| report.clock_error_ms).unwrap_or(0);
+        let reported_at = health.reported_at.saturating_sub(clock_error_ms).min(received_at);
+        if let Some(node) = nodes.get_mut(node.index()) {
+            node.health = Some(convert_health(&health, reported_at));
+        }
+    }
+    nodes[handle.id().index()].health = Some(convert_health(&own_health, handle.now()));
+    Ok(nodes)
+}
+
+fn convert_health(health: &status::Health, reported_at: Timestamp) -> Health {
+    let details = health.driver_report.zip(health.cache_bytes).map(|(report, cache_bytes)| HealthDetails {
+        free_bytes: health.capacity_bytes.saturating_sub(health.used_bytes.saturating_sub(cache_bytes)),
+        manifest_number: report.manifest_number,
+        plan_number: report.plan_number,
+        missed_pass_count: report.missed_pass_count,
+        clock_error_s: report.clock_error_ms.map(|error_ms| error_ms as f64 / 1000.0),
+    });
+    Health {
+        reported_at: convert_time(reported_at),
+        observation_count: health.item_count,
+        backlog_count: health.backlog_count,
+        backlog_bytes: health.backlog_bytes,
+        used_bytes: health.used_bytes,
+        capacity_bytes: health.capacity_bytes,
+        position: health.position.map(convert_position),
+        lost_count: health.lost_count,
+        plan_expires_at: health.plan_expires_at.map(convert_time),
+        header_format: health.header_format,
+        details,
+    }
+}

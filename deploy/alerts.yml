@@ -1,0 +1,80 @@
+# Prometheus alert rules for a fleet. Scrape every station in a job named `cairn`; docs/monitoring.md shows how.
+#
+# Each station reports on the whole fleet, so the rules take the best news of each node: one cut-off station does not
+# make 400 robots look silent.
+
+groups:
+  - name: cairn
+    rules:
+      - alert: CairnNodeSilent
+        expr: min by (node, role) (cairn_fleet_report_age_seconds) > 3 * 3600
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "No station has a report of {{ $labels.node }} from the last 3 hours."
+
+      - alert: CairnNothingSaved
+        expr: >
+          max(delta(cairn_saved_observations[2h]) and cairn_saved_observations offset 2h) <= 0
+          and sum(cairn_unsaved_observations or cairn_fleet_backlog_observations{role="robot"}) > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "Observations are waiting, and none has reached two stations for 2 hours."
+
+      - alert: CairnDiskFilling
+        expr: max by (node, role) (cairn_fleet_free_bytes / cairn_fleet_capacity_bytes) < 0.2
+        for: 30m
+        labels: { severity: critical }
+        annotations:
+          summary: "Data that {{ $labels.node }} cannot evict fills over 80% of its storage. A full robot refuses captures."
+
+      - alert: CairnCatchUpStuck
+        expr: cairn_catching_up == 1
+        for: 3h
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has been catching up for 3 hours, and refuses listings. Check its links and its space."
+
+      - alert: CairnRolloutStalled
+        expr: >
+          max by (node, role) (cairn_fleet_manifest_number) < scalar(max(cairn_manifest_number))
+          or max by (node, role) (cairn_fleet_plan_number) < scalar(max(cairn_plan_number))
+        for: 3h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} has lacked the newest manifest or plan for 3 hours."
+
+      - alert: CairnPlanExpiring
+        expr: min(max by (node) (cairn_fleet_plan_remaining_seconds)) < 48 * 3600 or min(cairn_plan_number) == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The contact plan of some node ends within 48 hours, or there is none. Publish the next plan."
+
+      - alert: CairnReplicationLate
+        expr: max(cairn_replication_lag_seconds) > 2 * max(cairn_cycle_seconds)
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Some station has lacked saved observations for over two contact cycles."
+
+      - alert: CairnObservationsLost
+        expr: max by (node, role) (cairn_fleet_lost_observations) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.node }} has lost the only copy of unsaved observations to corruption."
+
+      - alert: CairnClockWrong
+        expr: min by (node, role) (abs(cairn_fleet_clock_error_seconds)) > 120
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "The clock of {{ $labels.node }} differs from its peers' by over 2 minutes."
+
+      - alert: CairnStationDown
+        expr: up{job="cairn"} == 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."

@@ -1,0 +1,56 @@
+# Unit tests of the alert rules: promtool test rules tests/alerts_test.yml
+
+rule_files: [../deploy/alerts.yml]
+evaluation_interval: 5m
+
+tests:
+  - name: a working fleet with one station that lags behind raises nothing
+    interval: 5m
+    input_series:
+      - { series: 'up{job="cairn",instance="north"}', values: 1x72 }
+      - { series: 'cairn_catching_up{instance="south"}', values: 1x24 0x47 }
+      - { series: 'cairn_cycle_seconds{instance="north"}', values: 6000x72 }
+      - { series: 'cairn_replication_lag_seconds{instance="north"}', values: 9000x72 }
+      - { series: 'cairn_saved_observations{instance="north"}', values: 0+10x72 }
+      - { series: 'cairn_saved_observations{instance="south"}', values: 5x72 }
+      - { series: 'cairn_manifest_number{instance="north"}', values: 1x24 2x47 }
+      - { series: 'cairn_plan_number{instance="north"}', values: 7x72 }
+      - { series: 'cairn_fleet_manifest_number{instance="north",node="rover",role="robot"}', values: 1x48 2x23 }
+      - { series: 'cairn_fleet_manifest_number{instance="south",node="rover",role="robot"}', values: 1x72 }
+      - { series: 'cairn_fleet_report_age_seconds{instance="north",node="rover",role="robot"}', values: 3000x72 }
+      - { series: 'cairn_fleet_report_age_seconds{instance="south",node="rover",role="robot"}', values: 0+300x72 }
+      - { series: 'cairn_fleet_plan_remaining_seconds{instance="north",node="rover",role="robot"}', values: 400000-300x72 }
+      - { series: 'cairn_fleet_plan_remaining_seconds{instance="south",node="rover",role="robot"}', values: 0x72 }
+      - { series: 'cairn_fleet_backlog_observations{instance="north",node="rover",role="robot"}', values: 50x72 }
+      - { series: 'cairn_fleet_free_bytes{instance="north",node="rover",role="robot"}', values: 30x72 }
+      - { series: 'cairn_fleet_capacity_bytes{instance="north",node="rover",role="robot"}', values: 100x72 }
+      - { series: 'cairn_fleet_lost_observations{instance="north",node="rover",role="robot"}', values: 0x72 }
+      - { series: 'cairn_fleet_clock_error_seconds{instance="north",node="rover",role="robot"}', values: 0x72 }
+    promql_expr_test:
+      - { expr: 'count_over_time(ALERTS{alertstate="firing"}[6h])', eval_time: 6h, exp_samples: [] }
+
+  - name: an idle fleet saves nothing, and that is no fault
+    interval: 5m
+    input_series:
+      - { series: 'cairn_saved_observations{instance="north"}', values: 5x72 }
+      - { series: 'cairn_unsaved_observations{instance="north"}', values: 0x72 }
+      - { series: 'cairn_fleet_backlog_observations{instance="north",node="rover",role="robot"}', values: 0x72 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 6h, exp_samples: [] }
+
+  - name: a loss, a wrong clock, an old plan and a dead station each raise their alert
+    interval: 5m
+    input_series:
+      - { series: 'up{job="cairn",instance="north"}', values: 0x48 }
+      - { series: 'cairn_plan_number{instance="south"}', values: 8x48 }
+      - { series: 'cairn_fleet_plan_number{instance="south",node="rover",role="robot"}', values: 7x48 }
+      - { series: 'cairn_fleet_lost_observations{instance="south",node="rover",role="robot"}', values: 1x48 }
+      - { series: 'cairn_fleet_clock_error_seconds{instance="south",node="rover",role="robot"}', values: -600x48 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4h
+        exp_samples:
+          - { labels: '{alertname="CairnClockWrong"}', value: 1 }
+          - { labels: '{alertname="CairnObservationsLost"}', value: 1 }
+          - { labels: '{alertname="CairnRolloutStalled"}', value: 1 }
+          - { labels: '{alertname="CairnStationDown"}', value: 1 }
