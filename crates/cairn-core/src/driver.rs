@@ -16,13 +16,20 @@ use cairn_model::grid::{Position, Region};
 use cairn_model::item::{ByteRange, Item};
 use cairn_model::plan::ContactPlan;
 use cairn_model::record::Record;
-use cairn_model::storage::{StorageClass, Transaction};
+use cairn_model::storage::{RetiredSelection, RetiredStream, StorageClass, Transaction};
 use cairn_model::transfer::TransferClass;
 
 pub const MAX_INTENT_COUNT: usize = 256;
 
 /// Chosen by the driver, to match a client's request with its result.
 pub type RequestId = u64;
+
+/// The purpose of an [`Action::LoadRetired`]. At most one of each is in progress.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RetiredRequest {
+    Archive,
+    CandidateIndex,
+}
 
 /// A pure computation that may run beside others.
 pub type Job<'a> = Box<dyn FnOnce() + Send + 'a>;
@@ -99,9 +106,14 @@ pub enum Event {
     DeletionsDue {
         aliases: AliasSet,
     },
-    /// The result of the one outstanding `Load`, without the aliases that the store lacks or could not read.
+    /// The result of a `Load`, without the aliases that the store lacks or could not read.
     Loaded {
         items: Vec<Arc<Item>>,
+    },
+    /// The result of `LoadRetired`. `None`: the read failed.
+    RetiredLoaded {
+        request: RetiredRequest,
+        rows: Option<Vec<RetiredStream>>,
     },
     /// This and the next three are answered by `Completed` once durable.
     IntentDeclared {
@@ -175,6 +187,11 @@ pub enum Action {
     /// Read these items from the index, then report `Loaded`.
     Load {
         aliases: AliasSet,
+    },
+    /// Read these retired streams from a station's index, then report `RetiredLoaded`.
+    LoadRetired {
+        request: RetiredRequest,
+        selection: RetiredSelection,
     },
     /// A verified operator record for this node is new, or was restored at the start. The driver decodes it, and
     /// reports `FleetChanged` or `PlanChanged`.

@@ -20,7 +20,7 @@ use crate::records::spec::{self, RecordSpec, Storage};
 use crate::records::table::{ReceivedRecord, RecordTable, get_robot_subjects};
 
 const ANNOUNCEMENT_ENTRY_COUNT: usize = 256;
-const MAX_OPEN_STREAM_COUNT: usize = 1024;
+pub const MAX_OPEN_STREAM_COUNT: usize = 1024;
 /// The kinds that every robot and satellite carries.
 pub const FLEET_KINDS: [RecordKind; 3] = [RecordKind::INCARNATIONS, RecordKind::OPERATOR, RecordKind::RELAY_REQUEST];
 
@@ -89,7 +89,7 @@ pub fn request_records(
         if !link.is_backbone() {
             link.exchange_mut().record_announced(entry);
         }
-        if key.kind == RecordKind::RECEIPT && version == Some(entry.version) {
+        if matches!(key.kind, RecordKind::RECEIPT | RecordKind::ARCHIVE) && version == Some(entry.version) {
             // A satellite passes on what it has received recently, and a wiped station needs old receipts too.
             records.refresh_record(key, context.now);
         }
@@ -97,7 +97,7 @@ pub fn request_records(
         // Any other version of an own claim may come from a disk that this station has lost.
         let is_own_claim = is_claim && key.author == context.id() && version != Some(entry.version);
         let needs_check = is_own_claim && (key.kind == RecordKind::INCARNATIONS || audit.checks_own_receipts);
-        if needs_check || (version < Some(entry.version) && !spec::has_expired(context, key.kind, entry.version)) {
+        if needs_check || (version < Some(entry.version) && !records.has_expired(context, key, entry.version)) {
             if is_claim && audit.awaits_claims {
                 link.exchange_mut().await_record(key);
             }

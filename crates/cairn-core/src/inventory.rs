@@ -4,7 +4,7 @@
 //! byte is stored), *partial*, *held* (whole and verified), or *deleting* (evicted, but the deletion is not yet durable).
 //! The planner's candidate index follows the held payloads. No method evicts a payload in custody (invariant I4).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cairn_model::Timestamp;
@@ -102,6 +102,7 @@ pub struct Inventory {
     /// lists only its partial payloads, and `items` stays empty.
     is_archive: bool,
     capacity_bytes: u64,
+    /// On a station, only the payloads of its live streams.
     held: AliasSet,
     /// Counts the changes to `held` since the start.
     held_generation: u64,
@@ -120,6 +121,8 @@ pub struct Inventory {
     deleting_bytes: u64,
     reserved_bytes: u64,
     index: TileIndex,
+    /// The payloads found corrupt since the last [`Self::repair_index`].
+    corrupt: AliasSet,
 }
 
 impl Inventory {
@@ -230,6 +233,28 @@ impl Inventory {
         self.held.contains(alias) || self.partials.contains_key(&alias)
     }
 
+    /// As [`Self::contains`], and true for any alias that a station may hold in a retired stream.
+    pub fn may_contain(&self, alias: Alias) -> bool {
+        self.contains(alias) || (self.is_archive && self.held.get_stream(alias.stream).is_none())
+    }
+
+    /// Adds the payloads of a stream that a station had retired. Their space is already counted.
+    pub fn revive_stream(&mut self, stream: StreamId, sequences: RoaringBitmap) {
+        self.held.insert_stream(stream, sequences);
+        self.held_generation += 1;
+    }
+
+    /// The inverse of [`Self::revive_stream`].
+    pub fn retire_stream(&mut self, stream: StreamId) {
+        self.held.remove_stream(stream);
+        self.held_generation += 1;
+    }
+
+    /// Returns the streams that have a partial payload or a reservation.
+    pub fn collect_incomplete_streams(&self) -> BTreeSet<StreamId> {
+        self.partials.keys().chain(self.reservations.keys()).map(|alias| alias.stream).collect()
+    }
+
     /// Returns the item of a held payload. A station keeps none.
     pub fn get_item(&self, alias: Alias) -> Option<&Arc<Item>> {
         self.items.get(&alias)
@@ -237,6 +262,11 @@ impl Inventory {
 
     pub fn iter_items<'a>(&'a self, aliases: &'a AliasSet) -> impl Iterator<Item = &'a Arc<Item>> {
         aliases.iter().filter_map(|alias| self.items.get(&alias))
+    }
+
+    /// Returns the items of the held payloads, in no particular order.
+    pub fn iter_all_items(&self) -> impl Iterator<Item = &Arc<Item>> {
+        self.items.values()
     }
 
     /// Returns the items of the held payloads outside custody, in no particular order.
@@ -254,10 +284,9 @@ impl Inventory {
         self.held.iter_streams().chain(self.custody.iter_streams()).map(|(stream, _)| stream)
     }
 
-    /// Returns the held sequences of `stream`, after converting them to their most compact form.
-    pub fn compact_stream(&mut self, stream: StreamId) -> Option<&RoaringBitmap> {
+    /// Converts the held sequences of `stream` to their most compact form.
+    pub fn compact_stream(&mut self, stream: StreamId) {
         self.held.compact_stream(stream);
-        self.held.get_stream(stream)
     }
 
     /// Returns `None` unless the payload is held.
@@ -349,7 +378,10 @@ impl Inventory {
     }
 
     fn insert_item(&mut self, item: &Arc<Item>, fleet: &Fleet) {
-        self.index.insert(item, fleet);
+        // A station's index still has the candidate of a payload that is repaired this soon.
+        if !(self.is_archive && self.corrupt.remove(item.alias)) {
+            self.index.insert(item, fleet);
+        }
         if !self.is_archive {
             if self.custody.contains(item.alias) {
                 self.backlog.add_item(item);
@@ -393,21 +425,40 @@ impl Inventory {
 
     /// Forgets a payload that the store has quarantined. Returns `None` if it was neither held nor partial.
     pub fn remove_corrupt(&mut self, alias: Alias, size_bytes: u32) -> Option<CorruptPayload> {
-        if !self.contains(alias) {
+        let is_retired = self.is_archive && !self.contains(alias) && !self.is_deleting(alias);
+        if is_retired {
+            self.held_bytes = self.held_bytes.saturating_sub(get_footprint_bytes(size_bytes));
+        } else if !self.contains(alias) {
             return None;
         }
         let corrupt = CorruptPayload {
             alias,
             id_prefix: self.items.get(&alias).map(|item| item.id_prefix),
-            was_whole: self.held.contains(alias),
+            was_whole: is_retired || self.held.contains(alias),
             was_in_custody: self.custody.contains(alias),
         };
-        match self.items.get(&alias) {
-            Some(item) => self.index.remove(std::slice::from_ref(item)),
-            None => self.index.retain(|candidate| candidate.alias() != alias),
+        if let Some(item) = self.items.get(&alias) {
+            self.index.remove(std::slice::from_ref(item));
+        }
+        if corrupt.was_whole {
+            self.corrupt.insert(alias);
         }
         self.remove_payload(alias, size_bytes);
         Some(corrupt)
+    }
+
+    /// Updates the index once for a batch of corrupt payloads, because that takes time in proportion to its size.
+    pub fn repair_index(&mut self, fleet: &Fleet) {
+        let corrupt = std::mem::take(&mut self.corrupt);
+        if corrupt.is_empty() {
+            return;
+        }
+        if self.is_archive {
+            self.index.retain(|candidate| !corrupt.contains(candidate.alias()));
+        } else {
+            // The index has dropped the candidates that the lost payloads made redundant.
+            self.rebuild_index(fleet);
+        }
     }
 
     pub fn is_deleting(&self, alias: Alias) -> bool {
@@ -451,8 +502,34 @@ impl Inventory {
         self.deleting_bytes -= self.deleting.remove(&alias).unwrap_or(0);
     }
 
-    /// Values the candidates again, after the value model or the retractions of `fleet` have changed.
+    /// Returns the held payloads whose kind the manifest lacked when their items were made.
+    pub fn collect_unknown_kinds(&self) -> AliasSet {
+        self.items.values().filter(|item| item.kind.is_none()).map(|item| item.alias).collect()
+    }
+
+    /// Replaces the items of held payloads with versions of another kind or time. Returns whether any has changed.
+    pub fn replace_items(&mut self, items: impl IntoIterator<Item = Arc<Item>>, fleet: &Fleet) -> bool {
+        let mut has_changed = false;
+        for item in items {
+            if let Some(own) = self.items.get_mut(&item.alias).filter(|own| **own != item) {
+                *own = item;
+                has_changed = true;
+            }
+        }
+        if has_changed {
+            self.rebuild_index(fleet);
+        }
+        has_changed
+    }
+
+    /// Builds the index as a start would: from all items, and not from its own candidates, which omit those that were
+    /// retracted, of an unknown kind, or redundant. A station's index becomes empty, and its role loads it again.
     pub fn rebuild_index(&mut self, fleet: &Fleet) {
-        self.index = self.index.rebuild(fleet);
+        self.index = if self.is_archive {
+            TileIndex::default()
+        } else {
+            TileIndex::from_items(self.iter_items(&self.held), fleet)
+        };
+        self.corrupt = AliasSet::new();
     }
 }

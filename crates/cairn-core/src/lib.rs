@@ -19,6 +19,7 @@ pub mod inspection;
 pub mod status;
 
 mod admission;
+mod clock;
 mod contacts;
 mod context;
 mod delivery;

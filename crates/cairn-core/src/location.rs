@@ -1,11 +1,12 @@
 //! Where this node is and has been, from reported positions and from its captures.
 
-use cairn_model::Timestamp;
-use cairn_model::fleet::Fleet;
+use cairn_model::fix::{Fix, check_fix};
 use cairn_model::grid::Position;
 use cairn_model::record_body::StoredPosition;
 use prost::Message as _;
 
+use crate::context::Context;
+use crate::inventory::Inventory;
 use crate::planner::prediction::Predictor;
 
 #[derive(Default)]
@@ -14,29 +15,54 @@ pub struct Location {
 }
 
 impl Location {
+    /// Replays the node's own captures in `inventory` and the `stored` position, in order of time.
+    pub fn restore(context: &Context, inventory: &Inventory, stored: Option<Fix>) -> Self {
+        let captures = inventory.iter_items(inventory.held()).filter(|item| item.alias.stream.source() == context.id());
+        let mut fixes: Vec<_> = captures.map(|item| Fix { time: item.effective_at, position: item.position }).collect();
+        // The stored position was the latest when it was written, whatever times a wrong clock gave the captures.
+        fixes.retain(|fix| stored.is_none() || fix.time <= context.now);
+        fixes.sort_by_key(|fix| fix.time);
+        let later = fixes.split_off(stored.map_or(0, |stored| fixes.partition_point(|fix| fix.time <= stored.time)));
+        let mut location = Self::default();
+        fixes.into_iter().for_each(|fix| _ = location.record_capture(context, fix));
+        stored.into_iter().for_each(|fix| location.record_report(context, fix));
+        later.into_iter().for_each(|fix| _ = location.record_capture(context, fix));
+        location
+    }
+
     pub fn predictor(&self) -> &Predictor {
         &self.predictor
     }
 
-    pub fn get_position(&self) -> Option<Position> {
-        self.predictor.get_latest_position().map(|(_, position)| position)
+    pub fn get_latest_fix(&self) -> Option<Fix> {
+        self.predictor.get_latest_position().map(|(time, position)| Fix { time, position })
     }
 
-    pub fn record_position(&mut self, fleet: &Fleet, time: Timestamp, position: Position) {
-        self.predictor.record_position(fleet, time, position);
+    pub fn get_position(&self) -> Option<Position> {
+        self.get_latest_fix().map(|fix| fix.position)
+    }
+
+    /// Takes a position that the robot's software has reported as its present one.
+    pub fn record_report(&mut self, context: &Context, fix: Fix) {
+        self.predictor.record_position(context.fleet(), fix.time, fix.position);
+    }
+
+    /// Takes the position of a capture, if it is the newest and plausible. Returns whether it was.
+    pub fn record_capture(&mut self, context: &Context, fix: Fix) -> bool {
+        let fix = Fix { time: fix.time.min(context.now), ..fix };
+        let is_accepted = check_fix(fix, self.get_latest_fix(), context.now).is_ok();
+        if is_accepted {
+            self.record_report(context, fix);
+        }
+        is_accepted
     }
 
     pub fn encode_entry(&self) -> Option<Vec<u8>> {
-        let (reported_at, position) = self.predictor.get_latest_position()?;
-        Some(StoredPosition { reported_at, position }.encode_to_vec())
+        let Fix { time, position } = self.get_latest_fix()?;
+        Some(StoredPosition { reported_at: time, position }.encode_to_vec())
     }
 
-    /// Restores the stored position, unless a restored capture is newer.
-    pub fn restore_entry(&mut self, fleet: &Fleet, value: &[u8]) {
-        if let Ok(stored) = StoredPosition::decode(value)
-            && self.predictor.get_latest_position().is_none_or(|(time, _)| time <= stored.reported_at)
-        {
-            self.record_position(fleet, stored.reported_at, stored.position);
-        }
+    pub fn decode_entry(value: &[u8]) -> Option<Fix> {
+        StoredPosition::decode(value).ok().map(|stored| Fix { time: stored.reported_at, position: stored.position })
     }
 }

@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::clock::ClockView;
+use cairn_model::fix::Fix;
 use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::item::Item;
 use cairn_model::record::{Record, RecordKind};
@@ -12,8 +14,9 @@ use prost::Message as _;
 
 use crate::config::NodeConfig;
 use crate::context::Context;
-use crate::dispatch::{links, storage, views};
+use crate::dispatch::{clock, fleet, links, storage, views};
 use crate::driver::{Action, Event, Intent, JobRunner, RequestError, RequestId, Transfer};
+use crate::durability::archive::{Archive, RestoredArchive};
 use crate::inventory::StoredRange;
 use crate::persistence::EntryKey;
 use crate::records::spec::is_authentic;
@@ -50,18 +53,25 @@ pub struct Node {
 impl Node {
     pub fn new(config: NodeConfig, mut restored: RestoredState, now: Timestamp) -> Self {
         let entries = std::mem::take(&mut restored.entries);
+        let restored_archive = RestoredArchive {
+            entry: entries.iter().find(|(key, _)| *key == EntryKey::Archive.to_bytes()).map(|(_, value)| value.clone()),
+            retired_item_count: restored.retired_item_count,
+            changed_retired_streams: std::mem::take(&mut restored.changed_retired_streams),
+        };
         let mut services = Services::new(Context::new(config, now), restored);
+        let role_entries = storage::restore_entries(&mut services, entries);
         let mut role: Box<dyn RoleHandler> = match services.context.role {
             Role::Robot => Box::new(Robot::default()),
             Role::Satellite => Box::new(Satellite::new(&services.inventory)),
-            Role::Station => Box::new(Station::new(now)),
+            Role::Station => Box::new(Station::new(&services, restored_archive)),
         };
-        storage::restore_entries(&mut services, &mut *role, entries);
+        role_entries.into_iter().for_each(|(key, value)| role.restore_entry(&mut services, key, value));
         role.finish_start(&mut services);
         Self {
             services,
             role,
-            maintenance_timer: Timer::started_at(now),
+            // A node that restarts often would otherwise never do its maintenance.
+            maintenance_timer: Timer::default(),
             health_timer: Timer::default(),
             driver_report: None,
         }
@@ -75,7 +85,7 @@ impl Node {
     pub fn handle_event(&mut self, now: Timestamp, event: Event) {
         let services = &mut self.services;
         let role = &mut *self.role;
-        services.context.now = now;
+        clock::set_time(services, now);
         match event {
             Event::Tick => self.handle_tick(),
             Event::LinkOpened { peer } => self.open_link(peer),
@@ -97,6 +107,13 @@ impl Node {
             Event::Committed { is_durable } => storage::finish_commit(services, role, is_durable),
             Event::DeletionsDeferred { aliases } => services.persistence.defer_deletions(&aliases),
             Event::DeletionsDue { aliases } => storage::resume_deletions(services, &aliases),
+            Event::Loaded { items } if services.context.role != Role::Station => {
+                fleet::replace_items(services, role, items)
+            }
+            Event::RetiredLoaded { request, rows } => {
+                role.handle_inventory_change(services, InventoryChange::RetiredLoaded { request, rows });
+                self.resume_messages();
+            }
             Event::Loaded { items } => role.handle_inventory_change(services, InventoryChange::Loaded(&items)),
             Event::IntentDeclared { request, intent } => {
                 role.handle_request(services, request, Request::DeclareIntent(intent))
@@ -105,7 +122,7 @@ impl Node {
                 role.handle_request(services, request, Request::WithdrawIntent { name })
             }
             Event::PositionReported { request, position } => {
-                services.location.record_position(services.context.fleet(), now, position);
+                services.location.record_report(&services.context, Fix { time: now, position });
                 services.persistence.write_for_request(request, [EntryKey::Position]);
             }
             Event::OperatorRecordsPublished { request, records } => self.publish_operator_records(request, &records),
@@ -121,9 +138,10 @@ impl Node {
     /// Appends the actions that earlier calls caused.
     pub fn poll_actions(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
         let services = &mut self.services;
-        services.context.now = now;
+        clock::set_time(services, now);
+        clock::review_items(services, &mut *self.role);
         self.role.update_custody(services);
-        storage::start_commit(services, &*self.role);
+        storage::start_commit(services, &mut *self.role);
         if let Some(aliases) = self.role.poll_load(services) {
             services.actions.push(Action::Load { aliases });
         }
@@ -143,7 +161,7 @@ impl Node {
         unsent_bytes: u64,
         transfers: &mut Vec<Transfer>,
     ) {
-        self.services.context.now = now;
+        clock::set_time(&mut self.services, now);
         links::poll_transfers(&mut self.services, &mut *self.role, peer, credit_bytes, unsent_bytes, transfers);
     }
 
@@ -159,7 +177,21 @@ impl Node {
 
     /// The constant-time form of [`Status::is_catching_up`].
     pub fn is_catching_up(&self) -> bool {
-        self.role.is_catching_up()
+        self.role.get_archive().is_some_and(Archive::is_catching_up)
+    }
+
+    /// Returns [`Status::missing_count`].
+    pub fn count_missing(&self) -> u64 {
+        views::count_missing(&self.services, &*self.role)
+    }
+
+    /// Returns what a driver needs to stamp and to rank observations. It changes about twice a minute.
+    pub fn get_clock_view(&self) -> &ClockView {
+        self.services.clock.get_view()
+    }
+
+    pub fn get_latest_fix(&self) -> Option<Fix> {
+        self.services.location.get_latest_fix()
     }
 
     /// Returns the intents that have not expired.
@@ -198,7 +230,7 @@ impl Node {
     }
 
     pub fn explain_item(&mut self, now: Timestamp, item: &Item) -> Explanation {
-        self.services.context.now = now;
+        clock::set_time(&mut self.services, now);
         views::explain_item(&mut self.services, &*self.role, item)
     }
 
@@ -210,13 +242,24 @@ impl Node {
             services.inventory.cancel_reservations(|_, reservation| {
                 reservation.sender.is_some() && has_elapsed(now, reservation.granted_at, GRANT_TIMEOUT_MS)
             });
+            // The read after a change of the manifest may have failed, or missed a payload that was being written.
+            fleet::reload_unknown_kinds(services);
             self.role.run_maintenance(services);
         }
+        services.inventory.repair_index(services.context.fleet());
         self.role.handle_tick(services);
         if !services.links.is_empty() {
             self.publish_health();
         }
         links::refresh_links(&mut self.services, &mut *self.role);
+    }
+
+    fn resume_messages(&mut self) {
+        for peer in self.services.links.list_peers() {
+            if let Err(error) = links::resume_messages(&mut self.services, &mut *self.role, peer) {
+                self.reject_link(peer, error.to_string());
+            }
+        }
     }
 
     fn publish_health(&mut self) {
@@ -247,14 +290,10 @@ impl Node {
 
     fn change_fleet(&mut self, fleet: Arc<Fleet>) {
         let previous = std::mem::replace(&mut self.services.context.config.fleet, fleet.clone());
-        if previous.model != fleet.model || previous.retractions != fleet.retractions {
-            self.services.inventory.rebuild_index(&fleet);
-        }
         for peer in self.services.links.list_peers().into_iter().filter(|peer| fleet.get_role(*peer).is_none()) {
             self.reject_link(peer, "the manifest revokes the peer".into());
         }
-        self.services.ledger.set_stations(&fleet);
-        self.role.handle_fleet_change(&mut self.services);
+        fleet::apply_fleet(&mut self.services, &mut *self.role, &previous);
     }
 
     fn publish_operator_records(&mut self, request: RequestId, records: &[Record]) {

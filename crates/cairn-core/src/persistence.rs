@@ -31,6 +31,12 @@ pub enum EntryKey {
     LostId(Alias),
     /// What a satellite has sent to a station and still has in custody.
     Delivered,
+    /// A station's last signing round, and the state of its recovery and of its restorations.
+    Archive,
+    /// When a robot or satellite heard of each station's last loss.
+    StationLosses,
+    /// The corrections of observations that were dated in the future.
+    TimeLimits,
 }
 
 impl EntryKey {
@@ -45,6 +51,9 @@ impl EntryKey {
             Self::Lost => b"x".to_vec(),
             Self::LostId(alias) => [&b"y"[..], &alias.stream.0.to_be_bytes(), &alias.sequence.to_be_bytes()].concat(),
             Self::Delivered => b"d".to_vec(),
+            Self::Archive => b"a".to_vec(),
+            Self::StationLosses => b"w".to_vec(),
+            Self::TimeLimits => b"t".to_vec(),
         }
         .into()
     }
@@ -65,6 +74,9 @@ impl EntryKey {
                 Self::LostId(Alias { stream: StreamId(bytes.try_get_u64().ok()?), sequence: bytes.try_get_u32().ok()? })
             }
             b'd' => Self::Delivered,
+            b'a' => Self::Archive,
+            b'w' => Self::StationLosses,
+            b't' => Self::TimeLimits,
             _ => return None,
         })
     }
@@ -107,6 +119,11 @@ impl Persistence {
     /// Writes the entry with the next transaction, without starting one soon.
     pub fn write_entry_later(&mut self, key: EntryKey) {
         self.pending.keys.insert(key);
+    }
+
+    /// Starts a transaction soon, for changes that a role adds to it.
+    pub fn request_commit(&mut self) {
+        self.is_urgent = true;
     }
 
     /// Starts a transaction soon if any entry waits for one.

@@ -11,10 +11,12 @@ use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::NodeId;
 use cairn_model::item::{ByteRange, Item};
 use cairn_model::message::{Message, Offer, ProtocolError, RecordVersion};
+use cairn_model::storage::{RetiredStream, Transaction};
 
 use crate::admission::eviction::{SpaceRequest, SpaceStatus};
 use crate::admission::offers::{OfferDecision, OfferLimits};
-use crate::driver::{Intent, RequestError, RequestId, Transfer};
+use crate::driver::{Intent, RequestError, RequestId, RetiredRequest, Transfer};
+use crate::durability::archive::Archive;
 use crate::gossip::ClaimAudit;
 use crate::inventory::{CorruptPayload, StoredRange};
 use crate::link::connection::Link;
@@ -49,6 +51,8 @@ pub enum LinkEvent<'a> {
     OfferRefused,
     /// The peer holds, or is being sent, the last range of this transfer's payload. Not reported between stations.
     PayloadSent(&'a Transfer),
+    /// The peer could not store these payloads, so they are no longer among its holdings.
+    PayloadsUnstored(&'a AliasSet),
     /// The peer has stated that it durably holds this range.
     RangeConfirmed {
         alias: Alias,
@@ -64,10 +68,26 @@ pub enum InventoryChange<'a> {
     },
     Corrupted(&'a CorruptPayload),
     /// A transaction has ended, so puts that waited for its deletions can be answered.
-    Committed,
+    Committed {
+        is_durable: bool,
+    },
     CapacityChanged,
     /// The result of [`crate::driver::Action::Load`].
     Loaded(&'a [Arc<Item>]),
+    /// The result of [`crate::driver::Action::LoadRetired`].
+    RetiredLoaded {
+        request: RetiredRequest,
+        rows: Option<Vec<RetiredStream>>,
+    },
+}
+
+/// What the dispatcher does with a message that has arrived.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum MessageStatus {
+    Ready,
+    /// It waits, with the link's later messages, for the next [`InventoryChange::RetiredLoaded`].
+    Deferred,
+    Ignored,
 }
 
 /// A client's request that depends on the role.
@@ -97,6 +117,11 @@ pub trait RoleHandler: Send {
 
     fn handle_link_event(&mut self, services: &mut Services, peer: NodeId, event: LinkEvent);
 
+    /// Called before any message is handled, and again for a deferred one. It may remove what the role has no use for.
+    fn prepare_message(&mut self, _services: &mut Services, _peer: NodeId, _message: &mut Message) -> MessageStatus {
+        MessageStatus::Ready
+    }
+
     /// Handles a message that the services do not. A role ignores messages that its peer should not send it.
     fn handle_message(
         &mut self,
@@ -111,8 +136,9 @@ pub trait RoleHandler: Send {
 
     fn handle_record_change(&mut self, services: &mut Services, change: RecordChange);
 
-    /// Called after a new manifest has taken effect.
-    fn handle_fleet_change(&mut self, _services: &mut Services) {}
+    /// Called after a new manifest has taken effect. `has_new_values`: it changes the value of observations, so the
+    /// inventory has rebuilt its index, and the role drops what it has derived from the old values.
+    fn handle_fleet_change(&mut self, services: &mut Services, has_new_values: bool);
 
     fn handle_request(&mut self, services: &mut Services, id: RequestId, request: Request) {
         let error = match request {
@@ -124,6 +150,9 @@ pub trait RoleHandler: Send {
 
     /// Brings the storage classes up to date with the receipts. Called before each transaction can start.
     fn update_custody(&mut self, _services: &mut Services) {}
+
+    /// Called as `transaction` starts, after the marked entries have been added to it.
+    fn start_commit(&mut self, _services: &Services, _transaction: &mut Transaction) {}
 
     /// Returns the items to read from the store's index next, unless a read is in progress.
     fn poll_load(&mut self, _services: &mut Services) -> Option<AliasSet> {
@@ -144,8 +173,9 @@ pub trait RoleHandler: Send {
         ClaimAudit::default()
     }
 
-    fn is_catching_up(&self) -> bool {
-        false
+    /// Returns a station's archive.
+    fn get_archive(&self) -> Option<&Archive> {
+        None
     }
 
     fn list_intents(&self, _now: Timestamp) -> Vec<Intent> {

@@ -11,9 +11,11 @@ use cairn_model::storage::{RestoredState, StorageClass, get_capacity_bytes};
 
 use crate::admission::eviction::{Eviction, SpaceStatus, Victim, get_batch_bytes, select_victims};
 use crate::admission::waiting::AdmissionQueue;
+use crate::clock::FleetClock;
 use crate::context::Context;
 use crate::delivery::Deliveries;
 use crate::driver::{Action, RequestError, RequestId};
+use crate::durability::archive::ArchiveView;
 use crate::durability::ledger::ReceiptLedger;
 use crate::entropy::Entropy;
 use crate::gossip::forward_record;
@@ -29,6 +31,7 @@ use crate::status::Counters;
 
 pub struct Services {
     pub context: Context,
+    pub clock: FleetClock,
     pub entropy: Entropy,
     pub inventory: Inventory,
     pub admission: AdmissionQueue,
@@ -46,9 +49,9 @@ pub struct Services {
 }
 
 pub enum RecordChange {
-    /// A newer version is now in the table. `is_first` says that the table had no version of its key.
-    Accepted { record: Record, is_first: bool },
-    /// A peer has sent a receipt or incarnations record in this station's name. `is_newer` says that its version is
+    /// A newer version is now in the table.
+    Accepted { record: Record },
+    /// A peer has sent a receipt, incarnations record or archive summary in this station's name. `is_newer` says that its version is
     /// above the one that the station had.
     OwnClaimReceived { record: Record, is_newer: bool },
 }
@@ -56,16 +59,10 @@ pub enum RecordChange {
 impl Services {
     /// Reads everything of `restored` but its `entries`.
     pub fn new(context: Context, restored: RestoredState) -> Self {
-        let mut location = Location::default();
-        let mut captures: Vec<_> =
-            restored.items.iter().filter(|item| item.alias.stream.source() == context.id()).collect();
-        captures.sort_by_key(|item| item.effective_at);
-        captures
-            .into_iter()
-            .for_each(|item| location.record_position(context.fleet(), item.effective_at, item.position));
         let mut ledger = ReceiptLedger::default();
         ledger.set_stations(context.fleet());
         Self {
+            clock: FleetClock::new(context.role, context.now),
             entropy: Entropy::new(&context.config.seed),
             inventory: Inventory::restore(&context, get_capacity_bytes(context.config.storage_bytes), restored),
             admission: AdmissionQueue::default(),
@@ -75,11 +72,20 @@ impl Services {
             links: LinkTable::default(),
             deliveries: Deliveries::default(),
             robot_relay: RobotRelay::default(),
-            location,
+            location: Location::default(),
             persistence: Persistence::default(),
             counters: Counters::default(),
             actions: Vec::new(),
             context,
+        }
+    }
+
+    pub fn create_archive_view(&self) -> ArchiveView<'_> {
+        ArchiveView {
+            context: &self.context,
+            held: self.inventory.held(),
+            records: &self.records,
+            ledger: &self.ledger,
         }
     }
 
@@ -162,8 +168,8 @@ impl Services {
         Some(record)
     }
 
-    /// Stores and forwards an authentic record that is newer than the one held. Returns whether it is the first of its key.
-    pub fn accept_record(&mut self, record: &Record, sender: Option<NodeId>) -> bool {
+    /// Stores and forwards an authentic record that is newer than the one held.
+    pub fn accept_record(&mut self, record: &Record, sender: Option<NodeId>) {
         let key = EntryKey::Record(record.key);
         match RecordSpec::for_kind(record.key.kind).storage {
             Storage::Urgent => self.persistence.write_entry(key),
@@ -174,17 +180,17 @@ impl Services {
             Storage::DeferredOnStations | Storage::Volatile => {}
         }
         forward_record(&self.context, &mut self.links, record, sender);
-        self.insert_record(record, sender.map(|sender| self.links[sender].peer_role()))
+        self.insert_record(record, sender.map(|sender| self.links[sender].peer_role()));
     }
 
     /// As [`Self::accept_record`], for a record that is already on disk or on its way there.
-    pub fn insert_record(&mut self, record: &Record, sender_role: Option<Role>) -> bool {
+    pub fn insert_record(&mut self, record: &Record, sender_role: Option<Role>) {
         let key = record.key;
         if key.kind == RecordKind::OPERATOR && spec::is_addressed_to(key, self.context.id(), self.context.role) {
             self.actions.push(Action::ApplyOperatorRecord(record.clone()));
         }
         self.ledger.insert_record(record);
-        self.records.insert_record(&self.context, record.clone(), sender_role)
+        self.records.insert_record(&self.context, record.clone(), sender_role);
     }
 
     /// Authenticates a record that `peer` has sent on an open link, and accepts it if it is new.
@@ -203,7 +209,7 @@ impl Services {
         let is_newer = current.is_none_or(|current| current.version < record.version);
         let is_own = key.author == self.context.id();
         let is_peer_demand = key.kind == RecordKind::DEMAND && key.author == peer;
-        if !(is_newer || is_own || is_peer_demand) || spec::has_expired(&self.context, key.kind, record.version) {
+        if !(is_newer || is_own || is_peer_demand) || self.records.has_expired(&self.context, key, record.version) {
             return None;
         }
         if !spec::is_authentic(&self.context, &record) {
@@ -220,7 +226,11 @@ impl Services {
             // The demand names the streams whose receipts the robot needs.
             link.exchange_mut().invalidate_announcement();
         }
-        is_newer.then(|| RecordChange::Accepted { is_first: self.accept_record(&record, Some(peer)), record })
+        if !is_newer {
+            return None;
+        }
+        self.accept_record(&record, Some(peer));
+        Some(RecordChange::Accepted { record })
     }
 
     /// Handles a record that this node wrote, perhaps on a disk that it no longer has.
@@ -235,7 +245,7 @@ impl Services {
             return Some(RecordChange::OwnClaimReceived { record, is_newer });
         }
         let record = self.publish_record(key.kind, key.subject, &current_body.filter(|_| is_newer)?)?;
-        Some(RecordChange::Accepted { record, is_first: false })
+        Some(RecordChange::Accepted { record })
     }
 
     pub fn remove_expired_records(&mut self) {

@@ -38,8 +38,12 @@ pub struct Counters {
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Status {
-    /// A station that has not yet compared state with a peer, or is still recovering what it lost.
+    /// A station that has not yet compared state with a peer, or lacks data that it lost or had no space for.
     pub is_catching_up: bool,
+    /// The observations that a station knows to exist, and lacks.
+    pub missing_count: u64,
+    /// The streams of which the node holds a payload, apart from those that a station has retired.
+    pub live_stream_count: u64,
     /// The latest put or custody offer was refused for lack of space.
     pub is_full: bool,
     pub item_count: u64,

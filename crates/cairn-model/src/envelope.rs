@@ -1,9 +1,10 @@
-//! A header as nodes store and relay it: with its alias, its origin's signature and its first custodian's stamp.
+//! A header as nodes store and relay it: with its alias, its origin's signature and its stamp.
 
 use bytes::{Buf, BufMut, Bytes};
 
 use crate::Timestamp;
 use crate::alias::{Alias, SEQUENCE_LIMIT, StreamId};
+use crate::clock::ClockView;
 use crate::fleet::Fleet;
 use crate::item::Item;
 use crate::observation::{FieldError, Header, MAX_HEADER_BYTES, ObservationId, check_format, convert_radius};
@@ -88,14 +89,24 @@ impl Envelope {
         Ok(())
     }
 
-    /// Returns the envelope with the stamp `now`, unless it has one. Every receiver calls this; the origin does not.
+    /// Returns the envelope with `stamp` in place of any earlier one. See [`crate::clock`] for who may set it.
     #[must_use]
-    pub fn with_stamp(self, now: Timestamp) -> Self {
-        if self.stamped_at.is_some() {
+    pub fn with_stamp(self, stamp: Timestamp) -> Self {
+        if self.stamped_at == Some(stamp) {
             return self;
         }
-        let bytes = [&self.bytes[..STAMP_OFFSET], &[1], &now.to_be_bytes(), &self.bytes[STAMP_OFFSET + 1..]].concat();
-        Self { stamped_at: Some(now), bytes: bytes.into(), ..self }
+        let header_bytes = &self.bytes[get_envelope_bytes(0, self.stamped_at.is_some())..];
+        let bytes = [&self.bytes[..STAMP_OFFSET], &[1], &stamp.to_be_bytes(), header_bytes].concat();
+        Self { stamped_at: Some(stamp), bytes: bytes.into(), ..self }
+    }
+
+    /// Returns the envelope as a node stores it that receives it from a peer when its clock reads `now`.
+    #[must_use]
+    pub fn with_arrival_stamp(self, clock: &ClockView, now: Timestamp, fleet: &Fleet) -> Self {
+        match clock.get_arrival_stamp(now, self.get_effective_time(fleet)) {
+            Some(stamp) => self.with_stamp(stamp),
+            None => self,
+        }
     }
 
     /// The envelope must be verified or this node's own, because the cost of the coverage grows with the radius.

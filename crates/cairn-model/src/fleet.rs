@@ -181,7 +181,7 @@ impl Fleet {
         matches.map(|(index, _)| index).min()
     }
 
-    /// Returns the earlier of the capture time and the first custodian's stamp, ignoring a stamp before `created_at`.
+    /// Returns the earlier of the capture time and the stamp, ignoring a stamp before `created_at`.
     pub fn get_effective_time(&self, captured_at: Timestamp, stamped_at: Option<Timestamp>) -> Timestamp {
         stamped_at.filter(|stamp| *stamp >= self.created_at).map_or(captured_at, |stamp| stamp.min(captured_at))
     }

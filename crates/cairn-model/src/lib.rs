@@ -4,8 +4,11 @@
 
 pub mod alias;
 pub mod chunk;
+pub mod claim;
+pub mod clock;
 pub mod completeness;
 pub mod envelope;
+pub mod fix;
 pub mod fleet;
 pub mod footprint;
 pub mod frame;

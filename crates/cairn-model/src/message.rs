@@ -40,7 +40,7 @@ impl ProtocolError {
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Container {
-    #[prost(oneof = "Message", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 21")]
+    #[prost(oneof = "Message", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 21, 30, 31")]
     message: Option<Message>,
 }
 
@@ -82,6 +82,11 @@ pub enum Message {
     Relaying(EncodedAliasSet),
     #[prost(message, tag = "21")]
     Headers(HeaderMessage),
+    #[prost(message, tag = "30")]
+    Clock(ClockReading),
+    /// The sender received these transfers and could not store them. The receiver offers them again.
+    #[prost(message, tag = "31")]
+    Unstored(EncodedAliasSet),
 }
 
 impl Message {
@@ -96,6 +101,16 @@ impl Message {
         }
         Ok(Container::decode(bytes)?.message)
     }
+}
+
+/// The sender's clock, from which the receiver estimates the fleet's time.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct ClockReading {
+    #[prost(int64, tag = "1")]
+    pub time: crate::Timestamp,
+    /// The sender's clock has stepped, so it asks for the receiver's again.
+    #[prost(bool, tag = "2")]
+    pub needs_reply: bool,
 }
 
 /// A satellite promises no delivery later than this many cycles.

@@ -4,8 +4,8 @@ use bytes::{Buf, BufMut, Bytes};
 use prost::Message as _;
 
 use crate::alias::{AliasSet, EncodedAliasSet};
+use crate::claim::Receipt;
 use crate::fleet::NodeId;
-use crate::record_body::Receipt;
 
 pub const SIGNATURE_BYTES: usize = 64;
 pub const MAX_RECORD_BYTES: usize = 1 << 20;
@@ -28,6 +28,7 @@ impl RecordKind {
     pub const INCARNATIONS: Self = Self(10);
     pub const DEMAND: Self = Self(20);
     pub const RECEIPT: Self = Self(30);
+    pub const ARCHIVE: Self = Self(35);
     pub const LEASE: Self = Self(40);
     pub const BOOKING: Self = Self(50);
     pub const RELAY_REQUEST: Self = Self(55);

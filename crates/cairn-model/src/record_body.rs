@@ -3,27 +3,8 @@
 use bytes::Bytes;
 
 use crate::Timestamp;
-use crate::alias::{EncodedAliasSet, EncodedStream};
+use crate::alias::EncodedAliasSet;
 use crate::grid::{CellMask, Position, Region, Tile};
-
-/// A station's incarnations. A revocation is permanent.
-#[derive(Clone, PartialEq, prost::Message)]
-pub struct Incarnations {
-    /// The last is the current one.
-    #[prost(fixed64, repeated, tag = "1")]
-    pub valid: Vec<u64>,
-    #[prost(fixed64, repeated, tag = "2")]
-    pub revoked: Vec<u64>,
-}
-
-/// Everything of one stream that a station has verified and synced. The subject is the stream.
-#[derive(Clone, PartialEq, prost::Message)]
-pub struct Receipt {
-    #[prost(fixed64, tag = "1")]
-    pub incarnation: u64,
-    #[prost(message, required, tag = "2")]
-    pub sequences: EncodedStream,
-}
 
 /// A satellite's renewal of its lease on one robot's undelivered uploads. The subject is the robot's lowest stream id.
 #[derive(Clone, PartialEq, prost::Message)]

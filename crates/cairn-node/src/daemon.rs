@@ -70,6 +70,8 @@ impl Daemon {
             plan_number: assembler.get_plan_number(),
             operator_pages: assembler.get_pages(),
             is_catching_up: true,
+            clock: Default::default(),
+            latest_fix: None,
             pending_deletions: Arc::default(),
             recent_passes: Vec::new(),
             last_refusal: None,

@@ -193,6 +193,11 @@ impl Driver {
             if is_catching_up != self.handle.snapshot.load().is_catching_up {
                 self.update_snapshot(|snapshot, _| snapshot.is_catching_up = is_catching_up);
             }
+            let (clock, latest_fix) = (self.node.get_clock_view(), self.node.get_latest_fix());
+            let snapshot = self.handle.snapshot.load();
+            if *clock != snapshot.clock || latest_fix != snapshot.latest_fix {
+                self.update_snapshot(|snapshot, _| (snapshot.clock, snapshot.latest_fix) = (clock.clone(), latest_fix));
+            }
             let pending_deletions = self.node.list_pending_deletions();
             if pending_deletions != *self.handle.snapshot.load().pending_deletions {
                 self.update_snapshot(|snapshot, _| snapshot.pending_deletions = Arc::new(pending_deletions));
@@ -242,6 +247,14 @@ impl Driver {
                     let items = handle.store.load_items(&aliases);
                     let items = items.inspect_err(|error| tracing::error!(%error, "cannot load items from the index"));
                     handle.reporter.report_event(Event::Loaded { items: items.unwrap_or_default() });
+                });
+            }
+            Action::LoadRetired { request, selection } => {
+                let handle = self.handle.clone();
+                self.runtime.spawn_blocking(move || {
+                    let rows = handle.store.load_retired_streams(&selection);
+                    let rows = rows.inspect_err(|error| tracing::error!(%error, "cannot load retired streams")).ok();
+                    handle.reporter.report_event(Event::RetiredLoaded { request, rows });
                 });
             }
             Action::ApplyOperatorRecord(record) => {

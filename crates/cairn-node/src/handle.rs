@@ -8,6 +8,8 @@ use cairn_core::driver::{Event, Intent, RequestError, RequestId};
 use cairn_core::status::{CustodyState, Explanation, Status};
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::clock::ClockView;
+use cairn_model::fix::Fix;
 use cairn_model::fleet::{Fleet, NodeId};
 use cairn_model::grid::Position;
 use cairn_model::item::Item;
@@ -69,6 +71,9 @@ pub struct Snapshot {
     /// The signed pages that `fleet` and `plan` were decoded from.
     pub operator_pages: Arc<HeldPages>,
     pub is_catching_up: bool,
+    pub clock: ClockView,
+    /// A robot's position, and its time.
+    pub latest_fix: Option<Fix>,
     /// Evicted payloads that the store may still list.
     pub pending_deletions: Arc<AliasSet>,
     /// The open links and the latest closed ones, in the order in which they opened.
@@ -169,6 +174,11 @@ impl NodeHandle {
         self.reporter.clock.now()
     }
 
+    /// Returns the time from which to compute ages: that of the node's peers if they agree that its clock is wrong.
+    pub fn estimate_time(&self) -> Timestamp {
+        self.snapshot.load().clock.estimate_time(self.now())
+    }
+
     pub fn get_snapshot(&self) -> Arc<Snapshot> {
         self.snapshot.load_full()
     }
@@ -219,6 +229,11 @@ impl NodeHandle {
 
     pub async fn get_status(&self) -> Result<Status, NodeError> {
         self.inspect_node(|node| node.get_status()).await
+    }
+
+    /// Returns the number of observations that a station knows to exist, and lacks.
+    pub async fn count_missing(&self) -> Result<u64, NodeError> {
+        self.inspect_node(|node| node.count_missing()).await
     }
 
     pub async fn get_custody_state(&self, alias: Alias) -> Result<CustodyState, NodeError> {

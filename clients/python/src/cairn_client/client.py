@@ -190,8 +190,12 @@ class Client:
         source: str | None = None,
         cursor: str | None = None,
         page_size: int = 1000,
+        partial: bool = False,
     ) -> Iterator[models.Page]:
-        """Yield the node's listing. `bbox` is west, south, east, north; `cursor` an earlier page's `resume_cursor`."""
+        """Yield the node's listing. `bbox` is west, south, east, north; `cursor` an earlier page's `resume_cursor`.
+
+        A station that is catching up answers with status 503, unless `partial` is true.
+        """
         bounds = _encode_fields(since=since, until=until)
         filters = _encode_fields(
             bbox=",".join(map(str, bbox)) if bbox else None,
@@ -199,6 +203,7 @@ class Client:
             kind=kind,
             source=source,
             limit=page_size,
+            partial="true" if partial else None,
         )
         while True:
             page = self._fetch_model(models.Page, "GET", "observations", params=filters | _encode_fields(cursor=cursor))

@@ -142,6 +142,10 @@ class Page(ObservationCollection[Header]):
     next_cursor: str | None
     resume_cursor: str
     """Lists what arrives after this page, also when it is the last."""
+    partial: bool = False
+    """The station is catching up, so it may lack any observation."""
+    missing_count: int = 0
+    """The observations that the station knows to exist and lacks, whatever the filters."""
 
 
 class AreaProperties(BaseModel):
@@ -201,6 +205,8 @@ class Status(BaseModel):
     version: str
     time: datetime
     catching_up: bool
+    missing_count: int = 0
+    live_stream_count: int = 0
     full: bool
     observation_count: int
     position: Position | None

@@ -186,6 +186,8 @@ pub struct ListParameters {
     pub cursor: Option<String>,
     /// The page size, from 1 to 10,000. Default 1,000.
     pub limit: Option<usize>,
+    /// Whether a station that is catching up lists what it holds, in place of answering with status 503.
+    pub partial: Option<bool>,
 }
 
 /// One page of the archive listing: a GeoJSON FeatureCollection in order of arrival at the node.
@@ -203,6 +205,13 @@ pub struct Page {
     pub next_cursor: Option<String>,
     /// Lists what arrives after this page, also when it is the last.
     pub resume_cursor: String,
+    /// The station is catching up, so it may lack any observation. Only a request with `partial` gets such a page.
+    #[serde(default)]
+    pub partial: bool,
+    /// The observations that the station knows to exist and lacks, whatever the filters. `resume_cursor` lists them once
+    /// they have arrived.
+    #[serde(default)]
+    pub missing_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -21,8 +21,14 @@ pub struct Status {
     pub version: String,
     /// The node's clock.
     pub time: Timestamp,
-    /// A station that has not yet compared state with a peer, or is still recovering what it lost.
+    /// A station that has not yet compared state with a peer, or lacks data that it lost or had no space for.
     pub catching_up: bool,
+    /// On a station: the observations that it knows to exist and lacks, ordinary replication lag included.
+    #[serde(default)]
+    pub missing_count: u64,
+    /// The streams in memory. Each start of a robot begins one, and a station retires those that every station has.
+    #[serde(default)]
+    pub live_stream_count: u64,
     /// The latest put or custody offer was refused for lack of space.
     pub full: bool,
     pub observation_count: u64,

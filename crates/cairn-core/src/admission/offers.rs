@@ -19,7 +19,7 @@ pub struct OfferLimits<'a> {
     /// The free space that the peer's payloads must leave. A link's first payload is exempt, because it must start
     /// within 20 s.
     pub reserved_bytes: u64,
-    /// Payloads that the node does not want, although it lacks them.
+    /// Payloads that the node does not want, although its inventory lacks them. On a station, those of retired streams.
     pub declined: Option<&'a AliasSet>,
     /// Whether the node takes nothing now, whatever space it has.
     pub is_throttled: bool,

@@ -7,16 +7,18 @@ use cairn_model::message::{Inventory, Message, ProtocolError, Reply, Verdict};
 use cairn_model::record::Record;
 use cairn_model::transfer::TransferClass;
 
+use super::clock;
 use super::offers::answer_offers;
 use crate::driver::Transfer;
 use crate::gossip::{self, Announcement};
 use crate::link::connection::Link;
 use crate::link::exchange::AnnouncementCause;
-use crate::role::{LinkEvent, RoleHandler};
+use crate::role::{LinkEvent, MessageStatus, RoleHandler};
 use crate::services::Services;
 
 pub fn open_link(services: &mut Services, role: &mut dyn RoleHandler, peer: NodeId, peer_role: Role) {
     services.links.insert(Link::new(&services.context, peer, peer_role));
+    clock::send_reading(&mut services.links[peer], services.context.now, false);
     role.handle_link_event(services, peer, LinkEvent::Opened);
     if !services.links[peer].is_backbone() {
         announce_records(services, role, peer);
@@ -69,6 +71,15 @@ fn refresh_pass(services: &mut Services, role: &mut dyn RoleHandler, peer: NodeI
     }
 }
 
+/// Replaces the plan of every link that has one.
+pub fn plan_links(services: &mut Services, role: &mut dyn RoleHandler) {
+    for peer in services.links.list_peers() {
+        if services.links[peer].has_plan() {
+            plan_link(services, role, peer);
+        }
+    }
+}
+
 /// Ranks what goes to a robot, or onto a satellite for others.
 fn plan_link(services: &mut Services, role: &mut dyn RoleHandler, peer: NodeId) {
     let link = &mut services.links[peer];
@@ -107,23 +118,50 @@ pub fn handle_message(
     peer: NodeId,
     bytes: Bytes,
 ) -> Result<(), ProtocolError> {
-    let message = Message::parse(bytes)?;
-    if services.links.get(peer).is_none() {
-        return Ok(());
+    let (Some(mut message), Some(_)) = (Message::parse(bytes)?, services.links.get(peer)) else { return Ok(()) };
+    // A message behind deferred ones is prepared too, so that one read of the index serves them all.
+    let status = role.prepare_message(services, peer, &mut message);
+    let receiver = services.links[peer].receiver_mut();
+    match status {
+        MessageStatus::Ignored => Ok(()),
+        MessageStatus::Ready if !receiver.has_deferred_messages() => apply_message(services, role, peer, message),
+        MessageStatus::Ready | MessageStatus::Deferred => receiver.defer_message(message),
     }
+}
+
+/// Handles the deferred messages of `peer` in order, until one must wait again.
+pub fn resume_messages(services: &mut Services, role: &mut dyn RoleHandler, peer: NodeId) -> Result<(), ProtocolError> {
+    while let Some(mut message) = services.links[peer].receiver_mut().pop_deferred_message() {
+        match role.prepare_message(services, peer, &mut message) {
+            MessageStatus::Ready => apply_message(services, role, peer, message)?,
+            MessageStatus::Ignored => {}
+            MessageStatus::Deferred => {
+                services.links[peer].receiver_mut().restore_deferred_message(message);
+                break;
+            }
+        }
+    }
+    Ok(())
+}
+
+fn apply_message(
+    services: &mut Services,
+    role: &mut dyn RoleHandler,
+    peer: NodeId,
+    message: Message,
+) -> Result<(), ProtocolError> {
     match message {
-        Some(Message::Record(bytes)) => {
+        Message::Record(bytes) => {
             if let Some(change) = services.receive_record(peer, Record::parse(bytes)?) {
                 role.handle_record_change(services, change);
             }
         }
-        Some(message) => {
+        message => {
             route_message(services, role, peer, message)?;
             let link = &mut services.links[peer];
             link.request_flush();
             link.check_limits()?;
         }
-        None => {}
     }
     role.handle_link_event(services, peer, LinkEvent::MessageHandled);
     Ok(())
@@ -140,6 +178,16 @@ fn route_message(
         Message::Hello(hello) => {
             link.peer_state_mut().hello = hello;
             role.handle_link_event(services, peer, LinkEvent::HelloReceived);
+        }
+        Message::Clock(reading) => clock::receive_reading(services, peer, reading),
+        Message::Unstored(aliases) => {
+            let aliases = aliases.to_set()?;
+            link.peer_state_mut().holdings.remove_all(&aliases);
+            link.request_reconciliation();
+            role.handle_link_event(services, peer, LinkEvent::PayloadsUnstored(&aliases));
+            if services.links[peer].has_plan() {
+                plan_link(services, role, peer);
+            }
         }
         Message::Offer(offer) => {
             link.receiver_mut().push_offer(offer)?;
@@ -254,7 +302,7 @@ pub fn poll_transfers(
     };
     let is_robot = context.role == Role::Robot;
     let is_needed = move |transfer: &Transfer| {
-        inventory.contains(transfer.item.alias) && !(is_robot && is_uploaded_elsewhere(transfer))
+        inventory.may_contain(transfer.item.alias) && !(is_robot && is_uploaded_elsewhere(transfer))
     };
     let first_index = transfers.len();
     link.poll_transfers(context.now, credit_bytes, unsent_bytes, is_needed, transfers);

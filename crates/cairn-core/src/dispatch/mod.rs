@@ -1,6 +1,8 @@
 //! The steps that all roles share when an event arrives. Each function updates the services, and then reports the change
 //! to the role. Nothing here has state.
 
+pub mod clock;
+pub mod fleet;
 pub mod links;
 pub mod offers;
 pub mod storage;

@@ -1,5 +1,7 @@
 //! What the store reports, and the transactions and entries that go to it.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::{NodeId, Role};
@@ -11,9 +13,10 @@ use cairn_model::transfer::TransferClass;
 use super::offers::resume_offers;
 use crate::driver::{Action, RequestError};
 use crate::inventory::StoredRange;
+use crate::location::Location;
 use crate::persistence::EntryKey;
 use crate::role::{InventoryChange, RoleHandler};
-use crate::services::{RecordChange, Services};
+use crate::services::Services;
 
 pub fn handle_stored(services: &mut Services, role: &mut dyn RoleHandler, stored: &StoredRange) {
     let StoredRange { item, range, is_complete, class, sender } = stored;
@@ -55,6 +58,10 @@ pub fn handle_store_failure(services: &mut Services, alias: Alias, sender: Optio
     }
     if let Some(link) = sender.and_then(|sender| services.links.get_mut(sender)) {
         link.request_reconciliation();
+        // Between stations, the comparison of holdings already brings the payload again.
+        if !link.is_backbone() {
+            link.receiver_mut().record_store_failure(alias, services.context.now);
+        }
     }
 }
 
@@ -73,13 +80,13 @@ pub fn change_capacity(services: &mut Services, role: &mut dyn RoleHandler, capa
 }
 
 /// Issues the next transaction, if one is due.
-pub fn start_commit(services: &mut Services, role: &dyn RoleHandler) {
+pub fn start_commit(services: &mut Services, role: &mut dyn RoleHandler) {
     if !services.persistence.poll_commit(services.context.now) {
         return;
     }
     let changes = services.persistence.get_commit().expect("a transaction has just started");
     let custody = services.inventory.custody();
-    let transaction = Transaction {
+    let mut transaction = Transaction {
         entries: changes.keys.iter().map(|key| (key.to_bytes(), encode_entry(services, role, key))).collect(),
         to_cache: if services.context.role == Role::Station {
             changes.reclassified.intersection(&changes.deletions)
@@ -90,6 +97,7 @@ pub fn start_commit(services: &mut Services, role: &dyn RoleHandler) {
         deletions: changes.deletions.clone(),
         ..Transaction::default()
     };
+    role.start_commit(services, &mut transaction);
     services.actions.push(Action::Commit(transaction));
 }
 
@@ -100,7 +108,7 @@ pub fn finish_commit(services: &mut Services, role: &mut dyn RoleHandler, is_dur
         .actions
         .extend(outcome.requests.into_iter().map(|request| Action::Completed { request, result: result.clone() }));
     outcome.deleted.iter().for_each(|alias| services.inventory.finish_deletion(alias));
-    role.handle_inventory_change(services, InventoryChange::Committed);
+    role.handle_inventory_change(services, InventoryChange::Committed { is_durable });
     resume_offers(services, role);
 }
 
@@ -115,23 +123,32 @@ fn encode_entry(services: &Services, role: &dyn RoleHandler, key: &EntryKey) -> 
     match key {
         EntryKey::Record(key) => Some(services.records.get(*key)?.record.as_bytes().clone()),
         EntryKey::Position => services.location.encode_entry().map(Bytes::from),
+        EntryKey::TimeLimits => Some(services.clock.encode_limits().into()),
         _ => role.encode_entry(services, key).map(Bytes::from),
     }
 }
 
-/// Passes each stored entry to the module that owns it.
-pub fn restore_entries(services: &mut Services, role: &mut dyn RoleHandler, entries: Vec<(Bytes, Bytes)>) {
+/// Restores the entries that the services own, and returns the others, for the role.
+pub fn restore_entries(services: &mut Services, entries: Vec<(Bytes, Bytes)>) -> Vec<(EntryKey, Bytes)> {
+    let mut role_entries = Vec::new();
+    let mut position = None;
     for (key, value) in entries {
         match EntryKey::parse(&key) {
             Some(EntryKey::Record(_)) => {
                 if let Ok(record) = Record::parse(value) {
-                    let is_first = services.insert_record(&record, None);
-                    role.handle_record_change(services, RecordChange::Accepted { record, is_first });
+                    services.insert_record(&record, None);
                 }
             }
-            Some(EntryKey::Position) => services.location.restore_entry(services.context.fleet(), &value),
-            Some(key) => role.restore_entry(services, key, value),
+            Some(EntryKey::Position) => position = Location::decode_entry(&value),
+            Some(EntryKey::TimeLimits) => services.clock.restore_limits(value),
+            Some(key) => role_entries.push((key, value)),
             None => {}
         }
     }
+    let Services { context, clock, inventory, location, .. } = services;
+    let time_limits = &clock.get_view().time_limits;
+    let corrected: Vec<_> = inventory.iter_all_items().filter_map(|item| time_limits.correct_item(item)).collect();
+    inventory.replace_items(corrected.into_iter().map(Arc::new), context.fleet());
+    *location = Location::restore(context, inventory, position);
+    role_entries
 }

@@ -7,8 +7,10 @@ use cairn_model::fleet::NodeId;
 use cairn_model::item::Item;
 use cairn_model::observation::EXTENDED_HEADER_FORMAT;
 use cairn_model::record::RecordKind;
+use cairn_model::storage::StorageClass;
 use prost::Message as _;
 
+use crate::durability::archive::Archive;
 use crate::planner::score::{compute_archive_term, compute_own_value, to_score};
 use crate::role::RoleHandler;
 use crate::services::Services;
@@ -17,9 +19,11 @@ use crate::status::{ArchiveProgress, CustodyState, DriverReport, Explanation, He
 pub fn build_status(services: &Services, role: &dyn RoleHandler) -> Status {
     let inventory = &services.inventory;
     Status {
-        is_catching_up: role.is_catching_up(),
+        is_catching_up: role.get_archive().is_some_and(Archive::is_catching_up),
+        missing_count: count_missing(services, role),
+        live_stream_count: inventory.held().count_streams() as u64,
         is_full: services.admission.is_full(),
-        item_count: inventory.held().len(),
+        item_count: count_items(services, role),
         capacity_bytes: inventory.capacity_bytes(),
         custody_bytes: inventory.get_custody_bytes(),
         cache_bytes: inventory.get_cache_bytes(),
@@ -38,7 +42,7 @@ pub fn build_health(services: &Services, role: &dyn RoleHandler, driver_report: 
     let Services { context, inventory, .. } = services;
     Health {
         reported_at: context.now,
-        item_count: inventory.held().len(),
+        item_count: count_items(services, role),
         backlog_count: inventory.backlog().item_count,
         backlog_bytes: inventory.backlog().payload_bytes,
         used_bytes: inventory.get_used_bytes(),
@@ -76,8 +80,23 @@ pub fn compute_archive_progress(services: &mut Services, item_count: u64) -> Arc
     }
 }
 
+fn count_items(services: &Services, role: &dyn RoleHandler) -> u64 {
+    services.inventory.held().len() + role.get_archive().map_or(0, Archive::count_retired_items)
+}
+
+pub fn count_missing(services: &Services, role: &dyn RoleHandler) -> u64 {
+    role.get_archive().map_or(0, |archive| archive.count_missing(&services.create_archive_view()))
+}
+
+/// Returns the stations that hold `alias` if it is in a retired stream. The store must have its payload.
+fn list_retired_holders(services: &Services, role: &dyn RoleHandler, alias: Alias) -> Option<Vec<NodeId>> {
+    role.get_archive()?.list_retired_holders(services.context.id(), alias.stream)
+}
+
 pub fn get_custody_state(services: &mut Services, role: &dyn RoleHandler, alias: Alias) -> CustodyState {
-    if services.ledger.is_saved(alias) {
+    if let Some(stations) = list_retired_holders(services, role, alias) {
+        if stations.len() >= 2 { CustodyState::Saved } else { CustodyState::InTransit }
+    } else if services.ledger.is_saved(alias) {
         CustodyState::Saved
     } else if alias.stream.source() != services.context.id()
         || services.ledger.is_receipted(alias)
@@ -95,10 +114,14 @@ pub fn explain_item(services: &mut Services, role: &dyn RoleHandler, item: &Item
     let expected_gain = role.compute_expected_gain(services, item);
     let archive_term =
         if state == CustodyState::Saved { 0.0 } else { compute_archive_term(&context.config, item, context.now) };
+    let retired_holders = list_retired_holders(services, role, item.alias);
     Explanation {
         state,
-        storage_class: services.inventory.get_class(item.alias),
-        receipted_by: services.ledger.list_receipting_stations(item.alias),
+        storage_class: retired_holders
+            .as_ref()
+            .map(|_| StorageClass::Custody)
+            .or(services.inventory.get_class(item.alias)),
+        receipted_by: retired_holders.unwrap_or_else(|| services.ledger.list_receipting_stations(item.alias)),
         carried_by: BTreeSet::from_iter(role.list_carriers(services, item.alias)).into_iter().collect(),
         own_value: compute_own_value(&context.config, item, context.now).into(),
         expected_gain: expected_gain.into(),
@@ -121,7 +144,7 @@ fn describe_progress(
         return format!("queued by class and score on the open link to {}", fleet.nodes[link.peer().index()].name);
     }
     match state {
-        _ if !services.inventory.held().contains(alias) => "not sent: this node does not hold it",
+        _ if !services.inventory.may_contain(alias) => "not sent: this node does not hold it",
         CustodyState::Local => "waits for a pass with air time left after the observations of higher score",
         _ if role.is_undelivered(alias) => "waits for the next contact with a station",
         CustodyState::InTransit if services.inventory.custody().contains(alias) => {

@@ -1,15 +1,15 @@
 //! What the receipts known to this node prove.
 //!
-//! A receipt is valid while its author is a station of the manifest, the author's newest incarnations record lists the
-//! receipt's incarnation as valid, and no incarnations record has ever revoked it. Only valid receipts count here.
+//! A receipt is valid while its author is a station of the manifest, and the author's newest incarnations record counts
+//! it. No later record undoes a revocation. Only valid receipts count here.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use cairn_model::alias::{Alias, AliasSet, StreamId};
+use cairn_model::claim::{Incarnations, Receipt};
 use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::record::{Record, RecordKey, RecordKind};
-use cairn_model::record_body::{Incarnations, Receipt};
 use prost::Message;
 use roaring::{MultiOps, RoaringBitmap};
 use rustc_hash::FxHashMap;
@@ -73,9 +73,8 @@ impl ReceiptSummary {
 pub struct ReceiptLedger {
     /// The stations of the manifest that it does not revoke.
     stations: BTreeSet<NodeId>,
-    /// The incarnations that the newest record of each station lists, less those in `revoked`.
-    valid: BTreeMap<NodeId, BTreeSet<u64>>,
-    revoked: BTreeSet<(NodeId, u64)>,
+    /// The newest record of each station, with the revocations of its predecessors.
+    incarnations: BTreeMap<NodeId, Incarnations>,
     /// The encoded [`Receipt`]s of each stream, by ascending author.
     bodies: FxHashMap<StreamId, Vec<(NodeId, Bytes)>>,
     /// Computed on demand: a station receives far more receipts than it reads.
@@ -105,10 +104,11 @@ impl ReceiptLedger {
                 summary.changed_stations.push(author);
             }
         } else if record.key.kind == RecordKind::INCARNATIONS {
-            let Incarnations { valid, revoked } = Incarnations::decode(record.body()).unwrap_or_default();
-            self.revoked.extend(revoked.into_iter().map(|incarnation| (author, incarnation)));
-            let valid = valid.into_iter().filter(|incarnation| !self.revoked.contains(&(author, *incarnation)));
-            self.valid.insert(author, valid.collect());
+            let mut incarnations = Incarnations::decode(record.body()).unwrap_or_default();
+            if let Some(previous) = self.incarnations.get(&author) {
+                incarnations.inherit_revocations(previous);
+            }
+            self.incarnations.insert(author, incarnations);
             self.summaries.clear();
         }
     }
@@ -120,25 +120,29 @@ impl ReceiptLedger {
             bodies.retain(|(station, _)| *station != key.author);
             if bodies.is_empty() {
                 self.bodies.remove(&stream);
+                self.bodies.shrink_to(4 * self.bodies.len());
             }
         }
     }
 
     /// Returns the sequences of a receipt, unless it is malformed or not valid.
-    fn decode_receipt(&self, author: NodeId, body: &[u8]) -> Option<RoaringBitmap> {
-        let valid = self.valid.get(&author).filter(|_| self.stations.contains(&author))?;
-        let receipt = Receipt::decode(body).ok().filter(|receipt| valid.contains(&receipt.incarnation))?;
-        receipt.sequences.to_bitmap().ok()
+    fn decode_receipt(&self, stream: StreamId, author: NodeId, body: &[u8]) -> Option<RoaringBitmap> {
+        let incarnations = self.incarnations.get(&author).filter(|_| self.stations.contains(&author))?;
+        incarnations.count_receipt(stream, &Receipt::decode(body).ok()?)
+    }
+
+    pub fn get_incarnations(&self, station: NodeId) -> Option<&Incarnations> {
+        self.incarnations.get(&station)
     }
 
     /// Returns the valid receipts of `stream` from the stations for which `is_selected` holds, by ascending station.
-    fn iter_receipts(
+    pub fn iter_receipts(
         &self,
         stream: StreamId,
         is_selected: impl Fn(NodeId) -> bool,
     ) -> impl Iterator<Item = (NodeId, RoaringBitmap)> {
         let bodies = self.bodies.get(&stream).into_iter().flatten().filter(move |(author, _)| is_selected(*author));
-        bodies.filter_map(|(author, body)| Some((*author, self.decode_receipt(*author, body)?)))
+        bodies.filter_map(move |(author, body)| Some((*author, self.decode_receipt(stream, *author, body)?)))
     }
 
     /// Returns the stations that have a valid receipt for `alias`.

@@ -1,8 +1,16 @@
-//! Receipts and incarnations: what is saved, and what a station may sign (invariants I2, I3, I7 and I8).
+//! What is saved, and what a station may sign (invariants I2, I3, I7, I8 and I10).
 //!
-//! A *receipt* lists everything of one stream that a station has verified and synced. It names the station's
-//! *incarnation*, a random number that is new at every start and every detected loss. Revoking an incarnation voids its
-//! receipts. An observation is *saved* while two stations have valid receipts for it.
+//! A *receipt* lists everything of one stream that a station has verified and synced. [`cairn_model::claim`] defines
+//! when one is valid. An observation is *saved* while two stations have valid receipts for it.
+//!
+//! Every node has a [`ledger`]. Robots and satellites also have a [`loss_watch`], and stations an [`archive`], which owns
+//! the other modules here.
 
+pub mod archive;
+pub mod completeness;
+mod incarnations;
 pub mod issuer;
 pub mod ledger;
+pub mod loss_watch;
+mod restoration;
+mod retirement;

@@ -264,6 +264,10 @@ impl Link {
         self.plan_outdated_at.get_or_insert(now);
     }
 
+    pub fn has_plan(&self) -> bool {
+        self.planned_at.is_some()
+    }
+
     /// Returns whether the link has a plan that is outdated, and old enough to replace.
     pub fn is_plan_due(&self, context: &Context) -> bool {
         let period_ms =
@@ -340,6 +344,9 @@ impl Link {
     pub fn handle_tick(&mut self, context: &Context) {
         if self.budget.is_outdated(&context.config, self.peer, context.now) {
             self.reset_budget(context);
+        }
+        if let Some(aliases) = self.receiver.poll_unstored(context.now) {
+            self.send_urgent(Message::Unstored(aliases.to_encoded()));
         }
         if self.retry_timer.poll(context.now, DEFERRED_RETRY_MS) {
             self.queue.retry_deferred(context.now);

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::Role;
-use cairn_model::message::{Offer, OfferEntry, ProtocolError};
+use cairn_model::message::{Message, Offer, OfferEntry, ProtocolError};
 use cairn_model::storage::StorageClass;
 
 use super::queue::{MAX_OFFER_ENTRY_COUNT, MAX_OUTSTANDING_OFFER_COUNT};
@@ -13,6 +13,12 @@ use crate::timer::has_elapsed;
 
 /// A link that has been granted nothing for this long may race another link that brings the same item.
 const RACE_DELAY_MS: i64 = 3000;
+/// The peer is asked this long after a failed write to send the payload again. While no write succeeds, the delay
+/// doubles up to [`MAX_RETRY_DOUBLING_COUNT`] times, so that a broken disk wastes little of the link.
+const RETRY_DELAY_MS: i64 = 4000;
+const MAX_RETRY_DOUBLING_COUNT: u32 = 6;
+/// Far above what a link carries during one read of the index.
+const MAX_DEFERRED_BYTES: usize = 64 << 20;
 
 #[derive(Default)]
 pub struct Receiver {
@@ -26,6 +32,13 @@ pub struct Receiver {
     first_conflict_at: Option<Timestamp>,
     /// The aliases of every [`crate::driver::Action::DiscardTransfers`] since the link opened.
     discarded: AliasSet,
+    /// The peer's payloads that could not be stored, and the time of the first failure that it has not been told of.
+    unstored: Option<(Timestamp, AliasSet)>,
+    /// How often it has been told of failures since the last successful write.
+    retry_count: u32,
+    /// Oldest first. They wait while a station reads a retired stream that the first of them names.
+    deferred_messages: VecDeque<Message>,
+    deferred_bytes: usize,
 }
 
 impl Receiver {
@@ -76,6 +89,43 @@ impl Receiver {
 
     pub fn record_payload(&mut self) {
         self.has_received_payload = true;
+        self.retry_count = 0;
+    }
+
+    pub fn record_store_failure(&mut self, alias: Alias, now: Timestamp) {
+        if !self.is_discarded(alias) {
+            self.unstored.get_or_insert_with(|| (now, AliasSet::new())).1.insert(alias);
+        }
+    }
+
+    /// Returns the payloads that the peer should now offer again.
+    pub fn poll_unstored(&mut self, now: Timestamp) -> Option<AliasSet> {
+        let delay_ms = RETRY_DELAY_MS << self.retry_count.min(MAX_RETRY_DOUBLING_COUNT);
+        let (_, aliases) = self.unstored.take_if(|(failed_at, _)| has_elapsed(now, *failed_at, delay_ms))?;
+        self.retry_count += 1;
+        Some(aliases)
+    }
+
+    pub fn has_deferred_messages(&self) -> bool {
+        !self.deferred_messages.is_empty()
+    }
+
+    pub fn defer_message(&mut self, message: Message) -> Result<(), ProtocolError> {
+        self.deferred_bytes += message.encoded_len() + size_of::<Message>();
+        self.deferred_messages.push_back(message);
+        ProtocolError::check_limit("deferred_message_bytes", self.deferred_bytes, MAX_DEFERRED_BYTES)
+    }
+
+    pub fn pop_deferred_message(&mut self) -> Option<Message> {
+        let message = self.deferred_messages.pop_front()?;
+        self.deferred_bytes -= message.encoded_len() + size_of::<Message>();
+        Some(message)
+    }
+
+    /// Undoes [`Self::pop_deferred_message`].
+    pub fn restore_deferred_message(&mut self, message: Message) {
+        self.deferred_bytes += message.encoded_len() + size_of::<Message>();
+        self.deferred_messages.push_front(message);
     }
 
     /// Notes that the peer has offered an item that another transfer is bringing.

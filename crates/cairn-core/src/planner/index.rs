@@ -143,19 +143,6 @@ impl TileIndex {
         }
     }
 
-    /// Returns the index of the same items under a changed value model or changed retractions.
-    pub fn rebuild(&self, fleet: &Fleet) -> Self {
-        let (mut rebuilt, mut spanning) = (Self::default(), AliasSet::new());
-        for tile in self.list_tiles() {
-            let is_new = |candidate: &&Candidate| !candidate.spans_tiles() || spanning.insert(candidate.alias());
-            self.get_candidates(tile)
-                .iter()
-                .filter(is_new)
-                .for_each(|candidate| rebuilt.insert(&candidate.item, fleet));
-        }
-        rebuilt
-    }
-
     pub fn retain(&mut self, is_retained: impl Fn(&Candidate) -> bool) {
         self.tiles.retain(|_, entry| {
             self.candidate_count -= entry.candidates.extract_if(.., |candidate| !is_retained(candidate)).count();

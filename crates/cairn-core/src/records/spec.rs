@@ -36,6 +36,8 @@ pub enum Lifetime {
     WhileRecent,
     /// A satellite drops it some time after receiving it. Other nodes keep it.
     LimitedOnSatellites,
+    /// Every node but its author drops it some time after receiving it, and then refuses that version.
+    WhileRenewed,
     /// A robot or satellite drops it some time after receiving it, unless it has payloads of the subject stream.
     WhileStreamIsHeld,
 }
@@ -76,7 +78,7 @@ impl RecordSpec {
             }
             RecordKind::DEMAND => Self {
                 authors: Authors::Roles(&[Role::Robot]),
-                lifetime: Lifetime::LimitedOnSatellites,
+                lifetime: Lifetime::WhileRenewed,
                 robot_relevance: RobotRelevance::IfPostdated,
                 ..base
             },
@@ -84,6 +86,13 @@ impl RecordSpec {
                 authors: STATIONS,
                 storage: Storage::Deferred,
                 lifetime: Lifetime::WhileStreamIsHeld,
+                is_custody_claim: true,
+                ..base
+            },
+            RecordKind::ARCHIVE => Self {
+                authors: STATIONS,
+                storage: Storage::DeferredOnStations,
+                robot_relevance: RobotRelevance::Never,
                 is_custody_claim: true,
                 ..base
             },

@@ -21,6 +21,9 @@ use crate::entropy::Entropy;
 
 /// A record of limited lifetime is dropped this many cycles after it was last received.
 const RETENTION_CYCLES: i64 = 24;
+/// A robot keeps the receipts of this many of its streams of which it holds nothing. It may download one of their
+/// observations again, and without receipts would take custody of it until it has asked for them.
+const MAX_UNHELD_OWN_STREAM_COUNT: usize = 64;
 
 enum DecodedBody {
     Demand(Demand),
@@ -58,6 +61,8 @@ pub struct RecordTable {
     records: FxHashMap<RecordKey, ReceivedRecord>,
     /// The keys of `records`, for scans in order.
     keys: BTreeSet<RecordKey>,
+    /// The last version of each [`Lifetime::WhileRenewed`] record that has expired: at most one per node.
+    expired_versions: FxHashMap<RecordKey, u64>,
     /// Counts the new versions.
     generation: u64,
     /// Counts those of them that can change what a robot is told.
@@ -148,22 +153,24 @@ impl RecordTable {
         if size_bytes > MAX_RECORD_BYTES { Err(RecordTooLarge { key, size_bytes }) } else { Ok(record) }
     }
 
-    /// Inserts a version that peers should learn of. Returns whether it is the first of its key.
-    pub fn insert_record(&mut self, context: &Context, record: Record, sender_role: Option<Role>) -> bool {
+    /// Inserts a version that peers should learn of.
+    pub fn insert_record(&mut self, context: &Context, record: Record, sender_role: Option<Role>) {
         self.generation += 1;
         self.robot_generation += u64::from(match RecordSpec::for_kind(record.key.kind).robot_relevance {
             RobotRelevance::Always => true,
             RobotRelevance::IfPostdated => spec::is_postdated(context, &record),
             RobotRelevance::Never => false,
         });
-        self.insert_unannounced(context, record, sender_role)
+        self.insert_unannounced(context, record, sender_role);
     }
 
     /// As [`Self::insert_record`], for a version that this node is about to replace with one of its own.
-    pub fn insert_unannounced(&mut self, context: &Context, record: Record, sender_role: Option<Role>) -> bool {
+    pub fn insert_unannounced(&mut self, context: &Context, record: Record, sender_role: Option<Role>) {
         let key = record.key;
         let received = ReceivedRecord { record, received_at: context.now, sender_role, body: OnceLock::new() };
-        self.records.insert(key, received).is_none() && self.keys.insert(key)
+        if self.records.insert(key, received).is_none() {
+            self.keys.insert(key);
+        }
     }
 
     /// Notes that a peer still spreads the record.
@@ -171,29 +178,64 @@ impl RecordTable {
         self.records.entry(key).and_modify(|received| received.received_at = now);
     }
 
+    /// Returns whether this node refuses the version because of its age.
+    pub fn has_expired(&self, context: &Context, key: RecordKey, version: u64) -> bool {
+        spec::has_expired(context, key.kind, version) || self.expired_versions.get(&key) == Some(&version)
+    }
+
+    pub fn remove_record(&mut self, key: RecordKey) {
+        self.records.remove(&key);
+        self.keys.remove(&key);
+        self.records.shrink_to(4 * self.records.len());
+    }
+
+    /// Returns the latest streams of this robot that it has receipts for, and holds nothing of.
+    fn collect_unheld_own_streams(&self, context: &Context, held: &AliasSet) -> BTreeSet<u64> {
+        let receipts = self.iter_subjects(RecordKind::RECEIPT, get_robot_subjects(context.id()));
+        let mut unheld: Vec<_> =
+            receipts.filter(|record| held.get_stream(StreamId(record.key.subject)).is_none()).collect();
+        unheld.sort_by_key(|record| std::cmp::Reverse(record.version));
+        let mut streams = BTreeSet::new();
+        for record in unheld {
+            if streams.len() < MAX_UNHELD_OWN_STREAM_COUNT {
+                streams.insert(record.key.subject);
+            }
+        }
+        streams
+    }
+
     /// Removes the records whose [`Lifetime`] has ended on a node that holds `held`, and returns their keys.
     pub fn remove_expired(&mut self, context: &Context, held: &AliasSet) -> Vec<RecordKey> {
+        let kept_streams = self.collect_unheld_own_streams(context, held);
         let has_expired = |received: &&ReceivedRecord| {
-            let key = received.record.key;
+            let Record { key, version, .. } = received.record;
             let is_old = !context.is_within_cycles(received.received_at, RETENTION_CYCLES);
+            // A restart resets `received_at`, and some nodes restart more often than the retention lasts.
+            let has_old_version =
+                !context.is_within_cycles(spec::get_version_time(key.kind, version), RETENTION_CYCLES);
             match RecordSpec::for_kind(key.kind).lifetime {
                 Lifetime::Permanent => false,
-                Lifetime::WhileRecent => !spec::is_recent(context, key.kind, received.record.version),
+                Lifetime::WhileRecent => !spec::is_recent(context, key.kind, version),
                 Lifetime::LimitedOnSatellites => is_old && context.role == Role::Satellite,
+                Lifetime::WhileRenewed => {
+                    // An old version may come from a slow clock. Its author then keeps sending new ones.
+                    let is_silent = !context.is_within_cycles(received.received_at, spec::RECENT_CYCLES);
+                    key.author != context.id() && (is_old || (has_old_version && is_silent))
+                }
                 Lifetime::WhileStreamIsHeld => {
-                    // A robot may download its own evicted observation again, and would take custody without receipts.
-                    let stream = StreamId(key.subject);
-                    is_old
+                    (is_old || (has_old_version && received.sender_role.is_none()))
                         && context.role != Role::Station
-                        && stream.source() != context.id()
-                        && held.get_stream(stream).is_none()
+                        && held.get_stream(StreamId(key.subject)).is_none()
+                        && !kept_streams.contains(&key.subject)
                 }
             }
         };
         let keys: Vec<_> = self.iter().filter(has_expired).map(|received| received.record.key).collect();
-        for key in &keys {
-            self.records.remove(key);
-            self.keys.remove(key);
+        for &key in &keys {
+            if RecordSpec::for_kind(key.kind).lifetime == Lifetime::WhileRenewed {
+                self.expired_versions.insert(key, self.records[&key].record.version);
+            }
+            self.remove_record(key);
         }
         keys
     }

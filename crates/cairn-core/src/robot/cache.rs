@@ -45,6 +45,12 @@ impl RobotCache {
         self.get_offer_limits(inventory, now).declined.is_some_and(|declined| declined.contains(alias))
     }
 
+    /// Forgets the rankings so far, after the values of observations have changed.
+    pub fn forget_rankings(&mut self) {
+        self.evicted = AliasSet::new();
+        self.marginal_score = None;
+    }
+
     /// Forgets what was evicted, if the intents have changed since or space has become free.
     pub fn review_evicted(&mut self, inventory: &Inventory, intents: &Intents, now: Timestamp) {
         let times: Vec<_> = intents.iter_current(now).map(|intent| (intent.name.clone(), intent.expected_at)).collect();

@@ -14,6 +14,10 @@ use crate::driver::{Intent, MAX_INTENT_COUNT, RequestError};
 #[derive(Default)]
 pub struct Intents {
     by_name: BTreeMap<String, Intent>,
+    /// By name: the previous state of each intent that a request has changed since the last transaction started.
+    replaced: BTreeMap<String, Option<Intent>>,
+    /// The same for the transaction in progress.
+    committing: BTreeMap<String, Option<Intent>>,
 }
 
 fn has_expired(intent: &Intent, now: Timestamp) -> bool {
@@ -31,12 +35,39 @@ impl Intents {
         if self.by_name.len() >= MAX_INTENT_COUNT && !self.by_name.contains_key(&intent.name) {
             return Err(RequestError::TooManyIntents);
         }
-        self.by_name.insert(intent.name.clone(), intent);
+        let name = intent.name.clone();
+        let previous = self.by_name.insert(name.clone(), intent);
+        self.replaced.entry(name).or_insert(previous);
         Ok(())
     }
 
     pub fn withdraw_intent(&mut self, name: &str) -> Result<(), RequestError> {
-        self.by_name.remove(name).map(drop).ok_or_else(|| RequestError::UnknownIntent(name.into()))
+        let previous = self.by_name.remove(name).ok_or_else(|| RequestError::UnknownIntent(name.into()))?;
+        self.replaced.entry(name.into()).or_insert(Some(previous));
+        Ok(())
+    }
+
+    pub fn start_commit(&mut self) {
+        self.committing = std::mem::take(&mut self.replaced);
+    }
+
+    /// Undoes the requests of a failed transaction, since their clients are told that they failed. Returns whether that
+    /// has changed any intent.
+    pub fn finish_commit(&mut self, is_durable: bool) -> bool {
+        let committed = std::mem::take(&mut self.committing);
+        if is_durable || committed.is_empty() {
+            return false;
+        }
+        for (name, previous) in committed {
+            if let Some(later_previous) = self.replaced.get_mut(&name) {
+                *later_previous = previous;
+            } else if let Some(intent) = previous {
+                self.by_name.insert(name, intent);
+            } else {
+                self.by_name.remove(&name);
+            }
+        }
+        true
     }
 
     /// Removes expired intents only when their slots are needed, so that a wrong clock loses none. Returns their names.

@@ -15,12 +15,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet, StreamId};
+use cairn_model::fix::Fix;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::item::{ByteRange, Item};
 use cairn_model::message::{Message, RecordVersion};
 use cairn_model::record::{Record, RecordKind};
 use cairn_model::record_body::{Demand, LeaseRenewal};
-use cairn_model::storage::{StorageClass, get_footprint_bytes};
+use cairn_model::storage::{StorageClass, Transaction, get_footprint_bytes};
 use cairn_model::transfer::TransferClass;
 use prost::Message as _;
 
@@ -36,7 +37,7 @@ use crate::admission::eviction::{SpaceRequest, SpaceStatus};
 use crate::admission::offers::OfferLimits;
 use crate::admission::waiting::PendingPut;
 use crate::driver::{Action, Intent, RequestError, RequestId};
-use crate::durability::issuer::AUDIT_CYCLES;
+
 use crate::forwarding::enqueue_spare_copies;
 use crate::gossip::{FLEET_KINDS, list_versions};
 use crate::link::connection::LONG_LINK_PERIOD_MS;
@@ -98,7 +99,7 @@ impl Robot {
     fn send_demand(&self, services: &mut Services, peer: NodeId) {
         let demand = Demand {
             min_score: self.cache.get_admission_score(&services.context, &services.inventory, &self.intents),
-            open_streams: self.custody.list_open_streams(&services.inventory),
+            open_streams: self.custody.list_open_streams(&services.context, &services.inventory),
             ..build_demand(services, &self.intents, &services.links[peer])
         };
         if let Some(record) = services.publish_record(RecordKind::DEMAND, 0, &demand.encode_to_vec()) {
@@ -106,6 +107,10 @@ impl Robot {
             link.exchange_mut().record_sent(record.key, record.version);
             link.send_urgent(Message::Record(record.as_bytes().clone()));
         }
+    }
+
+    fn send_demands(&self, services: &mut Services) {
+        services.links.list_peers().into_iter().for_each(|peer| self.send_demand(services, peer));
     }
 
     fn refresh_link(&mut self, services: &mut Services, peer: NodeId) {
@@ -158,7 +163,10 @@ impl Robot {
     fn add_capture(&mut self, services: &mut Services, item: &Arc<Item>) {
         let now = services.context.now;
         self.air_time.add_capture(item.size_bytes);
-        services.location.record_position(services.context.fleet(), item.effective_at.min(now), item.position);
+        if services.location.record_capture(&services.context, Fix { time: item.effective_at, position: item.position })
+        {
+            services.persistence.write_entry_later(EntryKey::Position);
+        }
         if services.links.is_empty() {
             return;
         }
@@ -248,7 +256,7 @@ impl RoleHandler for Robot {
     fn finish_start(&mut self, services: &mut Services) {
         let unsent = services.inventory.custody().difference(&self.leases.collect_leased());
         services.inventory.iter_items(&unsent).for_each(|item| self.air_time.add_capture(item.size_bytes));
-        self.custody.invalidate_all(&services.context, &services.inventory);
+        self.custody.finish_start(&services.context, &services.inventory, &services.records);
         self.update_custody(services);
     }
 
@@ -276,6 +284,7 @@ impl RoleHandler for Robot {
                 }
             }
             LinkEvent::Refresh => self.refresh_link(services, peer),
+            LinkEvent::PayloadsUnstored(_) => self.plan_uploads(services, peer, Some(now)),
             LinkEvent::HelloReceived => self.plan_reuploads(services, peer),
             LinkEvent::SpareCopiesNeeded(aliases) => {
                 enqueue_spare_copies(
@@ -304,7 +313,7 @@ impl RoleHandler for Robot {
                 match stored.sender {
                     _ if !is_new => {}
                     None => self.add_capture(services, &stored.item),
-                    Some(_) => self.custody.add_download(&services.context, stored.item.alias),
+                    Some(_) => self.custody.add_download(&services.context, &services.inventory, stored.item.alias),
                 }
                 self.evict_excess(services);
             }
@@ -314,30 +323,46 @@ impl RoleHandler for Robot {
                     self.custody.add_loss(&services.context, &mut services.persistence, corrupt);
                 }
             }
-            InventoryChange::Committed => self.answer_puts(services),
+            InventoryChange::Committed { is_durable } => {
+                if self.intents.finish_commit(is_durable) {
+                    self.send_demands(services);
+                }
+                self.answer_puts(services);
+            }
             InventoryChange::CapacityChanged => {
                 self.evict_excess(services);
                 self.answer_puts(services);
             }
-            InventoryChange::Loaded(_) => {}
+            InventoryChange::Loaded(_) | InventoryChange::RetiredLoaded { .. } => {}
         }
     }
 
     fn handle_record_change(&mut self, services: &mut Services, change: RecordChange) {
-        let RecordChange::Accepted { record, is_first } = change else { return };
+        let RecordChange::Accepted { record } = change else { return };
         let stream = StreamId(record.key.subject);
         match record.key.kind {
-            RecordKind::INCARNATIONS => {
-                self.custody.handle_incarnations(&services.context, &services.inventory, &record, is_first)
-            }
-            RecordKind::RECEIPT => self.custody.invalidate_stream(&services.context, stream),
+            RecordKind::INCARNATIONS => self.custody.handle_incarnations(
+                &services.context,
+                &services.inventory,
+                &mut services.persistence,
+                &record,
+            ),
+            RecordKind::RECEIPT => self.custody.invalidate_stream(&services.context, &services.inventory, stream),
             RecordKind::LEASE if stream.source() == services.context.id() => self.renew_lease(services, &record),
             _ => {}
         }
     }
 
-    fn handle_fleet_change(&mut self, services: &mut Services) {
+    fn handle_fleet_change(&mut self, services: &mut Services, has_new_values: bool) {
         self.custody.invalidate_all(&services.context, &services.inventory);
+        if has_new_values {
+            self.cache.forget_rankings();
+        }
+        self.send_demands(services);
+    }
+
+    fn start_commit(&mut self, _services: &Services, _transaction: &mut Transaction) {
+        self.intents.start_commit();
     }
 
     fn handle_request(&mut self, services: &mut Services, id: RequestId, request: Request) {
@@ -353,7 +378,7 @@ impl RoleHandler for Robot {
             return services.fail_request(id, error);
         }
         services.persistence.write_for_request(id, [EntryKey::Intent(name)]);
-        services.links.list_peers().into_iter().for_each(|peer| self.send_demand(services, peer));
+        self.send_demands(services);
     }
 
     fn update_custody(&mut self, services: &mut Services) {
@@ -383,10 +408,12 @@ impl RoleHandler for Robot {
     }
 
     fn list_records(&self, services: &mut Services, peer: NodeId) -> Vec<RecordVersion> {
-        // A robot may hold the only receipt that shows a restarted station what it has lost.
-        let returns_receipts = self.custody.has_station_restarted_within(&services.context, AUDIT_CYCLES / 2);
+        let Services { context, inventory, ledger, .. } = &*services;
         list_versions(&services.records, |received| match received.record.key {
-            key if key.kind == RecordKind::RECEIPT => returns_receipts || key.author == peer,
+            key if key.kind == RecordKind::RECEIPT => {
+                key.author == peer
+                    || self.custody.returns_receipt(context, inventory, ledger, StreamId(key.subject), key.author)
+            }
             key => FLEET_KINDS.contains(&key.kind) || key.author == services.context.id(),
         })
     }

@@ -2,12 +2,15 @@
 
 use std::cmp::Reverse;
 
-use cairn_model::alias::{Alias, AliasSet, SEQUENCE_LIMIT, StreamId};
+use cairn_model::alias::{Alias, AliasSet, StreamId};
 use cairn_model::fleet::NodeId;
 
 use crate::driver::Action;
 use crate::entropy::Entropy;
 use crate::services::Services;
+
+/// The receipt of a stream of this length fits in a record, whichever of its observations are missing.
+const MAX_STREAM_LENGTH: u32 = 1 << 20;
 
 /// Assigns consecutive aliases. The stream is random and new at every start, so no wipe or rollback can reuse one.
 #[derive(Default)]
@@ -17,7 +20,7 @@ pub struct AliasAllocator {
 
 impl AliasAllocator {
     pub fn allocate_alias(&mut self, robot: NodeId, entropy: &mut Entropy) -> Alias {
-        let alias = match self.next_alias.filter(|alias| alias.sequence < SEQUENCE_LIMIT) {
+        let alias = match self.next_alias.filter(|alias| alias.sequence < MAX_STREAM_LENGTH) {
             Some(alias) => alias,
             None => Alias { stream: StreamId::new(robot, entropy.generate_nonce()), sequence: 0 },
         };

@@ -128,6 +128,15 @@ impl Carrier {
         }
     }
 
+    /// Queues the undelivered members of `aliases` again for a satellite that could not store them.
+    pub fn repeat_backlog(&self, context: &Context, inventory: &Inventory, link: &mut Link, aliases: &AliasSet) {
+        if self.earlier_satellites.contains(&link.peer()) {
+            for item in inventory.iter_items(&self.undelivered.intersection(aliases)) {
+                link.enqueue_transfer(self.create_transfer(context, inventory, item, Some(context.now)));
+            }
+        }
+    }
+
     fn enqueue_backlog(&self, context: &Context, inventory: &Inventory, link: &mut Link) {
         for item in inventory.iter_items(&self.undelivered) {
             link.enqueue_transfer(self.create_transfer(context, inventory, item, None));

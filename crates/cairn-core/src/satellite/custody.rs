@@ -7,12 +7,16 @@ use cairn_model::alias::{Alias, AliasSet, StreamId};
 use cairn_model::chunk::get_chunk_indexes;
 use cairn_model::fleet::NodeId;
 use cairn_model::item::ByteRange;
+use cairn_model::record::Record;
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
 
+use crate::context::Context;
 use crate::durability::ledger::{CustodyChange, ReceiptLedger};
+use crate::durability::loss_watch::LossWatch;
 use crate::inventory::Inventory;
 use crate::link::connection::GRANT_EXCLUSION_MS;
+use crate::records::table::RecordTable;
 use crate::timer::has_elapsed;
 
 /// After a link closes, the writes of what has already arrived on it end within this time.
@@ -24,6 +28,9 @@ pub struct SatelliteCustody {
     outdated_streams: BTreeSet<StreamId>,
     /// What was saved at the last review.
     saved: AliasSet,
+    /// Cached payloads that the next review takes into custody, unless they are known to be saved.
+    endangered: AliasSet,
+    losses: LossWatch,
     /// The chunks of partial payloads that a station has confirmed.
     confirmed_chunks: BTreeMap<Alias, RoaringBitmap>,
     /// To whom and when each custody transfer that has not yet arrived was granted.
@@ -45,6 +52,31 @@ impl SatelliteCustody {
         self.outdated_streams.extend(streams);
     }
 
+    /// Called once, after every entry has been restored.
+    pub fn finish_start(&mut self, inventory: &Inventory, records: &RecordTable) {
+        self.losses.restore_records(records);
+        self.invalidate_streams(inventory.iter_streams());
+    }
+
+    /// Handles a station's new incarnations `record`. Returns whether the caller must persist [`Self::encode_entry`].
+    pub fn handle_incarnations(&mut self, context: &Context, inventory: &Inventory, record: &Record) -> bool {
+        self.invalidate_streams(inventory.iter_streams());
+        let has_new_loss = self.losses.insert_record(record, context.now);
+        if has_new_loss {
+            let exposure = self.losses.compute_exposure(context);
+            self.endangered.insert_all(&exposure.collect_endangered(inventory.iter_cached_items()));
+        }
+        has_new_loss
+    }
+
+    pub fn encode_entry(&self) -> Vec<u8> {
+        self.losses.encode_entry()
+    }
+
+    pub fn restore_entry(&mut self, value: &[u8]) {
+        self.losses.restore_entry(value);
+    }
+
     /// Performs the scheduled comparisons. Returns `None` if there were none.
     pub fn review_streams(&mut self, inventory: &Inventory, ledger: &mut ReceiptLedger) -> Option<CustodyChange> {
         if self.outdated_streams.is_empty() {
@@ -57,8 +89,10 @@ impl SatelliteCustody {
             let custody = get_sequences(inventory.custody());
             let saved = &ledger.get_summary(stream).saved;
             change.released.insert_stream(stream, &custody & saved);
-            // A satellite receives no receipts for most of its cache, so it takes back only what it knew to be saved.
-            change.returned.insert_stream(stream, (&held - saved - custody) & self.saved.remove_stream(stream));
+            // A satellite receives no receipts for most of its cache, so it takes back only what it knew to be saved, and
+            // what the stations' losses endanger.
+            let returnable = self.saved.remove_stream(stream) | self.endangered.remove_stream(stream);
+            change.returned.insert_stream(stream, (&held - saved - custody) & returnable);
             self.saved.insert_stream(stream, held & saved);
         }
         Some(change)

@@ -213,17 +213,23 @@ fn publish_delivery(services: &mut Services, link: &Link) {
 
 impl RoleHandler for Satellite {
     fn restore_entry(&mut self, _services: &mut Services, key: EntryKey, value: Bytes) {
-        if key == EntryKey::Delivered {
-            self.carrier.restore_entry(&value);
+        match key {
+            EntryKey::Delivered => self.carrier.restore_entry(&value),
+            EntryKey::StationLosses => self.custody.restore_entry(&value),
+            _ => {}
         }
     }
 
     fn encode_entry(&self, services: &Services, key: &EntryKey) -> Option<Vec<u8>> {
-        (*key == EntryKey::Delivered).then(|| self.carrier.encode_entry(&services.inventory))
+        match key {
+            EntryKey::Delivered => Some(self.carrier.encode_entry(&services.inventory)),
+            EntryKey::StationLosses => Some(self.custody.encode_entry()),
+            _ => None,
+        }
     }
 
     fn finish_start(&mut self, services: &mut Services) {
-        self.custody.invalidate_streams(services.inventory.iter_streams());
+        self.custody.finish_start(&services.inventory, &services.records);
         self.update_custody(services);
     }
 
@@ -257,6 +263,9 @@ impl RoleHandler for Satellite {
             }
             LinkEvent::HelloReceived if links[peer].peer_role() == Role::Satellite => {
                 self.carrier.compare_hello(context, inventory, &mut links[peer]);
+            }
+            LinkEvent::PayloadsUnstored(aliases) if links[peer].peer_role() == Role::Satellite => {
+                self.carrier.repeat_backlog(context, inventory, &mut links[peer], aliases);
             }
             LinkEvent::StagingDue { eligible_at } => plan_crosslink(services, peer, eligible_at),
             LinkEvent::SpareCopiesNeeded(aliases) => {
@@ -301,20 +310,25 @@ impl RoleHandler for Satellite {
             }
             InventoryChange::Corrupted(corrupt) => self.forget_payloads(&AliasSet::from_iter([corrupt.alias])),
             InventoryChange::CapacityChanged => self.next_headroom_check_bytes = 0,
-            InventoryChange::Committed | InventoryChange::Loaded(_) => {}
+            InventoryChange::Committed { .. } | InventoryChange::Loaded(_) | InventoryChange::RetiredLoaded { .. } => {}
         }
     }
 
     fn handle_record_change(&mut self, services: &mut Services, change: RecordChange) {
-        let RecordChange::Accepted { record, .. } = change else { return };
+        let RecordChange::Accepted { record } = change else { return };
         match record.key.kind {
-            RecordKind::INCARNATIONS => self.custody.invalidate_streams(services.inventory.iter_streams()),
+            RecordKind::INCARNATIONS => {
+                let has_new_loss = self.custody.handle_incarnations(&services.context, &services.inventory, &record);
+                if has_new_loss {
+                    services.persistence.write_entry(EntryKey::StationLosses);
+                }
+            }
             RecordKind::RECEIPT => self.custody.invalidate_streams([StreamId(record.key.subject)]),
             _ => {}
         }
     }
 
-    fn handle_fleet_change(&mut self, services: &mut Services) {
+    fn handle_fleet_change(&mut self, services: &mut Services, _has_new_values: bool) {
         self.custody.invalidate_streams(services.inventory.iter_streams());
     }
 

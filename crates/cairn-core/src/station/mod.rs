@@ -1,6 +1,8 @@
 //! A station: it archives everything, signs receipts, replicates to the other stations, and loads passing satellites.
 
 mod activity;
+mod candidates;
+mod claims;
 mod loader;
 mod prefetch;
 mod reachability;
@@ -16,11 +18,13 @@ use cairn_model::fleet::{NodeId, Role};
 use cairn_model::item::Item;
 use cairn_model::message::{Message, ProtocolError, RecordVersion};
 use cairn_model::record::{Record, RecordKind};
-use cairn_model::record_body::{Booking, Incarnations};
+use cairn_model::record_body::Booking;
+use cairn_model::storage::Transaction;
 use cairn_model::transfer::TransferClass;
 use prost::Message as _;
 
 use self::activity::ActivityPublisher;
+use self::candidates::CandidateLoader;
 use self::loader::{LoadPurpose, Loader};
 use self::prefetch::{Prefetch, is_prefetching};
 use self::reachability::{has_live_remote_station, list_remote_stations};
@@ -30,8 +34,8 @@ use self::replication::Replication;
 use crate::admission::eviction::{SpaceRequest, SpaceStatus, Tier};
 use crate::admission::offers::{OfferDecision, OfferLimits};
 use crate::contacts::{compute_staging_horizon_ms, get_link_bytes, iter_coming_contacts};
-use crate::driver::Transfer;
-use crate::durability::issuer::{ClaimCheck, ReceiptIssuer};
+use crate::driver::{Action, RetiredRequest, Transfer};
+use crate::durability::archive::{Archive, RestoredArchive};
 use crate::forwarding::enqueue_partials;
 use crate::gossip::{Announcement, ClaimAudit, FLEET_KINDS, list_versions};
 use crate::inventory::StoredRange;
@@ -41,16 +45,16 @@ use crate::planner::flood::FloodOrder;
 use crate::planner::strategy::{Staging, compute_archive_score, get_strategy};
 use crate::records::spec::RECENT_CYCLES;
 use crate::records::table::get_robot_subjects;
-use crate::role::{InventoryChange, LinkEvent, RoleHandler};
+use crate::role::{InventoryChange, LinkEvent, MessageStatus, RoleHandler};
 use crate::services::{RecordChange, Services};
 use crate::staging::{Load, StagingPlan, StagingView};
 
 /// Set in the subject of a booking for stations, so that it does not replace the booking of the same pass for robots.
 const RELAY_SUBJECT_BIT: u64 = 1 << 48;
 
-#[derive(Default)]
 pub struct Station {
-    issuer: ReceiptIssuer,
+    archive: Archive,
+    candidates: CandidateLoader,
     replication: Replication,
     loader: Loader,
     relay: Relay,
@@ -67,40 +71,24 @@ fn get_booking_subject(link: &Link) -> u64 {
 }
 
 impl Station {
-    pub fn new(now: Timestamp) -> Self {
-        Self { activity: ActivityPublisher::new(now), ..Self::default() }
-    }
-
-    fn publish_incarnations(&self, services: &mut Services) {
-        services.publish_record(RecordKind::INCARNATIONS, 0, &self.issuer.incarnations().encode_to_vec());
-    }
-
-    /// Ends the comparison of state once `peer` has announced its records and sent this station's own.
-    fn check_comparison(&mut self, services: &Services, peer: NodeId) {
-        if !self.issuer.has_compared() && services.links[peer].exchange().is_complete() {
-            let peer_role = services.links[peer].peer_role();
-            self.issuer.finish_comparison(&services.context, peer_role, &services.ledger, services.inventory.held());
+    /// `services` has the restored records.
+    pub fn new(services: &Services, restored: RestoredArchive) -> Self {
+        Self {
+            archive: Archive::new(&services.create_archive_view(), restored),
+            candidates: CandidateLoader::default(),
+            replication: Replication::default(),
+            loader: Loader::default(),
+            relay: Relay::default(),
+            relay_requester: RelayRequester::default(),
+            bookings: Bookings::default(),
+            flood_order: FloodOrder::default(),
+            prefetch: Prefetch::default(),
+            activity: ActivityPublisher::new(services.context.now),
         }
     }
 
-    /// Signs what is held of each changed stream. A payload is held only once it is verified and synced.
-    fn issue_receipts(&mut self, services: &mut Services) {
-        if !self.issuer.has_compared() {
-            return services.links.list_peers().into_iter().for_each(|peer| self.check_comparison(services, peer));
-        }
-        self.issuer.review_recovery(&services.context, &mut services.ledger);
-        let Some(streams) = self.issuer.start_round(&services.context, services.links.iter_peers(Role::Station)) else {
-            return;
-        };
-        let mut signed_bytes = 0;
-        for stream in streams {
-            let Some(sequences) = services.inventory.compact_stream(stream) else { continue };
-            let body = self.issuer.build_receipt(stream, sequences).encode_to_vec();
-            signed_bytes += services
-                .publish_record(RecordKind::RECEIPT, stream.0, &body)
-                .map_or(0, |record| record.as_bytes().len());
-        }
-        self.issuer.finish_round(&services.context, signed_bytes);
+    fn apply_archive_changes(&mut self, services: &mut Services) {
+        claims::apply_changes(&mut self.archive, services, &mut self.candidates);
     }
 
     fn publish_booking(&mut self, services: &mut Services, subject: u64, booking: &Booking) {
@@ -213,7 +201,7 @@ impl Station {
         let item = &stored.item;
         let sender = stored.get_whole_sender();
         self.flood_order.insert(&services.context.config, item);
-        self.issuer.add_item(item.alias);
+        self.archive.record_stored(item.alias, services.context.now);
         // A pass may end before its next plan.
         for peer in self.relay.iter_relaying_peers().filter(|peer| Some(*peer) != sender) {
             self.loader.add_spare(peer, &AliasSet::from_iter([item.alias]));
@@ -243,19 +231,12 @@ impl Station {
 
 impl RoleHandler for Station {
     fn finish_start(&mut self, services: &mut Services) {
-        let id = services.context.id();
-        let held = services.inventory.held();
-        let previous = services.records.get_singleton(RecordKind::INCARNATIONS, id);
-        let previous =
-            previous.and_then(|received| Incarnations::decode(received.record.body()).ok()).unwrap_or_default();
-        let receipted = services.ledger.collect_receipted(|author| author == id);
-        self.loader = Loader::new(held);
-        self.issuer = ReceiptIssuer::start(previous, &receipted, held, &mut services.entropy);
-        self.publish_incarnations(services);
+        self.apply_archive_changes(services);
+        self.candidates.start_loading(&services.inventory);
     }
 
     fn handle_tick(&mut self, services: &mut Services) {
-        self.issue_receipts(services);
+        claims::handle_tick(&mut self.archive, services);
         for (robot, activity) in self.activity.poll_activities(services) {
             services.publish_record(
                 RecordKind::ACTIVITY,
@@ -270,7 +251,7 @@ impl RoleHandler for Station {
 
     fn run_maintenance(&mut self, services: &mut Services) {
         self.bookings.remove_before(services.context.now - RECENT_CYCLES * services.context.cycle_ms());
-        self.loader.trim_index(&services.context, &mut services.inventory);
+        self.candidates.trim_index(&services.context, &mut services.inventory);
     }
 
     fn handle_link_event(&mut self, services: &mut Services, peer: NodeId, event: LinkEvent) {
@@ -293,18 +274,21 @@ impl RoleHandler for Station {
                 }
             }
             LinkEvent::InventoryReceived(aliases) => {
-                let missing = aliases.difference(services.inventory.held());
+                let missing =
+                    aliases.difference(services.inventory.held()).difference(self.archive.get_retired_payloads());
                 if !missing.is_empty() {
                     services.links[peer].send_urgent(Message::Missing(missing.to_encoded()));
                 }
             }
-            LinkEvent::MessageHandled => self.check_comparison(services, peer),
+            LinkEvent::MessageHandled => claims::check_comparison(&mut self.archive, services, peer),
             LinkEvent::StagingDue { eligible_at } => self.plan_satellite(services, peer, eligible_at),
             LinkEvent::SpareCopiesNeeded(aliases) => self.loader.add_spare(peer, aliases),
             LinkEvent::OfferAnswered { offer, decisions } => {
                 for (entry, decision) in offer.entries.iter().zip(decisions) {
                     if *decision == OfferDecision::Held {
                         services.take_custody(entry.alias());
+                    } else if *decision == OfferDecision::NoSpace {
+                        self.archive.record_refused(entry.alias());
                     } else if decision.is_grant() && entry.get_class() != TransferClass::Archive {
                         self.relay.add_relayed(entry.alias());
                     }
@@ -321,12 +305,19 @@ impl RoleHandler for Station {
         }
     }
 
+    fn prepare_message(&mut self, services: &mut Services, peer: NodeId, message: &mut Message) -> MessageStatus {
+        claims::prepare_message(&mut self.archive, services, peer, message)
+    }
+
     fn handle_message(&mut self, services: &mut Services, peer: NodeId, message: Message) -> Result<(), ProtocolError> {
         match message {
             _ if !services.links[peer].is_backbone() => {}
             Message::Digest(digest) => self.replication.receive_digest(services, peer, &digest),
             Message::Inventory(inventory) => {
-                self.loader.add_required(peer, &replication::collect_missing(services.inventory.held(), &inventory)?);
+                let listed = inventory.aliases.to_set()?;
+                let mut missing = replication::collect_missing(services.inventory.held(), inventory.bucket, &listed);
+                claims::remove_settled_streams(services, &listed, &mut missing);
+                self.loader.add_required(peer, &missing);
             }
             Message::Neighbors(neighbors) => {
                 replication::receive_neighbors(&services.context, &mut services.links, peer, &neighbors)
@@ -350,40 +341,71 @@ impl RoleHandler for Station {
             InventoryChange::Corrupted(corrupt) => {
                 self.relay.remove_carried(corrupt.alias);
                 if corrupt.was_whole {
-                    self.issuer.revoke_incarnations(services.inventory.held(), &mut services.entropy);
-                    self.publish_incarnations(services);
+                    self.archive.record_lost(corrupt.alias, services.context.now);
                 }
             }
             InventoryChange::Loaded(items) => match self.loader.finish_load() {
                 Some(LoadPurpose::Link(peer)) => self.enqueue_loaded(services, peer, items),
                 Some(LoadPurpose::Index) => {
-                    self.loader.index_items(&services.context, &mut services.inventory, &mut self.flood_order, items);
+                    self.candidates.finish_batch(
+                        &services.context,
+                        &mut services.inventory,
+                        &mut self.flood_order,
+                        items,
+                    );
                     services.links.iter_mut().for_each(|link| link.invalidate_plan(services.context.now));
                 }
                 None => {}
             },
-            InventoryChange::Committed | InventoryChange::CapacityChanged => {}
+            InventoryChange::RetiredLoaded { request: RetiredRequest::Archive, rows } => {
+                self.archive.finish_lookup(&services.create_archive_view(), rows);
+                self.apply_archive_changes(services);
+            }
+            InventoryChange::RetiredLoaded { request: RetiredRequest::CandidateIndex, rows } => {
+                self.candidates.finish_page(rows.unwrap_or_default());
+            }
+            InventoryChange::Committed { is_durable } => {
+                self.archive.finish_commit(is_durable, services.context.now);
+                self.apply_archive_changes(services);
+            }
+            InventoryChange::CapacityChanged => {}
         }
     }
 
     fn handle_record_change(&mut self, services: &mut Services, change: RecordChange) {
         match change {
-            RecordChange::Accepted { record, .. } if record.key.kind == RecordKind::BOOKING => {
+            RecordChange::Accepted { record } if record.key.kind == RecordKind::BOOKING => {
                 self.apply_booking(services, &record)
             }
-            RecordChange::Accepted { .. } => {}
+            RecordChange::Accepted { record } => claims::handle_record(&mut self.archive, services, &record),
             RecordChange::OwnClaimReceived { record, is_newer } => {
-                let check =
-                    self.issuer.check_own_claim(&record, is_newer, services.inventory.held(), &mut services.entropy);
-                if check == ClaimCheck::MustPublish {
-                    self.publish_incarnations(services);
-                }
+                self.archive.handle_own_record(&services.create_archive_view(), &record, is_newer);
             }
         }
     }
 
+    fn handle_fleet_change(&mut self, services: &mut Services, has_new_values: bool) {
+        self.archive.handle_fleet_change(&services.create_archive_view());
+        if has_new_values {
+            self.flood_order = FloodOrder::default();
+            self.prefetch = Prefetch::default();
+            self.candidates.start_loading(&services.inventory);
+        }
+    }
+
+    fn update_custody(&mut self, services: &mut Services) {
+        self.apply_archive_changes(services);
+    }
+
+    fn start_commit(&mut self, services: &Services, transaction: &mut Transaction) {
+        self.archive.start_commit(&services.create_archive_view(), transaction);
+    }
+
     fn poll_load(&mut self, services: &mut Services) -> Option<AliasSet> {
-        self.loader.poll_load(&services.links, &mut services.ledger, &mut self.relay)
+        if let Some(selection) = self.candidates.poll_page() {
+            services.actions.push(Action::LoadRetired { request: RetiredRequest::CandidateIndex, selection });
+        }
+        self.loader.poll_load(&services.links, &mut services.ledger, &mut self.relay, &mut self.candidates)
     }
 
     /// A station evicts only the prefixes of interrupted transfers (invariant I5).
@@ -410,7 +432,7 @@ impl RoleHandler for Station {
         let is_throttled = !link.is_backbone()
             && link.receiver().has_granted()
             && replication::is_backbone_congested(&services.context, &services.links);
-        OfferLimits { is_throttled, ..OfferLimits::default() }
+        OfferLimits { is_throttled, declined: Some(self.archive.get_retired_payloads()), ..OfferLimits::default() }
     }
 
     fn list_records(&self, services: &mut Services, satellite: NodeId) -> Vec<RecordVersion> {
@@ -442,14 +464,11 @@ impl RoleHandler for Station {
     }
 
     fn get_claim_audit(&self, services: &Services) -> ClaimAudit {
-        ClaimAudit {
-            checks_own_receipts: self.issuer.is_auditing_claims(&services.context),
-            awaits_claims: self.issuer.is_catching_up(),
-        }
+        claims::get_claim_audit(&self.archive, services)
     }
 
-    fn is_catching_up(&self) -> bool {
-        self.issuer.is_catching_up()
+    fn get_archive(&self) -> Option<&Archive> {
+        Some(&self.archive)
     }
 
     fn list_carriers(&self, _services: &Services, alias: Alias) -> Vec<NodeId> {

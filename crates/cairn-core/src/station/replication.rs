@@ -7,7 +7,7 @@ use bytes::Bytes;
 use cairn_model::alias::{AliasSet, EncodedAliasSet, StreamId};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::item::Item;
-use cairn_model::message::{self, Digest, Message, Neighbors, ProtocolError};
+use cairn_model::message::{self, Digest, Message, Neighbors};
 use cairn_model::record::{Record, SIGNATURE_BYTES};
 use cairn_model::transfer::TransferClass;
 use prost::Message as _;
@@ -109,16 +109,16 @@ impl Replication {
     }
 }
 
-/// Returns the members of `held` in the bucket of another station's `inventory` that this station lacks.
-pub fn collect_missing(held: &AliasSet, inventory: &message::Inventory) -> Result<AliasSet, ProtocolError> {
+/// Returns the members of `held` in `bucket` that another station, which has `listed` of that bucket, lacks.
+pub fn collect_missing(held: &AliasSet, bucket: u32, listed: &AliasSet) -> AliasSet {
     let mut missing = AliasSet::new();
     for (stream, sequences) in held.iter_streams() {
-        if get_stream_bucket(stream) == inventory.bucket as usize {
+        if get_stream_bucket(stream) == bucket as usize {
             missing.insert_stream(stream, sequences.clone());
         }
     }
-    missing.remove_all(&inventory.aliases.to_set()?);
-    Ok(missing)
+    missing.remove_all(listed);
+    missing
 }
 
 /// Queues a new item for the linked stations that `sender` does not reach itself.

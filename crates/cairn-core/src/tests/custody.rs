@@ -1,11 +1,12 @@
 //! Receipts, incarnations and leases.
 
-use cairn_model::alias::{AliasSet, StreamId};
+use cairn_model::alias::{AliasSet, EncodedStream, StreamId};
+use cairn_model::claim::{Incarnations, Receipt};
 use cairn_model::fleet::NodeId;
 use cairn_model::item::CHUNK_BYTES;
 use cairn_model::message::{Message, Verdict};
 use cairn_model::record::{Record, RecordKind};
-use cairn_model::record_body::{Incarnations, LeaseRenewal, Receipt};
+use cairn_model::record_body::LeaseRenewal;
 use cairn_model::storage::StorageClass;
 use cairn_model::transfer::TransferClass::{Archive, Spare};
 
@@ -237,6 +238,10 @@ fn station_signs_only_after_comparing_state_and_only_what_is_synced() {
     station.advance_clock(400_000);
     let receipt: Receipt = station.find_own_record(RecordKind::RECEIPT).unwrap();
     assert_eq!(receipt.sequences.to_bitmap(), Ok([0, 3].into()));
+    assert!(station.node.is_catching_up(), "a new disk has compared state only with a satellite");
+    station.open_link(SECOND_STATION);
+    station.pass_record(SECOND_STATION, &sign_incarnations(SECOND_STATION, 1, &[1], &[]));
+    station.finish_comparison(SECOND_STATION);
     assert!(!station.node.is_catching_up());
 }
 
@@ -270,7 +275,9 @@ fn station_revokes_its_incarnation_on_any_sign_of_loss() {
             station.restart_node();
             station.open_link(SATELLITE);
             station.store_in_custody(1);
-            station.pass_record(SATELLITE, &sign_receipt(STATION, incarnation, &[0, 1]));
+            let stream = create_alias(0).stream;
+            let later = Receipt { incarnation, round: 2, sequences: EncodedStream::new(stream, &[0, 1].into()) };
+            station.pass_record(SATELLITE, &sign_record(RecordKind::RECEIPT, stream.0, STATION, 1, &later));
         },
         |station, _| station.pass_event(Event::Corrupted { alias: create_alias(0), size_bytes: SIZE_BYTES }),
         |station, incarnation| station.pass_record(SATELLITE, &sign_receipt(STATION, incarnation, &[0, 1])),
@@ -284,19 +291,20 @@ fn station_revokes_its_incarnation_on_any_sign_of_loss() {
         let mut station = create_station();
         let incarnation = read_incarnations(&station).valid[0];
         cause_loss(&mut station, incarnation);
-        let Incarnations { valid, revoked } = read_incarnations(&station);
+        let Incarnations { valid, revoked, .. } = read_incarnations(&station);
         assert!(revoked.contains(&incarnation) && valid.len() == 1 && valid[0] != incarnation, "loss {index}");
     }
 }
 
 #[test]
-fn clean_restart_revokes_nothing_and_adds_eight_bytes() {
+fn clean_restarts_revoke_nothing_and_take_no_space() {
     let mut station = create_station();
     let count_bytes = |station: &Harness| station.entries.values().map(|value| value.len()).sum::<usize>();
+    station.restart_node();
     let initial_bytes = count_bytes(&station);
     (0..300).for_each(|_| station.restart_node());
     assert!(read_incarnations(&station).revoked.is_empty());
-    assert_eq!((count_bytes(&station) - initial_bytes) / 300, 8);
+    assert_eq!(count_bytes(&station), initial_bytes);
 }
 
 #[test]

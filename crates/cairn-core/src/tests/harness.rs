@@ -6,11 +6,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cairn_model::Timestamp;
 use cairn_model::alias::{AliasSet, EncodedStream};
+use cairn_model::claim::{Incarnations, Receipt};
 use cairn_model::fleet::{Member, NodeId, Role};
 use cairn_model::item::{ByteRange, Item};
 use cairn_model::message::{Message, Offer, OfferEntry, RecordList, Reply, Verdict};
 use cairn_model::record::{Record, RecordKey, RecordKind};
-use cairn_model::record_body::{Incarnations, Receipt};
 use cairn_model::storage::{RestoredState, StorageClass};
 use cairn_model::transfer::TransferClass;
 
@@ -32,15 +32,16 @@ pub fn sign_record(kind: RecordKind, subject: u64, author: NodeId, version: u64,
     Record::sign(RecordKey { kind, subject, author }, version, &body.encode_to_vec(), &HashSigner(author))
 }
 
+/// Returns a record as a station of the first release writes it.
 pub fn sign_incarnations(station: NodeId, version: u64, valid: &[u64], revoked: &[u64]) -> Record {
-    let body = Incarnations { valid: valid.into(), revoked: revoked.into() };
+    let body = Incarnations { valid: valid.into(), revoked: revoked.into(), history: None };
     sign_record(RecordKind::INCARNATIONS, 0, station, version, &body)
 }
 
 /// The receipt is for the stream of [`create_alias`], and its version is its incarnation.
 pub fn sign_receipt(station: NodeId, incarnation: u64, sequences: &[u32]) -> Record {
     let stream = create_alias(0).stream;
-    let body = Receipt { incarnation, sequences: EncodedStream::new(stream, &sequences.iter().collect()) };
+    let body = Receipt { incarnation, round: 0, sequences: EncodedStream::new(stream, &sequences.iter().collect()) };
     sign_record(RecordKind::RECEIPT, stream.0, station, incarnation, &body)
 }
 

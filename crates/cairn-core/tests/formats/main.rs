@@ -88,8 +88,8 @@ fn a_node_cannot_sign_for_another_source() {
 }
 
 #[test]
-fn only_the_first_stamp_counts() {
-    let envelope = Sample::new(900, 9).envelope.with_stamp(START + 500).with_stamp(START + 1);
+fn stamp_bounds_the_effective_time() {
+    let envelope = Sample::new(900, 9).envelope.with_stamp(START + 700).with_stamp(START + 500);
     assert_eq!(envelope.verify(&create_fleet(), &HashSigner(STATION)), Ok(()));
     assert_eq!(envelope.to_item(&create_fleet()).effective_at, START + 500);
 }

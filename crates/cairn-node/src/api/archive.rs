@@ -14,9 +14,11 @@ use crate::Snapshot;
 pub const DEFAULT_PAGE_SIZE: usize = 1000;
 pub const MAX_PAGE_SIZE: usize = 10_000;
 
+/// Fails while a station is catching up.
 pub fn check_caught_up(snapshot: &Snapshot) -> ApiResult<()> {
     if snapshot.is_catching_up {
-        let detail = "this station is catching up with its peers, so its listing could be incomplete";
+        let detail = "this station is catching up, so its listing could be incomplete; ask another station, or list \
+                      what it holds with GET /v1/observations?partial=true or cairn export --partial";
         return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, detail));
     }
     Ok(())

@@ -84,7 +84,7 @@ struct ScheduledContact {
 /// A station knows those of the whole fleet, and another node only its own.
 #[utoipa::path(get, path = "/v1/schedule", responses((status = 200, description = "As published", body = Schedule)))]
 pub async fn get_schedule(api: Api) -> Json<Schedule> {
-    let (snapshot, now) = (api.node.get_snapshot(), api.node.now());
+    let (snapshot, now) = (api.node.get_snapshot(), api.node.estimate_time());
     let (start_at, end_at) = (now - snapshot.fleet.cycle_ms / 2, now + snapshot.fleet.cycle_ms * 3 / 2);
     let contacts = snapshot.plan.contacts().iter().take_while(|contact| contact.start_at < end_at);
     let contacts = contacts.filter(|contact| contact.end_at > start_at).map(|contact| ScheduledContact {

@@ -6,6 +6,7 @@ use axum::Json;
 use axum::http::StatusCode;
 use cairn_client::{Intent, IntentList, Position};
 use cairn_core::driver::{self, RequestError};
+use cairn_model::fix::check_position;
 use cairn_model::fleet::Fleet;
 use cairn_model::grid::Region;
 use cairn_model::observation::{FieldError, validate_name};
@@ -81,10 +82,11 @@ pub async fn delete_intent(api: Api, Segment(name): Segment) -> ApiResult<Status
 
 /// Report the robot's position
 ///
-/// Without it, the position is that of the latest capture.
+/// The newest plausible position counts, whether from here or from a capture.
 #[utoipa::path(put, path = "/v1/position", request_body = Position, responses((status = 204, description = "Durable")))]
 pub async fn put_position(api: Api, JsonBody(position): JsonBody<Position>) -> ApiResult<StatusCode> {
     let position = cairn_model::grid::Position::from_degrees(position.lat, position.lon).map_err(FieldError::from)?;
+    check_position(position).map_err(|error| ApiError::for_field("lat", 0, error))?;
     api.node.report_position(position).await?;
     Ok(StatusCode::NO_CONTENT)
 }

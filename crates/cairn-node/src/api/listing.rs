@@ -18,7 +18,7 @@ use super::problem::{ApiError, ApiResult};
 
 /// List the node's observations in order of arrival
 ///
-/// Status 503 while a station is catching up. Status 410: `cursor` is no longer valid.
+/// Status 503 while a station is catching up, unless `partial` is true. Status 410: `cursor` is no longer valid.
 #[utoipa::path(get, path = "/v1/observations", params(ListParameters),
     responses((status = 200, description = "One page", body = Page)))]
 pub async fn list_observations(api: Api, Parameters(parameters): Parameters<ListParameters>) -> ApiResult<Response> {
@@ -33,7 +33,13 @@ pub async fn list_observations(api: Api, Parameters(parameters): Parameters<List
     if !(1..=MAX_PAGE_SIZE).contains(&limit) {
         return Err(ApiError::for_field("limit", limit, format!("expected 1 to {MAX_PAGE_SIZE}")));
     }
-    check_caught_up(&snapshot)?;
+    let _permits = api.limits.scans.admit_request().await?;
+    // Read before the page, so that what arrives meanwhile is counted or listed, and after any wait for a permit.
+    let missing_count = api.node.count_missing().await?;
+    let snapshot = api.node.get_snapshot();
+    if parameters.partial != Some(true) {
+        check_caught_up(&snapshot)?;
+    }
     let read_page = move |store: &Store| {
         let cursor = parameters.cursor.map_or(Ok(0), |text| resolve_cursor(store, &text))?;
         let page = store.list_observations(&filter, cursor, limit)?;
@@ -49,10 +55,11 @@ pub async fn list_observations(api: Api, Parameters(parameters): Parameters<List
             superseded_by: successors.map(|(id, successor_ids)| (id.to_string(), successor_ids)).collect(),
             next_cursor: page.has_more.then(|| resume_cursor.clone()),
             resume_cursor,
+            partial: snapshot.is_catching_up,
+            missing_count,
         });
         Ok(response.into_response())
     };
-    let _permits = api.limits.scans.admit_request().await?;
     api.node.run_on_store(read_page).await?
 }
 

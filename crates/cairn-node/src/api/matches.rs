@@ -38,10 +38,13 @@ pub fn find_matches(
     let filter = ScanFilter { captured_since: query.since, arrived_after };
     let earlier_deletions = node.get_snapshot().pending_deletions.clone();
     let mut excluded = AliasSet::clone(&earlier_deletions);
+    let time_limits = node.get_snapshot().clock.time_limits.clone();
     loop {
         let mut candidates = Candidates::new(area.region(), fleet, query, now);
         let mut candidate_count = 0;
         let mut scan = node.store().scan_area(area, filter, |item, holding| {
+            let corrected = time_limits.correct_item(item);
+            let item = corrected.as_ref().unwrap_or(item);
             if !query.matches_item(item) || holding == Holding::Payload && excluded.contains(item.alias) {
                 return false;
             }

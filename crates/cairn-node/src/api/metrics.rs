@@ -79,6 +79,8 @@ fn register_status(registry: &mut Registry, status: &Status) {
         ("storage_partial_bytes", "Space of incomplete payloads", storage.partial_bytes),
         ("full", "1 if the latest put or custody offer was refused", status.full.into()),
         ("catching_up", "1 while a station catches up with its peers", status.catching_up.into()),
+        ("missing_observations", "Observations that a station knows to exist, and lacks", status.missing_count),
+        ("live_streams", "Streams in memory", status.live_stream_count),
         ("open_links", "Peers connected now", status.open_links.len() as u64),
         ("warnings", "Conditions that /v1/status lists for an operator", status.warnings.len() as u64),
         ("manifest_number", "The manifest in force", status.manifest_number),

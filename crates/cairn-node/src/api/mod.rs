@@ -27,6 +27,7 @@ mod openapi;
 mod operator_warnings;
 mod preconditions;
 mod problem;
+mod put_warnings;
 mod query;
 mod query_threads;
 mod reports;

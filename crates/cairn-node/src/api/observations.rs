@@ -18,6 +18,7 @@ use super::extract::{Parameters, Segment};
 use super::metadata::build_metadata;
 use super::openapi::Payload;
 use super::problem::{ApiError, ApiResult};
+use super::put_warnings::list_put_warnings;
 use crate::NodeHandle;
 
 /// Store an observation
@@ -38,9 +39,7 @@ pub async fn put_observation(
     let media_type =
         media_type.map_or(DEFAULT_MEDIA_TYPE.into(), |value| String::from_utf8_lossy(value.as_bytes()).into());
     let metadata = build_metadata(&fleet, get_node_name(&fleet, api.node.id()), media_type, parameters)?;
-    let warnings = Vec::from_iter(fleet.model.find_kind(&metadata.kind).is_none().then(|| {
-        format!("kind {:?} is not in the manifest, so the observation is archived but has no value", metadata.kind)
-    }));
+    let warnings = list_put_warnings(&api.node.get_snapshot(), &metadata, api.node.now());
     let limit = BodyLimit { name: "max_payload_bytes", max_bytes: api.max_payload_bytes };
     let (size_bytes, body) = limit.open_stream(request).await?;
     let outcome = api.node.put_observation(metadata, size_bytes, body).await?;

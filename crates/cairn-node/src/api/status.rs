@@ -31,9 +31,13 @@ pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
     let coming_passes = (snapshot.plan.iter_contacts(id, now, Timestamp::MAX))
         .map(|contact| build_pass(contact.get_peer(id), contact.start_at, contact.end_at));
 
+    let clock_error_s = (now - snapshot.clock.estimate_time(now)) / 1000;
+    let clock_warning =
+        format!("the clock differs by {clock_error_s:+} s from the time on which this node's peers agree");
     let conditions = [
+        (clock_error_s != 0, clock_warning.as_str()),
         (member.is_revoked, "this node is revoked"),
-        (status.is_catching_up, "this station is catching up with its peers"),
+        (status.is_catching_up, "this station is catching up, and may lack observations; see missing_count"),
         (status.is_full, "storage is full, and new data is refused"),
         (!status.lost.is_empty(), "the only known copy of an unsaved observation was corrupt; see lost"),
         (now < fleet.created_at, "the clock is earlier than the creation of the fleet"),
@@ -44,13 +48,15 @@ pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
         version: env!("CARGO_PKG_VERSION").into(),
         time: convert_time(now),
         catching_up: status.is_catching_up,
+        missing_count: status.missing_count,
+        live_stream_count: status.live_stream_count,
         full: status.is_full,
         observation_count: status.item_count,
         position: status.position.map(convert_position),
         backlog: Backlog {
             count: status.backlog_count,
             bytes: status.backlog_bytes,
-            oldest_unsaved_age_s: compute_age_s(status.oldest_unsaved_at, now),
+            oldest_unsaved_age_s: compute_age_s(status.oldest_unsaved_at, snapshot.clock.estimate_time(now)),
         },
         storage: Storage {
             capacity_bytes: status.capacity_bytes,

@@ -173,8 +173,9 @@ impl Reception {
 
     fn begin_writer(&self) -> Result<ReceptionWriter, StoreError> {
         let (handle, mut frame) = (&self.handle, self.frame.clone());
-        frame.envelope.verify(&handle.get_snapshot().fleet, &*handle.keyring)?;
-        frame.envelope = frame.envelope.with_stamp(handle.now());
+        let snapshot = handle.get_snapshot();
+        frame.envelope.verify(&snapshot.fleet, &*handle.keyring)?;
+        frame.envelope = frame.envelope.with_arrival_stamp(&snapshot.clock, handle.now(), &snapshot.fleet);
         handle.store.begin_reception(frame)
     }
 

@@ -30,10 +30,11 @@ const INDEX_CACHE_BYTES: u64 = 2 << 30;
 /// An origin holds its own observations in custody, whatever the class.
 pub type PrefillTarget<'a> = (&'a str, &'a (dyn Fn(usize) -> Option<TransferClass> + Sync));
 
-/// Observations that were captured before a cluster starts, in one stream per robot.
+/// Observations that were captured before a cluster starts, by default in one stream per robot.
 pub struct CaptureHistory {
     pub scenario: Scenario,
     sequences: Vec<u32>,
+    has_restart_per_capture: bool,
 }
 
 impl CaptureHistory {
@@ -45,13 +46,20 @@ impl CaptureHistory {
         let sequences = observations.iter().filter_map(|row| counters[row.robot.index()].next()).collect();
         let mut earlier = Scenario { observations, ..scenario.clone() };
         earlier.settings.start_at = scenario.settings.to_timestamp(-scenario.settings.duration_s);
-        Self { scenario: earlier, sequences }
+        Self { scenario: earlier, sequences, has_restart_per_capture: false }
+    }
+
+    /// Gives each observation a stream of its own.
+    #[must_use]
+    pub fn with_restart_per_capture(self) -> Self {
+        Self { has_restart_per_capture: true, ..self }
     }
 
     pub fn get_alias(&self, row: usize) -> Alias {
         let robot = self.scenario.observations[row].robot;
-        let nonce = u64::from(robot.0).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 16;
-        Alias { stream: StreamId::new(robot, nonce), sequence: self.sequences[row] }
+        let (seed, sequence) =
+            if self.has_restart_per_capture { (row as u64, 0) } else { (robot.0.into(), self.sequences[row]) };
+        Alias { stream: StreamId::new(robot, seed.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 16), sequence }
     }
 
     /// Returns the header and the payload of `row`.

@@ -104,20 +104,6 @@ fn corrupt_copy_is_neither_sent_nor_answered() {
 }
 
 #[test]
-fn clock_skew_moves_the_stamp_of_the_first_custodian() {
-    let get_oldest_unsaved_s = |offset_s| {
-        let mut scenario =
-            add_fault(build_scenario(1, 100_000), SATELLITE, 100.0..350.0, FaultKind::ClockSkew { offset_s });
-        scenario.observations[0].time_s = 150.0;
-        scenario.contacts.truncate(UPLOAD + 1);
-        let status = simulate_valid(&scenario).nodes[SATELLITE.index()].status.clone().unwrap();
-        scenario.settings.to_seconds(status.oldest_unsaved_at.unwrap())
-    };
-    assert_eq!(get_oldest_unsaved_s(0.0), 150.0);
-    assert_within(get_oldest_unsaved_s(-120.0), 80.0..83.0);
-}
-
-#[test]
 fn station_recovers_the_payloads_that_it_restarts_without() {
     let lost_files = FaultKind::LostFiles { payload_count: 3 };
     let simulation = simulate_valid(&add_fault(build_scenario(5, 100_000), SOUTH, 2000.0..2010.0, lost_files));

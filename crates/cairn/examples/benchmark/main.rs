@@ -5,6 +5,7 @@ mod commands;
 mod prefill;
 mod puts;
 mod queries;
+mod restarts;
 mod stations;
 mod support;
 
@@ -30,6 +31,8 @@ enum Command {
     Prefill(prefill::Arguments),
     /// Memory, reconciliation, every endpoint and restart, on the result of `prefill --second-station`
     Stations(stations::Arguments),
+    /// Start time, memory and control bytes of a station whose robots have restarted 50 times a day
+    Restarts(restarts::Arguments),
     /// Synced puts on a robot, against raw synced writes and dtn7
     Puts(puts::Arguments),
     /// Queries on a robot during a pass
@@ -42,6 +45,7 @@ async fn main() -> anyhow::Result<()> {
     match command {
         Command::Prefill(arguments) => prefill::prefill_fleet(&arguments),
         Command::Stations(arguments) => stations::measure_stations(&arguments, &executable).await,
+        Command::Restarts(arguments) => restarts::measure_restarts(&arguments, &executable).await,
         Command::Puts(arguments) => puts::measure_puts(&arguments, &executable).await,
         Command::Queries(arguments) => queries::measure_queries(&arguments, &executable).await,
     }

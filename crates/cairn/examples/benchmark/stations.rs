@@ -95,7 +95,7 @@ fn reset_store(state_directory: &Path, name: &str, retained: &AliasSet) -> Resul
 }
 
 /// Returns once a station has loaded its planner's index.
-async fn wait_until_idle(station: &ClusterNode) -> Result<()> {
+pub async fn wait_until_idle(station: &ClusterNode) -> Result<()> {
     let is_idle = async || {
         let cpu_s = read_cpu_s(station, "")?;
         tokio::time::sleep(Duration::from_millis(400)).await;

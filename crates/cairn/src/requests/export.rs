@@ -51,6 +51,9 @@ pub struct Arguments {
     /// Export only what has arrived since the export from the same node that printed this cursor
     #[arg(long)]
     cursor: Option<String>,
+    /// Export what a station holds even while it is catching up, and may lack observations
+    #[arg(long)]
+    partial: bool,
     #[command(flatten)]
     connection: Connection,
 }
@@ -81,6 +84,10 @@ struct Summary {
     row_count: usize,
     missing_payload_count: usize,
     resume_cursor: String,
+    /// Whether any page was partial.
+    is_partial: bool,
+    /// That of the last page.
+    missing_count: u64,
 }
 
 pub fn run_command(arguments: Arguments) -> Result<()> {
@@ -106,7 +113,14 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
             result => result?,
         },
     };
-    let Summary { row_count, missing_payload_count, resume_cursor } = summary;
+    let Summary { row_count, missing_payload_count, resume_cursor, is_partial, missing_count } = summary;
+    if is_partial {
+        eprintln!(
+            "warning: the export is partial: the station is catching up, and lacks at least {missing_count} observations"
+        );
+    } else if missing_count > 0 {
+        eprintln!("{missing_count} observations at other stations have not yet reached this one.");
+    }
     eprintln!("Exported {row_count} observations. To export later arrivals, pass --cursor {resume_cursor}");
     ensure!(
         missing_payload_count == 0,
@@ -149,6 +163,8 @@ async fn export_observations(
         let page = response.await??;
         request = page.next_cursor.clone().map(|cursor| request_page(Some(cursor)));
         summary.resume_cursor.clone_from(&page.resume_cursor);
+        summary.is_partial |= page.partial;
+        summary.missing_count = page.missing_count;
         let rows = build_rows(client, page, arguments.payload_directory.as_deref(), &bar).await?;
         summary.row_count += rows.len();
         if arguments.payload_directory.is_some() {
@@ -184,17 +200,19 @@ async fn build_parameters(client: &Client, arguments: &Arguments) -> Result<List
         source: arguments.source.clone(),
         cursor: arguments.cursor.clone(),
         limit: None,
+        partial: arguments.partial.then_some(true),
     })
 }
 
 /// The total is known only without a filter.
 async fn create_progress_bar(client: &Client, parameters: &ListParameters) -> Result<ProgressBar> {
-    let (bar, template) = if *parameters == ListParameters::default() {
-        let total_count = client.get_status().await?.observation_count;
-        (ProgressBar::new(total_count), "{wide_bar} {human_pos}/{human_len} observations, {eta} left")
-    } else {
-        (ProgressBar::new_spinner(), "{spinner} {human_pos} observations in {elapsed}")
-    };
+    let (bar, template) =
+        if *parameters == (ListParameters { partial: parameters.partial, ..ListParameters::default() }) {
+            let total_count = client.get_status().await?.observation_count;
+            (ProgressBar::new(total_count), "{wide_bar} {human_pos}/{human_len} observations, {eta} left")
+        } else {
+            (ProgressBar::new_spinner(), "{spinner} {human_pos} observations in {elapsed}")
+        };
     let bar = bar.with_style(ProgressStyle::with_template(template)?).with_finish(ProgressFinish::AndClear);
     bar.enable_steady_tick(Duration::from_millis(200));
     Ok(bar)

@@ -37,7 +37,13 @@ fn format_status(status: &Status) -> String {
     let fields = [
         ("node", format!("{} ({}), version {}", status.node, format_variant(status.role), status.version)),
         ("time", format_time(status.time)),
-        ("observations", status.observation_count.to_string()),
+        (
+            "observations",
+            match status.missing_count {
+                0 => status.observation_count.to_string(),
+                missing_count => format!("{}, and {missing_count} known to be missing", status.observation_count),
+            },
+        ),
         ("unsaved", format!("{} ({})", backlog.count, format_bytes(backlog.bytes))),
         ("oldest unsaved", format_age(backlog.oldest_unsaved_age_s)),
         ("storage", format!("{custody} custody, {cache} cache, {partial} partial, of {capacity}")),

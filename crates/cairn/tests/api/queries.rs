@@ -21,7 +21,8 @@ async fn answer_is_ranked_by_marginal_value() {
     ];
     for parameters in &captures {
         let response = client.put_observation(parameters, "text/plain", "0123456789").await.unwrap();
-        assert_eq!(response.warnings.len(), usize::from(parameters.kind == "unlisted"));
+        // The position of the first hole is two days older than that of the scan before it.
+        assert_eq!(response.warnings.len(), usize::from(parameters.kind == "unlisted" || responses.len() == 2));
         responses.push(response);
     }
     for (request, expected, is_truncated) in [

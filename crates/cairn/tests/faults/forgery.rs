@@ -2,8 +2,8 @@
 
 use cairn_client::{Client, State};
 use cairn_model::alias::{Alias, EncodedStream, StreamId};
+use cairn_model::claim::{Incarnations, Receipt};
 use cairn_model::record::{Record, RecordKey, RecordKind};
-use cairn_model::record_body::{Incarnations, Receipt};
 use cairn_model::storage::{RestoredState, Transaction};
 use cairn_node::config::Scope;
 use cairn_node::fleet::Bundle;
@@ -65,12 +65,15 @@ async fn forged_receipts_release_nothing() {
             let mut records = state.entries.iter().filter_map(|(_, value)| Record::parse(value.clone()).ok());
             let incarnation =
                 Incarnations::decode(records.find(|record| record.key == key).unwrap().body()).unwrap().valid[0];
-            let body = Receipt { incarnation, sequences: EncodedStream::new(stream, &(0..=sequence).collect()) }
-                .encode_to_vec();
+            let body =
+                Receipt { incarnation, round: 1, sequences: EncodedStream::new(stream, &(0..=sequence).collect()) }
+                    .encode_to_vec();
             let key = RecordKey { kind: RecordKind::RECEIPT, subject: stream.0, author: station.get_id() };
             let keyring = Bundle::load(signer.get_bundle_directory()).unwrap().keyring;
             let record = Record::sign(key, 1 << 62, &body, &*keyring);
-            (format!("r{}", station.get_name()).into(), Some(record.as_bytes().clone()))
+            // The key of a record's entry: see `EntryKey` in the core.
+            let entry_key = [&[b'r', key.kind.0][..], &key.subject.to_be_bytes(), &key.author.0.to_be_bytes()].concat();
+            (entry_key.into(), Some(record.as_bytes().clone()))
         });
         let transaction = Transaction { entries: entries.collect(), ..Transaction::default() };
         store.commit_transaction(transaction, Result::unwrap);

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use cairn_core::driver::Event;
+use cairn_core::driver::{Event, RetiredRequest};
 use cairn_model::alias::AliasSet;
 use cairn_model::fleet::Role;
 use cairn_model::item::{ByteRange, CHUNK_BYTES, Item};
-use cairn_model::storage::{StorageClass, Transaction};
+use cairn_model::storage::{RetiredSelection, StorageClass, Transaction};
 use rand::RngExt;
 
 use super::Host;
@@ -26,6 +26,7 @@ pub enum DiskOperation {
     Receive { item: Arc<Item>, class: StorageClass, arrival: Arrival },
     Commit(Transaction),
     Load(AliasSet),
+    LoadRetired { request: RetiredRequest, selection: RetiredSelection },
 }
 
 impl Host<'_> {
@@ -54,6 +55,9 @@ impl Host<'_> {
             DiskOperation::Commit(transaction) => Event::Committed { is_durable: self.commit_transaction(transaction) },
             DiskOperation::Load(_) if self.faults.has_read_errors => Event::Loaded { items: Vec::new() },
             DiskOperation::Load(aliases) => Event::Loaded { items: self.store.load_items(&aliases) },
+            DiskOperation::LoadRetired { request, selection } => {
+                Event::RetiredLoaded { request, rows: Some(self.store.load_retired_streams(&selection)) }
+            }
         }
     }
 

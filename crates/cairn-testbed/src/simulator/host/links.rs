@@ -1,7 +1,5 @@
 //! A host's end of its links. Each end owns the direction in which it sends.
 
-use std::sync::Arc;
-
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use cairn_core::driver::{Event, Transfer};
@@ -283,10 +281,9 @@ impl<'a> Host<'a> {
             return;
         }
         let sender = connection.contact.get_peer(self.id);
-        let effective_at = self.environment.fleet.get_effective_time(item.effective_at, Some(self.clock));
-        if sender == item.alias.stream.source() && effective_at != item.effective_at {
-            Arc::make_mut(&mut item).effective_at = effective_at;
-        }
+        let stamp =
+            self.node.as_ref().and_then(|node| node.get_clock_view().get_arrival_stamp(self.clock, item.effective_at));
+        self.apply_stamp(&mut item, stamp);
         let (contact, observation) = (connection.contact_index, get_observation_index(&item));
         let arrival = Arrival { contact, sender, observation, start_s, end_s, range, duplicate_bytes: 0, class, score };
         self.start_disk_operation(DiskOperation::Receive { item, class: storage_class, arrival });

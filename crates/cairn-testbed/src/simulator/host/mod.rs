@@ -263,6 +263,9 @@ impl<'a> Host<'a> {
             Action::Completed { request, result: Err(_) } => self.finish_put(request, PutStatus::Refused),
             Action::Commit(transaction) => self.start_disk_operation(DiskOperation::Commit(transaction)),
             Action::Load { aliases } => self.start_disk_operation(DiskOperation::Load(aliases)),
+            Action::LoadRetired { request, selection } => {
+                self.start_disk_operation(DiskOperation::LoadRetired { request, selection });
+            }
             // A scenario has no operator records.
             Action::Completed { result: Ok(()), .. } | Action::ApplyOperatorRecord(_) => {}
         }

@@ -1,0 +1,60 @@
+//! A new manifest. Afterwards the node must behave as it would after a restart, so everything that was derived from
+//! the old one is rebuilt from its source, never patched.
+
+use std::sync::Arc;
+
+use cairn_model::fleet::{Fleet, Role};
+use cairn_model::item::Item;
+
+use super::links::plan_links;
+use crate::driver::Action;
+use crate::location::Location;
+use crate::role::RoleHandler;
+use crate::services::Services;
+
+/// The manifest in the context has just replaced `previous`, and the links to revoked nodes are closed.
+pub fn apply_fleet(services: &mut Services, role: &mut dyn RoleHandler, previous: &Fleet) {
+    let fleet = services.context.config.fleet.clone();
+    services.ledger.set_stations(&fleet);
+    let has_same_areas = previous.areas.len() == fleet.areas.len()
+        && previous.areas.iter().zip(fleet.areas.iter()).all(|(left, right)| left.geometry == right.geometry);
+    if !has_same_areas {
+        services.location =
+            Location::restore(&services.context, &services.inventory, services.location.get_latest_fix());
+    }
+    if previous.model != fleet.model {
+        reload_unknown_kinds(services);
+    }
+    if previous.model != fleet.model || previous.retractions != fleet.retractions {
+        services.inventory.rebuild_index(&fleet);
+        revalue_items(services, role);
+    } else {
+        role.handle_fleet_change(services, false);
+        services.links.iter_mut().for_each(|link| link.invalidate_plan(services.context.now));
+    }
+}
+
+/// Replaces the rankings and plans that were made before the inventory rebuilt its index.
+pub fn revalue_items(services: &mut Services, role: &mut dyn RoleHandler) {
+    services.eviction.invalidate_exhaustion();
+    role.handle_fleet_change(services, true);
+    plan_links(services, role);
+}
+
+/// Reads again the items of a robot or satellite that have no kind. Only the store has the names of their kinds.
+pub fn reload_unknown_kinds(services: &mut Services) {
+    let aliases = services.inventory.collect_unknown_kinds();
+    if !aliases.is_empty() {
+        services.actions.push(Action::Load { aliases });
+    }
+}
+
+/// Takes the result of [`reload_unknown_kinds`].
+pub fn replace_items(services: &mut Services, role: &mut dyn RoleHandler, items: Vec<Arc<Item>>) {
+    debug_assert!(services.context.role != Role::Station, "a station keeps no items");
+    let time_limits = &services.clock.get_view().time_limits;
+    let items = items.into_iter().map(|item| time_limits.correct_item(&item).map_or(item, Arc::new));
+    if services.inventory.replace_items(items, services.context.fleet()) {
+        revalue_items(services, role);
+    }
+}

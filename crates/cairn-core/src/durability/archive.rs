@@ -1,0 +1,421 @@
+//! A station's claims about its archive: what it signs, what it has retired, and whether it is whole.
+//!
+//! [`Archive`] coordinates five parts, each of which documents its own rule:
+//!
+//! | Part | Decides |
+//! | --- | --- |
+//! | [`IncarnationLog`] | Which earlier receipts count after a start or a loss |
+//! | [`ReceiptIssuer`] | When to sign which streams |
+//! | [`StreamTable`] | Which streams are in memory |
+//! | [`Restoration`] | Which retired streams another station needs again |
+//! | [`Completeness`] | Whether the station is catching up |
+//!
+//! It reads the inventory and the records through an [`ArchiveView`], and changes neither. The caller applies each
+//! [`ArchiveChange`] from [`Archive::poll_changes`] before it starts a transaction.
+
+mod lookup;
+mod review;
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet, StreamId};
+use cairn_model::claim::{ArchiveSummary, Incarnations, Receipt, SigningRound};
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::record::{Record, RecordKey, RecordKind};
+use cairn_model::storage::{RetiredStream, Transaction};
+use prost::Message as _;
+use roaring::RoaringBitmap;
+
+use self::lookup::Lookup;
+use super::completeness::Completeness;
+use super::incarnations::IncarnationLog;
+use super::issuer::{ReceiptIssuer, SignerRank, encode_sequences};
+use super::ledger::ReceiptLedger;
+use super::restoration::Restoration;
+use super::retirement::{Revival, StreamTable};
+use crate::context::Context;
+use crate::entropy::Entropy;
+use crate::persistence::EntryKey;
+use crate::records::table::RecordTable;
+use crate::timer::Timer;
+
+/// The rest of the station, as the archive reads it.
+pub struct ArchiveView<'a> {
+    pub context: &'a Context,
+    /// The whole payloads of the live streams.
+    pub held: &'a AliasSet,
+    pub records: &'a RecordTable,
+    pub ledger: &'a ReceiptLedger,
+}
+
+impl ArchiveView<'_> {
+    fn get_held(&self, stream: StreamId) -> RoaringBitmap {
+        self.held.get_stream(stream).cloned().unwrap_or_default()
+    }
+
+    fn find_receipt(&self, stream: StreamId, station: NodeId) -> Option<Receipt> {
+        let key = RecordKey { kind: RecordKind::RECEIPT, subject: stream.0, author: station };
+        Receipt::decode(self.records.get(key)?.record.body()).ok()
+    }
+
+    /// Returns the sequences of `stream` for which a receipt of `station` counts.
+    fn count_receipt(&self, stream: StreamId, station: NodeId) -> Option<RoaringBitmap> {
+        self.ledger.get_incarnations(station)?.count_receipt(stream, &self.find_receipt(stream, station)?)
+    }
+
+    /// Returns the other active stations that are known to have run, each with its newest incarnations record.
+    fn iter_peer_stations(&self) -> impl Iterator<Item = (NodeId, &Incarnations)> {
+        let stations = self.context.fleet().iter_role(Role::Station).filter(|station| *station != self.context.id());
+        stations.filter_map(|station| Some((station, self.ledger.get_incarnations(station)?)))
+    }
+}
+
+pub enum ArchiveChange {
+    /// Sign, persist and spread a record of this station with subject 0.
+    Publish { kind: RecordKind, body: Vec<u8> },
+    /// Spread a receipt of this station, which is already durable.
+    ReceiptSynced(Record),
+    /// Add the stream's sequences to the inventory and its receipts to the records, and persist those.
+    Revived(Revival),
+    /// Drop the stream from the inventory and its receipts from the records and the disk.
+    Removed(StreamId),
+    /// Persist the stream's receipts again.
+    RetirementCancelled(StreamId),
+    /// Start a transaction soon.
+    CommitNeeded,
+}
+
+/// Written with every transaction of a station.
+#[derive(Clone, PartialEq, prost::Message)]
+struct StoredArchive {
+    #[prost(message, optional, tag = "1")]
+    round: Option<SigningRound>,
+    #[prost(bool, tag = "2")]
+    is_recovering: bool,
+    /// Differs from the store's count if a rebuild of the index has dropped the retired streams.
+    #[prost(uint64, tag = "3")]
+    retired_item_count: u64,
+    #[prost(bytes = "bytes", tag = "4")]
+    restoration: Bytes,
+}
+
+/// What a station's store has of the archive at a start, apart from the inventory and the records.
+pub struct RestoredArchive {
+    /// The value of [`EntryKey::Archive`]. A new disk and one of the first release have none.
+    pub entry: Option<Bytes>,
+    pub retired_item_count: u64,
+    pub changed_retired_streams: Vec<RetiredStream>,
+}
+
+pub struct Archive {
+    incarnations: IncarnationLog,
+    issuer: ReceiptIssuer,
+    streams: StreamTable,
+    restoration: Restoration,
+    completeness: Completeness,
+    entropy: Entropy,
+    changes: Vec<ArchiveChange>,
+    /// Payloads found corrupt since the last [`Self::poll_changes`], which announces them together.
+    unannounced_losses: AliasSet,
+    /// Revived streams whose receipts have not yet been compared with the inventory.
+    unchecked_streams: Vec<StreamId>,
+    /// The read of retired streams in progress.
+    lookup: Option<Lookup>,
+    is_lookup_failing: bool,
+    /// The streams that the next transaction tries to retire.
+    retirement_candidates: Vec<StreamId>,
+    stored_is_recovering: bool,
+    published_summary: Option<ArchiveSummary>,
+    needs_summary_review: bool,
+    progress_timer: Timer,
+    retirement_timer: Timer,
+}
+
+impl Archive {
+    /// Starts a new incarnation. The first [`Self::poll_changes`] calls compare the restored receipts with the
+    /// restored payloads.
+    pub fn new(view: &ArchiveView, restored: RestoredArchive) -> Self {
+        let mut entropy = Entropy::new(blake3::keyed_hash(&view.context.config.seed, b"archive").as_bytes());
+        let stored = restored.entry.and_then(|bytes| StoredArchive::decode(bytes).ok());
+        let is_recovering = stored.as_ref().is_none_or(|stored| stored.is_recovering);
+        let stored = stored.unwrap_or_default();
+        let stored_record = view.ledger.get_incarnations(view.context.id()).cloned();
+        let mut live_streams: Vec<_> = view.held.iter_streams().map(|(stream, _)| stream).collect();
+        live_streams.extend(view.records.iter_kind(RecordKind::RECEIPT).map(|record| StreamId(record.key.subject)));
+        live_streams.sort_unstable();
+        live_streams.dedup();
+        let mut archive = Self {
+            incarnations: IncarnationLog::start(stored_record, stored.round, entropy.generate_nonce()),
+            issuer: ReceiptIssuer::default(),
+            streams: StreamTable::new(live_streams.iter().copied(), restored.retired_item_count, view.context.now),
+            restoration: Restoration::decode(stored.restoration),
+            completeness: Completeness::new(is_recovering),
+            entropy,
+            changes: Vec::new(),
+            unannounced_losses: AliasSet::new(),
+            unchecked_streams: live_streams,
+            lookup: None,
+            is_lookup_failing: false,
+            retirement_candidates: Vec::new(),
+            stored_is_recovering: is_recovering,
+            published_summary: None,
+            needs_summary_review: true,
+            progress_timer: Timer::default(),
+            retirement_timer: Timer::started_at(view.context.now),
+        };
+        if stored.retired_item_count > restored.retired_item_count {
+            // Nothing here records what the station had signed for in those streams.
+            archive.incarnations.forget_history(archive.entropy.generate_nonce());
+            archive.completeness.record_unknown_loss();
+        }
+        for row in restored.changed_retired_streams {
+            let revival = archive.streams.revive_stream(row, view.context.now);
+            archive.add_revival(Revival { sequences: view.get_held(revival.stream), ..revival });
+        }
+        archive.check_peer_stations(view);
+        archive
+    }
+
+    pub fn is_catching_up(&self) -> bool {
+        self.completeness.is_catching_up()
+    }
+
+    pub fn has_compared_with_peer(&self) -> bool {
+        self.completeness.has_compared_with_peer()
+    }
+
+    /// Returns the number of observations in retired streams, which the inventory does not list.
+    pub fn count_retired_items(&self) -> u64 {
+        self.streams.count_retired_items()
+    }
+
+    /// Returns the stations that hold `stream`, which this one has payloads of, or `None` if the stream is live.
+    pub fn list_retired_holders(&self, own_id: NodeId, stream: StreamId) -> Option<Vec<NodeId>> {
+        if self.streams.count_retired_items() == 0 || self.streams.is_live(stream) {
+            return None;
+        }
+        let mut stations: Vec<_> = self.restoration.iter_complete_stations().chain([own_id]).collect();
+        stations.sort_unstable();
+        Some(stations)
+    }
+
+    /// Notes a payload that has become whole, and so is verified and synced.
+    pub fn record_stored(&mut self, alias: Alias, now: Timestamp) {
+        self.streams.record_stored(alias, now);
+        self.issuer.mark_outdated(alias.stream);
+        self.completeness.record_stored(alias);
+        self.incarnations.record_repair(alias);
+        self.unannounced_losses.remove(alias);
+    }
+
+    /// Notes a whole payload that the store has quarantined.
+    pub fn record_lost(&mut self, alias: Alias, now: Timestamp) {
+        self.streams.record_lost(alias, now);
+        self.issuer.mark_outdated(alias.stream);
+        self.unannounced_losses.insert(alias);
+    }
+
+    /// Notes a payload that the station has refused for lack of space.
+    pub fn record_refused(&mut self, alias: Alias) {
+        self.completeness.record_missing(&AliasSet::from_iter([alias]));
+    }
+
+    /// Notes that a robot or satellite needs the receipts of `stream`.
+    pub fn request_receipts(&mut self, view: &ArchiveView, stream: StreamId) {
+        // The asker may know of a revocation that a rollback has removed from this disk.
+        let current = self.incarnations.get_round().incarnation;
+        if self.streams.activate_stream(stream, view.context.now)
+            && view.find_receipt(stream, view.context.id()).is_some_and(|receipt| receipt.incarnation != current)
+        {
+            self.issuer.mark_outdated(stream);
+        }
+    }
+
+    /// Notes a record of another station that has just entered the records.
+    pub fn handle_peer_record(&mut self, view: &ArchiveView, record: &Record) {
+        let RecordKey { kind, subject, author } = record.key;
+        if kind == RecordKind::RECEIPT {
+            self.streams.activate_stream(StreamId(subject), view.context.now);
+            if let (Ok(receipt), Some(incarnations)) =
+                (Receipt::decode(record.body()), view.ledger.get_incarnations(author))
+            {
+                self.restoration.record_round(author, receipt.get_signing_round(), incarnations);
+            }
+        } else if matches!(kind, RecordKind::INCARNATIONS | RecordKind::ARCHIVE) {
+            self.check_peer_stations(view);
+        }
+    }
+
+    /// Compares a receipt, incarnations record or summary in this station's name with its present disk. `is_newer`:
+    /// its version is above that of the station's own, which it has replaced in the records.
+    pub fn handle_own_record(&mut self, view: &ArchiveView, record: &Record, is_newer: bool) {
+        let nonce = self.entropy.generate_nonce();
+        let mut has_new_incarnation = false;
+        if record.key.kind == RecordKind::INCARNATIONS {
+            has_new_incarnation =
+                self.incarnations.check_record(&Incarnations::decode(record.body()).unwrap_or_default(), nonce);
+            if is_newer {
+                self.incarnations.request_publication();
+            }
+        } else if record.key.kind == RecordKind::ARCHIVE && is_newer {
+            self.published_summary = None;
+            self.needs_summary_review = true;
+        } else if record.key.kind == RecordKind::RECEIPT
+            && let Ok(receipt) = Receipt::decode(record.body())
+        {
+            let stream = StreamId(record.key.subject);
+            if self.streams.is_known_retired(stream) {
+                return;
+            }
+            let held = view.get_held(stream);
+            has_new_incarnation = self.incarnations.check_receipt(stream, &receipt, &held, nonce);
+            let mut missing = AliasSet::new();
+            missing.insert_stream(stream, receipt.sequences.to_bitmap().unwrap_or_default() - held);
+            if !missing.difference(self.completeness.get_unrecovered()).is_empty() {
+                self.completeness.record_missing(&missing);
+                self.completeness.record_unknown_loss();
+            }
+            if is_newer {
+                self.streams.activate_stream(stream, view.context.now);
+                self.issuer.mark_outdated(stream);
+            }
+        }
+        if has_new_incarnation {
+            self.completeness.record_unknown_loss();
+            self.restart_signing(view);
+        }
+    }
+
+    /// Notes a manifest that may add or revoke stations.
+    pub fn handle_fleet_change(&mut self, view: &ArchiveView) {
+        self.check_peer_stations(view);
+    }
+
+    /// Does the periodic work. `collect_busy` returns the streams with a partial payload or a transfer in progress.
+    pub fn handle_tick(
+        &mut self,
+        view: &ArchiveView,
+        rank: SignerRank,
+        collect_busy: impl FnOnce() -> BTreeSet<StreamId>,
+    ) {
+        self.is_lookup_failing = false;
+        self.review_progress(view);
+        self.review_idle_streams(view, collect_busy);
+        if self.completeness.has_compared_with_peer() && self.unannounced_losses.is_empty() {
+            self.sign_round(view, rank);
+        }
+    }
+
+    /// Returns the changes since the last call. Applying them can cause more, so call it until it returns none.
+    pub fn poll_changes(&mut self, view: &ArchiveView) -> Vec<ArchiveChange> {
+        if !self.changes.is_empty() {
+            return std::mem::take(&mut self.changes);
+        }
+        for stream in std::mem::take(&mut self.unchecked_streams) {
+            self.check_stream(view, stream);
+        }
+        let losses = std::mem::take(&mut self.unannounced_losses);
+        if !losses.is_empty() {
+            self.completeness.record_missing(&losses);
+            if self.incarnations.record_loss(&losses, self.entropy.generate_nonce()) {
+                self.restart_signing(view);
+            }
+        }
+        if let Some(record) = self.incarnations.take_changed_record() {
+            self.changes.push(ArchiveChange::Publish { kind: RecordKind::INCARNATIONS, body: record.encode_to_vec() });
+            self.needs_summary_review = true;
+        }
+        if std::mem::take(&mut self.needs_summary_review) {
+            self.review_summaries(view);
+        }
+        if self.completeness.is_recovering() != self.stored_is_recovering {
+            self.stored_is_recovering = self.completeness.is_recovering();
+            self.changes.push(ArchiveChange::CommitNeeded);
+        }
+        std::mem::take(&mut self.changes)
+    }
+
+    /// Adds this service's changes to `transaction`, after the caller's own entries.
+    pub fn start_commit(&mut self, view: &ArchiveView, transaction: &mut Transaction) {
+        let to_entry_key = |key| EntryKey::Record(key).to_bytes();
+        let rows = self.build_retired_rows(view);
+        for row in &rows {
+            let receipts = view.records.iter_subjects(RecordKind::RECEIPT, row.stream.0..=row.stream.0);
+            transaction.entries.extend(receipts.map(|record| (to_entry_key(record.key), None)));
+        }
+        let retired_item_count = self.streams.start_commit(rows, transaction);
+        let receipts = self.issuer.start_commit().iter();
+        transaction.entries.extend(receipts.map(|record| (to_entry_key(record.key), Some(record.as_bytes().clone()))));
+        let stored = StoredArchive {
+            round: Some(self.incarnations.get_round()),
+            is_recovering: self.completeness.is_recovering(),
+            retired_item_count,
+            restoration: self.restoration.encode(),
+        };
+        transaction.entries.push((EntryKey::Archive.to_bytes(), Some(stored.encode_to_vec().into())));
+    }
+
+    pub fn finish_commit(&mut self, is_durable: bool, now: Timestamp) {
+        let receipts = self.issuer.finish_commit(is_durable);
+        self.changes.extend(receipts.into_iter().map(ArchiveChange::ReceiptSynced));
+        let outcome = self.streams.finish_commit(is_durable, now);
+        self.needs_summary_review |= !outcome.retired.is_empty();
+        self.changes.extend(outcome.retired.into_iter().map(ArchiveChange::Removed));
+        self.changes.extend(outcome.cancelled.into_iter().map(ArchiveChange::RetirementCancelled));
+    }
+
+    /// Compares this station's stored receipt of a stream with the inventory, after a start or a revival.
+    fn check_stream(&mut self, view: &ArchiveView, stream: StreamId) {
+        let held = view.get_held(stream);
+        let record = self.incarnations.get_record();
+        let receipt = view.find_receipt(stream, view.context.id());
+        let counted = receipt.as_ref().and_then(|receipt| record.count_receipt(stream, receipt));
+        // Nodes of the first release count only the incarnations in `valid`.
+        let is_valid = receipt.as_ref().is_some_and(|receipt| record.valid.contains(&receipt.incarnation));
+        let is_exact = is_valid && counted.as_ref().is_some_and(|counted| counted.symmetric_difference_len(&held) == 0);
+        if !is_exact && (receipt.is_some() || !held.is_empty()) {
+            self.issuer.mark_outdated(stream);
+        }
+        let listed = receipt.and_then(|receipt| receipt.sequences.to_bitmap().ok()).unwrap_or_default();
+        self.unannounced_losses.insert_stream(stream, listed - held);
+    }
+
+    fn add_revival(&mut self, revival: Revival) {
+        self.unchecked_streams.push(revival.stream);
+        self.changes.push(ArchiveChange::Revived(revival));
+    }
+
+    fn restart_signing(&mut self, view: &ArchiveView) {
+        let streams = view.held.iter_streams().map(|(stream, _)| stream);
+        self.issuer.restart_signing(streams, view.context.now, view.context.cycle_ms());
+    }
+
+    /// Signs what is held of each changed stream. The inventory has only payloads that are verified and synced.
+    fn sign_round(&mut self, view: &ArchiveView, rank: SignerRank) {
+        let streams = self.issuer.take_due_streams(view.context.now, rank, |stream| self.streams.is_live(stream));
+        if streams.is_empty() {
+            return;
+        }
+        let SigningRound { incarnation, round } = self.incarnations.start_round();
+        let mut receipts = Vec::with_capacity(streams.len());
+        for stream in streams {
+            let receipt = Receipt { incarnation, round, sequences: encode_sequences(stream, &view.get_held(stream)) };
+            let key = RecordKey { kind: RecordKind::RECEIPT, subject: stream.0, author: view.context.id() };
+            let signed = view.records.sign_next_version(view.context, &mut self.entropy, key, &receipt.encode_to_vec());
+            receipts.push(signed.expect("encode_sequences keeps a receipt within the size limit"));
+        }
+        let fleet = view.context.fleet();
+        self.issuer.finish_signing(receipts, fleet.iter_role(Role::Station).count(), fleet.cycle_ms);
+        self.changes.push(ArchiveChange::CommitNeeded);
+    }
+
+    fn check_peer_stations(&mut self, view: &ArchiveView) {
+        self.restoration.retain_stations(|station| view.context.fleet().get_role(station).is_some());
+        for (station, record) in view.iter_peer_stations() {
+            self.restoration.check_station(station, record, self.streams.count_retired_items() > 0);
+        }
+        self.needs_summary_review = true;
+    }
+}

@@ -1,0 +1,93 @@
+//! The archive's reads of retired streams: for the messages that name them, and for restorations.
+
+use cairn_model::Timestamp;
+use cairn_model::alias::{AliasSet, StreamId};
+use cairn_model::fleet::NodeId;
+use cairn_model::message::Message;
+use cairn_model::record::{Record, RecordKey, RecordKind};
+use cairn_model::storage::{RetiredSelection, RetiredStream};
+
+use super::{Archive, ArchiveView};
+
+/// The purpose of a read in progress.
+pub(super) enum Lookup {
+    Streams(Vec<StreamId>),
+    Restoration { station: NodeId, selection: RetiredSelection },
+}
+
+impl Archive {
+    /// Returns whether the station knows enough of the streams that `message` names to handle it. If not, schedules
+    /// their lookup; the caller keeps the message, and asks again after [`Self::finish_lookup`].
+    pub fn prepare_message(&mut self, message: &Message, is_from_station: bool, now: Timestamp) -> bool {
+        let named_streams: Vec<StreamId> = match message {
+            Message::Offer(offer) => offer.entries.iter().map(|entry| entry.alias().stream).collect(),
+            // A station's inventory is only subtracted from this one's live streams.
+            Message::Inventory(inventory) if !is_from_station => {
+                inventory.aliases.streams.iter().map(|stream| StreamId(stream.stream)).collect()
+            }
+            Message::Announce(list) => {
+                let receipts =
+                    list.entries.iter().map(|entry| entry.key()).filter(|key| key.kind == RecordKind::RECEIPT);
+                receipts.map(|key| StreamId(key.subject)).collect()
+            }
+            Message::Record(bytes) => match Record::parse(bytes.clone()) {
+                Ok(record) if record.key.kind == RecordKind::RECEIPT => {
+                    return self.has_retired_record(record.key, record.version)
+                        || self.streams.activate_stream(StreamId(record.key.subject), now);
+                }
+                _ => Vec::new(),
+            },
+            _ => Vec::new(),
+        };
+        let unresolved_count = named_streams.into_iter().filter(|stream| !self.streams.resolve_stream(*stream)).count();
+        unresolved_count == 0
+    }
+
+    /// Returns the payloads held in the retired streams that the prepared messages name, and in some others.
+    pub fn get_retired_payloads(&self) -> &AliasSet {
+        self.streams.cached_payloads()
+    }
+
+    /// Returns whether a retired stream that a prepared message names has this version of the record, or a newer one.
+    pub fn has_retired_record(&self, key: RecordKey, version: u64) -> bool {
+        key.kind == RecordKind::RECEIPT && self.streams.has_retired_receipt(StreamId(key.subject), key.author, version)
+    }
+
+    /// Returns the next read of retired streams to start, unless one is in progress.
+    pub fn poll_lookup(&mut self) -> Option<RetiredSelection> {
+        if self.lookup.is_some() || self.is_lookup_failing {
+            return None;
+        }
+        let streams = self.streams.list_lookups();
+        if !streams.is_empty() {
+            self.lookup = Some(Lookup::Streams(streams.clone()));
+            return Some(RetiredSelection::Streams(streams));
+        }
+        let (station, selection) = self.restoration.find_due_page()?;
+        self.lookup = Some(Lookup::Restoration { station, selection: selection.clone() });
+        Some(selection)
+    }
+
+    /// Takes the result of the read from [`Self::poll_lookup`]. `None`: it failed, and is repeated after the next tick.
+    pub fn finish_lookup(&mut self, view: &ArchiveView, rows: Option<Vec<RetiredStream>>) {
+        self.is_lookup_failing = rows.is_none();
+        let (Some(lookup), Some(rows)) = (self.lookup.take(), rows) else { return };
+        match lookup {
+            Lookup::Streams(streams) => {
+                for revival in self.streams.finish_lookup(&streams, rows, view.context.now) {
+                    self.add_revival(revival);
+                }
+            }
+            Lookup::Restoration { station, selection } => {
+                let Some(record) = view.ledger.get_incarnations(station) else { return };
+                for row in self.restoration.finish_page(station, &selection, rows, record) {
+                    if !self.streams.is_live(row.stream) {
+                        let revival = self.streams.revive_stream(row, view.context.now);
+                        self.add_revival(revival);
+                    }
+                }
+                self.needs_summary_review = true;
+            }
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! The archive's reviews of the records: which streams can retire, and how much the station still lacks.
+
+use std::collections::BTreeSet;
+
+use cairn_model::alias::{AliasSet, StreamId};
+use cairn_model::claim::{ArchiveSummary, Incarnations, PeerSummary};
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::record::RecordKind;
+use cairn_model::storage::RetiredStream;
+use prost::Message as _;
+use roaring::{MultiOps, RoaringBitmap};
+
+use super::{Archive, ArchiveChange, ArchiveView};
+use crate::durability::completeness::{Exchange, OwnDisk, StationReport};
+use crate::durability::retirement::RetiredReceipts;
+
+const PROGRESS_REVIEW_PERIOD_MS: i64 = 30_000;
+const RETIREMENT_REVIEWS_PER_CYCLE: i64 = 8;
+/// Bounds the size of one transaction.
+const MAX_RETIRED_STREAM_COUNT: usize = 16_384;
+
+impl ArchiveView<'_> {
+    /// Returns what the valid receipts of the active stations list of `stream`, and this station lacks.
+    fn find_missing(&self, stream: StreamId) -> RoaringBitmap {
+        self.ledger.iter_receipts(stream, |_| true).map(|(_, sequences)| sequences).union() - self.get_held(stream)
+    }
+
+    fn collect_missing(&self) -> AliasSet {
+        self.ledger.collect_receipted(|_| true).difference(self.held)
+    }
+
+    /// Returns whether every active station has a valid receipt for exactly what this one holds of `stream`.
+    pub fn is_settled(&self, stream: StreamId) -> bool {
+        let Some(held) = self.held.get_stream(stream) else { return false };
+        self.context.fleet().iter_role(Role::Station).all(|station| {
+            self.count_receipt(stream, station).is_some_and(|counted| counted.symmetric_difference_len(held) == 0)
+        })
+    }
+
+    fn list_reports(&self) -> Vec<StationReport> {
+        let to_report = |(station, record): (NodeId, &Incarnations)| StationReport {
+            station,
+            is_first_release: record.history.is_none(),
+            summary: (self.records.get_singleton(RecordKind::ARCHIVE, station))
+                .and_then(|received| ArchiveSummary::decode(received.record.body()).ok()),
+        };
+        self.iter_peer_stations().map(to_report).collect()
+    }
+}
+
+impl Archive {
+    /// Returns whether [`Self::finish_exchange`] can change anything.
+    pub fn needs_comparison(&self) -> bool {
+        !self.completeness.has_compared_with_peer() || self.completeness.needs_station_comparison()
+    }
+
+    /// Notes that a peer has announced its records, and has sent the stations' claims that this station requested.
+    pub fn finish_exchange(&mut self, view: &ArchiveView, exchange: Exchange) {
+        if exchange.linked_station.is_some() || !exchange.is_awaiting_station {
+            self.completeness.record_peer_comparison();
+        }
+        let own = OwnDisk { station: view.context.id(), record: self.incarnations.get_record() };
+        let is_only_station = view.context.fleet().iter_role(Role::Station).all(|station| station == view.context.id());
+        if self.completeness.record_exchange(exchange, &view.list_reports(), own, is_only_station) {
+            self.completeness.record_missing(&view.collect_missing());
+            self.needs_summary_review = true;
+        }
+    }
+
+    /// Returns the number of observations that this station knows to exist, and lacks.
+    pub fn count_missing(&self, view: &ArchiveView) -> u64 {
+        let mut missing = view.collect_missing();
+        missing.insert_all(self.completeness.get_unrecovered());
+        let held_count = view.held.len() + self.streams.count_retired_items();
+        missing.len().max(self.completeness.get_restoring_item_count().saturating_sub(held_count))
+    }
+
+    pub(super) fn review_progress(&mut self, view: &ArchiveView) {
+        if !self.progress_timer.poll(view.context.now, PROGRESS_REVIEW_PERIOD_MS) {
+            return;
+        }
+        let unrecovered = self.completeness.get_unrecovered();
+        if !unrecovered.is_empty() {
+            let is_receipted = unrecovered
+                .iter_streams()
+                .any(|(stream, sequences)| !sequences.is_disjoint(&view.find_missing(stream)));
+            self.completeness.review_recovery(is_receipted, view.context.now, view.context.cycle_ms());
+        }
+        self.restoration.update_progress(|station, stream| {
+            view.get_held(stream) - view.count_receipt(stream, station).unwrap_or_default()
+        });
+        self.needs_summary_review = true;
+    }
+
+    /// Reads the other stations' summaries, and publishes this station's if they need the change.
+    pub(super) fn review_summaries(&mut self, view: &ArchiveView) {
+        let own = OwnDisk { station: view.context.id(), record: self.incarnations.get_record() };
+        self.completeness.review_summaries(&view.list_reports(), own);
+        let summary = ArchiveSummary {
+            retired_item_count: self.streams.count_retired_items() + self.restoration.count_unreceipted(),
+            peers: self.summarize_peers(view),
+            is_uncompared: self.completeness.needs_station_comparison(),
+        };
+        // The rounds advance with every receipt, but matter only as of the latest retirement.
+        let is_same_peer = |(left, right): (&PeerSummary, &PeerSummary)| {
+            (left.station, left.incarnation, left.complete_round.is_some())
+                == (right.station, right.incarnation, right.complete_round.is_some())
+        };
+        let is_published = self.published_summary.as_ref().is_some_and(|published| {
+            (published.retired_item_count, published.is_uncompared, published.peers.len())
+                == (summary.retired_item_count, summary.is_uncompared, summary.peers.len())
+                && published.peers.iter().zip(&summary.peers).all(is_same_peer)
+        });
+        if !is_published {
+            self.changes.push(ArchiveChange::Publish { kind: RecordKind::ARCHIVE, body: summary.encode_to_vec() });
+            self.published_summary = Some(summary);
+        }
+    }
+
+    fn summarize_peers(&self, view: &ArchiveView) -> Vec<PeerSummary> {
+        let incarnations =
+            view.iter_peer_stations().filter_map(|(station, record)| Some((station, record.get_current()?)));
+        self.restoration.summarize_peers(incarnations)
+    }
+
+    /// Chooses the streams to retire, probes those that cannot, and forgets those of which nothing remains.
+    pub(super) fn review_idle_streams(
+        &mut self,
+        view: &ArchiveView,
+        collect_busy: impl FnOnce() -> BTreeSet<StreamId>,
+    ) {
+        let cycle_ms = view.context.cycle_ms();
+        if !self.retirement_timer.poll(view.context.now, cycle_ms / RETIREMENT_REVIEWS_PER_CYCLE) {
+            return;
+        }
+        // A station of the first release would offer every retired stream again at each comparison.
+        let can_retire = view.iter_peer_stations().all(|(_, record)| record.history.is_some());
+        let busy_streams = collect_busy();
+        self.retirement_candidates.clear();
+        for stream in self.streams.list_idle_streams(view.context.now, cycle_ms) {
+            if busy_streams.contains(&stream) || self.issuer.is_outdated(stream) {
+                continue;
+            }
+            if view.held.get_stream(stream).is_none() {
+                if view.find_missing(stream).is_empty() && self.streams.remove_stream(stream) {
+                    self.changes.push(ArchiveChange::Removed(stream));
+                }
+            } else if can_retire && view.is_settled(stream) {
+                self.retirement_candidates.push(stream);
+            } else if can_retire && self.streams.poll_probe(stream, view.context.now, cycle_ms) {
+                self.issuer.mark_outdated(stream);
+            }
+        }
+        if !self.retirement_candidates.is_empty() {
+            self.changes.push(ArchiveChange::CommitNeeded);
+        }
+    }
+
+    /// Returns the rows of the candidates that can still retire.
+    pub(super) fn build_retired_rows(&mut self, view: &ArchiveView) -> Vec<RetiredStream> {
+        if self.retirement_candidates.is_empty() {
+            return Vec::new();
+        }
+        let batch_start = self.retirement_candidates.len().saturating_sub(MAX_RETIRED_STREAM_COUNT);
+        let mut streams = self.retirement_candidates.split_off(batch_start);
+        if batch_start > 0 {
+            self.changes.push(ArchiveChange::CommitNeeded);
+        }
+        streams.retain(|stream| {
+            self.streams.is_idle(*stream, view.context.now, view.context.cycle_ms())
+                && !self.issuer.is_outdated(*stream)
+                && !self.issuer.is_unpublished(*stream)
+                && view.is_settled(*stream)
+        });
+        for (station, record) in view.iter_peer_stations() {
+            for receipt in streams.iter().filter_map(|stream| view.find_receipt(*stream, station)) {
+                self.restoration.record_round(station, receipt.get_signing_round(), record);
+            }
+        }
+        let peers = self.summarize_peers(view);
+        let build_row = |stream: StreamId| {
+            let records = view.records.iter_subjects(RecordKind::RECEIPT, stream.0..=stream.0);
+            let records = records.map(|record| record.as_bytes().clone()).collect();
+            let receipts = RetiredReceipts { records, peers: peers.clone() }.encode_to_vec().into();
+            RetiredStream { number: 0, stream, sequences: view.get_held(stream), receipts }
+        };
+        streams.into_iter().map(build_row).collect()
+    }
+}

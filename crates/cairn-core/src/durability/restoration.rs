@@ -1,0 +1,176 @@
+//! Restoring retired streams to a station that has lost them, or has joined the fleet (invariant I5).
+//!
+//! For each other station, this one remembers the latest signing round that it has heard. That station held every
+//! retired stream by then. If its incarnations record stops listing that round, its disk was wiped or rolled back. The
+//! retired streams are then revived a page at a time, newest first, and replicate like any live stream. Each row has the
+//! rounds of its own time, so after a rollback the restoration stops at the first row that the disk still has.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use cairn_model::alias::{AliasSet, StreamId};
+use cairn_model::claim::{Incarnations, PeerSummary, SigningRound};
+use cairn_model::fleet::NodeId;
+use cairn_model::storage::{RetiredSelection, RetiredStream};
+use prost::Message as _;
+use roaring::RoaringBitmap;
+
+use super::retirement::RetiredReceipts;
+
+/// The next page is read when a station lacks receipts for fewer revived streams than one page has.
+const PAGE_STREAM_COUNT: u32 = 4096;
+
+#[derive(Default)]
+struct Peer {
+    /// Round 0 of its current incarnation until a receipt from its present disk arrives.
+    latest_round: Option<SigningRound>,
+    progress: Option<Progress>,
+}
+
+/// The state of the restoration to one station.
+struct Progress {
+    /// The rows below this number remain; 0 after the last.
+    cursor: u64,
+    /// What has been revived for the station, and it has not yet receipted.
+    unreceipted: AliasSet,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+struct StoredPeers {
+    #[prost(message, repeated, tag = "1")]
+    peers: Vec<StoredPeer>,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+struct StoredPeer {
+    #[prost(uint32, tag = "1")]
+    station: u32,
+    #[prost(message, optional, tag = "2")]
+    latest_round: Option<SigningRound>,
+    #[prost(uint64, optional, tag = "3")]
+    cursor: Option<u64>,
+}
+
+#[derive(Default)]
+pub struct Restoration {
+    peers: BTreeMap<NodeId, Peer>,
+}
+
+impl Restoration {
+    /// The inverse of [`Self::encode`]. The streams that were revived before the start are ordinary live streams.
+    pub fn decode(bytes: Bytes) -> Self {
+        let from_stored = |stored: StoredPeer| {
+            let progress = stored.cursor.map(|cursor| Progress { cursor, unreceipted: AliasSet::new() });
+            (NodeId(stored.station as u16), Peer { latest_round: stored.latest_round, progress })
+        };
+        Self { peers: StoredPeers::decode(bytes).unwrap_or_default().peers.into_iter().map(from_stored).collect() }
+    }
+
+    pub fn encode(&self) -> Bytes {
+        let to_stored = |(station, peer): (&NodeId, &Peer)| StoredPeer {
+            station: station.0.into(),
+            latest_round: peer.latest_round,
+            cursor: peer.progress.as_ref().map(|progress| progress.cursor),
+        };
+        StoredPeers { peers: self.peers.iter().map(to_stored).collect() }.encode_to_vec().into()
+    }
+
+    /// Takes the newest incarnations record of `station`, and starts a restoration if it shows the need.
+    pub fn check_station(&mut self, station: NodeId, record: &Incarnations, has_retired_streams: bool) {
+        let is_known = self.peers.contains_key(&station);
+        let peer = self.peers.entry(station).or_default();
+        let has_lost_round = peer.latest_round.take_if(|round| record.locate_round(*round).is_none()).is_some();
+        if has_retired_streams && (has_lost_round || !is_known) {
+            peer.progress = Some(Progress { cursor: u64::MAX, unreceipted: AliasSet::new() });
+        }
+        let first_round = record.get_current().map(|incarnation| SigningRound { incarnation, round: 0 });
+        peer.latest_round = peer.latest_round.or(first_round);
+    }
+
+    /// Forgets the stations that the manifest has revoked.
+    pub fn retain_stations(&mut self, is_active: impl Fn(NodeId) -> bool) {
+        self.peers.retain(|station, _| is_active(*station));
+    }
+
+    /// Takes the round of a receipt of `station`, whose newest incarnations record is `record`.
+    pub fn record_round(&mut self, station: NodeId, round: SigningRound, record: &Incarnations) {
+        let Some(peer) = self.peers.get_mut(&station) else { return };
+        if record.locate_round(round) > peer.latest_round.and_then(|latest| record.locate_round(latest)) {
+            peer.latest_round = Some(round);
+        }
+    }
+
+    /// Returns the next page to read, if a station is ready for one.
+    pub fn find_due_page(&self) -> Option<(NodeId, RetiredSelection)> {
+        self.peers.iter().find_map(|(station, peer)| {
+            let Progress { cursor, unreceipted } = peer.progress.as_ref()?;
+            let is_due = *cursor > 0 && unreceipted.count_streams() < PAGE_STREAM_COUNT as usize;
+            is_due.then_some((*station, RetiredSelection::Before { number: *cursor, limit: PAGE_STREAM_COUNT }))
+        })
+    }
+
+    /// Takes the `rows` of a page from [`Self::find_due_page`], and returns those to revive.
+    pub fn finish_page(
+        &mut self,
+        station: NodeId,
+        selection: &RetiredSelection,
+        mut rows: Vec<RetiredStream>,
+        record: &Incarnations,
+    ) -> Vec<RetiredStream> {
+        let progress = self.peers.get_mut(&station).and_then(|peer| peer.progress.as_mut());
+        // The restoration may have started again during the read.
+        let Some(progress) = progress.filter(
+            |progress| matches!(selection, RetiredSelection::Before { number, .. } if *number == progress.cursor),
+        ) else {
+            return Vec::new();
+        };
+        let is_on_disk = |row: &RetiredStream| {
+            let peers = RetiredReceipts::from_row(row).peers;
+            let summary = peers.iter().find(|summary| summary.station == u32::from(station.0));
+            summary.and_then(|summary| record.locate_round(summary.complete_round?)).is_some()
+        };
+        rows.truncate(rows.iter().position(is_on_disk).unwrap_or(rows.len()));
+        progress.cursor = rows.get(PAGE_STREAM_COUNT as usize - 1).map_or(0, |row| row.number);
+        rows.iter().for_each(|row| progress.unreceipted.insert_stream(row.stream, row.sequences.clone()));
+        rows
+    }
+
+    /// Drops what the stations have receipted, and ends each restoration that is complete. `get_unreceipted` returns
+    /// the sequences of a stream that this station holds and the given one has no valid receipt for.
+    pub fn update_progress(&mut self, mut get_unreceipted: impl FnMut(NodeId, StreamId) -> RoaringBitmap) {
+        for (station, peer) in &mut self.peers {
+            let Some(progress) = &mut peer.progress else { continue };
+            let mut unreceipted = AliasSet::new();
+            for (stream, sequences) in progress.unreceipted.iter_streams() {
+                unreceipted.insert_stream(stream, sequences & get_unreceipted(*station, stream));
+            }
+            progress.unreceipted = unreceipted;
+            peer.progress.take_if(|progress| progress.cursor == 0 && progress.unreceipted.is_empty());
+        }
+    }
+
+    /// Returns the other stations that hold every retired stream.
+    pub fn iter_complete_stations(&self) -> impl Iterator<Item = NodeId> {
+        self.peers.iter().filter(|(_, peer)| peer.progress.is_none()).map(|(station, _)| *station)
+    }
+
+    /// Returns the largest number of revived observations that one station has yet to receipt.
+    pub fn count_unreceipted(&self) -> u64 {
+        let counts = self.peers.values().filter_map(|peer| Some(peer.progress.as_ref()?.unreceipted.len()));
+        counts.max().unwrap_or(0)
+    }
+
+    /// `current_incarnations` has each other station's current incarnation.
+    pub fn summarize_peers(&self, current_incarnations: impl Iterator<Item = (NodeId, u64)>) -> Vec<PeerSummary> {
+        let summarize_peer = |(station, incarnation): (NodeId, u64)| PeerSummary {
+            station: station.0.into(),
+            incarnation,
+            complete_round: self
+                .peers
+                .get(&station)
+                .filter(|peer| peer.progress.is_none())
+                .and_then(|peer| peer.latest_round),
+        };
+        current_incarnations.map(summarize_peer).collect()
+    }
+}

@@ -1,0 +1,56 @@
+//! Puts with wrong times and positions.
+
+use cairn_client::{Client, Position, PutParameters, QueryRequest};
+use cairn_node::config::Scope;
+use serde_json::json;
+
+use crate::fixture::{TestNode, build_parameters};
+
+const YEAR_HOURS: i64 = 365 * 24;
+
+async fn put_and_get_warnings(client: &Client, parameters: PutParameters) -> String {
+    client.put_observation(&parameters, "text/plain", "payload").await.unwrap().warnings.join("\n")
+}
+
+#[tokio::test]
+async fn future_capture_warns_and_ages_from_its_put() {
+    let mut node = TestNode::start_robot();
+    let client = node.build_client(Scope::Write);
+    let warnings = put_and_get_warnings(&client, build_parameters("scan", -YEAR_HOURS)).await;
+    assert!(warnings.contains("is in the future"), "{warnings}");
+    tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+    let later = PutParameters { captured_at: cairn_client::Timestamp::now(), ..build_parameters("scan", 0) };
+    let later_id = client.put_observation(&later, "text/plain", "later").await.unwrap().id;
+    for _ in 0..2 {
+        let answer = node.build_client(Scope::Read).query_area(&QueryRequest::for_area("valley")).await.unwrap();
+        assert_eq!(answer.features[0].id, later_id);
+        node.restart_daemon();
+    }
+}
+
+#[tokio::test]
+async fn newest_plausible_position_counts() {
+    let mut node = TestNode::start_robot();
+    let client = node.build_client(Scope::Write);
+    let reported = Position { lat: 68.5, lon: -149.0 };
+    client.put_position(reported).await.unwrap();
+    for (parameters, expected) in [
+        (build_parameters("scan", 30 * 24), "before the time of the robot's latest position"),
+        (PutParameters { lat: 0.0, lon: 0.0, ..build_parameters("scan", -1) }, "without a fix"),
+        (PutParameters { lon: 149.0, ..build_parameters("scan", -1) }, "too far"),
+    ] {
+        let warnings = put_and_get_warnings(&client, parameters).await;
+        assert!(warnings.contains(expected), "{warnings}");
+    }
+    let response = node.build_request("PUT", "/v1/position").json(&json!({"lat": 0, "lon": 0})).send().await.unwrap();
+    assert_eq!(response.status(), 400);
+    for _ in 0..2 {
+        assert_eq!(node.build_client(Scope::Read).get_status().await.unwrap().position, Some(reported));
+        node.restart_daemon();
+    }
+
+    let client = node.build_client(Scope::Write);
+    let captured = PutParameters { captured_at: cairn_client::Timestamp::now(), ..build_parameters("scan", 0) };
+    assert_eq!(put_and_get_warnings(&client, captured).await, "");
+    assert_eq!(client.get_status().await.unwrap().position, Some(Position { lat: 68.02, lon: -149.95 }));
+}

@@ -1,0 +1,56 @@
+# Retiring streams
+
+## Problem
+
+Every start of a robot begins a stream. In 75d6e7e each station kept, in memory and for good, a bitmap and one receipt per
+station for every stream, read all of them at a start, and hashed all of them for each digest. 400 robots that restart 50
+times a day make 7.3 million streams a year, and 88 million receipts at each of 12 stations.
+
+## Options
+
+None of the first four was built.
+
+| Option | Why not |
+| --- | --- |
+| Continue a stream after a restart. | A robot cannot detect its own rollback, and would give one alias to two observations. |
+| Keep retired streams in memory, packed. | About 10 bytes a stream, so 73 MB a year. It still grows, and a start still reads it. |
+| A digest of the retired streams, which stations compare. | Stations retire a stream at different times, so the digests differ whenever anything retires, and a difference names a bucket of 30,000 streams. Without terrestrial links there is no link on which to narrow it down. |
+| Numbered batches from one station, which the others apply. | It needs a leader, and a chain that survives the leader's wipe. |
+| Chosen: each station pages streams out by itself, and pages them in on demand. | It needs no agreement. |
+
+A stream retires when all stations have valid receipts for exactly what is held, and nothing has touched it for a cycle.
+Its bitmap and the *signed receipts* move to one row of the index.
+
+Dropping the receipts was the first plan, to save 1.3 KB a row. A revived stream would then have looked unreplicated, and
+without terrestrial links its payloads would have been loaded on satellites again. Signing it again to find out would have
+woken all other stations, at 132 messages a stream.
+
+A station cannot answer an offer or an inventory without knowing what it holds. Treating a retired stream as unknown is
+correct, since a duplicate is harmless, but would fetch every satellite's cache again. The message waits for a lookup
+instead, so the code that handles it is unchanged. A lookup revives nothing: if it did, stations would list the stream in
+their digests and keep it alive for each other for ever.
+
+## Finding a loss without a digest
+
+A station can lack a retired stream in four ways, and each is an event that somebody sees.
+
+| Cause | Who sees it | Repair |
+| --- | --- | --- |
+| Corruption, or a missing file | Its own store, which marks the stream live in the same transaction | It signs a smaller receipt, and that revives the stream at the others. |
+| A wipe or a rollback | The others: its record no longer lists the latest round that they heard | They revive their rows, newest first, 4,096 at a time. After a rollback they stop at the first row that its disk still has. |
+| A new station | The others: they have no round of it | The same. |
+| A rebuilt index | Itself: its count of retired observations exceeds the store's | It forgets its history, so the others treat it as wiped. |
+
+After a rebuild, and at the first start after the upgrade, all streams are live until they retire again.
+
+## What went wrong
+
+- Seven of 1,900 search seeds ended with a station still catching up. An observation was lost everywhere, its stream had
+  retired, and the review took "retired" for "some receipt lists it".
+- A station that answered "held" for a retired payload marked it as in custody, because only payloads in memory counted as
+  archived. That kept 36 streams live after a rollback.
+- Foreseen, not observed: a station that was down while the others signed and retired a stream would never hear their
+  receipts. It signs an idle stream again after 4, 8, 16 and more cycles, which revives it at the others.
+
+Nothing retires while any station runs 75d6e7e, which would offer every retired stream at each comparison, or while a
+station that is not revoked is down or full.
