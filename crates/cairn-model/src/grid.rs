@@ -167,7 +167,9 @@ impl CellMask {
     pub fn select_nonzero(&self, values: &[u8; TILE_CELL_COUNT]) -> Self {
         let mut selected = *self;
         for (word, values) in selected.0.iter_mut().zip(values.chunks(64)).filter(|(word, _)| **word != 0) {
-            *word &= values.iter().rfold(0, |bits, value| bits << 1 | u64::from(*value != 0));
+            let mut flags = [0; 64];
+            flags.iter_mut().zip(values).for_each(|(flag, value)| *flag = u8::from(*value != 0));
+            *word &= u64::from_le_bytes(std::array::from_fn(|index| pack_flags(flags.as_chunks().0[index])));
         }
         selected
     }
@@ -207,6 +209,11 @@ impl FromIterator<u16> for CellMask {
         offsets.into_iter().for_each(|offset| mask.insert(offset));
         mask
     }
+}
+
+/// Returns eight flags of 0 or 1 as bits, the first lowest. The product moves flag `n` to bit `56 + n`, without carries.
+fn pack_flags(flags: [u8; 8]) -> u8 {
+    (u64::from_le_bytes(flags).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8
 }
 
 /// Returns the indexes of the bits that are set in `word`, in ascending order.

@@ -19,6 +19,8 @@ struct WordSummary {
     covered_bits: u64,
     /// At most the value of each covered slot.
     lower_bound: f64,
+    /// The largest value of a covered slot.
+    max_value: f64,
 }
 
 pub struct SlotValues {
@@ -29,28 +31,34 @@ pub struct SlotValues {
 
 impl SlotValues {
     pub fn new(word_count: usize) -> Self {
-        let summary = WordSummary { covered_bits: 0, lower_bound: f64::INFINITY };
+        let summary = WordSummary { covered_bits: 0, lower_bound: f64::INFINITY, max_value: 0.0 };
         Self { summaries: vec![summary; word_count], values: vec![0.0; 64 * word_count] }
     }
 
     /// Returns what an item adds that is worth `cell_value` in each slot of `words`.
     pub fn compute_gain(&self, words: &[SlotWord], cell_value: f64, rule: GainRule) -> f64 {
-        let min_gain = rule.compute_gain(cell_value, cell_value);
         let mut uncovered_count = 0;
-        let mut outdone_count = 0;
-        let mut other_gain = 0.0;
+        let mut shared_gain = 0.0;
         for &SlotWord { index, bits } in words {
             let summary = self.summaries[index as usize];
             let shared_bits = bits & summary.covered_bits;
-            uncovered_count += (bits ^ shared_bits).count_ones();
-            if rule.compute_gain(cell_value, summary.lower_bound) == min_gain {
-                outdone_count += shared_bits.count_ones();
-            } else {
+            if shared_bits != bits {
+                uncovered_count += (bits ^ shared_bits).count_ones();
+            }
+            if shared_bits == 0 {
+                continue;
+            }
+            // The gain in each shared slot lies between these two.
+            let min_gain = rule.compute_gain(cell_value, summary.max_value);
+            if rule.compute_gain(cell_value, summary.lower_bound) != min_gain {
                 let values = &self.values[64 * index as usize..][..64];
-                other_gain += iter_bits(shared_bits).map(|bit| rule.compute_gain(cell_value, values[bit])).sum::<f64>();
+                shared_gain +=
+                    iter_bits(shared_bits).map(|bit| rule.compute_gain(cell_value, values[bit])).sum::<f64>();
+            } else if min_gain > 0.0 {
+                shared_gain += f64::from(shared_bits.count_ones()) * min_gain;
             }
         }
-        f64::from(uncovered_count) * cell_value + f64::from(outdone_count) * min_gain + other_gain
+        f64::from(uncovered_count) * cell_value + shared_gain
     }
 
     /// Notes that a listed item is worth `cell_value` in each slot of `words`.
@@ -67,6 +75,7 @@ impl SlotValues {
             if new_bits != 0 {
                 summary.lower_bound = cell_value.min(summary.lower_bound);
             }
+            summary.max_value = cell_value.max(summary.max_value);
             summary.covered_bits |= bits;
         }
     }
