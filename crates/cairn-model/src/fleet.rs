@@ -5,6 +5,8 @@ use std::ops::{Deref, Range};
 use std::sync::{Arc, OnceLock};
 
 use geo::{BoundingRect, Coord, Intersects, MultiPolygon, Rect};
+use rstar::primitives::{GeomWithData, Rectangle};
+use rstar::{AABB, RTree};
 use serde::{Deserialize, Serialize};
 
 use crate::Timestamp;
@@ -85,30 +87,31 @@ impl Area {
     }
 }
 
-/// A fleet's named areas, with an index by latitude.
+/// A fleet's named areas, with a spatial index.
 #[derive(Clone, Debug, Default)]
 pub struct Areas {
     areas: Vec<Area>,
-    /// Each area's index and bounds, by southern edge.
-    by_latitude: Vec<(u32, Rect)>,
-    max_height_degrees: f64,
+    /// Each area's bounds and index.
+    tree: RTree<GeomWithData<Rectangle<Coord>, u32>>,
 }
 
 impl Areas {
-    /// Returns the index and bounds of every area that reaches into `latitudes`, and of some others.
-    pub fn find_band(&self, latitudes: Range<f64>) -> &[(u32, Rect)] {
-        let start =
-            self.by_latitude.partition_point(|(_, bounds)| bounds.min().y < latitudes.start - self.max_height_degrees);
-        let rest = &self.by_latitude[start..];
-        &rest[..rest.partition_point(|(_, bounds)| bounds.min().y <= latitudes.end)]
+    /// Returns the areas whose bounds intersect `bounds`, with their indexes and in that order. The longitudes of `bounds`
+    /// may continue across the antimeridian.
+    pub fn iter_intersecting(&self, bounds: Rect) -> impl Iterator<Item = (u32, &Area)> {
+        let mut indexes = Vec::new();
+        for shift in [-360.0, 0.0, 360.0].map(|x| Coord { x, y: 0.0 }) {
+            let envelope = AABB::from_corners(bounds.min() + shift, bounds.max() + shift);
+            indexes.extend(self.tree.locate_in_envelope_intersecting(envelope).map(|entry| entry.data));
+        }
+        indexes.sort_unstable();
+        indexes.dedup();
+        indexes.into_iter().map(|index| (index, &self[index as usize]))
     }
 
     /// Returns the areas, with their indexes, that contain `point` or have it on their boundary.
     pub fn iter_containing(&self, point: Coord) -> impl Iterator<Item = (u32, &Area)> {
-        let bounded = self.find_band(point.y..point.y).iter().filter(move |(_, bounds)| bounds.intersects(&point));
-        bounded
-            .map(|(index, _)| (*index, &self[*index as usize]))
-            .filter(move |(_, area)| area.geometry.intersects(&point))
+        self.iter_intersecting(Rect::new(point, point)).filter(move |(_, area)| area.geometry.intersects(&point))
     }
 }
 
@@ -123,10 +126,10 @@ impl Deref for Areas {
 impl FromIterator<Area> for Areas {
     fn from_iter<I: IntoIterator<Item = Area>>(areas: I) -> Self {
         let areas: Vec<_> = areas.into_iter().collect();
-        let mut by_latitude: Vec<_> = (0..).zip(areas.iter().map(|area| area.bounds)).collect();
-        by_latitude.sort_by(|left, right| left.1.min().y.total_cmp(&right.1.min().y));
-        let max_height_degrees = areas.iter().map(|area| area.bounds.height()).fold(0.0, f64::max);
-        Self { areas, by_latitude, max_height_degrees }
+        let entries = (0..).zip(&areas).map(|(index, area)| {
+            GeomWithData::new(Rectangle::from_corners(area.bounds.min(), area.bounds.max()), index)
+        });
+        Self { tree: RTree::bulk_load(entries.collect()), areas }
     }
 }
 
@@ -184,5 +187,26 @@ impl Fleet {
     /// Returns the earlier of the capture time and the stamp, ignoring a stamp before `created_at`.
     pub fn get_effective_time(&self, captured_at: Timestamp, stamped_at: Option<Timestamp>) -> Timestamp {
         stamped_at.filter(|stamp| *stamp >= self.created_at).map_or(captured_at, |stamp| stamp.min(captured_at))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn areas_are_found_once_and_across_the_antimeridian() {
+        let build_area = |(west, east)| {
+            Area::new(String::new(), Rect::new((west, 70.0), (east, 71.0)).to_polygon().into(), Resolution::Ten)
+        };
+        let areas: Areas = [(179.0, 179.5), (-179.5, -179.0), (10.0, 11.0)].into_iter().map(build_area).collect();
+        let list_indexes = |west, east, south| {
+            let bounds = Rect::new((west, south), (east, 80.0));
+            areas.iter_intersecting(bounds).map(|(index, _)| index).collect::<Vec<_>>()
+        };
+        assert_eq!(list_indexes(179.2, 180.6, 70.5), [0, 1]);
+        assert_eq!(list_indexes(-1000.0, 1000.0, 70.5), [0, 1, 2]);
+        assert_eq!(list_indexes(-1000.0, 1000.0, 71.5), Vec::<u32>::new());
+        assert!(areas.iter_containing(Coord { x: 10.0, y: 70.5 }).map(|(index, _)| index).eq([2]));
     }
 }

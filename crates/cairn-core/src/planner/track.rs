@@ -51,9 +51,12 @@ impl LocalFrame {
 
     /// Returns the distance in metres and the index of each area whose bounds are within `radius_m`.
     pub fn iter_areas_within(&self, areas: &Areas, radius_m: f64) -> impl Iterator<Item = (u64, u32)> {
-        let radius_degrees = radius_m / METRES_PER_DEGREE;
-        let band = areas.find_band(self.origin.y - radius_degrees..self.origin.y + radius_degrees);
-        let distances = band.iter().map(|(index, bounds)| (self.compute_bounds_distance_m(bounds), *index));
+        let reach = Coord {
+            x: (radius_m / self.metres_per_degree_east).min(180.0),
+            y: (radius_m / METRES_PER_DEGREE).min(180.0),
+        };
+        let near_areas = areas.iter_intersecting(Rect::new(self.origin - reach, self.origin + reach));
+        let distances = near_areas.map(|(index, area)| (self.compute_bounds_distance_m(&area.bounds), index));
         distances
             .filter(move |(distance_m, _)| *distance_m <= radius_m)
             .map(|(distance_m, index)| (distance_m as u64, index))
