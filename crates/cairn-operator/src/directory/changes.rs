@@ -7,7 +7,7 @@ use std::ops::Range;
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use cairn_model::Timestamp;
-use cairn_model::fleet::Area;
+use cairn_model::fleet::{Area, Role};
 use cairn_model::value::Kind;
 use cairn_node::address::LinkAddress;
 use cairn_node::fleet::manifest::{Manifest, MemberEntry, Retraction, RetractionTarget};
@@ -136,7 +136,10 @@ impl Operator {
 
     fn build_period_target(&self, source: &str, period: Range<Timestamp>) -> Result<RetractionTarget> {
         ensure!(!period.is_empty(), "the period does not end after it starts");
-        let source = self.manifest.find_node(source)?.0.into();
+        let node = self.manifest.find_node(source)?;
+        let is_robot = self.manifest.members[node.index()].to_member().role == Role::Robot;
+        ensure!(is_robot, "node {source:?} is not a robot, so it is the source of no observation");
+        let source = node.0.into();
         Ok(RetractionTarget { id: Bytes::new(), source, start_at: period.start, end_at: period.end })
     }
 

@@ -1,10 +1,11 @@
 //! Finds the typing and unit mistakes in a plan that would cut nodes off, or hide that their plan has run out.
 
 use std::collections::{BTreeSet, HashMap};
+use std::ops::Range;
 
 use cairn_model::Timestamp;
-use cairn_model::fleet::{Fleet, NodeId};
-use cairn_model::plan::{Contact, MAX_PLAN_GAP_MS};
+use cairn_model::fleet::{Fleet, NodeId, Role};
+use cairn_model::plan::{Contact, ContactPlan, MAX_PLAN_GAP_MS};
 use cairn_node::fleet::abbreviate_list;
 use cairn_node::fleet::manifest::format_time;
 
@@ -18,6 +19,7 @@ const UNIT_FACTOR: u64 = 1000;
 const MAX_DELAY_MS: f32 = 10_000.0;
 /// A loss of 0.5%, written as a percentage, reaches this.
 const MIN_REFUSED_LOSS: f32 = 0.5;
+const WEEK_MS: i64 = 7 * 86_400_000;
 const YEAR_MS: i64 = 366 * 86_400_000;
 /// A pass this many times as long as the median is an outlier.
 const OUTLIER_FACTOR: i64 = 100;
@@ -36,6 +38,7 @@ pub fn find_mistakes(fleet: &Fleet, contacts: &[Contact], previous: &[Contact], 
     review.check_nodes(contacts);
     let passes = list_passes(fleet, contacts);
     review.check_gaps(&passes, &list_passes(fleet, previous), now);
+    review.check_robot_gaps(&passes);
     review.check_durations(&passes);
     review.findings
 }
@@ -140,6 +143,30 @@ impl Review<'_> {
             }
             covered_until = if index == 0 { pass.end_at.max(now) } else { covered_until.max(pass.end_at) };
         }
+    }
+
+    /// Times in milliseconds stretch a plan so that the fleet always has some pass, while each robot waits for weeks.
+    fn check_robot_gaps(&mut self, passes: &[Contact]) {
+        let plan = ContactPlan::new(passes.to_vec());
+        let mut longest: Option<(NodeId, Range<Timestamp>)> = None;
+        for robot in self.fleet.iter_role(Role::Robot) {
+            let mut covered_until = None;
+            for pass in plan.iter_contacts(robot, Timestamp::MIN, Timestamp::MAX) {
+                let gap = covered_until.unwrap_or(pass.start_at)..pass.start_at;
+                if gap.end - gap.start > longest.as_ref().map_or(MAX_PLAN_GAP_MS, |(_, other)| other.end - other.start)
+                {
+                    longest = Some((robot, gap));
+                }
+                covered_until = covered_until.max(Some(pass.end_at));
+            }
+        }
+        let Some((robot, gap)) = longest else { return };
+        let [start, end] = [gap.start, gap.end].map(format_time);
+        let description =
+            format!("{:?} has no pass from {start} to {end}; the unit of times is seconds", self.get_name(robot));
+        let findings =
+            if gap.end - gap.start > WEEK_MS { &mut self.findings.refusals } else { &mut self.findings.warnings };
+        findings.push(description);
     }
 
     /// One pass with a far too late `end_s` would keep its two nodes from ever reporting the end of the plan.

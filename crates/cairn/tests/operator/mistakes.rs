@@ -255,6 +255,7 @@ fn retraction_of_future_captures_is_refused_and_any_can_be_undone() {
     let retract = format!("fleet retract --source rover --since {since} --until 2072-07-01T00:00:00Z");
     fleet.assert_refused(&retract, "is in the future");
     fleet.assert_refused("fleet revoke rover --cutoff 2072-07-01", "is in the future");
+    fleet.assert_refused("fleet retract --source relay --since 2020-01-01 --until 2020-02-01", "is not a robot");
 
     let [early, late] = [2, 1].map(|age_hours| fleet.save_observation(fleet.start - age_hours.hours()));
     let preview = fleet.run_command(&format!("{retract} --dry-run --config north"));
@@ -288,6 +289,10 @@ fn gap_in_the_plan_is_refused_and_the_expiry_follows_it() {
     for (row, expected) in [
         (format!("{unix_s},{},relay,north,1e7,1e7,full,1,0", unix_s + 600), "has no pass from"),
         (format!("4000,{unix_s},relay,north,1e7,1e7,full,1,0"), "check its end_s"),
+        (
+            "0,3e5,rover,relay,1e7,1e7,full,1,0\n3e5,24e5,relay,south,1e7,1e7,full,1,0\n24e5,27e5,rover,relay,1e7,1e7,full,1,0".into(),
+            "\"rover\" has no pass from",
+        ),
     ] {
         fleet.write_contacts(&format!("{passes}\n{row}"));
         fleet.assert_refused(&publish, expected);
