@@ -1,0 +1,56 @@
+# The core as roles and services
+
+## Problem
+
+At 75d6e7e, `Node` had 34 fields and 199 methods in 24 files, 23 of them in one call cycle. `Session` had 52 fields, 44
+public. Any method could change anything, and some fields changed meaning with the role: `handed_chunks` was a robot's
+acknowledged ranges and a satellite's confirmed ones, and `reconciliation_timer` was also a robot's ten-minute replan.
+`with_session` took a link out of its table so that a method could hold `&mut Node` beside it, and every loop over links
+silently skipped that one.
+
+The next changes (receipts, headers, relaying, the planner) all went through this code, so it was restructured first.
+
+## Options
+
+| Option | For | Against | |
+| --- | --- | --- | --- |
+| One queue of changes, drained by one loop after each event | No call ever nests | Three steps need a result in mid-operation: eviction must see a revocation that has just arrived, a relay plan must see the booking that it has just published, and a put that cannot evict cancels downloads and tries again. With a queue each becomes a state machine, and the order of actions changes, so equal runs could no longer show that nothing else did | Rejected |
+| `Link<RoleState>`, generic over the role | No lookup for a role's state per link | Every service and the dispatcher become generic, and compile three times | Rejected |
+| Eviction that calls back into the role through a trait | `make_space` written once | A service would call upwards, and the three roles differ in nearly every step | Rejected |
+| Services with private fields, a stateless dispatcher that reports each change to the role at once, and per-link role state in maps keyed by peer | Keeps the order of actions; a role's file shows all that the role does | `Services` is a bundle that roles receive whole; one map lookup per link and event | **Chosen** |
+
+`Services` is the compromise. Roles may reach every service, but can change none except through its methods, and it has only
+the operations that must touch several at once, such as a class change and its write to disk. The stateful parts of a role
+(leases, custody, carrier, loader) mostly take the two or three services that they read. The planning parts that read five or
+more take `&Services`.
+
+## Method
+
+Before any change, 88 runs were recorded: a fleet with failing passes, full stores and eight node faults; the same under the four
+baselines; a half-duplex fleet with and without named areas; a fleet without terrestrial links; and 80 scenarios of the fault search.
+`answers.jsonl`, `outcomes.csv` and `links.csv` of f340329 are byte-identical to those of a1253e2 in all 88, and on a generated
+fleet of 400 robots. The 88 take 11 s on eight cores.
+
+What had to be preserved on purpose, found by reading and not by a failing run:
+
+- The order of random draws. Stream ids, lease ids, incarnations and claim versions share one generator, and ids decide ties.
+- Which events mark a link for a flush. A flush builds offers from the time of the call, so an extra one changes the run.
+- A station checks whether its comparison of state has ended after every message, not only after announcements and records,
+  because the wait for a terrestrial link can expire between two ticks. That is why `LinkEvent::MessageHandled` exists.
+
+I expected two deliberate differences to show in some run, and neither did: a satellite that returns payloads to custody while
+it answers an offer now also marks that link for reconciliation (it was the detached one), and a station replans an
+oversized relay backlog before, not after, the delivery of arrivals on the same link.
+
+## What left the production paths
+
+| Was | Now |
+| --- | --- |
+| Four `Defect` branches in custody, receipts, eviction and the send queue | The simulated driver plants all five around an unmodified core. Each is still caught within 20 seeds, by the same rule. |
+| `payload_scale` in the archive term and the download threshold | `typical_size_bytes`, a parameter with a meaning of its own. An emulated cluster scales it. |
+| Branches on `Policy` in ten files | One `Strategy` per policy |
+| `use_second_copies` (gain 0.0006), `transition_weight` (-0.0002) | Deleted. Their last commit is a1253e2. |
+| `use_visits`, `use_bookings`, `use_replanning`, `use_scored_eviction` | Always on. Each had a measured gain (planner.md) and no use when off; `use_replanning = false` broke promise 4. Last commit a1253e2. |
+
+`Transfer::eligible_at` stays, although only the checker reads it. `ready_s` in `links.csv` is part of the run format, and only
+the planner knows when an item became worth sending. Computing it outside would need a second planner.
