@@ -1,5 +1,9 @@
 # The planner
 
+This is the first planner, released as 75d6e7e. Its levels, tiles and greedy selection remain. satellite-placement.md,
+neighbor-copies.md, demand-prediction.md and download-prices.md say what has replaced its staging, stock, reseeding, predictor and
+half-duplex rule.
+
 ## Problem
 
 Entry recall is the product. A crude pass-level model reached 0.81 on `reference`, under a ceiling of 0.98; the target was

@@ -96,6 +96,13 @@ def test_status_shows_the_reported_position(robot: Client) -> None:
     assert [kind.name for kind in robot.get_fleet().kinds] == KINDS
 
 
+def test_the_download_budget_can_be_set_and_reset(robot: Client) -> None:
+    robot.put_download_budget(bytes_per_day=10**12)
+    assert robot.get_download_budget().bytes_per_day == 10**12
+    assert robot.put_download_budget(bytes_per_day=None).is_overridden
+    assert not robot.delete_download_budget().is_overridden
+
+
 def test_the_listing_is_paged_and_filtered(station: Endpoint, captures: list[Capture]) -> None:
     client = station.create_client()
     pages = list(client.iter_pages(bbox=(-150, captures[3].lat, -149, 69), until=captures[12].captured_at, page_size=4))

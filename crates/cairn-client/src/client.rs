@@ -149,6 +149,21 @@ impl Client {
         self.send_request(self.build_request(Method::PUT, &["position"]).json(&position)).await.map(drop)
     }
 
+    pub async fn get_download_budget(&self) -> Result<DownloadBudget, Error> {
+        self.get_json(&["download-budget"]).await
+    }
+
+    /// Replaces the limit of the robot's configuration, and returns once that is durable. `None` means no limit.
+    pub async fn put_download_budget(&self, bytes_per_day: Option<u64>) -> Result<DownloadBudget, Error> {
+        let limit = DownloadLimit { bytes_per_day };
+        self.fetch_json(self.build_request(Method::PUT, &["download-budget"]).json(&limit)).await
+    }
+
+    /// Returns to the limit of the robot's configuration.
+    pub async fn delete_download_budget(&self) -> Result<DownloadBudget, Error> {
+        self.fetch_json(self.build_request(Method::DELETE, &["download-budget"])).await
+    }
+
     pub async fn get_status(&self) -> Result<Status, Error> {
         self.get_json(&["status"]).await
     }

@@ -6,6 +6,7 @@ mod client;
 mod error;
 mod transport;
 mod types {
+    pub mod budget;
     pub mod intent;
     pub mod observation;
     pub mod query;
@@ -15,6 +16,7 @@ mod types {
 pub use client::{Client, ClientOptions};
 pub use error::{Error, Problem};
 pub use jiff::Timestamp;
+pub use types::budget::*;
 pub use types::intent::*;
 pub use types::observation::*;
 pub use types::query::*;

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use cairn_model::Timestamp;
 use cairn_model::fleet::{Fleet, NodeId};
 use cairn_model::plan::ContactPlan;
 use cairn_model::record::Signer;
@@ -19,12 +20,23 @@ pub struct NodeConfig {
     pub tuning: Tuning,
     /// Bounds payloads, partial transfers and the index together.
     pub storage_bytes: u64,
+    /// Only a robot has one.
+    pub download_budget: BudgetConfig,
     /// Fresh at every start. Stream ids and incarnations derive from it.
     pub seed: [u8; 32],
     /// Node milliseconds per real millisecond: above 1 only on an accelerated cluster, where it widens the offer window.
     pub speed: f64,
     /// The factor by which an emulated cluster has multiplied payload sizes, rates and quotas; otherwise 1.
     pub payload_scale: f64,
+}
+
+/// The limit on what a robot receives, unless a client sets another.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct BudgetConfig {
+    /// Wire bytes, or `None` for no limit.
+    pub bytes_per_day: Option<u64>,
+    /// Any time at which a day begins. Zero means midnight UTC.
+    pub day_starts_at: Timestamp,
 }
 
 /// What a node keeps and sends. Custody and transport are the same under all policies.
@@ -37,10 +49,12 @@ pub enum Policy {
     Epidemic,
     Cgr,
     Rapid,
+    Prefetch,
 }
 
 impl Policy {
-    pub const ALL: [Self; 5] = [Self::Utility, Self::ArchiveOnly, Self::Epidemic, Self::Cgr, Self::Rapid];
+    pub const ALL: [Self; 6] =
+        [Self::Utility, Self::ArchiveOnly, Self::Epidemic, Self::Cgr, Self::Rapid, Self::Prefetch];
 }
 
 impl std::fmt::Display for Policy {

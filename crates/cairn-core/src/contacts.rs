@@ -9,6 +9,8 @@ use crate::context::Context;
 pub const FRAME_BYTES: u64 = 300;
 /// The share of the wire rate that is left after packet headers and acknowledgements.
 const PAYLOAD_EFFICIENCY: f64 = 0.952;
+/// The packet loss that a link outside the plan is taken to have.
+const UNPLANNED_LOSS: f32 = 0.02;
 /// A satellite without a station contact in this many cycles is staged for that long.
 const MAX_STAGING_HORIZON_CYCLES: i64 = 16;
 
@@ -20,6 +22,11 @@ pub fn get_link_bytes(payload_bytes: u32) -> u64 {
 /// Returns the payload bytes per millisecond that `sender` can send with all the air time of `contact`.
 pub fn get_payload_rate(contact: &Contact, sender: NodeId) -> f64 {
     contact.get_rate_bps(sender) as f64 / 8000.0 * PAYLOAD_EFFICIENCY * f64::from(1.0 - contact.loss)
+}
+
+/// Returns the wire bytes, retransmissions included, that one byte of content takes on `contact` or on an unplanned link.
+pub fn compute_wire_factor(contact: Option<&Contact>) -> f64 {
+    1.0 / PAYLOAD_EFFICIENCY / f64::from(1.0 - contact.map_or(UNPLANNED_LOSS, |contact| contact.loss)).max(0.01)
 }
 
 /// Returns the contacts of `node` with peers of `role` that have not ended and start within `horizon_ms`.
@@ -36,9 +43,9 @@ pub fn iter_coming_contacts(
 /// Returns how far ahead to provide for the passes of `satellite`: at least until its next contact with a station.
 pub fn compute_staging_horizon_ms(context: &Context, satellite: NodeId) -> i64 {
     let max_horizon_ms = MAX_STAGING_HORIZON_CYCLES * context.cycle_ms();
-    let min_horizon_ms = (context.tuning().staging_horizon_cycles * context.cycle_ms() as f32) as i64;
+
     iter_coming_contacts(context, satellite, Role::Station, max_horizon_ms)
         .find(|contact| contact.start_at > context.now)
         .map_or(max_horizon_ms, |contact| contact.start_at - context.now)
-        .max(min_horizon_ms)
+        .max(context.cycle_ms())
 }

@@ -58,6 +58,10 @@ impl Deliveries {
         Some(&self.demands.get(&robot)?.demand)
     }
 
+    pub fn get_forecast(&self, robot: NodeId) -> Option<&RobotDemand> {
+        Some(&self.demands.get(&robot)?.forecast)
+    }
+
     /// Replaces the demand of `robot`. The caller then calls [`Self::plan_link`].
     pub fn set_demand(&mut self, context: &Context, robot: NodeId, record: &Record) {
         self.remove_robot(robot);
@@ -157,7 +161,7 @@ impl LinkDemand {
             contains: &|alias| link.peer_state().holdings.contains(alias) || queued.contains(&alias),
         };
         for tile in arrivals.map_or_else(|| self.forecast.iter_tiles().collect(), TileIndex::list_tiles) {
-            let weights = self.forecast.iter_weights(tile, context.tuning(), elapsed_s);
+            let weights = self.forecast.iter_weights(tile, elapsed_s);
             builder.add_tile(tile, &held, |need| self.forecast.describe_need(need, tile, weights));
         }
         drop(queued);
@@ -166,6 +170,9 @@ impl LinkDemand {
         // The robot may decline any item, so none may take the whole plan.
         let max_item_bytes = remaining_bytes / 8 + 1;
         for selected in builder.build().take_while(|selected| selected.score > self.demand.min_score) {
+            if selected.score <= self.demand.min_predicted_score && self.forecast.is_speculative(selected.item) {
+                continue;
+            }
             link.enqueue_transfer(Transfer::new(
                 selected.item,
                 TransferClass::Delivery,

@@ -47,6 +47,27 @@ pub struct Intent {
     pub document: Bytes,
 }
 
+/// A client's change of a robot's download budget.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BudgetChange {
+    Limit {
+        bytes_per_day: u64,
+    },
+    NoLimit,
+    /// Returns to the limit of the configuration.
+    Reset,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BudgetStatus {
+    pub bytes_per_day: Option<u64>,
+    /// Whether a client has set `bytes_per_day`, and not the configuration.
+    pub is_overridden: bool,
+    /// An upper estimate of the wire bytes since the day began.
+    pub received_bytes: u64,
+    pub day_ends_at: Timestamp,
+}
+
 #[derive(Clone, Debug)]
 pub enum Event {
     /// Due about once a second of node time while a link is open, and at least once a minute otherwise.
@@ -127,6 +148,10 @@ pub enum Event {
     PositionReported {
         request: RequestId,
         position: Position,
+    },
+    DownloadBudgetChanged {
+        request: RequestId,
+        change: BudgetChange,
     },
     /// The operator hands signed records to this node, to spread over the links.
     OperatorRecordsPublished {

@@ -34,6 +34,10 @@ impl Location {
         &self.predictor
     }
 
+    pub fn predictor_mut(&mut self) -> &mut Predictor {
+        &mut self.predictor
+    }
+
     pub fn get_latest_fix(&self) -> Option<Fix> {
         self.predictor.get_latest_position().map(|(time, position)| Fix { time, position })
     }

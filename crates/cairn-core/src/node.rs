@@ -15,7 +15,7 @@ use prost::Message as _;
 use crate::config::NodeConfig;
 use crate::context::Context;
 use crate::dispatch::{clock, fleet, links, storage, views};
-use crate::driver::{Action, Event, Intent, JobRunner, RequestError, RequestId, Transfer};
+use crate::driver::{Action, BudgetStatus, Event, Intent, JobRunner, RequestError, RequestId, Transfer};
 use crate::durability::archive::{Archive, RestoredArchive};
 use crate::inventory::StoredRange;
 use crate::persistence::EntryKey;
@@ -61,7 +61,7 @@ impl Node {
         let mut services = Services::new(Context::new(config, now), restored);
         let role_entries = storage::restore_entries(&mut services, entries);
         let mut role: Box<dyn RoleHandler> = match services.context.role {
-            Role::Robot => Box::new(Robot::default()),
+            Role::Robot => Box::new(Robot::new(&services.context)),
             Role::Satellite => Box::new(Satellite::new(&services.inventory)),
             Role::Station => Box::new(Station::new(&services, restored_archive)),
         };
@@ -124,6 +124,9 @@ impl Node {
             Event::PositionReported { request, position } => {
                 services.location.record_report(&services.context, Fix { time: now, position });
                 services.persistence.write_for_request(request, [EntryKey::Position]);
+            }
+            Event::DownloadBudgetChanged { request, change } => {
+                role.handle_request(services, request, Request::ChangeBudget(change))
             }
             Event::OperatorRecordsPublished { request, records } => self.publish_operator_records(request, &records),
             Event::Pinned { aliases } => services.eviction.pin_payloads(aliases, now),
@@ -192,6 +195,11 @@ impl Node {
 
     pub fn get_latest_fix(&self) -> Option<Fix> {
         self.services.location.get_latest_fix()
+    }
+
+    /// Returns `None` unless this node is a robot.
+    pub fn get_download_budget(&self, now: Timestamp) -> Option<BudgetStatus> {
+        self.role.get_download_budget(now)
     }
 
     /// Returns the intents that have not expired.

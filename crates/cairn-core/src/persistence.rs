@@ -25,6 +25,8 @@ pub enum EntryKey {
     Intent(String),
     Lease(u64),
     Position,
+    /// A robot's download budget, and what it has received.
+    Downloads,
     /// A robot's own observations whose only known copy was corrupt.
     Lost,
     /// The id prefix of one of them.
@@ -48,6 +50,7 @@ impl EntryKey {
             Self::Intent(name) => [b"i", name.as_bytes()].concat(),
             Self::Lease(lease_id) => [&b"l"[..], &lease_id.to_be_bytes()].concat(),
             Self::Position => b"p".to_vec(),
+            Self::Downloads => b"B".to_vec(),
             Self::Lost => b"x".to_vec(),
             Self::LostId(alias) => [&b"y"[..], &alias.stream.0.to_be_bytes(), &alias.sequence.to_be_bytes()].concat(),
             Self::Delivered => b"d".to_vec(),
@@ -69,6 +72,7 @@ impl EntryKey {
             b'i' => Self::Intent(String::from_utf8(bytes.to_vec()).ok()?),
             b'l' => Self::Lease(bytes.try_get_u64().ok()?),
             b'p' => Self::Position,
+            b'B' => Self::Downloads,
             b'x' => Self::Lost,
             b'y' => {
                 Self::LostId(Alias { stream: StreamId(bytes.try_get_u64().ok()?), sequence: bytes.try_get_u32().ok()? })

@@ -15,7 +15,7 @@ use cairn_model::storage::{RetiredStream, Transaction};
 
 use crate::admission::eviction::{SpaceRequest, SpaceStatus};
 use crate::admission::offers::{OfferDecision, OfferLimits};
-use crate::driver::{Intent, RequestError, RequestId, RetiredRequest, Transfer};
+use crate::driver::{BudgetChange, BudgetStatus, Intent, RequestError, RequestId, RetiredRequest, Transfer};
 use crate::durability::archive::Archive;
 use crate::gossip::ClaimAudit;
 use crate::inventory::{CorruptPayload, StoredRange};
@@ -32,6 +32,14 @@ pub enum LinkEvent<'a> {
     HelloReceived,
     /// One part of a satellite's inventory has arrived.
     InventoryReceived(&'a AliasSet),
+    /// A message of this size has arrived, and is about to be handled.
+    MessageReceived {
+        size_bytes: usize,
+    },
+    /// The peer, a robot, has sent its demand, and its deliveries are planned.
+    DemandReceived,
+    /// The driver has taken this transfer to send it.
+    TransferPolled(&'a Transfer),
     /// Any message has been handled.
     MessageHandled,
     /// The payloads to load onto the peer, a satellite, must be ranked. See [`Transfer::eligible_at`].
@@ -95,6 +103,7 @@ pub enum Request {
     Put { size_bytes: u32 },
     DeclareIntent(Intent),
     WithdrawIntent { name: String },
+    ChangeBudget(BudgetChange),
 }
 
 /// A method with a default concerns only some roles.
@@ -143,7 +152,7 @@ pub trait RoleHandler: Send {
     fn handle_request(&mut self, services: &mut Services, id: RequestId, request: Request) {
         let error = match request {
             Request::WithdrawIntent { name } => RequestError::UnknownIntent(name),
-            Request::Put { .. } | Request::DeclareIntent(_) => RequestError::NotRobot,
+            Request::Put { .. } | Request::DeclareIntent(_) | Request::ChangeBudget(_) => RequestError::NotRobot,
         };
         services.fail_request(id, error);
     }
@@ -180,6 +189,10 @@ pub trait RoleHandler: Send {
 
     fn list_intents(&self, _now: Timestamp) -> Vec<Intent> {
         Vec::new()
+    }
+
+    fn get_download_budget(&self, _now: Timestamp) -> Option<BudgetStatus> {
+        None
     }
 
     /// See [`crate::Node::prepare_forecast`].

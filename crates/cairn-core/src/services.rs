@@ -150,7 +150,7 @@ impl Services {
 
     /// Returns the sum of the demands that this node has received.
     pub fn collect_fleet_demand(&self) -> KnownDemand {
-        KnownDemand::for_fleet(&self.context, self.records.iter_demands().map(|(_, demand)| demand))
+        KnownDemand::for_fleet(self.records.iter_demands().map(|(_, demand)| demand))
     }
 
     pub fn get_space_status(&self) -> SpaceStatus {

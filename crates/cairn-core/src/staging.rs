@@ -23,6 +23,8 @@ use crate::records::table::RecordTable;
 
 /// Consecutive passes are over neighbours, so one job reads each of their common tiles once.
 const JOB_PASS_COUNT: usize = 24;
+/// The share of a half-duplex pass that downloads are expected to get.
+const HALF_DUPLEX_SHARE: f64 = 0.5;
 
 /// What one link can load onto its satellite.
 pub struct Load {
@@ -65,8 +67,6 @@ pub struct StagingView<'a> {
     pub index: &'a TileIndex,
     pub records: &'a RecordTable,
     pub bookings: &'a Bookings,
-    /// Targets of lower weight are left out.
-    pub min_weight: f32,
 }
 
 impl StagingView<'_> {
@@ -110,9 +110,9 @@ impl StagingView<'_> {
     /// Adds the robot of `pass` as the next receiver.
     fn add_pass(&self, builder: &mut SelectionBuilder, satellite: NodeId, &Pass { contact, robot, demand }: &Pass) {
         let context = self.context;
-        let tuning = context.tuning();
+
         let start_at = contact.start_at.max(context.now);
-        let share = if contact.is_half_duplex { tuning.half_duplex_staging_share } else { 1.0 };
+        let share = if contact.is_half_duplex { HALF_DUPLEX_SHARE } else { 1.0 };
         builder
             .add_receiver(((contact.end_at - start_at) as f64 * get_payload_rate(contact, satellite) * share) as u64);
         // What other passes bring the robot after its demand.
@@ -123,8 +123,7 @@ impl StagingView<'_> {
         let forecast = RobotDemand::new(demand, context.fleet());
         for tile in forecast.iter_tiles() {
             builder.add_tile(tile, &HeldItems { index: None, contains }, |need| {
-                let weights = forecast.iter_weights(tile, tuning, elapsed_s);
-                forecast.describe_need(need, tile, weights.filter(|(_, weight)| *weight >= self.min_weight))
+                forecast.describe_need(need, tile, forecast.iter_weights(tile, elapsed_s))
             });
         }
     }

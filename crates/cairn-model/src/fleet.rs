@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 use std::ops::{Deref, Range};
 use std::sync::{Arc, OnceLock};
 
-use geo::{BoundingRect, Coord, Intersects, MultiPolygon, Rect};
+use geo::{BoundingRect, ConvexHull, Coord, Intersects, MultiPoint, MultiPolygon, Rect};
 use rstar::primitives::{GeomWithData, Rectangle};
 use rstar::{AABB, RTree};
 use serde::{Deserialize, Serialize};
 
 use crate::Timestamp;
 use crate::alias::Alias;
-use crate::grid::{Region, Resolution};
+use crate::grid::{Cell, Region, Resolution};
 use crate::item::Item;
 use crate::query_area::compute_search_region;
 use crate::shape::{Rasterizer, Shape};
@@ -65,6 +65,15 @@ impl Area {
     pub fn new(name: String, geometry: MultiPolygon, resolution: Resolution) -> Self {
         let bounds = geometry.bounding_rect().unwrap_or(Rect::new((0.0, 0.0), (0.0, 0.0)));
         Self { name, geometry, bounds, resolution, region: OnceLock::new(), search_region: OnceLock::new() }
+    }
+
+    /// Returns an unnamed area of exactly the cells of `region`, whose geometry is their convex hull. Returns `None` if
+    /// the region has no valid cell, or crosses the antimeridian.
+    pub fn from_region(region: Arc<Region>, resolution: Resolution) -> Option<Self> {
+        let cells = region.tiles.iter().flat_map(|(tile, mask)| mask.iter().map(|offset| tile.join(offset)));
+        let centres: MultiPoint = cells.filter_map(Cell::get_centre).collect();
+        centres.bounding_rect().filter(|bounds| bounds.width() < 180.0)?;
+        Some(Self { region: region.into(), ..Self::new(String::new(), centres.convex_hull().into(), resolution) })
     }
 
     pub fn has_region(&self) -> bool {

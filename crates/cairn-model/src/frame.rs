@@ -39,12 +39,7 @@ impl Frame {
         let mut bytes = Vec::with_capacity(FRAME_PREFIX_BYTES + body_bytes);
         bytes.put_u8(FRAME_FORMAT);
         bytes.put_uint(body_bytes as u64, 3);
-        bytes.put_u8(match self.class {
-            TransferClass::Archive => 0,
-            TransferClass::Replication => 1,
-            TransferClass::Delivery => 2,
-            TransferClass::Spare => 3,
-        });
+        bytes.put_u8(self.class.to_number());
         bytes.put_u16(chunks.start as u16);
         bytes.put_u16(chunks.end as u16);
         bytes.put_u16(envelope.len() as u16);

@@ -8,6 +8,7 @@ use crate::fleet::NodeId;
 use crate::header_message::HeaderMessage;
 use crate::item::{ByteRange, CHUNK_BYTES};
 use crate::record::{RecordError, RecordKey, RecordKind};
+use crate::record_body::Demand;
 use crate::transfer::TransferClass;
 
 /// Decoding can take 16 times as much memory, for a list of empty entries.
@@ -40,7 +41,7 @@ impl ProtocolError {
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Container {
-    #[prost(oneof = "Message", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 21, 30, 31")]
+    #[prost(oneof = "Message", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 21, 30, 31, 40")]
     message: Option<Message>,
 }
 
@@ -80,6 +81,9 @@ pub enum Message {
     /// The sender relays through robots, and already holds these of the requested items.
     #[prost(message, tag = "14")]
     Relaying(EncodedAliasSet),
+    /// From a satellite: what another robot under it lacks, beyond the satellite's cache.
+    #[prost(message, tag = "40")]
+    NeighborDemand(Demand),
     #[prost(message, tag = "21")]
     Headers(HeaderMessage),
     #[prost(message, tag = "30")]
@@ -163,7 +167,7 @@ impl OfferEntry {
             stream,
             sequence,
             size_bytes,
-            class: class as u32,
+            class: class.to_number().into(),
             start: range.start,
             suffix_bytes: size_bytes - range.end,
         }

@@ -22,6 +22,12 @@ pub struct Booking {
     pub carrier: u32,
     #[prost(message, repeated, tag = "2")]
     pub deliveries: Vec<BookedDelivery>,
+    /// An [`EncodedAliasSet`] of all that the carrier held at the start of its contact with the author.
+    #[prost(bytes = "bytes", optional, tag = "3")]
+    pub inventory: Option<Bytes>,
+    /// The same for what the author has loaded onto it since, or plans to.
+    #[prost(bytes = "bytes", optional, tag = "4")]
+    pub load: Option<Bytes>,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -60,9 +66,18 @@ pub struct Demand {
     /// The indexes of the areas that it last worked in, oldest first.
     #[prost(uint32, repeated, tag = "5")]
     pub visited_areas: Vec<u32>,
-    /// A full robot has no use for deliveries that score no higher than what it evicts.
+    /// Deliveries must score more: than what a full robot evicts, and than the price that its download budget sets.
     #[prost(float, tag = "6")]
     pub min_score: f32,
+    /// The same for deliveries that only predicted targets ask for.
+    #[prost(float, tag = "12")]
+    pub min_predicted_score: f32,
+    /// The keys of the areas that the robot has learned, in a fleet without named areas.
+    #[prost(fixed32, repeated, tag = "13")]
+    pub learned_areas: Vec<u32>,
+    /// The weights of the model of its choices. Empty before its first visit.
+    #[prost(float, repeated, tag = "14")]
+    pub choice_weights: Vec<f32>,
 }
 
 impl Demand {
@@ -79,6 +94,9 @@ impl Demand {
 pub struct Activity {
     #[prost(message, repeated, tag = "1")]
     pub areas: Vec<AreaActivity>,
+    /// The mean of the fleet's [`Demand::choice_weights`].
+    #[prost(float, repeated, tag = "2")]
+    pub choice_weights: Vec<f32>,
 }
 
 impl Activity {
@@ -87,22 +105,22 @@ impl Activity {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, prost::Message)]
+/// Tags 3 and 4 are reserved.
+#[derive(Clone, PartialEq, prost::Message)]
 pub struct AreaActivity {
+    /// As [`EncodedTarget::area`].
     #[prost(uint32, tag = "1")]
     pub index: u32,
     /// Recent visits by any robot.
     #[prost(uint32, tag = "2")]
     pub visit_count: u32,
-    /// Those among them that followed a visit to the area that this robot visited last.
-    #[prost(uint32, tag = "3")]
-    pub transition_count: u32,
-    /// The summed weight of the other robots' forecasts.
-    #[prost(float, tag = "4")]
-    pub demand: f32,
+
     /// The value of everything that the station holds of the area.
     #[prost(float, optional, tag = "5")]
     pub value: Option<f32>,
+    /// The cells of a learned area that the robot does not know yet.
+    #[prost(message, repeated, tag = "6")]
+    pub tiles: Vec<EncodedTile>,
 }
 
 /// The regions that a robot may enter, and what it holds of them.
@@ -124,9 +142,18 @@ pub struct EncodedTarget {
     pub delay_s: u32,
     #[prost(message, repeated, tag = "3")]
     pub tiles: Vec<EncodedTile>,
-    /// The index of the named area, if the target is one.
+    /// The index of a named area, or the key of a learned one, which has the highest bit set.
     #[prost(uint32, optional, tag = "4")]
     pub area: Option<u32>,
+    /// Expected entries per hour after the robot's next one, scaled like `probability`.
+    #[prost(float, tag = "8")]
+    pub later_rate_per_hour: f32,
+    /// Time from [`Demand::issued_at`] until those entries begin.
+    #[prost(uint32, tag = "9")]
+    pub later_delay_s: u32,
+    /// Whether only the robot's prediction names the target.
+    #[prost(bool, tag = "10")]
+    pub is_predicted: bool,
 }
 
 /// The best level held of one kind in each cell of `cells`, in order of offset.
@@ -158,6 +185,7 @@ impl EncodedTile {
         Self { tile: tile.0, mask: Bytes::copy_from_slice(&bytes[..length]) }
     }
 
+    #[inline]
     pub fn get_tile(&self) -> Tile {
         Tile(self.tile)
     }
@@ -207,4 +235,29 @@ pub struct StoredPosition {
     pub reported_at: Timestamp,
     #[prost(message, required, tag = "2")]
     pub position: Position,
+}
+
+/// What a robot has received, in wire bytes, and the limit that a client has set.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct StoredDownloads {
+    #[prost(int64, tag = "1")]
+    pub updated_at: Timestamp,
+    /// On the day of `updated_at`: everything, and the part that is not payload.
+    #[prost(uint64, tag = "2")]
+    pub received_bytes: u64,
+    #[prost(uint64, tag = "3")]
+    pub control_bytes: u64,
+    /// The same for the day before.
+    #[prost(uint64, tag = "4")]
+    pub previous_bytes: u64,
+    #[prost(uint64, tag = "5")]
+    pub previous_control_bytes: u64,
+    /// What the limit has allowed so far, less what has arrived.
+    #[prost(double, tag = "6")]
+    pub credit_bytes: f64,
+    /// Whether `bytes_per_day` replaces the configured limit.
+    #[prost(bool, tag = "7")]
+    pub is_overridden: bool,
+    #[prost(uint64, optional, tag = "8")]
+    pub bytes_per_day: Option<u64>,
 }

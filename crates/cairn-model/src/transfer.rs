@@ -9,6 +9,9 @@ use crate::storage::StorageClass;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum TransferClass {
+    /// From a robot to a satellite, for a neighbour under the same satellite. It precedes the uploads only within the
+    /// robot's allowance, and the receiver sees it as [`Self::Delivery`].
+    Requested,
     /// Towards the first two stations.
     Archive,
     /// Towards the other stations.
@@ -20,6 +23,16 @@ pub enum TransferClass {
 }
 
 impl TransferClass {
+    /// Returns the number that stands for the class in offers and frames.
+    pub fn to_number(self) -> u8 {
+        match self {
+            Self::Archive => 0,
+            Self::Replication => 1,
+            Self::Delivery | Self::Requested => 2,
+            Self::Spare => 3,
+        }
+    }
+
     pub fn get_storage_class(self, receiver: Role) -> StorageClass {
         match (receiver, self) {
             (Role::Station, _) | (Role::Satellite, Self::Archive) => StorageClass::Custody,

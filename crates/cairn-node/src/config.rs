@@ -28,6 +28,10 @@ pub struct Config {
     pub data_directory: PathBuf,
     /// Bounds payloads, partial transfers and the index together.
     pub storage_bytes: u64,
+    /// The most wire bytes that a robot receives in a day, unless a client sets another limit.
+    pub download_bytes_per_day: Option<u64>,
+    /// Any time at which a day of that budget begins. The default is midnight UTC.
+    pub download_day_starts_at: Option<jiff::Timestamp>,
     #[serde(default = "get_default_max_payload_bytes")]
     pub max_payload_bytes: u32,
     #[serde(default)]
@@ -157,6 +161,8 @@ impl Config {
             name: name.into(),
             data_directory: "data".into(),
             storage_bytes,
+            download_bytes_per_day: None,
+            download_day_starts_at: None,
             max_payload_bytes: DEFAULT_MAX_PAYLOAD_BYTES,
             policy: Policy::default(),
             log_format: LogFormat::default(),
@@ -313,9 +319,9 @@ tokens = [{ secret = "0123456789abcdef", scope = "write" }]
             ("0123456789abcdef", "short", ["line 7", "api.tokens entry 1"]),
             ("[api]", "discovery.addresses = [\"dock\"]\n[api]", ["line 6", "HOST:PORT"]),
             ("0.0.0.0:7701\"", "127.0.0.1:7701\"\ndiscovery.interfaces = [\"lo\"]", ["line 6", "link.listen"]),
-            ("[link]", "[tuning]\nurgency_s = nan\n[link]", ["tuning", "urgency_s NaN"]),
-            ("[link]", "[tuning]\nurgency_s = -1\n[link]", ["tuning", "urgency_s -1"]),
-            ("[link]", "[tuning]\nmin_upload_share = 1.5\n[link]", ["tuning", "min_upload_share 1.5"]),
+            ("[link]", "[tuning]\narchive_weight = nan\n[link]", ["tuning", "archive_weight NaN"]),
+            ("[link]", "[tuning]\narchive_weight = -1\n[link]", ["tuning", "archive_weight -1"]),
+            ("[link]", "[tuning]\nneighbor_allowance_share = 1.5\n[link]", ["tuning", "neighbor_allowance_share 1.5"]),
             ("secret =", "name = \"\", secret =", ["line 7", "entry 1 needs a name"]),
             ("write", "root", ["line 7", "root"]),
         ] {

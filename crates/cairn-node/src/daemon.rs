@@ -9,7 +9,7 @@ use std::thread::{self, JoinHandle};
 use anyhow::{Context, Result};
 use arc_swap::ArcSwap;
 use cairn_core::Node;
-use cairn_core::config::NodeConfig;
+use cairn_core::config::{BudgetConfig, NodeConfig};
 use cairn_core::driver::Event;
 use cairn_model::fleet::Role;
 use cairn_store::{Notice, Store, StoreConfig};
@@ -88,6 +88,10 @@ impl Daemon {
             policy: config.policy,
             tuning,
             storage_bytes: config.storage_bytes,
+            download_budget: BudgetConfig {
+                bytes_per_day: config.download_bytes_per_day,
+                day_starts_at: config.download_day_starts_at.map_or(0, jiff::Timestamp::as_millisecond),
+            },
             seed: rand::random(),
             speed: clock.speed(),
             payload_scale,

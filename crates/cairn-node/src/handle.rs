@@ -4,7 +4,7 @@ use std::sync::{Arc, mpsc};
 
 use arc_swap::ArcSwap;
 use cairn_core::Node;
-use cairn_core::driver::{Event, Intent, RequestError, RequestId};
+use cairn_core::driver::{BudgetChange, BudgetStatus, Event, Intent, RequestError, RequestId};
 use cairn_core::status::{CustodyState, Explanation, Status};
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
@@ -221,6 +221,16 @@ impl NodeHandle {
 
     pub async fn report_position(&self, position: Position) -> Result<(), NodeError> {
         self.submit_request(move |request| Event::PositionReported { request, position }).await.map(drop)
+    }
+
+    pub async fn change_download_budget(&self, change: BudgetChange) -> Result<(), NodeError> {
+        self.submit_request(move |request| Event::DownloadBudgetChanged { request, change }).await.map(drop)
+    }
+
+    /// Returns `None` unless the node is a robot.
+    pub async fn get_download_budget(&self) -> Result<Option<BudgetStatus>, NodeError> {
+        let now = self.now();
+        self.inspect_node(move |node| node.get_download_budget(now)).await
     }
 
     pub async fn publish_operator_records(&self, records: Vec<Record>) -> Result<(), NodeError> {

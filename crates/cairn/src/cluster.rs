@@ -41,7 +41,7 @@ enum Command {
 struct CommonArguments {
     /// The scenario directory
     scenario: PathBuf,
-    /// One of utility, archive-only, epidemic, cgr and rapid
+    /// One of utility, archive-only, epidemic, cgr, rapid and prefetch
     #[arg(long, default_value_t)]
     policy: Policy,
     /// Scenario seconds per real second; link rates are multiplied too

@@ -22,7 +22,7 @@ pub struct Arguments {
     /// The run directory to write
     #[arg(long, value_name = "DIR")]
     output: PathBuf,
-    /// One of utility, archive-only, epidemic, cgr and rapid
+    /// One of utility, archive-only, epidemic, cgr, rapid and prefetch
     #[arg(long, default_value_t)]
     policy: Policy,
     /// The same seed gives the same run, with any number of threads

@@ -42,12 +42,13 @@ fn simulated_and_saved_runs_are_compared() {
     scenario.write(&directory.join("scenario")).unwrap();
     let read_file = |name: &str| fs::read_to_string(directory.join(name)).unwrap();
 
-    assert_eq!(run_compare(directory, "--save-runs . --jobs 2").unwrap().matches("all hold").count(), 5);
+    assert_eq!(run_compare(directory, "--save-runs . --jobs 2").unwrap().matches("all hold").count(), 6);
     let page = read_file("comparison.html");
     assert_eq!(page.matches("&lt;script&gt;").count(), 3);
     assert_eq!(page.matches("<svg").count(), 4);
     assert!(["<script", "src=", "href=", "NaN"].iter().all(|text| !page.contains(text)));
-    run_compare(directory, "--run utility --run archive-only --run epidemic --run cgr --run rapid").unwrap();
+    run_compare(directory, "--run utility --run archive-only --run epidemic --run cgr --run rapid --run prefetch")
+        .unwrap();
     assert!(read_file("comparison.html") == page, "the page of the saved runs differs");
 
     let scenario = Scenario::load(&directory.join("scenario")).unwrap();

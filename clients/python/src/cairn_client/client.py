@@ -247,6 +247,17 @@ class Client:
     def put_position(self, *, lat: float, lon: float) -> None:
         self._send_request("PUT", "position", json={"lat": lat, "lon": lon})
 
+    def get_download_budget(self) -> models.DownloadBudget:
+        return self._fetch_model(models.DownloadBudget, "GET", "download-budget")
+
+    def put_download_budget(self, *, bytes_per_day: int | None) -> models.DownloadBudget:
+        """Replace the limit of the robot's configuration; None means no limit. Return once that is durable."""
+        return self._fetch_model(models.DownloadBudget, "PUT", "download-budget", json={"bytes_per_day": bytes_per_day})
+
+    def delete_download_budget(self) -> models.DownloadBudget:
+        """Return to the limit of the robot's configuration."""
+        return self._fetch_model(models.DownloadBudget, "DELETE", "download-budget")
+
     def get_status(self) -> models.Status:
         return self._fetch_model(models.Status, "GET", "status")
 

@@ -14,6 +14,15 @@ class Position(BaseModel):
     lon: float
 
 
+class DownloadBudget(BaseModel):
+    bytes_per_day: int | None = None
+    """The limit in force, in wire bytes."""
+    is_overridden: bool
+    """Whether a client has set the limit, and not the configuration."""
+    received_bytes: int
+    day_ends_at: datetime
+
+
 class PutResponse(BaseModel):
     id: str
     is_new: bool = False

@@ -195,7 +195,9 @@ impl Eviction {
                 // The other ranges of a partial payload may never come, and it takes the space of the whole.
                 TransferClass::Replication if inventory.partials().contains_key(&victim.alias) => true,
                 // If relayed items displaced each other, the first ones of every load would never arrive.
-                TransferClass::Replication | TransferClass::Delivery => victim.tier < Tier::Relayed,
+                TransferClass::Requested | TransferClass::Replication | TransferClass::Delivery => {
+                    victim.tier < Tier::Relayed
+                }
                 TransferClass::Spare => victim.tier < Tier::Unreplicated,
             }
         });

@@ -8,6 +8,7 @@ use cairn_model::storage::{StorageClass, get_footprint_bytes};
 use cairn_model::transfer::TransferClass;
 
 use super::eviction::{Eviction, SpaceRequest, get_surplus_bytes};
+use crate::contacts::get_link_bytes;
 use crate::context::Context;
 use crate::inventory::{Inventory, list_missing_ranges};
 use crate::link::connection::{GRANT_EXCLUSION_MS, Link};
@@ -23,6 +24,8 @@ pub struct OfferLimits<'a> {
     pub declined: Option<&'a AliasSet>,
     /// Whether the node takes nothing now, whatever space it has.
     pub is_throttled: bool,
+    /// The bytes of payloads and their frames that a download budget still allows.
+    pub grantable_bytes: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -140,7 +143,9 @@ pub fn decide_offer(view: &OfferView, entry: &OfferEntry) -> OfferDecision {
     {
         return OfferDecision::NoSpace;
     }
-    if limits.is_throttled {
+    if limits.is_throttled
+        || limits.grantable_bytes.is_some_and(|bytes| get_link_bytes(entry.range().len() as u32) > bytes)
+    {
         return OfferDecision::Throttled;
     }
     missing.map_or(OfferDecision::Granted, OfferDecision::GrantedInPart)
@@ -157,5 +162,8 @@ pub fn compute_size_limit(view: &OfferView, eviction: &Eviction, entry: &OfferEn
         }
         None => get_surplus_bytes(view.inventory),
     };
-    limit_bytes.saturating_sub(view.get_reserved_bytes()).min(entry.size_bytes.into())
+    limit_bytes
+        .saturating_sub(view.get_reserved_bytes())
+        .min(entry.size_bytes.into())
+        .min(view.limits.grantable_bytes.unwrap_or(u64::MAX))
 }

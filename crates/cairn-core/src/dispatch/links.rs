@@ -4,7 +4,7 @@ use bytes::Bytes;
 use cairn_model::alias::StreamId;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::message::{Inventory, Message, ProtocolError, Reply, Verdict};
-use cairn_model::record::Record;
+use cairn_model::record::{Record, RecordKind};
 use cairn_model::transfer::TransferClass;
 
 use super::clock;
@@ -118,7 +118,9 @@ pub fn handle_message(
     peer: NodeId,
     bytes: Bytes,
 ) -> Result<(), ProtocolError> {
+    let size_bytes = bytes.len();
     let (Some(mut message), Some(_)) = (Message::parse(bytes)?, services.links.get(peer)) else { return Ok(()) };
+    role.handle_link_event(services, peer, LinkEvent::MessageReceived { size_bytes });
     // A message behind deferred ones is prepared too, so that one read of the index serves them all.
     let status = role.prepare_message(services, peer, &mut message);
     let receiver = services.links[peer].receiver_mut();
@@ -152,8 +154,13 @@ fn apply_message(
 ) -> Result<(), ProtocolError> {
     match message {
         Message::Record(bytes) => {
-            if let Some(change) = services.receive_record(peer, Record::parse(bytes)?) {
+            let record = Record::parse(bytes)?;
+            let is_peer_demand = record.key.kind == RecordKind::DEMAND && record.key.author == peer;
+            if let Some(change) = services.receive_record(peer, record) {
                 role.handle_record_change(services, change);
+            }
+            if is_peer_demand {
+                role.handle_link_event(services, peer, LinkEvent::DemandReceived);
             }
         }
         message => {
@@ -308,6 +315,7 @@ pub fn poll_transfers(
     link.poll_transfers(context.now, credit_bytes, unsent_bytes, is_needed, transfers);
     for transfer in &transfers[first_index..] {
         services.counters.payload_bytes_sent += transfer.range.len() as u64;
+        role.handle_link_event(services, peer, LinkEvent::TransferPolled(transfer));
         record_peer_copy(services, role, peer, transfer);
     }
 }

@@ -7,6 +7,7 @@ use crate::admission::eviction::SpaceStatus;
 use crate::admission::offers::{
     OfferDecision, OfferLimits, OfferView, compute_size_limit, compute_space_request, decide_offer, is_custody,
 };
+use crate::contacts::get_link_bytes;
 use crate::role::{LinkEvent, RoleHandler};
 use crate::services::Services;
 
@@ -46,7 +47,7 @@ pub fn answer_offers(services: &mut Services, role: &mut dyn RoleHandler, peer: 
 }
 
 /// Decides and applies one entry after the other, since each grant leaves less space for the next. Sends the reply.
-fn answer_offer(services: &mut Services, peer: NodeId, offer: &Offer, limits: OfferLimits) -> Vec<OfferDecision> {
+fn answer_offer(services: &mut Services, peer: NodeId, offer: &Offer, mut limits: OfferLimits) -> Vec<OfferDecision> {
     let now = services.context.now;
     let mut reply = Reply::default();
     let mut decisions = Vec::with_capacity(offer.entries.len());
@@ -76,6 +77,8 @@ fn answer_offer(services: &mut Services, peer: NodeId, offer: &Offer, limits: Of
         }
         if decision.is_grant() {
             services.links[peer].receiver_mut().record_grant();
+            let link_bytes = get_link_bytes(entry.range().len() as u32);
+            limits.grantable_bytes = limits.grantable_bytes.map(|bytes| bytes - link_bytes);
         }
         reply.verdicts.push(verdict.into());
         decisions.push(decision);

@@ -30,6 +30,8 @@ pub const LONG_LINK_PERIOD_MS: i64 = 600_000;
 const DEFERRED_RETRY_MS: i64 = 8000;
 /// An outdated plan of a link that has carried nothing is redone this soon, well within the 20 seconds promised.
 const IDLE_REPLAN_MS: i64 = 5000;
+/// A plan that is not urgent stays until the volume that it covers has been sent.
+const KEPT_PLAN_MS: i64 = 900_000;
 /// The least time between two comparisons of holdings, when something has failed since the last one.
 const REPAIR_DELAY_MS: i64 = 10_000;
 /// Each direction of a half-duplex link keeps at least the first share, for its control messages.
@@ -79,6 +81,8 @@ pub struct Link {
     /// When deliveries or staging were last ranked for this link, and when an input of that ranking first changed.
     planned_at: Option<Timestamp>,
     plan_outdated_at: Option<Timestamp>,
+    /// Whether the present plan stays for [`KEPT_PLAN_MS`].
+    is_plan_kept: bool,
     needs_reconciliation: bool,
     reconciliation_timer: Timer,
     retry_timer: Timer,
@@ -109,6 +113,7 @@ impl Link {
             first_offer_at: None,
             planned_at: None,
             plan_outdated_at: None,
+            is_plan_kept: false,
             needs_reconciliation: false,
             reconciliation_timer: Timer::started_at(now),
             retry_timer: Timer::started_at(now),
@@ -268,16 +273,25 @@ impl Link {
         self.planned_at.is_some()
     }
 
+    /// Notes that the present plan would gain little from newer inputs.
+    pub fn keep_plan(&mut self) {
+        self.is_plan_kept = true;
+    }
+
     /// Returns whether the link has a plan that is outdated, and old enough to replace.
     pub fn is_plan_due(&self, context: &Context) -> bool {
-        let period_ms =
-            if self.has_sent_payload { i64::from(context.tuning().staging_replan_s) * 1000 } else { IDLE_REPLAN_MS };
+        let period_ms = match (self.has_sent_payload, self.is_plan_kept) {
+            (false, _) => IDLE_REPLAN_MS,
+            (true, false) => i64::from(context.tuning().staging_replan_s) * 1000,
+            (true, true) => KEPT_PLAN_MS,
+        };
         self.plan_outdated_at.is_some() && self.planned_at.is_some_and(|time| has_elapsed(context.now, time, period_ms))
     }
 
     /// Drops the unoffered deliveries of the last plan. Returns [`Transfer::eligible_at`] for those of the next.
     pub fn begin_plan(&mut self, now: Timestamp) -> Option<Timestamp> {
         let outdated_at = self.plan_outdated_at.take().unwrap_or(now);
+        self.is_plan_kept = false;
         // The remaining ranges of a split item stay, because the new plan counts the item as sent.
         self.queue.remove_unoffered(|transfer| transfer.class == TransferClass::Delivery && transfer.is_whole());
         self.needs_flush = true;

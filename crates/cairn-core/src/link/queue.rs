@@ -184,6 +184,24 @@ impl SendQueue {
         self.waiting_bytes = self.waiting.iter().map(Ranked::get_link_bytes).sum();
     }
 
+    /// Moves the waiting transfers of the requested class that score at most `price` to the spare class.
+    pub fn demote_requested(&mut self, price: f32, now: Timestamp) {
+        let mut requested = Vec::new();
+        // Those that stay are demoted when they reach the top, so the usual call takes constant time.
+        while self
+            .waiting
+            .peek()
+            .is_some_and(|top| top.transfer.class == TransferClass::Requested && top.transfer.score <= price)
+            && let Some(ranked) = self.waiting.pop()
+        {
+            self.waiting_bytes -= ranked.get_link_bytes();
+            requested.push(ranked.transfer);
+        }
+        for transfer in requested {
+            self.push(Transfer { class: TransferClass::Spare, ranked_at: now, ..transfer });
+        }
+    }
+
     pub fn retry_deferred(&mut self, now: Timestamp) {
         self.space_limit = None;
         for mut ranked in std::mem::take(&mut self.deferred) {

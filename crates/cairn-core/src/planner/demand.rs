@@ -6,13 +6,14 @@ use std::sync::Arc;
 use cairn_model::Timestamp;
 use cairn_model::fleet::Fleet;
 use cairn_model::grid::{CellMask, Region, TILE_CELL_COUNT, Tile};
+use cairn_model::item::Item;
 use cairn_model::record_body::{Demand, EncodedTarget, EncodedTile, Forecast, HeldLevels};
 use prost::Message;
 
 use super::index::TileIndex;
 use super::level::{LevelScale, get_level_values};
 use super::need::TileNeed;
-use crate::config::Tuning;
+use super::timing::{EntryTiming, PASS_RESUPPLY_S};
 
 /// Bounds the planning work and memory that one robot can cause: 20,000 km² at resolution 10.
 const MAX_TILE_COUNT: usize = 4096;
@@ -21,15 +22,21 @@ const MAX_FORECAST_BYTES: usize = 512 * 1024;
 /// A region that a robot may enter.
 #[derive(Clone)]
 pub struct Target {
-    /// The index of a named area.
+    /// The key of a named or learned area: see [`super::catalog`].
     pub area: Option<u32>,
     /// `None` for the cells of `area`, which are computed only if the target is used.
     pub region: Option<Arc<Region>>,
-    pub probability: f32,
-    pub delay_s: f32,
+    pub timing: EntryTiming,
+    /// Whether only the prediction names it.
+    pub is_predicted: bool,
 }
 
 impl Target {
+    /// Returns the weight of a delivery in the present pass.
+    pub fn compute_weight(&self) -> f32 {
+        self.timing.compute_weight(0.0, PASS_RESUPPLY_S)
+    }
+
     pub fn iter_tiles<'a>(&'a self, fleet: &'a Fleet) -> impl Iterator<Item = (&'a Tile, &'a CellMask)> {
         let region = self.region.as_ref().or_else(|| Some(fleet.areas.get(self.area? as usize)?.get_region()));
         region.into_iter().flat_map(|region| &region.tiles).take(MAX_TILE_COUNT)
@@ -38,15 +45,6 @@ impl Target {
     pub fn add_weights(&self, fleet: &Fleet, weight: f32, weights: &mut TileWeights) {
         self.iter_tiles(fleet).for_each(|(tile, mask)| weights.entry(*tile).or_default().push((*mask, weight)));
     }
-}
-
-/// Returns the chance that a copy which arrives `elapsed_s` after a forecast is the one that counts for a target: the
-/// entry happens, has not happened yet, and no later pass would have brought the copy in time.
-pub fn compute_weight(tuning: &Tuning, probability: f32, delay_s: f32, elapsed_s: f32) -> f32 {
-    let slack_s = delay_s - elapsed_s;
-    let spread_s = 300.0 + tuning.arrival_spread * delay_s;
-    let compute_survival = |slack_s: f32| 0.5 + 0.5 * slack_s / slack_s.hypot(spread_s);
-    probability * compute_survival(slack_s) / compute_survival(delay_s) / (1.0 + slack_s.max(0.0) / tuning.urgency_s)
 }
 
 /// Encodes the weightiest `targets` that fit in `budget_bytes`, and always the first, with the levels held in them.
@@ -62,8 +60,11 @@ pub fn build_forecast(
     let mut described: BTreeMap<Tile, CellMask> = BTreeMap::new();
     for target in targets {
         let mut encoded = EncodedTarget {
-            probability: target.probability,
-            delay_s: target.delay_s as u32,
+            probability: target.timing.probability,
+            delay_s: target.timing.delay_s as u32,
+            later_rate_per_hour: target.timing.later_rate_per_hour,
+            later_delay_s: target.timing.later_delay_s as u32,
+            is_predicted: target.is_predicted,
             tiles: Vec::new(),
             area: target.area,
         };
@@ -108,20 +109,29 @@ pub fn compute_region_value(
 }
 
 fn encode_levels(tile: Tile, mask: &CellMask, index: &TileIndex, fleet: &Fleet, scale: &LevelScale) -> Vec<HeldLevels> {
-    let candidates = index.get_candidates(tile);
-    if candidates.is_empty() {
+    if index.get_candidates(tile).is_empty() {
         return Vec::new();
     }
-    let mut levels_by_kind = vec![[0_u8; TILE_CELL_COUNT]; fleet.model.kinds.len()];
-    for candidate in candidates {
+    let mut levels_by_kind = vec![[0; TILE_CELL_COUNT]; fleet.model.kinds.len()];
+    raise_levels(&mut levels_by_kind, tile, index, scale);
+    encode_held_levels(&levels_by_kind, tile, mask)
+}
+
+/// Raises each cell of `tile` to the level of the best item that `index` has there.
+pub fn raise_levels(levels_by_kind: &mut [[u8; TILE_CELL_COUNT]], tile: Tile, index: &TileIndex, scale: &LevelScale) {
+    for candidate in index.get_candidates(tile) {
         let levels = &mut levels_by_kind[candidate.kind_index()];
         let level = scale.to_level(candidate.kind_index(), candidate.key);
         for &offset in candidate.get_offsets(tile).iter() {
             levels[usize::from(offset)] = level.max(levels[usize::from(offset)]);
         }
     }
+}
+
+/// Encodes the levels of the cells of `mask` that are not zero.
+pub fn encode_held_levels(levels_by_kind: &[[u8; TILE_CELL_COUNT]], tile: Tile, mask: &CellMask) -> Vec<HeldLevels> {
     (0..)
-        .zip(&levels_by_kind)
+        .zip(levels_by_kind)
         .map(|(kind, levels)| (kind, mask.select_nonzero(levels), levels))
         .filter(|(_, cells, _)| *cells != CellMask::default())
         .map(|(kind, cells, levels)| HeldLevels {
@@ -138,9 +148,10 @@ pub type TileWeights = BTreeMap<Tile, Vec<(CellMask, f32)>>;
 /// A robot's forecast, ordered by tile.
 #[derive(Default)]
 pub struct RobotDemand {
-    /// Each target's probability and delay in seconds.
-    targets: Vec<(f32, f32)>,
-    /// Each with an index into `targets`.
+    /// By target.
+    timings: Vec<EntryTiming>,
+    predicted_flags: Vec<bool>,
+    /// Each with the index of its target.
     tiles: Vec<(Tile, usize, CellMask)>,
     holdings: Vec<HeldLevels>,
     scale: LevelScale,
@@ -156,35 +167,76 @@ impl RobotDemand {
 
     /// Returns the demand of a robot that holds nothing.
     pub fn from_targets(mut targets: Vec<EncodedTarget>) -> Self {
-        targets.retain(|target| (0.0..=1.0).contains(&target.probability));
+        targets.retain(|target| EntryTiming::parse(target).is_some());
         let tiles = targets.iter().enumerate().flat_map(|(index, target)| {
             target.tiles.iter().map(EncodedTile::to_mask).map(move |(tile, mask)| (tile, index, mask))
         });
         let mut tiles: Vec<_> = tiles.take(MAX_TILE_COUNT).collect();
         tiles.sort_by_key(|(tile, ..)| *tile);
-        let targets = targets.iter().map(|target| (target.probability, target.delay_s as f32)).collect();
-        Self { targets, tiles, ..Self::default() }
+        let timings = targets.iter().filter_map(EntryTiming::parse).collect();
+        let predicted_flags = targets.iter().map(|target| target.is_predicted).collect();
+        Self { timings, predicted_flags, tiles, ..Self::default() }
     }
 
     pub fn iter_tiles(&self) -> impl Iterator<Item = Tile> {
         self.tiles.chunk_by(|left, right| left.0 == right.0).map(|entries| entries[0].0)
     }
 
-    /// Returns the cells of each target in `tile`, with its weight for a delivery `elapsed_s` after the forecast.
-    pub fn iter_weights(&self, tile: Tile, tuning: &Tuning, elapsed_s: f32) -> impl Iterator<Item = (CellMask, f32)> {
+    pub fn get_timings(&self) -> &[EntryTiming] {
+        &self.timings
+    }
+
+    pub fn is_predicted(&self, target_index: usize) -> bool {
+        self.predicted_flags[target_index]
+    }
+
+    /// Returns the cells of each target in each tile, with the index of the target.
+    pub fn iter_masks(&self) -> impl Iterator<Item = (Tile, usize, &CellMask)> {
+        self.tiles.iter().map(|(tile, target_index, mask)| (*tile, *target_index, mask))
+    }
+
+    fn iter_tile_masks(&self, tile: Tile) -> impl Iterator<Item = (usize, &CellMask)> {
         let entries = self.tiles[self.tiles.partition_point(|entry| entry.0 < tile)..].iter();
-        entries.take_while(move |entry| entry.0 == tile).map(move |(_, index, mask)| {
-            let (probability, delay_s) = self.targets[*index];
-            (*mask, compute_weight(tuning, probability, delay_s, elapsed_s))
-        })
+        entries.take_while(move |entry| entry.0 == tile).map(|(_, target_index, mask)| (*target_index, mask))
+    }
+
+    pub fn contains_tile(&self, tile: Tile) -> bool {
+        self.iter_tile_masks(tile).next().is_some()
+    }
+
+    /// Returns whether every target that `item` may cover is only predicted.
+    pub fn is_speculative(&self, item: &Item) -> bool {
+        let mut masks = item.cells.iter_tiles().flat_map(|(tile, _)| self.iter_tile_masks(tile));
+        masks.all(|(target_index, _)| self.is_predicted(target_index))
+    }
+
+    /// Returns the cells of each target in `tile`, with its weight for a delivery `elapsed_s` after the forecast.
+    pub fn iter_weights(&self, tile: Tile, elapsed_s: f32) -> impl Iterator<Item = (CellMask, f32)> {
+        self.iter_tile_masks(tile)
+            .map(move |(index, mask)| (*mask, self.timings[index].compute_weight(elapsed_s, PASS_RESUPPLY_S)))
+    }
+
+    fn iter_holdings(&self, tile: Tile) -> impl Iterator<Item = &HeldLevels> {
+        let rest = &self.holdings[self.holdings.partition_point(|held| held.cells.get_tile() < tile)..];
+        rest.iter().take_while(move |held| held.cells.get_tile() == tile)
+    }
+
+    /// Writes into `levels`, on `scale`, what the robot holds of one kind in `tile`.
+    pub fn read_levels(&self, tile: Tile, kind_index: usize, scale: &LevelScale, levels: &mut [u8; TILE_CELL_COUNT]) {
+        for held in self.iter_holdings(tile).filter(|held| held.kind as usize == kind_index) {
+            let mut held_levels = held.levels.iter();
+            held.cells.to_mask().1.iter().for_each(|offset| {
+                let key = held_levels.next().map(|level| self.scale.to_key(kind_index, *level));
+                levels[usize::from(offset)] = key.map_or(0, |key| scale.to_level(kind_index, key));
+            });
+        }
     }
 
     /// Adds `weights`, and the levels that the robot holds in `tile`, to `need`.
     pub fn describe_need(&self, need: &mut TileNeed, tile: Tile, weights: impl Iterator<Item = (CellMask, f32)>) {
         weights.for_each(|(mask, weight)| need.add_demand(&mask, weight));
         if need.has_demand {
-            let rest = &self.holdings[self.holdings.partition_point(|held| held.cells.get_tile() < tile)..];
-            for held in rest.iter().take_while(|held| held.cells.get_tile() == tile) {
+            for held in self.iter_holdings(tile) {
                 need.add_held_levels(held.kind as usize, &held.cells.to_mask().1, &held.levels, &self.scale);
             }
         }

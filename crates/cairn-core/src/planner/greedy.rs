@@ -18,6 +18,9 @@ use super::strategy::get_strategy;
 use crate::config::NodeConfig;
 use crate::contacts::get_link_bytes;
 
+/// The cost of a byte that a carrier already holds, relative to one that must be sent to it.
+const CARRIED_COST: f32 = 0.3;
+
 /// A cell of one receiver that an item could improve.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Slot {
@@ -123,7 +126,7 @@ impl<'a> GreedyOrder<'a> {
                 self.now,
             );
         }
-        to_score(gain, choice.size_bytes) / if choice.is_on_carrier { self.config.tuning.carried_cost } else { 1.0 }
+        to_score(gain, choice.size_bytes) / if choice.is_on_carrier { CARRIED_COST } else { 1.0 }
     }
 
     fn assign_choice(&mut self, index: usize, receivers: &[u32]) {

@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::level::{LevelScale, compute_key};
+use super::score::compute_priority;
 
 const INLINE_CELL_COUNT: usize = 9;
 const SPANS_TILES: u8 = 0x80;
@@ -26,6 +27,8 @@ pub struct Candidate {
     sequence: u32,
     pub key: i32,
     pub size_bytes: u32,
+    /// The factor by which the item's gain counts: see [`compute_priority`].
+    pub priority: f32,
     kind: u8,
     /// The item's cells in this tile, up to [`COUNT_MASK`], plus [`SPANS_TILES`] if it has cells in others too.
     offset_count: u8,
@@ -45,6 +48,7 @@ impl Candidate {
             sequence: item.alias.sequence,
             key: compute_key(fleet, kind, item.importance, item.effective_at),
             size_bytes: item.size_bytes,
+            priority: compute_priority(&fleet.model, kind, item.importance),
             kind: item.kind?.0,
             offset_count: all_offsets.len().min(COUNT_MASK.into()) as u8 | span_flag,
             offsets,

@@ -1,15 +1,19 @@
 //! Pure functions that decide what is worth keeping and sending.
 
 pub mod bookings;
+pub mod catalog;
 pub mod demand;
 pub mod flood;
 pub mod greedy;
 pub mod index;
 pub mod level;
 pub mod need;
+pub mod neighbors;
+pub mod placement;
 pub mod prediction;
 pub mod retention;
 pub mod score;
 pub mod selection;
 pub mod strategy;
+pub mod timing;
 pub mod track;

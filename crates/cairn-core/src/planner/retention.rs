@@ -3,7 +3,7 @@
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::grid::{CellMask, Position, Tile};
 use cairn_model::item::Item;
-use cairn_model::record_body::{Activity, Demand};
+use cairn_model::record_body::Demand;
 use rustc_hash::FxHashMap;
 
 use super::demand::{RobotDemand, TileWeights};
@@ -19,24 +19,16 @@ const JOB_TILE_COUNT: usize = 16;
 
 pub type Gains = FxHashMap<Alias, f32>;
 
-/// Adds the rest of the fleet's demand for `tile`, which is near `position`: `weight` inside named areas, more where
-/// `activity` says that robots are heading, and the background share elsewhere.
-pub fn add_prior_demand(
-    context: &Context,
-    need: &mut TileNeed,
-    tile: Tile,
-    position: Position,
-    weight: f32,
-    activity: &Activity,
-) {
+/// Adds the rest of the fleet's demand for `tile`, which is near `position`: `weight` inside named areas, and the
+/// background share elsewhere.
+pub fn add_prior_demand(context: &Context, need: &mut TileNeed, tile: Tile, position: Position, weight: f32) {
     let fleet = context.fleet();
     let background = if fleet.areas.is_empty() { 1.0 } else { context.tuning().background_demand };
     need.add_demand(&CellMask::FULL, weight * background);
     let tile_width_m = 50.0 * fleet.model.resolution.edge_length_m();
     for (_, index) in LocalFrame::new(position).iter_areas_within(&fleet.areas, tile_width_m) {
         if let Some(mask) = fleet.areas[index as usize].get_region().tiles.get(&tile) {
-            let demand = activity.find_area(index).map_or(0.0, |area| area.demand.max(0.0));
-            need.add_demand(mask, weight * (1.0 + context.tuning().upload_demand_weight * demand));
+            need.add_demand(mask, weight);
         }
     }
 }
@@ -55,12 +47,12 @@ impl KnownDemand {
     }
 
     /// Returns the sum of the robots' `demands`.
-    pub fn for_fleet<'a>(context: &Context, demands: impl Iterator<Item = &'a Demand>) -> Self {
+    pub fn for_fleet<'a>(demands: impl Iterator<Item = &'a Demand>) -> Self {
         let mut weights = TileWeights::new();
         for demand in demands {
             let forecast = RobotDemand::from_targets(demand.decode_targets());
             for tile in forecast.iter_tiles() {
-                weights.entry(tile).or_default().extend(forecast.iter_weights(tile, context.tuning(), 0.0));
+                weights.entry(tile).or_default().extend(forecast.iter_weights(tile, 0.0));
             }
         }
         Self { weights, prefers_named_areas: false }
@@ -93,7 +85,7 @@ impl KnownDemand {
             builder.add_tile(tile, &HeldItems::NONE, |need| {
                 if self.prefers_named_areas {
                     let position = index.get_candidates(tile)[0].item.position;
-                    add_prior_demand(context, need, tile, position, UNFORECAST_WEIGHT, &Activity::default());
+                    add_prior_demand(context, need, tile, position, UNFORECAST_WEIGHT);
                 } else {
                     need.add_demand(&CellMask::FULL, UNFORECAST_WEIGHT);
                 }

@@ -2,9 +2,30 @@
 
 use cairn_model::Timestamp;
 use cairn_model::item::Item;
+use cairn_model::value::{Kind, ValueModel};
 
 use crate::config::NodeConfig;
 use crate::contacts::get_link_bytes;
+
+/// An observation is a hazard from this share of the largest weight, and its gain then counts this many times.
+const HAZARD_SEVERITY: f32 = 0.6;
+const HAZARD_PRIORITY: f32 = 5.0;
+
+/// Returns the factor by which the gain of an observation counts. Value per byte alone would rank a large hazard below
+/// small trivia, although a robot that misses it risks more than a share of its recall.
+pub fn compute_priority(model: &ValueModel, kind: &Kind, importance: f32) -> f32 {
+    if !kind.is_distinct {
+        return 1.0;
+    }
+    let max_weight = model.kinds.iter().map(|kind| kind.weight).fold(f64::MIN_POSITIVE, f64::max);
+    let severity = (kind.weight / max_weight) as f32 * importance;
+    1.0 + (HAZARD_PRIORITY - 1.0) * (severity / HAZARD_SEVERITY).min(1.0).powi(8)
+}
+
+/// Returns the unit of all prices: the score of a payload of typical size whose gain is the smallest kind weight.
+pub fn get_reference_score(config: &NodeConfig) -> f32 {
+    get_value_unit(config) / config.tuning.typical_size_bytes as f32
+}
 
 /// Returns the value of `item` summed over its cells, whatever else exists.
 pub fn compute_own_value(config: &NodeConfig, item: &Item, now: Timestamp) -> f32 {

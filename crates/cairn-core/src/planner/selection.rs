@@ -151,7 +151,9 @@ impl<'a> SelectionBuilder<'a> {
             let slot = Slot {
                 receiver: self.order.receiver_budgets.len() as u32 - 1,
                 level_index: *level_number - 1,
-                weight: self.need.weights[offset] * self.config.fleet.model.kinds[kind_index].weight as f32,
+                weight: candidates[cell.candidate_index as usize].priority
+                    * self.need.weights[offset]
+                    * self.config.fleet.model.kinds[kind_index].weight as f32,
             };
             let candidate_index = cell.candidate_index as usize;
             if self.choice_indexes[first_candidate + candidate_index] == NO_CHOICE {

@@ -11,6 +11,8 @@ use crate::config::{NodeConfig, Policy};
 pub enum DemandScope {
     Nothing,
     Intents,
+    /// Its intents, and the nearest named areas.
+    Nearest,
     /// Its intents, and the regions that it may enter without one.
     Predicted,
 }
@@ -23,6 +25,8 @@ pub enum Staging {
     Flood,
     /// What the robots on the satellite's coming passes ask for, less what other satellites are booked to bring.
     Booked,
+    /// What adds most for the robots on the satellite's next passes, given what all other satellites hold.
+    Placed,
 }
 
 pub trait Strategy: Sync {
@@ -38,7 +42,7 @@ pub trait Strategy: Sync {
         false
     }
 
-    /// Returns whether idle links carry items that no demand names yet, and stations publish the activity that guides it.
+    /// Returns whether robots supply their neighbours, and stations publish the activity that guides predictions.
     fn is_speculative(&self) -> bool {
         false
     }
@@ -72,6 +76,7 @@ pub fn get_strategy(policy: Policy) -> &'static dyn Strategy {
         Policy::Epidemic => &Epidemic,
         Policy::Cgr => &Cgr,
         Policy::Rapid => &Rapid,
+        Policy::Prefetch => &Prefetch,
     }
 }
 
@@ -89,7 +94,7 @@ impl Strategy for Utility {
     }
 
     fn get_staging(&self) -> Staging {
-        Staging::Booked
+        Staging::Placed
     }
 
     fn ranks_by_marginal_gain(&self) -> bool {
@@ -161,6 +166,23 @@ struct Cgr;
 impl Strategy for Cgr {
     fn get_staging(&self) -> Staging {
         Staging::Booked
+    }
+}
+
+/// The strongest simple rival: [`Cgr`] that also asks for the nearest areas, and ranks by marginal gain.
+struct Prefetch;
+
+impl Strategy for Prefetch {
+    fn get_demand_scope(&self) -> DemandScope {
+        DemandScope::Nearest
+    }
+
+    fn get_staging(&self) -> Staging {
+        Staging::Booked
+    }
+
+    fn ranks_by_marginal_gain(&self) -> bool {
+        true
     }
 }
 

@@ -42,7 +42,7 @@ impl LocalFrame {
         Position::from_degrees(self.origin.y + offset.y / METRES_PER_DEGREE, lon).ok()
     }
 
-    fn compute_bounds_distance_m(&self, bounds: &Rect) -> f64 {
+    pub fn compute_bounds_distance_m(&self, bounds: &Rect) -> f64 {
         let centre = self.project(bounds.center());
         let east = (centre.x.abs() - bounds.width() / 2.0 * self.metres_per_degree_east).max(0.0);
         let north = (centre.y.abs() - bounds.height() / 2.0 * METRES_PER_DEGREE).max(0.0);

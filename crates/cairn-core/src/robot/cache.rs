@@ -37,7 +37,7 @@ impl RobotCache {
         OfferLimits {
             reserved_bytes: reserve.map_or(0, |(_, bytes)| bytes),
             declined: is_full.then_some(&self.evicted),
-            is_throttled: false,
+            ..OfferLimits::default()
         }
     }
 

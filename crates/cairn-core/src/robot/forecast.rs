@@ -1,80 +1,112 @@
 //! A robot's targets, from its intents and its prediction, and the demand that it publishes from them.
 
-use cairn_model::record_body::Demand;
+use cairn_model::record_body::{Activity, Demand};
 use prost::Message as _;
 
 use super::intents::Intents;
+use crate::context::Context;
 use crate::driver::Intent;
 use crate::link::connection::Link;
-use crate::planner::demand::{Target, TileWeights, build_forecast, compute_weight};
+use crate::planner::demand::{Target, TileWeights, build_forecast};
 use crate::planner::retention::KnownDemand;
+use crate::planner::score::get_reference_score;
 use crate::planner::strategy::{DemandScope, get_strategy};
+use crate::planner::timing::EntryTiming;
 use crate::services::Services;
 
 /// A forecast delays the first download, so it is limited to this much link time and this size.
 const FORECAST_BUDGET_MS: f64 = 4000.0;
-const FORECAST_BUDGET_BYTES: f64 = 32_768.0;
+const FORECAST_BUDGET_BYTES: f64 = 163_840.0;
+/// The `prefetch` baseline asks for this many of the nearest areas.
+const NEAREST_AREA_COUNT: usize = 16;
+/// See [`crate::planner::prediction::Predictor::predict_targets`]. Waiting is worth more where downloads are scarce.
+const SHARPNESS: f32 = 1.25;
+const SCARCE_SHARPNESS: f32 = 1.75;
+/// The weight of an area falls with this power of its value. At 1, recall would count each entry's share alone.
+const VALUE_EXPONENT: f32 = 0.85;
+
+/// Whether a robot can take all that a pass offers.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Downloads {
+    Ample,
+    /// A budget or a half-duplex link limits them.
+    Scarce,
+}
 
 /// Returns the regions that this robot may enter, weightiest first.
-pub fn list_targets(services: &Services, intents: &Intents) -> Vec<Target> {
+pub fn list_targets(services: &Services, intents: &Intents, downloads: Downloads) -> Vec<Target> {
     let context = &services.context;
-    let tuning = context.tuning();
     let fleet = context.fleet();
+    let predictor = services.location.predictor();
     let to_target = |intent: &Intent| Target {
-        area: fleet.find_area(&intent.region),
+        area: predictor.get_catalog().find_key(fleet, &intent.region),
         region: Some(intent.region.clone()),
-        probability: tuning.intent_probability,
-        delay_s: intent.expected_at.saturating_sub(context.now).clamp(0, 86_400_000) as f32 / 1000.0,
+        timing: EntryTiming {
+            probability: context.tuning().intent_probability,
+            delay_s: intent.expected_at.saturating_sub(context.now).clamp(0, 86_400_000) as f32 / 1000.0,
+            ..EntryTiming::default()
+        },
+        is_predicted: false,
     };
     let mut targets: Vec<_> = intents.iter_current(context.now).map(to_target).collect();
-    if get_strategy(context.config.policy).get_demand_scope() == DemandScope::Predicted {
-        let activity = services.records.get_activity(context.id());
-        let mut predicted = services.location.predictor().predict_targets(&context.config, activity, context.now);
-        // The better an intent agrees with the prediction, the less likely any other area is.
-        let is_declared =
-            |target: &mut Target| target.area.is_some() && targets.iter().any(|declared| declared.area == target.area);
-        let agreement: f32 = predicted.extract_if(.., is_declared).map(|target| target.probability).sum();
-        let share =
-            if targets.is_empty() { 1.0 } else { (0.7 / (1.0 + 20.0 * agreement)).max(tuning.undeclared_share) };
-        targets
-            .extend(predicted.into_iter().map(|target| Target { probability: target.probability * share, ..target }));
-        // Recall is a share, so a unit of value counts for less in a region that has much of it.
-        let typical_value =
-            tuning.typical_cell_count * fleet.model.kinds.iter().map(|kind| kind.weight as f32).sum::<f32>();
-        for target in &mut targets {
-            let value = target.area.and_then(|index| activity.find_area(index)?.value).unwrap_or(typical_value);
-            target.probability /= 1.0 + (value / typical_value).max(0.0);
+    match get_strategy(context.config.policy).get_demand_scope() {
+        DemandScope::Nothing | DemandScope::Intents => {}
+        DemandScope::Nearest => {
+            let mut nearest = predictor.list_nearest_targets(fleet, NEAREST_AREA_COUNT);
+            nearest.retain(|target| targets.iter().all(|declared| declared.area != target.area));
+            targets.append(&mut nearest);
+        }
+        DemandScope::Predicted => {
+            let sharpness = if downloads == Downloads::Scarce { SCARCE_SHARPNESS } else { SHARPNESS };
+            targets = predictor.predict_targets(fleet, targets, sharpness);
+            targets.iter_mut().for_each(|target| discount_by_value(context, predictor.get_activity(), target));
         }
     }
-    let get_weight = |target: &Target| compute_weight(tuning, target.probability, target.delay_s, 0.0);
-    targets.sort_by(|left, right| get_weight(right).total_cmp(&get_weight(left)));
+    targets.sort_by_cached_key(|target| std::cmp::Reverse(target.compute_weight().to_bits()));
+    let mut predicted_count = 0;
+    targets.retain(|target| {
+        predicted_count += usize::from(target.is_predicted);
+        !target.is_predicted || predicted_count <= context.tuning().predicted_area_count
+    });
     targets
+}
+
+/// Recall is a share, so a unit of value counts for less in a region that has much of it.
+fn discount_by_value(context: &Context, activity: &Activity, target: &mut Target) {
+    let cell_value: f32 = context.fleet().model.kinds.iter().map(|kind| kind.weight as f32).sum();
+    let half_value = context.tuning().typical_cell_count * cell_value;
+    // An area that no station has reported is taken to have been crossed once.
+    let ratio = target.area.and_then(|key| activity.find_area(key)?.value).map_or(2.5, |value| value / half_value);
+    target.timing = target.timing.scale((1.0 + ratio.max(0.0)).powf(-VALUE_EXPONENT));
 }
 
 /// Returns the demand under which this robot values its cache.
 pub fn collect_own_demand(services: &Services, intents: &Intents) -> KnownDemand {
     let context = &services.context;
     let mut weights = TileWeights::new();
-    for target in list_targets(services, intents) {
-        let weight = compute_weight(context.tuning(), target.probability, target.delay_s, 0.0);
-        target.add_weights(context.fleet(), weight, &mut weights);
+    for target in list_targets(services, intents, Downloads::Ample) {
+        target.add_weights(context.fleet(), target.compute_weight(), &mut weights);
     }
     KnownDemand::for_robot(weights)
 }
 
 /// Returns the demand to send on `link`. The caller adds `min_score` and `open_streams`.
-pub fn build_demand(services: &Services, intents: &Intents, link: &Link) -> Demand {
+pub fn build_demand(services: &Services, intents: &Intents, link: &Link, downloads: Downloads) -> Demand {
     let context = &services.context;
+    let predictor = services.location.predictor();
     let targets = match get_strategy(context.config.policy).get_demand_scope() {
         DemandScope::Nothing => Vec::new(),
-        DemandScope::Intents | DemandScope::Predicted => list_targets(services, intents),
+        _ => list_targets(services, intents, downloads),
     };
     let budget_bytes = (link.budget().get_published_rate() * FORECAST_BUDGET_MS).min(FORECAST_BUDGET_BYTES) as usize;
     let forecast = build_forecast(&targets, services.inventory.index(), context.fleet(), budget_bytes, context.now);
     Demand {
         issued_at: context.now,
         position: services.location.get_position(),
-        visited_areas: services.location.predictor().iter_visited_areas().collect(),
+        visited_areas: predictor.list_visited_areas(),
+        learned_areas: predictor.get_catalog().list_learned_keys(),
+        choice_weights: predictor.list_choice_weights(),
+        min_predicted_score: context.tuning().min_predicted_score * get_reference_score(&context.config),
         forecast: forecast.encode_to_vec().into(),
         ..Demand::default()
     }

@@ -1,8 +1,11 @@
 //! A robot: it takes puts, uploads them until two stations have them, and asks for the ground that it may enter.
 
 mod air_time;
+mod allowance;
 mod cache;
 mod custody;
+mod download_budget;
+mod downloads;
 mod forecast;
 mod intents;
 mod leases;
@@ -18,9 +21,9 @@ use cairn_model::alias::{Alias, AliasSet, StreamId};
 use cairn_model::fix::Fix;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::item::{ByteRange, Item};
-use cairn_model::message::{Message, RecordVersion};
+use cairn_model::message::{Message, ProtocolError, RecordVersion};
 use cairn_model::record::{Record, RecordKind};
-use cairn_model::record_body::{Demand, LeaseRenewal};
+use cairn_model::record_body::{Demand, LeaseRenewal, StoredDownloads};
 use cairn_model::storage::{StorageClass, Transaction, get_footprint_bytes};
 use cairn_model::transfer::TransferClass;
 use prost::Message as _;
@@ -28,7 +31,9 @@ use prost::Message as _;
 use self::air_time::AirTime;
 use self::cache::RobotCache;
 use self::custody::RobotCustody;
-use self::forecast::{build_demand, collect_own_demand, list_targets};
+use self::download_budget::DownloadBudget;
+use self::downloads::{DownloadMeter, Reception};
+use self::forecast::{Downloads, build_demand, collect_own_demand, list_targets};
 use self::intents::Intents;
 use self::leases::Leases;
 use self::puts::{AliasAllocator, cancel_downloads};
@@ -36,13 +41,15 @@ use self::uploads::UploadView;
 use crate::admission::eviction::{SpaceRequest, SpaceStatus};
 use crate::admission::offers::OfferLimits;
 use crate::admission::waiting::PendingPut;
-use crate::driver::{Action, Intent, RequestError, RequestId};
-
+use crate::context::Context;
+use crate::driver::{Action, BudgetStatus, Intent, RequestError, RequestId, Transfer};
 use crate::forwarding::enqueue_spare_copies;
 use crate::gossip::{FLEET_KINDS, list_versions};
 use crate::link::connection::LONG_LINK_PERIOD_MS;
 use crate::link::table::LinkTable;
 use crate::persistence::EntryKey;
+use crate::planner::score::get_reference_score;
+use crate::planner::strategy::get_strategy;
 use crate::role::{InventoryChange, LinkEvent, Request, RoleHandler};
 use crate::services::{RecordChange, Services};
 use crate::timer::Timer;
@@ -50,7 +57,6 @@ use crate::timer::Timer;
 /// The space that a robot keeps free for puts after a query, but at most a quarter of its capacity.
 const PUT_HEADROOM_BYTES: u64 = 16 << 20;
 
-#[derive(Default)]
 pub struct Robot {
     aliases: AliasAllocator,
     custody: RobotCustody,
@@ -58,31 +64,73 @@ pub struct Robot {
     intents: Intents,
     cache: RobotCache,
     air_time: AirTime,
+    download_budget: DownloadBudget,
+    download_meter: DownloadMeter,
     /// By peer: when to plan its open link again, as if a new pass had begun.
     pass_timers: BTreeMap<NodeId, Timer>,
 }
 
 impl Robot {
-    fn create_upload_view<'a>(&'a self, services: &'a mut Services) -> (UploadView<'a>, &'a mut LinkTable) {
-        let Services { context, inventory, records, links, .. } = services;
-        (UploadView { context, inventory, activity: records.get_activity(context.id()), leases: &self.leases }, links)
+    pub fn new(context: &Context) -> Self {
+        Self {
+            aliases: AliasAllocator::default(),
+            custody: RobotCustody::default(),
+            leases: Leases::default(),
+            intents: Intents::default(),
+            cache: RobotCache::default(),
+            air_time: AirTime::default(),
+            download_budget: DownloadBudget::new(context.config.download_budget, None, context.now),
+            download_meter: DownloadMeter::default(),
+            pass_timers: BTreeMap::new(),
+        }
     }
 
-    fn plan_uploads(&self, services: &mut Services, peer: NodeId, eligible_at: Option<Timestamp>) {
+    fn create_upload_view<'a>(&'a self, services: &'a mut Services) -> (UploadView<'a>, &'a mut LinkTable) {
+        let Services { context, inventory, links, .. } = services;
+        (UploadView { context, inventory, leases: &self.leases }, links)
+    }
+
+    fn plan_uploads(&mut self, services: &mut Services, peer: NodeId, eligible_at: Option<Timestamp>) {
         if services.links[peer].peer_role() != Role::Robot {
             let orphans = self.custody.collect_orphans(&services.context, services.inventory.held());
             let (view, links) = self.create_upload_view(services);
             view.plan_uploads(&mut links[peer], &orphans, eligible_at);
+            self.air_time.set_backlog(services.links[peer].queue().compute_bytes_ahead(TransferClass::Delivery));
         }
     }
 
-    fn plan_reuploads(&self, services: &mut Services, peer: NodeId) {
-        let (view, links) = self.create_upload_view(services);
-        let budget_bytes = view.compute_reupload_bytes(&links[peer]);
-        if budget_bytes > 0 {
-            let targets = list_targets(services, &self.intents);
+    fn supply_neighbor(&self, services: &mut Services, peer: NodeId, demand: &Demand) {
+        let link = &services.links[peer];
+        if link.peer_role() == Role::Satellite
+            && !link.budget().is_half_duplex()
+            && get_strategy(services.context.config.policy).is_speculative()
+        {
+            let price = self.air_time.compute_copy_price(&services.context, link);
             let (view, links) = self.create_upload_view(services);
-            view.plan_reuploads(&mut links[peer], &targets, budget_bytes);
+            view.enqueue_copies(&mut links[peer], demand, price);
+        }
+    }
+
+    fn record_sent_transfer(&mut self, services: &mut Services, peer: NodeId, transfer: &Transfer) {
+        self.charge_reception(services, peer, Reception::Acknowledgements { sent_bytes: transfer.range.len() });
+        if transfer.class == TransferClass::Requested {
+            self.air_time.add_requested_copy(transfer.range.len() as u32);
+            let link = &mut services.links[peer];
+            let price = self.air_time.compute_copy_price(&services.context, link);
+            link.queue_mut().demote_requested(price, services.context.now);
+        }
+    }
+
+    fn charge_reception(&mut self, services: &mut Services, peer: NodeId, reception: Reception<'_>) {
+        self.download_meter.charge_reception(
+            &services.context,
+            &services.links[peer],
+            reception,
+            &mut self.download_budget,
+        );
+        if self.download_budget.needs_write() {
+            self.download_budget.record_write();
+            services.persistence.write_entry(EntryKey::Downloads);
         }
     }
 
@@ -97,10 +145,15 @@ impl Robot {
     }
 
     fn send_demand(&self, services: &mut Services, peer: NodeId) {
+        let context = &services.context;
+        let is_scarce = self.download_budget.get_limit().is_some() || services.links[peer].budget().is_half_duplex();
+        let downloads = if is_scarce { Downloads::Scarce } else { Downloads::Ample };
+        let price = self.download_budget.compute_price(context.tuning().typical_size_bytes, context.now)
+            * get_reference_score(&context.config);
         let demand = Demand {
-            min_score: self.cache.get_admission_score(&services.context, &services.inventory, &self.intents),
-            open_streams: self.custody.list_open_streams(&services.context, &services.inventory),
-            ..build_demand(services, &self.intents, &services.links[peer])
+            min_score: self.cache.get_admission_score(context, &services.inventory, &self.intents).max(price),
+            open_streams: self.custody.list_open_streams(context, &services.inventory),
+            ..build_demand(services, &self.intents, &services.links[peer], downloads)
         };
         if let Some(record) = services.publish_record(RecordKind::DEMAND, 0, &demand.encode_to_vec()) {
             let link = &mut services.links[peer];
@@ -117,6 +170,7 @@ impl Robot {
         let now = services.context.now;
         if self.pass_timers.entry(peer).or_insert(Timer::started_at(now)).poll(now, LONG_LINK_PERIOD_MS) {
             self.leases.seal_lease(peer);
+            self.download_meter.start_pass(peer);
             services.links[peer].peer_state_mut().holdings = AliasSet::new();
             self.plan_uploads(services, peer, Some(now));
             self.send_demand(services, peer);
@@ -131,7 +185,7 @@ impl Robot {
             && let Some(item) = services.inventory.get_item(alias)
             && self.leases.record_acknowledgement(&services.context, &mut services.entropy, link, item, range)
         {
-            self.air_time.add_upload(item.size_bytes);
+            self.air_time.add_upload(&services.context, link, item.size_bytes);
             self.write_leases(services);
         }
     }
@@ -240,6 +294,11 @@ impl RoleHandler for Robot {
     fn restore_entry(&mut self, services: &mut Services, key: EntryKey, value: Bytes) {
         match key {
             EntryKey::Intent(name) => self.intents.restore_entry(name, value),
+            EntryKey::Downloads => {
+                let Context { config, now, .. } = &services.context;
+                self.download_budget =
+                    DownloadBudget::new(config.download_budget, StoredDownloads::decode(value).ok(), *now);
+            }
             EntryKey::Lease(lease_id) => self.leases.restore_entry(lease_id, &value, services.inventory.custody()),
             _ => _ = self.custody.restore_entry(&key, &value),
         }
@@ -248,14 +307,20 @@ impl RoleHandler for Robot {
     fn encode_entry(&self, _services: &Services, key: &EntryKey) -> Option<Vec<u8>> {
         match key {
             EntryKey::Intent(name) => self.intents.encode_entry(name),
+            EntryKey::Downloads => Some(self.download_budget.to_stored().encode_to_vec()),
             EntryKey::Lease(lease_id) => self.leases.encode_entry(*lease_id),
             _ => self.custody.encode_entry(key),
         }
     }
 
     fn finish_start(&mut self, services: &mut Services) {
-        let unsent = services.inventory.custody().difference(&self.leases.collect_leased());
-        services.inventory.iter_items(&unsent).for_each(|item| self.air_time.add_capture(item.size_bytes));
+        for intent in self.intents.iter_current(services.context.now) {
+            services.location.predictor_mut().record_intent(
+                services.context.fleet(),
+                &intent.region,
+                services.context.now,
+            );
+        }
         self.custody.finish_start(&services.context, &services.inventory, &services.records);
         self.update_custody(services);
     }
@@ -271,6 +336,7 @@ impl RoleHandler for Robot {
         match event {
             LinkEvent::Opened => {
                 self.pass_timers.insert(peer, Timer::started_at(now));
+                self.download_meter.add_link(&services.context, &services.links[peer], &mut self.download_budget);
                 self.plan_uploads(services, peer, None);
                 self.divide_air_time(services, peer);
                 self.send_demand(services, peer);
@@ -278,14 +344,25 @@ impl RoleHandler for Robot {
             LinkEvent::Closed(link) => {
                 self.pass_timers.remove(&peer);
                 self.air_time.remove_link(peer);
+                self.download_meter.remove_link(peer);
+                services.persistence.write_entry_later(EntryKey::Downloads);
                 if link.peer_role() != Role::Robot {
                     self.leases.finish_link(link, services.inventory.custody());
                     services.persistence.flush_entries();
                 }
             }
-            LinkEvent::Refresh => self.refresh_link(services, peer),
+            LinkEvent::Refresh => {
+                self.charge_reception(services, peer, Reception::Idle);
+                self.refresh_link(services, peer);
+            }
+            LinkEvent::MessageReceived { size_bytes } => {
+                self.charge_reception(services, peer, Reception::Message { size_bytes })
+            }
+            LinkEvent::OfferAnswered { offer, decisions } => {
+                self.charge_reception(services, peer, Reception::Grants { offer, decisions })
+            }
+            LinkEvent::TransferPolled(transfer) => self.record_sent_transfer(services, peer, transfer),
             LinkEvent::PayloadsUnstored(_) => self.plan_uploads(services, peer, Some(now)),
-            LinkEvent::HelloReceived => self.plan_reuploads(services, peer),
             LinkEvent::SpareCopiesNeeded(aliases) => {
                 enqueue_spare_copies(
                     &services.context,
@@ -305,6 +382,13 @@ impl RoleHandler for Robot {
             LinkEvent::RangeConfirmed { alias, range } => self.confirm_upload(services, peer, alias, &range),
             _ => {}
         }
+    }
+
+    fn handle_message(&mut self, services: &mut Services, peer: NodeId, message: Message) -> Result<(), ProtocolError> {
+        if let Message::NeighborDemand(demand) = message {
+            self.supply_neighbor(services, peer, &demand);
+        }
+        Ok(())
     }
 
     fn handle_inventory_change(&mut self, services: &mut Services, change: InventoryChange) {
@@ -348,6 +432,14 @@ impl RoleHandler for Robot {
                 &record,
             ),
             RecordKind::RECEIPT => self.custody.invalidate_stream(&services.context, &services.inventory, stream),
+            RecordKind::ACTIVITY => {
+                let Services { context, records, location, .. } = services;
+                location.predictor_mut().record_activity(
+                    context.fleet(),
+                    records.get_activity(context.id()).clone(),
+                    context.now,
+                );
+            }
             RecordKind::LEASE if stream.source() == services.context.id() => self.renew_lease(services, &record),
             _ => {}
         }
@@ -366,18 +458,29 @@ impl RoleHandler for Robot {
     }
 
     fn handle_request(&mut self, services: &mut Services, id: RequestId, request: Request) {
-        let (name, result) = match request {
+        let (key, result) = match request {
             Request::Put { size_bytes } => {
                 services.admission.push_put(PendingPut { request: id, size_bytes });
                 return self.answer_puts(services);
             }
-            Request::DeclareIntent(intent) => (intent.name.clone(), self.intents.declare_intent(intent)),
-            Request::WithdrawIntent { name } => (name.clone(), self.intents.withdraw_intent(&name)),
+            Request::DeclareIntent(intent) => {
+                services.location.predictor_mut().record_intent(
+                    services.context.fleet(),
+                    &intent.region,
+                    services.context.now,
+                );
+                (EntryKey::Intent(intent.name.clone()), self.intents.declare_intent(intent))
+            }
+            Request::ChangeBudget(change) => {
+                self.download_budget.change_limit(change, services.context.now);
+                (EntryKey::Downloads, Ok(()))
+            }
+            Request::WithdrawIntent { name } => (EntryKey::Intent(name.clone()), self.intents.withdraw_intent(&name)),
         };
         if let Err(error) = result {
             return services.fail_request(id, error);
         }
-        services.persistence.write_for_request(id, [EntryKey::Intent(name)]);
+        services.persistence.write_for_request(id, [key]);
         self.send_demands(services);
     }
 
@@ -403,8 +506,19 @@ impl RoleHandler for Robot {
         services.get_space_status()
     }
 
-    fn get_offer_limits(&self, services: &Services, _peer: NodeId) -> OfferLimits<'_> {
-        self.cache.get_offer_limits(&services.inventory, services.context.now)
+    fn get_offer_limits(&self, services: &Services, peer: NodeId) -> OfferLimits<'_> {
+        OfferLimits {
+            grantable_bytes: self.download_meter.compute_grantable_bytes(
+                &services.context,
+                &services.links[peer],
+                &self.download_budget,
+            ),
+            ..self.cache.get_offer_limits(&services.inventory, services.context.now)
+        }
+    }
+
+    fn get_download_budget(&self, now: Timestamp) -> Option<BudgetStatus> {
+        Some(self.download_budget.get_status(now))
     }
 
     fn list_records(&self, services: &mut Services, peer: NodeId) -> Vec<RecordVersion> {
@@ -423,7 +537,7 @@ impl RoleHandler for Robot {
     }
 
     fn prepare_forecast(&self, services: &Services) {
-        for target in list_targets(services, &self.intents) {
+        for target in list_targets(services, &self.intents, Downloads::Ample) {
             target.iter_tiles(services.context.fleet()).next();
         }
     }
@@ -437,12 +551,11 @@ impl RoleHandler for Robot {
     }
 
     fn compute_expected_gain(&self, services: &Services, item: &Item) -> f32 {
-        let Services { context, inventory, records, .. } = services;
+        let Services { context, inventory, .. } = services;
         if inventory.get_class(item.alias) != Some(StorageClass::Custody) {
             return collect_own_demand(services, &self.intents).compute_item_gain(context, inventory.index(), item);
         }
-        let view =
-            UploadView { context, inventory, activity: records.get_activity(context.id()), leases: &self.leases };
+        let view = UploadView { context, inventory, leases: &self.leases };
         view.compute_gains(&AliasSet::from_iter([item.alias])).get(&item.alias).copied().unwrap_or(0.0)
     }
 }

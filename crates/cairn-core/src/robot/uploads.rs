@@ -3,7 +3,7 @@
 use cairn_model::Timestamp;
 use cairn_model::alias::AliasSet;
 use cairn_model::fleet::Role;
-use cairn_model::record_body::Activity;
+use cairn_model::record_body::Demand;
 use cairn_model::transfer::TransferClass;
 
 use super::leases::Leases;
@@ -11,9 +11,11 @@ use crate::context::Context;
 use crate::driver::Transfer;
 use crate::inventory::{Inventory, list_missing_ranges};
 use crate::link::connection::Link;
-use crate::planner::demand::{Target, TileWeights};
+use crate::planner::demand::RobotDemand;
+use crate::planner::greedy::Selected;
 use crate::planner::index::TileIndex;
 use crate::planner::retention::{Gains, add_prior_demand};
+use crate::planner::score::get_reference_score;
 use crate::planner::selection::{HeldItems, SelectionBuilder};
 use crate::planner::strategy::{compute_archive_score, get_strategy};
 
@@ -25,7 +27,7 @@ const RELAYED_SAVE_CYCLES: i64 = 3;
 pub struct UploadView<'a> {
     pub context: &'a Context,
     pub inventory: &'a Inventory,
-    pub activity: &'a Activity,
+
     pub leases: &'a Leases,
 }
 
@@ -98,56 +100,37 @@ impl UploadView<'_> {
         let held = HeldItems { index: Some(self.inventory.index()), contains: &|alias| !aliases.contains(alias) };
         for tile in candidates.list_tiles() {
             let position = candidates.get_candidates(tile)[0].item.position;
-            builder.add_tile(tile, &held, |need| add_prior_demand(context, need, tile, position, 1.0, self.activity));
+            builder.add_tile(tile, &held, |need| add_prior_demand(context, need, tile, position, 1.0));
         }
         builder.build().map(|selected| (selected.alias, selected.gain)).collect()
     }
 
-    /// Returns the spare air time of `link` that cache re-uploads may fill.
-    pub fn compute_reupload_bytes(&self, link: &Link) -> u64 {
-        let config = &self.context.config;
-        if !get_strategy(config.policy).is_speculative()
-            || !config.tuning.use_reseeding
-            || link.budget().is_half_duplex()
-        {
-            return 0;
-        }
-        link.budget()
-            .get_planning_bytes(self.context.now)
-            .saturating_sub(link.queue().compute_bytes_ahead(TransferClass::Spare))
-    }
-
-    /// Queues up to `budget_bytes` of the cache in `targets`, by what it adds for the other robots that are heading there.
-    pub fn plan_reuploads(&self, link: &mut Link, targets: &[Target], budget_bytes: u64) {
-        let context = self.context;
-        let mut weights = TileWeights::new();
-        for target in targets {
-            let Some(area) = target.area.and_then(|index| self.activity.find_area(index)) else { continue };
-            target.add_weights(context.fleet(), area.demand, &mut weights);
-        }
-        let mut builder =
-            SelectionBuilder::for_receiver(&context.config, context.now, self.inventory.index(), budget_bytes);
-        let is_relaying = link.peer_state().hello.is_relaying;
-        let is_recent = |alias| {
-            let max_age_ms = RELAYED_SAVE_CYCLES * context.cycle_ms();
-            self.inventory.get_item(alias).is_some_and(|item| context.now - item.effective_at < max_age_ms)
-        };
-        let is_excluded = |alias| self.inventory.custody().contains(alias) || (is_relaying && is_recent(alias));
-        let held = HeldItems { index: None, contains: &is_excluded };
-        for (tile, masks) in weights {
-            builder
-                .add_tile(tile, &held, |need| masks.iter().for_each(|(mask, weight)| need.add_demand(mask, *weight)));
+    /// Queues what a neighbour under the same satellite lacks: ahead of the uploads if it scores above `price`, and
+    /// otherwise for spare air time. Observations that wait for their first upload keep their place.
+    pub fn enqueue_copies(&self, link: &mut Link, demand: &Demand, price: f32) {
+        let Context { config, now, .. } = self.context;
+        let forecast = RobotDemand::new(demand, &config.fleet);
+        let budget_bytes = link.budget().get_planning_bytes(*now);
+        let mut builder = SelectionBuilder::for_receiver(config, *now, self.inventory.index(), budget_bytes);
+        for tile in forecast.iter_tiles() {
+            builder.add_tile(tile, &HeldItems::NONE, |need| {
+                forecast.describe_need(need, tile, forecast.iter_weights(tile, 0.0))
+            });
         }
         // A range of a cached item would only take space on the satellite.
-        let max_bytes = link.budget().get_limits(context.now).max_transfer_bytes / 2;
-        for selected in builder.build().filter(|selected| u64::from(selected.item.size_bytes) < max_bytes) {
-            link.enqueue_transfer(Transfer::new(
-                selected.item,
-                TransferClass::Spare,
-                selected.score,
-                context.now,
-                None,
-            ));
+        let max_bytes = link.budget().get_limits(*now).max_transfer_bytes / 2;
+        let min_age_ms =
+            if link.peer_state().hello.is_relaying { RELAYED_SAVE_CYCLES * self.context.cycle_ms() } else { i64::MIN };
+        let min_score = demand.min_score.max(config.tuning.min_predicted_score * get_reference_score(config));
+        for Selected { item, alias, score, .. } in builder.build().take_while(|selected| selected.score > min_score) {
+            let awaits_upload =
+                self.inventory.custody().contains(alias) && self.leases.iter_holders(alias).next().is_none();
+            let is_eligible = u64::from(item.size_bytes) < max_bytes && now - item.effective_at >= min_age_ms;
+            if is_eligible && !awaits_upload && !link.peer_state().holdings.contains(alias) {
+                let class =
+                    if score > price + demand.min_score { TransferClass::Requested } else { TransferClass::Spare };
+                link.enqueue_transfer(Transfer::new(item, class, score, *now, Some(*now)));
+            }
         }
     }
 }

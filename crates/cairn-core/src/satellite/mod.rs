@@ -2,6 +2,7 @@
 
 mod carrier;
 mod custody;
+mod neighbors;
 mod protection;
 
 use bytes::Bytes;
@@ -18,6 +19,7 @@ use prost::Message as _;
 
 use self::carrier::{Carrier, build_hello};
 use self::custody::{SatelliteCustody, collect_expendable};
+use self::neighbors::UnmetDemands;
 use self::protection::Protection;
 use crate::admission::eviction::{SpaceRequest, SpaceStatus, Tier, Victim, get_batch_bytes, sum_allocated_bytes};
 use crate::admission::offers::{OfferDecision, get_eviction_class, is_custody};
@@ -42,6 +44,7 @@ pub struct Satellite {
     carrier: Carrier,
     custody: SatelliteCustody,
     protection: Protection,
+    unmet_demands: UnmetDemands,
     /// The value of `payload_bytes_received` from which the headroom may be restored again.
     next_headroom_check_bytes: u64,
 }
@@ -52,6 +55,7 @@ impl Satellite {
             carrier: Carrier::new(inventory),
             custody: SatelliteCustody::default(),
             protection: Protection::default(),
+            unmet_demands: UnmetDemands::default(),
             next_headroom_check_bytes: 0,
         }
     }
@@ -188,9 +192,8 @@ impl Satellite {
 fn plan_crosslink(services: &mut Services, peer: NodeId, eligible_at: Option<Timestamp>) {
     let Services { context, inventory, records, ledger, links, .. } = services;
     let link = &mut links[peer];
-    if get_strategy(context.config.policy).get_staging() == Staging::Booked {
-        let view =
-            StagingView { context, index: inventory.index(), records, bookings: &Bookings::default(), min_weight: 0.0 };
+    if matches!(get_strategy(context.config.policy).get_staging(), Staging::Booked | Staging::Placed) {
+        let view = StagingView { context, index: inventory.index(), records, bookings: &Bookings::default() };
         let plan = view.plan_load(&Load::new(link, context.now, eligible_at));
         plan.transfers.into_iter().for_each(|transfer| link.enqueue_transfer(transfer));
     }
@@ -206,7 +209,7 @@ fn publish_delivery(services: &mut Services, link: &Link) {
         let contact = context.config.plan.find_nearest_contact(context.id(), link.peer(), link.opened_at());
         let delivered_at = contact.map_or(context.now, |contact| contact.end_at);
         let deliveries = vec![encode_delivery(link.peer(), delivered_at, &link.peer_state().holdings)];
-        let booking = Booking { carrier: context.id().0.into(), deliveries };
+        let booking = Booking { carrier: context.id().0.into(), deliveries, ..Booking::default() };
         services.publish_record(RecordKind::BOOKING, link.peer().0.into(), &booking.encode_to_vec());
     }
 }
@@ -242,12 +245,13 @@ impl RoleHandler for Satellite {
     }
 
     fn handle_link_event(&mut self, services: &mut Services, peer: NodeId, event: LinkEvent) {
-        let Services { context, inventory, links, .. } = services;
+        let Services { context, inventory, links, deliveries, .. } = services;
         match event {
             LinkEvent::Opened => self.start_pass(services, peer),
             LinkEvent::Closed(link) => {
                 self.custody.shorten_grants(peer, context.now);
                 self.carrier.remove_link(peer);
+                self.unmet_demands.remove_robot(peer);
                 match link.peer_role() {
                     Role::Robot => publish_delivery(services, link),
                     Role::Station => services.persistence.write_entry(EntryKey::Delivered),
@@ -266,6 +270,9 @@ impl RoleHandler for Satellite {
             }
             LinkEvent::PayloadsUnstored(aliases) if links[peer].peer_role() == Role::Satellite => {
                 self.carrier.repeat_backlog(context, inventory, &mut links[peer], aliases);
+            }
+            LinkEvent::DemandReceived if get_strategy(context.config.policy).is_speculative() => {
+                self.unmet_demands.share_demand(context, inventory.index(), deliveries, links, peer);
             }
             LinkEvent::StagingDue { eligible_at } => plan_crosslink(services, peer, eligible_at),
             LinkEvent::SpareCopiesNeeded(aliases) => {

@@ -1,28 +1,41 @@
-//! What the stations tell each robot about the areas near it, learnt from the fleet's demands and observations.
+//! What the stations tell each robot about the areas near it, learned from the fleet's demands and observations.
 
 use std::collections::BTreeMap;
 
 use cairn_model::Timestamp;
-use cairn_model::fleet::{NodeId, Role};
-use cairn_model::record_body::{Activity, AreaActivity, EncodedTile};
+use cairn_model::fleet::{Fleet, NodeId, Role};
+use cairn_model::grid::Region;
+use cairn_model::record_body::{Activity, AreaActivity, Demand, EncodedTile, encode_region};
 
-use crate::planner::demand::{compute_region_value, compute_weight};
+use crate::planner::catalog::{AreaCatalog, is_learned_key};
+use crate::planner::demand::compute_region_value;
+use crate::planner::prediction::{CANDIDATE_COUNT, average_weights};
 use crate::planner::strategy::get_strategy;
-use crate::planner::track::LocalFrame;
 use crate::services::Services;
 use crate::timer::Timer;
 
 const ACTIVITY_PERIOD_MS: i64 = 1_800_000;
 const JOB_AREA_COUNT: usize = 32;
+/// A report covers more areas than a robot chooses among, because the robot moves on.
+const REPORTED_AREA_COUNT: usize = CANDIDATE_COUNT * 5 / 4;
+/// One report has the cells of at most this many learned areas that the robot does not know.
+const NEW_AREA_COUNT: usize = 16;
+const MAX_LEARNED_AREA_COUNT: usize = 16_384;
 
-#[derive(Default)]
 pub struct ActivityPublisher {
     timer: Timer,
+    catalog: AreaCatalog,
+}
+
+impl Default for ActivityPublisher {
+    fn default() -> Self {
+        Self { timer: Timer::default(), catalog: AreaCatalog::new(MAX_LEARNED_AREA_COUNT) }
+    }
 }
 
 impl ActivityPublisher {
     pub fn new(now: Timestamp) -> Self {
-        Self { timer: Timer::started_at(now) }
+        Self { timer: Timer::started_at(now), ..Self::default() }
     }
 
     /// Returns the activity to publish for each robot, if that is due. Of the stations that are linked to each other,
@@ -37,55 +50,58 @@ impl ActivityPublisher {
         }
         let demands: Vec<_> = services.records.iter_demands().collect();
         let mut areas: BTreeMap<u32, AreaActivity> = BTreeMap::new();
-        let (mut transitions, mut own_demands) = (BTreeMap::<_, u32>::new(), BTreeMap::<_, f32>::new());
         let mut regions = BTreeMap::new();
-        for (robot, demand) in &demands {
-            demand.visited_areas.iter().for_each(|area| areas.entry(*area).or_default().visit_count += 1);
-            demand.visited_areas.windows(2).for_each(|pair| *transitions.entry((pair[0], pair[1])).or_default() += 1);
-            let elapsed_s = context.now.saturating_sub(demand.issued_at).max(0) as f32 / 1000.0;
+        for (_, demand) in &demands {
+            demand.visited_areas.iter().for_each(|key| areas.entry(*key).or_default().visit_count += 1);
             for target in demand.decode_targets() {
-                let Some(index) = target.area.filter(|_| (0.0..=1.0).contains(&target.probability)) else { continue };
-                // An upload that this record prompts reaches another robot about a cycle later.
-                let weight = compute_weight(
-                    &context.config.tuning,
-                    target.probability,
-                    target.delay_s as f32,
-                    elapsed_s + context.cycle_ms() as f32 / 1000.0,
-                );
-                areas.entry(index).or_default().demand += weight;
-                *own_demands.entry((*robot, index)).or_default() += weight;
-                regions.entry(index).or_insert(target.tiles);
+                regions.extend(target.area.filter(|key| !regions.contains_key(key)).map(|key| (key, target.tiles)));
             }
         }
-        let compute_value = |(index, tiles): &(u32, Vec<EncodedTile>)| {
+        for (key, tiles) in regions.iter().filter(|(key, _)| is_learned_key(**key)) {
+            if !self.catalog.refresh_area(*key, context.now) {
+                let region = Region { tiles: tiles.iter().map(EncodedTile::to_mask).collect() };
+                self.catalog.learn_reported_area(context.fleet(), *key, region, context.now);
+            }
+        }
+        let compute_value = |(key, tiles): &(u32, Vec<EncodedTile>)| {
             let masks = tiles.iter().map(EncodedTile::to_mask);
-            (*index, compute_region_value(masks, services.inventory.index(), &context.config.fleet, context.now))
+            (*key, compute_region_value(masks, services.inventory.index(), context.fleet(), context.now))
         };
         let regions = Vec::from_iter(regions);
         let values =
             context.map_chunks(&regions, JOB_AREA_COUNT, |part| Vec::from_iter(part.iter().map(compute_value)));
-        values.into_iter().flatten().for_each(|(index, value)| areas.entry(index).or_default().value = Some(value));
-        let mut activities = Vec::new();
-        for (robot, demand) in demands {
-            let Some(position) = demand.position else { continue };
-            let nearest = LocalFrame::new(position)
-                .find_nearest_areas(&context.config.fleet.areas, 2 * context.config.tuning.predicted_area_count);
-            let describe_area = |index: u32| {
-                let area = areas.get(&index)?;
-                let transition_count =
-                    demand.visited_areas.last().and_then(|last| transitions.get(&(*last, index))).copied().unwrap_or(0);
-                Some(AreaActivity {
-                    index,
-                    transition_count,
-                    demand: area.demand - own_demands.get(&(robot, index)).unwrap_or(&0.0),
-                    ..*area
-                })
-            };
-            let activity = Activity { areas: nearest.into_iter().filter_map(describe_area).collect() };
-            if !activity.areas.is_empty() {
-                activities.push((robot, activity));
+        values.into_iter().flatten().for_each(|(key, value)| areas.entry(key).or_default().value = Some(value));
+
+        let choice_weights = average_weights(demands.iter().map(|(_, demand)| &demand.choice_weights[..]));
+        let to_activity = |(robot, demand): (NodeId, &Demand)| {
+            let areas = self.list_nearby_areas(context.fleet(), &areas, demand);
+            (!areas.is_empty()).then(|| (robot, Activity { areas, choice_weights: choice_weights.clone() }))
+        };
+        demands.into_iter().filter_map(to_activity).collect()
+    }
+
+    /// Returns the entries of `areas` that are near the author of `demand`, and the learned areas there that it lacks.
+    fn list_nearby_areas(
+        &self,
+        fleet: &Fleet,
+        areas: &BTreeMap<u32, AreaActivity>,
+        demand: &Demand,
+    ) -> Vec<AreaActivity> {
+        let Some(position) = demand.position else { return Vec::new() };
+        let mut nearby = Vec::new();
+        let mut new_count = 0;
+        for key in self.catalog.find_nearest(fleet, position, REPORTED_AREA_COUNT) {
+            let mut activity = areas.get(&key).cloned();
+            if is_learned_key(key)
+                && new_count < NEW_AREA_COUNT
+                && !demand.learned_areas.contains(&key)
+                && let Some(area) = self.catalog.get_area(fleet, key)
+            {
+                new_count += 1;
+                activity.get_or_insert_default().tiles = encode_region(area.get_region());
             }
+            nearby.extend(activity.map(|activity| AreaActivity { index: key, ..activity }));
         }
-        activities
+        nearby
     }
 }

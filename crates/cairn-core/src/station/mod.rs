@@ -4,7 +4,7 @@ mod activity;
 mod candidates;
 mod claims;
 mod loader;
-mod prefetch;
+mod placement;
 mod reachability;
 mod relay;
 mod replication;
@@ -17,7 +17,7 @@ use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::item::Item;
 use cairn_model::message::{Message, ProtocolError, RecordVersion};
-use cairn_model::record::{Record, RecordKind};
+use cairn_model::record::{MAX_RECORD_BYTES, Record, RecordKind};
 use cairn_model::record_body::Booking;
 use cairn_model::storage::Transaction;
 use cairn_model::transfer::TransferClass;
@@ -26,14 +26,14 @@ use prost::Message as _;
 use self::activity::ActivityPublisher;
 use self::candidates::CandidateLoader;
 use self::loader::{LoadPurpose, Loader};
-use self::prefetch::{Prefetch, is_prefetching};
+use self::placement::{HolderReport, Horizon, Placement, PlacementView, is_holder_report};
 use self::reachability::{has_live_remote_station, list_remote_stations};
 use self::relay::planner::Relay;
 use self::relay::request::RelayRequester;
 use self::replication::Replication;
 use crate::admission::eviction::{SpaceRequest, SpaceStatus, Tier};
 use crate::admission::offers::{OfferDecision, OfferLimits};
-use crate::contacts::{compute_staging_horizon_ms, get_link_bytes, iter_coming_contacts};
+use crate::contacts::{compute_staging_horizon_ms, iter_coming_contacts};
 use crate::driver::{Action, RetiredRequest, Transfer};
 use crate::durability::archive::{Archive, RestoredArchive};
 use crate::forwarding::enqueue_partials;
@@ -47,10 +47,12 @@ use crate::records::spec::RECENT_CYCLES;
 use crate::records::table::get_robot_subjects;
 use crate::role::{InventoryChange, LinkEvent, MessageStatus, RoleHandler};
 use crate::services::{RecordChange, Services};
-use crate::staging::{Load, StagingPlan, StagingView};
+use crate::staging::{Load, StagingView};
 
 /// Set in the subject of a booking for stations, so that it does not replace the booking of the same pass for robots.
 const RELAY_SUBJECT_BIT: u64 = 1 << 48;
+/// A larger report would exceed the size of a record. It takes about 500,000 scattered observations on one satellite.
+const MAX_REPORT_BYTES: usize = MAX_RECORD_BYTES - 1024;
 
 pub struct Station {
     archive: Archive,
@@ -61,13 +63,21 @@ pub struct Station {
     relay_requester: RelayRequester,
     bookings: Bookings,
     flood_order: FloodOrder,
-    prefetch: Prefetch,
+    placement: Placement,
     activity: ActivityPublisher,
 }
 
 /// Returns the subject of a booking that is made during `link`.
 fn get_booking_subject(link: &Link) -> u64 {
     u64::from(link.peer().0) << 32 | u64::from((link.opened_at() / 1000) as u32)
+}
+
+/// Only stations on a terrestrial link hear of a report in time.
+fn publish_report(services: &mut Services, report: &HolderReport) {
+    let body = report.booking.encode_to_vec();
+    if services.links.iter_peers(Role::Station).next().is_some() && body.len() <= MAX_REPORT_BYTES {
+        services.publish_record(RecordKind::BOOKING, report.subject, &body);
+    }
 }
 
 impl Station {
@@ -82,7 +92,7 @@ impl Station {
             relay_requester: RelayRequester::default(),
             bookings: Bookings::default(),
             flood_order: FloodOrder::default(),
-            prefetch: Prefetch::default(),
+            placement: Placement::default(),
             activity: ActivityPublisher::new(services.context.now),
         }
     }
@@ -98,6 +108,10 @@ impl Station {
     }
 
     fn apply_booking(&mut self, services: &Services, record: &Record) {
+        if is_holder_report(record.key) {
+            let booking = Booking::decode(record.body()).unwrap_or_default();
+            return self.placement.apply_report(&booking, record.version as Timestamp, services.context.now);
+        }
         self.bookings.insert(record);
         self.relay.apply_booking(&services.context, record);
     }
@@ -117,53 +131,40 @@ impl Station {
         }
         let load = Load::new(&services.links[peer], services.context.now, eligible_at);
         match get_strategy(services.context.config.policy).get_staging() {
-            Staging::Booked => {
-                let booking = self.stage_for_robots(services, &load);
-                if !booking.deliveries.is_empty() {
-                    self.publish_booking(services, subject, &booking);
-                }
-            }
+            Staging::Placed => self.place_load(services, load),
+            Staging::Booked => self.stage_for_robots(services, &load, subject),
             Staging::Flood => self.flood_satellite(services, &load),
             Staging::Nothing => {}
         }
         self.relay.remove_deliveries(&mut services.links[peer]);
     }
 
-    /// Queues what the robots on the satellite's coming passes will lack, and speculative prefetch in the air time that
-    /// this leaves. Returns the booking of the former.
-    fn stage_for_robots(&self, services: &mut Services, load: &Load) -> Booking {
-        let is_prefetching = is_prefetching(services);
-        let Services { context, inventory, records, links, .. } = services;
-        let link = &mut links[load.satellite];
-        // Speculative prefetch uses only the satellite's free space, because its score is below that of any cached item.
-        let prefetch_bytes = if is_prefetching {
-            link.budget().get_planning_bytes(context.now).min(link.peer_state().free_bytes)
-        } else {
-            0
-        };
-        // Without named areas, the demand is spread thinly over much ground.
-        let stages_everything = self.prefetch.is_empty() || context.fleet().areas.is_empty();
-        let min_weight = if stages_everything { 0.0 } else { context.tuning().min_staging_weight };
-        let view = StagingView { context, index: inventory.index(), records, bookings: &self.bookings, min_weight };
-        let mut plan = StagingPlan::default();
-        let mut prefetched = Vec::new();
-        (context.job_runner)(vec![
-            Box::new(|| plan = view.plan_load(load)),
-            Box::new(|| prefetched = self.prefetch.select_transfers(context, load, prefetch_bytes)),
-        ]);
-        plan.transfers.into_iter().for_each(|transfer| link.enqueue_transfer(transfer));
-        if !prefetched.is_empty() {
-            let mut idle_bytes = prefetch_bytes.saturating_sub(link.queue().compute_bytes_ahead(TransferClass::Spare));
-            let queued = link.queue().collect_aliases();
-            for transfer in prefetched.into_iter().filter(|transfer| !queued.contains(transfer.item.alias)) {
-                if idle_bytes == 0 {
-                    break;
-                }
-                idle_bytes = idle_bytes.saturating_sub(get_link_bytes(transfer.range.end));
-                link.enqueue_transfer(transfer);
-            }
+    /// Queues the copies that add most for the robots on the satellite's next passes, and reports what it will then hold.
+    fn place_load(&mut self, services: &mut Services, load: Load) {
+        let satellite = load.satellite;
+        let now = services.context.now;
+        if load.eligible_at.is_none() {
+            let report =
+                self.placement.report_inventory(satellite, &services.links[satellite].peer_state().holdings, now);
+            publish_report(services, &report);
         }
-        Booking { carrier: load.satellite.0.into(), deliveries: plan.deliveries }
+        let horizon = if has_live_remote_station(services) { Horizon::NextStation } else { Horizon::NextSweep };
+        let Services { context, inventory, records, links, .. } = services;
+        let view = PlacementView { context, index: inventory.index(), records, horizon };
+        let holdings = self.placement.plan_link(&view, &mut links[satellite], load);
+        publish_report(services, &self.placement.report_load(satellite, &holdings, now));
+    }
+
+    /// Queues what the robots on the satellite's coming passes ask for, and books it under `subject`.
+    fn stage_for_robots(&mut self, services: &mut Services, load: &Load, subject: u64) {
+        let Services { context, inventory, records, links, .. } = services;
+        let plan = StagingView { context, index: inventory.index(), records, bookings: &self.bookings }.plan_load(load);
+        plan.transfers.into_iter().for_each(|transfer| links[load.satellite].enqueue_transfer(transfer));
+        if !plan.deliveries.is_empty() {
+            let booking =
+                Booking { carrier: load.satellite.0.into(), deliveries: plan.deliveries, ..Booking::default() };
+            self.publish_booking(services, subject, &booking);
+        }
     }
 
     fn flood_satellite(&self, services: &mut Services, load: &Load) {
@@ -179,6 +180,11 @@ impl Station {
     fn close_link(&mut self, services: &mut Services, link: &Link) {
         if let Some(booking) = self.relay.build_booking(link) {
             self.publish_booking(services, RELAY_SUBJECT_BIT | get_booking_subject(link), &booking);
+        }
+        let is_placing = get_strategy(services.context.config.policy).get_staging() == Staging::Placed;
+        if is_placing && link.peer_role() == Role::Satellite && link.has_sent_payload() {
+            let report = self.placement.report_load(link.peer(), &link.peer_state().holdings, services.context.now);
+            publish_report(services, &report);
         }
         self.relay.remove_link(link.peer());
         self.loader.remove_link(link.peer());
@@ -244,13 +250,12 @@ impl RoleHandler for Station {
                 &activity.encode_to_vec(),
             );
         }
-        if self.prefetch.advance_ranking(services) {
-            services.links.iter_mut().for_each(|link| link.invalidate_plan(services.context.now));
-        }
     }
 
     fn run_maintenance(&mut self, services: &mut Services) {
-        self.bookings.remove_before(services.context.now - RECENT_CYCLES * services.context.cycle_ms());
+        let expired_at = services.context.now - RECENT_CYCLES * services.context.cycle_ms();
+        self.bookings.remove_before(expired_at);
+        self.placement.remove_before(expired_at);
         self.candidates.trim_index(&services.context, &mut services.inventory);
     }
 
@@ -388,7 +393,7 @@ impl RoleHandler for Station {
         self.archive.handle_fleet_change(&services.create_archive_view());
         if has_new_values {
             self.flood_order = FloodOrder::default();
-            self.prefetch = Prefetch::default();
+            self.placement.clear_layers();
             self.candidates.start_loading(&services.inventory);
         }
     }
@@ -441,7 +446,7 @@ impl RoleHandler for Station {
             || iter_coming_contacts(&services.context, satellite, Role::Satellite, cycle_ms).next().is_some()
         {
             // The satellite carries all records, for remote stations or for other satellites.
-            return list_versions(&services.records, |_| true);
+            return list_versions(&services.records, |received| !is_holder_report(received.record.key));
         }
         let Services { context, records, ledger, links, .. } = services;
         let link = &links[satellite];
@@ -476,6 +481,7 @@ impl RoleHandler for Station {
             .iter_carriers()
             .filter(|(_, aliases)| aliases.contains(alias))
             .map(|(carrier, _)| carrier)
+            .chain(self.placement.iter_holders(alias))
             .collect()
     }
 }

@@ -7,7 +7,9 @@ mod eviction;
 #[path = "../../tests/formats/fixtures.rs"]
 mod fixtures;
 mod harness;
+mod placement;
 mod planner;
+mod prediction;
 mod protocol;
 mod relay;
 mod structures;

@@ -1,46 +1,43 @@
-//! Loading and reseeding satellites that connect stations.
+//! Loading satellites that connect stations.
 
 use std::sync::Arc;
 
 use cairn_model::alias::{Alias, AliasSet};
-use cairn_model::fleet::{Area, NodeId};
+use cairn_model::fleet::NodeId;
 use cairn_model::item::Item;
 use cairn_model::message::{Hello, Inventory, Message, Reply, Verdict};
 use cairn_model::plan::{Contact, ContactPlan};
-use cairn_model::record::RecordKind;
-use cairn_model::record_body::{Activity, AreaActivity};
+
+use cairn_model::record_body::{Demand, EncodedTarget, Forecast, encode_region};
 use cairn_model::storage::{RestoredState, StorageClass};
 use cairn_model::transfer::TransferClass;
-use geo::{Coord, Rect};
+use prost::Message as _;
 
 use super::harness::*;
 use crate::Node;
 use crate::driver::{Action, Event};
-use crate::planner::track::to_coord;
-use crate::records::table::get_robot_subjects;
 
-/// Returns how many items a robot offers from a cache of one, of `age_ms`, in an area that other robots demand.
-fn count_reseeded(age_ms: i64, is_relaying: bool) -> usize {
-    let (mut robot, position) = (Harness::new(SECOND_ROBOT), create_item(0).position);
-    let (fleet, margin) = (Arc::make_mut(&mut robot.config.fleet), Coord { x: 0.02, y: 0.01 });
-    let geometry = Rect::new(to_coord(position) - margin, to_coord(position) + margin).to_polygon().into();
-    fleet.areas = [Area::new("basin".into(), geometry, fleet.model.resolution)].into_iter().collect();
-    robot.restart_node();
+/// Returns how many items a robot offers from a cache of one, of `age_ms`, on ground that a neighbour demands.
+fn count_neighbor_copies(age_ms: i64, is_relaying: bool) -> usize {
+    let mut robot = Harness::new(SECOND_ROBOT);
     robot.store_range(0, 0..SIZE_BYTES, StorageClass::Cache, Some(SATELLITE));
     robot.advance_clock(age_ms);
-    robot.pass_event(Event::PositionReported { request: 1, position });
     robot.open_link(SATELLITE);
-    let activity = Activity { areas: vec![AreaActivity { demand: 1.0, ..Default::default() }] };
-    let subject = *get_robot_subjects(SECOND_ROBOT).start();
-    robot.pass_record(SATELLITE, &sign_record(RecordKind::ACTIVITY, subject, STATION, robot.now as u64, &activity));
     robot.pass_message(SATELLITE, Message::Hello(Hello { is_relaying, ..Hello::default() }));
+    let tiles = encode_region(&create_item(0).cells.iter().collect());
+    let forecast = Forecast {
+        targets: vec![EncodedTarget { probability: 1.0, tiles, ..Default::default() }],
+        ..Default::default()
+    };
+    let demand = Demand { issued_at: robot.now, forecast: forecast.encode_to_vec().into(), ..Default::default() };
+    robot.pass_message(SATELLITE, Message::NeighborDemand(demand));
     robot.list_offered().len()
 }
 
 #[test]
-fn relaying_satellite_is_reseeded_only_with_old_observations() {
+fn relaying_satellite_gets_copies_only_of_old_observations() {
     let cases = [(CYCLE_MS, false), (CYCLE_MS, true), (4 * CYCLE_MS, true)];
-    assert_eq!(cases.map(|(age_ms, is_relaying)| count_reseeded(age_ms, is_relaying)), [1, 0, 1]);
+    assert_eq!(cases.map(|(age_ms, is_relaying)| count_neighbor_copies(age_ms, is_relaying)), [1, 0, 1]);
 }
 
 /// Returns what `sender`, which holds `item_count` items, offers a satellite for `receiver` in one pass, in order.

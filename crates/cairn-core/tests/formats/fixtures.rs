@@ -60,6 +60,7 @@ pub fn create_config(id: NodeId, fleet: Arc<Fleet>) -> NodeConfig {
         policy: Default::default(),
         tuning: Default::default(),
         storage_bytes: 8 << 20,
+        download_budget: Default::default(),
         seed: [1; 32],
         speed: 1.0,
         payload_scale: 1.0,

@@ -3,6 +3,7 @@
 mod archive;
 mod auth;
 mod body;
+mod budget;
 mod concurrency;
 mod connections;
 mod convert;
@@ -77,6 +78,7 @@ fn collect_routes() -> OpenApiRouter<Arc<Context>> {
         .routes(routes!(intents::list_intents))
         .routes(routes!(intents::put_intent, intents::get_intent, intents::delete_intent))
         .routes(routes!(intents::put_position))
+        .routes(routes!(budget::get_download_budget, budget::put_download_budget, budget::delete_download_budget))
         .routes(routes!(status::get_status))
         .routes(routes!(fleet::get_fleet))
         .routes(routes!(fleet::list_areas))

@@ -104,6 +104,10 @@ pub(super) fn configure_nodes(
         config.link.listen = emulator.get_private_address(node);
         config.link.discovery.addresses = discovery_addresses.into_iter().map(LinkAddress::Ip).collect();
         config.policy = options.policy;
+        if let Some(budget_bytes) = scenario.nodes[node.index()].download_bytes_per_day {
+            config.download_bytes_per_day = Some(scale_value(budget_bytes, options));
+            config.download_day_starts_at = Some(jiff::Timestamp::from_millisecond(scenario.settings.start_at)?);
+        }
         config.event_log = Some(get_event_log_path(log_directory, &config.name));
         config.is_event_log_synced = options.host.is_some();
         let (speed, payload_scale) = (options.speed, options.payload_scale);

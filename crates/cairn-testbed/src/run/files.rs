@@ -54,7 +54,8 @@ const PUT_STATUSES: [(&str, PutStatus); 4] = [
     ("down", PutStatus::Down),
     ("unknown", PutStatus::Unknown),
 ];
-const TRANSFER_CLASSES: [(&str, TransferClass); 4] = [
+const TRANSFER_CLASSES: [(&str, TransferClass); 5] = [
+    ("requested", TransferClass::Requested),
     ("archive", TransferClass::Archive),
     ("replication", TransferClass::Replication),
     ("delivery", TransferClass::Delivery),

@@ -43,6 +43,10 @@ impl<'a> PendingLists<'a> {
         }
         let mut intents = FxHashMap::<_, Vec<_>>::default();
         for visit in scenario.visits.iter().filter(|_| facts.settings.policy.parse() != Ok(Policy::ArchiveOnly)) {
+            // A download budget may exclude any observation, so only the sender's own account applies to such a robot.
+            if scenario.nodes[visit.robot.index()].download_bytes_per_day.is_some() {
+                continue;
+            }
             let Some(period) = facts.find_intent_period(visit) else { continue };
             intents.entry(visit.robot).or_default().push((visit.area, period));
         }

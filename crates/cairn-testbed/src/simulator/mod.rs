@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use anyhow::Result;
-use cairn_core::config::{NodeConfig, Policy, Tuning};
+use cairn_core::config::{BudgetConfig, NodeConfig, Policy, Tuning};
 use cairn_model::fleet::{Fleet, NodeId};
 use cairn_model::plan::ContactPlan;
 use rand::SeedableRng;
@@ -128,6 +128,10 @@ impl<'a> Environment<'a> {
 
     fn create_config(&self, node: NodeId, view: &OperatorView, seed: [u8; 32], signer: Arc<TagSigner>) -> NodeConfig {
         NodeConfig {
+            download_budget: BudgetConfig {
+                bytes_per_day: self.scenario.nodes[node.index()].download_bytes_per_day,
+                day_starts_at: self.scenario.settings.start_at,
+            },
             id: node,
             fleet: view.get_fleet().clone(),
             plan: view.get_plan().clone(),

@@ -5,6 +5,7 @@ mod durability;
 mod faults;
 mod fixture;
 mod links;
+mod planner;
 mod relay;
 mod runs;
 mod search;

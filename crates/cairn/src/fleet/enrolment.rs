@@ -38,7 +38,7 @@ pub struct AddArguments {
     /// The loopback IP:PORT of its HTTP API
     #[arg(long, default_value_t = DEFAULT_API_ADDRESS)]
     api_listen: SocketAddr,
-    /// CSV file with the columns node,role,storage_bytes and optionally address,api_listen
+    /// CSV file with the columns node,role,storage_bytes and optionally address,api_listen,download_bytes_per_day
     #[arg(long, value_name = "FILE", conflicts_with_all = ["name", "role", "storage_gb", "address", "api_listen"])]
     from: Option<PathBuf>,
 }
@@ -92,6 +92,7 @@ fn read_enrolments(path: &Path) -> Result<Vec<Enrolment>> {
 /// The node listens on every interface, because its published address may be that of a NAT or of a modem that is down.
 fn build_enrolment(node: NodeRow, address: Option<LinkAddress>, api_listen: SocketAddr) -> Enrolment {
     let mut config = Config::new(node.name, node.storage_bytes);
+    config.download_bytes_per_day = node.download_bytes_per_day;
     config.api.listen = api_listen;
     match &address {
         Some(LinkAddress::Ip(address)) if address.ip().is_loopback() => config.link.listen = *address,

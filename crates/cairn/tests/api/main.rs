@@ -2,6 +2,7 @@
 
 mod access;
 mod bad_input;
+mod budget;
 mod clocks;
 mod commands;
 mod fixture;

@@ -187,6 +187,7 @@ impl Relay {
         Some(Booking {
             carrier: link.peer().0.into(),
             deliveries: vec![encode_delivery(link.peer(), link.opened_at(), &aliases)],
+            ..Booking::default()
         })
     }
 

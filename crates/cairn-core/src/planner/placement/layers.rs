@@ -1,0 +1,118 @@
+//! The order in which the observations of one tile are worth sending to a robot that holds nothing.
+//!
+//! Each observation in that order is a layer: it raises some cells above the layers before it. Charging each
+//! observation only for its own layer makes gains additive, so a station can score one without choosing the others.
+//! All values of one kind decay at the same rate, so the order stays valid until the tile's observations change.
+
+use std::collections::BinaryHeap;
+use std::ops::Range;
+
+use cairn_model::alias::Alias;
+use cairn_model::grid::{TILE_CELL_COUNT, Tile};
+
+use crate::planner::index::Candidate;
+use crate::planner::level::get_level_values;
+use crate::planner::score::to_score;
+
+/// A cell that a layer raises.
+#[derive(Clone, Copy)]
+pub struct LayerCell {
+    pub offset: u16,
+    /// The levels by which the layer exceeds the earlier layers, or 255 if none covers the cell.
+    pub level_count: u8,
+}
+
+pub struct Layer {
+    pub candidate: Candidate,
+    /// The gain per byte, if the kind's best observation in the tile has the value 1 and each cell the weight 1.
+    pub relative_score: f32,
+    cells: Range<u32>,
+}
+
+pub struct KindLayers {
+    pub kind_index: usize,
+    /// The key of the kind's best observation in the tile.
+    pub top_key: i32,
+    /// By descending `relative_score`.
+    pub layers: Vec<Layer>,
+}
+
+/// Changes whenever a candidate is added to a tile or removed from it.
+#[derive(Clone, Copy, PartialEq)]
+pub struct TileVersion(usize, Option<Alias>);
+
+impl TileVersion {
+    pub fn new(candidates: &[Candidate]) -> Self {
+        Self(candidates.len(), candidates.last().map(Candidate::alias))
+    }
+}
+
+pub struct TileLayers {
+    pub version: TileVersion,
+    pub kinds: Vec<KindLayers>,
+    cells: Vec<LayerCell>,
+}
+
+impl TileLayers {
+    pub fn new(tile: Tile, candidates: &[Candidate]) -> Self {
+        let mut layers = Self { version: TileVersion::new(candidates), kinds: Vec::new(), cells: Vec::new() };
+        let mut sorted: Vec<_> = candidates.iter().collect();
+        sorted.sort_by_key(|candidate| candidate.kind_index());
+        for members in sorted.chunk_by(|left, right| left.kind_index() == right.kind_index()) {
+            layers.add_kind(tile, members);
+        }
+        layers
+    }
+
+    pub fn get_cells(&self, layer: &Layer) -> &[LayerCell] {
+        &self.cells[layer.cells.start as usize..layer.cells.end as usize]
+    }
+
+    /// Orders `members`, which are not empty and of one kind, by lazy greedy selection.
+    fn add_kind(&mut self, tile: Tile, members: &[&Candidate]) {
+        let values = get_level_values();
+        let top_key = members.iter().map(|candidate| candidate.key).max().unwrap_or(0);
+        let get_level = |candidate: &Candidate| (255 - (i64::from(top_key) - i64::from(candidate.key))).max(1) as u8;
+        let offsets: Vec<_> = members.iter().map(|candidate| candidate.get_offsets(tile)).collect();
+        // An observation that spans tiles is taken to gain as much per cell in the others.
+        let compute_factor = |(candidate, offsets): (&&Candidate, &std::borrow::Cow<'_, [u16]>)| {
+            let cell_count = if candidate.spans_tiles() { candidate.item.cells.len() } else { offsets.len() };
+            to_score(candidate.priority * cell_count as f32 / offsets.len() as f32, candidate.size_bytes)
+        };
+        let factors: Vec<_> = members.iter().zip(&offsets).map(compute_factor).collect();
+        let compute_score = |index: usize, levels: &[u8; TILE_CELL_COUNT]| {
+            let value = values[usize::from(get_level(members[index]))];
+            let compute_gain = |offset: &u16| (value - values[usize::from(levels[usize::from(*offset)])]).max(0.0);
+            factors[index] * offsets[index].iter().map(compute_gain).sum::<f32>()
+        };
+
+        let mut levels = [0; TILE_CELL_COUNT];
+        // The bits of a non-negative float sort like its value.
+        let mut bounds: BinaryHeap<_> =
+            (0..members.len()).map(|index| (compute_score(index, &levels).to_bits(), index as u32)).collect();
+        let mut layers = Vec::new();
+        while let Some((_, index)) = bounds.pop() {
+            let relative_score = compute_score(index as usize, &levels);
+            if relative_score <= 0.0 {
+                continue;
+            }
+            if bounds.peek().is_some_and(|(bound, _)| relative_score.to_bits() < *bound) {
+                bounds.push((relative_score.to_bits(), index));
+                continue;
+            }
+            let candidate = members[index as usize];
+            let level = get_level(candidate);
+            let start = self.cells.len() as u32;
+            for &offset in offsets[index as usize].iter() {
+                let previous = &mut levels[usize::from(offset)];
+                if level > *previous {
+                    let level_count = if *previous == 0 { u8::MAX } else { level - *previous };
+                    self.cells.push(LayerCell { offset, level_count });
+                    *previous = level;
+                }
+            }
+            layers.push(Layer { candidate: candidate.clone(), relative_score, cells: start..self.cells.len() as u32 });
+        }
+        self.kinds.push(KindLayers { kind_index: members[0].kind_index(), top_key, layers });
+    }
+}

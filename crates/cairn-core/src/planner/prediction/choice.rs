@@ -1,0 +1,177 @@
+//! How one robot chooses its next area: a conditional logit that is fitted to the robot's own past choices.
+//!
+//! The probability of a candidate is proportional to `exp(weights · features)`. The weights are the maximum of a
+//! posterior: a robot that patrols learns that recent areas are likely, and one that drives straight learns to trust its
+//! heading. A robot makes only a few visits a day, so the stations average the weights of the whole fleet, and each
+//! robot takes that mean as its prior. journal/demand-prediction.md has the fit of the prior that a new fleet starts with.
+
+use std::collections::VecDeque;
+
+/// What is known about one candidate area. Each variant is an index into [`Features`].
+#[derive(Clone, Copy)]
+pub enum Feature {
+    /// From the robot's next departure to the area's centre, in units of 10 km.
+    Distance,
+    /// `ln(1 + km)` from that departure to the area's outline.
+    LogDistance,
+    /// The logarithm of the other robots' recent visits.
+    Popularity,
+    /// About 1 for the robot's last three areas, and about 0 beyond its last six.
+    Recency,
+    /// `ln(1 + n)` for the robot's own `n` visits.
+    OwnVisits,
+    /// `ln(1 + n)` for the `n` times that the area followed the robot's last one.
+    OwnTransitions,
+    /// The log-likelihood of the robot's heading, if it drives straight to the area.
+    ExactHeading,
+    /// The cosine of the angle between the heading and the bearing of the area.
+    RoughHeading,
+    /// The extra length of the path to the area since the last visit, over the distance covered.
+    Detour,
+    /// The square root of that extra length over the whole path, which separates small detours.
+    SmallDetour,
+    /// 1 if the robot is inside the area.
+    Inside,
+    /// 1 for the area that the robot is working in, or last worked in.
+    Current,
+}
+
+const FEATURE_COUNT: usize = Feature::Current as usize + 1;
+/// The mean and the variance of each weight before any visit, in the order of [`Feature`].
+const PRIOR_WEIGHTS: [f32; FEATURE_COUNT] =
+    [-1.05, -0.77, 0.85, -2.44, 1.12, 0.79, 0.22, 0.64, -0.65, -2.46, -3.25, -3.09];
+const PRIOR_VARIANCES: [f32; FEATURE_COUNT] = [0.15, 0.1, 0.05, 2.0, 0.5, 1.0, 0.15, 0.3, 0.5, 2.0, 0.5, 1.0];
+/// Older examples are dropped, so the model follows a change of habit within about 16 visits.
+const MAX_EXAMPLE_COUNT: usize = 96;
+/// The Newton steps after a visit, and after a change of the prior.
+const ITERATION_COUNT: usize = 12;
+const PRIOR_ITERATION_COUNT: usize = 2;
+/// A reported weight counts only within this distance of its initial value.
+const MAX_WEIGHT_CHANGE: f32 = 8.0;
+/// Newton steps use only the diagonal of the Hessian, so they are damped and bounded.
+const STEP_SHARE: f32 = 0.4;
+const MAX_STEP: f32 = 0.5;
+
+#[derive(Clone, Copy, Default)]
+pub struct Features([f32; FEATURE_COUNT]);
+
+impl std::ops::Index<Feature> for Features {
+    type Output = f32;
+
+    fn index(&self, feature: Feature) -> &f32 {
+        &self.0[feature as usize]
+    }
+}
+
+impl std::ops::IndexMut<Feature> for Features {
+    fn index_mut(&mut self, feature: Feature) -> &mut f32 {
+        &mut self.0[feature as usize]
+    }
+}
+
+/// The candidates at one moment, and the one that the robot went on to enter.
+pub struct Example {
+    pub candidates: Vec<Features>,
+    pub chosen_index: usize,
+    /// Below 1, because the examples of one approach are not independent.
+    pub weight: f32,
+}
+
+fn parse_weights(weights: &[f32]) -> Option<[f32; FEATURE_COUNT]> {
+    let is_plausible = |(weight, initial): (&f32, f32)| (weight - initial).abs() <= MAX_WEIGHT_CHANGE;
+    weights.try_into().ok().filter(|_| weights.iter().zip(PRIOR_WEIGHTS).all(is_plausible))
+}
+
+/// Returns the mean of the robots' valid weights. The initial weights count as one more robot, which keeps the mean of
+/// a small fleet from drifting without bound.
+pub fn average_weights<'a>(reports: impl Iterator<Item = &'a [f32]>) -> Vec<f32> {
+    let mut sums = PRIOR_WEIGHTS;
+    let mut count = 1.0;
+    for weights in reports.filter_map(parse_weights) {
+        sums.iter_mut().zip(weights).for_each(|(sum, weight)| *sum += weight);
+        count += 1.0;
+    }
+    sums.map(|sum| sum / count).to_vec()
+}
+
+pub struct ChoiceModel {
+    prior: Features,
+    weights: Features,
+    examples: VecDeque<Example>,
+}
+
+impl Default for ChoiceModel {
+    fn default() -> Self {
+        Self { prior: Features(PRIOR_WEIGHTS), weights: Features(PRIOR_WEIGHTS), examples: VecDeque::new() }
+    }
+}
+
+impl ChoiceModel {
+    pub fn get_weight(&self, feature: Feature) -> f32 {
+        self.weights[feature]
+    }
+
+    /// Returns the weights for [`average_weights`]. There are none before the first visit.
+    pub fn list_fitted_weights(&self) -> Vec<f32> {
+        if self.examples.is_empty() { Vec::new() } else { self.weights.0.to_vec() }
+    }
+
+    /// Takes the result of [`average_weights`] as the prior. Invalid `weights` are ignored.
+    pub fn set_prior(&mut self, weights: &[f32]) {
+        let Some(prior) = parse_weights(weights).filter(|prior| *prior != self.prior.0) else { return };
+        self.prior = Features(prior);
+        if self.examples.is_empty() {
+            self.weights = self.prior;
+        }
+        for _ in 0..PRIOR_ITERATION_COUNT {
+            self.improve_weights();
+        }
+    }
+
+    /// Returns the probability of each candidate. They sum to one.
+    pub fn compute_probabilities(&self, candidates: &[Features]) -> Vec<f32> {
+        let compute_logit = |features: &Features| -> f32 {
+            features.0.iter().zip(self.weights.0).map(|(feature, weight)| feature * weight).sum()
+        };
+        let mut values: Vec<f32> = candidates.iter().map(compute_logit).collect();
+        let highest = values.iter().copied().fold(f32::MIN, f32::max);
+        values.iter_mut().for_each(|value| *value = (*value - highest).exp());
+        let total: f32 = values.iter().sum();
+        values.iter_mut().for_each(|value| *value /= total);
+        values
+    }
+
+    /// Adds the examples of one visit, and fits the weights again.
+    pub fn learn_examples(&mut self, examples: impl IntoIterator<Item = Example>) {
+        self.examples.extend(examples);
+        self.examples.drain(..self.examples.len().saturating_sub(MAX_EXAMPLE_COUNT));
+        for _ in 0..ITERATION_COUNT {
+            self.improve_weights();
+        }
+    }
+
+    fn improve_weights(&mut self) {
+        let mut curvatures = PRIOR_VARIANCES.map(f32::recip);
+        let mut gradients: [f32; FEATURE_COUNT] =
+            std::array::from_fn(|index| (self.prior.0[index] - self.weights.0[index]) * curvatures[index]);
+        for example in &self.examples {
+            let mut means = [0.0; FEATURE_COUNT];
+            let mut mean_squares = [0.0; FEATURE_COUNT];
+            for (features, probability) in
+                example.candidates.iter().zip(self.compute_probabilities(&example.candidates))
+            {
+                for (index, feature) in features.0.iter().enumerate() {
+                    means[index] += probability * feature;
+                    mean_squares[index] += probability * feature * feature;
+                }
+            }
+            for (index, chosen) in example.candidates[example.chosen_index].0.iter().enumerate() {
+                gradients[index] += example.weight * (chosen - means[index]);
+                curvatures[index] += example.weight * (mean_squares[index] - means[index] * means[index]).max(0.0);
+            }
+        }
+        for (index, weight) in self.weights.0.iter_mut().enumerate() {
+            *weight += (STEP_SHARE * gradients[index] / curvatures[index]).clamp(-MAX_STEP, MAX_STEP);
+        }
+    }
+}

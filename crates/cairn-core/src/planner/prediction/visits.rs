@@ -1,0 +1,119 @@
+//! Which areas a robot has worked in, as its path shows. Crossing an area on the way to another is not a visit.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use cairn_model::Timestamp;
+use cairn_model::fleet::{Area, Fleet};
+use cairn_model::grid::Position;
+use geo::{Coord, Vector2DOps};
+
+use crate::planner::catalog::AreaCatalog;
+use crate::planner::track::{Course, LocalFrame, to_coord};
+
+const MAX_VISIT_COUNT: usize = 24;
+/// A path inside an area is a visit from this share of the area's diagonal, or from this length in a large area.
+const VISIT_SHARE: f64 = 0.45;
+const MAX_VISIT_PATH_M: f64 = 6000.0;
+/// A robot has left an area after this many waypoints outside it.
+const MAX_ABSENT_COUNT: u32 = 4;
+/// A straight run that began this far outside an area is crossing it.
+const CROSSING_MARGIN_M: f64 = 500.0;
+
+/// The robot's path through an area that contains it.
+struct Presence {
+    entrance: Position,
+    entered_at: Timestamp,
+    path_m: f64,
+    /// Waypoints outside the area since the last one inside.
+    absent_count: u32,
+    is_visit: bool,
+}
+
+/// A visit that the robot's path has just shown.
+pub struct Visit {
+    pub area: u32,
+    pub entered_at: Timestamp,
+}
+
+/// Where a robot that is working in `area` will be free to choose its next one.
+#[derive(Clone, Copy)]
+pub struct Departure {
+    pub area: u32,
+    pub offset: Coord,
+}
+
+#[derive(Default)]
+pub struct VisitLog {
+    presences: BTreeMap<u32, Presence>,
+    /// Area keys, oldest first.
+    areas: VecDeque<u32>,
+    /// The robot's last waypoint in a visit, or else its first one.
+    origin: Option<Position>,
+}
+
+impl VisitLog {
+    /// Records a waypoint that is `step_m` from the previous one and inside the areas `containing`.
+    pub fn record_waypoint(
+        &mut self,
+        time: Timestamp,
+        position: Position,
+        step_m: f64,
+        containing: &[(u32, &Area)],
+    ) -> Vec<Visit> {
+        self.presences.retain(|_, presence| {
+            presence.absent_count += 1;
+            presence.absent_count <= MAX_ABSENT_COUNT
+        });
+        self.origin.get_or_insert(position);
+        let frame = LocalFrame::new(position);
+        let mut visits = Vec::new();
+        for &(key, area) in containing {
+            let new_presence =
+                Presence { entrance: position, entered_at: time, path_m: 0.0, absent_count: 0, is_visit: false };
+            let presence = self.presences.entry(key).or_insert(new_presence);
+            presence.path_m += step_m;
+            presence.absent_count = 0;
+            let diagonal_m = (frame.project(area.bounds.max()) - frame.project(area.bounds.min())).magnitude();
+            if presence.path_m < (VISIT_SHARE * diagonal_m).min(MAX_VISIT_PATH_M) {
+                continue;
+            }
+            self.origin = Some(position);
+            if !std::mem::replace(&mut presence.is_visit, true) && self.areas.back() != Some(&key) {
+                self.areas.push_back(key);
+                visits.push(Visit { area: key, entered_at: presence.entered_at });
+            }
+        }
+        self.areas.drain(..self.areas.len().saturating_sub(MAX_VISIT_COUNT));
+        visits
+    }
+
+    /// Returns the keys of the visited areas, oldest first.
+    pub fn get_areas(&self) -> &VecDeque<u32> {
+        &self.areas
+    }
+
+    pub fn get_origin(&self) -> Option<Position> {
+        self.origin
+    }
+
+    pub fn is_inside(&self, area: u32) -> bool {
+        self.presences.get(&area).is_some_and(|presence| presence.absent_count == 0)
+    }
+
+    /// Returns the point opposite the entrance of the area that the robot is working in, until it has come that far.
+    pub fn find_departure(
+        &self,
+        fleet: &Fleet,
+        catalog: &AreaCatalog,
+        frame: &LocalFrame,
+        course: Option<&Course>,
+    ) -> Option<Departure> {
+        let is_crossing =
+            |presence: &Presence| course.is_some_and(|course| course.straight_m > presence.path_m + CROSSING_MARGIN_M);
+        let inside = self.presences.iter().filter(|(_, presence)| presence.absent_count <= 1 && !is_crossing(presence));
+        let (&area, presence) = inside.max_by(|left, right| left.1.path_m.total_cmp(&right.1.path_m))?;
+        let entrance = frame.project(to_coord(presence.entrance));
+        let offset = frame.project(catalog.get_area(fleet, area)?.bounds.center()) * 2.0 - entrance;
+        (presence.path_m < 1.1 * (offset - entrance).magnitude()).then_some(Departure { area, offset })
+    }
+}

@@ -1,0 +1,143 @@
+//! A station's state for [`crate::planner::placement`], and the reports by which stations share what satellites hold.
+
+use bytes::Bytes;
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::fleet::NodeId;
+use cairn_model::record::{RecordKey, RecordKind};
+use cairn_model::record_body::Booking;
+use cairn_model::transfer::TransferClass;
+use prost::Message as _;
+
+use crate::contacts::{compute_staging_horizon_ms, get_link_bytes};
+use crate::context::Context;
+use crate::driver::Transfer;
+use crate::link::connection::Link;
+use crate::planner::bookings::decode_aliases;
+use crate::planner::index::TileIndex;
+use crate::planner::placement::{Holders, LayerCache, LoadRequest, ScoredItem, list_passes, select_load};
+use crate::records::table::RecordTable;
+use crate::staging::Load;
+
+/// Set in the subject of a booking that reports a satellite's holdings.
+const REPORT_SUBJECT_BIT: u64 = 1 << 49;
+
+/// Returns whether `key` is that of a [`HolderReport`]. Those are large and soon outdated, so no satellite carries them.
+pub fn is_holder_report(key: RecordKey) -> bool {
+    key.kind == RecordKind::BOOKING && key.subject & REPORT_SUBJECT_BIT != 0
+}
+
+/// A booking to publish, which tells the other stations what a satellite holds.
+pub struct HolderReport {
+    pub subject: u64,
+    pub booking: Booking,
+}
+
+/// How far ahead a station loads a satellite.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Horizon {
+    NextSweep,
+    /// Until the satellite meets the next station. Relaying between stations takes the rest of the uplink.
+    NextStation,
+}
+
+/// The state that placement reads.
+pub struct PlacementView<'a> {
+    pub context: &'a Context,
+    pub index: &'a TileIndex,
+    pub records: &'a RecordTable,
+    pub horizon: Horizon,
+}
+
+#[derive(Default)]
+pub struct Placement {
+    holders: Holders,
+    layers: LayerCache,
+}
+
+fn encode_aliases(aliases: &AliasSet) -> Option<Bytes> {
+    Some(aliases.to_encoded().encode_to_vec().into())
+}
+
+impl Placement {
+    /// Records the `inventory` that `satellite` has just stated.
+    pub fn report_inventory(&mut self, satellite: NodeId, inventory: &AliasSet, now: Timestamp) -> HolderReport {
+        self.holders.record_inventory(satellite, now, inventory.clone());
+        let booking =
+            Booking { carrier: satellite.0.into(), inventory: encode_aliases(inventory), ..Booking::default() };
+        HolderReport { subject: REPORT_SUBJECT_BIT | u64::from(satellite.0) << 32, booking }
+    }
+
+    /// Records that `satellite` holds `holdings`, or will at the end of its contact with this station.
+    pub fn report_load(&mut self, satellite: NodeId, holdings: &AliasSet, now: Timestamp) -> HolderReport {
+        let load = self.holders.subtract_inventory(satellite, holdings);
+        self.holders.record_load(satellite, now, &load);
+        let booking = Booking { carrier: satellite.0.into(), load: encode_aliases(&load), ..Booking::default() };
+        HolderReport { subject: REPORT_SUBJECT_BIT | u64::from(satellite.0) << 32 | 1, booking }
+    }
+
+    /// Applies another station's report, which it wrote at `written_at` by its own clock.
+    pub fn apply_report(&mut self, booking: &Booking, written_at: Timestamp, now: Timestamp) {
+        let satellite = NodeId(booking.carrier as u16);
+        let reported_at = written_at.min(now);
+        if let Some(inventory) = &booking.inventory {
+            self.holders.record_inventory(satellite, reported_at, decode_aliases(inventory));
+        }
+        if let Some(load) = &booking.load {
+            self.holders.record_load(satellite, reported_at, &decode_aliases(load));
+        }
+    }
+
+    /// Queues the load of the satellite of `link`, and returns what it will then hold.
+    pub fn plan_link(&mut self, view: &PlacementView<'_>, link: &mut Link, load: Load) -> AliasSet {
+        let PlacementView { context, index, records, horizon } = *view;
+        let Load { satellite, mut carried, mut budget_bytes, eligible_at } = load;
+        let passes = list_passes(&context.config, satellite, context.now);
+        let horizon_end_at = context.now + compute_staging_horizon_ms(context, satellite);
+        if passes.first().is_none_or(|pass| pass.start_at > horizon_end_at) {
+            // Such a load is worth less than what it would evict, and another station can correct it in time.
+            budget_bytes =
+                if horizon == Horizon::NextStation { 0 } else { budget_bytes.min(link.peer_state().free_bytes) };
+            link.keep_plan();
+        }
+        if budget_bytes == 0 {
+            return carried;
+        }
+        let passes: Vec<_> =
+            passes.into_iter().filter_map(|pass| Some((pass, records.get_demand(pass.robot)?))).collect();
+        let request = LoadRequest { satellite, passes: &passes, carried: &carried, budget_bytes };
+        let selected = select_load(context, index, &self.holders, &mut self.layers, &request);
+        tracing::debug!(
+            satellite = satellite.0,
+            pass_count = passes.len(),
+            item_count = selected.len(),
+            price = selected.last().map(|last| last.score),
+            "planned a load"
+        );
+        let mut expected = Vec::new();
+        for ScoredItem { score, item } in selected {
+            if let Some(remaining_bytes) = budget_bytes.checked_sub(get_link_bytes(item.size_bytes)) {
+                budget_bytes = remaining_bytes;
+                expected.push(item.alias);
+            }
+            link.enqueue_transfer(Transfer::new(&item, TransferClass::Delivery, score, context.now, eligible_at));
+        }
+        carried.insert_all(&AliasSet::from_iter(expected));
+        carried
+    }
+
+    pub fn iter_holders(&self, alias: Alias) -> impl Iterator<Item = NodeId> {
+        self.holders.iter_holders(alias)
+    }
+
+    /// Forgets the satellites that have not been reported, and the tiles that have not been demanded, since `time`.
+    pub fn remove_before(&mut self, time: Timestamp) {
+        self.holders.remove_before(time);
+        self.layers.remove_before(time);
+    }
+
+    /// Drops what was derived from the candidates, whose values a new manifest may have changed.
+    pub fn clear_layers(&mut self) {
+        self.layers = LayerCache::default();
+    }
+}
