@@ -119,6 +119,7 @@ impl Envelope {
             id_prefix: self.id.to_prefix(),
             effective_at: self.get_effective_time(fleet),
             kind,
+            is_correction: !metadata.supersedes.is_empty(),
             importance: metadata.importance() as f32,
             size_bytes: self.header.size_bytes,
             position: metadata.position,

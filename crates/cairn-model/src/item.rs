@@ -22,6 +22,8 @@ pub struct Item {
     pub effective_at: Timestamp,
     /// `None` for a kind that the manifest lacks. Such an item is archived and has no value.
     pub kind: Option<KindId>,
+    /// Its header names other observations in `supersedes`.
+    pub is_correction: bool,
     pub importance: f32,
     pub size_bytes: u32,
     pub position: Position,

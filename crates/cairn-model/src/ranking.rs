@@ -1,7 +1,7 @@
 //! The answer to a query: the items of a region, most useful first.
 //!
 //! A *slot* is one kind in one cell. An item's value is the sum, over its slots, of what it adds to the most valuable
-//! item listed before it there, by its kind's [`crate::value::GainRule`]. That sum never grows as more is listed, so
+//! item listed before it there, by its [`crate::value::GainRule`]. That sum never grows as more is listed, so
 //! lazy greedy selection gives the exact greedy order.
 //!
 //! Value decides the order. It decides membership only for kinds that are not distinct: without limits, every item of a
@@ -167,10 +167,9 @@ impl RankingBuilder<'_> {
         let competitors = candidates.entries.iter().filter(|entry| is_competitor(entry.membership));
         let mut upper_bounds: PriorityQueue<_> = competitors.map(Candidate::with_own_value).collect();
         while let Some(Valued(upper_bound, candidate)) = upper_bounds.pop().filter(|_| !self.is_finished()) {
-            let Some(kind) = candidates.fleet.model.get_kind(candidate.kind) else { continue };
             let words = candidates.get_words(candidate);
             // Rounding can make the sum exceed its bound, which would break the descending order.
-            let gain = slot_values.compute_gain(words, candidate.cell_value, kind.get_gain_rule()).min(upper_bound);
+            let gain = slot_values.compute_gain(words, candidate.cell_value, candidate.gain_rule).min(upper_bound);
             if gain == 0.0 {
                 continue;
             }

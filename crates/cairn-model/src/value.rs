@@ -26,6 +26,10 @@ pub struct GainRule {
 }
 
 impl GainRule {
+    pub const DISTINCT: Self = Self { min_share: DISTINCT_MIN_SHARE };
+    /// Only the most valuable observation of a cell counts.
+    pub const REDUNDANT: Self = Self { min_share: 0.0 };
+
     /// `value` is the observation's value per cell, and `held_value` the largest of its kind that already covers the
     /// cell, or 0. The result never grows with `held_value`, which lazy greedy selection relies on.
     #[inline]
@@ -66,7 +70,7 @@ impl Kind {
     }
 
     pub fn get_gain_rule(&self) -> GainRule {
-        GainRule { min_share: if self.is_distinct { DISTINCT_MIN_SHARE } else { 0.0 } }
+        if self.is_distinct { GainRule::DISTINCT } else { GainRule::REDUNDANT }
     }
 
     /// Returns the value per covered cell of an observation. A negative `age_s` counts as zero.
@@ -95,6 +99,13 @@ impl ValueModel {
     /// Returns false for an unknown kind.
     pub fn is_distinct(&self, kind: Option<KindId>) -> bool {
         self.get_kind(kind).is_some_and(|kind| kind.is_distinct)
+    }
+
+    /// Returns the rule for `item`; `None` for an unknown kind. A correction is distinct whatever its kind, because the
+    /// observation that it corrects would otherwise make it redundant.
+    pub fn get_gain_rule(&self, item: &Item) -> Option<GainRule> {
+        let kind = self.get_kind(item.kind)?;
+        Some(if item.is_correction { GainRule::DISTINCT } else { kind.get_gain_rule() })
     }
 
     /// Returns the value per covered cell of `item` at `now`; zero for an unknown kind.

@@ -12,7 +12,7 @@ use crate::Timestamp;
 use crate::fleet::Fleet;
 use crate::grid::{Cell, CellMask, Region, Tile};
 use crate::item::Item;
-use crate::value::KindId;
+use crate::value::{GainRule, KindId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Membership {
@@ -34,7 +34,8 @@ pub struct Candidate {
     pub kind: Option<KindId>,
     pub size_bytes: u32,
     pub cell_value: f64,
-    /// Set by [`Candidates::assign_memberships`].
+    pub gain_rule: GainRule,
+    /// Final after [`Candidates::assign_memberships`].
     pub membership: Membership,
     /// False if the item only intersects the queried ground. Its one slot is then outside the region.
     covers_region: bool,
@@ -154,6 +155,7 @@ impl<'a> Candidates<'a> {
         // The only observation of a cell adds value however old it is, so decay must not underflow to zero.
         let has_weight = model.get_kind(item.kind).is_some_and(|kind| kind.weight > 0.0);
         let cell_value = if has_weight { model.compute_value(item, self.now).max(f64::MIN_POSITIVE) } else { 0.0 };
+        let gain_rule = model.get_gain_rule(item).unwrap_or(GainRule::REDUNDANT);
         Some(Candidate {
             index,
             id_prefix: item.id_prefix,
@@ -161,7 +163,8 @@ impl<'a> Candidates<'a> {
             kind: item.kind,
             size_bytes: item.size_bytes,
             cell_value,
-            membership: Membership::Redundant,
+            gain_rule,
+            membership: if gain_rule == GainRule::DISTINCT { Membership::Required } else { Membership::Redundant },
             covers_region,
             own_value: f64::from(slot_count) * cell_value,
             word_range: start as u32..self.words.len() as u32,
@@ -202,14 +205,11 @@ impl<'a> Candidates<'a> {
             let held: FxHashSet<_> = self.entries.iter().map(|entry| entry.id_prefix).collect();
             self.pending.retain(|entry| !held.contains(&entry.id_prefix));
         }
-        let successors: FxHashSet<_> = corrections.iter().map(|correction| correction.successor).collect();
         let mut replacements = Replacements::new(corrections);
         self.entries.iter().for_each(|entry| replacements.add_successor(entry.id_prefix));
         for entry in self.entries.iter_mut().chain(&mut self.pending) {
             if replacements.is_replaced(entry.id_prefix) {
                 entry.membership = Membership::Superseded;
-            } else if self.fleet.model.is_distinct(entry.kind) || successors.contains(&entry.id_prefix) {
-                entry.membership = Membership::Required;
             }
         }
         self.require_slot_maxima();

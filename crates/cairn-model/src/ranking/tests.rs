@@ -38,6 +38,7 @@ fn make_item(id: u32, cell_indexes: Range<usize>, half_life_count: i64) -> Item 
         id_prefix: id.into(),
         effective_at: NOW - half_life_count * HALF_LIFE_MS,
         kind: Some(KindId(0)),
+        is_correction: false,
         importance: 1.0,
         size_bytes: 100,
         position: Position::default(),
@@ -199,7 +200,7 @@ fn a_corrected_item_leaves_only_if_its_successor_is_listed() {
 
 #[test]
 fn a_correction_of_a_scan_is_listed_even_if_it_is_redundant() {
-    let items = [make_item(0, 0..2, 0), make_item(1, 0..1, 2), make_item(2, 0..1, 1)];
+    let items = [make_item(0, 0..2, 0), Item { is_correction: true, ..make_item(1, 0..1, 2) }, make_item(2, 0..1, 1)];
     assert_eq!(list_indexes(&rank_with_corrections(&items, &[], &[(0, 1)], Query::default()).items), [2, 1]);
 }
 

@@ -50,6 +50,8 @@ pub struct ItemRow {
     /// The result of [`Outline::encode`], if the observation has an outline and `header` is empty.
     #[prost(bytes = "vec", tag = "13")]
     outline: Vec<u8>,
+    #[prost(bool, tag = "14")]
+    is_correction: bool,
 }
 
 /// The one field of an [`ItemRow`] that tells whether the rest is needed.
@@ -78,6 +80,7 @@ impl ItemRow {
             id_prefix: item.id_prefix,
             effective_at: item.effective_at,
             kind: metadata.kind.clone(),
+            is_correction: item.is_correction,
             importance: item.importance,
             size_bytes: item.size_bytes,
             position: item.position,
@@ -167,6 +170,7 @@ impl ItemRow {
             id_prefix: self.id_prefix,
             effective_at: self.effective_at,
             kind: model.find_kind(&self.kind),
+            is_correction: self.is_correction,
             importance: self.importance,
             size_bytes: self.size_bytes,
             position: self.position,

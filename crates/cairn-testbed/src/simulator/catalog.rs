@@ -48,6 +48,7 @@ impl Catalog {
             id_prefix: u64::from(index.wrapping_mul(0x9E37_79B9)) << 32 | u64::from(index),
             effective_at: captured_at,
             kind: Some(row.kind),
+            is_correction: false,
             importance: row.importance,
             size_bytes: row.size_bytes,
             position: row.position,
