@@ -29,3 +29,13 @@ of 10 s: a new interface needs up to 2 s to confirm its address, and one probe m
 
 The group is joined again at every probe, because a radio that is switched off to save power comes back as a new interface. The kernel keeps
 the old membership until it is left.
+
+## The rate of a link without a plan
+
+The transport finds it ([rate-estimation.md](rate-estimation.md)). The state machine still planned 300 s at 2 Mbit/s, and planned again only after
+240 s, so a dock of 100 Mbit/s carried 75 MB down and then idled: 0.26 of a 30 s contact in the simulator. Uploads were unaffected, because a robot
+queues its whole backlog.
+
+The existing measurement could not see this. It runs only while grants are waiting, and a fast link never leaves any. Having the driver report its
+estimate would have needed the same in the simulator. So the budget now also measures plain throughput, which is a lower bound, every 2 s, and a rise by
+half makes a new plan due at once. The same contact is then full from the end of discovery.

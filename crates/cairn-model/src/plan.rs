@@ -10,6 +10,8 @@ use crate::fleet::{Fleet, NodeId, Role};
 pub const UNPLANNED_RATE_BPS: u64 = 2_000_000;
 /// The interval between a node's beacons to peers that the plan does not announce.
 pub const DISCOVERY_INTERVAL_MS: i64 = 4000;
+/// A link that opens within this time of a contact of its pair is taken to be that contact.
+pub const SCHEDULE_TOLERANCE_MS: i64 = 600_000;
 
 /// Returns how many packets a sender lets its peer receive per QUIC acknowledgement. Both rates have the same unit.
 ///
@@ -60,6 +62,11 @@ impl Contact {
 
     pub fn joins_stations(&self, fleet: &Fleet) -> bool {
         [self.node_a, self.node_b].into_iter().all(|node| fleet.get_role(node) == Some(Role::Station))
+    }
+
+    /// Returns whether a link of this pair that opens at `now` is taken to be this contact.
+    pub fn is_near(&self, now: Timestamp) -> bool {
+        self.start_at.saturating_sub(now).max(now.saturating_sub(self.end_at)) <= SCHEDULE_TOLERANCE_MS
     }
 
     pub fn get_rate_bps(&self, sender: NodeId) -> u64 {

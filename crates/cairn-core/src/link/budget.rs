@@ -13,6 +13,10 @@ const END_MARGIN_MS: i64 = 300;
 /// A link that is still open this long after its planned end shows that the clock or the plan is wrong.
 const OVERRUN_MS: i64 = 5000;
 const MEASUREMENT_MS: i64 = 20_000;
+/// A link without a published rate may be a dock, so its throughput is measured this often.
+const THROUGHPUT_MEASUREMENT_MS: i64 = 2000;
+/// A higher throughput replaces the expected rate from this factor on, which bounds the number of new plans.
+const MIN_RATE_INCREASE: f64 = 1.5;
 /// A message waits for the packet that is on the air, and arrives at the end of its own.
 const QUEUED_BYTES: f64 = 3000.0;
 
@@ -22,13 +26,36 @@ fn estimate_reply_delay_ms(contact: &Contact) -> f64 {
     2.0 * f64::from(contact.delay_ms) + rates_bps.map(|rate_bps| 8000.0 * QUEUED_BYTES / rate_bps as f64).sum::<f64>()
 }
 
+/// Measures what a link has carried, busy or not. That is a lower bound of its rate.
+struct ThroughputMeter {
+    started_at: Timestamp,
+    /// What the driver has had to send since then.
+    polled_bytes: u64,
+}
+
+impl ThroughputMeter {
+    /// Returns bytes per millisecond at the end of each period. The driver still has `unsent_bytes` of earlier polls.
+    fn record_poll(&mut self, now: Timestamp, unsent_bytes: u64, polled_bytes: u64) -> Option<f64> {
+        let elapsed_ms = now - self.started_at;
+        if (0..THROUGHPUT_MEASUREMENT_MS).contains(&elapsed_ms) {
+            self.polled_bytes += polled_bytes;
+            return None;
+        }
+        let sent_bytes = self.polled_bytes.saturating_sub(unsent_bytes);
+        *self = Self { started_at: now, polled_bytes: unsent_bytes + polled_bytes };
+        Some(sent_bytes as f64 / elapsed_ms as f64)
+    }
+}
+
 pub struct LinkBudget {
     /// `None` when the link is open outside the plan.
     end_at: Option<Timestamp>,
     is_half_duplex: bool,
     air_time_share: f64,
-    /// In payload bytes per millisecond.
+    /// In payload bytes per millisecond. With a `throughput_meter` it is an assumption, which rises with the throughput.
     published_rate: f64,
+    /// Present if the plan has no contact for this link, so that the driver sends as fast as the link allows.
+    throughput_meter: Option<ThroughputMeter>,
     /// Set while the link is clearly slower than published.
     measured_rate: Option<f64>,
     duration_ms: i64,
@@ -53,6 +80,8 @@ impl LinkBudget {
             is_half_duplex,
             air_time_share: if is_half_duplex { 0.5 } else { 1.0 },
             published_rate: contact.map_or(unplanned_rate, |contact| get_payload_rate(contact, config.id)),
+            throughput_meter: (!is_half_duplex && !contact.is_some_and(|contact| contact.is_near(now)))
+                .then_some(ThroughputMeter { started_at: now, polled_bytes: 0 }),
             measured_rate: None,
             duration_ms: contact.map_or(300_000, |contact| contact.end_at - contact.start_at),
             window_ms: (300.0 * config.speed).max(3000.0) + 2.0 * contact.map_or(0.0, estimate_reply_delay_ms),
@@ -118,6 +147,19 @@ impl LinkBudget {
                 as u64,
             max_spare_bytes: (self.duration_ms as f64 * self.get_rate() / 2.0) as u64,
         }
+    }
+
+    /// Follows a link that is faster than assumed. Returns whether the rate has risen, which makes its plan too small.
+    pub fn raise_rate(&mut self, now: Timestamp, unsent_bytes: u64, polled_bytes: u64) -> bool {
+        let throughput =
+            self.throughput_meter.as_mut().and_then(|meter| meter.record_poll(now, unsent_bytes, polled_bytes));
+        let Some(rate) = throughput.filter(|rate| *rate >= MIN_RATE_INCREASE * self.published_rate) else {
+            return false;
+        };
+        self.published_rate = rate;
+        self.measured_rate = None;
+        self.busy_period = None;
+        true
     }
 
     /// Measures the link's rate from the pace at which the driver takes transfers.

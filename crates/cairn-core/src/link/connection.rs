@@ -83,6 +83,8 @@ pub struct Link {
     plan_outdated_at: Option<Timestamp>,
     /// Whether the present plan stays for [`KEPT_PLAN_MS`].
     is_plan_kept: bool,
+    /// The link has proved faster since the last plan, which will soon run out.
+    is_plan_undersized: bool,
     needs_reconciliation: bool,
     reconciliation_timer: Timer,
     retry_timer: Timer,
@@ -114,6 +116,7 @@ impl Link {
             planned_at: None,
             plan_outdated_at: None,
             is_plan_kept: false,
+            is_plan_undersized: false,
             needs_reconciliation: false,
             reconciliation_timer: Timer::started_at(now),
             retry_timer: Timer::started_at(now),
@@ -241,6 +244,10 @@ impl Link {
             self.unacknowledged = Some(transfer.item.alias);
             transfers.push(transfer);
         }
+        if self.budget.raise_rate(now, unsent_bytes, link_bytes) {
+            self.invalidate_plan(now);
+            self.is_plan_undersized = true;
+        }
         self.budget.record_poll(now, unsent_bytes, link_bytes, self.queue.has_grants());
         self.peer_state.free_bytes = self.peer_state.free_bytes.saturating_sub(link_bytes);
         self.has_sent_payload |= link_bytes > 0;
@@ -281,6 +288,7 @@ impl Link {
     /// Returns whether the link has a plan that is outdated, and old enough to replace.
     pub fn is_plan_due(&self, context: &Context) -> bool {
         let period_ms = match (self.has_sent_payload, self.is_plan_kept) {
+            _ if self.is_plan_undersized => 0,
             (false, _) => IDLE_REPLAN_MS,
             (true, false) => i64::from(context.tuning().staging_replan_s) * 1000,
             (true, true) => KEPT_PLAN_MS,
@@ -292,6 +300,7 @@ impl Link {
     pub fn begin_plan(&mut self, now: Timestamp) -> Option<Timestamp> {
         let outdated_at = self.plan_outdated_at.take().unwrap_or(now);
         self.is_plan_kept = false;
+        self.is_plan_undersized = false;
         // The remaining ranges of a split item stay, because the new plan counts the item as sent.
         self.queue.remove_unoffered(|transfer| transfer.class == TransferClass::Delivery && transfer.is_whole());
         self.needs_flush = true;

@@ -13,9 +13,6 @@ use crate::address::LinkAddress;
 use crate::emulation::EmulationConfig;
 use crate::handle::{NodeHandle, Snapshot};
 
-/// A link that opens within this time of a contact of its pair is taken to be that contact.
-pub const SCHEDULE_TOLERANCE_MS: i64 = 600_000;
-
 pub struct PeerDirectory {
     /// The fleet and plan of the last refresh.
     pub snapshot: Arc<Snapshot>,
@@ -90,9 +87,7 @@ impl PeerDirectory {
     pub fn find_hint(&self, peer: NodeId) -> PlanHint {
         let now = self.handle.now();
         match self.snapshot.plan.find_nearest_contact(self.handle.id, peer, now) {
-            Some(contact) if (contact.start_at - now).max(now - contact.end_at) <= SCHEDULE_TOLERANCE_MS => {
-                PlanHint::Scheduled(*contact)
-            }
+            Some(contact) if contact.is_near(now) => PlanHint::Scheduled(*contact),
             Some(contact) => PlanHint::OffSchedule(*contact),
             None => PlanHint::Unplanned,
         }

@@ -113,3 +113,23 @@ fn acknowledgements_of_a_fast_downlink_leave_room_on_a_thin_uplink() {
     // The download takes 28 s, in which the uplink carries 875,000 bytes.
     assert_within(get_link(&simulation, DOWNLINK, NORTH).wire_bytes as f64, 40_000.0..150_000.0);
 }
+
+#[test]
+fn unpublished_dock_is_filled_at_its_real_rate_in_both_directions() {
+    let mut scenario = build_scenario(100, 5_000_000);
+    let dock = ContactRow {
+        rate_ab_bps: 100_000_000,
+        rate_ba_bps: 100_000_000,
+        delay_ms: 100.0,
+        is_published: false,
+        ..scenario.contacts[BACKBONE]
+    };
+    scenario.contacts.truncate(1);
+    scenario.contacts.push(ContactRow { start_s: 200.0, end_s: 240.0, node_a: SCOUT, ..dock });
+    scenario.contacts.push(ContactRow { start_s: 600.0, end_s: 630.0, node_a: ROVER, ..dock });
+    let simulation = simulate_valid(&scenario);
+    // Discovery takes up to 4 s of each contact.
+    for (contact, sender, volume_bytes) in [(1, SCOUT, 450e6), (2, SOUTH, 325e6)] {
+        assert_within(get_link(&simulation, contact, sender).new_payload_bytes as f64 / volume_bytes, 0.8..1.12);
+    }
+}

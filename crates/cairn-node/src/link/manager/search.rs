@@ -5,13 +5,12 @@ use std::time::Duration;
 
 use cairn_model::Timestamp;
 use cairn_model::fleet::{NodeId, Role};
-use cairn_model::plan::DISCOVERY_INTERVAL_MS;
+use cairn_model::plan::{DISCOVERY_INTERVAL_MS, SCHEDULE_TOLERANCE_MS};
 use tokio::time::Instant;
 
 use super::LinkManager;
 use crate::handle::Snapshot;
 use crate::link::beacon::BeaconKind;
-use crate::link::directory::SCHEDULE_TOLERANCE_MS;
 
 /// A sweep takes this long per peer, which holds it to 160 bytes a second: 15 s for 60 satellites and 12 stations.
 const SWEEP_MS_PER_PEER: i64 = 200;
