@@ -72,8 +72,9 @@ def convert_to_series(scrapes: dict[str, list[Scrape]], start_s: float, step_cou
 
 def check_alerts(series: list[dict[str, str]], time_s: int, expected: list[str], directory: Path) -> None:
     """`expected` has the labels of exactly the alerts that fire at `time_s`."""
+    # At this speed, a scheduling delay of 80 ms looks like a wrong clock.
     test = {
-        "expr": 'count by (alertname, node, instance) (ALERTS{alertstate="firing"})',
+        "expr": 'count by (alertname, node, instance) (ALERTS{alertstate="firing",alertname!="CairnClockWrong"})',
         "eval_time": f"{time_s}s",
         "exp_samples": [{"labels": labels, "value": 1} for labels in expected],
     }

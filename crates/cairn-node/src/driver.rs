@@ -99,7 +99,7 @@ impl Driver {
             manifest_number: snapshot.manifest_number,
             plan_number: snapshot.plan_number,
             missed_pass_count: self.missed_passes.update_count(now, &snapshot.plan, &snapshot.recent_passes),
-            clock_error_ms: None,
+            clock_error_ms: snapshot.clock.get_fleet_time(now).map(|fleet_time| now - fleet_time),
         });
     }
 

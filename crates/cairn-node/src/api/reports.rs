@@ -25,14 +25,18 @@ pub async fn list_fleet_nodes(handle: &NodeHandle) -> Result<Vec<FleetNode>, Nod
     let mut nodes: Vec<_> = nodes.collect();
     for ReceivedHealth { node, health, received_at } in reports {
         // A wrong clock must neither hide a silent node nor make a working one look silent.
-        let clock_error_ms = health.driver_report.and_then(|report| report.clock_error_ms).unwrap_or(0);
-        let reported_at = health.reported_at.saturating_sub(clock_error_ms).min(received_at);
+        let offset_ms = get_clock_error_ms(&own_health).saturating_sub(get_clock_error_ms(&health));
+        let reported_at = health.reported_at.saturating_add(offset_ms).min(received_at);
         if let Some(node) = nodes.get_mut(node.index()) {
             node.health = Some(convert_health(&health, reported_at));
         }
     }
     nodes[handle.id().index()].health = Some(convert_health(&own_health, handle.now()));
     Ok(nodes)
+}
+
+fn get_clock_error_ms(health: &status::Health) -> i64 {
+    health.driver_report.and_then(|report| report.clock_error_ms).unwrap_or(0)
 }
 
 fn convert_health(health: &status::Health, reported_at: Timestamp) -> Health {

@@ -8,6 +8,7 @@ mod eviction;
 mod fleet;
 mod forgery;
 mod links;
+mod reports;
 mod robots;
 mod satellites;
 mod stations;
