@@ -106,7 +106,6 @@ pub enum Event {
         sender: Option<NodeId>,
     },
     /// A stored payload, whole or partial, failed verification and was quarantined. The store no longer holds it.
-    /// The driver skips any transfer that it cannot read, and continues with the next.
     Corrupted {
         alias: Alias,
         size_bytes: u32,
@@ -114,6 +113,12 @@ pub enum Event {
     /// Payloads may now use this many bytes, because the file system has less room than the quota, or has regained it.
     CapacityChanged {
         capacity_bytes: u64,
+    },
+    /// The driver could not read `transfer`, which it polled on the open link to `peer`, and has skipped the rest of it.
+    /// The node offers it again after a few seconds, unless `Corrupted` has reported its payload.
+    TransferFailed {
+        peer: NodeId,
+        transfer: Transfer,
     },
     /// The result of the one outstanding `Commit`. If `is_durable` is false, the node issues its changes again later.
     Committed {

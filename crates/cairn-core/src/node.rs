@@ -14,7 +14,7 @@ use prost::Message as _;
 
 use crate::config::NodeConfig;
 use crate::context::Context;
-use crate::dispatch::{clock, fleet, links, storage, views};
+use crate::dispatch::{clock, fleet, links, offers, storage, views};
 use crate::driver::{Action, BudgetStatus, Event, Intent, JobRunner, RequestError, RequestId, Transfer};
 use crate::durability::archive::{Archive, RestoredArchive};
 use crate::inventory::StoredRange;
@@ -103,6 +103,7 @@ impl Node {
             }
             Event::StoreFailed { alias, sender } => storage::handle_store_failure(services, alias, sender),
             Event::Corrupted { alias, size_bytes } => storage::handle_corruption(services, role, alias, size_bytes),
+            Event::TransferFailed { peer, transfer } => links::retry_transfer(services, role, peer, transfer),
             Event::CapacityChanged { capacity_bytes } => storage::change_capacity(services, role, capacity_bytes),
             Event::Committed { is_durable } => storage::finish_commit(services, role, is_durable),
             Event::DeletionsDeferred { aliases } => services.persistence.defer_deletions(&aliases),
@@ -259,6 +260,7 @@ impl Node {
         if !services.links.is_empty() {
             self.publish_health();
         }
+        offers::resume_offers(&mut self.services, &mut *self.role);
         links::refresh_links(&mut self.services, &mut *self.role);
     }
 

@@ -46,7 +46,7 @@ pub enum LinkEvent<'a> {
     StagingDue {
         eligible_at: Option<Timestamp>,
     },
-    /// The peer, which relays through robots, lacks these payloads.
+    /// These payloads are to be relayed to the peer in spare air time.
     SpareCopiesNeeded(&'a AliasSet),
     /// The peer's offer is about to be decided.
     OfferPending(&'a Offer),
@@ -61,6 +61,8 @@ pub enum LinkEvent<'a> {
     PayloadSent(&'a Transfer),
     /// The peer could not store these payloads, so they are no longer among its holdings.
     PayloadsUnstored(&'a AliasSet),
+    /// The driver could not read this transfer, so an earlier `PayloadSent` of it no longer holds.
+    TransferFailed(&'a Transfer),
     /// The peer has stated that it durably holds this range.
     RangeConfirmed {
         alias: Alias,
@@ -170,6 +172,11 @@ pub trait RoleHandler: Send {
 
     /// Evicts towards `request`, which exceeds the free space.
     fn make_space(&mut self, services: &mut Services, request: SpaceRequest) -> SpaceStatus;
+
+    /// Returns whether the offers of `peer` stay unanswered for now. The dispatcher asks again at each tick.
+    fn postpones_offers(&self, _services: &Services, _peer: NodeId) -> bool {
+        false
+    }
 
     fn get_offer_limits(&self, _services: &Services, _peer: NodeId) -> OfferLimits<'_> {
         OfferLimits::default()

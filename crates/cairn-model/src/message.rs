@@ -41,7 +41,7 @@ impl ProtocolError {
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Container {
-    #[prost(oneof = "Message", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 21, 30, 31, 40")]
+    #[prost(oneof = "Message", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 21, 30, 31, 40, 50")]
     message: Option<Message>,
 }
 
@@ -78,12 +78,14 @@ pub enum Message {
     /// The share of a half-duplex link's air time that a robot leaves to its peer.
     #[prost(float, tag = "13")]
     AirTime(f32),
-    /// The sender relays through robots, and already holds these of the requested items.
+    /// A robot that relays between stations holds these recent observations.
     #[prost(message, tag = "14")]
     Relaying(EncodedAliasSet),
     /// From a satellite: what another robot under it lacks, beyond the satellite's cache.
     #[prost(message, tag = "40")]
     NeighborDemand(Demand),
+    #[prost(message, tag = "50")]
+    RelayNeed(RelayNeed),
     #[prost(message, tag = "21")]
     Headers(HeaderMessage),
     #[prost(message, tag = "30")]
@@ -277,7 +279,18 @@ pub struct Digest {
     pub needs_digest: bool,
 }
 
-/// The stations to which the sending station has open links.
+/// The answer of a satellite or station to a robot's [`Message::Relaying`]. An empty one invites the first list.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct RelayNeed {
+    /// The listed observations that the robot should send.
+    #[prost(message, required, tag = "1")]
+    pub requested: EncodedAliasSet,
+    /// The listed observations that no station needs relayed.
+    #[prost(message, required, tag = "2")]
+    pub replicated: EncodedAliasSet,
+}
+
+/// The stations to which the sending station has open links that keep up with its new observations.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct Neighbors {
     #[prost(uint32, repeated, tag = "1")]

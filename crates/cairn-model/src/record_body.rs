@@ -42,12 +42,15 @@ pub struct BookedDelivery {
     pub aliases: Bytes,
 }
 
-/// A station's request that robots relay whatever some station may lack.
+/// A station's request that robots relay to the stations that its terrestrial links do not reach. An empty one withdraws
+/// it. Tag 1 is reserved.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct RelayRequest {
-    /// What every station has receipted. `None` withdraws the request.
-    #[prost(message, optional, tag = "1")]
-    pub replicated: Option<EncodedAliasSet>,
+    #[prost(uint32, repeated, tag = "2")]
+    pub stations: Vec<u32>,
+    /// Those of `stations` that satellites alone take over two cycles to reach.
+    #[prost(uint32, repeated, tag = "3")]
+    pub distant_stations: Vec<u32>,
 }
 
 /// What a robot needs.

@@ -184,6 +184,12 @@ impl Driver {
         transfers
     }
 
+    pub fn report_failed_transfer(&mut self, link: &Arc<Link>, transfer: Transfer) {
+        if self.is_current(link) {
+            self.handle_event(Event::TransferFailed { peer: link.peer, transfer });
+        }
+    }
+
     /// Repeats until there are none, because an action can cause further events.
     fn perform_actions(&mut self) {
         let mut actions = Vec::new();

@@ -195,10 +195,10 @@ impl Eviction {
                 // The other ranges of a partial payload may never come, and it takes the space of the whole.
                 TransferClass::Replication if inventory.partials().contains_key(&victim.alias) => true,
                 // If relayed items displaced each other, the first ones of every load would never arrive.
-                TransferClass::Requested | TransferClass::Replication | TransferClass::Delivery => {
-                    victim.tier < Tier::Relayed
+                TransferClass::Replication => victim.tier < Tier::Relayed,
+                TransferClass::Requested | TransferClass::Delivery | TransferClass::Spare => {
+                    victim.tier < Tier::Unreplicated
                 }
-                TransferClass::Spare => victim.tier < Tier::Unreplicated,
             }
         });
         victims.sort_unstable_by_key(|victim| (victim.tier, victim.score.to_bits(), victim.effective_at, victim.alias));

@@ -17,13 +17,10 @@ use crate::timer::has_elapsed;
 /// What a role adds to the rules that all nodes apply to offers.
 #[derive(Clone, Copy, Default)]
 pub struct OfferLimits<'a> {
-    /// The free space that the peer's payloads must leave. A link's first payload is exempt, because it must start
-    /// within 20 s.
+    /// The free space that the peer's payloads must leave.
     pub reserved_bytes: u64,
     /// Payloads that the node does not want, although its inventory lacks them. On a station, those of retired streams.
     pub declined: Option<&'a AliasSet>,
-    /// Whether the node takes nothing now, whatever space it has.
-    pub is_throttled: bool,
     /// The bytes of payloads and their frames that a download budget still allows.
     pub grantable_bytes: Option<u64>,
 }
@@ -41,6 +38,7 @@ pub enum OfferDecision {
     /// The node may take the payload later.
     Postponed,
     NoSpace,
+    /// The download budget does not allow the payload.
     Throttled,
 }
 
@@ -85,10 +83,6 @@ pub struct OfferView<'a> {
 }
 
 impl OfferView<'_> {
-    fn get_reserved_bytes(&self) -> u64 {
-        if self.link.receiver().has_granted() { self.limits.reserved_bytes } else { 0 }
-    }
-
     fn is_declined(&self, alias: Alias) -> bool {
         self.limits.declined.is_some_and(|declined| declined.contains(alias))
             || self.link.receiver().is_discarded(alias)
@@ -98,7 +92,7 @@ impl OfferView<'_> {
 /// Returns the space to make before deciding `entries`: that of the new payloads in their most important class.
 pub fn compute_space_request(view: &OfferView, entries: &[OfferEntry]) -> Option<SpaceRequest> {
     let OfferView { context, inventory, .. } = view;
-    let reserved_bytes = view.get_reserved_bytes();
+    let reserved_bytes = view.limits.reserved_bytes;
     let offered_bytes: u64 = entries.iter().map(|entry| get_footprint_bytes(entry.size_bytes)).sum();
     if offered_bytes + reserved_bytes <= inventory.get_free_bytes() {
         return None;
@@ -115,7 +109,7 @@ pub fn compute_space_request(view: &OfferView, entries: &[OfferEntry]) -> Option
 }
 
 pub fn decide_offer(view: &OfferView, entry: &OfferEntry) -> OfferDecision {
-    let OfferView { context, inventory, link, limits } = view;
+    let OfferView { context, inventory, link, .. } = view;
     let alias = entry.alias();
     let missing = inventory.partials().get(&alias).map(|partial| list_missing_ranges(&entry.range(), &partial.chunks));
     if inventory.held().contains(alias) || missing.as_ref().is_some_and(Vec::is_empty) {
@@ -128,7 +122,9 @@ pub fn decide_offer(view: &OfferView, entry: &OfferEntry) -> OfferDecision {
         (reservation.sender != Some(link.peer()) || entry.is_whole())
             && !has_elapsed(context.now, reservation.granted_at, GRANT_EXCLUSION_MS)
     });
-    if is_in_progress && !link.receiver().may_race(context.now) {
+    // A link with nothing else to bring races the other transfer, whose link may be far slower.
+    let may_race = || link.receiver().is_blocked(context.now) && !inventory.has_reservations(link.peer());
+    if is_in_progress && !may_race() {
         return OfferDecision::InProgress;
     }
     let needed_bytes = inventory.get_needed_bytes(alias, entry.size_bytes);
@@ -138,14 +134,12 @@ pub fn decide_offer(view: &OfferView, entry: &OfferEntry) -> OfferDecision {
     if is_stray_range || inventory.is_deleting(alias) {
         return OfferDecision::Postponed;
     }
-    if needed_bytes > inventory.get_free_bytes().saturating_sub(view.get_reserved_bytes())
+    if needed_bytes > inventory.get_free_bytes().saturating_sub(view.limits.reserved_bytes)
         || (needs_surplus && needed_bytes > get_surplus_bytes(inventory))
     {
         return OfferDecision::NoSpace;
     }
-    if limits.is_throttled
-        || limits.grantable_bytes.is_some_and(|bytes| get_link_bytes(entry.range().len() as u32) > bytes)
-    {
+    if view.limits.grantable_bytes.is_some_and(|bytes| get_link_bytes(entry.range().len() as u32) > bytes) {
         return OfferDecision::Throttled;
     }
     missing.map_or(OfferDecision::Granted, OfferDecision::GrantedInPart)
@@ -153,9 +147,6 @@ pub fn decide_offer(view: &OfferView, entry: &OfferEntry) -> OfferDecision {
 
 /// Returns the size below which a payload may still be granted after the refusal of `entry`, evictions included.
 pub fn compute_size_limit(view: &OfferView, eviction: &Eviction, entry: &OfferEntry) -> u64 {
-    if view.limits.is_throttled {
-        return 0;
-    }
     let limit_bytes = match get_eviction_class(entry, view.context.role) {
         Some(class) => {
             view.inventory.get_free_bytes() + eviction.get_evictable_bytes(class, view.context.now).unwrap_or(0)
@@ -163,7 +154,7 @@ pub fn compute_size_limit(view: &OfferView, eviction: &Eviction, entry: &OfferEn
         None => get_surplus_bytes(view.inventory),
     };
     limit_bytes
-        .saturating_sub(view.get_reserved_bytes())
+        .saturating_sub(view.limits.reserved_bytes)
         .min(entry.size_bytes.into())
         .min(view.limits.grantable_bytes.unwrap_or(u64::MAX))
 }

@@ -56,10 +56,10 @@ pub fn refresh_links(services: &mut Services, role: &mut dyn RoleHandler) {
 fn refresh_pass(services: &mut Services, role: &mut dyn RoleHandler, peer: NodeId) {
     announce_records(services, role, peer);
     role.handle_link_event(services, peer, LinkEvent::Refresh);
-    let Services { context, inventory, records, links, deliveries, robot_relay, .. } = services;
+    let Services { context, inventory, records, ledger, links, deliveries, robot_relay, .. } = services;
     let link = &mut links[peer];
     deliveries.deliver_arrivals(context, inventory.index(), link);
-    if let Some(aliases) = robot_relay.poll_spare_copies(context, records, inventory, link) {
+    if let Some(aliases) = robot_relay.poll_spare_copies(context, records, ledger, inventory, link) {
         role.handle_link_event(services, peer, LinkEvent::SpareCopiesNeeded(&aliases));
     }
     let link = &mut services.links[peer];
@@ -219,7 +219,8 @@ fn route_message(
         Message::Inventory(inventory) if link.peer_role() == Role::Satellite => {
             receive_satellite_inventory(services, role, peer, &inventory)?;
         }
-        Message::Relaying(aliases) => services.robot_relay.set_peer_copies(peer, aliases.to_set()?),
+        Message::Relaying(aliases) => services.robot_relay.receive_list(peer, &aliases.to_set()?)?,
+        Message::RelayNeed(need) => services.robot_relay.receive_need(peer, &need, services.inventory.held())?,
         Message::Announce(announced) => {
             let audit = role.get_claim_audit(services);
             gossip::request_records(
@@ -287,6 +288,19 @@ fn record_peer_copy(services: &mut Services, role: &mut dyn RoleHandler, peer: N
         link.peer_state_mut().holdings.insert(alias);
         role.handle_link_event(services, peer, LinkEvent::PayloadSent(transfer));
     }
+}
+
+/// See [`crate::driver::Event::TransferFailed`].
+pub fn retry_transfer(services: &mut Services, role: &mut dyn RoleHandler, peer: NodeId, transfer: Transfer) {
+    let alias = transfer.item.alias;
+    if services.links.get(peer).is_none() || !services.inventory.contains(alias) {
+        return;
+    }
+    role.handle_link_event(services, peer, LinkEvent::TransferFailed(&transfer));
+    let link = &mut services.links[peer];
+    link.peer_state_mut().holdings.remove(alias);
+    link.queue_mut().defer_failed(transfer);
+    link.request_flush();
 }
 
 /// See [`crate::Node::poll_transfers`].

@@ -15,7 +15,7 @@ fn create_view<'a>(services: &'a Services, peer: NodeId, limits: OfferLimits<'a>
     OfferView { context: &services.context, inventory: &services.inventory, link: &services.links[peer], limits }
 }
 
-/// Answers the offers that waited for space, those of custody first.
+/// Answers the offers that waited for space or were postponed, those of custody first.
 pub fn resume_offers(services: &mut Services, role: &mut dyn RoleHandler) {
     for peer in services.admission.list_peers(&services.links, services.context.role) {
         answer_offers(services, role, peer);
@@ -23,7 +23,7 @@ pub fn resume_offers(services: &mut Services, role: &mut dyn RoleHandler) {
     }
 }
 
-/// Answers the offers of `peer` in order, until one must wait for an eviction.
+/// Answers the offers of `peer` in order, until one must wait for an eviction or the role postpones it.
 pub fn answer_offers(services: &mut Services, role: &mut dyn RoleHandler, peer: NodeId) {
     let own_role = services.context.role;
     services.admission.insert_peer(peer);
@@ -33,6 +33,9 @@ pub fn answer_offers(services: &mut Services, role: &mut dyn RoleHandler, peer: 
         return;
     }
     while let Some(offer) = services.links[peer].receiver_mut().pop_offer() {
+        if role.postpones_offers(services, peer) {
+            return services.links[peer].receiver_mut().restore_offer(offer);
+        }
         role.handle_link_event(services, peer, LinkEvent::OfferPending(&offer));
         let view = create_view(services, peer, role.get_offer_limits(services, peer));
         if let Some(request) = compute_space_request(&view, &offer.entries)

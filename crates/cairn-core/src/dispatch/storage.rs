@@ -29,7 +29,7 @@ pub fn handle_stored(services: &mut Services, role: &mut dyn RoleHandler, stored
         services.counters.payload_bytes_received += range.len() as u64;
     }
     if let Some(link) = sender.and_then(|sender| links.get_mut(sender)) {
-        link.receiver_mut().record_payload();
+        link.receiver_mut().record_payload(context.now);
         if link.peer_role() == Role::Robot && context.role != Role::Robot {
             let range = if *is_complete { &(0..item.size_bytes) } else { range };
             link.send_acknowledgement(OfferEntry::new(item.alias, item.size_bytes, range, TransferClass::Archive));

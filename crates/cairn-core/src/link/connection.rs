@@ -70,7 +70,8 @@ pub struct Link {
     needs_flush: bool,
     /// Whether the driver waits for `TransfersReady`.
     is_driver_waiting: bool,
-    has_sent_payload: bool,
+    /// When the driver polled the first transfer.
+    first_sent_at: Option<Timestamp>,
     /// The last transfer polled, until the peer acknowledges it.
     unacknowledged: Option<Alias>,
     uses_tail_range: bool,
@@ -108,7 +109,7 @@ impl Link {
             pending_acknowledgements: Vec::new(),
             needs_flush: true,
             is_driver_waiting: true,
-            has_sent_payload: false,
+            first_sent_at: None,
             unacknowledged: None,
             uses_tail_range: context.tuning().use_tail_ranges && context.role == Role::Robot,
             assigned_share: 0.5,
@@ -141,7 +142,11 @@ impl Link {
     }
 
     pub fn has_sent_payload(&self) -> bool {
-        self.has_sent_payload
+        self.first_sent_at.is_some()
+    }
+
+    pub fn first_sent_at(&self) -> Option<Timestamp> {
+        self.first_sent_at
     }
 
     pub fn budget(&self) -> &LinkBudget {
@@ -250,7 +255,7 @@ impl Link {
         }
         self.budget.record_poll(now, unsent_bytes, link_bytes, self.queue.has_grants());
         self.peer_state.free_bytes = self.peer_state.free_bytes.saturating_sub(link_bytes);
-        self.has_sent_payload |= link_bytes > 0;
+        self.first_sent_at = self.first_sent_at.or((link_bytes > 0).then_some(now));
         self.is_driver_waiting |= link_bytes == 0;
         self.needs_flush = true;
     }
@@ -260,7 +265,7 @@ impl Link {
     pub fn forget_payload(&mut self, alias: Alias) {
         self.queue.cancel_grant(alias);
         self.peer_state.holdings.remove(alias);
-        self.has_sent_payload = false;
+        self.first_sent_at = None;
         self.needs_reconciliation = true;
         self.needs_flush = true;
     }
@@ -287,7 +292,7 @@ impl Link {
 
     /// Returns whether the link has a plan that is outdated, and old enough to replace.
     pub fn is_plan_due(&self, context: &Context) -> bool {
-        let period_ms = match (self.has_sent_payload, self.is_plan_kept) {
+        let period_ms = match (self.has_sent_payload(), self.is_plan_kept) {
             _ if self.is_plan_undersized => 0,
             (false, _) => IDLE_REPLAN_MS,
             (true, false) => i64::from(context.tuning().staging_replan_s) * 1000,
@@ -344,7 +349,7 @@ impl Link {
     /// Uses the assigned share. On a link far below its published rate, that share may not carry an offer within 20 s,
     /// so a first payload that has waited takes half.
     pub fn apply_assigned_share(&mut self, now: Timestamp) -> Option<Action> {
-        let is_waiting = !self.has_sent_payload
+        let is_waiting = !self.has_sent_payload()
             && (self.queue.has_class(TransferClass::Delivery) || self.queue.has_class(TransferClass::Spare));
         self.first_offer_at = is_waiting.then(|| self.first_offer_at.unwrap_or(now));
         let min_share = if self.first_offer_at.is_some_and(|time| time != now) { 0.5 } else { 0.0 };

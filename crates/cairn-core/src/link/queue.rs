@@ -29,6 +29,12 @@ struct Ranked {
 }
 
 impl Ranked {
+    fn new(transfer: Transfer) -> Self {
+        // The bits of a non-negative float sort like its value.
+        let priority = u64::from(!(transfer.class as u8)) << 32 | u64::from(transfer.score.max(0.0).to_bits());
+        Self { priority, transfer, is_stale: false }
+    }
+
     fn get_link_bytes(&self) -> u64 {
         get_link_bytes(self.transfer.range.end - self.transfer.range.start)
     }
@@ -75,7 +81,8 @@ pub struct LinkLimits {
 #[derive(Default)]
 pub struct SendQueue {
     waiting: PriorityQueue<Ranked>,
-    waiting_bytes: u64,
+    /// By `TransferClass as usize`.
+    waiting_bytes: [u64; TransferClass::Spare as usize + 1],
     offered: VecDeque<Vec<Ranked>>,
     granted: BinaryHeap<Ranked>,
     /// Declined for now by the receiver.
@@ -95,9 +102,13 @@ pub struct SendQueue {
 
 impl SendQueue {
     pub fn push(&mut self, transfer: Transfer) {
-        // The bits of a non-negative float sort like its value.
-        let priority = u64::from(!(transfer.class as u8)) << 32 | u64::from(transfer.score.max(0.0).to_bits());
-        self.push_ranked(Ranked { priority, transfer, is_stale: false });
+        self.push_ranked(Ranked::new(transfer));
+    }
+
+    /// Gives up the grant of `transfer`, which left the queue but not the node, and offers it at the next retry.
+    pub fn defer_failed(&mut self, transfer: Transfer) {
+        self.cancel_grant(transfer.item.alias);
+        self.deferred.push(Ranked::new(transfer));
     }
 
     /// Pushes `transfer` as ranges of about `range_bytes`.
@@ -112,7 +123,7 @@ impl SendQueue {
     }
 
     fn push_ranked(&mut self, ranked: Ranked) {
-        self.waiting_bytes += ranked.get_link_bytes();
+        self.waiting_bytes[ranked.transfer.class as usize] += ranked.get_link_bytes();
         self.waiting.push(ranked);
     }
 
@@ -131,7 +142,11 @@ impl SendQueue {
     }
 
     pub fn get_waiting_bytes(&self) -> u64 {
-        self.waiting_bytes
+        self.waiting_bytes.iter().sum()
+    }
+
+    pub fn get_waiting_class_bytes(&self, class: TransferClass) -> u64 {
+        self.waiting_bytes[class as usize]
     }
 
     /// Returns whether the best waiting transfer, or an outstanding one, is of `class`.
@@ -181,7 +196,10 @@ impl SendQueue {
         self.waiting.retain(|ranked| !is_selected(&ranked.transfer));
         self.deferred.retain(|ranked| !is_selected(&ranked.transfer));
         self.overflow.retain(|ranked| !is_selected(&ranked.transfer));
-        self.waiting_bytes = self.waiting.iter().map(Ranked::get_link_bytes).sum();
+        self.waiting_bytes.fill(0);
+        for ranked in self.waiting.iter() {
+            self.waiting_bytes[ranked.transfer.class as usize] += ranked.get_link_bytes();
+        }
     }
 
     /// Moves the waiting transfers of the requested class that score at most `price` to the spare class.
@@ -194,7 +212,7 @@ impl SendQueue {
             .is_some_and(|top| top.transfer.class == TransferClass::Requested && top.transfer.score <= price)
             && let Some(ranked) = self.waiting.pop()
         {
-            self.waiting_bytes -= ranked.get_link_bytes();
+            self.waiting_bytes[ranked.transfer.class as usize] -= ranked.get_link_bytes();
             requested.push(ranked.transfer);
         }
         for transfer in requested {
@@ -271,7 +289,7 @@ impl SendQueue {
         while ahead_bytes >> self.declined_offer_count <= limits.window_bytes && batch.len() < self.offer_entry_limit {
             let Some(ranked) = self.waiting.pop() else { break };
             let (link_bytes, transfer) = (ranked.get_link_bytes(), &ranked.transfer);
-            self.waiting_bytes -= link_bytes;
+            self.waiting_bytes[transfer.class as usize] -= link_bytes;
             if self
                 .space_limit
                 .is_some_and(|(class, limit)| transfer.class >= class && u64::from(transfer.item.size_bytes) >= limit)
@@ -333,7 +351,10 @@ impl SendQueue {
             }
         }
         let has_new_grant = self.granted.len() > previous_grant_count;
-        self.declined_offer_count = if has_new_grant { 0 } else { (self.declined_offer_count + 1).min(10) };
+        // After refusals for lack of space, a wider window would reserve all that becomes free for minutes of sending.
+        let is_peer_full = reply.verdicts.contains(&Verdict::NoSpace.into());
+        self.declined_offer_count =
+            if has_new_grant || is_peer_full { 0 } else { (self.declined_offer_count + 1).min(10) };
         Ok(held)
     }
 

@@ -27,8 +27,8 @@ pub struct Receiver {
     /// The top score of the peer's latest offer.
     offered_score: f32,
     has_granted: bool,
-    has_received_payload: bool,
-    /// When the peer first offered an item that another transfer was bringing.
+    last_payload_at: Option<Timestamp>,
+    /// When, since the last grant, the peer first offered an item that another transfer was bringing.
     first_conflict_at: Option<Timestamp>,
     /// The aliases of every [`crate::driver::Action::DiscardTransfers`] since the link opened.
     discarded: AliasSet,
@@ -81,14 +81,19 @@ impl Receiver {
 
     pub fn record_grant(&mut self) {
         self.has_granted = true;
+        self.first_conflict_at = None;
     }
 
     pub fn has_received_payload(&self) -> bool {
-        self.has_received_payload
+        self.last_payload_at.is_some()
     }
 
-    pub fn record_payload(&mut self) {
-        self.has_received_payload = true;
+    pub fn last_payload_at(&self) -> Option<Timestamp> {
+        self.last_payload_at
+    }
+
+    pub fn record_payload(&mut self, now: Timestamp) {
+        self.last_payload_at = Some(now);
         self.retry_count = 0;
     }
 
@@ -133,10 +138,9 @@ impl Receiver {
         self.first_conflict_at.get_or_insert(now);
     }
 
-    /// Returns whether this link, which would otherwise carry nothing, is granted items that another one is bringing.
-    /// That other link may be far slower.
-    pub fn may_race(&self, now: Timestamp) -> bool {
-        !self.has_granted && self.first_conflict_at.is_some_and(|time| has_elapsed(now, time, RACE_DELAY_MS))
+    /// Returns whether other transfers have kept this link from any grant for [`RACE_DELAY_MS`].
+    pub fn is_blocked(&self, now: Timestamp) -> bool {
+        self.first_conflict_at.is_some_and(|time| has_elapsed(now, time, RACE_DELAY_MS))
     }
 
     pub fn is_discarded(&self, alias: Alias) -> bool {

@@ -35,7 +35,7 @@ impl RobotCache {
         let reserve = self.put_reserve.filter(|(time, _)| !has_elapsed(now, *time, PIN_MS));
         let is_full = inventory.held_bytes() > inventory.capacity_bytes() / 10 * 9;
         OfferLimits {
-            reserved_bytes: reserve.map_or(0, |(_, bytes)| bytes),
+            reserved_bytes: reserve.map_or(0, |(_, bytes)| bytes.min(get_batch_bytes(inventory))),
             declined: is_full.then_some(&self.evicted),
             ..OfferLimits::default()
         }

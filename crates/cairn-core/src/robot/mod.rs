@@ -43,7 +43,6 @@ use crate::admission::offers::OfferLimits;
 use crate::admission::waiting::PendingPut;
 use crate::context::Context;
 use crate::driver::{Action, BudgetStatus, Intent, RequestError, RequestId, Transfer};
-use crate::forwarding::enqueue_spare_copies;
 use crate::gossip::{FLEET_KINDS, list_versions};
 use crate::link::connection::LONG_LINK_PERIOD_MS;
 use crate::link::table::LinkTable;
@@ -363,14 +362,20 @@ impl RoleHandler for Robot {
             }
             LinkEvent::TransferPolled(transfer) => self.record_sent_transfer(services, peer, transfer),
             LinkEvent::PayloadsUnstored(_) => self.plan_uploads(services, peer, Some(now)),
+            LinkEvent::PayloadSent(transfer) if transfer.class == TransferClass::Spare => {
+                services.robot_relay.record_sent(peer, transfer.item.alias)
+            }
             LinkEvent::SpareCopiesNeeded(aliases) => {
-                enqueue_spare_copies(
-                    &services.context,
-                    &services.inventory,
-                    &mut services.links[peer],
-                    aliases,
-                    Some(now),
-                );
+                for item in services.inventory.iter_items(aliases) {
+                    let score = services.robot_relay.compute_score(&services.context, item);
+                    services.links[peer].enqueue_transfer(Transfer::new(
+                        item,
+                        TransferClass::Spare,
+                        score,
+                        now,
+                        Some(now),
+                    ));
+                }
             }
             LinkEvent::OfferPending(offer) => {
                 let has_declined =

@@ -4,16 +4,17 @@ mod carrier;
 mod custody;
 mod neighbors;
 mod protection;
+mod turns;
 
 use bytes::Bytes;
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet, StreamId};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::item::Item;
-use cairn_model::message::{Message, Offer, ProtocolError, RecordVersion};
+use cairn_model::message::{Message, Offer, OfferEntry, ProtocolError, RecordVersion};
 use cairn_model::record::RecordKind;
 use cairn_model::record_body::{Booking, LeaseRenewal};
-use cairn_model::storage::StorageClass;
+use cairn_model::storage::{StorageClass, get_footprint_bytes};
 use cairn_model::transfer::TransferClass;
 use prost::Message as _;
 
@@ -21,8 +22,9 @@ use self::carrier::{Carrier, build_hello};
 use self::custody::{SatelliteCustody, collect_expendable};
 use self::neighbors::UnmetDemands;
 use self::protection::Protection;
+use self::turns::Turns;
 use crate::admission::eviction::{SpaceRequest, SpaceStatus, Tier, Victim, get_batch_bytes, sum_allocated_bytes};
-use crate::admission::offers::{OfferDecision, get_eviction_class, is_custody};
+use crate::admission::offers::{OfferDecision, OfferLimits, get_eviction_class, is_custody};
 use crate::forwarding::{MAX_SPARE_COUNT, enqueue_spare_copies};
 use crate::gossip::{FLEET_KINDS, list_versions};
 use crate::inventory::{Inventory, StoredRange};
@@ -33,6 +35,7 @@ use crate::planner::score::to_score;
 use crate::planner::strategy::{Staging, get_strategy};
 use crate::records::spec::RECENT_CYCLES;
 use crate::records::table::get_robot_subjects;
+use crate::robot_relay::collect_targets;
 use crate::role::{InventoryChange, LinkEvent, RoleHandler};
 use crate::services::{RecordChange, Services};
 use crate::staging::{Load, StagingView};
@@ -45,6 +48,7 @@ pub struct Satellite {
     custody: SatelliteCustody,
     protection: Protection,
     unmet_demands: UnmetDemands,
+    turns: Turns,
     /// The value of `payload_bytes_received` from which the headroom may be restored again.
     next_headroom_check_bytes: u64,
 }
@@ -56,6 +60,7 @@ impl Satellite {
             custody: SatelliteCustody::default(),
             protection: Protection::default(),
             unmet_demands: UnmetDemands::default(),
+            turns: Turns::default(),
             next_headroom_check_bytes: 0,
         }
     }
@@ -94,7 +99,7 @@ impl Satellite {
                 self.protection.protect_payload(context, alias, TransferClass::Replication);
             }
             if get_eviction_class(entry, Role::Satellite) == Some(TransferClass::Replication) {
-                self.protection.record_relay_offer(context.now);
+                self.protection.record_relay_need(context.now);
             }
             if decision.is_grant() && is_custody {
                 self.custody.add_grant(alias, peer, context.now);
@@ -124,6 +129,25 @@ impl Satellite {
         }
     }
 
+    fn update_turns(&mut self, services: &Services, peer: NodeId, offer: &Offer, decisions: &[OfferDecision]) {
+        let Services { context, inventory, .. } = services;
+        let is_refused = |(entry, decision): &(&OfferEntry, &OfferDecision)| {
+            **decision == OfferDecision::NoSpace && is_custody(entry, Role::Satellite)
+        };
+        if decisions.iter().any(OfferDecision::is_grant) {
+            self.turns.remove_peer(peer);
+        } else if let Some((entry, _)) = offer.entries.iter().zip(decisions).find(is_refused)
+            && !inventory.has_reservations(peer)
+        {
+            self.turns.record_refusal(
+                peer,
+                get_footprint_bytes(entry.size_bytes),
+                inventory.capacity_bytes(),
+                context.now,
+            );
+        }
+    }
+
     fn add_item(&mut self, services: &mut Services, StoredRange { item, sender, .. }: &StoredRange) {
         let is_custody = services.inventory.custody().contains(item.alias);
         if is_custody && services.ledger.is_saved(item.alias) {
@@ -136,6 +160,12 @@ impl Satellite {
     }
 
     fn release_custody(&mut self, services: &mut Services, aliases: &AliasSet) {
+        if self.protection.is_relaying(&services.context) {
+            // The first carrier of an observation has the earliest route to the other stations on its way.
+            for alias in aliases.iter() {
+                self.protection.protect_payload(&services.context, alias, TransferClass::Replication);
+            }
+        }
         services.release_custody(aliases);
         self.forget_payloads(aliases);
     }
@@ -252,6 +282,7 @@ impl RoleHandler for Satellite {
                 self.custody.shorten_grants(peer, context.now);
                 self.carrier.remove_link(peer);
                 self.unmet_demands.remove_robot(peer);
+                self.turns.remove_peer(peer);
                 match link.peer_role() {
                     Role::Robot => publish_delivery(services, link),
                     Role::Station => services.persistence.write_entry(EntryKey::Delivered),
@@ -278,7 +309,15 @@ impl RoleHandler for Satellite {
             LinkEvent::SpareCopiesNeeded(aliases) => {
                 enqueue_spare_copies(context, inventory, &mut links[peer], aliases, Some(context.now))
             }
-            LinkEvent::OfferAnswered { offer, decisions } => self.apply_decisions(services, peer, offer, decisions),
+            LinkEvent::OfferAnswered { offer, decisions } => {
+                self.apply_decisions(services, peer, offer, decisions);
+                self.update_turns(services, peer, offer, decisions);
+            }
+            LinkEvent::TransferFailed(transfer)
+                if transfer.class == TransferClass::Archive && inventory.held().contains(transfer.item.alias) =>
+            {
+                self.carrier.add_undelivered(transfer.item.alias)
+            }
             LinkEvent::PayloadSent(transfer) if links[peer].peer_role() == Role::Station => {
                 let is_write_due = self.carrier.record_delivery(transfer.item.alias);
                 if is_write_due {
@@ -330,6 +369,9 @@ impl RoleHandler for Satellite {
                     services.persistence.write_entry(EntryKey::StationLosses);
                 }
             }
+            RecordKind::RELAY_REQUEST if !collect_targets(&services.context, &services.records).stations.is_empty() => {
+                self.protection.record_relay_need(services.context.now)
+            }
             RecordKind::RECEIPT => self.custody.invalidate_streams([StreamId(record.key.subject)]),
             _ => {}
         }
@@ -367,6 +409,12 @@ impl RoleHandler for Satellite {
             }
         }
         services.get_space_status()
+    }
+
+    fn get_offer_limits(&self, services: &Services, peer: NodeId) -> OfferLimits<'_> {
+        let reserved_bytes =
+            self.turns.get_held_back_bytes(peer, services.inventory.capacity_bytes(), services.context.now);
+        OfferLimits { reserved_bytes, ..OfferLimits::default() }
     }
 
     fn list_records(&self, services: &mut Services, peer: NodeId) -> Vec<RecordVersion> {

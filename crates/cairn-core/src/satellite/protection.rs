@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::durability::ledger::ReceiptLedger;
 use crate::timer::Timer;
 
-/// A satellite relays for this long after an offer in the replication class, to the stations that it meets as soon.
+/// A satellite relays for this long after a relay request or an offer in the replication class, to the stations that it meets as soon.
 const RELAY_CYCLES: i64 = 8;
 
 #[derive(Default)]
@@ -22,8 +22,8 @@ pub struct Protection {
     staged: [AliasSet; 2],
     relayed: [AliasSet; 2],
     rotation_timer: Timer,
-    /// When a station last offered a whole item for another station.
-    relay_offered_at: Option<Timestamp>,
+    /// When a station last requested relays, or offered a whole item for another station.
+    relay_needed_at: Option<Timestamp>,
     /// At the last review: the cache that some station on this satellite's way has not receipted.
     unreplicated: AliasSet,
 }
@@ -44,13 +44,13 @@ impl Protection {
         }
     }
 
-    pub fn record_relay_offer(&mut self, now: Timestamp) {
-        self.relay_offered_at = Some(now);
+    pub fn record_relay_need(&mut self, now: Timestamp) {
+        self.relay_needed_at = Some(now);
     }
 
     /// Returns whether this satellite connects stations that no terrestrial link does.
     pub fn is_relaying(&self, context: &Context) -> bool {
-        self.relay_offered_at.is_some_and(|time| context.is_within_cycles(time, RELAY_CYCLES))
+        self.relay_needed_at.is_some_and(|time| context.is_within_cycles(time, RELAY_CYCLES))
     }
 
     /// Finds the members of `cache` that a station on a relaying satellite's way lacks. The others need no protection.

@@ -87,6 +87,11 @@ impl CandidateLoader {
         (item_count > 0).then_some(aliases)
     }
 
+    /// Schedules `aliases`, whose read has failed, for a later batch.
+    pub fn add_unread(&mut self, aliases: &AliasSet) {
+        self.unread.extend(aliases.iter_streams().map(|(stream, sequences)| (stream, sequences.clone())));
+    }
+
     pub fn finish_batch(
         &mut self,
         context: &Context,

@@ -2,19 +2,25 @@
 //! links wait for, and then, after a start, the planner's candidates. At most one read is in progress.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::NodeId;
+use cairn_model::item::Item;
 
 use super::candidates::CandidateLoader;
 use super::relay::planner::Relay;
 use crate::durability::ledger::ReceiptLedger;
 use crate::link::table::LinkTable;
+use crate::timer::Timer;
 
 const LOAD_ITEM_COUNT: usize = 4096;
 /// A link's queue is refilled while it is shorter than this.
 const MAX_QUEUED_COUNT: usize = 32_768;
+const RETRY_PERIOD_MS: i64 = 5000;
 
+#[derive(Clone, Copy)]
 pub enum LoadPurpose {
     Link(NodeId),
     Index,
@@ -30,7 +36,10 @@ struct LinkBacklog {
 
 #[derive(Default)]
 pub struct Loader {
-    pending: Option<LoadPurpose>,
+    pending: Option<(LoadPurpose, AliasSet)>,
+    /// The held payloads that a read did not return.
+    failed: Vec<(LoadPurpose, AliasSet)>,
+    retry_timer: Timer,
     backlogs: BTreeMap<NodeId, LinkBacklog>,
 }
 
@@ -81,18 +90,38 @@ impl Loader {
             let required = backlog.unloaded.difference(&backlog.spare);
             let first = relay.select_most_urgent(peer, &required).unwrap_or_else(|| ledger.filter_unsaved(&required));
             let source = [&first, &required, &backlog.unloaded].into_iter().find(|set| !set.is_empty())?;
-            let aliases = source.iter().take(LOAD_ITEM_COUNT).collect();
+            let aliases: AliasSet = source.iter().take(LOAD_ITEM_COUNT).collect();
             backlog.unloaded.remove_all(&aliases);
-            self.pending = Some(LoadPurpose::Link(peer));
+            self.pending = Some((LoadPurpose::Link(peer), aliases.clone()));
             return Some(aliases);
         }
         let aliases = candidates.start_batch()?;
-        self.pending = Some(LoadPurpose::Index);
+        self.pending = Some((LoadPurpose::Index, aliases.clone()));
         Some(aliases)
     }
 
-    /// Ends the read in progress, and returns its purpose.
-    pub fn finish_load(&mut self) -> Option<LoadPurpose> {
-        self.pending.take()
+    /// Ends the read in progress, which has returned `items`, and returns its purpose.
+    pub fn finish_load(&mut self, items: &[Arc<Item>], held: &AliasSet) -> Option<LoadPurpose> {
+        let (purpose, aliases) = self.pending.take()?;
+        if (items.len() as u64) < aliases.len() {
+            let unread = aliases.difference(&items.iter().map(|item| item.alias).collect());
+            self.failed.push((purpose, unread.intersection(held)));
+        }
+        Some(purpose)
+    }
+
+    /// Schedules the failed reads again, at most once per [`RETRY_PERIOD_MS`].
+    pub fn retry_failed(&mut self, candidates: &mut CandidateLoader, now: Timestamp) {
+        if self.failed.is_empty() || !self.retry_timer.poll(now, RETRY_PERIOD_MS) {
+            return;
+        }
+        for (purpose, aliases) in std::mem::take(&mut self.failed) {
+            match purpose {
+                LoadPurpose::Link(peer) => {
+                    self.backlogs.entry(peer).and_modify(|backlog| backlog.unloaded.insert_all(&aliases));
+                }
+                LoadPurpose::Index => candidates.add_unread(&aliases),
+            }
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! A station: it archives everything, signs receipts, replicates to the other stations, and loads passing satellites.
 
 mod activity;
+mod backbone;
 mod candidates;
 mod claims;
 mod loader;
@@ -24,6 +25,7 @@ use cairn_model::transfer::TransferClass;
 use prost::Message as _;
 
 use self::activity::ActivityPublisher;
+use self::backbone::Backbone;
 use self::candidates::CandidateLoader;
 use self::loader::{LoadPurpose, Loader};
 use self::placement::{HolderReport, Horizon, Placement, PlacementView, is_holder_report};
@@ -45,19 +47,26 @@ use crate::planner::flood::FloodOrder;
 use crate::planner::strategy::{Staging, compute_archive_score, get_strategy};
 use crate::records::spec::RECENT_CYCLES;
 use crate::records::table::get_robot_subjects;
+use crate::robot_relay::collect_targets;
 use crate::role::{InventoryChange, LinkEvent, MessageStatus, RoleHandler};
 use crate::services::{RecordChange, Services};
 use crate::staging::{Load, StagingView};
+use crate::status::Health;
+use crate::timer::Timer;
 
 /// Set in the subject of a booking for stations, so that it does not replace the booking of the same pass for robots.
 const RELAY_SUBJECT_BIT: u64 = 1 << 48;
 /// A larger report would exceed the size of a record. It takes about 500,000 scattered observations on one satellite.
 const MAX_REPORT_BYTES: usize = MAX_RECORD_BYTES - 1024;
+/// How often the station reviews what robots can upload, and how full they are.
+const UPLOAD_REVIEW_PERIOD_MS: i64 = 60_000;
 
 pub struct Station {
     archive: Archive,
     candidates: CandidateLoader,
     replication: Replication,
+    backbone: Backbone,
+    upload_review_timer: Timer,
     loader: Loader,
     relay: Relay,
     relay_requester: RelayRequester,
@@ -84,6 +93,8 @@ impl Station {
     /// `services` has the restored records.
     pub fn new(services: &Services, restored: RestoredArchive) -> Self {
         Self {
+            backbone: Backbone::default(),
+            upload_review_timer: Timer::default(),
             archive: Archive::new(&services.create_archive_view(), restored),
             candidates: CandidateLoader::default(),
             replication: Replication::default(),
@@ -122,7 +133,7 @@ impl Station {
         if let Some(booking) = self.relay.build_booking(&services.links[peer]) {
             self.publish_booking(services, RELAY_SUBJECT_BIT | subject, &booking);
         }
-        let remote_stations = list_remote_stations(services);
+        let remote_stations = list_remote_stations(services, &self.backbone);
         let load = self.relay.plan_link(services, peer, &remote_stations);
         self.loader.replace_backlog(peer, load.required, load.spare);
         if !remote_stations.is_empty() {
@@ -148,7 +159,8 @@ impl Station {
                 self.placement.report_inventory(satellite, &services.links[satellite].peer_state().holdings, now);
             publish_report(services, &report);
         }
-        let horizon = if has_live_remote_station(services) { Horizon::NextStation } else { Horizon::NextSweep };
+        let horizon =
+            if has_live_remote_station(services, &self.backbone) { Horizon::NextStation } else { Horizon::NextSweep };
         let Services { context, inventory, records, links, .. } = services;
         let view = PlacementView { context, index: inventory.index(), records, horizon };
         let holdings = self.placement.plan_link(&view, &mut links[satellite], load);
@@ -190,7 +202,7 @@ impl Station {
         self.loader.remove_link(link.peer());
         let Services { context, inventory, links, .. } = services;
         if link.is_backbone() {
-            replication::broadcast_neighbors(context, links);
+            replication::broadcast_neighbors(context, &self.backbone, links);
             // What the lost peer was sending must now come from the others.
             links.iter_mut().for_each(Link::request_reconciliation);
         } else if !inventory.partials().is_empty() {
@@ -212,7 +224,21 @@ impl Station {
         for peer in self.relay.iter_relaying_peers().filter(|peer| Some(*peer) != sender) {
             self.loader.add_spare(peer, &AliasSet::from_iter([item.alias]));
         }
-        replication::forward_item(&services.context, &mut services.links, item, sender);
+        replication::forward_item(&services.context, &mut self.backbone, &mut services.links, item, sender);
+    }
+
+    fn review_backbone(&mut self, services: &mut Services) {
+        let Services { context, records, links, .. } = services;
+        if self.upload_review_timer.poll(context.now, UPLOAD_REVIEW_PERIOD_MS) {
+            let robots = context.fleet().iter_role(Role::Robot);
+            let reports = robots.filter_map(|robot| records.get_singleton(RecordKind::HEALTH, robot));
+            let healths = reports.filter_map(|received| Health::decode(received.record.body()).ok());
+            let custody_shares = healths.map(|health| health.backlog_bytes as f64 / health.capacity_bytes as f64);
+            self.backbone.update_fleet(context.fleet(), &context.config.plan, custody_shares, context.now);
+        }
+        if self.backbone.update_links(&replication::list_link_loads(links), context.now, context.cycle_ms()) {
+            replication::broadcast_neighbors(context, &self.backbone, links);
+        }
     }
 
     fn enqueue_loaded(&self, services: &mut Services, peer: NodeId, items: &[Arc<Item>]) {
@@ -222,7 +248,7 @@ impl Station {
         for item in items {
             let is_saved = ledger.is_saved(item.alias);
             let class = match link.peer_role() {
-                Role::Station if !is_saved => TransferClass::Archive,
+                Role::Station if !is_saved && !self.backbone.is_slow(peer) => TransferClass::Archive,
                 _ if self.loader.is_spare(peer, item.alias) => TransferClass::Spare,
                 _ => TransferClass::Replication,
             };
@@ -230,6 +256,7 @@ impl Station {
                 .relay
                 .compute_score(peer, item)
                 .unwrap_or_else(|| compute_archive_score(&context.config, item, None, context.now));
+            let score = if link.is_backbone() { self.backbone.compute_score(peer, score) } else { score };
             link.enqueue_transfer(Transfer::new(item, class, score, context.now, Some(context.now)));
         }
     }
@@ -243,6 +270,11 @@ impl RoleHandler for Station {
 
     fn handle_tick(&mut self, services: &mut Services) {
         claims::handle_tick(&mut self.archive, services);
+        self.review_backbone(services);
+        self.loader.retry_failed(&mut self.candidates, services.context.now);
+        if let Some(body) = self.relay_requester.poll_request(services, &self.backbone) {
+            services.publish_record(RecordKind::RELAY_REQUEST, 0, &body);
+        }
         for (robot, activity) in self.activity.poll_activities(services) {
             services.publish_record(
                 RecordKind::ACTIVITY,
@@ -263,21 +295,17 @@ impl RoleHandler for Station {
         match event {
             LinkEvent::Opened if services.links[peer].is_backbone() => {
                 self.replication.send_digest(services, peer, false);
-                replication::broadcast_neighbors(&services.context, &mut services.links);
+                replication::broadcast_neighbors(&services.context, &self.backbone, &mut services.links);
             }
             LinkEvent::Closed(link) => self.close_link(services, link),
             LinkEvent::Refresh if services.links[peer].is_backbone() => {
                 self.replication.send_digest(services, peer, true)
             }
-            LinkEvent::Refresh => {
-                if let Some(body) = self.relay_requester.poll_request(services) {
-                    services.publish_record(RecordKind::RELAY_REQUEST, 0, &body);
-                }
-                if self.relay.needs_plan(peer) {
-                    let eligible_at = services.links[peer].begin_plan(services.context.now);
-                    self.plan_satellite(services, peer, eligible_at);
-                }
+            LinkEvent::Refresh if self.relay.needs_plan(peer) => {
+                let eligible_at = services.links[peer].begin_plan(services.context.now);
+                self.plan_satellite(services, peer, eligible_at);
             }
+            LinkEvent::TransferFailed(transfer) => self.relay.remove_carried(transfer.item.alias),
             LinkEvent::InventoryReceived(aliases) => {
                 let missing =
                     aliases.difference(services.inventory.held()).difference(self.archive.get_retired_payloads());
@@ -349,7 +377,7 @@ impl RoleHandler for Station {
                     self.archive.record_lost(corrupt.alias, services.context.now);
                 }
             }
-            InventoryChange::Loaded(items) => match self.loader.finish_load() {
+            InventoryChange::Loaded(items) => match self.loader.finish_load(items, services.inventory.held()) {
                 Some(LoadPurpose::Link(peer)) => self.enqueue_loaded(services, peer, items),
                 Some(LoadPurpose::Index) => {
                     self.candidates.finish_batch(
@@ -431,18 +459,20 @@ impl RoleHandler for Station {
         services.get_space_status()
     }
 
-    fn get_offer_limits(&self, services: &Services, peer: NodeId) -> OfferLimits<'_> {
+    fn get_offer_limits(&self, _services: &Services, _peer: NodeId) -> OfferLimits<'_> {
+        OfferLimits { declined: Some(self.archive.get_retired_payloads()), ..OfferLimits::default() }
+    }
+
+    fn postpones_offers(&self, services: &Services, peer: NodeId) -> bool {
         let link = &services.links[peer];
-        // A link's first grants are exempt: they are the peer's best items, and must start within 20 s.
-        let is_throttled = !link.is_backbone()
-            && link.receiver().has_granted()
-            && replication::is_backbone_congested(&services.context, &services.links);
-        OfferLimits { is_throttled, declined: Some(self.archive.get_retired_payloads()), ..OfferLimits::default() }
+        let idle_since = link.receiver().last_payload_at().unwrap_or(link.opened_at());
+        link.peer_role() == Role::Satellite && self.backbone.must_wait(idle_since, services.context.now)
     }
 
     fn list_records(&self, services: &mut Services, satellite: NodeId) -> Vec<RecordVersion> {
         let cycle_ms = services.context.cycle_ms();
-        if has_live_remote_station(services)
+        if has_live_remote_station(services, &self.backbone)
+            || !collect_targets(&services.context, &services.records).stations.is_empty()
             || iter_coming_contacts(&services.context, satellite, Role::Satellite, cycle_ms).next().is_some()
         {
             // The satellite carries all records, for remote stations or for other satellites.

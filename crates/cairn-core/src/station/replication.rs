@@ -13,11 +13,13 @@ use cairn_model::transfer::TransferClass;
 use prost::Message as _;
 use smallvec::SmallVec;
 
+use super::backbone::{Backbone, LinkLoad, compute_first_copy_score};
 use crate::context::Context;
 use crate::driver::Transfer;
 use crate::forwarding::enqueue_partials;
 use crate::gossip::{list_versions, send_announcement};
 use crate::inventory::Inventory;
+use crate::link::connection::Link;
 use crate::link::table::LinkTable;
 use crate::planner::strategy::compute_archive_score;
 use crate::records::table::RecordTable;
@@ -122,7 +124,13 @@ pub fn collect_missing(held: &AliasSet, bucket: u32, listed: &AliasSet) -> Alias
 }
 
 /// Queues a new item for the linked stations that `sender` does not reach itself.
-pub fn forward_item(context: &Context, links: &mut LinkTable, item: &Arc<Item>, sender: Option<NodeId>) {
+pub fn forward_item(
+    context: &Context,
+    backbone: &mut Backbone,
+    links: &mut LinkTable,
+    item: &Arc<Item>,
+    sender: Option<NodeId>,
+) {
     let served = sender.and_then(|sender| links.get(sender)).map_or(&[][..], |link| &link.peer_state().neighbors);
     let is_unserved = |peer: &NodeId| Some(*peer) != sender && !served.contains(peer);
     let peers: SmallVec<[NodeId; 16]> = links.iter_peers(Role::Station).filter(is_unserved).collect();
@@ -130,21 +138,32 @@ pub fn forward_item(context: &Context, links: &mut LinkTable, item: &Arc<Item>, 
         return;
     }
     let score = compute_archive_score(&context.config, item, None, context.now);
-    let transfer = Transfer::new(item, TransferClass::Archive, score, context.now, Some(context.now));
-    links.select_mut(|peer, _| peers.contains(&peer)).for_each(|link| link.enqueue_transfer(transfer.clone()));
+    let is_saved = sender.and_then(|sender| links.get(sender)).is_some_and(Link::is_backbone);
+    let first_copy_peer = if is_saved { None } else { backbone.assign_first_copy(item.size_bytes, context.now) };
+    for link in links.select_mut(|peer, _| peers.contains(&peer)) {
+        let score = if first_copy_peer == Some(link.peer()) {
+            compute_first_copy_score(score)
+        } else {
+            backbone.compute_score(link.peer(), score)
+        };
+        link.enqueue_transfer(Transfer::new(item, TransferClass::Archive, score, context.now, Some(context.now)));
+    }
 }
 
-/// Returns whether even the least loaded link to a station has over a quarter of a cycle of data waiting.
-pub fn is_backbone_congested(context: &Context, links: &LinkTable) -> bool {
-    let backbone = links.iter().filter(|link| link.is_backbone());
-    let backlog_ms =
-        backbone.map(|link| (link.queue().get_waiting_bytes() as f64 / link.budget().get_rate()) as i64).min();
-    backlog_ms.is_some_and(|backlog_ms| backlog_ms > context.cycle_ms() / 4)
+pub fn list_link_loads(links: &LinkTable) -> Vec<LinkLoad> {
+    let to_load = |link: &Link| LinkLoad {
+        peer: link.peer(),
+        rate: link.budget().get_rate(),
+        waiting_bytes: link.queue().get_waiting_bytes(),
+        archive_bytes: link.queue().get_waiting_class_bytes(TransferClass::Archive),
+    };
+    links.iter().filter(|link| link.is_backbone()).map(to_load).collect()
 }
 
-/// Tells each linked station of the others, after a link to one has opened or closed.
-pub fn broadcast_neighbors(context: &Context, links: &mut LinkTable) {
-    let neighbors = Neighbors { stations: links.iter_peers(Role::Station).map(|peer| peer.0.into()).collect() };
+/// Tells each linked station of the others. It leaves out slow links, so that the neighbours forward to their peers too.
+pub fn broadcast_neighbors(context: &Context, backbone: &Backbone, links: &mut LinkTable) {
+    let peers = links.iter_peers(Role::Station).filter(|peer| !backbone.is_slow(*peer));
+    let neighbors = Neighbors { stations: peers.map(|peer| peer.0.into()).collect() };
     for link in links.iter_mut() {
         if link.is_backbone() {
             link.send_urgent(Message::Neighbors(neighbors.clone()));

@@ -61,17 +61,18 @@ fn large_receipts_are_signed_less_often() {
 }
 
 #[test]
-fn congested_station_grants_only_the_first_offer_of_a_pass() {
+fn station_with_a_slow_link_to_another_grants_every_offer() {
     let mut station = Harness::new(STATION);
     station.config.storage_bytes = 1 << 40;
     station.restart_node();
     station.open_link(SECOND_STATION);
     store_scattered_items(&mut station, 4000);
+    station.advance_clock(1000);
     station.open_link(SATELLITE);
     (1..=2).for_each(|sequence| station.pass_message(SATELLITE, Message::Offer(create_offer(sequence))));
     let verdicts = station.sent.iter().flat_map(|message| match message {
         Message::Reply(reply) => reply.verdicts().collect(),
         _ => Vec::new(),
     });
-    assert_eq!(verdicts.collect::<Vec<_>>(), [Verdict::Granted, Verdict::NoSpace]);
+    assert_eq!(verdicts.collect::<Vec<_>>(), [Verdict::Granted; 2]);
 }

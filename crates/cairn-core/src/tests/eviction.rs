@@ -139,9 +139,13 @@ fn delivery_does_not_take_the_space_that_pinned_payloads_gave_up_for_puts() {
     }
     robot.pass_event(Event::Pinned { aliases: robot.held.clone() });
     robot.pass_event(Event::PutRequested { request: 1, size_bytes: SIZE_BYTES });
-    // The link's first payload is exempt.
-    assert_eq!(offer_item(&mut robot, SATELLITE, item_count + 1, TransferClass::Delivery), Verdict::Granted);
+    let is_granted =
+        |sequence: &u32| offer_item(&mut robot, SATELLITE, *sequence, TransferClass::Delivery) == Verdict::Granted;
+    (item_count + 1..2 * item_count).take_while(is_granted).for_each(drop);
     assert_eq!(offer_item(&mut robot, SATELLITE, item_count, TransferClass::Delivery), Verdict::NoSpace);
+    let status = robot.node.get_status();
+    let free_bytes = status.capacity_bytes - status.cache_bytes - status.partial_bytes;
+    assert!(free_bytes >= status.capacity_bytes / 16, "{status:?}");
     robot.advance_clock(120_000);
     assert_eq!(offer_item(&mut robot, SATELLITE, item_count, TransferClass::Delivery), Verdict::Granted);
 }

@@ -6,7 +6,7 @@ mod encodings;
 mod eviction;
 #[path = "../../tests/formats/fixtures.rs"]
 mod fixtures;
-mod harness;
+pub mod harness;
 mod placement;
 mod planner;
 mod prediction;

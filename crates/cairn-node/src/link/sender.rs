@@ -75,8 +75,18 @@ pub async fn read_transfers(link: &Arc<Link>, handle: &NodeHandle) -> Result<Inf
                 let mut remainder = Some(TransferReader::new(transfer));
                 while let Some(reader) = remainder {
                     link.outbox.wait_for_space().await;
-                    let link = link.clone();
-                    remainder = handle.run_on_store(move |store| reader.queue_block(store, &link)).await?;
+                    let read_link = link.clone();
+                    remainder = match handle.run_on_store(move |store| reader.queue_block(store, &read_link)).await? {
+                        Ok(remainder) => remainder,
+                        Err(transfer) => {
+                            let link = link.clone();
+                            handle
+                                .reporter
+                                .call_driver(move |driver| driver.report_failed_transfer(&link, transfer))
+                                .await?;
+                            None
+                        }
+                    };
                 }
             }
         }
@@ -95,8 +105,9 @@ impl TransferReader {
         Self { remaining_bytes: transfer.range.len(), transfer, payload: None }
     }
 
-    /// Queues at least one chunk and about half the read-ahead. Returns `None` at the end of the transfer.
-    fn queue_block(mut self, store: &Store, link: &Link) -> Option<Self> {
+    /// Queues at least one chunk and about half the read-ahead. Returns `None` at the end of the transfer, and the
+    /// transfer as the error if a read fails.
+    fn queue_block(mut self, store: &Store, link: &Link) -> Result<Option<Self>, Transfer> {
         let target_bytes = self.remaining_bytes.saturating_sub(link.outbox.get_read_ahead_bytes() / 2 + 1);
         while self.remaining_bytes > target_bytes {
             match self.read_chunk(store) {
@@ -109,11 +120,11 @@ impl TransferReader {
                     if self.payload.is_some() {
                         link.outbox.push_payload([Bytes::from_static(&[TRANSFER_ABORTED])]);
                     }
-                    return None;
+                    return Err(self.transfer);
                 }
             }
         }
-        (self.remaining_bytes > 0).then_some(self)
+        Ok((self.remaining_bytes > 0).then_some(self))
     }
 
     /// Returns what precedes the next chunk on the stream, and the chunk.

@@ -7,12 +7,10 @@ use cairn_model::storage::{get_capacity_bytes, get_footprint_bytes};
 use rustc_hash::FxHashMap;
 
 use super::facts::Facts;
-use super::gauge::Gauge;
 use super::history::NodeRecorder;
 use super::pending::{Pending, PendingLists};
 use super::{LinkRow, Time};
 use crate::check::FIRST_PAYLOAD_LIMIT_S;
-use crate::scenario::ContactRow;
 
 /// An observation must fit in this share of a link's volume. The rest allows for packet overhead and safety margins.
 const USABLE_VOLUME_SHARE: f64 = 0.8;
@@ -20,41 +18,15 @@ const USABLE_VOLUME_SHARE: f64 = 0.8;
 const MIN_AIR_TIME_SHARE: f64 = 0.1;
 /// An observation must fit in this share of a store. The rest allows for space that is granted to other senders.
 const USABLE_CAPACITY_SHARE: f64 = 0.9;
-/// A station may refuse new data while what it alone holds needs this share of a cycle on its slowest station link.
-const MAX_BACKLOG_CYCLES: f64 = 0.125;
 
 pub(super) struct ReadyTimes<'a> {
     facts: Facts<'a>,
     lists: PendingLists<'a>,
-    /// By station: the bytes that no second station has.
-    backlogs: FxHashMap<NodeId, Gauge>,
-    station_links: Vec<&'a ContactRow>,
 }
 
 impl<'a> ReadyTimes<'a> {
     pub fn new(facts: Facts<'a>) -> Self {
-        let scenario = facts.scenario;
-        let compute_backlog = |station: NodeId| {
-            let first_copies =
-                facts.timelines[station.index()].copies.iter().filter(|copy| facts.is_first_archived(copy));
-            let contributions = first_copies.map(|copy| {
-                let index = copy.observation as usize;
-                (
-                    u64::from(scenario.observations[index].size_bytes),
-                    copy.stored..facts.outcomes[index].saved.min(copy.removed),
-                )
-            });
-            (station, Gauge::new(Time::from_seconds(scenario.settings.duration_s), contributions))
-        };
-        let joins_stations = |contact: &&ContactRow| {
-            [contact.node_a, contact.node_b].map(|node| scenario.get_role(node)) == [Role::Station; 2]
-        };
-        Self {
-            facts,
-            lists: PendingLists::new(facts),
-            backlogs: scenario.iter_role(Role::Station).map(compute_backlog).collect(),
-            station_links: scenario.contacts.iter().filter(joins_stations).collect(),
-        }
+        Self { facts, lists: PendingLists::new(facts) }
     }
 
     /// Sets `ready_s` and `ready_observation` of `links`, whose sender is the node of `recorder`.
@@ -134,17 +106,7 @@ impl<'a> ReadyTimes<'a> {
     fn compute_free_bytes(&self, receiver: NodeId, period: Range<f64>) -> u64 {
         // Space that is granted in `period` shows in the store only when its payload has arrived.
         let period = period.start..period.end + FIRST_PAYLOAD_LIMIT_S;
-        let Facts { scenario, settings, availability, timelines, .. } = self.facts;
-        let backlog_bytes = self.backlogs.get(&receiver).map_or(0, |backlog| backlog.get_peak_bytes(period.clone()));
-        let is_congested = |link: &&ContactRow| {
-            link.has_node(receiver) && (link.start_s..link.end_s).contains(&period.start) && {
-                let rate_bps = link.get_rate_bps(receiver) as f64 * availability.get_rate_factor(link, period.clone());
-                rate_bps > 0.0 && 8.0 * backlog_bytes as f64 > rate_bps * scenario.settings.cycle_s * MAX_BACKLOG_CYCLES
-            }
-        };
-        if backlog_bytes > 0 && self.station_links.iter().any(is_congested) {
-            return 0;
-        }
+        let Facts { scenario, settings, timelines, .. } = self.facts;
         let storage_bytes = scenario.nodes[receiver.index()].storage_bytes as f64 * settings.payload_scale;
         let capacity_bytes = (get_capacity_bytes(storage_bytes as u64) as f64 * USABLE_CAPACITY_SHARE) as u64;
         capacity_bytes.saturating_sub(timelines[receiver.index()].occupancy.get_peak_bytes(period))

@@ -69,8 +69,8 @@ fn idle_satellite_is_ready_until_a_station_has_its_custody() {
 }
 
 #[test]
-fn station_with_a_replication_backlog_has_no_room() {
-    for (rate_bps, expected) in [("9000000", Some(300.0)), ("9000", None)] {
+fn station_with_a_replication_backlog_still_has_room() {
+    for (rate_bps, expected) in [("9000000", Some(300.0)), ("9000", Some(300.0))] {
         let mut builder = HistoryBuilder::new(&[("contacts.csv", "9000000", rate_bps)]);
         builder.store_observation(103.0, RELAY, 0);
         builder.store_observation(290.0, NORTH, 1);

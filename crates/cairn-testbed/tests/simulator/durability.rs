@@ -154,7 +154,7 @@ fn repair_of_corruption_takes_control_bytes_in_proportion_to_the_damage() {
 #[test]
 fn wiped_station_without_its_terrestrial_link_stays_catching_up() {
     let mut scenario = remove_backbone(build_restarting_scenario(12, 80));
-    scenario.contacts.retain(|contact| contact.node_a != NORTH || contact.start_s < 8000.0);
+    scenario.contacts.retain(|contact| contact.node_a == SOUTH || contact.start_s < 8000.0);
     scenario.nodes[SATELLITE.index()].storage_bytes = 300_000;
     let scenario = add_fault(scenario, SOUTH, 9000.0..9010.0, FaultKind::Wipe);
     let simulation = simulate_scenario(&scenario, &SimulationOptions::default()).unwrap();

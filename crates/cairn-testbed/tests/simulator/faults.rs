@@ -142,3 +142,12 @@ fn receipt_of_a_revoked_station_releases_nothing() {
         simulation.run.outcomes.iter().all(|outcome| outcome.saved < Time::NEVER && outcome.released == Time::NEVER)
     );
 }
+
+#[test]
+fn transfer_whose_read_failed_is_repeated_on_the_same_link() {
+    for (node, start_s) in [(SCOUT, 190.0), (SATELLITE, 390.0), (NORTH, 390.0)] {
+        let scenario = add_fault(build_scenario(5, 100_000), node, start_s..start_s + 40.0, FaultKind::ReadError);
+        let outcomes = simulate_valid(&scenario).run.outcomes;
+        outcomes.iter().for_each(|outcome| assert_within(outcome.saved.to_seconds(), 400.0..445.0));
+    }
+}

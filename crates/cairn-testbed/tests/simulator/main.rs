@@ -1,5 +1,6 @@
 //! Tests of the simulator, on the real state machine and small in-memory scenarios.
 
+mod backpressure;
 mod contract;
 mod durability;
 mod faults;

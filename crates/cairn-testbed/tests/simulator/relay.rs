@@ -3,7 +3,7 @@
 use cairn_model::fleet::{NodeId, Role};
 use cairn_testbed::check::{RESIDUAL_DEADLINE_RULE, check_run, check_run_within_capacity};
 use cairn_testbed::run::Time;
-use cairn_testbed::scenario::{ContactRow, NodeRow, Scenario};
+use cairn_testbed::scenario::{ContactRow, FaultKind, NodeRow, Observation, Scenario};
 
 use crate::fixture::*;
 
@@ -32,6 +32,22 @@ fn robot_relays_to_a_station_that_no_satellite_route_reaches() {
     for outcome in simulate_valid(&build_island_scenario()).run.outcomes {
         assert_within(outcome.replicated.to_seconds(), 840.0..940.0);
     }
+}
+
+#[test]
+fn robot_relays_a_large_backlog_of_many_streams() {
+    let mut scenario = build_island_scenario();
+    // The rover's own captures reach both groups of stations only if it uploads them twice.
+    let build_capture = |index: u32| Observation {
+        time_s: f64::from(index) / 4.0,
+        robot: ROVER,
+        ..build_observation(index % 100, 2000)
+    };
+    scenario.observations = (0..2000).map(build_capture).collect();
+    for start_s in (0..400).map(|index| f64::from(index) + 0.1) {
+        scenario = add_fault(scenario, ROVER, start_s..start_s + 0.01, FaultKind::Kill);
+    }
+    assert!(simulate_valid(&scenario).run.outcomes.iter().all(|outcome| outcome.replicated < Time::NEVER));
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use cairn_core::Node;
 use cairn_core::driver::Event;
 use cairn_model::fleet::{NodeId, Role};
-use cairn_model::storage::StorageClass;
+use cairn_model::storage::{StorageClass, get_capacity_bytes};
 use rand::RngExt;
 use rayon::prelude::*;
 
@@ -23,6 +23,8 @@ pub struct FaultState<'a> {
     snapshots: BTreeMap<usize, SimulatedStore<'a>>,
     is_stopped: bool,
     pub has_read_errors: bool,
+    /// The capacity that the current process knows of.
+    capacity_bytes: u64,
     clock_offset_s: f64,
     /// When the current process started.
     pub started_s: f64,
@@ -39,6 +41,7 @@ impl<'a> FaultState<'a> {
             faults: faults.collect(),
             disk_limits: Vec::new(),
             has_read_errors: false,
+            capacity_bytes: 0,
             snapshots: BTreeMap::new(),
             is_stopped: true,
             clock_offset_s: 0.0,
@@ -127,6 +130,12 @@ impl Host<'_> {
             self.faults.started_s = self.now_s;
             self.needs_poll = true;
             self.schedule_tick();
+            self.faults.capacity_bytes =
+                get_capacity_bytes(self.environment.scenario.nodes[self.id.index()].storage_bytes);
+        }
+        let capacity_bytes = self.store.get_capacity_bytes();
+        if std::mem::replace(&mut self.faults.capacity_bytes, capacity_bytes) != capacity_bytes {
+            self.pass_event(Event::CapacityChanged { capacity_bytes });
         }
     }
 }

@@ -257,6 +257,7 @@ impl<'a> Host<'a> {
             let observation = get_observation_index(item);
             if !self.verify_payload(item) || self.store.count_held_bytes(observation, range) < range.end - range.start {
                 self.summary.failed_read_count += 1;
+                self.pass_event(Event::TransferFailed { peer, transfer });
                 continue;
             }
             self.recorder.record_departure(Departure::new(contact, observation, self.now_s, self.clock, &transfer));

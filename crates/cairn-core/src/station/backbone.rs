@@ -1,0 +1,249 @@
+//! A station's policy for its terrestrial links: which are slow, in which order they send, and when their backlog paces
+//! the satellites.
+//!
+//! A link is *ample* if its rate is at least twice this station's share of what all robots can upload. Only an ample
+//! link paces satellites, because pacing then drains the fleet's backlog faster than robots can add to it. Another link
+//! becomes *slow* once it has a backlog. The station treats a slow link as a dead one that happens to carry some data:
+//! satellites and neighbours relay around it. See journal/backpressure.md.
+
+use std::collections::BTreeMap;
+
+use cairn_model::Timestamp;
+use cairn_model::fleet::{Fleet, NodeId, Role};
+use cairn_model::plan::ContactPlan;
+
+use crate::contacts::get_payload_rate;
+use crate::timer::{Timer, has_elapsed};
+
+/// A paced link's offers are answered once it has brought no payload for this long, which is within the 20 s promised.
+const MAX_PACING_DELAY_MS: i64 = 12_000;
+/// A link stays ample for this fraction of a cycle after its rate was. A measured rate dips while offers are declined.
+const AMPLE_HOLD_DIVISOR: i64 = 16;
+/// An ample link paces, and another becomes slow, with a backlog of this many cycles.
+const MAX_BACKLOG_CYCLES: f64 = 0.25;
+/// A slow link recovers with a backlog below this many cycles.
+const RECOVERED_BACKLOG_CYCLES: f64 = 0.0625;
+/// The rate of an ample link, as a multiple of one station's share of the robots' upload capacity.
+const AMPLE_RATE_FACTOR: f64 = 2.0;
+/// The upload capacity is the plan's mean over this many cycles.
+const CAPACITY_CYCLES: i64 = 4;
+/// No satellite is paced while custody takes more than this share of any robot's capacity.
+const MAX_ROBOT_CUSTODY_SHARE: f64 = 0.75;
+/// A backlogged link sends in order of *epoch*, the eighth of a cycle in which an item was queued.
+const EPOCHS_PER_CYCLE: i64 = 8;
+/// Leaves 11 bits of an `f32` for the order within an epoch.
+const MAX_EPOCH: u16 = 4095;
+/// Above the score of every epoch.
+const FIRST_COPY_SCORE: f32 = 4096.0;
+
+/// What one open link to a station has to send.
+#[derive(Clone, Copy)]
+pub struct LinkLoad {
+    pub peer: NodeId,
+    /// In payload bytes per millisecond.
+    pub rate: f64,
+    pub waiting_bytes: u64,
+    /// The part of `waiting_bytes` that is in the archive class. The rest repairs a peer, and paces nothing.
+    pub archive_bytes: u64,
+}
+
+#[derive(Default)]
+struct Link {
+    rate: f64,
+    /// When its rate was last ample.
+    ample_at: Option<Timestamp>,
+    is_slow: bool,
+    epoch: u16,
+    epoch_timer: Timer,
+    /// When the first copies that were assigned to it will have left.
+    first_copies_sent_at: f64,
+}
+
+#[derive(Default)]
+pub struct Backbone {
+    links: BTreeMap<NodeId, Link>,
+    /// `None` if the plan has no upload, so that no link is known to be ample.
+    ample_rate: Option<f64>,
+    has_full_robot: bool,
+    is_pacing: bool,
+}
+
+impl Backbone {
+    /// Reviews what robots can upload. `custody_shares` has, for each robot that has reported it, the share of its
+    /// capacity that custody takes.
+    pub fn update_fleet(
+        &mut self,
+        fleet: &Fleet,
+        plan: &ContactPlan,
+        mut custody_shares: impl Iterator<Item = f64>,
+        now: Timestamp,
+    ) {
+        let until = now.saturating_add(CAPACITY_CYCLES * fleet.cycle_ms);
+        let mut upload_bytes = 0.0;
+        // The plan may end before `until`.
+        let mut last_end_at = now + 1;
+        for robot in fleet.iter_role(Role::Robot) {
+            for contact in plan.iter_contacts(robot, now, until) {
+                let duration_ms = contact.end_at.min(until) - contact.start_at.max(now);
+                last_end_at = last_end_at.max(contact.end_at.min(until));
+                upload_bytes += duration_ms as f64 * get_payload_rate(contact, robot);
+            }
+        }
+        let station_rate = upload_bytes / (last_end_at - now) as f64 / fleet.iter_role(Role::Station).count() as f64;
+        self.ample_rate = (upload_bytes > 0.0).then_some(AMPLE_RATE_FACTOR * station_rate);
+        self.has_full_robot = custody_shares.any(|share| share > MAX_ROBOT_CUSTODY_SHARE);
+    }
+
+    /// Takes the load of every open link to a station. Returns whether any link has become slow or has recovered.
+    pub fn update_links(&mut self, loads: &[LinkLoad], now: Timestamp, cycle_ms: i64) -> bool {
+        self.links.retain(|peer, _| loads.iter().any(|load| load.peer == *peer));
+        self.is_pacing = false;
+        let mut has_changed = false;
+        for load in loads {
+            let link = self.links.entry(load.peer).or_default();
+            let to_cycles = |size_bytes: u64| size_bytes as f64 / load.rate / cycle_ms as f64;
+            if self.ample_rate.is_some_and(|rate| load.rate >= rate) {
+                link.ample_at = Some(now);
+            }
+            let is_ample = link.ample_at.is_some_and(|time| !has_elapsed(now, time, cycle_ms / AMPLE_HOLD_DIVISOR));
+            let limit_cycles = if link.is_slow { RECOVERED_BACKLOG_CYCLES } else { MAX_BACKLOG_CYCLES };
+            let is_slow = !is_ample && to_cycles(load.waiting_bytes) > limit_cycles;
+            has_changed |= is_slow != link.is_slow;
+            link.is_slow = is_slow;
+            link.rate = load.rate;
+            self.is_pacing |= is_ample && !self.has_full_robot && to_cycles(load.archive_bytes) > MAX_BACKLOG_CYCLES;
+            if load.waiting_bytes == 0 {
+                link.epoch = 0;
+                link.epoch_timer = Timer::started_at(now);
+            } else if link.epoch_timer.poll(now, cycle_ms / EPOCHS_PER_CYCLE) {
+                link.epoch = MAX_EPOCH.min(link.epoch + 1);
+            }
+        }
+        has_changed
+    }
+
+    pub fn is_slow(&self, peer: NodeId) -> bool {
+        self.links.get(&peer).is_some_and(|link| link.is_slow)
+    }
+
+    /// Returns whether the offers of a satellite, whose link has been idle since `idle_since`, wait for the backlog to drain.
+    pub fn must_wait(&self, idle_since: Timestamp, now: Timestamp) -> bool {
+        self.is_pacing && !has_elapsed(now, idle_since, MAX_PACING_DELAY_MS)
+    }
+
+    /// Returns the link that saves a new item of `size_bytes` soonest, if every link is slow. Each link then carries
+    /// different unsaved items, so that their rates add up. Otherwise a link that is not slow saves it.
+    pub fn assign_first_copy(&mut self, size_bytes: u32, now: Timestamp) -> Option<NodeId> {
+        if !self.links.values().all(|link| link.is_slow) {
+            return None;
+        }
+        let compute_sent_at =
+            |link: &Link| link.first_copies_sent_at.max(now as f64) + f64::from(size_bytes) / link.rate;
+        let (peer, link) =
+            self.links.iter_mut().min_by(|left, right| compute_sent_at(left.1).total_cmp(&compute_sent_at(right.1)))?;
+        link.first_copies_sent_at = compute_sent_at(link);
+        Some(*peer)
+    }
+
+    /// Returns the score with which an item of `archive_score` joins the queue to `peer`. Earlier epochs go first.
+    /// By `archive_score` alone, a link that never drains would keep its lowest items waiting past their deadline.
+    pub fn compute_score(&self, peer: NodeId, archive_score: f32) -> f32 {
+        let epoch = self.links.get(&peer).map_or(0, |link| link.epoch);
+        f32::from(MAX_EPOCH - epoch) + to_fraction(archive_score)
+    }
+}
+
+/// Returns the score of an item on the link that [`Backbone::assign_first_copy`] chose for it.
+pub fn compute_first_copy_score(archive_score: f32) -> f32 {
+    FIRST_COPY_SCORE + to_fraction(archive_score)
+}
+
+/// Maps scores from 2^-40 to 2^24 to the range from 0 to below 1, in order.
+fn to_fraction(archive_score: f32) -> f32 {
+    ((archive_score.log2() + 40.0) / 64.0).clamp(0.0, 0.999)
+}
+
+#[cfg(test)]
+mod tests {
+    use cairn_model::plan::Contact;
+
+    use super::*;
+    use crate::tests::harness::{CYCLE_MS, ROBOT, SATELLITE, START, create_fleet};
+
+    const PEER: NodeId = NodeId(7);
+    const OTHER_PEER: NodeId = NodeId(8);
+    /// The robot can upload 238 bytes per millisecond and there is one station, so 476 is ample.
+    const AMPLE_RATE: f64 = 480.0;
+    const THIN_RATE: f64 = 470.0;
+
+    fn create_backbone(custody_share: f64) -> Backbone {
+        let upload = Contact {
+            start_at: START,
+            end_at: START + CYCLE_MS,
+            node_a: ROBOT,
+            node_b: SATELLITE,
+            rate_ab_bps: 2_000_000,
+            rate_ba_bps: 2_000_000,
+            is_half_duplex: false,
+            delay_ms: 8.0,
+            loss: 0.0,
+        };
+        let mut backbone = Backbone::default();
+        backbone.update_fleet(&create_fleet(), &ContactPlan::new(vec![upload]), [custody_share].into_iter(), START);
+        backbone
+    }
+
+    fn create_load(peer: NodeId, rate: f64, backlog_cycles: f64) -> LinkLoad {
+        let waiting_bytes = (rate * backlog_cycles * CYCLE_MS as f64) as u64;
+        LinkLoad { peer, rate, waiting_bytes, archive_bytes: waiting_bytes }
+    }
+
+    #[test]
+    fn only_an_ample_link_paces_and_only_while_robots_have_room() {
+        let cases = [
+            (AMPLE_RATE, 0.3, 0.5, (true, false)),
+            (AMPLE_RATE, 0.2, 0.5, (false, false)),
+            (AMPLE_RATE, 0.3, 0.8, (false, false)),
+            (THIN_RATE, 0.3, 0.5, (false, true)),
+            (THIN_RATE, 0.2, 0.5, (false, false)),
+        ];
+        for (rate, backlog_cycles, custody_share, expected) in cases {
+            let mut backbone = create_backbone(custody_share);
+            backbone.update_links(&[create_load(PEER, rate, backlog_cycles)], START, CYCLE_MS);
+            assert_eq!(
+                (backbone.must_wait(START, START + 11_000), backbone.is_slow(PEER)),
+                expected,
+                "{rate} {backlog_cycles}"
+            );
+            assert!(!backbone.must_wait(START, START + 12_000));
+        }
+    }
+
+    #[test]
+    fn slow_link_recovers_once_it_has_nearly_drained() {
+        let mut backbone = create_backbone(0.0);
+        let changes = [0.3, 0.1, 0.05].map(|backlog_cycles| {
+            backbone.update_links(&[create_load(PEER, THIN_RATE, backlog_cycles)], START, CYCLE_MS)
+        });
+        assert_eq!(changes, [true, false, true]);
+    }
+
+    #[test]
+    fn slow_links_share_first_copies_by_rate() {
+        let mut backbone = create_backbone(0.0);
+        backbone.update_links(&[create_load(PEER, 300.0, 1.0), create_load(OTHER_PEER, 100.0, 1.0)], START, CYCLE_MS);
+        assert_eq!((0..100).filter(|_| backbone.assign_first_copy(300_000, START) == Some(PEER)).count(), 75);
+        backbone.update_links(&[create_load(PEER, 300.0, 1.0), create_load(OTHER_PEER, 100.0, 0.0)], START, CYCLE_MS);
+        assert_eq!(backbone.assign_first_copy(300_000, START), None);
+    }
+
+    #[test]
+    fn lowest_item_of_an_epoch_precedes_the_highest_of_the_next() {
+        let mut backbone = create_backbone(0.0);
+        let loads = [create_load(PEER, AMPLE_RATE, 0.1)];
+        backbone.update_links(&loads, START, CYCLE_MS);
+        let [lowest, low] = [0.0, 1e-7].map(|archive_score| backbone.compute_score(PEER, archive_score));
+        backbone.update_links(&loads, START + CYCLE_MS / 8, CYCLE_MS);
+        assert!(low > lowest && lowest > backbone.compute_score(PEER, f32::MAX));
+    }
+}
