@@ -63,7 +63,9 @@ fn encode_fields(fields: &[(u8, Field)]) -> Vec<u8> {
             Field::Time(offset_ms) => encoding::int64::encode(tag, &(START + i64::from(*offset_ms)), buffer),
             Field::Fixed(value) => encoding::fixed64::encode(tag, value, buffer),
             Field::KnownStream => encoding::fixed64::encode(tag, &create_alias(0).stream.0, buffer),
-            Field::KnownTile => encoding::fixed64::encode(tag, &ITEMS[0].cells.iter_tiles().next().unwrap().0.0, buffer),
+            Field::KnownTile => {
+                encoding::fixed64::encode(tag, &ITEMS[0].cells.iter_tiles().next().unwrap().0.0, buffer)
+            }
             Field::Float(value) => encoding::float::encode(tag, value, buffer),
             Field::Bytes(value) => encoding::bytes::encode(tag, value, buffer),
             Field::Nested(fields) => encoding::bytes::encode(tag, &encode_fields(fields), buffer),

@@ -12,4 +12,5 @@ mod planner;
 mod prediction;
 mod protocol;
 mod relay;
+mod services;
 mod structures;
