@@ -6,14 +6,65 @@ use bytes::Bytes;
 use roaring::RoaringBitmap;
 
 use crate::alias::{Alias, AliasSet, StreamId};
+use crate::fleet::{Member, Role};
 use crate::header_storage::RestoredHeaders;
 use crate::item::Item;
+use crate::transfer::TransferClass;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum StorageClass {
     Cache,
     /// Never deleted. When several writes make up one payload, it is in custody if any of them was.
     Custody,
+}
+
+/// How a node uses its store. It is all that a store knows of its node's role.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StorageProfile {
+    /// Recorded in a data directory, which then refuses any other profile.
+    pub name: &'static str,
+    /// Whole payloads are never evicted, and too many to read at a start. Addresses are therefore not reused, streams
+    /// can retire, and listings have summaries.
+    pub is_archive: bool,
+    /// A payload in custody may be the only copy anywhere, so its loss is reported, and its bytes are never discarded.
+    pub has_sole_copies: bool,
+    /// The spatial index holds a copy of each header. That helps where a query lists most of the rows that it scans.
+    pub copies_headers: bool,
+    /// The transfers that are stored in custody.
+    pub custody_classes: &'static [TransferClass],
+    /// The default page cache of the index.
+    pub index_cache_bytes: u64,
+}
+
+impl StorageProfile {
+    pub fn get_storage_class(&self, class: TransferClass) -> StorageClass {
+        if self.custody_classes.contains(&class) { StorageClass::Custody } else { StorageClass::Cache }
+    }
+}
+
+impl From<Role> for StorageProfile {
+    fn from(role: Role) -> Self {
+        use TransferClass::{Archive, Delivery, Replication, Spare};
+        let (name, custody_classes, index_cache_bytes): (_, &[_], _) = match role {
+            Role::Robot => ("robot", &[], 1 << 20),
+            Role::Satellite => ("satellite", &[Archive], 4 << 20),
+            Role::Station => ("station", &[Archive, Replication, Delivery, Spare], 64 << 20),
+        };
+        Self {
+            name,
+            is_archive: role == Role::Station,
+            has_sole_copies: role == Role::Robot,
+            copies_headers: role == Role::Robot,
+            custody_classes,
+            index_cache_bytes,
+        }
+    }
+}
+
+impl Member {
+    pub fn get_storage_profile(&self) -> StorageProfile {
+        self.role.into()
+    }
 }
 
 /// Returns what one payload, whole or partial, counts against [`get_capacity_bytes`], its index entry included.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::fleet::Role;
-use crate::storage::StorageClass;
+use crate::storage::{StorageClass, StorageProfile};
 
 /// Why a payload is sent. Lower classes leave first; within a class, higher scores do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -34,9 +34,6 @@ impl TransferClass {
     }
 
     pub fn get_storage_class(self, receiver: Role) -> StorageClass {
-        match (receiver, self) {
-            (Role::Station, _) | (Role::Satellite, Self::Archive) => StorageClass::Custody,
-            _ => StorageClass::Cache,
-        }
+        StorageProfile::from(receiver).get_storage_class(self)
     }
 }

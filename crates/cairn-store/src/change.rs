@@ -173,7 +173,7 @@ impl Group<'_, '_> {
             return Ok(Err(StoreError::NotHeld(location.alias)));
         }
         let was_in_custody = self.index.find_in_custody(&AliasSet::from_iter([location.alias]))?.is_some();
-        let is_sole_copy = was_in_custody && self.volume.directory.has_sole_copies();
+        let is_sole_copy = was_in_custody && self.volume.directory.profile.has_sole_copies;
         tracing::error!(alias = %location.alias, was_in_custody, "removing a payload that failed verification");
         self.index.delete_payload(row)?;
         if is_sole_copy {

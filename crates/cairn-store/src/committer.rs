@@ -8,7 +8,6 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Duration;
 
 use cairn_model::alias::Alias;
-use cairn_model::fleet::Role;
 
 use crate::change::{Change, Effect, Group, Outcome};
 use crate::error::{Result, StoreError};
@@ -110,7 +109,7 @@ impl Committer {
             }
             let mut group = Group { volume, index, sync_error, effects: Vec::new() };
             let results = changes.iter().map(|change| group.apply_change(change)).collect::<Result<Vec<_>>>()?;
-            if volume.directory.identity.role == Role::Station {
+            if volume.directory.profile.is_archive {
                 (0..=changes.len() as i64 / WINDOW_ARRIVAL_COUNT).try_for_each(|_| summarize_window(group.index))?;
             }
             if sync_error.is_none() {

@@ -6,8 +6,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use cairn_model::alias::Alias;
-use cairn_model::fleet::{Fleet, NodeId, Role};
-use cairn_model::storage::get_capacity_bytes;
+use cairn_model::fleet::{Fleet, NodeId};
+use cairn_model::storage::{StorageProfile, get_capacity_bytes};
 
 use crate::directory::measure_file_system;
 
@@ -33,11 +33,7 @@ impl StoreConfig {
     /// Returns a configuration that ignores notices and injects no faults.
     pub fn new(directory: impl Into<PathBuf>, node: NodeId, fleet: Arc<Fleet>, storage_bytes: u64) -> Self {
         let (listener, fault_injector) = (Arc::new(drop), Arc::new(|_| Ok(())));
-        let index_cache_bytes = match fleet.nodes[node.index()].role {
-            Role::Robot => 1 << 20,
-            Role::Satellite => 4 << 20,
-            Role::Station => 64 << 20,
-        };
+        let index_cache_bytes = fleet.nodes[node.index()].get_storage_profile().index_cache_bytes;
         Self {
             directory: directory.into(),
             node,
@@ -49,6 +45,14 @@ impl StoreConfig {
             fault_injector,
             read_fault_injector: None,
         }
+    }
+
+    pub(crate) fn get_node_name(&self) -> &str {
+        &self.fleet.nodes[self.node.index()].name
+    }
+
+    pub(crate) fn get_profile(&self) -> StorageProfile {
+        self.fleet.nodes[self.node.index()].get_storage_profile()
     }
 
     /// Returns an eighth of the space that payloads may not use. The index's log gets two such shares, the reserved space and

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use cairn_model::fleet::Role;
+use cairn_model::storage::StorageProfile;
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
 
@@ -74,10 +74,9 @@ pub fn measure_file_system(directory: &Path) -> Option<FileSystemSpace> {
 
 /// Refuses the directory unless `identity` is that of the node in `config`.
 pub fn check_owner(config: &StoreConfig, identity: &Identity) -> Result<()> {
-    let member = &config.fleet.nodes[config.node.index()];
-    if (&identity.node, identity.role) != (&member.name, member.role) {
-        let (owner, opener) = ((identity.role, &identity.node), (member.role, &member.name));
-        let reason = format!("it belongs to node {owner:?}, not to {opener:?}");
+    let (name, role) = (config.get_node_name(), config.get_profile().name);
+    if identity.node != name || identity.role != role {
+        let reason = format!("it belongs to node {:?} ({}), not to {name:?} ({role})", identity.node, identity.role);
         return Err(StoreError::from_directory(&config.directory, reason));
     }
     Ok(())
@@ -87,6 +86,7 @@ pub fn check_owner(config: &StoreConfig, identity: &Identity) -> Result<()> {
 pub struct Directory {
     pub path: PathBuf,
     pub identity: Identity,
+    pub profile: StorageProfile,
     pub quarantine: Quarantine,
     /// `None` once the index is marked as damaged.
     generation_file: Mutex<Option<File>>,
@@ -101,6 +101,7 @@ impl Directory {
     /// directory, unless `may_replace_identity` lets it assume that the node in `config` is the owner.
     pub fn open(config: &StoreConfig, may_replace_identity: bool) -> Result<Self> {
         let path = config.directory.clone();
+        let profile = config.get_profile();
         let lock = DirectoryLock::acquire(&path)?;
         let stored_identity = match Identity::read(&path) {
             Err(StoreError::IdentityDamaged { .. }) if may_replace_identity => None,
@@ -111,9 +112,8 @@ impl Directory {
             Some(identity) if identity.is_verified() => identity,
             unverified => {
                 let claimed_nonce = unverified.map_or_else(Identity::generate_nonce, |identity| identity.nonce);
-                let member = &config.fleet.nodes[config.node.index()];
-                let segments = Segments::open_read_only(&path);
-                Identity::new(&member.name, member.role, find_nonce(segments, member.role, claimed_nonce)?)
+                let nonce = find_nonce(Segments::open_read_only(&path), &profile, claimed_nonce)?;
+                Identity::new(config.get_node_name(), profile.name, nonce)
             }
         };
         let reserved_space = open_or_create(&path.join(RESERVED_SPACE_FILE))?;
@@ -123,6 +123,7 @@ impl Directory {
         }
         let directory = Self {
             identity,
+            profile,
             quarantine: Quarantine::new(&path, config.get_reserve_share_bytes()),
             generation_file: Mutex::new(Some(open_or_create(&path.join(GENERATION_FILE))?)),
             reserved_space: Mutex::new(reserved_space),
@@ -133,11 +134,6 @@ impl Directory {
         directory
             .retry_with_reserved_space(|_| Ok(directory.identity.write_files(&directory.path, &directory.lock)?))?;
         Ok(directory)
-    }
-
-    /// Returns whether a payload in custody here may be the only copy, as a robot's unsaved captures are.
-    pub fn has_sole_copies(&self) -> bool {
-        self.identity.role == Role::Robot
     }
 
     /// Not synced, and a failure is ignored: an older value is still a lower bound.

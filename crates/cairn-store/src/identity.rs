@@ -8,7 +8,6 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use cairn_model::fleet::Role;
 use serde::{Deserialize, Serialize};
 
 use crate::directory::{open_or_create, sync_directory, write_file_atomically};
@@ -24,7 +23,8 @@ const COPY_FILE: &str = "store.copy.json";
 pub struct Identity {
     format: u32,
     pub node: String,
-    pub role: Role,
+    /// The name of the node's storage profile.
+    pub role: String,
     /// Starts every record. Peers never see it, so no payload can imitate a record.
     pub nonce: u64,
     checksum: Option<String>,
@@ -75,8 +75,8 @@ fn holds_store(directory: &Path) -> bool {
 }
 
 impl Identity {
-    pub fn new(node: &str, role: Role, nonce: u64) -> Self {
-        let mut identity = Self { format: STORE_FORMAT, node: node.into(), role, nonce, checksum: None };
+    pub fn new(node: &str, role: &str, nonce: u64) -> Self {
+        let mut identity = Self { format: STORE_FORMAT, node: node.into(), role: role.into(), nonce, checksum: None };
         identity.checksum = Some(blake3::hash(&identity.encode_file()).to_hex()[..16].into());
         identity
     }
@@ -96,7 +96,7 @@ impl Identity {
         bytes
     }
 
-    pub fn create_store(directory: &Path, node: &str, role: Role) -> Result<()> {
+    pub fn create_store(directory: &Path, node: &str, role: &str) -> Result<()> {
         if holds_store(directory) {
             return Err(StoreError::AlreadyInitialized(directory.into()));
         }
@@ -123,7 +123,7 @@ impl Identity {
         let identity = serde_json::from_slice::<Self>(&bytes);
         // The checksum of this release proves that a higher `format` is a damaged digit.
         let has_known_checksum = identity.as_ref().is_ok_and(|identity| {
-            identity.checksum == Self::new(&identity.node, identity.role, identity.nonce).checksum
+            identity.checksum == Self::new(&identity.node, &identity.role, identity.nonce).checksum
         });
         let format = serde_json::from_slice(&bytes).map_or(0, |FormatOnly { format }| format);
         if format > STORE_FORMAT && !has_known_checksum {

@@ -13,7 +13,6 @@ use crate::index::file::IndexFile;
 use crate::index::read::read_alias_set;
 use crate::index::row::{PayloadRow, select_rows};
 use crate::record::Records;
-use crate::segments::Segments;
 
 /// A read-only view of a data directory. It takes no lock, so the node may be running, frozen or dead. It is `Sync`.
 pub struct Inspector {
@@ -33,8 +32,8 @@ pub struct InspectedPayload {
 
 impl Inspector {
     pub fn open(directory: &Path) -> Result<Self> {
-        let records = Records::new(Segments::open_read_only(directory), &Identity::read(directory)?);
-        Ok(Self { directory: directory.into(), records })
+        Identity::read(directory)?;
+        Ok(Self { directory: directory.into(), records: Records::open_for_lookup(directory) })
     }
 
     /// Returns the whole and partial payloads, in arrival order.

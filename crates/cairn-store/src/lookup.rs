@@ -16,7 +16,7 @@ use crate::index::write::locate_bit;
 use crate::store::Store;
 
 impl Store {
-    /// Returns the items of the whole payloads among `aliases`: the answer to [`cairn_core::driver::Action::Load`].
+    /// Returns the items of the whole payloads among `aliases`.
     pub fn load_items(&self, aliases: &AliasSet) -> Result<Vec<Arc<Item>>> {
         let fleet = self.volume().get_fleet();
         self.read_index(|connection| {

@@ -139,7 +139,7 @@ impl Store {
         let alias = row.location.alias;
         if matches!(error, StoreError::Io(_))
             && error.is_unreadable_record()
-            && self.volume().directory.has_sole_copies()
+            && self.volume().directory.profile.has_sole_copies
             && self.is_in_custody(alias).unwrap_or(true)
         {
             self.volume().unreadable.lock().insert(alias, row.id_prefix);

@@ -3,18 +3,17 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
+use std::path::Path;
 
 use bytes::{Buf, BufMut, Bytes};
 use cairn_model::alias::Alias;
 use cairn_model::chunk::{ChunkHashes, get_table_bytes, hash_chunk};
 use cairn_model::envelope::{Envelope, MAX_ENVELOPE_BYTES};
-use cairn_model::fleet::Role;
 use cairn_model::item::CHUNK_BYTES;
-use cairn_model::storage::StorageClass;
+use cairn_model::storage::{StorageClass, StorageProfile};
 
 use crate::error::{Result, StoreError};
-use crate::identity::Identity;
-use crate::segments::Segments;
+use crate::segments::{SECTOR_BYTES, Segments};
 
 /// Nonce (8), class (1), checksum (8) and envelope length (2).
 const PREFIX_BYTES: usize = 19;
@@ -87,8 +86,8 @@ impl RecordPrefix {
 
 /// Returns the nonce of the records in `segments`, for a directory whose identity has no valid checksum. That is
 /// `claimed_nonce`, unless none of the first records has it.
-pub fn find_nonce(segments: Segments, role: Role, claimed_nonce: u64) -> Result<u64> {
-    let records = Records::new(segments, &Identity::new("", role, claimed_nonce));
+pub fn find_nonce(segments: Segments, profile: &StorageProfile, claimed_nonce: u64) -> Result<u64> {
+    let records = Records::new(segments, profile, claimed_nonce);
     let mut addresses = 0..records.segments.find_end_address()?;
     let mut record_counts = BTreeMap::<u64, usize>::new();
     while record_counts.values().sum::<usize>() < NONCE_SAMPLE_COUNT
@@ -111,14 +110,18 @@ pub fn compute_checksum(address: u64, bytes: &[u8]) -> i64 {
 pub struct Records {
     pub segments: Segments,
     nonce: u64,
-    /// A block where deletions must free whole blocks, and a sector on a station.
+    /// A block where deletions must free whole blocks, and a sector in an archive.
     pub alignment_bytes: u64,
 }
 
 impl Records {
-    pub fn new(segments: Segments, identity: &Identity) -> Self {
-        let alignment_bytes = if identity.role == Role::Station { 512 } else { 4096 };
-        Self { segments, nonce: identity.nonce, alignment_bytes }
+    pub fn new(segments: Segments, profile: &StorageProfile, nonce: u64) -> Self {
+        Self { segments, nonce, alignment_bytes: if profile.is_archive { SECTOR_BYTES } else { 4096 } }
+    }
+
+    /// For reads at known locations, which need neither the nonce nor the alignment.
+    pub fn open_for_lookup(data_directory: &Path) -> Self {
+        Self { segments: Segments::open_read_only(data_directory), nonce: 0, alignment_bytes: SECTOR_BYTES }
     }
 
     pub fn get_range(&self, location: &Location) -> Range<u64> {

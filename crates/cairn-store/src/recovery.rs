@@ -18,9 +18,10 @@ use std::sync::Arc;
 
 use cairn_model::alias::AliasSet;
 use cairn_model::envelope::Envelope;
-use cairn_model::fleet::Role;
 use cairn_model::item::Item;
-use cairn_model::storage::{LostPayload, PartialPayload, RestoredState, StorageClass, get_footprint_bytes};
+use cairn_model::storage::{
+    LostPayload, PartialPayload, RestoredState, StorageClass, StorageProfile, get_footprint_bytes,
+};
 use roaring::RoaringBitmap;
 
 use self::gaps::{Gaps, find_gaps, merge_ranges, subtract_ranges};
@@ -75,7 +76,7 @@ pub struct RecoveredStore {
 
 pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result<RecoveredStore> {
     let directory = Directory::open(config, thoroughness != Thoroughness::Start)?;
-    let records = Records::new(Segments::open_writable(config), &directory.identity);
+    let records = Records::new(Segments::open_writable(config), &directory.profile, directory.identity.nonce);
     records.segments.sync_names()?;
     let mut index_file = IndexFile::detect_format(&config.directory);
     let first_result = directory.retry_with_reserved_space(|_| {
@@ -142,7 +143,7 @@ struct Adoption {
 
 struct Recovery<'a> {
     config: &'a StoreConfig,
-    role: Role,
+    profile: StorageProfile,
     directory: &'a Directory,
     records: &'a Records,
     index: Index,
@@ -151,7 +152,7 @@ struct Recovery<'a> {
 impl<'a> Recovery<'a> {
     fn new(config: &'a StoreConfig, directory: &'a Directory, records: &'a Records, file: &IndexFile) -> Result<Self> {
         let index = Index::open(config, file, records)?;
-        Ok(Self { config, role: directory.identity.role, directory, records, index })
+        Ok(Self { config, profile: directory.profile, directory, records, index })
     }
 
     fn recover_index(mut self, thoroughness: Thoroughness) -> Result<Recovered> {
@@ -159,9 +160,9 @@ impl<'a> Recovery<'a> {
         let min_generation = read_generation(&self.config.directory);
         self.check_index(min_generation.unwrap_or(0), is_repair)?;
         // Without the bound, the index may claim addresses that newer records use. An archive reuses no address.
-        let is_exhaustive = is_repair || (min_generation.is_none() && self.role != Role::Station);
+        let is_exhaustive = is_repair || (min_generation.is_none() && !self.profile.is_archive);
         let missing_rows = find_rows_without_records(&self.index.connection, self.records, is_exhaustive)?;
-        let (records, has_sole_copies) = (self.records, self.directory.has_sole_copies());
+        let (records, has_sole_copies) = (self.records, self.directory.profile.has_sole_copies);
         self.index.advance_generation_to_clock();
         // This commit also syncs any that a killed process left in the page cache, before space is freed on its word.
         self.index.commit_change(Durability::Synced, |change| {
@@ -218,7 +219,7 @@ impl<'a> Recovery<'a> {
         }
         let retained_addresses = merge_ranges(retained.iter().map(|range| range.addresses.clone()).collect());
         let end_address = gaps.end_address.max(self.index.state.recovery_address);
-        let mut allocator = Allocator::new(self.role == Role::Station, end_address);
+        let mut allocator = Allocator::new(self.profile.is_archive, end_address);
         for range in gaps.ranges.iter().flat_map(|gap| subtract_ranges(gap, &retained_addresses)) {
             if records.segments.find_data(range.clone())?.is_some() {
                 records.segments.punch_hole(range.clone())?;
@@ -280,7 +281,8 @@ impl<'a> Recovery<'a> {
     }
 
     fn examine_gaps(&self, gaps: &Gaps, suspect_end: u64) -> Result<Vec<Finding>> {
-        let triage = Triage::new(&self.index.connection, self.records, self.directory.has_sole_copies(), suspect_end)?;
+        let triage =
+            Triage::new(&self.index.connection, self.records, self.directory.profile.has_sole_copies, suspect_end)?;
         let mut findings = Vec::new();
         for gap in &gaps.ranges {
             let max_end_address = if gap.end == gaps.end_address { u64::MAX } else { gap.end };
@@ -331,7 +333,7 @@ impl<'a> Recovery<'a> {
 
     fn read_state(&self, partials: &[(PayloadRow, Envelope)]) -> Result<RestoredState> {
         let connection = &self.index.connection;
-        let read_aliases = if self.role == Role::Station { read_live_alias_set } else { read_alias_set };
+        let read_aliases = if self.profile.is_archive { read_live_alias_set } else { read_alias_set };
         let mut state = RestoredState {
             held: read_aliases(connection, "stored")?,
             custody: read_aliases(connection, "custody")?,
@@ -350,7 +352,7 @@ impl<'a> Recovery<'a> {
                 state.held_footprint_bytes.saturating_sub(get_footprint_bytes(item.size_bytes));
             state.partials.push(PartialPayload { item, chunks: row.chunks.clone().unwrap_or_default() });
         }
-        if self.role != Role::Station {
+        if !self.profile.is_archive {
             state.items = self.read_items()?;
             let footprint_bytes: u64 = state.items.iter().map(|item| get_footprint_bytes(item.size_bytes)).sum();
             let aliases = state.items.iter().map(|item| item.alias);

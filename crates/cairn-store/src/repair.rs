@@ -18,7 +18,6 @@ use crate::index::row::visit_rows;
 use crate::record::Records;
 use crate::recovery::{Thoroughness, is_rebuild_unfinished, recover_store};
 use crate::scrub::DamageReport;
-use crate::segments::Segments;
 use crate::store::Store;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -32,8 +31,8 @@ pub struct RepairReport {
     pub damage: DamageReport,
 }
 
-/// Returns the identity if either file has it, and adds a problem for each file that does not.
-fn check_identity(config: &StoreConfig, problems: &mut Vec<String>) -> Result<Option<Identity>> {
+/// Adds a problem for each identity file that is damaged, and refuses the directory of another node.
+fn check_identity(config: &StoreConfig, problems: &mut Vec<String>) -> Result<()> {
     match Identity::read(&config.directory) {
         Ok(identity) => {
             check_owner(config, &identity)?;
@@ -41,24 +40,21 @@ fn check_identity(config: &StoreConfig, problems: &mut Vec<String>) -> Result<Op
                 let names = identity.list_differing_files(&config.directory);
                 problems.extend(names.into_iter().map(|name| format!("{name} is missing or damaged")));
             }
-            Ok(Some(identity))
         }
         Err(StoreError::IdentityDamaged { cause, .. }) => {
             problems.push(format!("store.json is damaged ({cause}), and has no intact copy"));
-            Ok(None)
         }
-        Err(error) => Err(error),
+        Err(error) => return Err(error),
     }
+    Ok(())
 }
 
 /// Reports the damage in a data directory, and changes no payload, index row or identity.
 pub fn check_directory(config: &StoreConfig) -> Result<RepairReport> {
     let _lock = DirectoryLock::acquire(&config.directory)?;
     let mut report = RepairReport::default();
-    let member = &config.fleet.nodes[config.node.index()];
-    // Reading an indexed record needs no nonce.
-    let identity = check_identity(config, &mut report.problems)?.unwrap_or(Identity::new(&member.name, member.role, 1));
-    let records = Records::new(Segments::open_read_only(&config.directory), &identity);
+    check_identity(config, &mut report.problems)?;
+    let records = Records::open_for_lookup(&config.directory);
     let index_file = IndexFile::detect_format(&config.directory);
     if index_file.is_empty() {
         if read_generation(&config.directory).is_some() || records.segments.find_end_address().is_ok_and(|end| end > 0)

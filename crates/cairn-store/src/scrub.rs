@@ -121,7 +121,7 @@ impl Store {
             quarantine,
             retained_bytes: volume.capacity.get_retained_bytes(),
             unreadable_id_prefixes,
-            has_sole_copies: volume.directory.has_sole_copies(),
+            has_sole_copies: volume.directory.profile.has_sole_copies,
         })
     }
 }

@@ -5,8 +5,8 @@ use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
-use cairn_model::fleet::{Fleet, Role};
-use cairn_model::storage::{RestoredState, Transaction};
+use cairn_model::fleet::Fleet;
+use cairn_model::storage::{RestoredState, StorageProfile, Transaction};
 use rusqlite::Connection;
 
 use crate::capacity::Capacity;
@@ -45,8 +45,8 @@ impl Drop for JoinOnDrop {
 
 impl Store {
     /// Creates an empty store for one node. `directory` is created if it is missing, and may hold other files.
-    pub fn initialize(directory: &Path, node_name: &str, role: Role) -> Result<()> {
-        Identity::create_store(directory, node_name, role)
+    pub fn initialize(directory: &Path, node_name: &str, profile: impl Into<StorageProfile>) -> Result<()> {
+        Identity::create_store(directory, node_name, profile.into().name)
     }
 
     /// Locks the directory, recovers from any crash, and rebuilds the index if it is missing or damaged.

@@ -243,7 +243,7 @@ impl Store {
         if first_envelope.id() != envelope.id() {
             return Err(StoreError::AliasConflict(envelope.alias()));
         }
-        let class = class.get_storage_class(self.volume().directory.identity.role);
+        let class = self.volume().directory.profile.get_storage_class(class);
         let (splitter, writer) = (ChunkSplitter::new(range.clone()), RangeWriter::new(self, extent, range));
         Ok(ReceptionWriter { writer, splitter, envelope: first_envelope, hashes, class })
     }

@@ -4,7 +4,6 @@
 //! upgrade resumes at the next start. A new or rebuilt index runs all of them on empty tables. To change the schema,
 //! append to [`MIGRATIONS`]; never edit or reorder a released entry.
 
-use cairn_model::fleet::Role;
 use rusqlite::Connection;
 
 use super::row::select_rows;
@@ -58,7 +57,7 @@ pub fn migrate_schema(connection: &Connection, config: &StoreConfig, records: &R
 
 /// Derives the spatial rows again from the envelopes, because those of release 75d6e7e had no checksum of any kind.
 fn derive_spatial_rows(connection: &Connection, config: &StoreConfig, records: &Records) -> Result<()> {
-    let copies_header = config.fleet.nodes[config.node.index()].role == Role::Robot;
+    let copies_header = config.get_profile().copies_headers;
     let mut update = connection.prepare("UPDATE payloads SET tile = ?, all_tiles = ? WHERE arrival = ?")?;
     connection.execute_batch("DELETE FROM tiles")?;
     let mut last_arrival = 0;

@@ -5,7 +5,6 @@
 
 use bytes::Bytes;
 use cairn_model::alias::{AliasSet, StreamId};
-use cairn_model::fleet::Role;
 use cairn_model::storage::{RetiredSelection, RetiredStream};
 use roaring::RoaringBitmap;
 use rusqlite::{Connection, Params};
@@ -17,7 +16,7 @@ use crate::record::Records;
 
 /// The migration's backfill: every stream of an existing station is live.
 pub fn mark_all_live(connection: &Connection, config: &StoreConfig, _: &Records) -> Result<()> {
-    if config.fleet.nodes[config.node.index()].role == Role::Station {
+    if config.get_profile().is_archive {
         connection.execute("INSERT INTO live_streams SELECT DISTINCT stream FROM alias_words", [])?;
     }
     Ok(())

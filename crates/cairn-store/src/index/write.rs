@@ -7,9 +7,8 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use cairn_model::alias::{Alias, AliasSet, StreamId};
 use cairn_model::envelope::Envelope;
-use cairn_model::fleet::Role;
 use cairn_model::item::Item;
-use cairn_model::storage::{StorageClass, get_footprint_bytes};
+use cairn_model::storage::{StorageClass, StorageProfile, get_footprint_bytes};
 use cairn_model::value::ValueModel;
 use roaring::RoaringBitmap;
 use rusqlite::{Connection, OptionalExtension, Params, TransactionBehavior, params};
@@ -63,7 +62,7 @@ pub struct Index {
     pub synced_state: IndexState,
     /// No commit has succeeded since the start, or since one failed.
     is_sync_due: bool,
-    role: Role,
+    profile: StorageProfile,
     log_path: PathBuf,
     max_log_bytes: u64,
     fault_injector: FaultInjector,
@@ -101,7 +100,7 @@ impl Index {
             state,
             synced_state: state,
             is_sync_due: true,
-            role: config.fleet.nodes[config.node.index()].role,
+            profile: config.get_profile(),
             log_path: config.directory.join(LOG_FILE),
             max_log_bytes: 2 * checkpoint_bytes,
             fault_injector: config.fault_injector.clone(),
@@ -126,7 +125,7 @@ impl Index {
         self.is_sync_due = true;
         self.connection.pragma_update(None, "synchronous", if is_synced { "FULL" } else { "NORMAL" })?;
         let transaction = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-        let mut index_change = IndexChange { connection: &transaction, state: self.state, role: self.role };
+        let mut index_change = IndexChange { connection: &transaction, state: self.state, profile: self.profile };
         let output = change(&mut index_change)?;
         let state = IndexState { generation: index_change.state.generation + 1, ..index_change.state };
         index_change.execute(
@@ -168,7 +167,7 @@ impl Index {
 pub struct IndexChange<'a> {
     pub connection: &'a Connection,
     pub state: IndexState,
-    role: Role,
+    profile: StorageProfile,
 }
 
 /// Returns the key in `alias_words` of `alias`, and its bit there.
@@ -208,7 +207,7 @@ impl IndexChange<'_> {
         let (metadata, mut chunk_bytes) = (&envelope.header().metadata, None);
         let spatial_rows = match &mut row.chunks {
             // A station's query lists few of the rows that it scans, so longer rows would only slow it.
-            None => Some(SpatialRows::new(item, envelope, model.resolution, self.role == Role::Robot)),
+            None => Some(SpatialRows::new(item, envelope, model.resolution, self.profile.copies_headers)),
             Some(chunks) => {
                 chunks.optimize();
                 chunks.serialize_into(chunk_bytes.insert(Vec::new()))?;
@@ -239,7 +238,7 @@ impl IndexChange<'_> {
         if let Some(spatial_rows) = spatial_rows {
             spatial_rows.insert(self.connection, Holding::Payload, arrival)?;
         }
-        if self.role == Role::Robot && row.is_whole() {
+        if self.profile.has_sole_copies && row.is_whole() {
             delete_loss(self.connection, item.alias)?;
         }
         self.mark_stream_changed(item.alias.stream)?;
@@ -250,7 +249,7 @@ impl IndexChange<'_> {
     }
 
     fn mark_stream_changed(&self, stream: StreamId) -> Result<()> {
-        if self.role == Role::Station { super::streams::mark_live(self.connection, stream) } else { Ok(()) }
+        if self.profile.is_archive { super::streams::mark_live(self.connection, stream) } else { Ok(()) }
     }
 
     /// Removes `row` and keeps its alias's class, for a row that is about to be replaced.

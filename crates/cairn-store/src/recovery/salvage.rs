@@ -81,7 +81,7 @@ impl Salvage {
         let connection = index_file.open_reader();
         let mut salvage = Self::default();
         if let Ok(connection) = &connection
-            && directory.has_sole_copies()
+            && directory.profile.has_sole_copies
         {
             salvage.sole_copies = list_sole_copies(connection, records);
         }
@@ -93,7 +93,8 @@ impl Salvage {
                 tracing::error!(%error, "the control records are lost");
                 directory.quarantine.mark_control_records_lost()?;
                 // They included the node's list of earlier losses.
-                let earlier = directory.quarantine.list_aliases().into_iter().filter(|_| directory.has_sole_copies());
+                let earlier =
+                    directory.quarantine.list_aliases().into_iter().filter(|_| directory.profile.has_sole_copies);
                 salvage.sole_copies.extend(earlier.map(|alias| SoleCopy::new(alias, None)));
             }
         }
