@@ -183,6 +183,13 @@ impl Client {
         self.send_request(self.build_request(Method::POST, &["admin", "records"]).json(&body)).await.map(drop)
     }
 
+    /// Hands a station one signed observation: the frame of its whole payload, then the payload. Returns false if the
+    /// station already held it. Needs the scope `admin`.
+    pub async fn import_observation(&self, frame_and_payload: impl Into<Bytes>) -> Result<bool, Error> {
+        let request = self.build_request(Method::POST, &["admin", "observations"]).build()?;
+        Ok(self.transport.send_request(request, Some(frame_and_payload.into())).await?.0 == StatusCode::CREATED)
+    }
+
     fn build_request(&self, method: Method, path_segments: &[&str]) -> RequestBuilder {
         let mut url = self.base_url.clone();
         url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().push("v1").extend(path_segments);

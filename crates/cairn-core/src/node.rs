@@ -58,6 +58,7 @@ impl Node {
             retired_item_count: restored.retired_item_count,
             changed_retired_streams: std::mem::take(&mut restored.changed_retired_streams),
         };
+        let losses = std::mem::take(&mut restored.lost);
         let mut services = Services::new(Context::new(config, now), restored);
         let role_entries = storage::restore_entries(&mut services, entries);
         let mut role: Box<dyn RoleHandler> = match services.context.role {
@@ -66,6 +67,7 @@ impl Node {
             Role::Station => Box::new(Station::new(&services, restored_archive)),
         };
         role_entries.into_iter().for_each(|(key, value)| role.restore_entry(&mut services, key, value));
+        storage::restore_losses(&mut services, &mut *role, losses);
         role.finish_start(&mut services);
         Self {
             services,

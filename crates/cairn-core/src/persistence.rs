@@ -42,6 +42,11 @@ pub enum EntryKey {
 }
 
 impl EntryKey {
+    /// Returns the alias whose loss this entry records, if it is such an entry.
+    pub fn get_lost_alias(&self) -> Option<Alias> {
+        if let Self::LostId(alias) = self { Some(*alias) } else { None }
+    }
+
     pub fn to_bytes(&self) -> Bytes {
         match self {
             Self::Record(key) => {

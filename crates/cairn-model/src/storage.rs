@@ -67,9 +67,12 @@ impl Member {
     }
 }
 
+/// The part of each payload's footprint that stands for its rows in the index.
+pub const INDEX_FOOTPRINT_BYTES: u64 = 2048;
+
 /// Returns what one payload, whole or partial, counts against [`get_capacity_bytes`], its index entry included.
 pub fn get_footprint_bytes(size_bytes: u32) -> u64 {
-    (u64::from(size_bytes) + u64::from(size_bytes) / 1024 + 1536).next_multiple_of(4096) + 2048
+    (u64::from(size_bytes) + u64::from(size_bytes) / 1024 + 1536).next_multiple_of(4096) + INDEX_FOOTPRINT_BYTES
 }
 
 /// Returns the part of a node's `storage_bytes` that payloads may use. The rest is reserved for control records and

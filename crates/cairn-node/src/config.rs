@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use toml::de::{DeTable, DeValue};
 
 use crate::address::LinkAddress;
+use crate::archive::ArchiveConfig;
 use crate::emulation::EmulationConfig;
 use crate::fleet::files::replace_file;
 
@@ -46,6 +47,7 @@ pub struct Config {
     pub is_event_log_synced: bool,
     pub link: LinkConfig,
     pub api: ApiConfig,
+    pub archive: Option<ArchiveConfig>,
     /// Omitted when default, so that an upgrade brings its own defaults.
     #[serde(default, skip_serializing_if = "is_default_tuning")]
     pub tuning: Tuning,
@@ -170,6 +172,7 @@ impl Config {
             is_event_log_synced: false,
             link: LinkConfig { listen: (Ipv4Addr::UNSPECIFIED, 0).into(), discovery: DiscoveryConfig::default() },
             api: ApiConfig { listen: DEFAULT_API_ADDRESS, tokens: tokens.into(), tls: None },
+            archive: None,
             tuning: Tuning::default(),
             emulation: None,
             path: None,
@@ -214,6 +217,9 @@ impl Config {
     fn validate(&self) -> Result<(), InvalidField> {
         let reject = |field, problem| Err(InvalidField { field, problem });
         let Self { storage_bytes, max_payload_bytes, api: ApiConfig { listen, tokens, tls }, .. } = self;
+        if let Some(archive) = self.archive.as_ref().filter(|archive| !(0.0..=0.9).contains(&archive.local_share)) {
+            return reject("archive.local_share", format!("{} is not from 0 to 0.9", archive.local_share));
+        }
         if *storage_bytes < MIN_STORAGE_BYTES {
             return reject("storage_bytes", format!("{storage_bytes} is below the minimum of {MIN_STORAGE_BYTES}"));
         }

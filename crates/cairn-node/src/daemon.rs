@@ -12,10 +12,12 @@ use cairn_core::Node;
 use cairn_core::config::{BudgetConfig, NodeConfig};
 use cairn_core::driver::Event;
 use cairn_model::fleet::Role;
-use cairn_store::{Notice, Store, StoreConfig};
+use cairn_store::{Notice, StoreConfig};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Notify, Semaphore, oneshot, watch};
 
+use crate::archive::{ArchiveContext, OpenedStore, open_store};
+use crate::capacity::{ARCHIVE_POLL_PERIOD, POLL_PERIOD, ReportedCapacity, poll_capacity};
 use crate::clock::Clock;
 use crate::driver::Driver;
 use crate::event_log::{EventLog, NodeEvent};
@@ -30,9 +32,10 @@ use crate::scrub::scrub_periodically;
 pub struct Daemon {
     handle: NodeHandle,
     link_address: SocketAddr,
-    index_damage: Arc<Notify>,
+    restart_request: Arc<Notify>,
     stop_links: Arc<Notify>,
     threads: Vec<JoinHandle<()>>,
+    archive_worker: Option<Box<dyn Send + Sync>>,
 }
 
 impl Daemon {
@@ -41,6 +44,7 @@ impl Daemon {
         let Bundle { config, id, credentials, keyring, assembler, manifest_records } = bundle;
         let (fleet, plan) = (assembler.get_fleet(), assembler.get_plan());
         let role = fleet.nodes[id.index()].role;
+        let fleet_hash = blake3::hash(&credentials.ca_certificate);
         let tls = TlsConfigs::new(credentials).context("the bundle's key or certificates are invalid")?;
         let clock = Arc::new(Clock::new(config.emulation.as_ref())?);
         let event_log = match &config.event_log {
@@ -51,13 +55,17 @@ impl Daemon {
         let (commands, command_receiver) = mpsc::channel();
         let reporter = Reporter { commands, clock: clock.clone(), event_log: Arc::new(event_log) };
 
-        let index_damage = Arc::new(Notify::new());
+        let restart_request = Arc::new(Notify::new());
         let mut store_config = StoreConfig::new(&config.data_directory, id, fleet.clone(), config.storage_bytes);
-        store_config.listener = Arc::new(build_store_listener(reporter.clone(), index_damage.clone()));
+        store_config.listener = Arc::new(build_store_listener(reporter.clone(), restart_request.clone()));
         let commits = watch::Sender::new(());
         let commit_sender = commits.clone();
         store_config.commit_listener = Arc::new(move || commit_sender.send_replace(()));
-        let (store, restored) = Store::open(&store_config)?;
+        let restart_sender = restart_request.clone();
+        let archive_context =
+            ArchiveContext { fleet_hash, request_restart: Box::new(move || restart_sender.notify_one()) };
+        let OpenedStore { store, restored, archive_health, archive_worker } =
+            open_store(&config, &store_config, archive_context)?;
         let listen = config.link.listen;
         let sockets = bind_sockets(listen).with_context(|| format!("cannot bind link.listen {listen}"))?;
         let link_address = sockets[0].local_addr()?;
@@ -106,14 +114,17 @@ impl Daemon {
             keyring,
             pins: Arc::default(),
             commits,
+            archive_health,
+            reported_capacity: Arc::new(ReportedCapacity::new(config.storage_bytes)),
             uploads: Arc::default(),
             read_ahead_permits,
         };
+        handle.update_capacity();
         // The state machine learns which pages the bundle has, so that no peer resends them.
         let build_event = |request| Event::OperatorRecordsPublished { request, records: manifest_records };
         handle.reporter.submit_command(|driver| driver.start_request(build_event, oneshot::channel().0));
 
-        let (runtime, worker_runtime) = build_link_runtimes(role)?;
+        let (runtime, worker_runtime) = build_link_runtimes(role, archive_worker.is_some())?;
         let workers = worker_runtime.as_ref().unwrap_or(&runtime).handle().clone();
         let links = {
             let _context = runtime.enter();
@@ -122,9 +133,17 @@ impl Daemon {
         };
         let driver = Driver::new(node, handle.clone(), assembler, workers.clone());
         let stop_links = Arc::new(Notify::new());
-        let mut daemon =
-            Self { handle, link_address, index_damage, stop_links: stop_links.clone(), threads: Vec::new() };
+        let mut daemon = Self {
+            handle,
+            link_address,
+            restart_request,
+            stop_links: stop_links.clone(),
+            threads: Vec::new(),
+            archive_worker,
+        };
         workers.spawn(async move { clock.follow_file().await });
+        let poll_period = if daemon.archive_worker.is_some() { ARCHIVE_POLL_PERIOD } else { POLL_PERIOD };
+        workers.spawn(poll_capacity(daemon.handle.clone(), poll_period));
         workers.spawn(scrub_periodically(daemon.handle.clone(), config.storage_bytes));
         daemon.spawn_thread("cairn-driver", move || driver.run_commands(&command_receiver))?;
         daemon.spawn_thread("cairn-socket", move || {
@@ -147,14 +166,16 @@ impl Daemon {
         self.link_address
     }
 
-    /// Completes if the store finds its index damaged. Writes then fail until a restart rebuilds it.
-    pub async fn wait_for_index_damage(&self) {
-        self.index_damage.notified().await;
+    /// Completes if only a restart lets the node go on: its index is damaged, or has gained packs since the start.
+    pub async fn wait_for_restart_request(&self) {
+        self.restart_request.notified().await;
     }
 }
 
 impl Drop for Daemon {
     fn drop(&mut self) {
+        // This also ends the reads of packs for which the links wait.
+        self.archive_worker = None;
         self.stop_links.notify_one();
         self.handle.reporter.submit_command(|driver| driver.is_stopping = true);
         for thread in self.threads.drain(..) {
@@ -164,23 +185,28 @@ impl Drop for Daemon {
     }
 }
 
-fn build_store_listener(reporter: Reporter, index_damage: Arc<Notify>) -> impl Fn(Notice) {
+fn build_store_listener(reporter: Reporter, restart_request: Arc<Notify>) -> impl Fn(Notice) {
     move |notice| match notice {
         Notice::Corrupted { alias, size_bytes } => {
             tracing::error!(%alias, size_bytes, "quarantined a corrupt payload");
             reporter.log_events([NodeEvent::Quarantined { alias }]);
             reporter.report_event(Event::Corrupted { alias, size_bytes });
         }
-        Notice::IndexDamaged => index_damage.notify_one(),
+        Notice::IndexDamaged => restart_request.notify_one(),
     }
 }
 
 /// Returns the runtime that reads the socket, and the one that runs the connections, except on a robot, where the first
 /// does both. As one task among hundreds of connections, the socket's reader would starve under load.
-fn build_link_runtimes(role: Role) -> Result<(Runtime, Option<Runtime>)> {
+fn build_link_runtimes(role: Role, has_archive: bool) -> Result<(Runtime, Option<Runtime>)> {
     let build_runtime = |builder: &mut Builder| builder.thread_name("cairn-link").enable_all().build();
     let worker_count = thread::available_parallelism()?.get().min(3);
-    let workers = (role != Role::Robot)
-        .then(|| build_runtime(Builder::new_multi_thread().worker_threads(worker_count).max_blocking_threads(6)));
+    // Each link may wait for the object store, and none of those waits may delay a reception.
+    let blocking_thread_count = if has_archive { 512 } else { 6 };
+    let workers = (role != Role::Robot).then(|| {
+        build_runtime(
+            Builder::new_multi_thread().worker_threads(worker_count).max_blocking_threads(blocking_thread_count),
+        )
+    });
     Ok((build_runtime(Builder::new_current_thread().max_blocking_threads(2))?, workers.transpose()?))
 }

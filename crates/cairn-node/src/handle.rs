@@ -11,13 +11,16 @@ use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::clock::ClockView;
 use cairn_model::fix::Fix;
 use cairn_model::fleet::{Fleet, NodeId};
+use cairn_model::frame::Frame;
 use cairn_model::grid::Position;
 use cairn_model::item::Item;
 use cairn_model::plan::ContactPlan;
 use cairn_model::record::Record;
-use cairn_store::{Store, StoreError};
+use cairn_store::{ReceptionWriter, Store, StoreError};
 use tokio::sync::{Semaphore, oneshot, watch};
 
+use crate::archive::HealthReader;
+use crate::capacity::ReportedCapacity;
 use crate::clock::Clock;
 use crate::driver::{Command, Driver};
 use crate::event_log::{EventLog, NodeEvent};
@@ -161,6 +164,8 @@ pub struct NodeHandle {
     pub(crate) keyring: Arc<Keyring>,
     pub(crate) pins: Arc<Pins>,
     pub(crate) commits: watch::Sender<()>,
+    pub(crate) archive_health: Option<HealthReader>,
+    pub(crate) reported_capacity: Arc<ReportedCapacity>,
     pub(crate) uploads: Arc<Uploads>,
     pub(crate) read_ahead_permits: Arc<Semaphore>,
 }
@@ -203,6 +208,14 @@ impl NodeHandle {
             Ok(panic) => std::panic::resume_unwind(panic),
             Err(_) => NodeError::Stopping,
         })
+    }
+
+    /// Verifies the origin's signature, stamps the envelope, and starts to store the frame's range. It may block.
+    pub(crate) fn begin_reception(&self, mut frame: Frame) -> Result<ReceptionWriter, StoreError> {
+        let snapshot = self.get_snapshot();
+        frame.envelope.verify(&snapshot.fleet, &*self.keyring)?;
+        frame.envelope = frame.envelope.with_arrival_stamp(&snapshot.clock, self.now(), &snapshot.fleet);
+        self.store.begin_reception(frame)
     }
 
     /// Protects those of `aliases` that are held, and absent from [`Snapshot::pending_deletions`], after this call.

@@ -7,6 +7,8 @@ pub mod emulation;
 pub mod event_log;
 pub mod fleet;
 
+mod archive;
+mod capacity;
 mod clock;
 mod daemon;
 mod driver;
@@ -18,6 +20,7 @@ mod process;
 mod put;
 mod scrub;
 
+pub use archive::ArchiveConfig;
 pub use daemon::Daemon;
 pub use handle::{NodeError, NodeHandle, Pass, Refusal, Snapshot};
 pub use process::{ReadyMessage, run_process};

@@ -36,11 +36,11 @@ pub struct ReadyMessage {
 enum StopCause {
     Signal,
     StdinClosed,
-    IndexDamaged,
+    RestartRequested,
 }
 
-/// Runs the node of `bundle_directory` on the main thread until SIGTERM or SIGINT. If its index is damaged, the process
-/// executes itself again, because opening the store rebuilds the index.
+/// Runs the node of `bundle_directory` on the main thread until SIGTERM or SIGINT. If the node needs a restart, the process
+/// executes itself again, as it does to rebuild a damaged index.
 pub fn run_process(bundle_directory: &Path, exits_on_stdin_close: bool) -> Result<()> {
     // The allocator asks for huge pages, which cost a node megabytes per thread: see journal/daemon.md.
     #[cfg(target_os = "linux")]
@@ -48,12 +48,15 @@ pub fn run_process(bundle_directory: &Path, exits_on_stdin_close: bool) -> Resul
     let bundle = Bundle::load(bundle_directory)?;
     initialize_logging(bundle.config.log_format)?;
     exit_on_panic();
+    // Each connection may wait for the object store, and none of those waits may delay a query.
+    let blocking_thread_count = API_BLOCKING_THREAD_COUNT
+        + if bundle.config.archive.is_some() { api::MAX_CONNECTION_COUNT as usize } else { 0 };
     let mut builder = tokio::runtime::Builder::new_current_thread();
-    builder.max_blocking_threads(API_BLOCKING_THREAD_COUNT).thread_name(API_THREAD_NAME).enable_all();
+    builder.max_blocking_threads(blocking_thread_count).thread_name(API_THREAD_NAME).enable_all();
     let cause = builder.build()?.block_on(serve_requests(bundle, exits_on_stdin_close))?;
-    if cause == StopCause::IndexDamaged {
+    if cause == StopCause::RestartRequested {
         let error = process::Command::new(env::current_exe()?).args(env::args_os().skip(1)).exec();
-        return Err(error).context("cannot restart to rebuild the damaged index");
+        return Err(error).context("cannot restart to open the store again");
     }
     Ok(())
 }
@@ -78,7 +81,7 @@ async fn serve_requests(bundle: Bundle, exits_on_stdin_close: bool) -> Result<St
         _ = terminate.recv() => StopCause::Signal,
         _ = interrupt.recv() => StopCause::Signal,
         () = wait_for_stdin_close(), if exits_on_stdin_close => StopCause::StdinClosed,
-        () = daemon.wait_for_index_damage() => StopCause::IndexDamaged,
+        () = daemon.wait_for_restart_request() => StopCause::RestartRequested,
     };
     tracing::info!(?cause, "stopping");
     drop(stop_server);
@@ -94,7 +97,7 @@ async fn wait_for_stdin_close() {
 }
 
 fn initialize_logging(format: LogFormat) -> Result<()> {
-    let filter = env::var(LOG_FILTER_VARIABLE).unwrap_or_else(|_| "info".into());
+    let filter = env::var(LOG_FILTER_VARIABLE).unwrap_or_else(|_| "info,object_store=warn".into());
     let filter: Targets = filter.parse().with_context(|| format!("{LOG_FILTER_VARIABLE} {filter:?} is invalid"))?;
     let layer = tracing_subscriber::fmt::layer().with_writer(io::stderr).with_target(false).log_internal_errors(false);
     let layer = match format {

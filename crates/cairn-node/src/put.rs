@@ -112,6 +112,7 @@ impl NodeHandle {
     }
 
     async fn request_admission(&self, size_bytes: u32) -> Result<Admission, NodeError> {
+        self.update_capacity();
         let admission = self.submit_request(move |request| Event::PutRequested { request, size_bytes }).await?;
         Ok(admission.expect("a put that is not refused is admitted"))
     }

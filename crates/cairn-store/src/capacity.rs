@@ -6,20 +6,23 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use cairn_model::storage::get_capacity_bytes;
+use cairn_model::storage::{INDEX_FOOTPRINT_BYTES, get_capacity_bytes};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::config::StoreConfig;
 use crate::directory::{Directory, measure_file_system};
+use crate::packs::ArchiveState;
 
 /// How long a write that failed for lack of space bounds the capacity. A user's or project's disk quota shows only so.
 const FAILED_WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Capacity {
-    /// The bound on the footprint of all payloads.
+    /// The bound on the footprint of the payloads on the local disk.
     pub capacity_bytes: u64,
     pub used_bytes: u64,
+    /// The footprint of the payloads that are only in packs. It counts in neither of the above.
+    pub packed_bytes: u64,
     /// The file system, and not `storage_bytes`, sets `capacity_bytes`.
     pub is_limited_by_file_system: bool,
 }
@@ -31,6 +34,8 @@ pub struct CapacityMeter {
     unwritten_bytes: AtomicU64,
     /// Damaged records that remain in the segments.
     retained_bytes: AtomicU64,
+    packed_count: AtomicU64,
+    packed_bytes: AtomicU64,
     /// When a write last failed for lack of space, and the footprint of everything else at that time.
     failed_write: Mutex<Option<(Instant, u64)>>,
     was_limited_by_file_system: AtomicBool,
@@ -47,6 +52,8 @@ impl CapacityMeter {
             margin_bytes: 4 * config.get_reserve_share_bytes(),
             unwritten_bytes: AtomicU64::new(0),
             retained_bytes: AtomicU64::new(0),
+            packed_count: AtomicU64::new(0),
+            packed_bytes: AtomicU64::new(0),
             failed_write: Mutex::default(),
             was_limited_by_file_system: AtomicBool::new(false),
             deletion_lock: Mutex::default(),
@@ -54,9 +61,14 @@ impl CapacityMeter {
         }
     }
 
-    /// Returns the capacity of a store without damage on a large disk.
+    /// Returns the capacity of a store without damage on a large disk. A packed payload keeps its rows in the index.
     pub fn get_quota_bytes(&self) -> u64 {
-        self.quota_bytes
+        self.quota_bytes.saturating_sub(self.packed_count.load(Ordering::Relaxed) * INDEX_FOOTPRINT_BYTES)
+    }
+
+    pub fn set_packed_totals(&self, state: &ArchiveState) {
+        self.packed_count.store(state.packed_count, Ordering::Relaxed);
+        self.packed_bytes.store(state.packed_footprint_bytes, Ordering::Relaxed);
     }
 
     pub fn add_unwritten_bytes(&self, bytes: u64) {
@@ -95,12 +107,12 @@ impl CapacityMeter {
     /// Returns the footprint up to which the store begins writes. It exceeds the capacity that the state machine knows,
     /// so that a write which that has admitted is refused only if the disk has filled meanwhile.
     pub fn measure_write_limit(&self, directory: &Directory, used_bytes: u64) -> u64 {
-        self.quota_bytes.min(self.measure_file_system_limit(directory, used_bytes, self.margin_bytes / 2))
+        self.get_quota_bytes().min(self.measure_file_system_limit(directory, used_bytes, self.margin_bytes / 2))
     }
 
     pub fn measure_capacity(&self, directory: &Directory, used_bytes: u64) -> Capacity {
         let damaged_bytes = directory.quarantine.get_excess_bytes() + self.get_retained_bytes();
-        let quota_limit = self.quota_bytes.saturating_sub(damaged_bytes);
+        let quota_limit = self.get_quota_bytes().saturating_sub(damaged_bytes);
         let deletion_guard = self.deletion_lock.try_lock();
         let mut file_system_limit = self.measure_file_system_limit(directory, used_bytes, self.margin_bytes);
         if deletion_guard.is_none() {
@@ -117,6 +129,11 @@ impl CapacityMeter {
         let is_limited_by_file_system = file_system_limit < quota_limit;
         self.last_capacity_bytes.store(capacity_bytes, Ordering::Relaxed);
         self.was_limited_by_file_system.store(is_limited_by_file_system, Ordering::Relaxed);
-        Capacity { capacity_bytes, used_bytes, is_limited_by_file_system }
+        Capacity {
+            capacity_bytes,
+            used_bytes,
+            packed_bytes: self.packed_bytes.load(Ordering::Relaxed),
+            is_limited_by_file_system,
+        }
     }
 }

@@ -30,12 +30,15 @@ pub struct FinishedWrite {
     pub failed_sync_count: u64,
 }
 
+pub type PackChange = Box<dyn Fn(&mut Group) -> Result<()> + Send>;
+
 pub enum Change {
     Write(Box<FinishedWrite>),
     Transaction(Transaction),
     Headers(HeaderChange),
     /// Removes the row, unless it has been deleted or replaced since it was read.
     Quarantine(PayloadRow),
+    Packs(PackChange),
 }
 
 /// What a [`Change::Write`] achieved.
@@ -55,6 +58,8 @@ pub enum Effect {
     Deleted(PayloadRow),
     /// The row is gone, and its damaged record stays in the segments.
     Retained(PayloadRow),
+    /// The rows of these local records now point to a pack.
+    MovedToPack(Vec<Location>),
 }
 
 /// The outer error fails the whole group. The inner one refuses one change, which then has had no effect.
@@ -75,6 +80,7 @@ impl Group<'_, '_> {
             Change::Transaction(transaction) => self.apply_transaction(transaction),
             Change::Headers(change) => apply_header_change(self.index, change).map(|()| Ok(Outcome::default())),
             Change::Quarantine(row) => self.apply_quarantine(row),
+            Change::Packs(change) => change(self).map(|()| Ok(Outcome::default())),
         }
     }
 
@@ -96,7 +102,7 @@ impl Group<'_, '_> {
             self.index.set_class(&aliases, StorageClass::Custody)?;
         }
         // Each write leaves its own class in the head, or none if its bytes were discarded.
-        if let Some(row) = previous
+        if let Some(row) = previous.filter(|row| !row.is_packed())
             && self.index.find_in_custody(&aliases)?.is_some()
         {
             self.effects.push(Effect::EnteredCustody(row.location));
@@ -169,7 +175,9 @@ impl Group<'_, '_> {
 
     fn apply_quarantine(&mut self, row: &PayloadRow) -> ChangeResult {
         let location = row.location;
-        if find_row(self.index.connection, location.alias)?.is_none_or(|current| current.arrival != row.arrival) {
+        if find_row(self.index.connection, location.alias)?
+            .is_none_or(|current| (current.arrival, current.location) != (row.arrival, location))
+        {
             return Ok(Err(StoreError::NotHeld(location.alias)));
         }
         let was_in_custody = self.index.find_in_custody(&AliasSet::from_iter([location.alias]))?.is_some();
@@ -183,7 +191,9 @@ impl Group<'_, '_> {
         let (quarantine, records) = (&self.volume.directory.quarantine, &self.volume.records);
         let range =
             DamagedRange { addresses: location.address..location.get_end_address(), alias: Some(location.alias) };
-        if (is_sole_copy || was_in_custody && quarantine.has_room(range.addresses.end - range.addresses.start))
+        // A pack is immutable, so it keeps its damaged records itself.
+        if !row.is_packed()
+            && (is_sole_copy || was_in_custody && quarantine.has_room(range.addresses.end - range.addresses.start))
             && let Err(error) = quarantine.copy_range(&records.segments, &range)
         {
             tracing::warn!(%error, alias = %location.alias, "cannot copy a record to the quarantine");

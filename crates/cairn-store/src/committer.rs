@@ -14,6 +14,7 @@ use crate::error::{Result, StoreError};
 use crate::index::row::find_row;
 use crate::index::summaries::{WINDOW_ARRIVAL_COUNT, summarize_window};
 use crate::index::write::{Durability, Index};
+use crate::packs::{FIRST_PACKED_ADDRESS, read_archive_state};
 use crate::volume::{Extent, Volume};
 
 /// Only a bulk load has this many jobs waiting. A large group writes each page of the index by id once, not once per row.
@@ -88,6 +89,12 @@ impl Committer {
             result
         })?;
         volume.directory.write_generation(self.index.synced_state.generation);
+        if changes.iter().any(|change| matches!(change, Change::Packs(_) | Change::Quarantine(_))) {
+            match read_archive_state(&self.index.connection) {
+                Ok(state) => volume.capacity.set_packed_totals(&state),
+                Err(error) => volume.report_index_damage(&error),
+            }
+        }
         volume.run_deletions(|| effects.into_iter().for_each(|effect| self.apply_effect(effect)));
         self.undecided.clear();
         Ok(results)
@@ -145,12 +152,15 @@ impl Committer {
                     self.partials.remove(&extent.location.alias);
                 }
             }
+            Effect::EnteredCustody(location) if location.address >= FIRST_PACKED_ADDRESS => {}
             Effect::EnteredCustody(location) => {
                 if let Err(error) = self.volume.records.mark_custody(&location) {
                     tracing::warn!(%error, alias = %location.alias, "cannot mark a record as custody");
                 }
             }
             Effect::Retained(row) => self.volume.retain_damaged_record(row.location),
+            Effect::MovedToPack(locations) => self.volume.release_adjacent_records(locations),
+            Effect::Deleted(row) if row.is_packed() => {}
             Effect::Deleted(row) if row.is_whole() => self.volume.release_whole_record(row.location),
             Effect::Deleted(row) => drop(self.partials.remove(&row.location.alias)),
         }

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use cairn_model::storage::StorageProfile;
@@ -19,7 +19,7 @@ use crate::segments::{SEGMENT_DIRECTORY, Segments};
 const GENERATION_FILE: &str = "generation";
 const RESERVED_SPACE_FILE: &str = "ballast";
 const MAX_RESERVED_SPACE_BYTES: u64 = 4 << 20;
-const RESERVED_SPACE_STEP_BYTES: u64 = 64 << 10;
+const RESERVED_SPACE_STEP_BYTES: u64 = 16 << 10;
 /// Exceeds the generation of every index, so that the next start rebuilds it.
 const DAMAGED_GENERATION: i64 = i64::MAX;
 
@@ -72,6 +72,11 @@ pub fn measure_file_system(directory: &Path) -> Option<FileSystemSpace> {
     Some(FileSystemSpace { total_bytes, available_bytes: status.f_bavail.saturating_mul(status.f_frsize) })
 }
 
+/// Returns whether a start may need the reserved space.
+pub fn is_nearly_full(directory: &Path) -> bool {
+    measure_file_system(directory).is_some_and(|space| space.available_bytes < 2 * MAX_RESERVED_SPACE_BYTES)
+}
+
 /// Refuses the directory unless `identity` is that of the node in `config`.
 pub fn check_owner(config: &StoreConfig, identity: &Identity) -> Result<()> {
     let (name, role) = (config.get_node_name(), config.get_profile().name);
@@ -117,8 +122,13 @@ impl Directory {
             }
         };
         let reserved_space = open_or_create(&path.join(RESERVED_SPACE_FILE))?;
+        // A sparse copy of the directory keeps the file's length, but not its blocks.
+        let metadata = reserved_space.metadata()?;
+        if metadata.blocks() * 512 < metadata.len() {
+            reserved_space.set_len(0)?;
+        }
         // A start writes several files, and SQLite cannot report every kind of failed allocation.
-        if measure_file_system(&path).is_some_and(|space| space.available_bytes < MAX_RESERVED_SPACE_BYTES) {
+        if is_nearly_full(&path) {
             reserved_space.set_len(0)?;
         }
         let directory = Self {

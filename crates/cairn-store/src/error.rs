@@ -46,6 +46,8 @@ pub enum StoreError {
     Corrupt(Alias),
     #[error("the index is damaged, and the next start rebuilds it: {0}")]
     IndexDamaged(String),
+    #[error("the archive's object store is unavailable: {0}")]
+    ArchiveUnavailable(String),
     #[error("disk operation failed: {0}")]
     Io(Arc<io::Error>),
 }

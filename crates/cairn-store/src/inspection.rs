@@ -12,6 +12,7 @@ use crate::index::INDEX_FILE;
 use crate::index::file::IndexFile;
 use crate::index::read::read_alias_set;
 use crate::index::row::{PayloadRow, select_rows};
+use crate::packs::FIRST_PACKED_ADDRESS;
 use crate::record::Records;
 
 /// A read-only view of a data directory. It takes no lock, so the node may be running, frozen or dead. It is `Sync`.
@@ -36,7 +37,7 @@ impl Inspector {
         Ok(Self { directory: directory.into(), records: Records::open_for_lookup(directory) })
     }
 
-    /// Returns the whole and partial payloads, in arrival order.
+    /// Returns the whole and partial payloads on the local disk, in arrival order.
     pub fn list_payloads(&self) -> Result<Vec<InspectedPayload>> {
         self.read_index(|connection| {
             let custody = read_alias_set(connection, "custody")?;
@@ -45,7 +46,10 @@ impl Inspector {
                 let class = if custody.contains(alias) { StorageClass::Custody } else { StorageClass::Cache };
                 InspectedPayload { alias, size_bytes, class, is_complete: row.is_whole(), row }
             };
-            Ok(select_rows(connection, "ORDER BY arrival", [])?.into_iter().map(describe).collect())
+            Ok(select_rows(connection, "WHERE +address < ? ORDER BY arrival", [FIRST_PACKED_ADDRESS.cast_signed()])?
+                .into_iter()
+                .map(describe)
+                .collect())
         })
     }
 

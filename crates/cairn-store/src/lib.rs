@@ -1,7 +1,9 @@
 //! Durable payloads and index of a Cairn node: the real side of [`cairn_model::storage`].
 //!
 //! Payloads are self-describing records in sparse segment files, and SQLite indexes them; docs/formats.md gives the
-//! layout. Callers read and write on their own threads. The store's one thread syncs all finished writes as a group,
+//! layout. An archive can move records to `packs` in an object store; both tiers are a `PayloadStore`.
+//!
+//! Callers read and write on their own threads. The store's one thread syncs all finished writes as a group,
 //! commits them together with any pending transactions, and runs their callbacks in the order of submission.
 //!
 //! Every method that returns a `Result` may block on the disk. Callbacks must not call those methods.
@@ -14,6 +16,7 @@ mod committer;
 mod config;
 mod directory;
 mod error;
+mod extraction;
 mod header_table;
 mod headers;
 mod identity;
@@ -21,7 +24,9 @@ mod index;
 mod inspection;
 mod listing;
 mod lookup;
+mod packs;
 mod payload;
+mod payload_store;
 mod quarantine;
 mod record;
 mod recovery;
@@ -40,11 +45,16 @@ pub use capacity::Capacity;
 pub use chunking::PayloadHasher;
 pub use config::{DurableStep, FaultInjector, Notice, ReadFaultInjector, StoreConfig};
 pub use error::StoreError;
+pub use extraction::{ExtractedRecord, Extraction};
 pub use headers::{HeaderArena, HeaderKey};
 pub use index::corrections::StoredCorrection;
 pub use index::tiles::Holding;
 pub use inspection::{InspectedPayload, Inspector};
 pub use listing::{ListingFilter, ListingPage};
+pub use packs::{
+    ArchiveBinding, ArchiveState, BuiltPack, IndexedPack, PackEntry, PackPlan, PackReader, PackScan, Planning,
+    StoredPack, scan_pack,
+};
 pub use payload::PayloadReader;
 pub use quarantine::QuarantineSummary;
 pub use repair::{RepairReport, check_directory, repair_directory};

@@ -8,7 +8,7 @@ use std::sync::mpsc;
 
 use bytes::Bytes;
 use cairn_model::alias::Alias;
-use cairn_model::chunk::get_chunk_indexes;
+use cairn_model::chunk::{ChunkHashes, get_chunk_indexes};
 use cairn_model::envelope::Envelope;
 use cairn_model::frame::{Frame, validate_range};
 use cairn_model::item::{ByteRange, CHUNK_BYTES};
@@ -19,38 +19,103 @@ use crate::change::Change;
 use crate::config::Notice;
 use crate::error::{Result, StoreError};
 use crate::index::row::{PayloadRow, find_row, find_whole_rows};
-use crate::record::{RecordHead, Records};
+use crate::payload_store::{LoadedBytes, PayloadStore};
 use crate::store::Store;
 
-/// Yields the verified chunks of a range. It holds no file descriptor and no buffer.
+/// What [`PayloadReader::read_chunk`] fetches at once from a pack. A request costs about as much as this many bytes.
+const PACK_READ_AHEAD_BYTES: usize = 1 << 20;
+
+/// Yields the verified chunks of a range. It holds no file descriptor, and a buffer only if it reads from a pack.
 pub struct PayloadReader {
     store: Store,
     row: PayloadRow,
-    head: RecordHead,
+    envelope: Envelope,
+    cache: RecordCache,
     range: ByteRange,
     unread_chunks: Range<u32>,
 }
 
+/// What a reader has read of its record, apart from the chunks that it has yielded.
+#[derive(Default)]
+struct RecordCache {
+    /// Those of a packed record are read in the same request as its first chunks, where possible.
+    hashes: Option<ChunkHashes>,
+    packed_bytes: LoadedBytes,
+}
+
+impl RecordCache {
+    /// Returns the first of `chunk_indexes`. From a pack, it fetches the others with it.
+    fn read_chunk(&mut self, store: &Store, row: &PayloadRow, chunk_indexes: Range<u32>) -> Result<Bytes> {
+        let (location, index) = (row.get_record_location(), chunk_indexes.start);
+        if !row.is_packed() {
+            let hashes = self.hashes.as_ref().expect("opening a local record reads its head");
+            return store.volume().records.read_chunk(&location, hashes, index);
+        }
+        if !self.packed_bytes.contains_range(&location.get_chunk_addresses(index..index + 1)) {
+            let (pack, mut addresses) =
+                (store.open_pack(row.location.address)?, location.get_chunk_addresses(chunk_indexes));
+            if self.hashes.is_none() && index == 0 {
+                addresses.start = location.address;
+            } else if self.hashes.is_none() {
+                self.hashes = Some(pack.read_head(&location)?.hashes);
+            }
+            self.packed_bytes = LoadedBytes { start_address: addresses.start, bytes: pack.read_bytes(addresses)? };
+        }
+        // After a failure, a second attempt fetches the bytes again.
+        let bytes = std::mem::take(&mut self.packed_bytes);
+        let hashes = match self.hashes.take() {
+            Some(hashes) => hashes,
+            None => bytes.read_head(&location)?.hashes,
+        };
+        let chunk = bytes.read_chunk(&location, self.hashes.insert(hashes), index)?;
+        if bytes.contains_range(&location.get_chunk_addresses(index + 1..index + 2))
+            && (index + 1) * CHUNK_BYTES < location.size_bytes
+        {
+            self.packed_bytes = bytes;
+        }
+        Ok(chunk)
+    }
+}
+
 impl PayloadReader {
-    fn open(store: &Store, row: PayloadRow, range: ByteRange) -> Result<Self> {
-        let head = store.read_record(&row, |records| records.read_head(&row.location))?;
-        Ok(Self { store: store.clone(), row, head, unread_chunks: get_chunk_indexes(&range), range })
+    fn open(store: &Store, mut row: PayloadRow, range: ByteRange) -> Result<Self> {
+        let records = &store.volume().records;
+        let (envelope, hashes) = store.read_row(&mut row, |row| {
+            if row.is_packed() {
+                return Ok((row.read_envelope(records)?, None));
+            }
+            records.read_head(&row.location).map(|head| (head.envelope, Some(head.hashes)))
+        })?;
+        let cache = RecordCache { hashes, ..RecordCache::default() };
+        Ok(Self { store: store.clone(), row, envelope, cache, unread_chunks: get_chunk_indexes(&range), range })
     }
 
     pub fn envelope(&self) -> &Envelope {
-        &self.head.envelope
+        &self.envelope
     }
 
-    /// Returns the frame that precedes this range on the wire.
+    /// Returns whether each read is a request to the object store.
+    pub fn is_packed(&self) -> bool {
+        self.row.is_packed()
+    }
+
+    /// Returns the frame that precedes this range on the wire. Panics if the payload is packed and no chunk has been read.
     pub fn to_frame(&self, class: TransferClass) -> Frame {
-        Frame { envelope: self.envelope().clone(), range: self.range.clone(), class, hashes: self.head.hashes.clone() }
+        let hashes = self.cache.hashes.clone().expect("a chunk has been read");
+        Frame { envelope: self.envelope.clone(), range: self.range.clone(), class, hashes }
     }
 
     /// Returns the next chunk, or `None` at the end of the range. Fails with [`StoreError::NotHeld`] if the payload
     /// has been deleted, and with [`StoreError::Corrupt`] after quarantining it.
     pub fn read_chunk(&mut self) -> Result<Option<Bytes>> {
+        self.read_next_chunk(PACK_READ_AHEAD_BYTES)
+    }
+
+    fn read_next_chunk(&mut self, read_ahead_bytes: usize) -> Result<Option<Bytes>> {
         let Some(index) = self.unread_chunks.clone().next() else { return Ok(None) };
-        let chunk = self.store.read_record(&self.row, |records| records.read_chunk(&self.head, index))?;
+        let chunk_count = read_ahead_bytes.div_ceil(CHUNK_BYTES as usize).min(self.unread_chunks.len()) as u32;
+        let (store, cache) = (&self.store, &mut self.cache);
+        let chunk = store.read_row(&mut self.row, |row| cache.read_chunk(store, row, index..index + chunk_count))?;
         self.unread_chunks.start += 1;
         let offset = index * CHUNK_BYTES;
         let start = self.range.start.saturating_sub(offset) as usize;
@@ -64,16 +129,17 @@ impl PayloadReader {
     }
 
     /// Verifies the unread chunks, without consuming any.
-    pub fn verify_range(self) -> Result<Self> {
-        self.store.read_record(&self.row, |records| records.verify_chunks(&self.head, self.unread_chunks.clone()))?;
-        Ok(self)
+    pub fn verify_range(mut self) -> Result<Self> {
+        let unread_chunks = self.unread_chunks.clone();
+        while self.read_chunk()?.is_some() {}
+        Ok(Self { unread_chunks, ..self })
     }
 
     /// Reads at least `min_bytes`, or all that remain.
     pub fn read_block(&mut self, min_bytes: usize) -> Result<Vec<u8>> {
         let mut bytes = Vec::with_capacity(self.range.len().min(min_bytes));
         while bytes.len() < min_bytes
-            && let Some(chunk) = self.read_chunk()?
+            && let Some(chunk) = self.read_next_chunk(min_bytes - bytes.len())?
         {
             bytes.extend_from_slice(&chunk);
         }
@@ -122,15 +188,45 @@ impl Store {
         result
     }
 
-    /// Runs `read` on the record of `row`, and quarantines the record if it is corrupt.
-    pub(crate) fn read_record<T>(&self, row: &PayloadRow, read: impl FnOnce(&Records) -> Result<T>) -> Result<T> {
-        read(&self.volume().records).map_err(|error| {
-            if !self.must_quarantine(row, &error) {
-                return error;
+    /// Runs `read` on `row`, and quarantines its record if that is corrupt. A read of a packed record is repeated first,
+    /// because the record may have just moved there, or the network may have altered it; `row` is then updated.
+    pub(crate) fn read_row<T>(
+        &self,
+        row: &mut PayloadRow,
+        mut read: impl FnMut(&PayloadRow) -> Result<T>,
+    ) -> Result<T> {
+        let mut result = read(row);
+        if result.as_ref().is_err_and(StoreError::is_unreadable_record)
+            && let Some(current) = self.read_index(|connection| find_row(connection, row.location.alias))?
+            && current.is_packed()
+            && current.arrival == row.arrival
+        {
+            *row = current;
+            result = read(row);
+        }
+        result.map_err(|error| self.handle_read_error(row, error))
+    }
+
+    /// Quarantines `row` if `error` calls for that, and returns the error for the reader.
+    pub(crate) fn handle_read_error(&self, row: &PayloadRow, error: StoreError) -> StoreError {
+        if !self.must_quarantine(row, &error) {
+            return error;
+        }
+        let result = self.start_quarantine(row).recv();
+        result.ok().and_then(Result::err).unwrap_or(StoreError::Corrupt(row.location.alias))
+    }
+
+    /// Waits for the results of [`Self::start_quarantine`], and returns the number of removed rows.
+    pub(crate) fn wait_for_removals(removals: Vec<mpsc::Receiver<Result<()>>>) -> Result<u64> {
+        let mut removed_count = 0;
+        for result in removals.iter().filter_map(|removal| removal.recv().ok()) {
+            match result {
+                Ok(()) => removed_count += 1,
+                Err(StoreError::NotHeld(_)) => {}
+                Err(error) => return Err(error),
             }
-            let result = self.start_quarantine(row).recv();
-            result.ok().and_then(Result::err).unwrap_or(StoreError::Corrupt(row.location.alias))
-        })
+        }
+        Ok(removed_count)
     }
 
     /// Returns whether `error`, from a read of `row`, removes the payload. A media error may be transient, so a sole

@@ -13,6 +13,7 @@ use cairn_model::item::CHUNK_BYTES;
 use cairn_model::storage::{StorageClass, StorageProfile};
 
 use crate::error::{Result, StoreError};
+use crate::payload_store::PayloadStore;
 use crate::segments::{SECTOR_BYTES, Segments};
 
 /// Nonce (8), class (1), checksum (8) and envelope length (2).
@@ -42,8 +43,18 @@ impl Location {
         Self { alias: envelope.alias(), address, envelope_bytes, size_bytes }
     }
 
+    /// Returns the length of what precedes the chunk hashes.
+    pub fn get_prefix_bytes(&self) -> usize {
+        PREFIX_BYTES + usize::from(self.envelope_bytes)
+    }
+
+    pub fn get_chunk_addresses(&self, chunk_indexes: Range<u32>) -> Range<u64> {
+        let get_address = |index: u32| self.get_payload_address(index.saturating_mul(CHUNK_BYTES).min(self.size_bytes));
+        get_address(chunk_indexes.start)..get_address(chunk_indexes.end)
+    }
+
     pub fn get_payload_address(&self, offset: u32) -> u64 {
-        let head_bytes = PREFIX_BYTES + usize::from(self.envelope_bytes) + get_table_bytes(self.size_bytes);
+        let head_bytes = self.get_prefix_bytes() + get_table_bytes(self.size_bytes);
         self.address + head_bytes as u64 + u64::from(offset)
     }
 
@@ -61,6 +72,17 @@ pub struct RecordHead {
     pub hashes: ChunkHashes,
 }
 
+impl RecordHead {
+    pub fn encode(&self, nonce: u64) -> Vec<u8> {
+        let envelope = self.envelope.as_bytes();
+        let mut bytes = nonce.to_be_bytes().to_vec();
+        bytes.put_u8(if self.class == StorageClass::Cache { CACHE_MARK } else { CUSTODY_MARK });
+        bytes.put_i64(compute_checksum(self.location.address, envelope));
+        bytes.put_u16(self.location.envelope_bytes);
+        [&bytes, &envelope[..], self.hashes.as_table()].concat()
+    }
+}
+
 /// The verified part of a head that precedes its chunk hashes.
 pub struct RecordPrefix {
     pub location: Location,
@@ -70,7 +92,7 @@ pub struct RecordPrefix {
 
 impl RecordPrefix {
     /// Returns `None` unless `bytes` start with an intact prefix that was written at `address`.
-    fn parse(address: u64, bytes: &[u8]) -> Option<Self> {
+    pub fn parse(address: u64, bytes: &[u8]) -> Option<Self> {
         let mut rest = bytes.get(CLASS_OFFSET..).filter(|_| bytes.len() >= PREFIX_BYTES)?;
         let class = if rest.get_u8() == CACHE_MARK { StorageClass::Cache } else { StorageClass::Custody };
         let (checksum, envelope_bytes) = (rest.get_i64(), usize::from(rest.get_u16()));
@@ -79,7 +101,7 @@ impl RecordPrefix {
         Some(Self { location: Location::new(&envelope, address), class, envelope })
     }
 
-    fn into_head(self, hashes: ChunkHashes) -> RecordHead {
+    pub fn into_head(self, hashes: ChunkHashes) -> RecordHead {
         RecordHead { location: self.location, class: self.class, envelope: self.envelope, hashes }
     }
 }
@@ -114,6 +136,14 @@ pub struct Records {
     pub alignment_bytes: u64,
 }
 
+impl PayloadStore for Records {
+    fn read_bytes(&self, addresses: Range<u64>) -> Result<Bytes> {
+        let mut bytes = vec![0; (addresses.end - addresses.start) as usize];
+        self.segments.read_at(addresses.start, &mut bytes)?;
+        Ok(bytes.into())
+    }
+}
+
 impl Records {
     pub fn new(segments: Segments, profile: &StorageProfile, nonce: u64) -> Self {
         Self { segments, nonce, alignment_bytes: if profile.is_archive { SECTOR_BYTES } else { 4096 } }
@@ -129,44 +159,11 @@ impl Records {
     }
 
     pub fn write_head(&self, head: &RecordHead) -> io::Result<()> {
-        let (address, envelope) = (head.location.address, head.envelope.as_bytes());
-        let mut bytes = self.nonce.to_be_bytes().to_vec();
-        bytes.put_u8(if head.class == StorageClass::Cache { CACHE_MARK } else { CUSTODY_MARK });
-        bytes.put_i64(compute_checksum(address, envelope));
-        bytes.put_u16(head.location.envelope_bytes);
-        self.segments.write_at(address, &[&bytes, &envelope[..], head.hashes.as_table()].concat())
+        self.segments.write_at(head.location.address, &head.encode(self.nonce))
     }
 
     pub fn mark_custody(&self, location: &Location) -> io::Result<()> {
         self.segments.write_at(location.address + CLASS_OFFSET as u64, &[CUSTODY_MARK])
-    }
-
-    /// Reads no byte outside the head, so that another record's unreadable sector cannot fail it.
-    pub fn read_head(&self, location: &Location) -> Result<RecordHead> {
-        let mut bytes = vec![0; (location.get_payload_address(0) - location.address) as usize];
-        self.segments.read_at(location.address, &mut bytes)?;
-        let table = &bytes[PREFIX_BYTES + usize::from(location.envelope_bytes)..];
-        let prefix = RecordPrefix::parse(location.address, &bytes).filter(|prefix| prefix.location == *location);
-        let head = prefix.and_then(|prefix| {
-            let hashes = ChunkHashes::from_table(table, prefix.envelope.header()).ok()?;
-            Some(prefix.into_head(hashes))
-        });
-        head.ok_or(StoreError::Corrupt(location.alias))
-    }
-
-    /// Returns the verified bytes of one chunk.
-    pub fn read_chunk(&self, head: &RecordHead, chunk_index: u32) -> Result<Bytes> {
-        let (location, offset) = (&head.location, chunk_index * CHUNK_BYTES);
-        let mut chunk = vec![0; CHUNK_BYTES.min(location.size_bytes - offset) as usize];
-        self.segments.read_at(location.get_payload_address(offset), &mut chunk)?;
-        if !head.hashes.verify_chunk(&chunk, offset, location.size_bytes) {
-            return Err(StoreError::Corrupt(location.alias));
-        }
-        Ok(chunk.into())
-    }
-
-    pub fn verify_chunks(&self, head: &RecordHead, chunk_indexes: impl IntoIterator<Item = u32>) -> Result<()> {
-        chunk_indexes.into_iter().try_for_each(|index| self.read_chunk(head, index).map(drop))
     }
 
     /// Returns the first aligned address in `range` whose block may hold data. `range` starts on an aligned address.
@@ -190,7 +187,7 @@ impl Records {
     }
 
     /// Returns the first intact prefix that starts in `range` with a nonce that `accepts_nonce`, and that nonce.
-    fn scan_prefixes(
+    pub fn scan_prefixes(
         &self,
         mut range: Range<u64>,
         accepts_nonce: impl Fn(u64) -> bool,

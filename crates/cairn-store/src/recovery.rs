@@ -43,6 +43,7 @@ use crate::index::read::{read_alias_set, read_entries};
 use crate::index::row::{PayloadRow, find_row, select_rows};
 use crate::index::streams::{read_changed_streams, read_live_alias_set, read_retired_item_count};
 use crate::index::write::{Durability, Index, IndexChange};
+use crate::packs::read_archive_state;
 use crate::record::{RecordHead, Records};
 use crate::segments::Segments;
 use crate::space::Allocator;
@@ -112,8 +113,11 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
     directory.refill_reserved_space();
     directory.quarantine.read_summary();
     let zero_fill = ZeroFill::new(config.get_reserve_share_bytes() / 2);
-    let space = Space { allocator, zero_fill, used_bytes: index.state.footprint_bytes };
+    let archive_state = read_archive_state(&index.connection)?;
+    let space =
+        Space { allocator, zero_fill, used_bytes: index.state.footprint_bytes - archive_state.packed_footprint_bytes };
     let volume = Arc::new(Volume::new(config, directory, records, space, index.state.scrub_cursor));
+    volume.capacity.set_packed_totals(&archive_state);
     volume.capacity.add_retained_bytes(retained_bytes);
     let mut partial_extents = BTreeMap::new();
     for (row, envelope) in partials {

@@ -1,4 +1,4 @@
-//! Verifying and repairing the data directory of a stopped node. Both read the whole index and every payload.
+//! Verifying and repairing the data directory of a stopped node. Both read the whole index and every local payload.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -15,6 +15,7 @@ use crate::index::consistency::check_consistency;
 use crate::index::damage::read_losses;
 use crate::index::file::IndexFile;
 use crate::index::row::visit_rows;
+use crate::packs::FIRST_PACKED_ADDRESS;
 use crate::record::Records;
 use crate::recovery::{Thoroughness, is_rebuild_unfinished, recover_store};
 use crate::scrub::DamageReport;
@@ -66,9 +67,11 @@ pub fn check_directory(config: &StoreConfig) -> Result<RepairReport> {
     report.problems.extend(describe_corrected_pages(index_file.correct_pages(false)?));
     let result = index_file.open_reader().and_then(|connection| {
         check_index(config, &connection)?;
-        visit_rows(&connection, "ORDER BY address", [], |row| match row.verify_record(&records) {
-            Ok(()) => report.verified_count += 1,
-            Err(error) => report.problems.push(format!("the payload of id {:016x}: {error}", row.id_prefix)),
+        visit_rows(&connection, "WHERE address < ? ORDER BY address", [FIRST_PACKED_ADDRESS.cast_signed()], |row| {
+            match row.verify_record(&records) {
+                Ok(()) => report.verified_count += 1,
+                Err(error) => report.problems.push(format!("the payload of id {:016x}: {error}", row.id_prefix)),
+            }
         })
     });
     match result {
@@ -114,6 +117,8 @@ pub fn repair_directory(config: &StoreConfig, forces_rebuild: bool) -> Result<Re
         problems.push(format!("{} indexed payload(s) had no intact record", recovered.missing_count));
     }
     let store = Store::start_thread(&config, recovered.committer, recovered.index_file)?;
+    // The object store may have packs that an index from a backup lacks.
+    store.set_archive_synchronized(false)?;
     store.volume().scrub_cursor.store(0, Ordering::Relaxed);
     let verified_count = store.scrub_payloads(u64::MAX)?.verified_count;
     problems.extend(corrupt_aliases.lock().iter().map(|alias| format!("the payload of alias {alias} was corrupt")));

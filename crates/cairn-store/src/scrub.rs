@@ -4,8 +4,9 @@ use std::sync::atomic::Ordering;
 
 use cairn_model::storage::get_footprint_bytes;
 
-use crate::error::{Result, StoreError};
+use crate::error::Result;
 use crate::index::row::select_rows;
+use crate::packs::FIRST_PACKED_ADDRESS;
 use crate::quarantine::QuarantineSummary;
 use crate::store::Store;
 
@@ -71,15 +72,16 @@ impl DamageReport {
 }
 
 impl Store {
-    /// Verifies the next payloads, whole or partial, until `budget_bytes` are read. The position survives restarts.
+    /// Verifies the next local payloads, whole or partial, until `budget_bytes` are read. The position survives restarts.
     /// The removals of corrupt payloads share commits, so mass damage takes no sync per payload.
     pub fn scrub_payloads(&self, budget_bytes: u64) -> Result<ScrubReport> {
         let (volume, mut report, mut removals) = (self.volume(), ScrubReport::default(), Vec::new());
         while report.read_bytes < budget_bytes && !report.is_cycle_complete {
-            let after = volume.scrub_cursor.load(Ordering::Relaxed);
-            let clauses = "WHERE arrival > ? ORDER BY arrival LIMIT 1";
-            let row = self.read_index(|connection| select_rows(connection, clauses, [after]))?.pop();
-            volume.scrub_cursor.store(row.as_ref().map_or(0, |row| row.arrival), Ordering::Relaxed);
+            let addresses = [volume.scrub_cursor.load(Ordering::Relaxed), FIRST_PACKED_ADDRESS.cast_signed()];
+            let clauses = "WHERE address >= ? AND address < ? ORDER BY address LIMIT 1";
+            let row = self.read_index(|connection| select_rows(connection, clauses, addresses))?.pop();
+            let next_address = row.as_ref().map_or(0, |row| row.location.address + 1);
+            volume.scrub_cursor.store(next_address.cast_signed(), Ordering::Relaxed);
             let Some(row) = row else {
                 report.is_cycle_complete = true;
                 break;
@@ -95,14 +97,7 @@ impl Store {
                 Err(error) => return Err(error),
             }
         }
-        for result in removals.iter().filter_map(|removal| removal.recv().ok()) {
-            match result {
-                Ok(()) => report.corrupt_count += 1,
-                Err(StoreError::NotHeld(_)) => {}
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(report)
+        Ok(ScrubReport { corrupt_count: Self::wait_for_removals(removals)?, ..report })
     }
 
     pub fn read_damage_report(&self) -> Result<DamageReport> {

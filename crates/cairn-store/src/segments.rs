@@ -271,7 +271,8 @@ impl Segments {
     pub fn find_end_address(&self) -> io::Result<u64> {
         let mut last_segment = None;
         for entry in fs::read_dir(&self.directory)? {
-            last_segment = last_segment.max(entry?.file_name().to_str().and_then(|name| name.parse().ok()));
+            last_segment = last_segment
+                .max(entry?.file_name().to_str().filter(|name| name.len() == 8).and_then(|name| name.parse().ok()));
         }
         last_segment.map_or(Ok(0), |segment| Ok(segment * SEGMENT_BYTES + self.read_file_length(segment)?))
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use cairn_model::alias::Alias;
@@ -16,12 +16,15 @@ use crate::capacity::{Capacity, CapacityMeter};
 use crate::config::{Notice, StoreConfig};
 use crate::directory::Directory;
 use crate::error::{Result, StoreError};
+use crate::packs::PackReader;
 use crate::record::{Location, Records};
 use crate::space::Allocator;
 use crate::zero_fill::ZeroFill;
 
 /// The state machine may grant space whose deletion is still on its way to the store.
 const SPACE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The usual block of a file system.
+const BLOCK_BYTES: u64 = 4096;
 
 pub struct Space {
     pub allocator: Allocator,
@@ -36,9 +39,10 @@ pub struct Volume {
     pub fleet: RwLock<Arc<Fleet>>,
     pub listener: Arc<dyn Fn(Notice) + Send + Sync>,
     pub space: Mutex<Space>,
-    /// The arrival number of the last payload that the scrub verified.
+    /// The address from which the scrub continues.
     pub scrub_cursor: AtomicI64,
     pub capacity: CapacityMeter,
+    pub pack_reader: OnceLock<Arc<dyn PackReader>>,
     /// The id prefixes of sole copies whose last read failed with a media error.
     pub unreadable: Mutex<BTreeMap<Alias, u64>>,
     space_freed: Condvar,
@@ -93,6 +97,7 @@ impl Volume {
             space: Mutex::new(space),
             scrub_cursor: scrub_cursor.into(),
             capacity: CapacityMeter::new(config),
+            pack_reader: OnceLock::new(),
             unreadable: Mutex::default(),
             space_freed: Condvar::new(),
             freed_count: AtomicU64::new(0),
@@ -165,6 +170,42 @@ impl Volume {
         }
     }
 
+    /// As [`Self::release_whole_record`] for each. An archive's records share blocks, which only a hole across them frees.
+    pub fn release_adjacent_records(&self, mut locations: Vec<Location>) {
+        let is_being_written = |location: &mut Location| self.find_extent(location.alias).is_some();
+        let shared: Vec<_> = locations.extract_if(.., is_being_written).collect();
+        shared.into_iter().for_each(|location| self.release_whole_record(location));
+        locations.sort_unstable_by_key(|location| location.address);
+        for run in locations.chunk_by(|left, right| self.records.get_range(left).end == right.address) {
+            let range = run[0].address..self.records.get_range(&run[run.len() - 1]).end;
+            if self.free_records(run, range.clone()) {
+                self.punch_block_if_unused(range.start);
+                self.punch_block_if_unused(range.end);
+            }
+        }
+    }
+
+    /// Frees the block that contains `address`, if the holes on both sides have left only zeros in it.
+    fn punch_block_if_unused(&self, address: u64) {
+        let start = address - address % BLOCK_BYTES;
+        // The lock keeps new extents out of the block.
+        let space = self.space.lock();
+        let extents: Vec<_> = self.shared_extents.lock().values().filter_map(Weak::upgrade).collect();
+        let overlaps = |extent: &Arc<Extent>| {
+            extent.location.address < start + BLOCK_BYTES && start < extent.location.get_end_address()
+        };
+        let mut block = [0; BLOCK_BYTES as usize];
+        if start + BLOCK_BYTES <= space.allocator.get_recovery_address()
+            && !extents.iter().any(overlaps)
+            && self.records.segments.read_at(start, &mut block).is_ok()
+            && block == [0; BLOCK_BYTES as usize]
+        {
+            let _ = self.records.segments.punch_hole(start..start + BLOCK_BYTES);
+        }
+        // Dropping the last reference to an extent takes the lock.
+        drop(space);
+    }
+
     /// Counts a whole record that has left the index, but must stay on the disk, against the capacity instead.
     pub fn retain_damaged_record(&self, location: Location) {
         let footprint_bytes = get_footprint_bytes(location.size_bytes);
@@ -192,16 +233,22 @@ impl Volume {
     }
 
     fn free_record(&self, location: Location) {
-        let range = self.records.get_range(&location);
+        self.free_records(&[location], self.records.get_range(&location));
+    }
+
+    /// `range` is exactly what the adjacent `locations` occupy. Returns whether it is now a hole.
+    fn free_records(&self, locations: &[Location], range: Range<u64>) -> bool {
         if let Err(error) = self.records.segments.punch_hole(range.clone()) {
             tracing::warn!(%error, ?range, "cannot free a record; the next allocation tries again");
-            return self.unpunched.lock().push(location);
+            self.unpunched.lock().extend(locations);
+            return false;
         }
         let mut space = self.space.lock();
         self.freed_count.fetch_add(1, Ordering::Relaxed);
         space.allocator.free_range(range);
-        space.used_bytes -= get_footprint_bytes(location.size_bytes);
+        space.used_bytes -= locations.iter().map(|location| get_footprint_bytes(location.size_bytes)).sum::<u64>();
         self.space_freed.notify_all();
+        true
     }
 
     /// Schedules a rebuild of the index if `error` shows that it is damaged.

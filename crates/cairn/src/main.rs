@@ -81,6 +81,8 @@ enum Command {
     Explain(requests::explain::Arguments),
     /// Write a node's observations as CSV or GeoJSONSeq, optionally with payloads
     Export(requests::export::Arguments),
+    /// Send a station the observations in another station's packs, or in a recovered data directory
+    Import(requests::import::Arguments),
 }
 
 fn main() -> ExitCode {
@@ -110,6 +112,7 @@ fn main() -> ExitCode {
         Command::Intent(arguments) => requests::intent::run_command(arguments),
         Command::Status(arguments) => requests::status::run_command(arguments),
         Command::Export(arguments) => requests::export::run_command(arguments),
+        Command::Import(arguments) => requests::import::run_command(arguments),
         Command::Explain(arguments) => requests::explain::run_command(arguments),
     };
     if let Err(error) = result {

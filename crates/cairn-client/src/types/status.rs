@@ -35,6 +35,9 @@ pub struct Status {
     pub position: Option<Position>,
     pub backlog: Backlog,
     pub storage: Storage,
+    /// Present on a station that keeps packs in an object store.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub archive: Option<Archive>,
     pub removals: Removals,
     pub counters: Counters,
     /// The first 16 digits of the ids of this node's unsaved observations whose only known copy was corrupt.
@@ -69,6 +72,20 @@ pub struct Storage {
     pub cache_bytes: u64,
     /// Partial payloads, and space granted to puts and transfers in progress.
     pub partial_bytes: u64,
+}
+
+/// A station's two storage tiers. `Storage` counts both together.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Archive {
+    /// The bucket or directory.
+    pub location: String,
+    /// Why the last step of uploading or checking packs failed; null if it succeeded.
+    pub error: Option<String>,
+    /// The payloads that are only in packs.
+    pub packed_count: u64,
+    pub packed_bytes: u64,
+    pub local_bytes: u64,
+    pub local_capacity_bytes: u64,
 }
 
 /// Payloads removed since the start, by reason.

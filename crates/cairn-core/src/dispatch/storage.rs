@@ -5,14 +5,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::{NodeId, Role};
+use cairn_model::item::CHUNK_BYTES;
 use cairn_model::message::OfferEntry;
 use cairn_model::record::Record;
-use cairn_model::storage::{StorageClass, Transaction};
+use cairn_model::storage::{LostPayload, StorageClass, Transaction, get_footprint_bytes};
 use cairn_model::transfer::TransferClass;
 
 use super::offers::resume_offers;
 use crate::driver::{Action, RequestError};
-use crate::inventory::StoredRange;
+use crate::inventory::{CorruptPayload, StoredRange};
 use crate::location::Location;
 use crate::persistence::EntryKey;
 use crate::role::{InventoryChange, RoleHandler};
@@ -73,7 +74,14 @@ pub fn handle_corruption(services: &mut Services, role: &mut dyn RoleHandler, al
 }
 
 pub fn change_capacity(services: &mut Services, role: &mut dyn RoleHandler, capacity_bytes: u64) {
+    let has_grown = capacity_bytes > services.inventory.capacity_bytes();
     services.inventory.set_capacity_bytes(capacity_bytes);
+    // The status must show a full file system before anything is refused, and an emptied one before the next put.
+    let is_full = services.inventory.get_custody_bytes() + get_footprint_bytes(CHUNK_BYTES) > capacity_bytes;
+    if is_full || has_grown {
+        services.admission.set_full(is_full);
+    }
+    tracing::debug!(capacity_bytes, is_full, "the capacity has changed");
     services.eviction.invalidate_exhaustion();
     role.handle_inventory_change(services, InventoryChange::CapacityChanged);
     resume_offers(services, role);
@@ -95,6 +103,7 @@ pub fn start_commit(services: &mut Services, role: &mut dyn RoleHandler) {
         },
         to_custody: changes.reclassified.intersection(custody),
         deletions: changes.deletions.clone(),
+        acknowledged_losses: changes.keys.iter().filter_map(EntryKey::get_lost_alias).collect(),
         ..Transaction::default()
     };
     role.start_commit(services, &mut transaction);
@@ -125,6 +134,15 @@ fn encode_entry(services: &Services, role: &dyn RoleHandler, key: &EntryKey) -> 
         EntryKey::Position => services.location.encode_entry().map(Bytes::from),
         EntryKey::TimeLimits => Some(services.clock.encode_limits().into()),
         _ => role.encode_entry(services, key).map(Bytes::from),
+    }
+}
+
+/// Passes on the losses that the store found at this start, or that the last run did not make durable.
+pub fn restore_losses(services: &mut Services, role: &mut dyn RoleHandler, losses: Vec<LostPayload>) {
+    for LostPayload { alias, id_prefix } in losses {
+        services.counters.quarantined_count += 1;
+        let corrupt = CorruptPayload { alias, id_prefix, was_whole: true, was_in_custody: true };
+        role.handle_inventory_change(services, InventoryChange::Corrupted(&corrupt));
     }
 }
 

@@ -14,6 +14,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use cairn_model::envelope::Envelope;
 use cairn_store::{PayloadReader, Store, StoreError};
+use futures_util::{StreamExt, stream};
 use headers::{ETag, HeaderMapExt, IfMatch, IfNoneMatch, IfRange};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -27,6 +28,8 @@ use crate::{NodeError, NodeHandle};
 
 const MAX_BUFFERED_RESPONSE_BYTES: u32 = 8 << 20;
 const STREAMED_BLOCK_BYTES: u32 = 512 << 10;
+/// Each block of a packed payload is one request to the object store.
+const PACKED_BLOCK_BYTES: u32 = 4 << 20;
 /// Beyond this, each download holds only the chunks that its connection buffers.
 const MAX_TOTAL_BUFFER_BYTES: usize = 64 << 20;
 
@@ -43,6 +46,14 @@ impl Default for DownloadBuffers {
 impl DownloadBuffers {
     fn try_reserve(&self, size_bytes: u32) -> Option<OwnedSemaphorePermit> {
         self.0.clone().try_acquire_many_owned(size_bytes).ok()
+    }
+
+    /// Reads the next block, or one chunk if there is no memory for a block. It is empty at the end.
+    fn read_block(&self, reader: &mut PayloadReader) -> Result<Bytes, StoreError> {
+        let block_bytes = if reader.is_packed() { PACKED_BLOCK_BYTES } else { STREAMED_BLOCK_BYTES };
+        let permit = self.try_reserve(block_bytes);
+        let min_bytes = if permit.is_some() { block_bytes as usize } else { 1 };
+        Ok(attach_guard(reader.read_block(min_bytes)?, permit))
     }
 }
 
@@ -152,16 +163,19 @@ impl Download {
         {
             return Ok(attach_guard(reader.read_to_end()?, permit).into());
         }
-        let reader = reader.verify_range()?;
+        // Verifying a packed payload first would download it twice.
+        let mut reader = if reader.is_packed() { reader } else { reader.verify_range()? };
+        let first_block = self.buffers.read_block(&mut reader)?;
         self.node.pin_items([reader.envelope().alias()].into_iter().collect());
         // A failed read closes the connection short of `Content-Length`, which clients report as an error.
         let state = (self.node.clone(), self.buffers.clone(), reader);
-        Ok(Body::from_stream(futures_util::stream::try_unfold(state, async |(node, buffers, mut reader)| {
-            let permit = buffers.try_reserve(STREAMED_BLOCK_BYTES);
-            let min_bytes = if permit.is_some() { STREAMED_BLOCK_BYTES as usize } else { 1 };
-            let (block, reader) = node.run_on_store(move |_| (reader.read_block(min_bytes), reader)).await?;
-            let block: Bytes = attach_guard(block?, permit);
-            Ok::<_, NodeError>((!block.is_empty()).then_some((block, (node, buffers, reader))))
-        })))
+        let later_blocks = stream::try_unfold(state, async |(node, buffers, mut reader)| {
+            let read_block = move |_: &Store| (buffers.read_block(&mut reader), buffers, reader);
+            let (block, buffers, reader) = node.run_on_store(read_block).await?;
+            Ok::<_, NodeError>(
+                Some(block?).filter(|block| !block.is_empty()).map(|block| (block, (node, buffers, reader))),
+            )
+        });
+        Ok(Body::from_stream(stream::iter([Ok(first_block)]).chain(later_blocks)))
     }
 }

@@ -67,6 +67,7 @@ fn register_status(registry: &mut Registry, status: &Status) {
     let Status { backlog, storage, removals, counters, .. } = status;
     let get_unix_s = |time: Option<jiff::Timestamp>| time.map_or(0, |time| time.as_second().max(0) as u64);
     let oldest_unsaved_age_s = backlog.oldest_unsaved_age_s.unwrap_or(0.0) as u64;
+    let is_archive_failing = status.archive.as_ref().is_some_and(|archive| archive.error.is_some());
     let gauges = [
         ("observations", "Observations held", status.observation_count),
         ("backlog_observations", "Unsaved observations in custody", backlog.count),
@@ -77,10 +78,15 @@ fn register_status(registry: &mut Registry, status: &Status) {
         ("storage_custody_bytes", "Space that eviction cannot free", storage.custody_bytes),
         ("storage_cache_bytes", "Space that eviction can free", storage.cache_bytes),
         ("storage_partial_bytes", "Space of incomplete payloads", storage.partial_bytes),
-        ("full", "1 if the latest put or custody offer was refused", status.full.into()),
+        (
+            "full",
+            "1 if the latest put or custody offer was refused, or the disk has no room for one",
+            status.full.into(),
+        ),
         ("catching_up", "1 while a station catches up with its peers", status.catching_up.into()),
         ("missing_observations", "Observations that a station knows to exist, and lacks", status.missing_count),
         ("live_streams", "Streams in memory", status.live_stream_count),
+        ("archive_failing", "1 while the object store of a station's packs fails", is_archive_failing.into()),
         ("open_links", "Peers connected now", status.open_links.len() as u64),
         ("warnings", "Conditions that /v1/status lists for an operator", status.warnings.len() as u64),
         ("manifest_number", "The manifest in force", status.manifest_number),

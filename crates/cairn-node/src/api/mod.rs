@@ -17,6 +17,7 @@ mod features;
 mod fleet;
 mod fleet_metrics;
 mod health;
+mod import;
 mod intents;
 mod listing;
 mod matches;
@@ -48,6 +49,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use self::problem::ApiError;
+pub(crate) use self::server::MAX_CONNECTION_COUNT;
 pub use self::server::Server;
 use crate::NodeHandle;
 use crate::config::Config;
@@ -83,6 +85,7 @@ fn collect_routes() -> OpenApiRouter<Arc<Context>> {
         .routes(routes!(fleet::get_fleet))
         .routes(routes!(fleet::list_areas))
         .routes(routes!(fleet::list_records, fleet::publish_records))
+        .routes(routes!(import::import_observation))
         .routes(routes!(dashboard::get_schedule))
         .routes(routes!(dashboard::get_coverage))
         .routes(routes!(stac::catalog::get_catalog))

@@ -69,7 +69,10 @@ impl From<StoreError> for ApiError {
     fn from(error: StoreError) -> Self {
         match error {
             StoreError::InvalidField(error) => error.into(),
-            StoreError::LengthMismatch { .. } => Self::new(StatusCode::BAD_REQUEST, error),
+            StoreError::ArchiveUnavailable(_) => Self::new(StatusCode::SERVICE_UNAVAILABLE, error),
+            StoreError::LengthMismatch { .. } | StoreError::InvalidChunk { .. } | StoreError::AliasConflict(_) => {
+                Self::new(StatusCode::BAD_REQUEST, error)
+            }
             // A corrupt copy has been quarantined, so this node no longer holds it either.
             StoreError::NotHeld(_) | StoreError::Corrupt(_) => Self::new(StatusCode::NOT_FOUND, error),
             error if error.is_storage_full() => Self::new(StatusCode::INSUFFICIENT_STORAGE, error),

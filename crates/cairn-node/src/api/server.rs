@@ -35,7 +35,7 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Per connection and direction. It also bounds a request's head. A put in progress holds about four such buffers.
 const MAX_BUFFER_BYTES: usize = 128 << 10;
-const MAX_CONNECTION_COUNT: u64 = 512;
+pub(crate) const MAX_CONNECTION_COUNT: u64 = 512;
 const MIN_CONNECTION_COUNT: u64 = 8;
 /// For the store, the links, the runtimes and the archive's connections.
 const RESERVED_DESCRIPTOR_COUNT: u64 = 160;

@@ -1,22 +1,41 @@
 //! The node's own status.
 
 use axum::Json;
-use cairn_client::{Backlog, Counters, Pass, Removals, Status, Storage};
+use cairn_client::{Archive, Backlog, Counters, Pass, Removals, Status, Storage};
 use cairn_model::Timestamp;
-use cairn_store::Store;
+use cairn_store::StoreError;
 
 use super::Api;
 use super::convert::{compute_age_s, convert_position, convert_role, convert_time, get_node_name, list_node_names};
 use super::operator_warnings::list_operator_warnings;
 use super::problem::ApiResult;
+use crate::capacity::describe_shortage;
 
 const LISTED_PASS_COUNT: usize = 10;
 
 /// Get the node's backlog, storage and passes
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, description = "Current", body = Status)))]
 pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
+    let node = api.node.clone();
+    let (capacity, damage, archive_state) = api
+        .node
+        .run_on_store(move |store| {
+            Ok::<_, StoreError>((node.update_capacity(), store.read_damage_report()?, store.read_archive_state()?))
+        })
+        .await??;
+    let archive = api.node.archive_health.as_ref().map(|read_health| read_health()).map(|health| Archive {
+        location: health.location,
+        error: health.error,
+        packed_count: archive_state.packed_count,
+        packed_bytes: capacity.packed_bytes,
+        local_bytes: capacity.used_bytes,
+        local_capacity_bytes: capacity.capacity_bytes,
+    });
+    let archive_warning = archive
+        .as_ref()
+        .and_then(|archive| archive.error.as_ref())
+        .map(|error| format!("the archive's object store is failing: {error}"));
     let status = api.node.get_status().await?;
-    let damage = api.node.run_on_store(Store::read_damage_report).await??;
     let (id, snapshot, now) = (api.node.id(), api.node.get_snapshot(), api.node.now());
     let (fleet, counters, plan_expires_at) =
         (&snapshot.fleet, &status.counters, snapshot.plan.find_coverage_end(&snapshot.fleet, id, now));
@@ -64,6 +83,7 @@ pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
             cache_bytes: status.cache_bytes,
             partial_bytes: status.partial_bytes,
         },
+        archive,
         removals: Removals {
             evicted: counters.evicted_count,
             evicted_partial: counters.evicted_partial_count,
@@ -98,6 +118,8 @@ pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
             .chain(list_operator_warnings(&snapshot, id, now))
             .chain(api.tokens.get_warning())
             .chain(damage.list_warnings())
+            .chain(describe_shortage(&capacity))
+            .chain(archive_warning)
             .collect(),
     }))
 }

@@ -171,16 +171,8 @@ impl Reception {
         Ok(false)
     }
 
-    fn begin_writer(&self) -> Result<ReceptionWriter, StoreError> {
-        let (handle, mut frame) = (&self.handle, self.frame.clone());
-        let snapshot = handle.get_snapshot();
-        frame.envelope.verify(&snapshot.fleet, &*handle.keyring)?;
-        frame.envelope = frame.envelope.with_arrival_stamp(&snapshot.clock, handle.now(), &snapshot.fleet);
-        handle.store.begin_reception(frame)
-    }
-
     fn write_block(&mut self) -> Result<ReceptionWriter, StoreError> {
-        let mut writer = self.writer.take().unwrap_or_else(|| self.begin_writer());
+        let mut writer = self.writer.take().unwrap_or_else(|| self.handle.begin_reception(self.frame.clone()));
         // After an error the writer ignores further bytes, and `finish` stores the verified prefix.
         if let Ok(writer) = &mut writer
             && let Err(error) = writer.write_bytes(&self.block)

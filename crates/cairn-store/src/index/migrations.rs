@@ -28,6 +28,7 @@ const MIGRATIONS: &[Migration] = &[
     Migration { sql: include_str!("migrations/headers.sql"), backfill: None },
     Migration { sql: include_str!("migrations/answers.sql"), backfill: None },
     Migration { sql: include_str!("migrations/damage.sql"), backfill: Some(derive_spatial_rows) },
+    Migration { sql: include_str!("migrations/packs.sql"), backfill: None },
 ];
 
 /// Applies the migrations that the index lacks, and refuses an index that a newer release has migrated further.

@@ -9,6 +9,8 @@ use roaring::RoaringBitmap;
 use rusqlite::{Connection, Params};
 
 use crate::error::{Result, StoreError};
+use crate::packs::{FIRST_PACKED_ADDRESS, get_pack_offset};
+use crate::payload_store::PayloadStore;
 use crate::record::{Location, Records, compute_checksum};
 
 #[derive(Clone, Debug)]
@@ -57,6 +59,17 @@ impl PayloadRow {
         self.chunks.is_none()
     }
 
+    /// Returns whether the record is only in a pack.
+    pub fn is_packed(&self) -> bool {
+        self.location.address >= FIRST_PACKED_ADDRESS
+    }
+
+    /// Returns the location in the segments, or in the record's own pack.
+    pub fn get_record_location(&self) -> Location {
+        let address = if self.is_packed() { get_pack_offset(self.location.address) } else { self.location.address };
+        Location { address, ..self.location }
+    }
+
     /// Returns the address after the last held byte.
     pub fn get_held_end(&self) -> u64 {
         let end_offset = self.chunks.as_ref().and_then(RoaringBitmap::max).map(|last| (last + 1) * CHUNK_BYTES);
@@ -78,16 +91,19 @@ impl PayloadRow {
         };
         match self.inline_envelope.clone().and_then(|bytes| Envelope::parse(bytes).ok()).filter(is_intact) {
             Some(envelope) => Ok(envelope),
+            None if self.is_packed() => Err(StoreError::IndexDamaged(format!(
+                "the row of packed alias {} has no envelope",
+                self.location.alias
+            ))),
             None => Ok(records.read_head(&self.location)?.envelope),
         }
     }
 
-    /// Reads and verifies the head and all held chunks.
+    /// Reads and verifies the head and all held chunks of a local record.
     pub fn verify_record(&self, records: &Records) -> Result<()> {
-        let head = records.read_head(&self.location)?;
         match &self.chunks {
-            Some(chunks) => records.verify_chunks(&head, chunks),
-            None => records.verify_chunks(&head, get_chunk_indexes(&(0..self.location.size_bytes))),
+            Some(chunks) => records.verify_record(&self.location, chunks).map(drop),
+            None => records.verify_record(&self.location, get_chunk_indexes(&(0..self.location.size_bytes))).map(drop),
         }
     }
 }

@@ -21,7 +21,9 @@ use super::row::PayloadRow;
 use super::tiles::{Holding, SpatialRows, delete_spatial_rows};
 use super::vfs::reserve_trailers;
 use crate::config::{DurableStep, FaultInjector, StoreConfig};
+use crate::directory::is_nearly_full;
 use crate::error::{Result, StoreError};
+use crate::packs::{FIRST_PACKED_ADDRESS, add_packed_totals};
 use crate::record::{Location, Records};
 
 /// A longer envelope would overflow the index's share of the footprint, and is read from its record.
@@ -87,7 +89,13 @@ impl Index {
             checkpoint_pages = checkpoint_bytes / PAGE_BYTES,
             kept_log_bytes = checkpoint_bytes * 3 / 2,
         ))?;
+        // After a checkpoint, commits overwrite the log from its start, and so need no new blocks.
+        let is_disk_full = is_nearly_full(&config.directory);
+        let reuse_log =
+            || if is_disk_full { connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)") } else { Ok(()) };
+        reuse_log()?;
         migrate_schema(&connection, config, records)?;
+        reuse_log()?;
         connection.busy_timeout(BUSY_TIMEOUT)?;
         connection.set_prepared_statement_cache_capacity(48);
         let state = connection.query_row("SELECT * FROM state", [], |row| {
@@ -201,8 +209,8 @@ impl IndexChange<'_> {
         self.state.generation += 1;
         self.state.footprint_bytes += get_footprint_bytes(item.size_bytes);
         let (arrival, location) = (self.state.generation, Location::new(envelope, address));
-        let inline_envelope =
-            Some(envelope.as_bytes().clone()).filter(|bytes| bytes.len() <= MAX_INLINE_ENVELOPE_BYTES);
+        let inline_envelope = Some(envelope.as_bytes().clone())
+            .filter(|bytes| bytes.len() <= MAX_INLINE_ENVELOPE_BYTES || address >= FIRST_PACKED_ADDRESS);
         let mut row = PayloadRow { arrival, location, id_prefix: item.id_prefix, chunks, inline_envelope };
         let (metadata, mut chunk_bytes) = (&envelope.header().metadata, None);
         let spatial_rows = match &mut row.chunks {
@@ -265,6 +273,11 @@ impl IndexChange<'_> {
     /// Removes `row` and its alias. The caller decides what becomes of its record.
     pub fn delete_payload(&mut self, row: &PayloadRow) -> Result<()> {
         self.remove_row(row)?;
+        if row.is_packed() {
+            add_packed_totals(self.connection, -1, -get_footprint_bytes(row.location.size_bytes).cast_signed())?;
+        } else if self.profile.is_archive {
+            self.execute("DELETE FROM packed_copies WHERE arrival = ?", [row.arrival])?;
+        }
         self.mark_stream_changed(row.location.alias.stream)?;
         let (stream, word, bit) = locate_bit(row.location.alias);
         self.execute(
@@ -277,6 +290,9 @@ impl IndexChange<'_> {
 
     /// Keeps recovery from adopting the deleted record at `location`, until its hole is durable.
     pub fn insert_tombstone(&self, location: &Location) -> Result<()> {
+        if location.address >= FIRST_PACKED_ADDRESS {
+            return Ok(());
+        }
         let addresses = [location.address, location.get_end_address()];
         self.execute("INSERT OR REPLACE INTO tombstones VALUES (?, ?)", addresses.map(u64::cast_signed))
     }

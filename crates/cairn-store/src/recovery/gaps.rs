@@ -7,6 +7,7 @@ use rusqlite::Connection;
 use crate::error::Result;
 use crate::index::damage::read_damaged_ranges;
 use crate::index::row::visit_rows;
+use crate::packs::FIRST_PACKED_ADDRESS;
 use crate::record::Records;
 
 pub struct Gaps {
@@ -60,7 +61,7 @@ pub fn read_tombstones(connection: &Connection, records: &Records) -> Result<Vec
 pub fn find_gaps(connection: &Connection, records: &Records, start_address: u64) -> Result<Gaps> {
     let mut spans = read_tombstones(connection, records)?;
     spans.extend(read_damaged_ranges(connection)?.into_iter().map(|range| range.addresses));
-    spans.push(start_address..i64::MAX as u64);
+    spans.push(start_address..FIRST_PACKED_ADDRESS);
     let file_end = records.segments.find_end_address()?.next_multiple_of(records.alignment_bytes);
     let (mut ranges, mut end_address) = (Vec::new(), file_end.max(start_address));
     for span in merge_ranges(spans) {

@@ -10,6 +10,8 @@ use rusqlite::Connection;
 
 use crate::error::Result;
 use crate::index::row::{PayloadRow, select_rows};
+use crate::packs::FIRST_PACKED_ADDRESS;
+use crate::payload_store::PayloadStore;
 use crate::record::Records;
 use crate::segments::SEGMENT_BYTES;
 
@@ -22,19 +24,21 @@ pub fn find_rows_without_records(
     records: &Records,
     is_exhaustive: bool,
 ) -> Result<Vec<PayloadRow>> {
-    let Some(last_row) = find_row_below(connection, i64::MAX as u64)? else { return Ok(Vec::new()) };
+    let Some(last_row) = find_row_below(connection, FIRST_PACKED_ADDRESS)? else { return Ok(Vec::new()) };
     let end_address = last_row.location.get_end_address();
+    let start_address =
+        select_rows(connection, "ORDER BY address LIMIT 1", [])?.pop().unwrap_or(last_row).location.address;
     let mut suspect_segments = BTreeSet::new();
-    let step_bytes = end_address.div_ceil(SAMPLED_ROW_COUNT);
+    let step_bytes = (end_address - start_address).div_ceil(SAMPLED_ROW_COUNT);
     for index in 1..=SAMPLED_ROW_COUNT {
-        if let Some(row) = find_row_below(connection, index * step_bytes)?
+        if let Some(row) = find_row_below(connection, start_address + index * step_bytes)?
             && !has_head(records, &row)?
         {
             suspect_segments.insert(row.location.address / SEGMENT_BYTES);
         }
     }
     let mut missing_rows = BTreeMap::new();
-    for segment in 0..end_address.div_ceil(SEGMENT_BYTES) {
+    for segment in start_address / SEGMENT_BYTES..end_address.div_ceil(SEGMENT_BYTES) {
         let addresses = segment * SEGMENT_BYTES..(segment + 1) * SEGMENT_BYTES;
         let file_end = addresses.start + records.segments.read_file_length(segment)?;
         if file_end < addresses.end {

@@ -16,6 +16,7 @@ use super::gaps::{find_overlapping, merge_ranges, read_tombstones, subtract_rang
 use crate::error::Result;
 use crate::index::damage::{DamagedRange, read_damaged_ranges};
 use crate::index::row::find_row;
+use crate::payload_store::PayloadStore;
 use crate::record::{RecordHead, RecordPrefix, Records};
 use crate::segments::SECTOR_BYTES;
 

@@ -350,3 +350,12 @@ fn a_start_after_a_kill_takes_its_commits_from_the_log_and_so_does_a_plain_sqlit
     assert_eq!(check_directory(&image.config).unwrap().problems, Vec::<String>::new());
     assert_eq!(image.restore_store().1.entries.len(), 51);
 }
+
+#[test]
+fn a_sparse_copy_gets_its_reserved_blocks_back() {
+    let (disk, image) = (fill_disk(ROBOT), Disk::new(ROBOT));
+    copy_directory(disk.path(), image.path());
+    assert_eq!(measure_disk_bytes(&image.path().join("ballast")), 0);
+    drop(image.open_store());
+    assert!(measure_disk_bytes(&image.path().join("ballast")) > 1 << 20);
+}

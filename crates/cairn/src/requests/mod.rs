@@ -4,6 +4,7 @@ mod arguments;
 pub mod explain;
 pub mod export;
 pub mod get;
+pub mod import;
 pub mod intent;
 pub mod put;
 pub mod query;

@@ -16,7 +16,7 @@ async fn every_documented_operation_requires_its_scope() {
     for (path, operations) in paths {
         for method in operations.as_object().unwrap().keys().map(|method| method.to_uppercase()) {
             let required = match (method.as_str(), path.as_str()) {
-                (_, "/v1/admin/records") => Scope::Admin,
+                (_, "/v1/admin/records" | "/v1/admin/observations") => Scope::Admin,
                 ("GET", _) | (_, "/v1/query" | "/v1/watch" | "/stac/search") => Scope::Read,
                 _ => Scope::Write,
             };

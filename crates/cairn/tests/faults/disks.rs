@@ -53,9 +53,9 @@ async fn check_disk_fault(
     ids
 }
 
-/// The node runs in a mount namespace of its own, with a 16 MiB tmpfs as its data directory.
-#[tokio::test]
-async fn full_disk_refuses_puts_takes_receipts_and_recovers() {
+/// Restarts `node` in a mount namespace of its own, with a 16 MiB tmpfs as its data directory. Returns the path of a
+/// file there, or `None` if this system allows no user namespaces.
+async fn restart_on_small_disk(node: Node<'_>) -> Option<String> {
     let build_command = || {
         let mut command = Command::new("unshare");
         command.args(["--map-root-user", "--mount"]).stdout(Stdio::null()).stderr(Stdio::null());
@@ -63,23 +63,45 @@ async fn full_disk_refuses_puts_takes_receipts_and_recovers() {
     };
     if !build_command().arg("true").status().is_ok_and(|status| status.success()) {
         assert!(std::env::var_os("CI").is_none(), "CI must allow `unshare --map-root-user --mount`");
-        return eprintln!("Skipped: this system allows no user namespaces.");
+        eprintln!("Skipped: this system allows no user namespaces.");
+        return None;
     }
-    let fleet = Fleet::start(build_scenario(1, 1, 2)).await;
-    let [robot] = fleet.get_nodes();
-    robot.kill();
+    node.kill();
     let run_on_tmpfs = |command: &mut Command| {
         let script = r#"mount -t tmpfs -o size=16m none "$2" && "$0" fleet init-disk "$1" && exec "$0" node "$1""#;
         *command = build_command();
-        command.args(["sh", "-c", script, EXECUTABLE]).args([robot.get_bundle_directory(), robot.get_data_directory()]);
+        command.args(["sh", "-c", script, EXECUTABLE]).args([node.get_bundle_directory(), node.get_data_directory()]);
     };
-    robot.start_with(run_on_tmpfs).await.unwrap();
-    let filler_path = format!("/proc/{}/root{}/filler", robot.get_pid().unwrap(), robot.get_data_directory().display());
-    let fill_disk = || {
-        let result = io::copy(&mut io::repeat(1).take(17 << 20), &mut File::create(&filler_path).unwrap());
-        assert_eq!(result.unwrap_err().kind(), io::ErrorKind::StorageFull);
-    };
-    check_disk_fault(&fleet, 507, true, fill_disk, || fs::remove_file(&filler_path).unwrap()).await;
+    node.start_with(run_on_tmpfs).await.unwrap();
+    Some(format!("/proc/{}/root{}/filler", node.get_pid().unwrap(), node.get_data_directory().display()))
+}
+
+fn fill_disk(filler_path: &str) {
+    let result = io::copy(&mut io::repeat(1).take(17 << 20), &mut File::create(filler_path).unwrap());
+    assert_eq!(result.unwrap_err().kind(), io::ErrorKind::StorageFull);
+}
+
+#[tokio::test]
+async fn full_disk_refuses_puts_takes_receipts_and_recovers() {
+    let fleet = Fleet::start(build_scenario(1, 1, 2)).await;
+    let [robot] = fleet.get_nodes();
+    let Some(filler_path) = restart_on_small_disk(robot).await else { return };
+    check_disk_fault(&fleet, 507, true, || fill_disk(&filler_path), || fs::remove_file(&filler_path).unwrap()).await;
+}
+
+#[tokio::test]
+async fn a_full_file_system_shows_in_the_status_of_every_role_until_it_is_emptied() {
+    let fleet = Fleet::start(build_scenario(1, 1, 2)).await;
+    for node in fleet.get_nodes::<3>() {
+        let Some(filler_path) = restart_on_small_disk(node).await else { return };
+        fill_disk(&filler_path);
+        let status = node.get_status().await;
+        let has_warning = status.warnings.iter().any(|warning| warning.contains("the file system is filling"));
+        assert!(status.full && has_warning && status.storage.capacity_bytes == 0, "{status:?}");
+        fs::remove_file(&filler_path).unwrap();
+        let status = node.get_status().await;
+        assert!(!status.full && status.storage.capacity_bytes > 8 << 20, "{status:?}");
+    }
 }
 
 /// Restarts `node`. Returns functions that start and end the failure of syncs, for the files in its data directory

@@ -109,7 +109,7 @@ async fn top_ranked_observation_larger_than_any_pass_arrives_in_ranges() {
     fleet.wait_until_drained().await;
 }
 
-/// The API's timeout is 30 seconds of real time at any speed.
+/// The API's timeout is 30 seconds of real time at any speed. A put that needed the space would end it sooner.
 #[tokio::test]
 async fn stalled_put_times_out_and_returns_its_space() {
     let mut scenario = build_scenario(1, 0, 2);
@@ -125,7 +125,6 @@ async fn stalled_put_times_out_and_returns_its_space() {
     connection.write_all(request.as_bytes()).await.unwrap();
     robot.wait_for_status("reserves space", |status| status.storage.partial_bytes > 0).await;
     let capture = Capture::new(0, 700_000, 1.0);
-    assert_eq!(robot.put_unless_full(capture.clone()).await, None);
 
     robot.wait_for_status("frees the space", |status| status.storage.partial_bytes == 0).await;
     let mut status_line = [0; 12];

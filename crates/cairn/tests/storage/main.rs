@@ -2,6 +2,7 @@
 
 mod clients;
 mod downloads;
+mod full_disk;
 mod released;
 mod repair;
 mod support;

@@ -43,7 +43,7 @@ async fn repair_restores_a_directory_without_identity_or_index_and_names_the_los
 
     let node = NodeProcess::start(&bundle);
     let status = node.build_client().get_status().await.unwrap();
-    assert_eq!(status.observation_count, 7);
+    assert_eq!((status.observation_count, &status.lost), (7, &vec![lost_id]));
     assert!(status.warnings.iter().any(|warning| warning.contains("quarantine/ holds 1 ")), "{status:?}");
     let (is_success, output) = run_repair(&bundle, &[]);
     assert!(!is_success && output.contains("in use by another process"), "{output}");
@@ -69,5 +69,17 @@ async fn the_upgrade_keeps_no_damage_of_an_index_without_checksums() {
         assert_eq!(client.get_status().await.unwrap().observation_count, 6, "{sql}");
         let query = serde_json::from_str(r#"{"area": "valley", "select": "all"}"#).unwrap();
         assert_eq!(client.query_area(&query).await.unwrap().features.len(), 6, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn a_robot_without_its_segment_reports_its_unsaved_observations_as_lost_at_every_start() {
+    let directory = tempfile::tempdir().unwrap();
+    let bundle = copy_released_bundle("robot", directory.path());
+    fs::remove_file(bundle.join("data/segments/00000000")).unwrap();
+    for _ in 0..2 {
+        let node = NodeProcess::start(&bundle);
+        let status = node.build_client().get_status().await.unwrap();
+        assert_eq!((status.observation_count, status.lost.len()), (0, 2), "{status:?}");
     }
 }

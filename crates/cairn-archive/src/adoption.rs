@@ -1,0 +1,77 @@
+//! Indexing the packs of a station's own archive that its local index lacks. It reads their indexes, and no payloads.
+
+use std::sync::mpsc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use cairn_store::{PackEntry, Store, StoredPack, scan_pack};
+
+use crate::bucket::{Bucket, BucketError};
+use crate::objects::{ListedPack, format_index_name, list_packs, read_pack};
+use crate::pack_index::decode_index;
+
+const READER_THREAD_COUNT: usize = 16;
+/// The packs of one transaction have at least this many entries, so that they share its sync and its pages.
+const MIN_BATCH_ENTRY_COUNT: usize = 50_000;
+const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Returns the number of packs that were unknown. The newest are adopted first, so that a pack which replaced a damaged
+/// one takes precedence. After an error or a crash, a repeat continues with the remaining ones.
+pub fn adopt_packs(bucket: &Bucket, store: &Store) -> Result<usize> {
+    let mut packs = Vec::new();
+    for pack in list_packs(bucket)? {
+        if pack.size_bytes.is_some() && store.find_pack_by_hash(&pack.hash)?.is_none() {
+            packs.push(pack);
+        }
+    }
+    thread::scope(|scope| {
+        let spawn_reader = |first_index| {
+            let (sender, receiver) = mpsc::sync_channel(0);
+            let mut own_packs = packs.iter().skip(first_index).step_by(READER_THREAD_COUNT);
+            scope.spawn(move || own_packs.try_for_each(|pack| sender.send(read_entries(bucket, pack)).ok()));
+            receiver
+        };
+        let receivers: Vec<_> = (0..READER_THREAD_COUNT.min(packs.len())).map(spawn_reader).collect();
+        let (mut batch, mut entry_count, started_at) = (Vec::new(), 0, Instant::now());
+        let mut logged_at = started_at;
+        for (done_count, receiver) in (1..=packs.len()).zip(receivers.iter().cycle()) {
+            let (stored, entries) = receiver.recv()??;
+            entry_count += entries.len();
+            batch.push((stored, entries));
+            if entry_count >= MIN_BATCH_ENTRY_COUNT || done_count == packs.len() {
+                store.adopt_packs(std::mem::take(&mut batch))?;
+                entry_count = 0;
+            }
+            if logged_at.elapsed() > PROGRESS_LOG_INTERVAL {
+                logged_at = Instant::now();
+                let remaining_count = packs.len() - done_count;
+                let remaining_s = started_at.elapsed().as_secs() * remaining_count as u64 / done_count as u64;
+                tracing::info!(remaining_count, remaining_s, "indexing the packs of the archive");
+            }
+        }
+        Ok(packs.len())
+    })
+}
+
+/// A pack without an intact index is scanned instead, and the scrub later writes its index again.
+fn read_entries(bucket: &Bucket, pack: &ListedPack) -> Result<(StoredPack, Vec<PackEntry>)> {
+    let size_bytes = pack.size_bytes.unwrap_or(0);
+    for index_hash in &pack.index_hashes {
+        let name = format_index_name(&pack.hash, index_hash);
+        match bucket.read_object(&name) {
+            Ok(bytes) if blake3::hash(&bytes) == *index_hash => {
+                let mut entries = decode_index(bytes)?;
+                // The pack may have been truncated.
+                entries.retain(|entry| {
+                    entry.get_payload_offset() + u64::from(entry.envelope.header().size_bytes) <= size_bytes
+                });
+                return Ok((StoredPack { hash: pack.hash, index_hash: *index_hash, size_bytes }, entries));
+            }
+            Ok(_) | Err(BucketError::NotFound(_)) => tracing::warn!(name, "the index of a pack is damaged"),
+            Err(error) => return Err(error.into()),
+        }
+    }
+    let stored = StoredPack { hash: pack.hash, index_hash: [0; 32].into(), size_bytes };
+    Ok((stored, scan_pack(&read_pack(bucket, &pack.hash)?).entries))
+}

@@ -1,0 +1,23 @@
+//! A station's second storage tier: packs in an S3 bucket or a directory, each with a GeoParquet index beside it.
+//!
+//! `cairn-store` decides what a pack holds and where each payload is. This crate moves the bytes: it claims the
+//! location, uploads and verifies packs, frees local space, scrubs the packs, and indexes them again after a disk is
+//! lost. docs/object-storage.md is the manual. All calls block, so none may be made from an asynchronous task.
+
+mod adoption;
+mod archive;
+mod bucket;
+mod claim;
+pub mod geoparquet;
+mod location;
+mod objects;
+mod pack_index;
+mod reader;
+mod scrub;
+mod tiering;
+
+pub use archive::{Archive, ArchiveSettings, ArchiveStatus, ArchiveWorker};
+pub use bucket::{Bucket, BucketError};
+pub use claim::Owner;
+pub use location::{Credentials, Location};
+pub use objects::{ListedPack, list_packs, read_pack};

@@ -1,0 +1,88 @@
+//! Uploading packs as soon as they are full, and freeing local copies, oldest first, once they exceed their share.
+
+use std::thread;
+
+use anyhow::{Result, bail};
+use cairn_store::{PackPlan, Planning, StoredPack};
+use parking_lot::Mutex;
+
+use crate::archive::Archive;
+use crate::objects::{create_and_verify, format_pack_name};
+use crate::pack_index::upload_index;
+use crate::scrub::CheckDepth;
+
+/// Each upload holds its pack in memory. Several at once overlap the reading, writing and verifying.
+const UPLOAD_THREAD_COUNT: usize = 4;
+const MAX_PLANS_PER_STEP: u32 = 32;
+const MAX_PACK_TARGET_BYTES: u64 = 64 << 20;
+/// A pack is at most this part of the local capacity, so that a small disk still has room while packs fill.
+const MIN_PACKS_PER_CAPACITY: u64 = 16;
+
+impl Archive {
+    /// Plans and uploads a batch of packs. `accepts_small` also packs a remainder that fills no pack. Returns
+    /// [`Planning::Advanced`] if another call may do more.
+    pub fn upload_packs(&self, accepts_small: bool) -> Result<Planning> {
+        let capacity_bytes = self.store.measure_capacity().capacity_bytes;
+        let target_bytes = (capacity_bytes / MIN_PACKS_PER_CAPACITY).clamp(1, MAX_PACK_TARGET_BYTES);
+        let mut planning = Planning::Advanced;
+        let mut plans = self.store.list_pack_plans(MAX_PLANS_PER_STEP)?;
+        while plans.len() < MAX_PLANS_PER_STEP as usize && planning == Planning::Advanced {
+            planning = self.store.plan_pack(target_bytes, accepts_small)?;
+            plans = self.store.list_pack_plans(MAX_PLANS_PER_STEP)?;
+        }
+        self.upload_in_parallel(&plans)?;
+        Ok(if plans.is_empty() { planning } else { Planning::Advanced })
+    }
+
+    fn upload_in_parallel(&self, plans: &[PackPlan]) -> Result<()> {
+        let queue = Mutex::new(plans.iter());
+        let upload_queued = || {
+            let mut plans = std::iter::from_fn(|| queue.lock().next());
+            plans.try_for_each(|plan| self.upload_pack(plan).and_then(|()| self.release_packs()))
+        };
+        thread::scope(|scope| {
+            let threads: Vec<_> =
+                (0..UPLOAD_THREAD_COUNT.min(plans.len())).map(|_| scope.spawn(upload_queued)).collect();
+            threads
+                .into_iter()
+                .try_for_each(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+        })
+    }
+
+    /// The index is written after the pack is verified, so that an index always describes a pack that was once intact.
+    fn upload_pack(&self, plan: &PackPlan) -> Result<()> {
+        // An unmounted directory would otherwise take the pack, on the disk below its mount point.
+        self.reader.confirm_claim()?;
+        let built = self.store.build_pack(plan)?;
+        if built.entries.is_empty() {
+            return Ok(self.store.delete_pack_plan(plan)?);
+        }
+        let (bucket, hash) = (&self.reader.bucket, blake3::hash(&built.bytes));
+        let name = format_pack_name(&hash);
+        if create_and_verify(bucket, &name, built.bytes.clone(), &hash)?
+            && let Some(index_hash) = upload_index(bucket, &hash, &built.entries)?
+        {
+            let stored = StoredPack { hash, index_hash, size_bytes: built.bytes.len() as u64 };
+            self.store.record_upload(plan, &built, stored)?;
+            tracing::debug!(name, payload_count = built.entries.len(), "uploaded a pack");
+            return Ok(());
+        }
+        self.store.renew_pack_plan(plan)?;
+        bail!("{name} or its index read back with other bytes than were written")
+    }
+
+    /// Frees the local copies of the oldest packs while payloads use more than their share of the local capacity.
+    pub fn release_packs(&self) -> Result<()> {
+        let Some(_guard) = self.release_lock.try_lock() else { return Ok(()) };
+        loop {
+            let capacity = self.store.measure_capacity();
+            if capacity.used_bytes as f64 <= self.settings.local_share * capacity.capacity_bytes as f64 {
+                return Ok(());
+            }
+            let Some(pack) = self.store.find_releasable_pack()? else { return Ok(()) };
+            if self.check_pack(&pack, if pack.is_adopted { CheckDepth::Content } else { CheckDepth::Presence })? {
+                self.store.release_pack(pack.number)?;
+            }
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! An object store in memory whose requests can fail.
+
+use std::fmt;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use futures_util::stream::{self, BoxStream, StreamExt};
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::{
+    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore, PutMode,
+    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+};
+use parking_lot::Mutex;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fault {
+    None,
+    RequestLost,
+    /// A write takes effect, and still fails.
+    ResponseLost,
+    /// Every object is missing, as in an unmounted directory.
+    Unmounted,
+    /// A write stores other bytes, and succeeds.
+    WriteAltered,
+}
+
+pub struct FaultyObjects {
+    pub inner: Arc<InMemory>,
+    draw_fault: Mutex<Box<dyn FnMut() -> Fault + Send>>,
+}
+
+impl FaultyObjects {
+    pub fn new(inner: Arc<InMemory>) -> Arc<Self> {
+        Arc::new(Self { inner, draw_fault: Mutex::new(Box::new(|| Fault::None)) })
+    }
+
+    /// `draw_fault` is called once per request.
+    pub fn set_faults(&self, draw_fault: impl FnMut() -> Fault + Send + 'static) {
+        *self.draw_fault.lock() = Box::new(draw_fault);
+    }
+
+    fn draw_fault(&self) -> Fault {
+        (self.draw_fault.lock())()
+    }
+}
+
+fn build_error() -> Error {
+    Error::Generic { store: "test", source: "injected".into() }
+}
+
+impl fmt::Debug for FaultyObjects {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.inner.fmt(formatter)
+    }
+}
+
+impl fmt::Display for FaultyObjects {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "FaultyObjects")
+    }
+}
+
+#[async_trait]
+impl ObjectStore for FaultyObjects {
+    async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        assert_eq!(options.mode, PutMode::Create, "an object must never be overwritten");
+        match self.draw_fault() {
+            Fault::WriteAltered if path.as_ref().starts_with("packs") => {
+                self.inner.put_opts(path, "other".into(), options).await
+            }
+            Fault::None | Fault::WriteAltered => self.inner.put_opts(path, payload, options).await,
+            Fault::ResponseLost => self.inner.put_opts(path, payload, options).await.and(Err(build_error())),
+            Fault::RequestLost | Fault::Unmounted => Err(build_error()),
+        }
+    }
+
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        match self.draw_fault() {
+            Fault::None | Fault::WriteAltered => self.inner.get_opts(path, options).await,
+            Fault::Unmounted => InMemory::new().get_opts(path, options).await,
+            Fault::RequestLost | Fault::ResponseLost => Err(build_error()),
+        }
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        match self.draw_fault() {
+            Fault::None | Fault::WriteAltered => self.inner.list(prefix),
+            Fault::Unmounted => stream::empty().boxed(),
+            Fault::RequestLost | Fault::ResponseLost => stream::iter([Err(build_error())]).boxed(),
+        }
+    }
+
+    async fn put_multipart_opts(&self, _: &Path, _: PutMultipartOptions) -> Result<Box<dyn MultipartUpload>> {
+        panic!("a multipart upload cannot be conditional")
+    }
+
+    fn delete_stream(&self, _: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
+        panic!("an object must never be deleted")
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.inner.list_with_delimiter(prefix).await
+    }
+
+    async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
+        panic!("an object must never be replaced")
+    }
+}

@@ -1,0 +1,95 @@
+//! A station's store and archive, driven step by step.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cairn_archive::{Archive, ArchiveSettings, Bucket, Location, Owner};
+use cairn_model::observation::Metadata;
+use cairn_model::storage::RestoredState;
+use cairn_store::{Planning, Store};
+use futures_util::{FutureExt, StreamExt};
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+
+use crate::faulty_objects::FaultyObjects;
+use crate::support::*;
+
+pub const STORAGE_BYTES: u64 = 4 << 20;
+
+/// Frees every local copy as soon as it is in a pack.
+pub fn create_settings(node: &str) -> ArchiveSettings {
+    let owner = Owner { node: node.into(), fleet: "fleet".into() };
+    ArchiveSettings { owner, local_share: 0.0, pack_delay: Duration::ZERO, scrub_bytes_per_day: 0 }
+}
+
+/// Samples have one to three chunks, and every third has an envelope that is too long for a local row.
+pub fn create_sample(sequence: u32) -> Sample {
+    let properties = if sequence.is_multiple_of(3) { format!("{{{:600}}}", "") } else { String::new() };
+    Sample::with_metadata(
+        sequence,
+        1 + sequence * 40_013 % 150_000,
+        Metadata { properties, ..create_metadata(sequence) },
+    )
+}
+
+pub fn create_objects() -> Arc<FaultyObjects> {
+    FaultyObjects::new(Arc::default())
+}
+
+pub struct Station {
+    pub archive: Archive,
+    pub store: Store,
+    pub restored: RestoredState,
+}
+
+impl Station {
+    pub fn open_unconnected(disk: &Disk, objects: &Arc<FaultyObjects>, settings: ArchiveSettings) -> Self {
+        let (store, restored) = disk.restore_store();
+        let location = Location::Directory(std::env::temp_dir());
+        let archive =
+            Archive::new(store.clone(), Bucket::with_object_store(location, objects.clone()).unwrap(), settings);
+        Self { archive, store, restored }
+    }
+
+    /// Opens and connects as a node does, so that `restored` includes the adopted packs.
+    pub fn open(disk: &Disk, objects: &Arc<FaultyObjects>) -> Self {
+        loop {
+            let station = Self::open_unconnected(disk, objects, create_settings("station"));
+            if !station.archive.connect().unwrap() {
+                return station;
+            }
+        }
+    }
+
+    pub fn receive_samples(&self, sequences: impl IntoIterator<Item = u32>) {
+        sequences.into_iter().for_each(|sequence| drop(receive_sample(&self.store, &create_sample(sequence)).unwrap()));
+    }
+
+    pub fn pack_everything(&self) {
+        while self.archive.upload_packs(true).unwrap() == Planning::Advanced {}
+        self.archive.release_packs().unwrap();
+    }
+
+    pub fn check_samples(&self, sequences: impl IntoIterator<Item = u32>) {
+        sequences.into_iter().for_each(|sequence| check_sample(&self.store, &create_sample(sequence)).unwrap());
+    }
+}
+
+/// Returns the sorted names that end in `suffix`.
+pub fn list_names(objects: &InMemory, suffix: &str) -> Vec<Path> {
+    let names = objects.list(None).map(|object| object.unwrap().location).collect::<Vec<_>>().now_or_never().unwrap();
+    names.into_iter().filter(|name| name.as_ref().ends_with(suffix)).collect()
+}
+
+pub fn delete_object(objects: &InMemory, name: &Path) {
+    objects.delete(name).now_or_never().unwrap().unwrap();
+}
+
+pub fn edit_object(objects: &InMemory, name: &Path, edit: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes: Vec<u8> =
+        objects.get(name).now_or_never().unwrap().unwrap().bytes().now_or_never().unwrap().unwrap().into();
+    edit(&mut bytes);
+    objects.put(name, Bytes::from(bytes).into()).now_or_never().unwrap().unwrap();
+}

@@ -1,0 +1,67 @@
+//! Tells the state machine how much it may store, as the file system fills or empties and payloads move to packs.
+
+use std::time::Duration;
+
+use cairn_core::driver::Event;
+use cairn_model::storage::get_capacity_bytes;
+use cairn_store::{Capacity, Store};
+use parking_lot::Mutex;
+
+use crate::handle::NodeHandle;
+
+/// Of real time. A put measures for itself, so this only delays what transfers and the status know.
+pub const POLL_PERIOD: Duration = Duration::from_secs(1);
+/// Tiering frees space that waiting transfers need.
+pub const ARCHIVE_POLL_PERIOD: Duration = Duration::from_millis(100);
+/// Other programs change the available bytes all the time. A change below this part of the free space is not reported.
+const IGNORED_CHANGE_DIVISOR: u64 = 16;
+/// The status warns once less than this part of the capacity is free, if the file system is the limit.
+const WARNING_DIVISOR: u64 = 10;
+
+/// The capacity that the state machine has.
+pub(crate) struct ReportedCapacity(Mutex<u64>);
+
+impl ReportedCapacity {
+    pub fn new(storage_bytes: u64) -> Self {
+        Self(Mutex::new(get_capacity_bytes(storage_bytes)))
+    }
+}
+
+impl NodeHandle {
+    /// Measures the capacity, and reports it ahead of any later request if it has changed.
+    pub(crate) fn update_capacity(&self) -> Capacity {
+        let mut reported_bytes = self.reported_capacity.0.lock();
+        let capacity = self.store.measure_capacity();
+        // The state machine counts packed payloads as held.
+        let capacity_bytes = capacity.capacity_bytes + capacity.packed_bytes;
+        let free_bytes = capacity.capacity_bytes.saturating_sub(capacity.used_bytes);
+        let ignored_bytes = if capacity.is_limited_by_file_system { free_bytes / IGNORED_CHANGE_DIVISOR } else { 0 };
+        if capacity_bytes.abs_diff(*reported_bytes) > ignored_bytes {
+            *reported_bytes = capacity_bytes;
+            self.reporter.report_event(Event::CapacityChanged { capacity_bytes });
+        }
+        capacity
+    }
+}
+
+pub(crate) fn describe_shortage(capacity: &Capacity) -> Option<String> {
+    let free_bytes = capacity.capacity_bytes.saturating_sub(capacity.used_bytes);
+    (capacity.is_limited_by_file_system && free_bytes <= capacity.capacity_bytes / WARNING_DIVISOR).then(|| {
+        format!("the file system is filling before storage_bytes is reached: {free_bytes} bytes are left for payloads")
+    })
+}
+
+pub(crate) async fn poll_capacity(handle: NodeHandle, period: Duration) {
+    loop {
+        tokio::time::sleep(period).await;
+        let node = handle.clone();
+        let update = move |store: &Store| {
+            // This notices files that the operator has deleted from the quarantine.
+            let _ = store.read_damage_report();
+            node.update_capacity();
+        };
+        if handle.run_on_store(update).await.is_err() {
+            return;
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! The second tier of an archive: immutable **packs** of records in an object store.
+//!
+//! The store decides what goes into each pack and where every payload is. Its caller moves the bytes, and takes each
+//! pack through these durable steps. A crash between any two loses nothing, and the step is simply repeated.
+//!
+//! 1. [`Store::plan_pack`] fixes the pack's payloads, so that a repeated upload gives the same object.
+//! 2. The caller uploads [`Store::build_pack`], reads it back, and calls [`Store::record_upload`].
+//! 3. When local space is needed, [`Store::release_pack`] points the rows to the pack and frees their local records.
+//!
+//! A row's address then is [`FIRST_PACKED_ADDRESS`], plus the pack's number times 2^32, plus the offset in the pack.
+
+mod adoption;
+mod format;
+mod release;
+mod upload;
+
+use std::ops::Range;
+use std::sync::{Arc, mpsc};
+
+use bytes::Bytes;
+use rusqlite::{Connection, OptionalExtension, Params};
+
+pub use self::format::{PackEntry, PackScan, scan_pack};
+pub use self::upload::{BuiltPack, PackPlan, Planning};
+use crate::change::{Change, Group};
+use crate::error::{Result, StoreError};
+use crate::payload_store::PayloadStore;
+use crate::store::Store;
+
+/// The segments use the addresses below this one.
+pub const FIRST_PACKED_ADDRESS: u64 = 1 << 62;
+const OFFSET_BIT_COUNT: u32 = 32;
+
+/// Reads ranges of packs. Calls may block for as long as the object store's timeout.
+pub trait PackReader: Send + Sync {
+    /// Returns fewer bytes only if the object store has confirmed that the pack is missing or shorter. Any doubt is an
+    /// error, which the store treats as an outage.
+    fn read_range(&self, pack: &StoredPack, range: Range<u64>) -> Result<Bytes, String>;
+}
+
+/// A pack and its index, in the object store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StoredPack {
+    pub hash: blake3::Hash,
+    pub index_hash: blake3::Hash,
+    pub size_bytes: u64,
+}
+
+/// A pack that the store's index lists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct IndexedPack {
+    pub number: u32,
+    pub stored: StoredPack,
+    /// It was found in the object store, and this index has no record of it being read back.
+    pub is_adopted: bool,
+}
+
+/// The object store that a store has been connected to.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ArchiveBinding {
+    pub location: String,
+    /// The random id in the object store's claim, which a copy of its objects keeps.
+    pub claim_id: String,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ArchiveState {
+    pub binding: Option<ArchiveBinding>,
+    /// False in a new or rebuilt index, until every pack in the object store has been adopted.
+    pub is_synchronized: bool,
+    /// The payloads whose only copy is in a pack.
+    pub packed_count: u64,
+    pub packed_footprint_bytes: u64,
+    /// The number of the last pack that the scrub has read.
+    pub scrub_cursor: u32,
+}
+
+fn get_pack_addresses(number: u32) -> Range<u64> {
+    let start = FIRST_PACKED_ADDRESS + (u64::from(number) << OFFSET_BIT_COUNT);
+    start..start + (1 << OFFSET_BIT_COUNT)
+}
+
+fn get_pack_number(address: u64) -> u32 {
+    ((address - FIRST_PACKED_ADDRESS) >> OFFSET_BIT_COUNT) as u32
+}
+
+/// Returns the offset in its pack of a packed `address`.
+pub fn get_pack_offset(address: u64) -> u64 {
+    address & u64::from(u32::MAX)
+}
+
+/// Returns the bounds of the pack's addresses, as the parameters of `address >= ? AND address < ?`.
+fn get_address_parameters(number: u32) -> [i64; 2] {
+    let addresses = get_pack_addresses(number);
+    [addresses.start, addresses.end].map(u64::cast_signed)
+}
+
+pub fn read_archive_state(connection: &Connection) -> Result<ArchiveState> {
+    let sql = "SELECT location, claim_id, is_synchronized, packed_count, packed_footprint_bytes, scrub_cursor FROM archive_state";
+    Ok(connection.prepare_cached(sql)?.query_row([], |row| {
+        let binding = row.get::<_, Option<String>>(0)?.zip(row.get(1)?);
+        Ok(ArchiveState {
+            binding: binding.map(|(location, claim_id)| ArchiveBinding { location, claim_id }),
+            is_synchronized: row.get(2)?,
+            packed_count: row.get::<_, i64>(3)?.cast_unsigned(),
+            packed_footprint_bytes: row.get::<_, i64>(4)?.cast_unsigned(),
+            scrub_cursor: row.get(5)?,
+        })
+    })?)
+}
+
+/// Adds `count` payloads with `footprint_bytes` in all to those that are only in packs. Both are negative for a removal.
+pub fn add_packed_totals(connection: &Connection, count: i64, footprint_bytes: i64) -> Result<()> {
+    let sql =
+        "UPDATE archive_state SET packed_count = packed_count + ?, packed_footprint_bytes = packed_footprint_bytes + ?";
+    connection.prepare_cached(sql)?.execute([count, footprint_bytes])?;
+    Ok(())
+}
+
+/// Returns the first uploaded pack that the SQL `condition` selects.
+fn find_pack(connection: &Connection, condition: &str, parameters: impl Params) -> Result<Option<IndexedPack>> {
+    let sql = format!(
+        "SELECT number, hash, index_hash, size_bytes, salt IS NULL FROM packs WHERE hash NOT NULL AND {condition}
+         ORDER BY number LIMIT 1"
+    );
+    let decode_row = |row: &rusqlite::Row| {
+        let (number, hash, index_hash, size_bytes, is_adopted): (_, [u8; 32], [u8; 32], u32, _) = row.try_into()?;
+        let stored = StoredPack { hash: hash.into(), index_hash: index_hash.into(), size_bytes: size_bytes.into() };
+        Ok(IndexedPack { number, stored, is_adopted })
+    };
+    Ok(connection.prepare_cached(&sql)?.query_row(parameters, decode_row).optional()?)
+}
+
+/// One pack, addressed by offset.
+pub(crate) struct RemotePack {
+    reader: Arc<dyn PackReader>,
+    stored: StoredPack,
+}
+
+impl PayloadStore for RemotePack {
+    fn read_bytes(&self, addresses: Range<u64>) -> Result<Bytes> {
+        self.reader.read_range(&self.stored, addresses).map_err(StoreError::ArchiveUnavailable)
+    }
+}
+
+impl Store {
+    /// Until this is called, reads of payloads that are only in packs fail as in an outage. Later calls are ignored.
+    pub fn set_pack_reader(&self, reader: Arc<dyn PackReader>) {
+        let _ = self.volume().pack_reader.set(reader);
+    }
+
+    pub fn read_archive_state(&self) -> Result<ArchiveState> {
+        self.read_index(read_archive_state)
+    }
+
+    /// Returns the first uploaded pack whose number exceeds `number`.
+    pub fn find_pack_after(&self, number: u32) -> Result<Option<IndexedPack>> {
+        self.read_index(|connection| find_pack(connection, "number > ?", [number]))
+    }
+
+    pub fn find_pack_by_hash(&self, hash: &blake3::Hash) -> Result<Option<IndexedPack>> {
+        self.read_index(|connection| find_pack(connection, "hash = ?", [hash.as_bytes()]))
+    }
+
+    pub fn bind_archive(&self, binding: ArchiveBinding) -> Result<()> {
+        self.execute_statement(
+            "UPDATE archive_state SET location = ?, claim_id = ?",
+            (binding.location, binding.claim_id),
+        )
+    }
+
+    pub fn set_archive_synchronized(&self, is_synchronized: bool) -> Result<()> {
+        self.execute_statement("UPDATE archive_state SET is_synchronized = ?", [is_synchronized])
+    }
+
+    pub fn set_pack_scrub_cursor(&self, number: u32) -> Result<()> {
+        self.execute_statement("UPDATE archive_state SET scrub_cursor = ?", [number])
+    }
+
+    /// Records that the index of a pack was written again.
+    pub fn set_pack_index(&self, number: u32, index_hash: blake3::Hash) -> Result<()> {
+        self.execute_statement("UPDATE packs SET index_hash = ? WHERE number = ?", (*index_hash.as_bytes(), number))
+    }
+
+    /// Opens the pack that holds the packed `address`.
+    pub(crate) fn open_pack(&self, address: u64) -> Result<RemotePack> {
+        let pack = self.read_index(|connection| {
+            let pack = find_pack(connection, "number = ?", [get_pack_number(address)])?;
+            pack.ok_or_else(|| StoreError::IndexDamaged(format!("address {address} is in no pack")))
+        })?;
+        let reader = self.volume().pack_reader.get().cloned();
+        let reader = reader.ok_or_else(|| StoreError::ArchiveUnavailable("it is not connected".into()))?;
+        Ok(RemotePack { reader, stored: pack.stored })
+    }
+
+    fn execute_statement(&self, sql: &'static str, parameters: impl Params + Clone + Send + 'static) -> Result<()> {
+        self.change_packs(move |group| Ok(group.index.connection.execute(sql, parameters.clone()).map(drop)?))
+    }
+
+    /// Returns once `change` is durable. It may run more than once, in transactions of which only the last commits.
+    fn change_packs(&self, change: impl Fn(&mut Group) -> Result<()> + Send + 'static) -> Result<()> {
+        let (sender, receiver) = mpsc::channel();
+        self.submit_change(Change::Packs(Box::new(change)), move |result| drop(sender.send(result.map(drop))));
+        receiver.recv().unwrap_or_else(|_| Err(std::io::Error::other("the store's thread has panicked").into()))
+    }
+}

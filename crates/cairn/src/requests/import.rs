@@ -1,0 +1,214 @@
+//! `cairn import`: sends the observations on a disk or in a bucket to a running station.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use cairn_client::{Client, Role};
+use cairn_model::chunk::ChunkHashes;
+use cairn_model::envelope::Envelope;
+use cairn_model::frame::Frame;
+use cairn_model::transfer::TransferClass;
+use cairn_node::config::{Config, Scope};
+use cairn_node::fleet::CONFIG_FILE;
+use cairn_store::{ExtractedRecord, Extraction, scan_pack};
+use futures_util::{StreamExt, stream};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use tokio::sync::mpsc;
+
+use crate::connection::{Connection, read_file};
+use crate::signals::run_until_signal;
+
+/// Requests in progress share the station's syncs.
+const CONCURRENT_REQUEST_COUNT: usize = 16;
+/// A full station with an archive has room again once it has uploaded a pack.
+const FULL_STATION_TIMEOUT: Duration = Duration::from_secs(60);
+const FULL_STATION_RETRY_DELAY: Duration = Duration::from_millis(250);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A node's data directory or bundle, an archive's directory, s3://BUCKET, or one .pack file; it is only read
+    #[arg(required = true, value_name = "SOURCE")]
+    sources: Vec<String>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+/// What the thread that reads the sources finds.
+enum Finding {
+    Observation { envelope: Box<Envelope>, payload: Bytes },
+    Damage(String),
+}
+
+type FindingSender = mpsc::Sender<Finding>;
+
+enum Outcome {
+    Imported,
+    AlreadyHeld,
+    Skipped(String),
+}
+
+#[derive(Default)]
+struct Summary {
+    imported_count: u64,
+    held_count: u64,
+    problem_count: u64,
+}
+
+pub fn run_command(arguments: Arguments) -> Result<()> {
+    let sources = arguments.sources.iter().map(|text| Source::parse(text)).collect::<Result<Vec<_>>>()?;
+    let (sender, receiver) = mpsc::channel(1);
+    let reader = std::thread::spawn(move || sources.into_iter().try_for_each(|source| source.read_findings(&sender)));
+    let mut summary = Summary::default();
+    let result = arguments.connection.run_requests(Scope::Admin, async |client| {
+        let status = client.get_status().await?;
+        ensure!(status.role == Role::Station, "node {:?} is not a station", status.node);
+        run_until_signal(import_findings(client, receiver, &mut summary)).await?.context("interrupted")
+    });
+    let Summary { imported_count, held_count, problem_count } = summary;
+    println!("Imported {imported_count} observations; the station already held {held_count}.");
+    result?;
+    reader.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+    ensure!(problem_count == 0, "{problem_count} damaged or refused item(s) were skipped");
+    Ok(())
+}
+
+enum Source {
+    DataDirectory(PathBuf),
+    PackFile(PathBuf),
+    #[cfg(feature = "archive")]
+    Archive(cairn_archive::Location),
+}
+
+impl Source {
+    fn parse(text: &str) -> Result<Self> {
+        let path = Path::new(text);
+        if path.is_file() && path.extension().is_some_and(|extension| extension == "pack") {
+            return Ok(Self::PackFile(path.into()));
+        }
+        // A moved bundle's own `data` is a better guess than the absolute path that it had on its node.
+        let configured = Config::load(&path.join(CONFIG_FILE)).ok().map(|config| config.data_directory);
+        let mut candidates = [path.into(), path.join("data")].into_iter().chain(configured);
+        if let Some(directory) = candidates.find(|directory| Extraction::is_data_directory(directory)) {
+            return Ok(Self::DataDirectory(directory));
+        }
+        if !text.contains("://") && !path.join("packs").is_dir() {
+            bail!("{text} is not a .pack file, or a directory with segments/, data/segments/ or packs/ in it");
+        }
+        #[cfg(feature = "archive")]
+        return Ok(Self::Archive(cairn_archive::Location::parse(text, Path::new(""), None, None)?));
+        #[cfg(not(feature = "archive"))]
+        bail!("{text} is an archive, and this executable was built without the Cargo feature `archive`");
+    }
+
+    fn read_findings(self, sender: &FindingSender) -> Result<()> {
+        match self {
+            Self::DataDirectory(directory) => {
+                read_data_directory(&directory, sender).with_context(|| format!("cannot read {}", directory.display()))
+            }
+            Self::PackFile(path) => send_pack(&path.display().to_string(), &read_file(&path)?.into(), true, sender),
+            #[cfg(feature = "archive")]
+            Self::Archive(location) => {
+                read_archive(location.clone(), sender).with_context(|| format!("cannot read {location}"))
+            }
+        }
+    }
+}
+
+fn send_finding(sender: &FindingSender, finding: Finding) -> Result<()> {
+    sender.blocking_send(finding).ok().context("the import has stopped")
+}
+
+fn read_data_directory(directory: &Path, sender: &FindingSender) -> Result<()> {
+    let mut extraction = Extraction::open(directory)?;
+    while let Some(ExtractedRecord { envelope, payload }) = extraction.read_record()? {
+        let finding = match payload {
+            Some(payload) => Finding::Observation { envelope: envelope.into(), payload },
+            None => {
+                Finding::Damage(format!("id {} in {} is incomplete or damaged", envelope.id(), directory.display()))
+            }
+        };
+        send_finding(sender, finding)?;
+    }
+    Ok(())
+}
+
+/// Sends every intact record, also of a damaged pack.
+fn send_pack(name: &str, pack: &Bytes, has_expected_hash: bool, sender: &FindingSender) -> Result<()> {
+    let scan = scan_pack(pack);
+    if scan.damaged_bytes > 0 || scan.entries.is_empty() || !has_expected_hash {
+        let damage = format!("{name} is missing or damaged; it has {} intact observation(s)", scan.entries.len());
+        send_finding(sender, Finding::Damage(damage))?;
+    }
+    scan.entries.into_iter().try_for_each(|entry| {
+        let start = entry.get_payload_offset() as usize;
+        let payload = pack.slice(start..start + entry.envelope.header().size_bytes as usize);
+        send_finding(sender, Finding::Observation { envelope: entry.envelope.into(), payload })
+    })
+}
+
+#[cfg(feature = "archive")]
+fn read_archive(location: cairn_archive::Location, sender: &FindingSender) -> Result<()> {
+    let bucket = cairn_archive::Bucket::open(location)?;
+    let packs = cairn_archive::list_packs(&bucket)?;
+    ensure!(!packs.is_empty(), "it holds no packs");
+    for pack in packs.iter().rev() {
+        match cairn_archive::read_pack(&bucket, &pack.hash) {
+            Ok(bytes) => send_pack(&pack.get_name(), &bytes, blake3::hash(&bytes) == pack.hash, sender)?,
+            // A bad sector under one pack must not cost the others.
+            Err(error) if bucket.read_size(&pack.get_name()).is_ok() => {
+                send_finding(sender, Finding::Damage(format!("{} is unreadable: {error}", pack.get_name())))?;
+            }
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(())
+}
+
+async fn import_findings(client: &Client, mut receiver: mpsc::Receiver<Finding>, summary: &mut Summary) -> Result<()> {
+    let style = ProgressStyle::with_template("{spinner} {human_pos} observations in {elapsed}")?;
+    let bar = ProgressBar::new_spinner().with_style(style).with_finish(ProgressFinish::AndClear);
+    let import_finding = async |finding| match finding {
+        Finding::Observation { envelope, payload } => import_observation(client, *envelope, payload).await,
+        Finding::Damage(problem) => Ok(Outcome::Skipped(problem)),
+    };
+    let findings = stream::poll_fn(|context| receiver.poll_recv(context));
+    let mut outcomes = std::pin::pin!(findings.map(&import_finding).buffer_unordered(CONCURRENT_REQUEST_COUNT));
+    while let Some(outcome) = outcomes.next().await {
+        bar.inc(1);
+        match outcome? {
+            Outcome::Imported => summary.imported_count += 1,
+            Outcome::AlreadyHeld => summary.held_count += 1,
+            Outcome::Skipped(problem) => {
+                summary.problem_count += 1;
+                bar.suspend(|| eprintln!("skipped: {problem}"));
+            }
+        }
+    }
+    Ok(())
+}
+
+async fn import_observation(client: &Client, envelope: Envelope, payload: Bytes) -> Result<Outcome> {
+    let id = envelope.id().to_string();
+    match client.get_observation(&id).await {
+        Ok(_) => return Ok(Outcome::AlreadyHeld),
+        Err(error) if error.get_status() == Some(404) => {}
+        Err(error) => return Err(error.into()),
+    }
+    let (range, hashes) = (0..payload.len() as u32, ChunkHashes::for_payload(&payload));
+    let frame = Frame { envelope, range, class: TransferClass::Replication, hashes };
+    let body = Bytes::from([frame.encode(), payload].concat());
+    let deadline = Instant::now() + FULL_STATION_TIMEOUT;
+    loop {
+        match client.import_observation(body.clone()).await {
+            Ok(true) => return Ok(Outcome::Imported),
+            Ok(false) => return Ok(Outcome::AlreadyHeld),
+            Err(error) if error.get_status() == Some(507) && Instant::now() < deadline => {
+                tokio::time::sleep(FULL_STATION_RETRY_DELAY).await;
+            }
+            Err(error) if error.get_status() == Some(400) => return Ok(Outcome::Skipped(format!("id {id}: {error}"))),
+            Err(error) => return Err(error.into()),
+        }
+    }
+}

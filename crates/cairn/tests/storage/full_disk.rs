@@ -1,0 +1,90 @@
+//! A robot on a real file system that is smaller than its quota. Mounting one needs root; other users skip these tests.
+
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+use crate::support::*;
+
+/// The released robot, with its data on a 24 MiB ext4 with 1 KiB blocks. The mount ends with `holder`.
+struct SmallDisk {
+    holder: Child,
+    bundle: PathBuf,
+}
+
+impl SmallDisk {
+    fn mount(directory: &Path) -> Option<Self> {
+        let bundle = copy_released_bundle("robot", directory);
+        edit_config(&bundle, |config| config["storage_bytes"] = 1_000_000_000.into());
+        let script = "mkfs.ext4 -q -m 0 -b 1024 -d data disk.img 24M >&2 && mount -o loop disk.img data \
+&& fallocate -l 250000 data/ballast && echo && exec cat";
+        let mut command = Command::new("unshare");
+        command.args(["--mount", "sh", "-c", script]).current_dir(&bundle).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut disk = Self { holder: command.stderr(Stdio::null()).spawn().unwrap(), bundle };
+        let is_mounted = disk.holder.stdout.take().unwrap().read_exact(&mut [0]).is_ok();
+        if !is_mounted {
+            eprintln!("Skipped: this user or system cannot mount an ext4 image.");
+        }
+        is_mounted.then_some(disk)
+    }
+
+    fn start_node(&self) -> NodeProcess {
+        let mut command = Command::new("nsenter");
+        command.args(["--mount", "--target", &self.holder.id().to_string(), BINARY]);
+        NodeProcess::start_with(&self.bundle, command)
+    }
+
+    fn get_filler_path(&self) -> String {
+        format!("/proc/{}/root{}/data/filler", self.holder.id(), self.bundle.display())
+    }
+
+    /// Takes every available block, as a runaway log would.
+    fn fill_disk(&self) {
+        let mut filler = File::options().create(true).append(true).open(self.get_filler_path()).unwrap();
+        for block_bytes in [1 << 20, 1 << 14, 1 << 10] {
+            while filler.write_all(&vec![1; block_bytes]).is_ok() {}
+            filler.sync_all().unwrap();
+        }
+    }
+}
+
+impl Drop for SmallDisk {
+    fn drop(&mut self) {
+        let _ = self.holder.kill();
+        let _ = self.holder.wait();
+    }
+}
+
+#[tokio::test]
+async fn a_killed_robot_starts_on_a_full_disk_again_and_again() {
+    let directory = tempfile::tempdir().unwrap();
+    let Some(disk) = SmallDisk::mount(directory.path()) else { return };
+    // The first start also has to upgrade the directory.
+    for _ in 0..5 {
+        disk.fill_disk();
+        let node = disk.start_node();
+        let status = node.build_client().get_status().await.unwrap();
+        assert!(status.full && status.backlog.count == 2 && status.lost.is_empty(), "{status:?}");
+    }
+    fs::remove_file(disk.get_filler_path()).unwrap();
+    let node = disk.start_node();
+    put_payload(&node.build_client(), vec![1; 5 << 20]).await.unwrap();
+}
+
+#[tokio::test]
+async fn puts_evict_all_cache_before_the_file_system_refuses_them() {
+    let directory = tempfile::tempdir().unwrap();
+    let Some(disk) = SmallDisk::mount(directory.path()) else { return };
+    let node = disk.start_node();
+    let client = node.build_client();
+    assert!(client.get_status().await.unwrap().storage.cache_bytes > 100_000);
+    let mut put_bytes = 0;
+    for size_bytes in [1 << 20, 20_000] {
+        while put_payload(&client, vec![(put_bytes % 251) as u8; size_bytes]).await.is_ok() {
+            put_bytes += size_bytes;
+        }
+    }
+    let status = client.get_status().await.unwrap();
+    assert!(put_bytes > 16 << 20 && status.full && status.storage.cache_bytes < 25_000, "{put_bytes}: {status:?}");
+}
