@@ -7,10 +7,11 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from pathlib import Path
 
+import geopandas
 import pytest
 
 from proxy import start_proxy
-from support import CAIRN, FORMULA_KIND, FORMULA_ROBOT, START, Capture, Endpoint
+from support import CAIRN, FORMULA_KIND, FORMULA_ROBOT, MARKUP_AREA, START, Capture, Endpoint
 
 
 def parse_rows(text: str) -> dict[str, dict[str, str]]:
@@ -106,3 +107,17 @@ def test_a_bad_output_path_changes_nothing(station: Endpoint, tmp_path: Path, na
     result = station.run_command(CAIRN, "export", "--output", tmp_path / name, check=False)
     assert (result.returncode, [path.read_text() for path in tmp_path.iterdir()]) == (1, ["results"])
     assert message in result.stderr
+
+
+def test_geoparquet_opens_in_geopandas(station: Endpoint, captures: list[Capture], tmp_path: Path) -> None:
+    station.run_command(CAIRN, "export", "--area", "alder", "--output", tmp_path / "alder.parquet")
+    frame = geopandas.read_parquet(tmp_path / "alder.parquet").set_index("id")
+    assert sorted(frame.index) == sorted(capture.id for capture in captures)
+    for capture in captures:
+        row = frame.loc[capture.id]
+        assert (row.source, row.kind, row.captured_at) == (capture.source, capture.kind, capture.captured_at)
+        assert (row.geometry.x, row.geometry.y) == (capture.lon, capture.lat)
+        assert (json.loads(row.properties), row.retracted) == (capture.properties, capture is captures[0])
+    station.run_command(CAIRN, "export", "--area", MARKUP_AREA, "--output", tmp_path / "empty.parquet")
+    assert geopandas.read_parquet(tmp_path / "empty.parquet").empty
+    assert "no such area" in station.run_command(CAIRN, "export", "--area", "mistyped", check=False).stderr

@@ -15,7 +15,6 @@ use parquet::file::metadata::KeyValue;
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter};
 use parquet::schema::parser::parse_message_type;
-use serde::Deserialize;
 use serde_json::json;
 
 /// In the order of [`build_columns`].
@@ -41,9 +40,7 @@ const WKB_POINT: u32 = 1;
 const WKB_LINE_STRING: u32 = 2;
 const WKB_POLYGON: u32 = 3;
 
-/// A footprint, which deserializes from its GeoJSON geometry. A vertex is longitude and latitude.
-#[derive(Deserialize)]
-#[serde(tag = "type", content = "coordinates")]
+/// A vertex is longitude and latitude.
 pub enum FootprintGeometry {
     LineString(Vec<[f64; 2]>),
     /// Each ring repeats its first vertex.
@@ -219,6 +216,11 @@ impl<W: Write + Send> GeoParquetWriter<W> {
             }
         }
         Ok(group.close().map(drop)?)
+    }
+
+    /// The caller may take what has been written so far.
+    pub fn get_output_mut(&mut self) -> &mut W {
+        self.0.inner_mut()
     }
 
     pub fn finish(self) -> Result<W> {

@@ -18,6 +18,7 @@ use tokio::sync::{Notify, Semaphore, oneshot, watch};
 
 use crate::archive::{ArchiveContext, OpenedStore, open_store};
 use crate::capacity::{ARCHIVE_POLL_PERIOD, POLL_PERIOD, ReportedCapacity, poll_capacity};
+use crate::catch_up::sample_catch_up;
 use crate::clock::Clock;
 use crate::driver::Driver;
 use crate::event_log::{EventLog, NodeEvent};
@@ -115,6 +116,7 @@ impl Daemon {
             pins: Arc::default(),
             commits,
             archive_health,
+            catch_up_history: Arc::default(),
             reported_capacity: Arc::new(ReportedCapacity::new(config.storage_bytes)),
             uploads: Arc::default(),
             read_ahead_permits,
@@ -144,6 +146,9 @@ impl Daemon {
         workers.spawn(async move { clock.follow_file().await });
         let poll_period = if daemon.archive_worker.is_some() { ARCHIVE_POLL_PERIOD } else { POLL_PERIOD };
         workers.spawn(poll_capacity(daemon.handle.clone(), poll_period));
+        if role == Role::Station {
+            workers.spawn(sample_catch_up(daemon.handle.clone()));
+        }
         workers.spawn(scrub_periodically(daemon.handle.clone(), config.storage_bytes));
         daemon.spawn_thread("cairn-driver", move || driver.run_commands(&command_receiver))?;
         daemon.spawn_thread("cairn-socket", move || {

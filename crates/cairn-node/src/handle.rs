@@ -17,10 +17,12 @@ use cairn_model::item::Item;
 use cairn_model::plan::ContactPlan;
 use cairn_model::record::Record;
 use cairn_store::{ReceptionWriter, Store, StoreError};
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot, watch};
 
 use crate::archive::HealthReader;
 use crate::capacity::ReportedCapacity;
+use crate::catch_up::CatchUpHistory;
 use crate::clock::Clock;
 use crate::driver::{Command, Driver};
 use crate::event_log::{EventLog, NodeEvent};
@@ -165,6 +167,7 @@ pub struct NodeHandle {
     pub(crate) pins: Arc<Pins>,
     pub(crate) commits: watch::Sender<()>,
     pub(crate) archive_health: Option<HealthReader>,
+    pub(crate) catch_up_history: Arc<Mutex<CatchUpHistory>>,
     pub(crate) reported_capacity: Arc<ReportedCapacity>,
     pub(crate) uploads: Arc<Uploads>,
     pub(crate) read_ahead_permits: Arc<Semaphore>,

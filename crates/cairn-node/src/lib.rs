@@ -9,6 +9,7 @@ pub mod fleet;
 
 mod archive;
 mod capacity;
+mod catch_up;
 mod clock;
 mod daemon;
 mod driver;

@@ -79,7 +79,7 @@ enum Command {
     Status(requests::status::Arguments),
     /// Show where an observation is known to be, and how a node scores it
     Explain(requests::explain::Arguments),
-    /// Write a node's observations as CSV or GeoJSONSeq, optionally with payloads
+    /// Write a node's observations as CSV, GeoJSONSeq or GeoParquet, optionally with payloads
     Export(requests::export::Arguments),
     /// Send a station the observations in another station's packs, or in a recovered data directory
     Import(requests::import::Arguments),

@@ -183,6 +183,7 @@ class Client:
     def iter_pages(
         self,
         *,
+        area: str | None = None,
         bbox: tuple[float, float, float, float] | None = None,
         since: datetime | None = None,
         until: datetime | None = None,
@@ -198,6 +199,7 @@ class Client:
         """
         bounds = _encode_fields(since=since, until=until)
         filters = _encode_fields(
+            area=area,
             bbox=",".join(map(str, bbox)) if bbox else None,
             datetime=f"{bounds.get('since', '..')}/{bounds.get('until', '..')}",
             kind=kind,

@@ -208,6 +208,17 @@ class Pass(BaseModel):
     end_at: datetime
 
 
+class Archive(BaseModel):
+    """A station's two storage tiers."""
+
+    location: str
+    error: str | None
+    packed_count: int
+    packed_bytes: int
+    local_bytes: int
+    local_capacity_bytes: int
+
+
 class Status(BaseModel):
     node: str
     role: Role
@@ -215,12 +226,14 @@ class Status(BaseModel):
     time: datetime
     catching_up: bool
     missing_count: int = 0
+    catch_up_remaining_s: float | None = None
     live_stream_count: int = 0
     full: bool
     observation_count: int
     position: Position | None
     backlog: Backlog
     storage: Storage
+    archive: Archive | None = None
     removals: dict[str, int]
     counters: dict[str, int]
     lost: list[str]

@@ -176,6 +176,8 @@ pub struct Feature<P> {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct ListParameters {
+    /// A named area. It selects the observations that a query of that area matches.
+    pub area: Option<String>,
     /// `west,south,east,north` in degrees. A west above east crosses the antimeridian.
     pub bbox: Option<String>,
     /// A capture time, or an inclusive interval `start/end` with `..` for an open end, in RFC 3339.

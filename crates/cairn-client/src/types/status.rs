@@ -26,6 +26,9 @@ pub struct Status {
     /// On a station: the observations that it knows to exist and lacks, ordinary replication lag included.
     #[serde(default)]
     pub missing_count: u64,
+    /// While a station catches up and `missing_count` falls: how long that takes at the rate of the last half hour.
+    #[serde(default)]
+    pub catch_up_remaining_s: Option<f64>,
     /// The streams in memory. Each start of a robot begins one, and a station retires those that every station has.
     #[serde(default)]
     pub live_stream_count: u64,

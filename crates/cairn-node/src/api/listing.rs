@@ -11,6 +11,7 @@ use super::archive::{
     DEFAULT_PAGE_SIZE, MAX_PAGE_SIZE, check_caught_up, convert_bbox, is_retracted, parse_interval, parse_numbers,
     parse_parameter,
 };
+use super::area_filter::list_area;
 use super::convert::{build_feature, list_successor_ids};
 use super::cursor::{format_cursor, resolve_cursor};
 use super::extract::Parameters;
@@ -42,7 +43,10 @@ pub async fn list_observations(api: Api, Parameters(parameters): Parameters<List
     }
     let read_page = move |store: &Store| {
         let cursor = parameters.cursor.map_or(Ok(0), |text| resolve_cursor(store, &text))?;
-        let page = store.list_observations(&filter, cursor, limit)?;
+        let page = match &parameters.area {
+            Some(name) => list_area(store, &snapshot.fleet, name, filter, cursor, limit)?,
+            None => store.list_observations(&filter, cursor, limit)?,
+        };
         let resume_cursor = format_cursor(store, page.next_cursor)?;
         let retracted = page.envelopes.iter().filter(|envelope| is_retracted(&snapshot.fleet, envelope));
         let ids = page.envelopes.iter().map(|envelope| envelope.id());

@@ -1,6 +1,7 @@
 //! The HTTP API. docs/api.md is its manual, and `cairn_client` has its request and response types.
 
 mod archive;
+mod area_filter;
 mod auth;
 mod body;
 mod budget;

@@ -68,6 +68,8 @@ pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
         time: convert_time(now),
         catching_up: status.is_catching_up,
         missing_count: status.missing_count,
+        catch_up_remaining_s: (api.node.catch_up_history.lock().estimate_remaining_s(now, status.missing_count))
+            .filter(|_| status.is_catching_up),
         live_stream_count: status.live_stream_count,
         full: status.is_full,
         observation_count: status.item_count,

@@ -27,12 +27,15 @@ pub struct Arguments {
     /// The new file to write; by default, standard output
     #[arg(short = 'o', long = "output", value_name = "FILE")]
     output_path: Option<PathBuf>,
-    /// By default from the extension of --output (.csv, .geojsonl or .geojsons), and csv on standard output
+    /// By default from the extension of --output (.csv, .geojsonl, .geojsons or .parquet), and csv on standard output
     #[arg(long, ignore_case = true)]
     format: Option<Format>,
     /// Also write each verified payload into this directory; those already there are not fetched again
     #[arg(long = "payloads", value_name = "DIR")]
     payload_directory: Option<PathBuf>,
+    /// Export only what a query of this named area matches
+    #[arg(long, value_name = "NAME")]
+    area: Option<String>,
     /// Export only positions in this box, in degrees
     #[arg(long, value_name = "WEST,SOUTH,EAST,NORTH", allow_hyphen_values = true)]
     bbox: Option<String>,
@@ -65,18 +68,20 @@ enum Format {
     Geojsonseq,
     /// The same, each after the record separator of RFC 8142
     Geojsons,
+    #[cfg(feature = "archive")]
+    Geoparquet,
 }
 
 #[derive(Serialize)]
-struct Row {
+pub struct Row {
     #[serde(flatten)]
-    header: Header,
-    retracted: bool,
+    pub header: Header,
+    pub retracted: bool,
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    superseded_by: Vec<String>,
+    pub superseded_by: Vec<String>,
     /// Relative to the payload directory.
     #[serde(skip_serializing_if = "Option::is_none")]
-    payload_path: Option<String>,
+    pub payload_path: Option<String>,
 }
 
 #[derive(Default)]
@@ -134,7 +139,11 @@ fn infer_format(path: &Path) -> Result<Format> {
         Some("csv") => Ok(Format::Csv),
         Some("geojsonl") => Ok(Format::Geojsonseq),
         Some("geojsons") => Ok(Format::Geojsons),
-        _ => bail!("--output {} does not end in .csv, .geojsonl or .geojsons; pass --format", path.display()),
+        #[cfg(feature = "archive")]
+        Some("parquet" | "geoparquet") => Ok(Format::Geoparquet),
+        #[cfg(not(feature = "archive"))]
+        Some("parquet" | "geoparquet") => bail!("GeoParquet needs an executable with the Cargo feature `archive`"),
+        _ => bail!("--output {} does not end in .csv, .geojsonl, .geojsons or .parquet; pass --format", path.display()),
     }
 }
 
@@ -159,6 +168,8 @@ async fn export_observations(
     };
     let (mut summary, mut request) = (Summary::default(), Some(request_page(parameters.cursor.clone())));
     let mut buffer = Vec::from(if format == Format::Csv { CSV_HEADER } else { "" });
+    #[cfg(feature = "archive")]
+    let mut parquet = super::export_parquet::ParquetEncoder::new()?;
     while let Some(response) = request {
         let page = response.await??;
         request = page.next_cursor.clone().map(|cursor| request_page(Some(cursor)));
@@ -174,9 +185,15 @@ async fn export_observations(
             Format::Csv => encode_csv(&rows, &mut buffer)?,
             Format::Geojsonseq => encode_features(&rows, b"", &mut buffer)?,
             Format::Geojsons => encode_features(&rows, b"\x1e", &mut buffer)?,
+            #[cfg(feature = "archive")]
+            Format::Geoparquet => parquet.encode_rows(rows.into_iter().map(|row| row.properties), &mut buffer)?,
         }
         output.write_all(&buffer)?;
         buffer.clear();
+    }
+    #[cfg(feature = "archive")]
+    if format == Format::Geoparquet {
+        output.write_all(&parquet.finish()?)?;
     }
     Ok(summary)
 }
@@ -194,6 +211,7 @@ async fn build_parameters(client: &Client, arguments: &Arguments) -> Result<List
         }
     }
     Ok(ListParameters {
+        area: arguments.area.clone(),
         bbox: arguments.bbox.clone(),
         datetime: arguments.since.or(arguments.until).map(|_| interval),
         kind: arguments.kind.clone(),

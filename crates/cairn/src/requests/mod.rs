@@ -3,6 +3,8 @@
 mod arguments;
 pub mod explain;
 pub mod export;
+#[cfg(feature = "archive")]
+mod export_parquet;
 pub mod get;
 pub mod import;
 pub mod intent;

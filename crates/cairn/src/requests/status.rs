@@ -60,13 +60,14 @@ fn format_status(status: &Status) -> String {
         ("plan", status.plan_number.to_string()),
         ("plan expires", format_time(status.plan_expires_at)),
     ];
+    let catch_up = status.catch_up_remaining_s.map(|remaining_s| ("caught up in", format_age(Some(remaining_s))));
     let archive = status.archive.as_ref().map(|archive| {
         let [packed, local, capacity] =
             [archive.packed_bytes, archive.local_bytes, archive.local_capacity_bytes].map(format_bytes);
         ("archive", format!("{packed} only in {}; {local} local, of {capacity}", archive.location))
     });
     let warnings = status.warnings.iter().map(|warning| ("WARNING", warning.clone()));
-    let mut sections = vec![format_fields(fields.into_iter().chain(archive).chain(warnings))];
+    let mut sections = vec![format_fields(fields.into_iter().chain(catch_up).chain(archive).chain(warnings))];
     sections.extend(format_passes("RECENT PASS", &status.recent_passes));
     sections.extend(format_passes("COMING PASS", &status.coming_passes));
     sections.join("\n\n")

@@ -107,3 +107,28 @@ async fn intents_and_position_survive_a_restart() {
     assert!(!client.delete_intent("withdrawn").await.unwrap());
     assert_eq!(client.get_status().await.unwrap().position, Some(position));
 }
+
+#[tokio::test]
+async fn a_listing_of_an_area_has_every_footprint_that_touches_it() {
+    let node = TestNode::start_robot();
+    let client = node.build_client(Scope::Write);
+    let mut expected_ids = Vec::new();
+    // The valley ends at latitude 68.04, which is 8.9 km south of 68.12.
+    for (lat, radius_m, is_match) in
+        [(68.12, 8000.0, false), (68.02, 0.0, true), (68.05, 0.0, false), (68.12, 9500.0, true)]
+    {
+        let parameters = cairn_client::PutParameters { lat, radius_m: Some(radius_m), ..build_parameters("hole", 1) };
+        let id = client.put_observation(&parameters, "text/plain", "x").await.unwrap().id;
+        if is_match {
+            expected_ids.push(id);
+        }
+    }
+    let mut parameters =
+        cairn_client::ListParameters { area: Some("valley".into()), limit: Some(1), ..Default::default() };
+    for expected_id in expected_ids {
+        let page = client.list_observations(&parameters).await.unwrap();
+        assert_eq!(page.features[0].id, expected_id);
+        parameters.cursor = page.next_cursor;
+    }
+    assert_eq!(parameters.cursor, None);
+}
