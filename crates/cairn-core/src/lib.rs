@@ -16,6 +16,7 @@
 pub mod config;
 pub mod driver;
 pub mod inspection;
+pub mod pins;
 pub mod status;
 
 mod admission;

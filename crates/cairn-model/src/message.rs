@@ -5,8 +5,10 @@ use prost::Message as _;
 
 use crate::alias::{Alias, AliasSetError, EncodedAliasSet, SEQUENCE_LIMIT, StreamId};
 use crate::fleet::NodeId;
+use crate::frame::validate_range;
 use crate::header_message::HeaderMessage;
-use crate::item::{ByteRange, CHUNK_BYTES};
+use crate::item::ByteRange;
+use crate::observation::FieldError;
 use crate::record::{RecordError, RecordKey, RecordKind};
 use crate::record_body::Demand;
 use crate::transfer::TransferClass;
@@ -24,8 +26,8 @@ pub enum ProtocolError {
     AliasSet(#[from] AliasSetError),
     #[error(transparent)]
     Record(#[from] RecordError),
-    #[error("range {range:?} is not chunk-aligned within size_bytes {size_bytes}")]
-    InvalidRange { range: ByteRange, size_bytes: u32 },
+    #[error(transparent)]
+    InvalidRange(#[from] FieldError),
     #[error("a reply with {0} verdicts matches no outstanding offer")]
     UnexpectedReply(usize),
     #[error("{name} {value} exceeds the limit of {limit}")]
@@ -200,17 +202,8 @@ impl OfferEntry {
         if self.sequence >= SEQUENCE_LIMIT {
             return Err(AliasSetError::SequenceTooLarge(self.sequence.into()).into());
         }
-        validate_range(&self.range(), self.size_bytes)
+        Ok(validate_range(&self.range(), self.size_bytes)?)
     }
-}
-
-pub fn validate_range(range: &ByteRange, size_bytes: u32) -> Result<(), ProtocolError> {
-    let is_aligned =
-        range.start.is_multiple_of(CHUNK_BYTES) && (range.end.is_multiple_of(CHUNK_BYTES) || range.end == size_bytes);
-    if is_aligned && range.end <= size_bytes && (range.start < range.end || *range == (0..size_bytes)) {
-        return Ok(());
-    }
-    Err(ProtocolError::InvalidRange { range: range.clone(), size_bytes })
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]

@@ -5,39 +5,48 @@
 //! [`crate::Snapshot::pending_deletions`]; the driver publishes those and then reads the pins. So either the query omits
 //! the payload, or the deletion waits.
 
-use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use cairn_core::pins::PinSet;
 use cairn_model::alias::AliasSet;
 use parking_lot::Mutex;
 
-/// In real time. It also bounds how long a pin delays a deletion, and with it a put.
-const PIN_DURATION: Duration = Duration::from_secs(3);
-/// The queries of one such interval share an entry, which bounds memory at any request rate.
-const MERGE_INTERVAL: Duration = Duration::from_millis(200);
+/// A pin lasts at least this long in real time. It also bounds how long a pin delays a deletion, and with it a put.
+const PIN_MS: i64 = 3000;
+const MERGE_MS: i64 = 200;
 
-/// Sets of aliases with their expiry times, in ascending order.
-#[derive(Default)]
-pub struct Pins(Mutex<VecDeque<(Instant, AliasSet)>>);
+pub struct Pins {
+    /// The zero of the times in `set`.
+    created_at: Instant,
+    set: Mutex<PinSet<{ PIN_MS + MERGE_MS }, MERGE_MS>>,
+}
+
+impl Default for Pins {
+    fn default() -> Self {
+        Self { created_at: Instant::now(), set: Mutex::default() }
+    }
+}
 
 impl Pins {
+    fn get_now_ms(&self) -> i64 {
+        self.created_at.elapsed().as_millis() as i64
+    }
+
     pub fn insert_all(&self, aliases: &AliasSet) {
-        let (mut entries, now) = (self.0.lock(), Instant::now());
-        entries.retain(|(expires_at, _)| *expires_at > now);
-        match entries.back_mut().filter(|(expires_at, _)| *expires_at >= now + PIN_DURATION) {
-            Some((_, pinned)) => pinned.insert_all(aliases),
-            None => entries.push_back((now + PIN_DURATION + MERGE_INTERVAL, aliases.clone())),
-        }
+        self.set.lock().insert_all(aliases, self.get_now_ms());
     }
 
     /// Returns the pinned members of `aliases` and when their last pin expires, or `None` if there are none.
     pub fn find_pinned(&self, aliases: &AliasSet) -> Option<(AliasSet, Instant)> {
-        let (entries, now) = (self.0.lock(), Instant::now());
-        let unexpired = entries.iter().filter(|(expires_at, _)| *expires_at > now);
-        let matches = unexpired.map(|(expires_at, pinned)| (aliases.intersection(pinned), *expires_at));
-        matches.filter(|(pinned, _)| !pinned.is_empty()).reduce(|(mut all_pinned, _), (pinned, expires_at)| {
-            all_pinned.insert_all(&pinned);
-            (all_pinned, expires_at)
-        })
+        let mut all_pinned = AliasSet::new();
+        let mut last_expiry_ms = None;
+        for (expiry_ms, group) in self.set.lock().iter_groups(self.get_now_ms()) {
+            let pinned = aliases.intersection(group);
+            if !pinned.is_empty() {
+                all_pinned.insert_all(&pinned);
+                last_expiry_ms = Some(expiry_ms);
+            }
+        }
+        Some((all_pinned, self.created_at + Duration::from_millis(last_expiry_ms? as u64)))
     }
 }

@@ -2,8 +2,6 @@
 //!
 //! A role supplies each payload's score and [`Tier`]. Eviction takes lower tiers first, and lower scores within a tier.
 
-use std::collections::VecDeque;
-
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::item::Item;
@@ -11,6 +9,7 @@ use cairn_model::storage::get_footprint_bytes;
 use cairn_model::transfer::TransferClass;
 
 use crate::inventory::Inventory;
+use crate::pins::PinSet;
 use crate::timer::has_elapsed;
 
 /// A payload that a query has listed stays in [`Tier::Pinned`] for this long.
@@ -113,26 +112,22 @@ pub fn select_victims(ranked: &[Victim], shortfall_bytes: u64, batch_bytes: u64)
 
 #[derive(Default)]
 pub struct Eviction {
-    /// What queries have listed, in groups by time, oldest first.
-    pins: VecDeque<(Timestamp, AliasSet)>,
+    /// What queries have listed.
+    pins: PinSet<PIN_MS, { PIN_MS / 8 }>,
     exhaustion: Option<Exhaustion>,
 }
 
 impl Eviction {
     pub fn pin_payloads(&mut self, aliases: AliasSet, now: Timestamp) {
-        self.pins.retain(|(pinned_at, _)| !has_elapsed(now, *pinned_at, PIN_MS));
-        match self.pins.back_mut().filter(|(pinned_at, _)| !has_elapsed(now, *pinned_at, PIN_MS / 8)) {
-            Some((_, pinned)) => pinned.insert_all(&aliases),
-            None => self.pins.push_back((now, aliases)),
-        }
+        self.pins.insert_all(&aliases, now);
     }
 
     pub fn has_pins(&self, now: Timestamp) -> bool {
-        self.pins.back().is_some_and(|(pinned_at, _)| !has_elapsed(now, *pinned_at, PIN_MS))
+        self.pins.iter_groups(now).next().is_some()
     }
 
     fn is_pinned(&self, alias: Alias, now: Timestamp) -> bool {
-        self.pins.iter().any(|(pinned_at, pinned)| !has_elapsed(now, *pinned_at, PIN_MS) && pinned.contains(alias))
+        self.pins.iter_groups(now).any(|(_, pinned)| pinned.contains(alias))
     }
 
     /// Notes that more may be evictable than the last ranking found.

@@ -5,8 +5,9 @@ use std::collections::{BinaryHeap, VecDeque};
 
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::frame::validate_range;
 use cairn_model::item::CHUNK_BYTES;
-use cairn_model::message::{Offer, OfferEntry, ProtocolError, Reply, Verdict, validate_range};
+use cairn_model::message::{Offer, OfferEntry, ProtocolError, Reply, Verdict};
 use cairn_model::priority_queue::PriorityQueue;
 use cairn_model::transfer::TransferClass;
 

@@ -7,6 +7,7 @@ mod faults;
 mod fixture;
 mod links;
 mod planner;
+mod recall_floor;
 mod relay;
 mod runs;
 mod search;
