@@ -53,6 +53,24 @@ impl<T: Ord> PriorityQueue<T> {
         if self.recent.peek() > self.sorted.last() { self.recent.pop() } else { self.sorted.pop() }
     }
 
+    /// One step of a lazy greedy selection, in which each queued value is an upper bound that can only fall.
+    ///
+    /// `evaluate` returns a value as it is now, with any by-product, or `None` to drop it. The first value that is then
+    /// not `is_below` the next bound is the greatest, and is returned. The others are queued again as evaluated.
+    pub fn pop_evaluated<R>(
+        &mut self,
+        mut evaluate: impl FnMut(T) -> Option<(T, R)>,
+        is_below: impl Fn(&T, &T) -> bool,
+    ) -> Option<(T, R)> {
+        loop {
+            let Some((value, by_product)) = evaluate(self.pop()?) else { continue };
+            if self.peek().is_none_or(|next| !is_below(&value, next)) {
+                return Some((value, by_product));
+            }
+            self.push(value);
+        }
+    }
+
     /// Returns the values in no particular order.
     pub fn iter(&self) -> impl Iterator<Item = &T> {
         self.sorted.iter().chain(&self.recent)

@@ -166,17 +166,17 @@ impl RankingBuilder<'_> {
         let mut slot_values = SlotValues::new(candidates.count_words());
         let competitors = candidates.entries.iter().filter(|entry| is_competitor(entry.membership));
         let mut upper_bounds: PriorityQueue<_> = competitors.map(Candidate::with_own_value).collect();
-        while let Some(Valued(upper_bound, candidate)) = upper_bounds.pop().filter(|_| !self.is_finished()) {
-            let words = candidates.get_words(candidate);
-            // Rounding can make the sum exceed its bound, which would break the descending order.
-            let gain = slot_values.compute_gain(words, candidate.cell_value, candidate.gain_rule).min(upper_bound);
-            if gain == 0.0 {
-                continue;
-            }
-            let entry = Valued(gain, candidate);
-            if upper_bounds.peek().is_some_and(|next| *next > entry) {
-                upper_bounds.push(entry);
-            } else if self.try_append(candidate, gain) {
+        while !self.is_finished() {
+            let evaluate = |Valued(upper_bound, candidate)| {
+                let words = candidates.get_words(candidate);
+                // Rounding can make the sum exceed its bound, which would break the descending order.
+                let gain = slot_values.compute_gain(words, candidate.cell_value, candidate.gain_rule).min(upper_bound);
+                (gain != 0.0).then_some((Valued(gain, candidate), words))
+            };
+            let Some((Valued(gain, candidate), words)) = upper_bounds.pop_evaluated(evaluate, Valued::lt) else {
+                break;
+            };
+            if self.try_append(candidate, gain) {
                 slot_values.raise_values(words, candidate.cell_value);
             }
         }

@@ -149,41 +149,43 @@ impl<'a> Iterator for GreedyOrder<'a> {
     type Item = Selected<'a>;
 
     fn next(&mut self) -> Option<Selected<'a>> {
-        loop {
-            let index = !self.heap.pop()? as u32;
+        let mut heap = std::mem::take(&mut self.heap);
+        let evaluate = |entry: u64| {
+            let index = !entry as u32;
             let choice = &self.choices[index as usize];
-            let (size_bytes, needs_transfer, candidate) = (choice.size_bytes, !choice.is_on_carrier, choice.candidate);
-            if needs_transfer && get_link_bytes(size_bytes) > self.shared_budget_bytes {
-                continue;
+            if !choice.is_on_carrier && get_link_bytes(choice.size_bytes) > self.shared_budget_bytes {
+                return None;
             }
             let gains: SmallVec<[(u32, f32); 8]> = self.iter_gains(choice).collect();
-            let Some(best_gain) = gains.iter().map(|(_, gain)| *gain).reduce(f32::max) else { continue };
+            let best_gain = gains.iter().map(|(_, gain)| *gain).reduce(f32::max)?;
             let gain = gains.iter().map(|(_, gain)| gain).sum();
-            let score = self.compute_score(choice, gain);
-            if self.heap.peek().is_some_and(|next| u64::from(score.to_bits()) < next >> 32) {
-                self.heap.push(to_heap_entry(score, index));
-                continue;
-            }
-            // A receiver with a small share of the gain may have better uses for its budget, so for that receiver the
-            // item competes again, now as one that the carrier holds.
-            let receivers: SmallVec<_> =
-                gains.iter().filter(|(_, gain)| *gain >= best_gain * 0.5).map(|(receiver, _)| *receiver).collect();
-            self.assign_choice(index as usize, &receivers);
-            if needs_transfer {
-                self.shared_budget_bytes -= get_link_bytes(size_bytes);
-                self.choices[index as usize].is_on_carrier = true;
-            }
-            if receivers.len() < gains.len() {
-                self.heap.push(to_heap_entry(score, index));
-            }
-            return Some(Selected {
-                item: &candidate.item,
-                alias: self.choices[index as usize].alias,
-                gain,
-                score,
-                needs_transfer,
-                receivers,
-            });
+            Some((to_heap_entry(self.compute_score(choice, gain), index), (gains, best_gain, gain)))
+        };
+        let (entry, (gains, best_gain, gain)) = heap.pop_evaluated(evaluate, |entry, next| entry >> 32 < next >> 32)?;
+        self.heap = heap;
+        let index = !entry as u32;
+        let score = f32::from_bits((entry >> 32) as u32);
+        let Choice { size_bytes, candidate, is_on_carrier, .. } = self.choices[index as usize];
+        let needs_transfer = !is_on_carrier;
+        // A receiver with a small share of the gain may have better uses for its budget, so for that receiver the
+        // item competes again, now as one that the carrier holds.
+        let receivers: SmallVec<_> =
+            gains.iter().filter(|(_, gain)| *gain >= best_gain * 0.5).map(|(receiver, _)| *receiver).collect();
+        self.assign_choice(index as usize, &receivers);
+        if needs_transfer {
+            self.shared_budget_bytes -= get_link_bytes(size_bytes);
+            self.choices[index as usize].is_on_carrier = true;
         }
+        if receivers.len() < gains.len() {
+            self.heap.push(to_heap_entry(score, index));
+        }
+        Some(Selected {
+            item: &candidate.item,
+            alias: self.choices[index as usize].alias,
+            gain,
+            score,
+            needs_transfer,
+            receivers,
+        })
     }
 }

@@ -4,11 +4,11 @@
 //! observation only for its own layer makes gains additive, so a station can score one without choosing the others.
 //! All values of one kind decay at the same rate, so the order stays valid until the tile's observations change.
 
-use std::collections::BinaryHeap;
 use std::ops::Range;
 
 use cairn_model::alias::Alias;
 use cairn_model::grid::{TILE_CELL_COUNT, Tile};
+use cairn_model::priority_queue::PriorityQueue;
 
 use crate::planner::index::Candidate;
 use crate::planner::level::get_level_values;
@@ -88,18 +88,18 @@ impl TileLayers {
 
         let mut levels = [0; TILE_CELL_COUNT];
         // The bits of a non-negative float sort like its value.
-        let mut bounds: BinaryHeap<_> =
+        let mut bounds: PriorityQueue<_> =
             (0..members.len()).map(|index| (compute_score(index, &levels).to_bits(), index as u32)).collect();
         let mut layers = Vec::new();
-        while let Some((_, index)) = bounds.pop() {
-            let relative_score = compute_score(index as usize, &levels);
-            if relative_score <= 0.0 {
-                continue;
-            }
-            if bounds.peek().is_some_and(|(bound, _)| relative_score.to_bits() < *bound) {
-                bounds.push((relative_score.to_bits(), index));
-                continue;
-            }
+        loop {
+            let evaluate = |(_, index): (u32, u32)| {
+                let score = compute_score(index as usize, &levels);
+                (score > 0.0).then_some(((score.to_bits(), index), score))
+            };
+            let Some(((_, index), relative_score)) = bounds.pop_evaluated(evaluate, |entry, next| entry.0 < next.0)
+            else {
+                break;
+            };
             let candidate = members[index as usize];
             let level = get_level(candidate);
             let start = self.cells.len() as u32;
