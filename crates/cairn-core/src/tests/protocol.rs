@@ -25,7 +25,7 @@ fn check_link_closure(messages: impl IntoIterator<Item = Bytes>, expected_reason
 fn malformed_messages_close_the_link() {
     let misaligned = OfferEntry::new(create_alias(0), SIZE_BYTES, &(5..SIZE_BYTES), TransferClass::Archive);
     let offer = Offer { entries: vec![misaligned], top_score: 0.0 };
-    check_link_closure([Message::Offer(offer).into_bytes()], "range 5..150000 is not chunk-aligned");
+    check_link_closure([Message::Offer(offer).into_bytes()], "is not one or more whole chunks");
     check_link_closure([Message::Reply(Reply::default()).into_bytes()], "matches no outstanding offer");
     check_link_closure([Message::Record("short".into()).into_bytes()], "record length 5");
     check_link_closure([Bytes::from_static(&[0x12, 0x05])], "failed to decode");
