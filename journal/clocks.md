@@ -20,6 +20,9 @@ Two nodes cannot tell "you are ahead" from "I am behind". A third opinion is nee
 | A stamp is provisional until a second node agrees. | The first node has to rank the observation meanwhile, and an item's time is fixed once it is indexed. |
 | Chosen: both ends of a link state their clocks, and only a time that a majority of the last 16 peers confirms is stamped. | One message of about 12 bytes per pass and direction. |
 
+Votes assume independent errors, but clocks that lose power all reset to one date, and the fault search found two such peers
+outvoting a right clock. A reading before 2025 therefore has no vote, and stamps no put.
+
 A plausible capture time is stamped with itself, so that a later relay of 75d6e7e leaves it alone.
 
 The votes are offsets from the node's own clock, and a step discards them. Shifting them by the size of the step would keep

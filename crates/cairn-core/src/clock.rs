@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cairn_model::Timestamp;
 use cairn_model::alias::{AliasSet, EncodedAliasSet};
-use cairn_model::clock::{CLOCK_TOLERANCE_MS, ClockView, TimeLimit, TimeLimits, has_stepped};
+use cairn_model::clock::{CLOCK_TOLERANCE_MS, ClockView, TimeLimit, TimeLimits, has_stepped, is_plausible_time};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::item::Item;
 use prost::Message as _;
@@ -91,7 +91,9 @@ impl FleetClock {
 
     pub fn record_vote(&mut self, peer: NodeId, role: Role, peer_time: Timestamp) {
         self.votes.retain(|vote| vote.peer != peer);
-        self.votes.push_back(Vote { peer, role, offset_ms: peer_time.saturating_sub(self.read_at) });
+        if is_plausible_time(peer_time) {
+            self.votes.push_back(Vote { peer, role, offset_ms: peer_time.saturating_sub(self.read_at) });
+        }
         self.votes.drain(..self.votes.len().saturating_sub(MAX_VOTE_COUNT));
         let offset_ms = self.elect_offset();
         let is_unchanged = match (self.view.fleet_offset_ms, offset_ms) {
@@ -105,14 +107,15 @@ impl FleetClock {
     /// Returns the offset on which more than half of the votes agree: 0 if this node's clock is among them, and
     /// otherwise the latest of theirs, which makes no observation older.
     fn elect_offset(&self) -> Option<i64> {
+        let own_vote = is_plausible_time(self.read_at).then_some(0);
         // Between one robot and a station, no vote can decide. The station's clock is the better kept.
         if self.role == Role::Station && self.votes.len() == 1 && self.votes[0].role == Role::Robot {
-            return Some(0);
+            return own_vote;
         }
-        let iter_offsets = || self.votes.iter().map(|vote| vote.offset_ms).chain([0]);
+        let iter_offsets = || self.votes.iter().map(|vote| vote.offset_ms).chain(own_vote);
         let has_majority = |offset_ms: &i64| {
             let agreeing_count = iter_offsets().filter(|other_ms| do_clocks_agree(*offset_ms, *other_ms)).count();
-            agreeing_count >= 2 && 2 * agreeing_count > self.votes.len() + 1
+            agreeing_count >= 2 && 2 * agreeing_count > iter_offsets().count()
         };
         if has_majority(&0) { Some(0) } else { iter_offsets().filter(has_majority).max() }
     }
@@ -176,4 +179,92 @@ impl FleetClock {
 
 fn do_clocks_agree(left_ms: i64, right_ms: i64) -> bool {
     left_ms.abs_diff(right_ms) <= CLOCK_TOLERANCE_MS.unsigned_abs()
+}
+
+#[cfg(test)]
+mod tests {
+    use cairn_model::alias::{Alias, StreamId};
+    use cairn_model::grid::Position;
+
+    use super::*;
+
+    const NOW: Timestamp = 1_900_000_000_000;
+    const HOUR_MS: i64 = 3_600_000;
+
+    fn add_votes(clock: &mut FleetClock, role: Role, offsets_hours: &[i64]) {
+        for (peer, offset_hours) in (0..).zip(offsets_hours) {
+            clock.record_vote(NodeId(peer), role, clock.read_at + offset_hours * HOUR_MS);
+        }
+    }
+
+    #[test]
+    fn only_a_majority_of_at_least_two_confirms_a_time() {
+        for (own_role, peer_role, offsets_hours, expected_hours) in [
+            (Role::Satellite, Role::Robot, &[][..], None),
+            (Role::Satellite, Role::Robot, &[0], Some(0)),
+            (Role::Satellite, Role::Robot, &[5], None),
+            (Role::Satellite, Role::Robot, &[5, 5], Some(5)),
+            (Role::Satellite, Role::Robot, &[5, 5, 0], None),
+            (Role::Satellite, Role::Robot, &[-5, 0, 0], Some(0)),
+            (Role::Station, Role::Robot, &[5], Some(0)),
+            (Role::Station, Role::Satellite, &[5], None),
+        ] {
+            let mut clock = FleetClock::new(own_role, NOW);
+            add_votes(&mut clock, peer_role, offsets_hours);
+            let expected = expected_hours.map(|hours| NOW + hours * HOUR_MS);
+            assert_eq!(clock.get_view().get_fleet_time(NOW), expected, "{own_role:?}: {offsets_hours:?}");
+        }
+    }
+
+    #[test]
+    fn clocks_that_were_reset_to_the_same_date_confirm_nothing() {
+        let mut right_clock = FleetClock::new(Role::Robot, NOW);
+        let mut reset_clock = FleetClock::new(Role::Station, HOUR_MS);
+        for clock in [&mut right_clock, &mut reset_clock] {
+            (0..3).for_each(|peer| clock.record_vote(NodeId(peer), Role::Satellite, HOUR_MS));
+            clock.record_vote(NodeId(3), Role::Robot, NOW);
+        }
+        assert_eq!(right_clock.get_view().get_fleet_time(NOW), Some(NOW));
+        assert_eq!(reset_clock.get_view().get_fleet_time(HOUR_MS), None);
+        assert_eq!(reset_clock.get_view().get_put_stamp(HOUR_MS, NOW), None);
+    }
+
+    #[test]
+    fn step_voids_the_fleet_time_even_before_the_node_has_read_its_clock_again() {
+        let mut clock = FleetClock::new(Role::Satellite, NOW);
+        add_votes(&mut clock, Role::Robot, &[0, 0]);
+        assert_eq!(clock.get_view().get_arrival_stamp(NOW - HOUR_MS, NOW), None);
+        assert!(clock.advance_to(NOW - HOUR_MS));
+        assert_eq!(clock.get_view().get_arrival_stamp(NOW - HOUR_MS, NOW), None);
+    }
+
+    #[test]
+    fn correction_after_a_step_back_is_permanent_only_if_peers_confirm_the_new_time() {
+        let item = Arc::new(Item {
+            is_correction: false,
+            alias: Alias { stream: StreamId(1), sequence: 0 },
+            id_prefix: 0,
+            effective_at: NOW,
+            kind: None,
+            importance: 1.0,
+            size_bytes: 1,
+            position: Position::default(),
+            cells: std::iter::empty().collect(),
+        });
+        let held = AliasSet::from_iter([item.alias]);
+        let stepped_at = NOW - 5 * HOUR_MS;
+        let get_corrected_time =
+            |clock: &FleetClock| Some(clock.get_view().time_limits.correct_item(&item)?.effective_at);
+        for (peer_offset_hours, expected) in [(0, Some(stepped_at)), (5, None)] {
+            let mut clock = FleetClock::new(Role::Robot, NOW);
+            clock.advance_to(stepped_at);
+            assert!(clock.review_items([&item].into_iter(), &held).is_empty());
+            assert_eq!(get_corrected_time(&clock), Some(stepped_at));
+            add_votes(&mut clock, Role::Satellite, &[peer_offset_hours; 2]);
+            clock.review_items([&item].into_iter(), &held);
+            let mut restarted = FleetClock::new(Role::Robot, NOW + HOUR_MS);
+            restarted.restore_limits(clock.encode_limits().into());
+            assert_eq!([&clock, &restarted].map(get_corrected_time), [expected; 2]);
+        }
+    }
 }

@@ -16,6 +16,14 @@ const MAX_BACKWARD_MS: i64 = 10_000;
 /// A node reads its clock at least once a minute. After a longer gap than this, it has stepped or the node was frozen.
 const MAX_FORWARD_MS: i64 = 180_000;
 
+/// 2025-01-01, before the first release. Clocks that lose power reset to the same earlier date, and so agree.
+const MIN_PLAUSIBLE_TIME: Timestamp = 1_735_689_600_000;
+
+/// Returns whether a clock that reads `time` can be right.
+pub fn is_plausible_time(time: Timestamp) -> bool {
+    time >= MIN_PLAUSIBLE_TIME
+}
+
 /// Returns whether a clock that read `previous` and next reads `now` may have stepped in between.
 pub fn has_stepped(previous: Timestamp, now: Timestamp) -> bool {
     !(-MAX_BACKWARD_MS..=MAX_FORWARD_MS).contains(&now.saturating_sub(previous))
@@ -45,7 +53,8 @@ impl ClockView {
     /// Returns the arrival time to stamp on a put, if its `captured_at` is in the future.
     pub fn get_put_stamp(&self, now: Timestamp, captured_at: Timestamp) -> Option<Timestamp> {
         let arrived_at = self.estimate_time(now);
-        (captured_at > arrived_at.saturating_add(CLOCK_TOLERANCE_MS)).then_some(arrived_at)
+        let is_future = captured_at > arrived_at.saturating_add(CLOCK_TOLERANCE_MS);
+        (is_future && is_plausible_time(arrived_at)).then_some(arrived_at)
     }
 
     /// Returns the stamp for an observation from a peer, or `None` if this node's clock is unconfirmed.
