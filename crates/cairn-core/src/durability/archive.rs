@@ -24,11 +24,10 @@ use cairn_model::alias::{Alias, AliasSet, StreamId};
 use cairn_model::claim::{ArchiveSummary, Incarnations, Receipt, SigningRound};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::record::{Record, RecordKey, RecordKind};
-use cairn_model::storage::{RetiredStream, Transaction};
+use cairn_model::storage::{RetiredSelection, RetiredStream, Transaction};
 use prost::Message as _;
 use roaring::RoaringBitmap;
 
-use self::lookup::Lookup;
 use super::completeness::Completeness;
 use super::incarnations::IncarnationLog;
 use super::issuer::{ReceiptIssuer, SignerRank, encode_sequences};
@@ -40,6 +39,12 @@ use crate::entropy::Entropy;
 use crate::persistence::EntryKey;
 use crate::records::table::RecordTable;
 use crate::timer::Timer;
+
+/// The purpose of a read of retired streams in progress.
+enum Lookup {
+    Streams(Vec<StreamId>),
+    Restoration { station: NodeId, selection: RetiredSelection },
+}
 
 /// The rest of the station, as the archive reads it.
 pub struct ArchiveView<'a> {

@@ -77,7 +77,7 @@ async fn observation_is_saved_released_and_delivered_to_another_robot() {
         assert_eq!(read_payload(daemon, id).unwrap(), build_observation(ROBOT, 1, 700_000).1);
         stamps.push(daemon.handle().store().find_envelopes(id).unwrap()[0].stamped_at());
     }
-    assert!(stamps[1] > Some(START));
+    assert_eq!(stamps[1], Some(START), "a plausible capture time is its own stamp");
     assert_eq!(stamps, [None, stamps[1], stamps[1], stamps[1], stamps[1]]);
     let is_release = |event: &NodeEvent| matches!(event, NodeEvent::Released { .. });
     wait_until("the origin releases it", async || count_events(&network, ROBOT, is_release) == 1).await;

@@ -2,18 +2,11 @@
 
 use cairn_model::Timestamp;
 use cairn_model::alias::{AliasSet, StreamId};
-use cairn_model::fleet::NodeId;
 use cairn_model::message::Message;
 use cairn_model::record::{Record, RecordKey, RecordKind};
 use cairn_model::storage::{RetiredSelection, RetiredStream};
 
-use super::{Archive, ArchiveView};
-
-/// The purpose of a read in progress.
-pub(super) enum Lookup {
-    Streams(Vec<StreamId>),
-    Restoration { station: NodeId, selection: RetiredSelection },
-}
+use super::{Archive, ArchiveView, Lookup};
 
 impl Archive {
     /// Returns whether the station knows enough of the streams that `message` names to handle it. If not, schedules
