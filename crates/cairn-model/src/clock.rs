@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use crate::Timestamp;
 use crate::alias::AliasSet;
+use crate::fleet::Retractions;
 use crate::item::Item;
 
 /// Clocks that differ by no more than this agree, and a capture time no further ahead than this is not in the future.
@@ -88,5 +89,10 @@ impl TimeLimits {
         let effective_at =
             limits.filter(|limit| limit.aliases.contains(item.alias)).map(|limit| limit.latest_at).min()?;
         Some(Item { effective_at, ..item.clone() })
+    }
+
+    /// As [`Self::correct_item`], for a query. A limit from a wrong clock must not move `item` out of a retracted period.
+    pub fn correct_unless_retracted(&self, item: &Item, retractions: &Retractions) -> Option<Item> {
+        self.correct_item(item).filter(|_| !retractions.contains(item))
     }
 }

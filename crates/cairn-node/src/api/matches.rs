@@ -43,7 +43,7 @@ pub fn find_matches(
         let mut candidates = Candidates::new(area.region(), fleet, query, now);
         let mut candidate_count = 0;
         let mut scan = node.store().scan_area(area, filter, |item, holding| {
-            let corrected = time_limits.correct_item(item);
+            let corrected = time_limits.correct_unless_retracted(item, &fleet.retractions);
             let item = corrected.as_ref().unwrap_or(item);
             if !query.matches_item(item) || holding == Holding::Payload && excluded.contains(item.alias) {
                 return false;

@@ -92,7 +92,9 @@ impl Host<'_> {
         let clock_view = self.node.as_ref().expect("only a running node answers").get_clock_view();
         let now = clock_view.estimate_time(self.clock);
         for item in &mut candidates {
-            if let Some(corrected) = clock_view.time_limits.correct_item(item) {
+            if let Some(corrected) =
+                clock_view.time_limits.correct_unless_retracted(item, &self.view.get_fleet().retractions)
+            {
                 *item = Arc::new(corrected);
             }
         }
