@@ -49,3 +49,15 @@ pub fn compute_staging_horizon_ms(context: &Context, satellite: NodeId) -> i64 {
         .map_or(max_horizon_ms, |contact| contact.start_at - context.now)
         .max(context.cycle_ms())
 }
+
+/// Returns `peer` if it is a robot, and else the robots that it passes within the staging horizon, each once.
+pub fn list_served_robots(context: &Context, peer: NodeId) -> Vec<NodeId> {
+    if context.fleet().get_role(peer) == Some(Role::Robot) {
+        return vec![peer];
+    }
+    let passes = iter_coming_contacts(context, peer, Role::Robot, compute_staging_horizon_ms(context, peer));
+    let mut robots: Vec<_> = passes.map(|contact| contact.get_peer(peer)).collect();
+    robots.sort_unstable();
+    robots.dedup();
+    robots
+}

@@ -24,6 +24,7 @@ use crate::link::connection::{LONG_LINK_PERIOD_MS, Link};
 use crate::planner::demand::RobotDemand;
 use crate::planner::index::{TileIndex, iter_tiles};
 use crate::planner::selection::{HeldItems, SelectionBuilder};
+use crate::request_queue::enqueue_redundant;
 use crate::timer::has_elapsed;
 
 /// While a link has something to send, arrivals are ranked together this often.
@@ -185,6 +186,7 @@ impl LinkDemand {
             };
             remaining_bytes = rest;
         }
+        enqueue_redundant(context, arrivals.unwrap_or(index), [&self.demand].into_iter(), link, eligible_at);
         tracing::debug!(robot = link.peer().0, waiting_count = link.queue().count_waiting(), "planned deliveries");
     }
 }

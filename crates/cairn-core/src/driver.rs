@@ -13,11 +13,14 @@ use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::{Fleet, NodeId};
 use cairn_model::grid::{Position, Region};
+use cairn_model::header_message::{AliasWord, HeaderMessage};
+use cairn_model::header_storage::{HeaderWrite, WrittenHeaders};
 use cairn_model::item::{ByteRange, Item};
 use cairn_model::plan::ContactPlan;
 use cairn_model::record::Record;
 use cairn_model::storage::{RetiredSelection, RetiredStream, StorageClass, Transaction};
 use cairn_model::transfer::TransferClass;
+use cairn_model::value::KindSet;
 
 pub const MAX_INTENT_COUNT: usize = 256;
 
@@ -36,11 +39,17 @@ pub type Job<'a> = Box<dyn FnOnce() + Send + 'a>;
 /// Runs every job, in any order or in parallel, and then returns. See [`crate::Node::set_job_runner`].
 pub type JobRunner = fn(Vec<Job>);
 
-/// A robot's plan to enter a region.
+/// A robot's plan to enter a region, or its need of particular payloads. On a station, it asks robots to upload those
+/// payloads first.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Intent {
     pub name: String,
+    /// May be empty.
     pub region: Arc<Region>,
+    /// The kinds whose payloads are needed in `region`. Headers of all kinds still arrive.
+    pub kinds: KindSet,
+    /// Payloads that are needed before any other, wherever they are.
+    pub named: AliasSet,
     pub expected_at: Timestamp,
     pub expires_at: Option<Timestamp>,
     /// The client's own description of the intent, stored and returned unread.
@@ -141,6 +150,11 @@ pub enum Event {
         request: RetiredRequest,
         rows: Option<Vec<RetiredStream>>,
     },
+    /// The result of a `WriteHeaders`: `None` if it failed. Results come in the order in which the writes took effect.
+    HeadersWritten {
+        id: u32,
+        result: Option<WrittenHeaders>,
+    },
     /// This and the next three are answered by `Completed` once durable.
     IntentDeclared {
         request: RequestId,
@@ -183,6 +197,18 @@ pub enum Action {
         bytes: Bytes,
         /// Whether payloads, and messages without this flag, may overtake it.
         is_bulk: bool,
+    },
+    /// Read the envelopes of `aliases` from the table of headers, leaving out any that cannot be read, and send
+    /// `message` with them as a bulk message. Other messages may overtake it.
+    SendHeaders {
+        peer: NodeId,
+        aliases: Vec<AliasWord>,
+        message: HeaderMessage,
+    },
+    /// Apply `write` to the table of headers, then report `HeadersWritten`. Several may be outstanding.
+    WriteHeaders {
+        id: u32,
+        write: HeaderWrite,
     },
     /// `poll_transfers` has something for `peer`. Issued at first, and again after each call that returned nothing.
     TransfersReady {
@@ -243,7 +269,7 @@ pub enum RequestError {
     TooManyIntents,
     #[error("record {0} is not signed by this fleet's operator")]
     InvalidOperatorRecord(usize),
-    #[error("only a robot takes this request, and this node is not one")]
+    #[error("this node's role does not take this request: only robots take puts, and satellites take no intents")]
     NotRobot,
 }
 

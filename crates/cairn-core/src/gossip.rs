@@ -22,7 +22,8 @@ use crate::records::table::{ReceivedRecord, RecordTable, get_robot_subjects};
 const ANNOUNCEMENT_ENTRY_COUNT: usize = 256;
 pub const MAX_OPEN_STREAM_COUNT: usize = 1024;
 /// The kinds that every robot and satellite carries.
-pub const FLEET_KINDS: [RecordKind; 3] = [RecordKind::INCARNATIONS, RecordKind::OPERATOR, RecordKind::RELAY_REQUEST];
+pub const FLEET_KINDS: [RecordKind; 4] =
+    [RecordKind::INCARNATIONS, RecordKind::OPERATOR, RecordKind::RELAY_REQUEST, RecordKind::UPLOAD_REQUEST];
 
 /// Which receipts and incarnations a station requests beyond the newer ones.
 #[derive(Clone, Copy, Default)]
@@ -146,6 +147,7 @@ impl<'a> Announcement<'a> {
         self.add_records(
             records.iter_kind(RecordKind::INCARNATIONS).chain(records.iter_kind(RecordKind::RELAY_REQUEST)),
         );
+        self.add_records(records.iter_kind(RecordKind::UPLOAD_REQUEST));
         let operator_records = records.iter_kind(RecordKind::OPERATOR);
         self.add_records(operator_records.filter(|record| spec::is_addressed_to(record.key, robot, Role::Robot)));
         self.add_robot_records(robot, demand);

@@ -120,6 +120,8 @@ pub struct Inventory {
     partial_bytes: u64,
     deleting_bytes: u64,
     reserved_bytes: u64,
+    /// What the table of headers takes of `capacity_bytes`.
+    header_bytes: u64,
     index: TileIndex,
     /// The payloads found corrupt since the last [`Self::repair_index`].
     corrupt: AliasSet,
@@ -195,7 +197,16 @@ impl Inventory {
     }
 
     pub fn get_used_bytes(&self) -> u64 {
-        self.held_bytes + self.deleting_bytes + self.get_incomplete_bytes()
+        self.held_bytes + self.deleting_bytes + self.get_incomplete_bytes() + self.header_bytes
+    }
+
+    pub fn set_header_bytes(&mut self, header_bytes: u64) {
+        self.header_bytes = header_bytes;
+    }
+
+    /// Returns the capacity that is free, or that the cache or headers take.
+    pub fn get_spare_bytes(&self) -> u64 {
+        self.capacity_bytes.saturating_sub(self.get_custody_bytes() + self.get_incomplete_bytes())
     }
 
     /// Returns the space of partial payloads and reservations.

@@ -14,7 +14,7 @@ use prost::Message as _;
 
 use crate::config::NodeConfig;
 use crate::context::Context;
-use crate::dispatch::{clock, fleet, links, offers, storage, views};
+use crate::dispatch::{clock, fleet, headers, links, offers, storage, views};
 use crate::driver::{Action, BudgetStatus, Event, Intent, JobRunner, RequestError, RequestId, Transfer};
 use crate::durability::archive::{Archive, RestoredArchive};
 use crate::inventory::StoredRange;
@@ -132,6 +132,7 @@ impl Node {
                 role.handle_request(services, request, Request::ChangeBudget(change))
             }
             Event::OperatorRecordsPublished { request, records } => self.publish_operator_records(request, &records),
+            Event::HeadersWritten { id, result } => services.headers.finish_write(id, result, now),
             Event::Pinned { aliases } => services.eviction.pin_payloads(aliases, now),
             Event::FleetChanged { fleet } => self.change_fleet(fleet),
             Event::PlanChanged { plan } => {
@@ -155,6 +156,7 @@ impl Node {
         for link in services.links.drain_modified() {
             services.counters.control_bytes_sent += link.flush(now, actions);
         }
+        headers::poll_actions(services, self.role.get_archive().is_some_and(Archive::is_catching_up), actions);
     }
 
     /// Appends the next transfers to `peer` until their sizes reach `credit_bytes`; the last may exceed it.
@@ -259,6 +261,7 @@ impl Node {
         }
         services.inventory.repair_index(services.context.fleet());
         self.role.handle_tick(services);
+        headers::handle_tick(services);
         if !services.links.is_empty() {
             self.publish_health();
         }

@@ -5,6 +5,7 @@
 
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::{NodeId, Role};
+use cairn_model::header_storage::HeaderQuota;
 use cairn_model::message::Message;
 use cairn_model::record::{Record, RecordKey, RecordKind};
 use cairn_model::storage::{RestoredState, StorageClass, get_capacity_bytes};
@@ -19,9 +20,11 @@ use crate::durability::archive::ArchiveView;
 use crate::durability::ledger::ReceiptLedger;
 use crate::entropy::Entropy;
 use crate::gossip::forward_record;
+use crate::headers::{HeaderExchange, HeaderSettings, PayloadSource};
 use crate::inventory::Inventory;
 use crate::link::table::LinkTable;
 use crate::location::Location;
+use crate::named_payloads::NamedPayloads;
 use crate::persistence::{EntryKey, Persistence};
 use crate::planner::retention::KnownDemand;
 use crate::records::spec::{self, RecordSpec, Storage};
@@ -40,6 +43,8 @@ pub struct Services {
     pub ledger: ReceiptLedger,
     pub links: LinkTable,
     pub deliveries: Deliveries,
+    pub named_payloads: NamedPayloads,
+    pub headers: HeaderExchange,
     pub robot_relay: RobotRelay,
     pub location: Location,
     pub persistence: Persistence,
@@ -56,9 +61,24 @@ pub enum RecordChange {
     OwnClaimReceived { record: Record, is_newer: bool },
 }
 
+/// Takes the headers out of `restored`.
+fn restore_headers(context: &Context, restored: &mut RestoredState) -> HeaderExchange {
+    let quota = HeaderQuota::new(context.role, context.config.storage_bytes);
+    let settings = HeaderSettings { node: context.id(), role: context.role, cycle_ms: context.cycle_ms(), quota };
+    let archived = if context.role == Role::Station { &restored.held } else { &AliasSet::new() };
+    let mut headers =
+        HeaderExchange::new(settings, &context.fleet().model, std::mem::take(&mut restored.headers), archived);
+    restored.items.iter().for_each(|item| headers.add_payload(item, PayloadSource::Other, context.now));
+    if restored.retired_item_count > 0 {
+        headers.record_unlisted_payloads(context.now);
+    }
+    headers
+}
+
 impl Services {
     /// Reads everything of `restored` but its `entries`.
-    pub fn new(context: Context, restored: RestoredState) -> Self {
+    pub fn new(context: Context, mut restored: RestoredState) -> Self {
+        let headers = restore_headers(&context, &mut restored);
         let mut ledger = ReceiptLedger::default();
         ledger.set_stations(context.fleet());
         Self {
@@ -71,6 +91,8 @@ impl Services {
             ledger,
             links: LinkTable::default(),
             deliveries: Deliveries::default(),
+            named_payloads: NamedPayloads::default(),
+            headers,
             robot_relay: RobotRelay::default(),
             location: Location::default(),
             persistence: Persistence::default(),

@@ -32,6 +32,17 @@ pub struct Tuning {
 
     /// The least time between two plans of a busy link to a satellite.
     pub staging_replan_s: u32,
+
+    /// The weight, in place of a chance of entry, of a redundant payload of a distinct kind in a declared or occupied area.
+    pub redundant_demand: f32,
+    /// The weight, in place of a chance of entry, of the distinct kinds in the area that a robot is in.
+    pub occupied_demand: f32,
+    /// Whether headers of distinct kinds travel ahead of their payloads.
+    pub use_headers: bool,
+    /// A robot requests the headers within this distance of its position, besides those of its forecast.
+    pub header_radius_m: f64,
+    /// The largest share of a pass's uplink in which a robot relays other robots' headers.
+    pub header_relay_share: f64,
 }
 
 impl Default for Tuning {
@@ -48,6 +59,11 @@ impl Default for Tuning {
             neighbor_allowance_share: 0.02,
             use_tail_ranges: false,
             staging_replan_s: 240,
+            redundant_demand: 0.02,
+            occupied_demand: 0.1,
+            use_headers: true,
+            header_radius_m: 40_000.0,
+            header_relay_share: 0.008,
         }
     }
 }

@@ -108,6 +108,11 @@ impl AliasSet {
         }
     }
 
+    /// Adds the sequences in `runs`, which are ascending and not empty.
+    pub fn insert_runs(&mut self, stream: StreamId, runs: &[Range<u32>]) {
+        self.insert_stream(stream, build_bitmap(runs));
+    }
+
     pub fn remove_stream(&mut self, stream: StreamId) -> RoaringBitmap {
         self.0.remove(&stream).unwrap_or_default()
     }

@@ -109,6 +109,18 @@ impl Envelope {
         }
     }
 
+    /// Like [`Self::with_arrival_stamp`], for a header that arrives without its payload. Its stamp is its first arrival,
+    /// from which its retention counts, so an origin's slow clock does not expire it.
+    #[must_use]
+    pub fn with_header_stamp(self, clock: &ClockView, now: Timestamp, fleet: &Fleet) -> Self {
+        let effective_at = self.get_effective_time(fleet);
+        match (clock.get_arrival_stamp(now, effective_at), clock.get_fleet_time(now)) {
+            (Some(stamp), _) if stamp < effective_at => self.with_stamp(stamp),
+            (_, Some(arrived_at)) if self.stamped_at.is_none() => self.with_stamp(arrived_at.max(effective_at)),
+            _ => self,
+        }
+    }
+
     /// The envelope must be verified or this node's own, because the cost of the coverage grows with the radius.
     pub fn to_item(&self, fleet: &Fleet) -> Item {
         let metadata = &self.header.metadata;

@@ -5,6 +5,7 @@ use bytes::{Buf, BufMut, Bytes};
 use crate::Timestamp;
 use crate::alias::{Alias, EncodedAliasSet, StreamId};
 use crate::completeness::KindSince;
+use crate::message::Message;
 
 /// The sequence numbers in one [`AliasWord`].
 pub const WORD_BITS: u32 = u64::BITS;
@@ -19,7 +20,7 @@ pub struct HeaderMessage {
     /// Bit `i` is set if kind `i` is distinct in the sender's manifest.
     #[prost(uint64, tag = "2")]
     pub distinct_kinds: u64,
-    #[prost(oneof = "HeaderBody", tags = "3, 4, 5")]
+    #[prost(oneof = "HeaderBody", tags = "3, 4, 5, 6")]
     pub body: Option<HeaderBody>,
 }
 
@@ -31,6 +32,24 @@ pub enum HeaderBody {
     Batch(HeaderBatch),
     #[prost(message, tag = "5")]
     Claim(HeaderClaim),
+    /// The batch with this index, which asked for an acknowledgement, has been processed.
+    #[prost(uint32, tag = "6")]
+    Acknowledge(u32),
+}
+
+impl HeaderMessage {
+    pub fn into_bytes(self) -> Bytes {
+        Message::Headers(self).into_bytes()
+    }
+
+    /// Returns a batch with `envelopes` filled in, and any other message unchanged.
+    #[must_use]
+    pub fn with_envelopes(mut self, envelopes: Bytes) -> Self {
+        if let Some(HeaderBody::Batch(batch)) = &mut self.body {
+            batch.envelopes = envelopes;
+        }
+        self
+    }
 }
 
 /// One part of a request. The fields after `is_last` count only in the last part.
@@ -71,6 +90,11 @@ pub struct HeaderBatch {
     /// Encoded envelopes, each after its length as two big-endian bytes.
     #[prost(bytes = "bytes", tag = "4")]
     pub envelopes: Bytes,
+    #[prost(bool, tag = "5")]
+    pub needs_acknowledgement: bool,
+    /// The id of the sender's own latest request. That request no longer needs these headers, but a later one may.
+    #[prost(uint32, tag = "6")]
+    pub sender_request_id: u32,
 }
 
 /// With the first `batch_count` batches, the requester has every requested header that `station` held at `through`.
@@ -97,6 +121,9 @@ pub struct HeaderClaim {
     /// The claim covers headers of any age that touch these tiles.
     #[prost(fixed64, repeated, tag = "8")]
     pub history_tiles: Vec<u64>,
+    /// As `valid_from`, for `history_tiles`.
+    #[prost(int64, tag = "9")]
+    pub history_valid_from: Timestamp,
 }
 
 /// A set of aliases among 64 consecutive ones: bit `i` of `bits` stands for sequence `64 * index + i`.

@@ -20,7 +20,11 @@ use crate::zone::Zone;
 /// The most headers that one [`HeaderWrite::CopyTiles`] copies.
 pub const MAX_TILE_COPY_COUNT: usize = 250_000;
 /// Bounds the memory of the state machine's index of headers, at about 6 bytes per header.
-const MAX_HEADER_CAPACITY_BYTES: u64 = 16 << 30;
+const MAX_CARRIER_HEADER_BYTES: u64 = 16 << 30;
+/// Headers leave at least this much of the spare capacity to the next payloads.
+const PAYLOAD_MARGIN_BYTES: u64 = 16 << 20;
+/// Holds about 260,000 headers.
+const ROBOT_HEADER_BYTES: u64 = 160_000_000;
 
 /// What the state machine knows of one stored header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,28 +54,39 @@ impl HeaderEntry {
     }
 }
 
-/// Returns what `header_count` headers, with `envelope_bytes` in all, count against [`get_header_capacity_bytes`].
+/// Returns what `header_count` headers, with `envelope_bytes` in all, count against the [`HeaderQuota`].
 pub fn get_header_allocated_bytes(header_count: u64, envelope_bytes: u64) -> u64 {
     2 * envelope_bytes + 256 * header_count
 }
 
-/// Returns the space for headers. A robot's comes from the reserve that payloads may not use, so that headers never
-/// cause a refused put. Other nodes take up to 2% of `storage_bytes`: see [`get_header_excess_bytes`].
-pub fn get_header_capacity_bytes(role: Role, storage_bytes: u64) -> u64 {
-    let reserved_bytes = get_reserved_header_bytes(storage_bytes);
-    match role {
-        Role::Robot => reserved_bytes,
-        Role::Satellite | Role::Station => (storage_bytes / 50).min(MAX_HEADER_CAPACITY_BYTES).max(reserved_bytes),
+/// How much of a node's `storage_bytes` its headers may take.
+#[derive(Clone, Copy, Debug)]
+pub struct HeaderQuota {
+    /// Part of the reserve that payloads may not use, so always available.
+    reserved_bytes: u64,
+    max_bytes: u64,
+}
+
+impl HeaderQuota {
+    pub fn new(role: Role, storage_bytes: u64) -> Self {
+        let reserved_bytes = (storage_bytes - get_capacity_bytes(storage_bytes)) / 4;
+        let carrier_bytes = if role == Role::Robot { 0 } else { (storage_bytes / 50).min(MAX_CARRIER_HEADER_BYTES) };
+        Self {
+            reserved_bytes,
+            max_bytes: (storage_bytes / 10).min(ROBOT_HEADER_BYTES).max(carrier_bytes).max(reserved_bytes),
+        }
     }
-}
 
-/// Returns the part of [`get_header_capacity_bytes`] that the state machine withholds from payloads.
-pub fn get_header_excess_bytes(role: Role, storage_bytes: u64) -> u64 {
-    get_header_capacity_bytes(role, storage_bytes) - get_reserved_header_bytes(storage_bytes)
-}
+    /// Returns the space for headers while `spare_bytes` of the payloads' capacity are free or evictable. Headers take
+    /// at most half of those, so they give way before a put or an upload needs the space.
+    pub fn get_capacity_bytes(self, spare_bytes: u64) -> u64 {
+        self.max_bytes.min(self.reserved_bytes + spare_bytes.saturating_sub(PAYLOAD_MARGIN_BYTES) / 2)
+    }
 
-fn get_reserved_header_bytes(storage_bytes: u64) -> u64 {
-    (storage_bytes - get_capacity_bytes(storage_bytes)) / 4
+    /// Returns the part of `allocated_bytes` that counts against the payloads' capacity.
+    pub fn get_excess_bytes(self, allocated_bytes: u64) -> u64 {
+        allocated_bytes.saturating_sub(self.reserved_bytes)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -34,6 +34,8 @@ impl RecordKind {
     pub const RELAY_REQUEST: Self = Self(55);
     pub const OPERATOR: Self = Self(60);
     pub const ACTIVITY: Self = Self(70);
+    /// A station's intents, as a [`crate::record_body::PayloadRequest`].
+    pub const UPLOAD_REQUEST: Self = Self(75);
     pub const HEALTH: Self = Self(80);
 }
 

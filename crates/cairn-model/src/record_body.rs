@@ -72,6 +72,12 @@ pub struct Demand {
     /// Deliveries must score more: than what a full robot evicts, and than the price that its download budget sets.
     #[prost(float, tag = "6")]
     pub min_score: f32,
+    /// A [`PayloadRequest`], decoded only when a plan needs it.
+    #[prost(bytes = "bytes", tag = "7")]
+    pub payload_request: Bytes,
+    /// The declared tiles for which the robot has not yet received the headers of every age.
+    #[prost(fixed64, repeated, tag = "8")]
+    pub history_tiles: Vec<u64>,
     /// The same for deliveries that only predicted targets ask for.
     #[prost(float, tag = "12")]
     pub min_predicted_score: f32,
@@ -90,6 +96,29 @@ impl Demand {
         struct Targets(#[prost(message, repeated, tag = "1")] Vec<EncodedTarget>);
         <Targets as prost::Message>::decode(self.forecast.clone()).unwrap_or_default().0
     }
+}
+
+/// Payloads that a node asks for whatever they add. In a [`Demand`], it asks for deliveries. As the body of a station's
+/// record, it asks robots to upload them first.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct PayloadRequest {
+    /// What the node's intents name.
+    #[prost(message, required, tag = "1")]
+    pub named: EncodedAliasSet,
+    #[prost(message, repeated, tag = "2")]
+    pub areas: Vec<RequestedArea>,
+    /// The payloads of distinct kinds in `areas` that a robot holds.
+    #[prost(message, required, tag = "3")]
+    pub held: EncodedAliasSet,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct RequestedArea {
+    #[prost(message, repeated, tag = "1")]
+    pub tiles: Vec<EncodedTile>,
+    /// A [`crate::value::KindSet`].
+    #[prost(uint64, tag = "2")]
+    pub kinds: u64,
 }
 
 /// What the fleet does in the areas near one robot. The subject is the robot's lowest stream id.
@@ -218,6 +247,11 @@ pub struct StoredIntent {
     pub expires_at: Option<Timestamp>,
     #[prost(bytes = "bytes", tag = "4")]
     pub document: Bytes,
+    /// A [`crate::value::KindSet`]. `None` means all kinds.
+    #[prost(uint64, optional, tag = "5")]
+    pub kinds: Option<u64>,
+    #[prost(message, optional, tag = "6")]
+    pub named: Option<EncodedAliasSet>,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

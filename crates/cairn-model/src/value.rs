@@ -18,6 +18,30 @@ const DISTINCT_MIN_SHARE: f64 = 0.125;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct KindId(pub u8);
 
+/// A set of kinds: bit `i` stands for [`KindId`] `i`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct KindSet(pub u64);
+
+impl KindSet {
+    /// Includes the kinds that later manifests add.
+    pub const ALL: Self = Self(u64::MAX);
+
+    pub fn contains_index(self, kind_index: usize) -> bool {
+        self.0.unbounded_shr(kind_index as u32) & 1 == 1
+    }
+
+    /// Returns false for an unknown kind.
+    pub fn contains(self, kind: Option<KindId>) -> bool {
+        kind.is_some_and(|kind| self.contains_index(kind.0.into()))
+    }
+}
+
+impl FromIterator<KindId> for KindSet {
+    fn from_iter<I: IntoIterator<Item = KindId>>(kinds: I) -> Self {
+        Self(kinds.into_iter().fold(0, |bits, kind| bits | 1 << kind.0))
+    }
+}
+
 /// What an observation adds in one cell. Query ranking and the planner both use it.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct GainRule {
@@ -94,6 +118,10 @@ impl ValueModel {
 
     pub fn get_kind(&self, kind: Option<KindId>) -> Option<&Kind> {
         self.kinds.get(usize::from(kind?.0))
+    }
+
+    pub fn get_distinct_kinds(&self) -> KindSet {
+        (0..self.kinds.len() as u8).map(KindId).filter(|kind| self.is_distinct(Some(*kind))).collect()
     }
 
     /// Returns false for an unknown kind.

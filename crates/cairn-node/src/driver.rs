@@ -18,6 +18,7 @@ use tokio::sync::oneshot;
 use crate::event_log::NodeEvent;
 use crate::fleet::{Assembler, Changes};
 use crate::handle::{NodeHandle, Pass, Refusal, Snapshot};
+use crate::headers::{send_headers, write_headers};
 use crate::link::Link;
 use crate::missed_passes::MissedPassCounter;
 use crate::put::Admission;
@@ -223,6 +224,16 @@ impl Driver {
                 if queued_bytes > Some(MAX_QUEUED_CONTROL_BYTES) {
                     self.remove_link(peer, "too many control bytes are queued");
                 }
+            }
+            Action::SendHeaders { peer, aliases, message } => {
+                if let Some(link) = self.links.get(&peer).cloned() {
+                    let handle = self.handle.clone();
+                    self.runtime.spawn_blocking(move || send_headers(&handle, &link, &aliases, message));
+                }
+            }
+            Action::WriteHeaders { id, write } => {
+                let handle = self.handle.clone();
+                self.runtime.spawn_blocking(move || write_headers(&handle, id, write));
             }
             Action::TransfersReady { peer } => {
                 if let Some(link) = self.links.get(&peer) {

@@ -71,6 +71,13 @@ pub enum NodeEvent {
         first_byte_real_us: i64,
         last_byte_real_us: i64,
     },
+    /// These headers arrived from `peer` at `arrived_real_us`, on the clock of `real_us`, and are verified and stored.
+    HeadersStored {
+        peer: NodeId,
+        arrived_real_us: i64,
+        /// The stream and sequence of each.
+        aliases: Vec<(u64, u32)>,
+    },
     PutStored {
         id_prefix: u64,
         #[serde(with = "AliasFields")]

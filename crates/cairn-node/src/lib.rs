@@ -14,6 +14,7 @@ mod clock;
 mod daemon;
 mod driver;
 mod handle;
+mod headers;
 mod link;
 mod missed_passes;
 mod pins;

@@ -1,18 +1,20 @@
 //! The real side of [`cairn_model::header_storage`]: writes to the table of headers, and reads for a peer.
 
 use cairn_model::Timestamp;
-use cairn_model::alias::Alias;
+use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::completeness::CompletenessMarks;
 use cairn_model::envelope::Envelope;
 use cairn_model::fleet::Fleet;
 use cairn_model::grid::{CellMask, Region, Tile};
 use cairn_model::header_message::{AliasWord, append_envelope, split_envelopes};
 use cairn_model::header_storage::{HeaderEntry, HeaderWrite, MAX_TILE_COPY_COUNT, WrittenHeaders};
-use cairn_model::observation::FieldError;
+use cairn_model::observation::{FieldError, ObservationId};
 
 use crate::change::Change;
 use crate::error::Result;
-use crate::index::headers::{HeaderChange, HeaderRows, find_header_envelope, read_completeness};
+use crate::index::headers::{
+    HeaderChange, HeaderRows, find_envelopes_by_prefix, find_header_envelope, read_completeness,
+};
 use crate::store::Store;
 
 /// Verifies a received envelope, and returns it with its stamp.
@@ -126,6 +128,14 @@ impl Store {
             }
             Ok(envelopes)
         })
+    }
+
+    /// Returns the aliases under which the store has the header or the whole payload of `id`.
+    pub fn find_aliases(&self, id: ObservationId) -> Result<AliasSet> {
+        let encoded = self.read_index(|connection| find_envelopes_by_prefix(connection, id.to_prefix()))?;
+        let headers = encoded.into_iter().filter_map(|bytes| Envelope::parse(bytes.into()).ok());
+        let envelopes = headers.filter(|envelope| envelope.id() == id).chain(self.find_envelopes(id)?);
+        Ok(envelopes.map(|envelope| envelope.alias()).collect())
     }
 
     pub fn read_completeness_marks(&self) -> Result<CompletenessMarks> {

@@ -226,10 +226,24 @@ class Client:
         area: str | None = None,
         geometry: Mapping[str, Any] | None = None,
         route: models.Route | None = None,
+        kinds: Sequence[str] | None = None,
+        ids: Sequence[str] | None = None,
         expires_at: datetime | None = None,
     ) -> models.Intent:
-        """Declare or replace the intent `name` to enter an `area`, `geometry` or `route`. Return once it is durable."""
-        body = _encode_fields(area=area, geometry=geometry, route=route, expected_at=expected_at, expires_at=expires_at)
+        """Declare or replace the intent `name` to enter an `area`, `geometry` or `route`. Return once it is durable.
+
+        `kinds` limits the payloads that are fetched for it. The payloads of `ids`, from an answer's `pending`, are
+        fetched before any other, and need no area. On a station, robots upload what the intent names first.
+        """
+        body = _encode_fields(
+            area=area,
+            geometry=geometry,
+            route=route,
+            kinds=kinds,
+            ids=ids,
+            expected_at=expected_at,
+            expires_at=expires_at,
+        )
         return self._fetch_model(models.Intent, "PUT", "intents", name, json=body)
 
     def get_intent(self, name: str) -> models.Intent:

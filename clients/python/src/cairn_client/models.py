@@ -179,6 +179,8 @@ class Intent(BaseModel):
     area: str | None = None
     geometry: dict[str, Any] | None = None
     route: Route | None = None
+    kinds: list[str] | None = None
+    ids: list[str] | None = None
     expected_at: datetime
     expires_at: datetime | None = None
 

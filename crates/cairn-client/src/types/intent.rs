@@ -7,7 +7,8 @@ use utoipa::ToSchema;
 
 use crate::Route;
 
-/// A plan to enter an area. Exactly one of `area`, `geometry` and `route` is required.
+/// A robot's plan to enter an area, or its need of particular payloads. On a station, a request that robots upload those
+/// first. It has one of `area`, `geometry` and `route`, or `ids`, or both.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Intent {
@@ -22,6 +23,12 @@ pub struct Intent {
     pub geometry: Option<Value>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub route: Option<Route>,
+    /// Only payloads of these kinds are fetched for the area. Headers of all distinct kinds still arrive.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kinds: Option<Vec<String>>,
+    /// Up to 256 observations from an answer's `pending`, whose payloads are fetched before any other.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ids: Option<Vec<String>>,
     pub expected_at: Timestamp,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub expires_at: Option<Timestamp>,
@@ -34,6 +41,10 @@ impl Intent {
 
     pub fn for_geometry(geometry: Value, expected_at: Timestamp) -> Self {
         Self { geometry: Some(geometry), expected_at, ..Self::default() }
+    }
+
+    pub fn for_ids(ids: Vec<String>, expected_at: Timestamp) -> Self {
+        Self { ids: Some(ids), expected_at, ..Self::default() }
     }
 
     pub fn for_route(route: Route, expected_at: Timestamp) -> Self {

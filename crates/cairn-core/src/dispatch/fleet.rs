@@ -6,6 +6,7 @@ use std::sync::Arc;
 use cairn_model::fleet::{Fleet, Role};
 use cairn_model::item::Item;
 
+use super::headers::apply_model;
 use super::links::plan_links;
 use crate::driver::Action;
 use crate::location::Location;
@@ -23,6 +24,7 @@ pub fn apply_fleet(services: &mut Services, role: &mut dyn RoleHandler, previous
             Location::restore(&services.context, &services.inventory, services.location.get_latest_fix());
     }
     if previous.model != fleet.model {
+        apply_model(services, role.get_archive().is_some_and(|archive| archive.count_retired_items() > 0));
         reload_unknown_kinds(services);
     }
     if previous.model != fleet.model || previous.retractions != fleet.retractions {

@@ -9,6 +9,7 @@ use cairn_model::transfer::TransferClass;
 
 use super::clock;
 use super::offers::answer_offers;
+use super::{headers, named};
 use crate::driver::Transfer;
 use crate::gossip::{self, Announcement};
 use crate::link::connection::Link;
@@ -19,6 +20,7 @@ use crate::services::Services;
 pub fn open_link(services: &mut Services, role: &mut dyn RoleHandler, peer: NodeId, peer_role: Role) {
     services.links.insert(Link::new(&services.context, peer, peer_role));
     clock::send_reading(&mut services.links[peer], services.context.now, false);
+    headers::open_link(services, peer);
     role.handle_link_event(services, peer, LinkEvent::Opened);
     if !services.links[peer].is_backbone() {
         announce_records(services, role, peer);
@@ -30,6 +32,8 @@ pub fn close_link(services: &mut Services, role: &mut dyn RoleHandler, peer: Nod
     let Some(link) = services.links.remove(peer) else { return };
     services.inventory.cancel_reservations(|_, reservation| reservation.sender == Some(peer));
     services.deliveries.remove_robot(peer);
+    services.named_payloads.remove_link(peer);
+    services.headers.close_link(peer);
     services.robot_relay.remove_link(peer);
     role.handle_link_event(services, peer, LinkEvent::Closed(&link));
 }
@@ -69,6 +73,7 @@ fn refresh_pass(services: &mut Services, role: &mut dyn RoleHandler, peer: NodeI
     if link.is_plan_due(&services.context) {
         plan_link(services, role, peer);
     }
+    named::enqueue_named(services, peer);
 }
 
 /// Replaces the plan of every link that has one.
@@ -89,6 +94,7 @@ fn plan_link(services: &mut Services, role: &mut dyn RoleHandler, peer: NodeId) 
         let eligible_at = link.begin_plan(services.context.now);
         role.handle_link_event(services, peer, LinkEvent::StagingDue { eligible_at });
     }
+    named::update_named(services, peer);
 }
 
 /// Announces the records that `peer` needs and has not been told of, if an announcement is due.
@@ -161,6 +167,7 @@ fn apply_message(
             }
             if is_peer_demand {
                 role.handle_link_event(services, peer, LinkEvent::DemandReceived);
+                named::update_named(services, peer);
             }
         }
         message => {
@@ -219,6 +226,7 @@ fn route_message(
         Message::Inventory(inventory) if link.peer_role() == Role::Satellite => {
             receive_satellite_inventory(services, role, peer, &inventory)?;
         }
+        Message::Headers(message) => services.headers.handle_message(peer, message, services.context.now)?,
         Message::Relaying(aliases) => services.robot_relay.receive_list(peer, &aliases.to_set()?)?,
         Message::RelayNeed(need) => services.robot_relay.receive_need(peer, &need, services.inventory.held())?,
         Message::Announce(announced) => {

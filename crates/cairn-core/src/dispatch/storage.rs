@@ -11,6 +11,7 @@ use cairn_model::record::Record;
 use cairn_model::storage::{LostPayload, StorageClass, Transaction, get_footprint_bytes};
 use cairn_model::transfer::TransferClass;
 
+use super::headers;
 use super::offers::resume_offers;
 use crate::driver::{Action, RequestError};
 use crate::inventory::{CorruptPayload, StoredRange};
@@ -49,6 +50,7 @@ pub fn handle_stored(services: &mut Services, role: &mut dyn RoleHandler, stored
             link.invalidate_plan(context.now);
         }
         services.deliveries.add_arrival(item, holder, context.now);
+        headers::add_payload(services, stored);
     }
     role.handle_inventory_change(services, InventoryChange::Stored { stored, is_new });
 }

@@ -8,6 +8,7 @@ use cairn_model::fleet::Fleet;
 use cairn_model::grid::{CellMask, Region, TILE_CELL_COUNT, Tile};
 use cairn_model::item::Item;
 use cairn_model::record_body::{Demand, EncodedTarget, EncodedTile, Forecast, HeldLevels};
+use cairn_model::value::KindSet;
 use prost::Message;
 
 use super::index::TileIndex;
@@ -26,6 +27,8 @@ pub struct Target {
     pub area: Option<u32>,
     /// `None` for the cells of `area`, which are computed only if the target is used.
     pub region: Option<Arc<Region>>,
+    /// The kinds that the robot needs there.
+    pub kinds: KindSet,
     pub timing: EntryTiming,
     /// Whether only the prediction names it.
     pub is_predicted: bool,

@@ -85,8 +85,28 @@ pub fn iter_tiles(item: &Item) -> impl Iterator<Item = Tile> {
 
 #[derive(Default)]
 struct TileCandidates {
+    /// Not empty.
     candidates: Vec<Candidate>,
+    /// The candidates of distinct kinds that others beat in every cell. Only a request by area selects them.
+    dominated: Vec<Candidate>,
     pruned_length: usize,
+}
+
+impl TileCandidates {
+    fn count_all(&self) -> usize {
+        self.candidates.len() + self.dominated.len()
+    }
+
+    /// Returns how many candidates it has removed.
+    fn retain(&mut self, is_retained: impl Fn(&Candidate) -> bool) -> usize {
+        let previous_count = self.count_all();
+        self.candidates.retain(&is_retained);
+        self.dominated.retain(&is_retained);
+        if self.candidates.is_empty() {
+            std::mem::swap(&mut self.candidates, &mut self.dominated);
+        }
+        previous_count - self.count_all()
+    }
 }
 
 #[derive(Default)]
@@ -104,6 +124,11 @@ impl TileIndex {
 
     pub fn get_candidates(&self, tile: Tile) -> &[Candidate] {
         self.tiles.get(&tile).map_or(&[], |entry| &entry.candidates)
+    }
+
+    /// Returns [`Self::get_candidates`], and the dominated candidates of distinct kinds.
+    pub fn iter_all_candidates(&self, tile: Tile) -> impl Iterator<Item = &Candidate> {
+        self.tiles.get(&tile).into_iter().flat_map(|entry| entry.candidates.iter().chain(&entry.dominated))
     }
 
     /// Returns the tiles in ascending order.
@@ -128,9 +153,12 @@ impl TileIndex {
             entry.candidates.push(candidate);
             self.candidate_count += 1;
             if length >= MIN_PRUNED_LENGTH.max(entry.pruned_length * 5 / 4) {
-                remove_dominated(tile, &mut entry.candidates);
+                let mut dominated = remove_dominated(tile, &mut entry.candidates);
+                self.candidate_count -= dominated.len();
+                dominated.retain(|candidate| fleet.model.kinds[candidate.kind_index()].is_distinct);
+                self.candidate_count += dominated.len();
+                entry.dominated.append(&mut dominated);
                 entry.pruned_length = entry.candidates.len();
-                self.candidate_count -= length + 1 - entry.pruned_length;
             }
         }
     }
@@ -139,8 +167,7 @@ impl TileIndex {
         let aliases: AliasSet = items.iter().map(|item| item.alias).collect();
         for tile in items.iter().flat_map(|item| iter_tiles(item)).collect::<BTreeSet<_>>() {
             let Some(entry) = self.tiles.get_mut(&tile) else { continue };
-            self.candidate_count -=
-                entry.candidates.extract_if(.., |candidate| aliases.contains(candidate.alias())).count();
+            self.candidate_count -= entry.retain(|candidate| !aliases.contains(candidate.alias()));
             if entry.candidates.is_empty() {
                 self.tiles.remove(&tile);
             }
@@ -149,7 +176,7 @@ impl TileIndex {
 
     pub fn retain(&mut self, is_retained: impl Fn(&Candidate) -> bool) {
         self.tiles.retain(|_, entry| {
-            self.candidate_count -= entry.candidates.extract_if(.., |candidate| !is_retained(candidate)).count();
+            self.candidate_count -= entry.retain(&is_retained);
             entry.candidates.shrink_to(entry.candidates.len() * 3 / 2);
             !entry.candidates.is_empty()
         });
@@ -159,7 +186,8 @@ impl TileIndex {
     pub fn remove_lowest(&mut self, scale: &LevelScale, max_count: usize) {
         let get_level = |candidate: &Candidate| usize::from(scale.to_level(candidate.kind_index(), candidate.key));
         let mut counts = [0; 256];
-        self.tiles.values().flat_map(|entry| &entry.candidates).for_each(|candidate| counts[get_level(candidate)] += 1);
+        let candidates = self.tiles.values().flat_map(|entry| entry.candidates.iter().chain(&entry.dominated));
+        candidates.for_each(|candidate| counts[get_level(candidate)] += 1);
         let min_level = (2..255).find(|level| counts[*level..].iter().sum::<usize>() <= max_count).unwrap_or(255);
         if counts[..min_level].iter().any(|count| *count > 0) {
             self.retain(|candidate| get_level(candidate) >= min_level);
@@ -167,11 +195,11 @@ impl TileIndex {
     }
 }
 
-/// Keeps the candidates that, in some cell, no other beats in both value and bytes per cell.
-fn remove_dominated(tile: Tile, candidates: &mut Vec<Candidate>) {
+/// Keeps the candidates that, in some cell, no other beats in both value and bytes per cell. Returns the rest.
+fn remove_dominated(tile: Tile, candidates: &mut Vec<Candidate>) -> Vec<Candidate> {
     candidates.sort_by_key(|candidate| (candidate.kind, std::cmp::Reverse(candidate.key), candidate.size_bytes));
     let (mut kind, mut lowest_costs) = (0, [u32::MAX; TILE_CELL_COUNT]);
-    candidates.retain(|candidate| {
+    let dominated = candidates.extract_if(.., |candidate| {
         if candidate.kind != kind {
             (kind, lowest_costs) = (candidate.kind, [u32::MAX; TILE_CELL_COUNT]);
         }
@@ -182,6 +210,7 @@ fn remove_dominated(tile: Tile, candidates: &mut Vec<Candidate>) {
             is_retained |= cost < *lowest_cost;
             *lowest_cost = cost.min(*lowest_cost);
         }
-        is_retained
+        !is_retained
     });
+    dominated.collect()
 }

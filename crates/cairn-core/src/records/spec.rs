@@ -104,6 +104,7 @@ impl RecordSpec {
                 ..base
             },
             RecordKind::RELAY_REQUEST => Self { authors: STATIONS, ..base },
+            RecordKind::UPLOAD_REQUEST => Self { authors: STATIONS, storage: Storage::Urgent, ..base },
             RecordKind::OPERATOR => Self { authors: Authors::Operator, storage: Storage::Urgent, ..base },
             RecordKind::ACTIVITY => Self { authors: STATIONS, lifetime: Lifetime::LimitedOnSatellites, ..base },
             RecordKind::HEALTH => {

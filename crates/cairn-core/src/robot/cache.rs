@@ -6,10 +6,11 @@ use cairn_model::item::Item;
 use cairn_model::transfer::TransferClass;
 
 use super::forecast::collect_own_demand;
-use super::intents::Intents;
+use super::requests::raise_requested_gains;
 use crate::admission::eviction::{PIN_MS, SpaceRequest, Tier, Victim, get_batch_bytes, get_surplus_bytes};
 use crate::admission::offers::OfferLimits;
 use crate::context::Context;
+use crate::intents::Intents;
 use crate::inventory::Inventory;
 use crate::planner::retention::Gains;
 use crate::planner::score::{compute_archive_term, to_score};
@@ -93,7 +94,7 @@ impl RobotCache {
     fn rank_victims(&mut self, services: &mut Services, intents: &Intents, class: TransferClass) -> Vec<Victim> {
         let strategy = get_strategy(services.context.config.policy);
         let cache = services.inventory.collect_cache();
-        let gains = if strategy.ranks_by_marginal_gain() && !cache.is_empty() {
+        let mut gains = if strategy.ranks_by_marginal_gain() && !cache.is_empty() {
             collect_own_demand(services, intents).compute_cache_gains(
                 &services.context,
                 services.inventory.index(),
@@ -102,6 +103,7 @@ impl RobotCache {
         } else {
             Gains::default()
         };
+        raise_requested_gains(services, intents, &mut gains);
         let Services { context, inventory, eviction, ledger, .. } = services;
         let compute_score = |item: &Item| {
             if !strategy.ranks_by_marginal_gain() {

@@ -1,13 +1,15 @@
 //! A robot's targets, from its intents and its prediction, and the demand that it publishes from them.
 
+use cairn_model::fleet::NodeId;
 use cairn_model::record_body::{Activity, Demand};
 use prost::Message as _;
 
-use super::intents::Intents;
+use super::requests::{build_header_interest, encode_payload_request, list_occupied_targets};
 use crate::context::Context;
 use crate::driver::Intent;
-use crate::link::connection::Link;
+use crate::intents::Intents;
 use crate::planner::demand::{Target, TileWeights, build_forecast};
+use crate::planner::kind_filter::exclude_kinds;
 use crate::planner::retention::KnownDemand;
 use crate::planner::score::get_reference_score;
 use crate::planner::strategy::{DemandScope, get_strategy};
@@ -41,6 +43,7 @@ pub fn list_targets(services: &Services, intents: &Intents, downloads: Downloads
     let to_target = |intent: &Intent| Target {
         area: predictor.get_catalog().find_key(fleet, &intent.region),
         region: Some(intent.region.clone()),
+        kinds: intent.kinds,
         timing: EntryTiming {
             probability: context.tuning().intent_probability,
             delay_s: intent.expected_at.saturating_sub(context.now).clamp(0, 86_400_000) as f32 / 1000.0,
@@ -48,7 +51,8 @@ pub fn list_targets(services: &Services, intents: &Intents, downloads: Downloads
         },
         is_predicted: false,
     };
-    let mut targets: Vec<_> = intents.iter_current(context.now).map(to_target).collect();
+    let has_region = |intent: &&Intent| !intent.region.tiles.is_empty();
+    let mut targets: Vec<_> = intents.iter_current(context.now).filter(has_region).map(to_target).collect();
     match get_strategy(context.config.policy).get_demand_scope() {
         DemandScope::Nothing | DemandScope::Intents => {}
         DemandScope::Nearest => {
@@ -60,6 +64,7 @@ pub fn list_targets(services: &Services, intents: &Intents, downloads: Downloads
             let sharpness = if downloads == Downloads::Scarce { SCARCE_SHARPNESS } else { SHARPNESS };
             targets = predictor.predict_targets(fleet, targets, sharpness);
             targets.iter_mut().for_each(|target| discount_by_value(context, predictor.get_activity(), target));
+            targets.extend(list_occupied_targets(services, intents));
         }
     }
     targets.sort_by_cached_key(|target| std::cmp::Reverse(target.compute_weight().to_bits()));
@@ -90,17 +95,22 @@ pub fn collect_own_demand(services: &Services, intents: &Intents) -> KnownDemand
     KnownDemand::for_robot(weights)
 }
 
-/// Returns the demand to send on `link`. The caller adds `min_score` and `open_streams`.
-pub fn build_demand(services: &Services, intents: &Intents, link: &Link, downloads: Downloads) -> Demand {
+/// Returns the demand to send to `peer`, and makes the exchange of headers follow it. The caller adds `min_score` and `open_streams`.
+pub fn build_demand(services: &mut Services, intents: &Intents, peer: NodeId, downloads: Downloads) -> Demand {
     let context = &services.context;
     let predictor = services.location.predictor();
     let targets = match get_strategy(context.config.policy).get_demand_scope() {
         DemandScope::Nothing => Vec::new(),
         _ => list_targets(services, intents, downloads),
     };
-    let budget_bytes = (link.budget().get_published_rate() * FORECAST_BUDGET_MS).min(FORECAST_BUDGET_BYTES) as usize;
-    let forecast = build_forecast(&targets, services.inventory.index(), context.fleet(), budget_bytes, context.now);
+    let budget_bytes =
+        (services.links[peer].budget().get_published_rate() * FORECAST_BUDGET_MS).min(FORECAST_BUDGET_BYTES) as usize;
+    let mut forecast = build_forecast(&targets, services.inventory.index(), context.fleet(), budget_bytes, context.now);
+    exclude_kinds(&mut forecast, &targets, context.fleet());
+    services.headers.set_interest(build_header_interest(services, intents, &targets));
     Demand {
+        payload_request: encode_payload_request(services, intents),
+        history_tiles: services.headers.list_missing_history().into_iter().map(|tile| tile.0).collect(),
         issued_at: context.now,
         position: services.location.get_position(),
         visited_areas: predictor.list_visited_areas(),

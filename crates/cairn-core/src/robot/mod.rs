@@ -7,9 +7,9 @@ mod custody;
 mod download_budget;
 mod downloads;
 mod forecast;
-mod intents;
 mod leases;
 mod puts;
+mod requests;
 mod uploads;
 
 use std::collections::BTreeMap;
@@ -34,7 +34,6 @@ use self::custody::RobotCustody;
 use self::download_budget::DownloadBudget;
 use self::downloads::{DownloadMeter, Reception};
 use self::forecast::{Downloads, build_demand, collect_own_demand, list_targets};
-use self::intents::Intents;
 use self::leases::Leases;
 use self::puts::{AliasAllocator, cancel_downloads};
 use self::uploads::UploadView;
@@ -44,6 +43,7 @@ use crate::admission::waiting::PendingPut;
 use crate::context::Context;
 use crate::driver::{Action, BudgetStatus, Intent, RequestError, RequestId, Transfer};
 use crate::gossip::{FLEET_KINDS, list_versions};
+use crate::intents::Intents;
 use crate::link::connection::LONG_LINK_PERIOD_MS;
 use crate::link::table::LinkTable;
 use crate::persistence::EntryKey;
@@ -85,8 +85,8 @@ impl Robot {
     }
 
     fn create_upload_view<'a>(&'a self, services: &'a mut Services) -> (UploadView<'a>, &'a mut LinkTable) {
-        let Services { context, inventory, links, .. } = services;
-        (UploadView { context, inventory, leases: &self.leases }, links)
+        let Services { context, inventory, records, links, .. } = services;
+        (UploadView { context, inventory, records, leases: &self.leases }, links)
     }
 
     fn plan_uploads(&mut self, services: &mut Services, peer: NodeId, eligible_at: Option<Timestamp>) {
@@ -152,7 +152,7 @@ impl Robot {
         let demand = Demand {
             min_score: self.cache.get_admission_score(context, &services.inventory, &self.intents).max(price),
             open_streams: self.custody.list_open_streams(context, &services.inventory),
-            ..build_demand(services, &self.intents, &services.links[peer], downloads)
+            ..build_demand(services, &self.intents, peer, downloads)
         };
         if let Some(record) = services.publish_record(RecordKind::DEMAND, 0, &demand.encode_to_vec()) {
             let link = &mut services.links[peer];
@@ -556,11 +556,11 @@ impl RoleHandler for Robot {
     }
 
     fn compute_expected_gain(&self, services: &Services, item: &Item) -> f32 {
-        let Services { context, inventory, .. } = services;
+        let Services { context, inventory, records, .. } = services;
         if inventory.get_class(item.alias) != Some(StorageClass::Custody) {
             return collect_own_demand(services, &self.intents).compute_item_gain(context, inventory.index(), item);
         }
-        let view = UploadView { context, inventory, leases: &self.leases };
+        let view = UploadView { context, inventory, records, leases: &self.leases };
         view.compute_gains(&AliasSet::from_iter([item.alias])).get(&item.alias).copied().unwrap_or(0.0)
     }
 }

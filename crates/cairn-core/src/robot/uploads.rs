@@ -3,6 +3,7 @@
 use cairn_model::Timestamp;
 use cairn_model::alias::AliasSet;
 use cairn_model::fleet::Role;
+use cairn_model::record::RecordKind;
 use cairn_model::record_body::Demand;
 use cairn_model::transfer::TransferClass;
 
@@ -14,10 +15,12 @@ use crate::link::connection::Link;
 use crate::planner::demand::RobotDemand;
 use crate::planner::greedy::Selected;
 use crate::planner::index::TileIndex;
+use crate::planner::requests::{RequestedPayloads, compute_upload_gain};
 use crate::planner::retention::{Gains, add_prior_demand};
 use crate::planner::score::get_reference_score;
 use crate::planner::selection::{HeldItems, SelectionBuilder};
 use crate::planner::strategy::{compute_archive_score, get_strategy};
+use crate::records::table::RecordTable;
 
 /// Without terrestrial links, saving takes up to this long. A cached copy that is uploaded sooner can save its item ahead
 /// of the bookings, which starts a replication deadline that no other station knows of. See journal/relay.md.
@@ -27,7 +30,7 @@ const RELAYED_SAVE_CYCLES: i64 = 3;
 pub struct UploadView<'a> {
     pub context: &'a Context,
     pub inventory: &'a Inventory,
-
+    pub records: &'a RecordTable,
     pub leases: &'a Leases,
 }
 
@@ -75,9 +78,11 @@ impl UploadView<'_> {
         } else {
             Gains::default()
         };
+        let requests = self.records.iter_kind(RecordKind::UPLOAD_REQUEST);
+        let requests: Vec<_> = requests.map(|record| RequestedPayloads::decode(record.body())).collect();
         let range_bytes = link.budget().get_limits(*now).max_transfer_bytes / 16;
         for item in self.inventory.iter_items(aliases) {
-            let gain = gains.get(&item.alias).copied().unwrap_or(0.0);
+            let gain = gains.get(&item.alias).copied().unwrap_or(0.0) + compute_upload_gain(config, &requests, item);
             let score = compute_archive_score(config, item, Some(gain), *now);
             let transfer = Transfer::new(item, class, score, *now, eligible_at);
             if let Some(chunks) = self.leases.get_acknowledged_chunks(item.alias) {

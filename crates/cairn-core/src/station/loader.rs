@@ -24,6 +24,8 @@ const RETRY_PERIOD_MS: i64 = 5000;
 pub enum LoadPurpose {
     Link(NodeId),
     Index,
+    /// The payloads that robots have named.
+    Named,
 }
 
 /// The payloads to send on one link whose items have not been read.
@@ -66,6 +68,13 @@ impl Loader {
 
     pub fn remove_link(&mut self, peer: NodeId) {
         self.backlogs.remove(&peer);
+    }
+
+    /// Starts a read of the aliases that `poll_aliases` returns, unless another is in progress.
+    pub fn start_named_load(&mut self, poll_aliases: impl FnOnce() -> Option<AliasSet>) -> Option<AliasSet> {
+        let aliases = self.pending.is_none().then(poll_aliases)??;
+        self.pending = Some((LoadPurpose::Named, aliases.clone()));
+        Some(aliases)
     }
 
     /// Starts the next read, if one is needed and none is in progress, and returns its aliases.
@@ -121,6 +130,8 @@ impl Loader {
                     self.backlogs.entry(peer).and_modify(|backlog| backlog.unloaded.insert_all(&aliases));
                 }
                 LoadPurpose::Index => candidates.add_unread(&aliases),
+                // They are requested again while they are missing.
+                LoadPurpose::Named => {}
             }
         }
     }

@@ -9,10 +9,12 @@ mod placement;
 mod reachability;
 mod relay;
 mod replication;
+mod upload_request;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::{NodeId, Role};
@@ -33,22 +35,25 @@ use self::reachability::{has_live_remote_station, list_remote_stations};
 use self::relay::planner::Relay;
 use self::relay::request::RelayRequester;
 use self::replication::Replication;
+use self::upload_request::UploadRequester;
 use crate::admission::eviction::{SpaceRequest, SpaceStatus, Tier};
 use crate::admission::offers::{OfferDecision, OfferLimits};
-use crate::contacts::{compute_staging_horizon_ms, iter_coming_contacts};
-use crate::driver::{Action, RetiredRequest, Transfer};
+use crate::contacts::{compute_staging_horizon_ms, iter_coming_contacts, list_served_robots};
+use crate::driver::{Action, Intent, RequestId, RetiredRequest, Transfer};
 use crate::durability::archive::{Archive, RestoredArchive};
 use crate::forwarding::enqueue_partials;
 use crate::gossip::{Announcement, ClaimAudit, FLEET_KINDS, list_versions};
 use crate::inventory::StoredRange;
 use crate::link::connection::Link;
+use crate::persistence::EntryKey;
 use crate::planner::bookings::Bookings;
 use crate::planner::flood::FloodOrder;
 use crate::planner::strategy::{Staging, compute_archive_score, get_strategy};
 use crate::records::spec::RECENT_CYCLES;
 use crate::records::table::get_robot_subjects;
+use crate::request_queue::enqueue_redundant;
 use crate::robot_relay::collect_targets;
-use crate::role::{InventoryChange, LinkEvent, MessageStatus, RoleHandler};
+use crate::role::{InventoryChange, LinkEvent, MessageStatus, Request, RoleHandler};
 use crate::services::{RecordChange, Services};
 use crate::staging::{Load, StagingView};
 use crate::status::Health;
@@ -74,6 +79,7 @@ pub struct Station {
     flood_order: FloodOrder,
     placement: Placement,
     activity: ActivityPublisher,
+    upload_requester: UploadRequester,
 }
 
 /// Returns the subject of a booking that is made during `link`.
@@ -105,6 +111,7 @@ impl Station {
             flood_order: FloodOrder::default(),
             placement: Placement::default(),
             activity: ActivityPublisher::new(services.context.now),
+            upload_requester: UploadRequester::default(),
         }
     }
 
@@ -147,6 +154,9 @@ impl Station {
             Staging::Flood => self.flood_satellite(services, &load),
             Staging::Nothing => {}
         }
+        let Services { context, inventory, records, links, .. } = services;
+        let demands = list_served_robots(context, peer).into_iter().filter_map(|robot| records.get_demand(robot));
+        enqueue_redundant(context, inventory.index(), demands, &mut links[peer], eligible_at);
         self.relay.remove_deliveries(&mut services.links[peer]);
     }
 
@@ -263,6 +273,25 @@ impl Station {
 }
 
 impl RoleHandler for Station {
+    fn restore_entry(&mut self, _services: &mut Services, key: EntryKey, value: Bytes) {
+        if let EntryKey::Intent(name) = key {
+            self.upload_requester.intents_mut().restore_entry(name, value);
+        }
+    }
+
+    fn encode_entry(&self, _services: &Services, key: &EntryKey) -> Option<Vec<u8>> {
+        let EntryKey::Intent(name) = key else { return None };
+        self.upload_requester.intents().encode_entry(name)
+    }
+
+    fn handle_request(&mut self, services: &mut Services, id: RequestId, request: Request) {
+        self.upload_requester.handle_request(services, id, request);
+    }
+
+    fn list_intents(&self, now: Timestamp) -> Vec<Intent> {
+        self.upload_requester.intents().iter_current(now).cloned().collect()
+    }
+
     fn finish_start(&mut self, services: &mut Services) {
         self.apply_archive_changes(services);
         self.candidates.start_loading(&services.inventory);
@@ -275,6 +304,7 @@ impl RoleHandler for Station {
         if let Some(body) = self.relay_requester.poll_request(services, &self.backbone) {
             services.publish_record(RecordKind::RELAY_REQUEST, 0, &body);
         }
+        self.upload_requester.handle_tick(services);
         for (robot, activity) in self.activity.poll_activities(services) {
             services.publish_record(
                 RecordKind::ACTIVITY,
@@ -353,7 +383,9 @@ impl RoleHandler for Station {
                 self.loader.add_required(peer, &missing);
             }
             Message::Neighbors(neighbors) => {
-                replication::receive_neighbors(&services.context, &mut services.links, peer, &neighbors)
+                replication::receive_neighbors(&services.context, &mut services.links, peer, &neighbors);
+                let stations = neighbors.stations.iter().map(|station| NodeId(*station as u16));
+                services.headers.set_station_neighbors(peer, stations.collect());
             }
             _ => {}
         }
@@ -388,6 +420,11 @@ impl RoleHandler for Station {
                     );
                     services.links.iter_mut().for_each(|link| link.invalidate_plan(services.context.now));
                 }
+                Some(LoadPurpose::Named) => {
+                    let Services { context, inventory, links, named_payloads, .. } = services;
+                    named_payloads.add_loaded(items);
+                    links.iter_mut().for_each(|link| named_payloads.enqueue_named(context, inventory, link));
+                }
                 None => {}
             },
             InventoryChange::RetiredLoaded { request: RetiredRequest::Archive, rows } => {
@@ -398,6 +435,7 @@ impl RoleHandler for Station {
                 self.candidates.finish_page(rows.unwrap_or_default());
             }
             InventoryChange::Committed { is_durable } => {
+                self.upload_requester.finish_commit(services, is_durable);
                 self.archive.finish_commit(is_durable, services.context.now);
                 self.apply_archive_changes(services);
             }
@@ -431,6 +469,7 @@ impl RoleHandler for Station {
     }
 
     fn start_commit(&mut self, services: &Services, transaction: &mut Transaction) {
+        self.upload_requester.intents_mut().start_commit();
         self.archive.start_commit(&services.create_archive_view(), transaction);
     }
 
@@ -438,7 +477,10 @@ impl RoleHandler for Station {
         if let Some(selection) = self.candidates.poll_page() {
             services.actions.push(Action::LoadRetired { request: RetiredRequest::CandidateIndex, selection });
         }
-        self.loader.poll_load(&services.links, &mut services.ledger, &mut self.relay, &mut self.candidates)
+        let named = self.loader.start_named_load(|| services.named_payloads.poll_load(&services.context));
+        named.or_else(|| {
+            self.loader.poll_load(&services.links, &mut services.ledger, &mut self.relay, &mut self.candidates)
+        })
     }
 
     /// A station evicts only the prefixes of interrupted transfers (invariant I5).

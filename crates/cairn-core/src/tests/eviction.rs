@@ -83,7 +83,15 @@ fn full_robot_declines_what_it_evicted_until_its_intents_change() {
     let mut robot = create_small_node(ROBOT, SATELLITE);
     let declare_intent = |robot: &mut Harness, name: &str| {
         let (region, document) = Default::default();
-        let intent = Intent { name: name.into(), region, expected_at: START, expires_at: None, document };
+        let intent = Intent {
+            kinds: cairn_model::value::KindSet::ALL,
+            named: Default::default(),
+            name: name.into(),
+            region,
+            expected_at: START,
+            expires_at: None,
+            document,
+        };
         robot.pass_event(Event::IntentDeclared { request: 0, intent });
     };
     declare_intent(&mut robot, "first");

@@ -7,6 +7,7 @@ use cairn_model::fleet::{Member, NodeId, Role};
 use cairn_model::item::Item;
 use cairn_model::plan::{Contact, ContactPlan};
 use cairn_model::record_body::Demand;
+use cairn_model::value::KindSet;
 use proptest::prelude::*;
 use prost::Message as _;
 
@@ -58,7 +59,7 @@ fn create_context(contacts: &[(NodeId, NodeId, f64)]) -> Context {
 fn create_demand(context: &Context, items: &[Arc<Item>], held: &[Arc<Item>]) -> Demand {
     let region = Some(Arc::new(items.iter().flat_map(|item| item.cells.iter()).collect()));
     let timing = EntryTiming { probability: 1.0, delay_s: 12.0 * 3600.0, ..EntryTiming::default() };
-    let target = Target { area: None, region, timing, is_predicted: false };
+    let target = Target { kinds: KindSet::ALL, area: None, region, timing, is_predicted: false };
     let index = TileIndex::from_items(held, context.fleet());
     let forecast = build_forecast(&[target], &index, context.fleet(), usize::MAX, START);
     Demand { issued_at: START, forecast: forecast.encode_to_vec().into(), ..Demand::default() }

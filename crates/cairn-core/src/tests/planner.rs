@@ -52,6 +52,7 @@ fn select_sequences(scans: &[(f64, f64, f32, u32)], held: &[usize], budget_bytes
     let target = Target {
         area: None,
         region: Some(Arc::new(region)),
+        kinds: cairn_model::value::KindSet::ALL,
         timing: EntryTiming { probability: 1.0, delay_s: 3600.0, ..EntryTiming::default() },
         is_predicted: false,
     };
@@ -92,7 +93,8 @@ fn forecast_excludes_held_and_beaten_items_across_tiles() {
 fn pruning_keeps_the_best_and_the_cheapest_item_of_a_cell() {
     let mut scans = vec![(0.0, 0.0, 0.2, 10), (0.0, 0.0, 1.0, 900)];
     scans.extend([(0.0, 0.0, 0.5, 1000); 500]);
-    assert!(TileIndex::from_items(&create_scans(&scans), &create_fleet()).count_candidates() < 200);
+    let index = TileIndex::from_items(&create_scans(&scans), &create_fleet());
+    assert!(index.list_tiles().into_iter().map(|tile| index.get_candidates(tile).len()).sum::<usize>() < 200);
     assert_eq!(select_sequences(&scans, &[], u64::MAX), [0, 1]);
 }
 

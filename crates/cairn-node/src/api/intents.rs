@@ -1,4 +1,4 @@
-//! A robot's intents and position.
+//! Intents, and a robot's position.
 
 use std::sync::Arc;
 
@@ -6,20 +6,26 @@ use axum::Json;
 use axum::http::StatusCode;
 use cairn_client::{Intent, IntentList, Position};
 use cairn_core::driver::{self, RequestError};
+use cairn_model::alias::AliasSet;
 use cairn_model::fix::check_position;
 use cairn_model::fleet::Fleet;
 use cairn_model::grid::Region;
 use cairn_model::observation::{FieldError, validate_name};
+use cairn_model::value::KindSet;
+use cairn_store::Store;
 
 use super::Api;
 use super::extract::{JsonBody, Segment};
 use super::problem::{ApiError, ApiResult};
-use super::target::Target;
+use super::target::{Target, parse_kinds};
 use crate::NodeError;
 
 const MAX_NAME_BYTES: usize = 128;
+const MAX_ID_COUNT: usize = 256;
 
-/// Declare or replace an intent to enter an area
+/// Declare or replace an intent
+///
+/// On a robot, the fleet delivers the payloads of the area and of `ids`. On a station, robots upload them first.
 #[utoipa::path(put, path = "/v1/intents/{name}", params(("name" = String, Path)), request_body = Intent,
     responses((status = 200, description = "Durable", body = Intent)))]
 pub async fn put_intent(
@@ -36,10 +42,13 @@ pub async fn put_intent(
         return Err(ApiError::for_field("expires_at", expires_at, reason));
     }
     let fleet = api.node.get_snapshot().fleet.clone();
-    let request = intent.clone();
+    let kinds = parse_kinds(&fleet, intent.kinds.as_deref())?.map_or(KindSet::ALL, KindSet::from_iter);
+    let (request, ids) = (intent.clone(), intent.ids.clone());
     let declared = driver::Intent {
         name,
         region: api.node.run_on_store(move |_| resolve_region(&fleet, &request)).await??,
+        kinds,
+        named: api.node.run_on_store(move |store| resolve_ids(store, ids.as_deref())).await??,
         expected_at: intent.expected_at.as_millisecond(),
         expires_at: intent.expires_at.map(jiff::Timestamp::as_millisecond),
         document: serde_json::to_vec(&intent).expect("an intent is valid JSON").into(),
@@ -51,10 +60,34 @@ pub async fn put_intent(
 /// Returns the cells whose observations the fleet should deliver. The planner knows a named area by its exact cells. Any
 /// other ground gets a margin, because an observation can intersect it without covering one of its cells.
 fn resolve_region(fleet: &Fleet, intent: &Intent) -> ApiResult<Arc<Region>> {
+    if intent.ids.is_some() && intent.area.is_none() && intent.geometry.is_none() && intent.route.is_none() {
+        return match &intent.kinds {
+            Some(kinds) => Err(ApiError::for_field("kinds", kinds.join(","), "it needs an area, geometry or route")),
+            None => Ok(Arc::default()),
+        };
+    }
     let target = Target::parse(fleet, intent.area.as_deref(), intent.geometry.as_ref(), intent.route.as_ref())?;
     let area = target.to_query_area(fleet);
     let is_named = matches!(target, Target::Area(_)) || fleet.find_area(area.region()).is_some();
     Ok(if is_named { area.region() } else { area.search_region() }.clone())
+}
+
+/// Returns the aliases by which the fleet knows `ids`. Only a header tells them, so each id needs one on this node.
+fn resolve_ids(store: &Store, ids: Option<&[String]>) -> ApiResult<AliasSet> {
+    let mut named = AliasSet::new();
+    let Some(ids) = ids else { return Ok(named) };
+    if !(1..=MAX_ID_COUNT).contains(&ids.len()) {
+        return Err(ApiError::for_field("ids", ids.len(), format!("expected 1 to {MAX_ID_COUNT} ids")));
+    }
+    for text in ids {
+        let id = text.parse().map_err(|error| FieldError { field: "ids", ..error })?;
+        let aliases = store.find_aliases(id)?;
+        if aliases.is_empty() {
+            return Err(ApiError::for_field("ids", text, "this node has no header with this id"));
+        }
+        named.insert_all(&aliases);
+    }
+    Ok(named)
 }
 
 /// Get an intent
@@ -65,7 +98,7 @@ pub async fn get_intent(api: Api, Segment(name): Segment) -> ApiResult<Json<Inte
     parse_document(&intent.ok_or(NodeError::Refused(RequestError::UnknownIntent(name)))?).map(Json)
 }
 
-/// List the robot's intents
+/// List the node's intents
 #[utoipa::path(get, path = "/v1/intents", responses((status = 200, description = "By name", body = IntentList)))]
 pub async fn list_intents(api: Api) -> ApiResult<Json<IntentList>> {
     let intents = api.node.list_intents().await?.iter().map(parse_document).collect::<ApiResult<_>>()?;

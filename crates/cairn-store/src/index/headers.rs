@@ -20,6 +20,7 @@ use crate::error::{Result, StoreError};
 /// The rows of one header. They are computed before the write, so that the store's thread only inserts them.
 pub struct HeaderRows {
     entry: HeaderEntry,
+    id_prefix: u64,
     kind: String,
     envelope: Bytes,
     captured_at: Timestamp,
@@ -31,6 +32,7 @@ impl HeaderRows {
         let metadata = &envelope.header().metadata;
         Self {
             entry,
+            id_prefix: envelope.id().to_prefix(),
             kind: metadata.kind.clone(),
             envelope: envelope.as_bytes().clone(),
             captured_at: metadata.captured_at,
@@ -65,11 +67,12 @@ pub fn apply_header_change(index: &mut IndexChange, change: &HeaderChange) -> Re
 fn insert_header(index: &mut IndexChange, rows: &HeaderRows) -> Result<()> {
     let HeaderEntry { alias, zone, dated_at, .. } = rows.entry;
     let arrival = index.state.generation + 1;
-    let sql = "INSERT OR IGNORE INTO headers VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)";
+    let sql = "INSERT OR IGNORE INTO headers VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)";
     let values = params![
         arrival,
         alias.stream.0 as i64,
         alias.sequence,
+        rows.id_prefix as i64,
         zone.0 as i64,
         dated_at,
         rows.captured_at,
@@ -96,6 +99,12 @@ fn delete_header(connection: &Connection, alias: Alias) -> Result<()> {
 pub fn find_header_envelope(connection: &Connection, alias: Alias) -> Result<Option<Vec<u8>>> {
     let mut statement = connection.prepare_cached("SELECT envelope FROM headers WHERE stream = ? AND sequence = ?")?;
     Ok(statement.query_row((alias.stream.0 as i64, alias.sequence), |row| row.get(0)).optional()?)
+}
+
+/// Returns the encoded envelopes whose ids start with `id_prefix`.
+pub fn find_envelopes_by_prefix(connection: &Connection, id_prefix: u64) -> Result<Vec<Vec<u8>>> {
+    let mut statement = connection.prepare_cached("SELECT envelope FROM headers WHERE id_prefix = ?")?;
+    Ok(statement.query_map([id_prefix as i64], |row| row.get(0))?.collect::<rusqlite::Result<_>>()?)
 }
 
 /// Returns the marks. They are true of the headers in the same snapshot of the index.

@@ -12,7 +12,7 @@ use tokio::task::JoinSet;
 use super::catalog::{build_put_parameters, generate_payload, to_api_time};
 use super::host_log::NodeRecord;
 use super::{Cluster, ClusterNode};
-use crate::run::{Answer, Mismatch, MismatchKind, PutStatus};
+use crate::run::{Answer, Mismatch, MismatchKind, PutStatus, StatedCompleteness};
 use crate::workload::{ClientEvent, ClientRequest, format_intent_name};
 
 struct RobotClient {
@@ -46,8 +46,8 @@ pub(super) async fn run_client(cluster: Arc<Cluster>, robot: NodeId, events: Vec
             }
             ClientRequest::Query { visit } => {
                 // An accelerated clock leaves no time to read an answer's payloads before the next capture.
-                if let Some((answer, headers)) = client.query_area(visit).await {
-                    verifications.spawn(client.clone().verify_answer(answer, headers));
+                if let Some((answer, features)) = client.query_area(visit).await {
+                    verifications.spawn(client.clone().verify_answer(answer, features));
                 }
             }
         }
@@ -121,49 +121,73 @@ impl RobotClient {
         Ok(())
     }
 
-    /// Returns an answer without observations, and the headers that the node listed.
-    async fn query_area(&self, visit: u32) -> Option<(Answer, Vec<Header>)> {
+    /// Returns an answer without observations, and the index and header of each observation in its `features`.
+    async fn query_area(&self, visit: u32) -> Option<(Answer, Vec<(u32, Header)>)> {
         let scenario = &self.cluster.scenario;
         let query = QueryRequest::for_area(&scenario.areas[scenario.visits[visit as usize].area].name);
         let start = Instant::now();
         let reply = self.await_reply("query", self.get_node().get_client().query_area(&query)).await?.ok()?;
-        let answer = Answer { visit, latency_ms: Some(start.elapsed().as_secs_f64() * 1e3), ..Answer::default() };
+        let latency_ms = Some(start.elapsed().as_secs_f64() * 1e3);
+        let completeness = reply.coverage.iter().filter_map(|(kind, coverage)| {
+            let to_seconds =
+                |time: jiff::Timestamp| (time.as_millisecond() - scenario.settings.start_at) as f64 / 1000.0;
+            Some(StatedCompleteness {
+                kind: kind.clone(),
+                station: coverage.complete_station.clone()?,
+                since_s: to_seconds(coverage.complete_since?),
+                through_s: to_seconds(coverage.complete_through?),
+            })
+        });
+        let mut answer = Answer { visit, latency_ms, completeness: completeness.collect(), ..Answer::default() };
+        let pending = reply.pending.iter().filter_map(|feature| self.verify_header(&feature.properties.header));
+        answer.headers = pending.collect();
+        let features = reply.features.iter().map(|feature| &feature.properties.header);
+        let features: Vec<_> =
+            features.filter_map(|header| Some((self.verify_header(header)?, header.clone()))).collect();
+        // Each counts as a header until its payload is verified.
+        answer.headers.extend(features.iter().map(|(observation, _)| observation));
         // The host may fail before the payloads are verified.
         self.get_node().log_record(NodeRecord::Answer(answer.clone()));
-        let headers = reply.features.iter().map(|feature| feature.properties.header.clone()).collect();
         // This fails only when there is no subscriber.
         let _ = self.cluster.answer_sender.send((visit, Arc::new(reply)));
-        Some((answer, headers))
+        Some((answer, features))
     }
 
-    async fn verify_answer(self: Arc<Self>, mut answer: Answer, headers: Vec<Header>) {
-        for header in headers {
-            let Some(observation) = header.id.parse().ok().and_then(|id| self.cluster.catalog.find_by_id(id)) else {
-                self.record_mismatch(None, MismatchKind::UnknownId);
-                continue;
-            };
-            match self.verify_observation(observation, &header).await {
-                Ok(is_fetched) => answer.observations.extend(is_fetched.then_some(observation)),
-                Err(kind) => self.record_mismatch(Some(observation), kind),
+    /// Returns the index of the observation that `header` describes, or else records a mismatch.
+    fn verify_header(&self, header: &Header) -> Option<u32> {
+        let scenario = &self.cluster.scenario;
+        let Some(observation) = header.id.parse().ok().and_then(|id| self.cluster.catalog.find_by_id(id)) else {
+            self.record_mismatch(None, MismatchKind::UnknownId);
+            return None;
+        };
+        let row = &scenario.observations[observation as usize];
+        let mismatch = if header.captured_at.as_millisecond() != scenario.settings.to_timestamp(row.time_s) {
+            MismatchKind::CaptureTime
+        } else if header.source != scenario.get_name(row.robot) {
+            MismatchKind::Source
+        } else {
+            return Some(observation);
+        };
+        self.record_mismatch(Some(observation), mismatch);
+        None
+    }
+
+    /// Fetches each payload. One for which the node gives a clean error stays a header.
+    async fn verify_answer(self: Arc<Self>, mut answer: Answer, features: Vec<(u32, Header)>) {
+        answer.headers.truncate(answer.headers.len() - features.len());
+        for (observation, header) in features {
+            match self.await_reply("payload read", self.get_node().get_client().get_payload(&header)).await {
+                Some(Ok(payload)) if payload == self.generate_payload(observation) => {
+                    answer.observations.push(observation);
+                    continue;
+                }
+                Some(Ok(_) | Err(Error::PayloadMismatch { .. })) => {
+                    self.record_mismatch(Some(observation), MismatchKind::Payload);
+                }
+                _ => {}
             }
+            answer.headers.push(observation);
         }
         self.get_node().log_record(NodeRecord::Answer(answer));
-    }
-
-    /// Returns false if the node gave a clean error in place of the payload.
-    async fn verify_observation(&self, observation: u32, header: &Header) -> Result<bool, MismatchKind> {
-        let scenario = &self.cluster.scenario;
-        let row = &scenario.observations[observation as usize];
-        if header.captured_at.as_millisecond() != scenario.settings.to_timestamp(row.time_s) {
-            return Err(MismatchKind::CaptureTime);
-        }
-        if header.source != scenario.get_name(row.robot) {
-            return Err(MismatchKind::Source);
-        }
-        match self.await_reply("payload read", self.get_node().get_client().get_payload(header)).await {
-            Some(Ok(payload)) if payload == self.generate_payload(observation) => Ok(true),
-            Some(Ok(_) | Err(Error::PayloadMismatch { .. })) => Err(MismatchKind::Payload),
-            _ => Ok(false),
-        }
     }
 }

@@ -3,7 +3,7 @@
 //! A node logs a change after it is durable, so a kill can fall between the two. Such a change is recorded at the
 //! time of the kill, but only if a later fact proves that it happened.
 
-use cairn_model::alias::Alias;
+use cairn_model::alias::{Alias, StreamId};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::item::ByteRange;
 use cairn_model::storage::StorageClass;
@@ -14,7 +14,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::Catalog;
 use super::merge::NodeLog;
 use crate::emulator::ScenarioClock;
-use crate::run::{Arrival, Departure, History, NodeRecorder, PutStatus, RunSettings, convert_node_time};
+use crate::run::{Arrival, Departure, HeaderArrival, History, NodeRecorder, PutStatus, RunSettings, convert_node_time};
 use crate::scenario::Scenario;
 
 /// A transfer as its sender logged it.
@@ -200,6 +200,9 @@ impl<'a> NodeReplay<'a> {
                     Arrival { range: range.clone(), duplicate_bytes, ..self.build_arrival(transfer, period_s) };
                 self.record_reception(time_s, arrival, is_complete);
             }
+            NodeEvent::HeadersStored { peer, arrived_real_us, ref aliases } => {
+                self.record_headers(peer, clock.to_time_s(arrived_real_us), aliases)?;
+            }
             NodeEvent::PutStored { alias, .. } => {
                 self.record_stored(time_s, find_observation(alias)?, true, StorageClass::Custody);
             }
@@ -218,6 +221,18 @@ impl<'a> NodeReplay<'a> {
                 self.recorder.record_deleted(time_s, observation);
             }
             NodeEvent::Quarantined { alias } => self.recorder.record_lost(time_s, find_observation(alias)?),
+        }
+        Some(())
+    }
+
+    /// Returns `None` if the scenario has no contact with `sender`.
+    fn record_headers(&mut self, sender: NodeId, time_s: f64, aliases: &[(u64, u32)]) -> Option<()> {
+        let contact = self.index.find_contact(self.node, sender, time_s)?;
+        let row = &self.index.scenario.contacts[contact as usize];
+        let time_s = time_s.clamp(row.start_s, row.end_s);
+        let aliases = aliases.iter().map(|&(stream, sequence)| Alias { stream: StreamId(stream), sequence });
+        for &observation in aliases.filter_map(|alias| self.index.observations.get(&alias)) {
+            self.recorder.record_header(HeaderArrival { contact, sender, observation, time_s });
         }
         Some(())
     }

@@ -13,4 +13,6 @@ pub enum Defect {
     SkipVerification,
     /// Each batch of polled transfers leaves in reverse order.
     ReverseSendOrder,
+    /// Each `complete_through` is the time of the query.
+    OverstateCompleteness,
 }

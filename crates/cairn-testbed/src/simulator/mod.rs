@@ -6,6 +6,7 @@ pub mod store;
 mod connection;
 mod defect;
 mod group;
+mod header_table;
 mod host;
 mod queue;
 mod retired;
@@ -29,6 +30,7 @@ use rayon::prelude::*;
 use self::catalog::Catalog;
 use self::connection::{Connection, list_connections};
 pub use self::defect::Defect;
+use self::header_table::HeaderCatalog;
 use self::host::{Host, OperatorView, create_hosts};
 use self::signer::TagSigner;
 use self::store::SimulatedStore;
@@ -101,6 +103,7 @@ struct Environment<'a> {
     plan: Arc<ContactPlan>,
     connections: Vec<Connection>,
     catalog: Catalog,
+    header_catalog: HeaderCatalog,
     /// By observation: whether a station has ever synced any of it.
     is_at_station: Vec<AtomicBool>,
 }
@@ -115,6 +118,7 @@ impl<'a> Environment<'a> {
             scenario,
             options,
             catalog: Catalog::new(scenario.nodes.len(), scenario.observations.len(), fleet.model.resolution),
+            header_catalog: HeaderCatalog::new(scenario.nodes.len()),
             is_at_station: scenario.observations.iter().map(|_| AtomicBool::new(false)).collect(),
             fleet: Arc::new(fleet),
             plan: Arc::new(scenario.to_published_plan()),

@@ -16,6 +16,7 @@ use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
 
 use super::catalog::{Catalog, get_observation_index};
+use super::header_table::HeaderTable;
 use super::retired::RetiredStreams;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,6 +55,7 @@ pub struct SimulatedStore<'a> {
     restamped: FxHashMap<u32, Arc<Item>>,
     entries: FxHashMap<Bytes, Bytes>,
     retired: RetiredStreams,
+    headers: HeaderTable,
 }
 
 impl<'a> SimulatedStore<'a> {
@@ -71,7 +73,16 @@ impl<'a> SimulatedStore<'a> {
             restamped: FxHashMap::default(),
             entries: FxHashMap::default(),
             retired: RetiredStreams::default(),
+            headers: HeaderTable::default(),
         }
+    }
+
+    pub(super) fn headers(&self) -> &HeaderTable {
+        &self.headers
+    }
+
+    pub(super) fn headers_mut(&mut self) -> &mut HeaderTable {
+        &mut self.headers
     }
 
     pub fn get_used_bytes(&self) -> u64 {

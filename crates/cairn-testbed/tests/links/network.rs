@@ -177,6 +177,8 @@ pub async fn put_observation(handle: &NodeHandle, seed: u64, size_bytes: u32) ->
 pub async fn declare_intent(handle: &NodeHandle) {
     let region = handle.get_snapshot().fleet.areas[0].get_region().clone();
     let intent = Intent {
+        kinds: cairn_model::value::KindSet::ALL,
+        named: Default::default(),
         name: "next".into(),
         region,
         expected_at: START + 3_600_000,

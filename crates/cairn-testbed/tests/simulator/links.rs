@@ -43,7 +43,8 @@ fn first_payload_waits_for_the_handshake_and_a_grant() {
 fn transfers_take_their_air_time_one_after_another() {
     let arrivals = list_arrivals(&simulate_backlog(|_| {}), UPLOAD, SCOUT);
     assert!(arrivals.len() > 70);
-    for pair in arrivals.windows(2) {
+    // The first transfer shares the link with the backlog's headers.
+    for pair in arrivals[1..].windows(2) {
         assert_within(pair[0].end_s - pair[0].start_s, 1.25..1.3);
         assert!(pair[1].start_s >= pair[0].end_s - 0.0111, "{pair:?} overlap by more than the delay");
     }

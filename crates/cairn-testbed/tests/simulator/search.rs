@@ -72,6 +72,7 @@ fn each_deliberate_defect_is_caught() {
         (Defect::EvictCustody, "I4: a payload left custody before any station had synced a part of it"),
         (Defect::SkipVerification, "returned payload altered or incomplete"),
         (Defect::ReverseSendOrder, "sent out of order"),
+        (Defect::OverstateCompleteness, "answer with a false complete_through"),
     ] {
         let mut violations = (0..20).flat_map(|seed| generate_trial(seed, &[]).find_violations(Some(defect)));
         assert!(violations.any(|violation| violation.rule == expected_rule), "{defect:?} passed 20 seeds");

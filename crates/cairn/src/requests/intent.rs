@@ -20,12 +20,19 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Declare or replace a plan to enter an area
+    /// Declare or replace a plan to enter an area, or a request for payloads. On a station, robots upload them first
+    #[command(mut_group("ground", |group| group.required(false)))]
     Set {
         /// Any name, by which to replace or delete the intent later
         name: String,
         #[command(flatten)]
-        target: Target,
+        target: Box<Target>,
+        /// Fetch only the payloads of these kinds, separated by commas
+        #[arg(long, value_delimiter = ',', requires = "ground")]
+        kinds: Option<Vec<String>>,
+        /// Fetch these pending observations before any other, separated by commas
+        #[arg(long, value_delimiter = ',', required_unless_present = "ground")]
+        ids: Option<Vec<String>>,
         /// When the robot expects to enter: RFC 3339, or a duration from now such as 90m
         #[arg(long, value_name = "TIME")]
         expected_at: TimeArgument,
@@ -33,7 +40,7 @@ enum Action {
         #[arg(long, value_name = "TIME")]
         expires_at: Option<TimeArgument>,
     },
-    /// List the robot's intents
+    /// List the node's intents
     List,
     /// Withdraw an intent
     Delete { name: String },
@@ -42,10 +49,11 @@ enum Action {
 pub fn run_command(Arguments { action, output, connection }: Arguments) -> Result<()> {
     let scope = if matches!(action, Action::List) { Scope::Read } else { Scope::Write };
     connection.run_requests(scope, async |client| match action {
-        Action::Set { name, target, expected_at, expires_at } => {
+        Action::Set { name, target, kinds, ids, expected_at, expires_at } => {
             let (geometry, expected_at) = (target.read_geometry()?, expected_at.resolve_timestamp(client).await?);
             let route = target.read_route(client).await?;
-            let mut intent = Intent { area: target.area, geometry, route, expected_at, ..Intent::default() };
+            let mut intent =
+                Intent { area: target.area, geometry, route, kinds, ids, expected_at, ..Intent::default() };
             if let Some(expires_at) = expires_at {
                 intent.expires_at = Some(expires_at.resolve_timestamp(client).await?);
             }
@@ -62,8 +70,16 @@ pub fn run_command(Arguments { action, output, connection }: Arguments) -> Resul
 
 fn format_intents(intents: &[Intent]) -> String {
     let rows = intents.iter().cloned().map(|intent| {
-        let area = intent.area.unwrap_or_else(|| if intent.route.is_some() { "(route)" } else { "(geometry)" }.into());
-        [intent.name.unwrap_or_default(), area, format_time(intent.expected_at), format_time(intent.expires_at)]
+        let area = match (intent.area, intent.route, intent.geometry) {
+            (Some(area), ..) => area,
+            (_, Some(_), _) => "(route)".into(),
+            (.., Some(_)) => "(geometry)".into(),
+            _ => "-".into(),
+        };
+        let kinds = intent.kinds.map_or("all".into(), |kinds| kinds.join(","));
+        let id_count = intent.ids.map_or(0, |ids| ids.len()).to_string();
+        let name = intent.name.unwrap_or_default();
+        [name, area, format_time(intent.expected_at), format_time(intent.expires_at), kinds, id_count]
     });
-    format_table(["NAME", "AREA", "EXPECTED", "EXPIRES"], rows)
+    format_table(["NAME", "AREA", "EXPECTED", "EXPIRES", "KINDS", "IDS"], rows)
 }

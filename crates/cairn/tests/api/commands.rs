@@ -64,6 +64,12 @@ fn intents_are_set_listed_and_deleted() {
     let expected_at: jiff::Timestamp = intent["expected_at"].as_str().unwrap().parse().unwrap();
     assert!((85..=90).contains(&expected_at.duration_since(jiff::Timestamp::now()).as_mins()));
     assert!(run_cairn(&node, "intent list").unwrap().contains("next  valley"));
+    let id = "0".repeat(64);
+    let unknown = run_cairn(&node, &format!("intent set look --ids {id} --expected-at 0s")).unwrap_err();
+    assert!(unknown.contains("no header with this id"), "{unknown}");
+    assert!(run_cairn(&node, "intent set next --expected-at 90m").unwrap_err().contains("--ids"));
+    let filtered = run_for_json(&node, "intent set next --area valley --kinds scan --expected-at 90m");
+    assert_eq!(filtered["kinds"], serde_json::json!(["scan"]));
     run_cairn(&node, "intent delete next").unwrap();
     assert!(run_cairn(&node, "intent delete next").unwrap_err().contains("does not exist"));
 }

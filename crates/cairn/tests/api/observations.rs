@@ -154,5 +154,6 @@ async fn station_without_a_peer_reports_catching_up() {
     assert!(client.query_area(&QueryRequest::for_area("valley")).await.unwrap().catching_up);
     expect_problem(node.build_request("GET", "/v1/observations"), 503).await;
     let intent = json!({"area": "valley", "expected_at": "2040-01-01T00:00:00Z"});
-    expect_problem(node.build_request("PUT", "/v1/intents/a").json(&intent), 409).await;
+    let satellite = TestNode::start_with(Role::Satellite, |_| {});
+    expect_problem(satellite.build_request("PUT", "/v1/intents/a").json(&intent), 409).await;
 }

@@ -7,6 +7,7 @@ mod disks;
 mod eviction;
 mod fleet;
 mod forgery;
+mod headers;
 mod links;
 mod reports;
 mod robots;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use cairn_model::grid::{Cell, CellMask, Position, Region, Resolution};
+use cairn_model::value::KindSet;
 use geo::Coord;
 
 use crate::planner::demand::Target;
@@ -30,6 +31,7 @@ pub fn predict_ground(resolution: Resolution, position: Position, heading: Coord
         Target {
             area: None,
             region: Some(Arc::new(Region { tiles: tiles.collect() })),
+            kinds: KindSet::ALL,
             timing: EntryTiming { probability, delay_s: hours as f32 * 1200.0, ..EntryTiming::default() },
             is_predicted: true,
         }

@@ -16,6 +16,7 @@ use cairn_model::Timestamp;
 use cairn_model::fleet::Fleet;
 use cairn_model::grid::{Position, Region};
 use cairn_model::record_body::{Activity, EncodedTile};
+use cairn_model::value::KindSet;
 use geo::{Coord, Vector2DOps};
 
 pub use self::candidates::CANDIDATE_COUNT;
@@ -165,7 +166,7 @@ impl Predictor {
         let to_target = |(rank, index): (usize, &u32)| {
             let delay_s = (compute_distance_m(index) / speed_m_per_s) as f32;
             let timing = EntryTiming { probability: 0.3 / (1 + rank) as f32, delay_s, ..EntryTiming::default() };
-            Target { area: Some(*index), region: None, timing, is_predicted: true }
+            Target { area: Some(*index), region: None, kinds: KindSet::ALL, timing, is_predicted: true }
         };
         nearest.iter().enumerate().map(to_target).collect()
     }
@@ -195,6 +196,7 @@ impl Predictor {
             predicted.push(Target {
                 area,
                 region: learned.map(|area| area.get_region().clone()),
+                kinds: KindSet::ALL,
                 timing,
                 is_predicted: true,
             });

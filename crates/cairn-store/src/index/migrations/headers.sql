@@ -4,6 +4,7 @@ CREATE TABLE headers (
     arrival INTEGER PRIMARY KEY,
     stream INTEGER NOT NULL,
     sequence INTEGER NOT NULL,
+    id_prefix INTEGER NOT NULL,
     zone INTEGER NOT NULL,
     dated_at INTEGER NOT NULL,
     captured_at INTEGER NOT NULL,
@@ -12,6 +13,7 @@ CREATE TABLE headers (
     envelope BLOB NOT NULL,
     UNIQUE (stream, sequence)
 );
+CREATE INDEX headers_by_id ON headers (id_prefix);
 
 -- The items of `headers`, in the layout of `tiles`.
 CREATE TABLE header_tiles (

@@ -6,9 +6,10 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use cairn_core::driver::{Event, Intent, RequestId};
 use cairn_model::Timestamp;
-use cairn_model::alias::Alias;
+use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::item::Item;
 use cairn_model::ranking::{Query, rank_items};
+use cairn_model::value::KindSet;
 
 use super::Host;
 use super::disk::DiskOperation;
@@ -38,6 +39,8 @@ impl Host<'_> {
                 let intent = Intent {
                     name: format_intent_name(visit),
                     region: scenario.areas[row.area].get_region().clone(),
+                    kinds: KindSet::ALL,
+                    named: AliasSet::new(),
                     expected_at: scenario.settings.to_timestamp(expected_s),
                     expires_at: None,
                     document: Bytes::new(),
@@ -57,6 +60,7 @@ impl Host<'_> {
         let captured_at = self.environment.scenario.settings.to_timestamp(row.time_s);
         let mut item = (self.environment.catalog.register_item(request as u32, row, alias, captured_at))
             .with_context(|| format!("alias {alias} or request {request} was admitted twice"))?;
+        self.register_header(&item);
         let stamp = self.node.as_ref().and_then(|node| node.get_clock_view().get_put_stamp(self.clock, captured_at));
         self.apply_stamp(&mut item, stamp);
         self.start_disk_operation(DiskOperation::Put(item));
@@ -113,6 +117,8 @@ impl Host<'_> {
             let (time_s, node) = (self.now_s, self.id);
             self.recorder.record_mismatch(Mismatch { time_s, node, observation, kind: MismatchKind::Payload });
         }
-        self.recorder.record_answer(Answer { visit, observations, ..Answer::default() });
+        let headers = self.list_pending_headers(region, &observations);
+        let completeness = self.list_completeness(region);
+        self.recorder.record_answer(Answer { visit, latency_ms: None, observations, headers, completeness });
     }
 }

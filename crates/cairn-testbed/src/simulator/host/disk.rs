@@ -11,6 +11,7 @@ use cairn_model::storage::{RetiredSelection, StorageClass, Transaction};
 use rand::RngExt;
 
 use super::Host;
+use super::headers::HeaderOperation;
 use crate::run::{Arrival, PutStatus};
 use crate::simulator::Defect;
 use crate::simulator::catalog::get_observation_index;
@@ -27,6 +28,7 @@ pub enum DiskOperation {
     Commit(Transaction),
     Load(AliasSet),
     LoadRetired { request: RetiredRequest, selection: RetiredSelection },
+    Headers(HeaderOperation),
 }
 
 impl Host<'_> {
@@ -53,6 +55,7 @@ impl Host<'_> {
                 self.write_range(item, arrival.range.clone(), class, Some(arrival))
             }
             DiskOperation::Commit(transaction) => Event::Committed { is_durable: self.commit_transaction(transaction) },
+            DiskOperation::Headers(operation) => self.complete_header_write(operation),
             DiskOperation::Load(_) if self.faults.has_read_errors => Event::Loaded { items: Vec::new() },
             DiskOperation::Load(aliases) => Event::Loaded { items: self.store.load_items(&aliases) },
             DiskOperation::LoadRetired { request, selection } => {
@@ -65,6 +68,10 @@ impl Host<'_> {
     /// which leaves a prefix of whole chunks.
     pub(super) fn interrupt_disk_operations(&mut self) {
         while let Some(mut operation) = self.disk_operations.pop_due(f64::INFINITY) {
+            // A write of headers never outlives an earlier one.
+            if matches!(operation, DiskOperation::Headers(_)) {
+                continue;
+            }
             let mut is_lost = self.random.random_bool(0.5);
             if let DiskOperation::Receive { class, arrival, .. } = &mut operation
                 && self.random.random_bool(0.5)

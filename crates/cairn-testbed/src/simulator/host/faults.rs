@@ -124,7 +124,8 @@ impl Host<'_> {
         }
         if self.node.is_none() {
             let config = self.environment.create_config(self.id, &self.view, self.random.random(), self.signer.clone());
-            let restored = self.store.restore_state(self.role != Role::Station);
+            let mut restored = self.store.restore_state(self.role != Role::Station);
+            restored.headers = self.restore_headers();
             let node = self.node.insert(Box::new(Node::new(config, restored, self.clock)));
             node.set_job_runner(|jobs| jobs.into_par_iter().with_max_len(1).for_each(|job| job()));
             self.faults.started_s = self.now_s;

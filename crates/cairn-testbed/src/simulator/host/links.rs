@@ -64,6 +64,10 @@ pub struct Link<'a> {
 }
 
 impl Link<'_> {
+    pub fn get_connection(&self) -> &Connection {
+        self.transmitter.connection
+    }
+
     /// When the two ends together ask for more than the air time, it is divided in proportion.
     fn apply_shares(&mut self, now_s: f64) {
         self.transmitter.set_air_time_share(now_s, self.own_share / (self.own_share + self.peer_share).max(1.0));
@@ -159,13 +163,19 @@ impl<'a> Host<'a> {
     }
 
     pub(super) fn send_message(&mut self, peer: NodeId, bytes: Bytes) -> Result<()> {
-        ensure!(bytes.len() <= MAX_MESSAGE_BYTES, "a message of {} bytes exceeds {MAX_MESSAGE_BYTES}", bytes.len());
+        self.send_padded_message(peer, bytes, 0)
+    }
+
+    /// Sends `bytes`, and charges the link for `padding_bytes` more.
+    pub(super) fn send_padded_message(&mut self, peer: NodeId, bytes: Bytes, padding_bytes: usize) -> Result<()> {
+        let message_bytes = bytes.len() + padding_bytes;
+        ensure!(message_bytes <= MAX_MESSAGE_BYTES, "a message of {message_bytes} bytes exceeds {MAX_MESSAGE_BYTES}");
         if self.role == Role::Robot
             && let Some(targets) = decode_forecast(self.id, &bytes)
         {
             self.recorder.record_forecast(self.environment.scenario, self.now_s, &targets);
         }
-        let stream_bytes = MESSAGE_PREFIX_BYTES + bytes.len();
+        let stream_bytes = MESSAGE_PREFIX_BYTES + message_bytes;
         match &mut self.message_batch {
             Some(batch) if batch.receiver == peer && batch.stream_bytes + stream_bytes <= MAX_MESSAGE_BATCH_BYTES => {
                 batch.messages.push(bytes);

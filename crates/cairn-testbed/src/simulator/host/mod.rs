@@ -4,6 +4,7 @@ mod client;
 mod defects;
 mod disk;
 mod faults;
+mod headers;
 mod invariants;
 mod links;
 mod operator_view;
@@ -249,6 +250,8 @@ impl<'a> Host<'a> {
     fn perform_action(&mut self, action: Action) -> Result<()> {
         match action {
             Action::Send { peer, bytes, .. } => self.send_message(peer, bytes)?,
+            Action::SendHeaders { peer, aliases, message } => self.send_headers(peer, aliases, message)?,
+            Action::WriteHeaders { id, write } => self.start_header_write(id, write),
             Action::TransfersReady { peer } => self.resume_transfers(peer)?,
             Action::SetAirTimeShare { peer, share } => self.set_air_time_share(peer, share)?,
             Action::CloseLink { peer, .. } if self.view.get_fleet().get_role(peer).is_none() => {}

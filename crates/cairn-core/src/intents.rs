@@ -1,15 +1,18 @@
-//! The intents that a robot's own software has declared. They survive restarts.
+//! The intents that a node's clients have declared. They survive restarts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use cairn_model::Timestamp;
 use cairn_model::grid::Region;
 use cairn_model::record_body::{EncodedTile, StoredIntent, encode_region};
+use cairn_model::value::KindSet;
 use prost::Message as _;
 
 use crate::driver::{Intent, MAX_INTENT_COUNT, RequestError};
+
+const MAX_WITHDRAWN_COUNT: usize = 4;
 
 #[derive(Default)]
 pub struct Intents {
@@ -18,6 +21,8 @@ pub struct Intents {
     replaced: BTreeMap<String, Option<Intent>>,
     /// The same for the transaction in progress.
     committing: BTreeMap<String, Option<Intent>>,
+    /// The regions of the last withdrawn intents, oldest first. A client withdraws an intent on entering its region.
+    withdrawn_regions: VecDeque<Arc<Region>>,
 }
 
 fn has_expired(intent: &Intent, now: Timestamp) -> bool {
@@ -42,9 +47,17 @@ impl Intents {
     }
 
     pub fn withdraw_intent(&mut self, name: &str) -> Result<(), RequestError> {
-        let previous = self.by_name.remove(name).ok_or_else(|| RequestError::UnknownIntent(name.into()))?;
-        self.replaced.entry(name.into()).or_insert(Some(previous));
+        let intent = self.by_name.remove(name).ok_or_else(|| RequestError::UnknownIntent(name.into()))?;
+        if self.withdrawn_regions.len() == MAX_WITHDRAWN_COUNT {
+            self.withdrawn_regions.pop_front();
+        }
+        self.withdrawn_regions.push_back(intent.region.clone());
+        self.replaced.entry(name.into()).or_insert(Some(intent));
         Ok(())
+    }
+
+    pub fn iter_withdrawn_regions(&self) -> impl Iterator<Item = &Arc<Region>> {
+        self.withdrawn_regions.iter()
     }
 
     pub fn start_commit(&mut self) {
@@ -79,14 +92,29 @@ impl Intents {
     }
 
     pub fn encode_entry(&self, name: &str) -> Option<Vec<u8>> {
-        let Intent { region, expected_at, expires_at, document, .. } = self.by_name.get(name)?.clone();
-        Some(StoredIntent { tiles: encode_region(&region), expected_at, expires_at, document }.encode_to_vec())
+        let intent = self.by_name.get(name)?;
+        let stored = StoredIntent {
+            tiles: encode_region(&intent.region),
+            expected_at: intent.expected_at,
+            expires_at: intent.expires_at,
+            document: intent.document.clone(),
+            kinds: (intent.kinds != KindSet::ALL).then_some(intent.kinds.0),
+            named: (!intent.named.is_empty()).then(|| intent.named.to_encoded()),
+        };
+        Some(stored.encode_to_vec())
     }
 
     pub fn restore_entry(&mut self, name: String, value: Bytes) {
-        if let Ok(StoredIntent { tiles, expected_at, expires_at, document }) = StoredIntent::decode(value) {
-            let region = Arc::new(Region { tiles: tiles.iter().map(EncodedTile::to_mask).collect() });
-            self.by_name.insert(name.clone(), Intent { name, region, expected_at, expires_at, document });
-        }
+        let Ok(stored) = StoredIntent::decode(value) else { return };
+        let intent = Intent {
+            name: name.clone(),
+            region: Arc::new(Region { tiles: stored.tiles.iter().map(EncodedTile::to_mask).collect() }),
+            kinds: stored.kinds.map_or(KindSet::ALL, KindSet),
+            named: stored.named.unwrap_or_default().to_set().unwrap_or_default(),
+            expected_at: stored.expected_at,
+            expires_at: stored.expires_at,
+            document: stored.document,
+        };
+        self.by_name.insert(name, intent);
     }
 }

@@ -1,0 +1,77 @@
+//! Connects the [`HeaderExchange`] to the node's payloads, links, quota and demands.
+
+use std::collections::BTreeSet;
+
+use cairn_model::Timestamp;
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::grid::Tile;
+
+use crate::contacts::list_served_robots;
+use crate::driver::Action;
+use crate::headers::PayloadSource;
+use crate::inventory::StoredRange;
+use crate::link::connection::Link;
+use crate::planner::strategy::get_strategy;
+use crate::services::Services;
+use crate::timer::has_elapsed;
+
+/// Until its first payload, and for at most this long, a link carries headers at a lower rate. The link may be far
+/// slower than published, and the first payload must still start within 20 s.
+const START_PERIOD_MS: i64 = 20_000;
+const START_RATE_SHARE: f64 = 0.25;
+
+pub fn open_link(services: &mut Services, peer: NodeId) {
+    let Services { context, links, headers, .. } = services;
+    if context.tuning().use_headers && get_strategy(context.config.policy).is_speculative() {
+        let link = &links[peer];
+        let relayed_bytes = link.budget().get_planning_bytes(context.now) as f64 * context.tuning().header_relay_share;
+        headers.open_link(peer, link.peer_role(), relayed_bytes as u64, context.now);
+    }
+}
+
+/// `stored` has made its payload held.
+pub fn add_payload(services: &mut Services, stored: &StoredRange) {
+    let context = &services.context;
+    let is_upload = match stored.sender {
+        None => true,
+        Some(sender) if context.role == Role::Station => context.fleet().get_role(sender) != Some(Role::Station),
+        Some(sender) => sender == stored.item.alias.stream.source(),
+    };
+    let source = if is_upload { PayloadSource::Upload } else { PayloadSource::Other };
+    services.headers.add_payload(&stored.item, source, context.now);
+}
+
+/// Follows the kinds of a new manifest. A station's `held` omits the payloads of its retired streams.
+pub fn apply_model(services: &mut Services, has_retired_payloads: bool) {
+    let Services { context, inventory, headers, .. } = services;
+    headers.set_model(&context.fleet().model, inventory.held());
+    if has_retired_payloads {
+        headers.record_unlisted_payloads(context.now);
+    }
+}
+
+pub fn handle_tick(services: &mut Services) {
+    let Services { context, inventory, records, headers, .. } = services;
+    headers.handle_tick(inventory.held(), context.now);
+    for peer in headers.poll_history_peers(context.now) {
+        let demands = list_served_robots(context, peer).into_iter().filter_map(|robot| records.get_demand(robot));
+        let tiles: BTreeSet<_> = demands.flat_map(|demand| &demand.history_tiles).map(|tile| Tile(*tile)).collect();
+        headers.set_history_tiles(peer, tiles.into_iter().collect());
+    }
+}
+
+/// Appends the exchange's actions, after balancing its space with that of the payloads.
+pub fn poll_actions(services: &mut Services, is_catching_up: bool, actions: &mut Vec<Action>) {
+    let Services { context, inventory, links, headers, counters, .. } = services;
+    headers.set_spare_bytes(inventory.get_spare_bytes());
+    inventory.set_header_bytes(headers.get_excess_bytes());
+    headers.set_catching_up(is_catching_up, context.now);
+    counters.control_bytes_sent +=
+        headers.poll_actions(context.now, |peer| get_rate(&links[peer], context.now), actions);
+}
+
+/// Returns the rate of `link` of which headers take their share.
+fn get_rate(link: &Link, now: Timestamp) -> f64 {
+    let is_starting = !link.has_sent_payload() && !has_elapsed(now, link.opened_at(), START_PERIOD_MS);
+    link.budget().get_rate() * if is_starting { START_RATE_SHARE } else { 1.0 }
+}

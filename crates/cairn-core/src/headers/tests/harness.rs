@@ -1,0 +1,354 @@
+//! Exchanges joined by in-memory links and stores.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use bytes::{Buf, BufMut, Bytes};
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet, StreamId};
+use cairn_model::completeness::{Completeness, CompletenessMarks, find_completeness};
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::grid::{Cell, Position, Resolution, Tile};
+use cairn_model::header_message::{append_envelope, split_envelopes};
+use cairn_model::header_storage::{
+    HeaderEntry, HeaderQuota, HeaderWrite, RestoredHeaders, WrittenHeaders, get_header_allocated_bytes,
+};
+use cairn_model::item::Item;
+use cairn_model::message::Message;
+use cairn_model::value::{Kind, KindId, ValueModel};
+use cairn_model::zone::{Zone, list_zones_of_tiles};
+
+use crate::driver::Action;
+use crate::headers::{HeaderExchange, HeaderInterest, HeaderSettings, PayloadSource};
+
+pub const SCOUT: NodeId = NodeId(0);
+pub const ROVER: NodeId = NodeId(1);
+pub const SATELLITE: NodeId = NodeId(2);
+pub const SECOND_SATELLITE: NodeId = NodeId(3);
+pub const STATION: NodeId = NodeId(4);
+pub const SECOND_STATION: NodeId = NodeId(5);
+pub const ROLES: [Role; 6] = [Role::Robot, Role::Robot, Role::Satellite, Role::Satellite, Role::Station, Role::Station];
+
+pub const SCAN: KindId = KindId(0);
+/// Its `max_age_s` is four days.
+pub const HOLE: KindId = KindId(1);
+/// Its `max_age_s` is one day.
+pub const NOTE: KindId = KindId(2);
+
+pub const DAY_MS: i64 = 86_400_000;
+pub const START: Timestamp = 1_814_400_000_000;
+const RESOLUTION: Resolution = Resolution::Ten;
+const ENVELOPE_BYTES: u16 = 180;
+/// 2 Mbit/s.
+const LINK_RATE: f64 = 250.0;
+
+pub fn create_model() -> ValueModel {
+    let kinds = [("terrain_scan", 86_400.0), ("thaw_hole", 86_400.0), ("passability_note", 21_600.0)];
+    ValueModel {
+        resolution: RESOLUTION,
+        kinds: kinds.map(|(name, half_life_s)| Kind::new(name, 1.0, half_life_s)).into(),
+    }
+}
+
+/// Sites are 110 km apart, so a robot at one has no interest in another.
+pub fn get_position(site: u32) -> Position {
+    Position::from_degrees(60.0 + f64::from(site), -100.0).unwrap()
+}
+
+pub fn get_tile(site: u32) -> Tile {
+    Cell::from_position(get_position(site), RESOLUTION).split().0
+}
+
+#[derive(Clone, Copy)]
+pub struct Capture {
+    pub entry: HeaderEntry,
+    pub site: u32,
+}
+
+impl Capture {
+    fn to_item(self) -> Item {
+        let position = get_position(self.site);
+        Item {
+            is_correction: false,
+            alias: self.entry.alias,
+            id_prefix: 0,
+            effective_at: self.entry.dated_at,
+            kind: self.entry.kind,
+            importance: 1.0,
+            size_bytes: 1,
+            position,
+            cells: [Cell::from_position(position, RESOLUTION)].into_iter().collect(),
+        }
+    }
+}
+
+pub struct TestNode {
+    pub exchange: HeaderExchange,
+    pub headers: BTreeSet<Alias>,
+    pub payloads: AliasSet,
+    pub clock_offset_ms: i64,
+    pub is_catching_up: bool,
+    pub has_failing_disk: bool,
+    /// Received envelopes of this alias fail verification.
+    pub rejected_alias: Option<Alias>,
+    storage_bytes: u64,
+    marks: CompletenessMarks,
+    state: Bytes,
+    writes: VecDeque<(u32, HeaderWrite)>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    pub header_count: usize,
+    pub total_bytes: usize,
+}
+
+pub struct TestFleet {
+    pub nodes: Vec<TestNode>,
+    pub captures: BTreeMap<Alias, Capture>,
+    pub model: ValueModel,
+    pub now: Timestamp,
+    /// By sender and receiver.
+    pub traffic: BTreeMap<(NodeId, NodeId), Traffic>,
+    messages: BTreeMap<(NodeId, NodeId), VecDeque<Bytes>>,
+    next_sequences: [u32; 2],
+}
+
+fn create_exchange(
+    node: NodeId,
+    storage_bytes: u64,
+    model: &ValueModel,
+    restored: RestoredHeaders,
+    archived: &AliasSet,
+) -> HeaderExchange {
+    let role = ROLES[node.index()];
+    let settings = HeaderSettings { node, role, cycle_ms: 6_000_000, quota: HeaderQuota::new(role, storage_bytes) };
+    HeaderExchange::new(settings, model, restored, archived)
+}
+
+impl TestFleet {
+    pub fn new() -> Self {
+        let model = create_model();
+        let create_node = |index| TestNode {
+            exchange: create_exchange(NodeId(index), 1 << 32, &model, RestoredHeaders::default(), &AliasSet::new()),
+            headers: BTreeSet::new(),
+            payloads: AliasSet::new(),
+            clock_offset_ms: 0,
+            is_catching_up: false,
+            has_failing_disk: false,
+            rejected_alias: None,
+            storage_bytes: 1 << 32,
+            marks: CompletenessMarks::default(),
+            state: Bytes::new(),
+            writes: VecDeque::new(),
+        };
+        let mut fleet = Self {
+            nodes: (0..ROLES.len() as u16).map(create_node).collect(),
+            captures: BTreeMap::new(),
+            model,
+            now: START,
+            traffic: BTreeMap::new(),
+            messages: BTreeMap::new(),
+            next_sequences: [0; 2],
+        };
+        fleet.set_interest(SCOUT, 0, None);
+        fleet.set_interest(ROVER, 0, None);
+        fleet.run_seconds(5);
+        fleet
+    }
+
+    pub fn get_node(&mut self, node: NodeId) -> &mut TestNode {
+        &mut self.nodes[node.index()]
+    }
+
+    fn get_clock(&self, node: NodeId) -> Timestamp {
+        self.now + self.nodes[node.index()].clock_offset_ms
+    }
+
+    pub fn set_interest(&mut self, robot: NodeId, site: u32, declared_site: Option<u32>) {
+        self.get_node(robot).exchange.set_interest(HeaderInterest {
+            position: Some(get_position(site)),
+            radius_m: 20_000.0,
+            declared_tiles: declared_site.map(get_tile).into_iter().collect(),
+            predicted_tiles: Vec::new(),
+        });
+    }
+
+    /// Limits the table of `node` to about `header_count` headers, with a restart.
+    pub fn set_capacity(&mut self, node: NodeId, header_count: u64) {
+        self.get_node(node).storage_bytes = 10 * header_count * get_header_allocated_bytes(1, ENVELOPE_BYTES.into());
+        self.restart_node(node);
+    }
+
+    /// Loses the writes in progress. A robot needs a new interest afterwards.
+    pub fn restart_node(&mut self, id: NodeId) {
+        self.list_peers(id).into_iter().for_each(|peer| self.close_link(id, peer));
+        let (now, node) = (self.get_clock(id), &mut self.nodes[id.index()]);
+        let entries = node.headers.iter().map(|alias| self.captures[alias].entry).collect();
+        let restored = RestoredHeaders { entries, marks: node.marks.clone(), state: node.state.clone() };
+        let is_station = ROLES[id.index()] == Role::Station;
+        let archived = node.payloads.iter().filter(|_| is_station).collect();
+        node.exchange = create_exchange(id, node.storage_bytes, &self.model, restored, &archived);
+        node.writes.clear();
+        for alias in node.payloads.iter().filter(|_| !is_station) {
+            node.exchange.add_payload(&self.captures[&alias].to_item(), PayloadSource::Other, now);
+        }
+    }
+
+    pub fn capture_observation(&mut self, robot: NodeId, kind: KindId, site: u32) -> Alias {
+        let sequence = &mut self.next_sequences[robot.index()];
+        let alias = Alias { stream: StreamId::new(robot, 1), sequence: *sequence };
+        *sequence += 1;
+        self.now += 1;
+        let zone = Zone::for_header(get_position(site), 0.0, RESOLUTION);
+        let entry = HeaderEntry { alias, zone, kind: Some(kind), dated_at: self.now, envelope_bytes: ENVELOPE_BYTES };
+        self.captures.insert(alias, Capture { entry, site });
+        self.store_payload(robot, alias, PayloadSource::Upload);
+        alias
+    }
+
+    pub fn store_payload(&mut self, id: NodeId, alias: Alias, source: PayloadSource) {
+        let (now, item) = (self.get_clock(id), self.captures[&alias].to_item());
+        let node = self.get_node(id);
+        node.payloads.insert(alias);
+        node.exchange.add_payload(&item, source, now);
+    }
+
+    pub fn list_peers(&self, node: NodeId) -> Vec<NodeId> {
+        self.messages.keys().filter(|(sender, _)| *sender == node).map(|(_, peer)| *peer).collect()
+    }
+
+    pub fn open_link(&mut self, left: NodeId, right: NodeId) {
+        for (node, peer) in [(left, right), (right, left)] {
+            let now = self.get_clock(node);
+            self.get_node(node).exchange.open_link(peer, ROLES[peer.index()], u64::MAX, now);
+            self.messages.insert((node, peer), VecDeque::new());
+            self.traffic.insert((node, peer), Traffic::default());
+        }
+    }
+
+    /// Loses the messages in flight.
+    pub fn close_link(&mut self, left: NodeId, right: NodeId) {
+        for (node, peer) in [(left, right), (right, left)] {
+            self.get_node(node).exchange.close_link(peer);
+            self.messages.remove(&(node, peer));
+        }
+    }
+
+    pub fn run_pass(&mut self, left: NodeId, right: NodeId, duration_s: u32) {
+        self.open_link(left, right);
+        self.run_seconds(duration_s);
+        self.close_link(left, right);
+    }
+
+    pub fn run_seconds(&mut self, duration_s: u32) {
+        for _ in 0..duration_s {
+            self.now += 1000;
+            for id in (0..ROLES.len() as u16).map(NodeId) {
+                self.run_node(id);
+            }
+        }
+    }
+
+    /// Completes the node's writes of the last second, delivers its messages, and performs its actions.
+    fn run_node(&mut self, id: NodeId) {
+        let now = self.get_clock(id);
+        while let Some((write_id, write)) = self.get_node(id).writes.pop_front() {
+            let result = (!self.get_node(id).has_failing_disk).then(|| self.apply_write(id, write));
+            self.get_node(id).exchange.finish_write(write_id, result, now);
+        }
+        for peer in self.list_peers(id) {
+            for bytes in std::mem::take(self.messages.get_mut(&(peer, id)).unwrap()) {
+                let Ok(Some(Message::Headers(message))) = Message::parse(bytes) else { panic!("not a header message") };
+                self.get_node(id).exchange.handle_message(peer, message, now).unwrap();
+            }
+        }
+        // A station learns of this from the robots' demands.
+        let missing_history = [SCOUT, ROVER].map(|robot| self.get_node(robot).exchange.list_missing_history()).concat();
+        let (node, mut actions) = (self.get_node(id), Vec::new());
+        for peer in node.exchange.poll_history_peers(now) {
+            node.exchange.set_history_tiles(peer, missing_history.clone());
+        }
+        node.exchange.set_catching_up(node.is_catching_up, now);
+        node.exchange.handle_tick(&node.payloads, now);
+        node.exchange.poll_actions(now, |_| LINK_RATE, &mut actions);
+        actions.into_iter().for_each(|action| self.perform_action(id, action));
+    }
+
+    fn perform_action(&mut self, id: NodeId, action: Action) {
+        let (peer, bytes) = match action {
+            Action::Send { peer, bytes, .. } => (peer, bytes),
+            Action::SendHeaders { peer, aliases, message } => {
+                let mut envelopes = Vec::new();
+                let stored = aliases.iter().flat_map(|word| word.iter());
+                for alias in stored.filter(|alias| self.nodes[id.index()].headers.contains(alias)) {
+                    let mut envelope = Vec::new();
+                    envelope.put_u64(alias.stream.0);
+                    envelope.put_u32(alias.sequence);
+                    envelope.resize(ENVELOPE_BYTES.into(), 0);
+                    append_envelope(&mut envelopes, &envelope);
+                    self.traffic.entry((id, peer)).or_default().header_count += 1;
+                }
+                (peer, message.with_envelopes(envelopes.into()).into_bytes())
+            }
+            Action::WriteHeaders { id: write_id, write } => {
+                return self.get_node(id).writes.push_back((write_id, write));
+            }
+            action => panic!("unexpected {action:?}"),
+        };
+        self.traffic.entry((id, peer)).or_default().total_bytes += bytes.len();
+        self.messages.get_mut(&(id, peer)).unwrap().push_back(bytes);
+    }
+
+    fn apply_write(&mut self, id: NodeId, write: HeaderWrite) -> WrittenHeaders {
+        let (node, mut written) = (&mut self.nodes[id.index()], WrittenHeaders::default());
+        let payloads = node.payloads.iter().map(|alias| self.captures[&alias]);
+        match write {
+            HeaderWrite::Receive { envelopes, .. } => {
+                let decode_alias =
+                    |mut bytes: Bytes| Alias { stream: StreamId(bytes.get_u64()), sequence: bytes.get_u32() };
+                let accepted =
+                    split_envelopes(envelopes).map(decode_alias).filter(|alias| Some(*alias) != node.rejected_alias);
+                written.entries = accepted.map(|alias| self.captures[&alias].entry).collect();
+            }
+            HeaderWrite::CopyPayloads { aliases, min_dated_at } => {
+                for alias in aliases.iter().filter(|alias| node.payloads.contains(*alias)) {
+                    let entry = self.captures[&alias].entry;
+                    if !self.model.is_distinct(entry.kind) {
+                        written.redundant.push(alias);
+                    } else if entry.dated_at < min_dated_at {
+                        written.omitted_count += 1;
+                    } else {
+                        written.entries.push(entry);
+                    }
+                }
+            }
+            HeaderWrite::CopyTiles { tiles } => {
+                let in_tiles = payloads.filter(|capture| tiles.contains(&get_tile(capture.site)));
+                written.entries =
+                    in_tiles.map(|capture| capture.entry).filter(|entry| self.model.is_distinct(entry.kind)).collect();
+            }
+            HeaderWrite::Update { deletions, marks, state } => {
+                deletions.iter().flat_map(|word| word.iter()).for_each(|alias| _ = node.headers.remove(&alias));
+                node.marks = marks;
+                node.state = state;
+            }
+        }
+        node.headers.extend(written.entries.iter().map(|entry| entry.alias));
+        written
+    }
+
+    /// Returns what a query of `site` on `robot` would say.
+    pub fn find_completeness(&self, robot: NodeId, site: u32, kind: KindId) -> Option<Completeness> {
+        let tiles = [get_tile(site)];
+        find_completeness(
+            &self.nodes[robot.index()].marks.marks,
+            &tiles,
+            &list_zones_of_tiles(&tiles, RESOLUTION),
+            kind,
+        )
+    }
+
+    pub fn has_header(&self, node: NodeId, alias: Alias) -> bool {
+        self.nodes[node.index()].headers.contains(&alias)
+    }
+}

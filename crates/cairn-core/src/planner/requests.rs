@@ -1,0 +1,196 @@
+//! Payloads that a node asks for whatever they add to its others: those that its intents name, and the distinct ones of
+//! the areas that it has declared or is in.
+//!
+//! A forecast says how good the best observation of each cell is, so it cannot ask for a second thaw hole in a cell.
+//! A [`PayloadRequest`] lists the robot's distinct payloads by alias, so a sender can offer exactly the others.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet, EncodedAliasSet};
+use cairn_model::fleet::Fleet;
+use cairn_model::grid::{CellMask, Region, Tile};
+use cairn_model::item::Item;
+use cairn_model::record_body::{EncodedTile, PayloadRequest, RequestedArea};
+use cairn_model::value::KindSet;
+use prost::Message as _;
+
+use super::index::{Candidate, TileIndex};
+use super::level::{LevelScale, get_level_values};
+use super::score::{get_value_unit, to_score};
+use crate::config::NodeConfig;
+use crate::driver::Intent;
+
+/// Bounds the size of a request, and the work that it causes: 20,000 km² at resolution 10.
+pub const MAX_REQUESTED_TILE_COUNT: usize = 4096;
+/// What a named payload is worth, in smallest kind weights: more than any forecast gives one.
+const NAMED_GAIN: f32 = 1e9;
+/// The same for an upload from an area that a station asks for. It exceeds any observation's own gain.
+const REQUESTED_UPLOAD_GAIN: f32 = 1e6;
+
+/// A decoded [`PayloadRequest`].
+#[derive(Default)]
+pub struct RequestedPayloads {
+    named: AliasSet,
+    /// The requested cells of each tile, with the kinds that are requested there.
+    tiles: BTreeMap<Tile, Vec<(CellMask, KindSet)>>,
+    held: AliasSet,
+}
+
+/// A payload with the gain and score that a request gives it.
+pub struct RequestedItem<'a> {
+    pub item: &'a Arc<Item>,
+    pub gain: f32,
+    pub score: f32,
+}
+
+impl RequestedPayloads {
+    /// Returns what `intents` ask for. Of more than [`MAX_REQUESTED_TILE_COUNT`] tiles, those entered first count.
+    pub fn from_intents<'a>(intents: impl Iterator<Item = &'a Intent>) -> Self {
+        let (mut request, mut intents) = (Self::default(), Vec::from_iter(intents));
+        intents.sort_by_key(|intent| intent.expected_at);
+        for intent in intents {
+            request.named.insert_all(&intent.named);
+            request.add_region(&intent.region, intent.kinds);
+        }
+        request
+    }
+
+    /// Decodes a [`PayloadRequest`]. A malformed one counts as empty.
+    pub fn decode(bytes: Bytes) -> Self {
+        let request = PayloadRequest::decode(bytes).unwrap_or_default();
+        let mut decoded = Self {
+            named: request.named.to_set().unwrap_or_default(),
+            held: request.held.to_set().unwrap_or_default(),
+            ..Self::default()
+        };
+        for area in &request.areas {
+            decoded.add_cells(area.tiles.iter().map(EncodedTile::to_mask), KindSet(area.kinds));
+        }
+        decoded
+    }
+
+    /// Returns only the named payloads of an encoded [`PayloadRequest`].
+    pub fn decode_named(bytes: Bytes) -> AliasSet {
+        #[derive(prost::Message)]
+        struct Named(#[prost(message, required, tag = "1")] EncodedAliasSet);
+        Named::decode(bytes).unwrap_or_default().0.to_set().unwrap_or_default()
+    }
+
+    pub fn encode(&self) -> PayloadRequest {
+        let mut tiles_by_kinds: BTreeMap<u64, Vec<EncodedTile>> = BTreeMap::new();
+        for (tile, entries) in &self.tiles {
+            for (mask, kinds) in entries {
+                tiles_by_kinds.entry(kinds.0).or_default().push(EncodedTile::new(*tile, mask));
+            }
+        }
+        let areas = tiles_by_kinds.into_iter().map(|(kinds, tiles)| RequestedArea { tiles, kinds }).collect();
+        PayloadRequest { named: self.named.to_encoded(), areas, held: self.held.to_encoded() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.named.is_empty() && self.tiles.is_empty()
+    }
+
+    pub fn named(&self) -> &AliasSet {
+        &self.named
+    }
+
+    /// Tiles beyond [`MAX_REQUESTED_TILE_COUNT`] are left out.
+    pub fn add_region(&mut self, region: &Region, kinds: KindSet) {
+        self.add_cells(region.tiles.iter().map(|(tile, mask)| (*tile, *mask)), kinds);
+    }
+
+    fn add_cells(&mut self, cells: impl Iterator<Item = (Tile, CellMask)>, kinds: KindSet) {
+        for (tile, mask) in cells {
+            if self.tiles.len() >= MAX_REQUESTED_TILE_COUNT && !self.tiles.contains_key(&tile) {
+                continue;
+            }
+            let entries = self.tiles.entry(tile).or_default();
+            match entries.iter_mut().find(|(_, existing)| *existing == kinds) {
+                Some((existing, _)) => existing.0.iter_mut().zip(mask.0).for_each(|(word, added)| *word |= added),
+                None => entries.push((mask, kinds)),
+            }
+        }
+    }
+
+    /// Notes what the requester has: `held` is all of it, and `index` its items.
+    pub fn set_holdings(&mut self, held: &AliasSet, index: &TileIndex, fleet: &Fleet) {
+        self.named = self.named.difference(held);
+        self.held = self.iter_matches(index, fleet).map(|(candidate, _)| candidate.alias()).collect();
+    }
+
+    /// Returns the distinct candidates in the requested cells, once per tile, with the number of those cells there.
+    fn iter_matches<'a>(&self, index: &'a TileIndex, fleet: &Fleet) -> impl Iterator<Item = (&'a Candidate, usize)> {
+        self.tiles.iter().flat_map(move |(tile, entries)| {
+            let distinct = index
+                .iter_all_candidates(*tile)
+                .filter(|candidate| fleet.model.kinds[candidate.kind_index()].is_distinct);
+            distinct.filter_map(move |candidate| {
+                let masks = entries.iter().filter(|(_, kinds)| kinds.contains_index(candidate.kind_index()));
+                let is_requested = |offset: &&u16| masks.clone().any(|(mask, _)| mask.contains(**offset));
+                let cell_count = candidate.get_offsets(*tile).iter().filter(is_requested).count();
+                (cell_count > 0).then_some((candidate, cell_count))
+            })
+        })
+    }
+
+    /// Returns the distinct items of `index` in the requested areas that the requester lacks, best first, with the gain
+    /// that they keep however redundant they are.
+    pub fn rank_distinct<'a>(
+        &self,
+        config: &NodeConfig,
+        index: &'a TileIndex,
+        is_excluded: impl Fn(Alias) -> bool,
+        now: Timestamp,
+    ) -> Vec<RequestedItem<'a>> {
+        let (kinds, scale) = (&config.fleet.model.kinds, LevelScale::new(&config.fleet, now));
+        let mut gains = Vec::new();
+        for (candidate, cell_count) in self.iter_matches(index, &config.fleet) {
+            if !self.held.contains(candidate.alias()) && !is_excluded(candidate.alias()) {
+                let (kind, level) =
+                    (&kinds[candidate.kind_index()], scale.to_level(candidate.kind_index(), candidate.key));
+                let value = kind.weight as f32 * get_level_values()[usize::from(level)];
+                let gain = kind.get_gain_rule().compute_gain(value, value) * cell_count as f32;
+                gains.push((candidate, gain * config.tuning.redundant_demand));
+            }
+        }
+        gains.sort_unstable_by_key(|(candidate, _)| candidate.alias());
+        let merge_tiles = |entries: &[(&'a Candidate, f32)]| {
+            let (candidate, gain) = (entries[0].0, entries.iter().map(|(_, gain)| gain).sum());
+            RequestedItem { item: &candidate.item, gain, score: to_score(gain, candidate.size_bytes) }
+        };
+        let mut ranked: Vec<_> =
+            gains.chunk_by(|left, right| left.0.alias() == right.0.alias()).map(merge_tiles).collect();
+        ranked.sort_by(|left, right| right.score.total_cmp(&left.score));
+        ranked
+    }
+
+    /// Returns whether `item` is of a requested kind and covers a requested cell.
+    fn covers_item(&self, item: &Item) -> bool {
+        let covers_cell = |(tile, cells): (Tile, CellMask)| {
+            self.tiles.get(&tile).into_iter().flatten().any(|(mask, kinds)| {
+                kinds.contains(item.kind) && mask.0.iter().zip(cells.0).any(|(left, right)| left & right != 0)
+            })
+        };
+        item.cells.iter_tiles().any(covers_cell)
+    }
+}
+
+/// Returns what a station's `requests` add to the gain of uploading `item`.
+pub fn compute_upload_gain(config: &NodeConfig, requests: &[RequestedPayloads], item: &Item) -> f32 {
+    if requests.iter().any(|request| request.named.contains(item.alias)) {
+        get_named_gain(config)
+    } else if requests.iter().any(|request| request.covers_item(item)) {
+        REQUESTED_UPLOAD_GAIN * get_value_unit(config)
+    } else {
+        0.0
+    }
+}
+
+/// Returns the gain of a payload that an intent names.
+pub fn get_named_gain(config: &NodeConfig) -> f32 {
+    NAMED_GAIN * get_value_unit(config)
+}

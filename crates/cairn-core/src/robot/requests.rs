@@ -1,0 +1,109 @@
+//! What a robot asks for beside its forecast: the headers of the ground around it, and payloads that add no value.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cairn_model::grid::{Cell, Region, Tile};
+use prost::Message as _;
+
+use crate::headers::HeaderInterest;
+use crate::intents::Intents;
+use crate::planner::demand::Target;
+use crate::planner::requests::{RequestedPayloads, get_named_gain};
+use crate::planner::retention::Gains;
+use crate::planner::strategy::get_strategy;
+use crate::planner::timing::EntryTiming;
+use crate::planner::track::to_coord;
+use crate::services::Services;
+
+/// A delivery counts for an occupied area if it arrives within about this time.
+const EXPECTED_STAY_S: f32 = 3600.0;
+
+/// An area that the robot is in.
+struct OccupiedArea {
+    /// `None` for the region of a withdrawn intent.
+    index: Option<u32>,
+    region: Arc<Region>,
+}
+
+/// Returns the named areas that contain the robot, and the regions of its last withdrawn intents that do.
+fn list_occupied_areas(services: &Services, intents: &Intents) -> Vec<OccupiedArea> {
+    let fleet = services.context.fleet();
+    let Some(position) = services.location.get_position() else { return Vec::new() };
+    let named = fleet.areas.iter_containing(to_coord(position));
+    let mut areas: Vec<_> =
+        named.map(|(index, area)| OccupiedArea { index: Some(index), region: area.get_region().clone() }).collect();
+    let cell = Cell::from_position(position, fleet.model.resolution);
+    for region in intents.iter_withdrawn_regions().filter(|region| region.contains(cell)) {
+        if areas.iter().all(|area| area.region != *region) {
+            areas.push(OccupiedArea { index: None, region: region.clone() });
+        }
+    }
+    areas
+}
+
+/// Returns a target for the distinct kinds of each area that the robot is in. It sees the rest of the ground itself.
+pub fn list_occupied_targets(services: &Services, intents: &Intents) -> Vec<Target> {
+    let context = &services.context;
+    let to_target = |area: OccupiedArea| Target {
+        area: area.index,
+        region: Some(area.region),
+        kinds: context.fleet().model.get_distinct_kinds(),
+        timing: EntryTiming {
+            probability: context.tuning().occupied_demand,
+            delay_s: EXPECTED_STAY_S,
+            ..EntryTiming::default()
+        },
+        is_predicted: false,
+    };
+    list_occupied_areas(services, intents).into_iter().map(to_target).collect()
+}
+
+/// Returns the value of `Demand::payload_request`.
+pub fn encode_payload_request(services: &Services, intents: &Intents) -> Bytes {
+    let mut request = build_payload_request(services, intents);
+    request.set_holdings(services.inventory.held(), services.inventory.index(), services.context.fleet());
+    if request.is_empty() { Bytes::new() } else { request.encode().encode_to_vec().into() }
+}
+
+/// Raises the `gains` by which the cache is evicted to what the robot's own request gives each payload.
+pub fn raise_requested_gains(services: &Services, intents: &Intents, gains: &mut Gains) {
+    let (context, request) = (&services.context, build_payload_request(services, intents));
+    for requested in request.rank_distinct(&context.config, services.inventory.index(), |_| false, context.now) {
+        let gain = gains.entry(requested.item.alias).or_default();
+        *gain = requested.gain.max(*gain);
+    }
+    gains.extend(request.named().iter().map(|alias| (alias, get_named_gain(&context.config))));
+}
+
+/// Returns the payloads that the intents name, and the distinct ones of the declared and occupied areas. The baseline
+/// policies request none.
+fn build_payload_request(services: &Services, intents: &Intents) -> RequestedPayloads {
+    if !get_strategy(services.context.config.policy).ranks_by_marginal_gain() {
+        return RequestedPayloads::default();
+    }
+    let mut request = RequestedPayloads::from_intents(intents.iter_current(services.context.now));
+    for area in list_occupied_areas(services, intents) {
+        request.add_region(&area.region, services.context.fleet().model.get_distinct_kinds());
+    }
+    request
+}
+
+/// `targets` is the robot's forecast.
+pub fn build_header_interest(services: &Services, intents: &Intents, targets: &[Target]) -> HeaderInterest {
+    let (context, position) = (&services.context, services.location.get_position());
+    let fleet = context.fleet();
+    let mut declared_tiles: Vec<Tile> = Vec::new();
+    let mut add_region = |index: Option<u32>, region: &Region| {
+        // A query of a named area also searches a margin around it, which other intents already include.
+        let area = index.and_then(|index| fleet.areas.get(index as usize));
+        declared_tiles.extend(area.map_or(region, |area| area.get_search_region()).tiles.keys());
+    };
+    intents.iter_current(context.now).for_each(|intent| add_region(fleet.find_area(&intent.region), &intent.region));
+    list_occupied_areas(services, intents).iter().for_each(|area| add_region(area.index, &area.region));
+    declared_tiles.extend(position.map(|position| Cell::from_position(position, fleet.model.resolution).split().0));
+    declared_tiles.sort_unstable();
+    declared_tiles.dedup();
+    let predicted_tiles = targets.iter().flat_map(|target| target.iter_tiles(fleet)).map(|(tile, _)| *tile).collect();
+    HeaderInterest { position, radius_m: context.tuning().header_radius_m, declared_tiles, predicted_tiles }
+}

@@ -1,0 +1,41 @@
+//! The daemon's part in the exchange of headers. Both functions read the index, so they run on a blocking thread.
+
+use cairn_core::driver::Event;
+use cairn_model::envelope::Envelope;
+use cairn_model::header_message::{AliasWord, HeaderMessage};
+use cairn_model::header_storage::HeaderWrite;
+
+use crate::emulation::get_real_time_us;
+use crate::event_log::NodeEvent;
+use crate::handle::NodeHandle;
+use crate::link::Link;
+
+/// Performs [`cairn_core::driver::Action::SendHeaders`]. The state machine's window bounds what this queues.
+pub(crate) fn send_headers(handle: &NodeHandle, link: &Link, aliases: &[AliasWord], message: HeaderMessage) {
+    // The receiver notices the missing envelopes, and requests them again.
+    let envelopes = handle.store.read_header_envelopes(aliases);
+    let envelopes = envelopes.inspect_err(|error| tracing::error!(%error, "cannot read headers from the index"));
+    link.outbox.push_message(message.with_envelopes(envelopes.unwrap_or_default().into()).into_bytes(), true);
+}
+
+/// Performs [`cairn_core::driver::Action::WriteHeaders`].
+pub(crate) fn write_headers(handle: &NodeHandle, id: u32, write: HeaderWrite) {
+    let (snapshot, now, reporter) = (handle.get_snapshot(), handle.now(), handle.reporter.clone());
+    let accept_envelope = |envelope: Envelope| {
+        envelope.verify(&snapshot.fleet, &*handle.keyring)?;
+        Ok(envelope.with_header_stamp(&snapshot.clock, now, &snapshot.fleet))
+    };
+    let arrived_real_us = get_real_time_us();
+    let sender = match &write {
+        HeaderWrite::Receive { sender, .. } => Some(*sender),
+        _ => None,
+    };
+    handle.store.write_headers(write, &accept_envelope, now, move |result| {
+        let result = result.inspect_err(|error| tracing::warn!(%error, "cannot write headers to the index")).ok();
+        if let (Some(peer), Some(written)) = (sender, &result) {
+            let aliases = written.entries.iter().map(|entry| (entry.alias.stream.0, entry.alias.sequence)).collect();
+            reporter.log_events([NodeEvent::HeadersStored { peer, arrived_real_us, aliases }]);
+        }
+        reporter.report_event(Event::HeadersWritten { id, result });
+    });
+}

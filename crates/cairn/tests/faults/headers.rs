@@ -1,0 +1,97 @@
+//! Headers ahead of payloads, and the intents that ask for payloads.
+
+use cairn_client::{Answer, Intent, QueryRequest};
+use cairn_model::fleet::Role;
+use cairn_model::value::Kind;
+
+use crate::fleet::{AREA, Capture, Fleet, KIND, Node, PAYLOAD_BYTES, build_scenario, get_id_prefix, wait_until};
+
+async fn query_area(robot: Node<'_>) -> Answer {
+    robot.get_client().query_area(&QueryRequest::for_area(AREA)).await.unwrap()
+}
+
+async fn wait_until_pending(robot: Node<'_>, id: &str) {
+    let is_pending = async || query_area(robot).await.pending.iter().any(|feature| feature.id == id);
+    wait_until(&format!("{id} is pending on {}", robot.get_name()), is_pending).await;
+}
+
+#[tokio::test]
+async fn a_header_arrives_alone_and_its_payload_on_request() {
+    let mut scenario = build_scenario(2, 1, 2);
+    scenario.settings.model.kinds.push(Kind::new("note", 1.0, 86_400.0));
+    let fleet = Fleet::start(scenario).await;
+    let [scout, rover] = fleet.get_nodes();
+    let only_notes = Intent { kinds: Some(vec!["note".into()]), ..Intent::for_area(AREA, fleet.get_time()) };
+    rover.get_client().put_intent("notes", &only_notes).await.unwrap();
+
+    fleet.iter_role(Role::Station).for_each(|station| fleet.isolate_node(station));
+    let ids = scout.put_captures(0..2).await;
+    wait_until_pending(rover, &ids[1]).await;
+
+    fleet.connect_all();
+    fleet.wait_until_saved(scout, &ids).await;
+    let saved_at = fleet.get_time();
+    let is_complete = async || query_area(rover).await.coverage[KIND].complete_through > Some(saved_at);
+    wait_until("the rover's headers are complete", is_complete).await;
+    rover.kill();
+    rover.start().await.unwrap();
+    let answer = query_area(rover).await;
+    assert_eq!((answer.features.len(), answer.pending.len(), answer.coverage[KIND].pending_count), (0, 2, 2));
+    assert!(answer.coverage[KIND].complete_station.as_ref().unwrap().starts_with("station-"));
+
+    // Only the stations have the payloads now.
+    let [.., satellite] = fleet.get_nodes::<3>();
+    satellite.kill();
+    satellite.wipe_data().unwrap();
+    satellite.start().await.unwrap();
+    rover.get_client().put_intent("one", &Intent::for_ids(vec![ids[1].clone()], fleet.get_time())).await.unwrap();
+    rover.wait_until_stored(&ids[1..]).await;
+    let answer = query_area(rover).await;
+    assert_eq!([&answer.pending[0].id, &answer.features[0].id], [&ids[0], &ids[1]]);
+}
+
+#[tokio::test]
+async fn a_declared_area_gets_distinct_payloads_that_add_no_value() {
+    let fleet = Fleet::start(build_scenario(2, 1, 2)).await;
+    let [scout, rover, satellite] = fleet.get_nodes();
+    rover.put_capture(Capture::new(0, PAYLOAD_BYTES, 1.0)).await.unwrap();
+    let mut ids = Vec::new();
+    for extra_bytes in 1..4 {
+        ids.push(scout.put_capture(Capture::new(0, PAYLOAD_BYTES + extra_bytes, 0.3)).await.unwrap().id);
+    }
+    fleet.disconnect_peers(rover, [satellite]);
+    fleet.wait_until_saved(scout, &ids).await;
+    fleet.isolate_node(scout);
+    satellite.kill();
+    satellite.wipe_data().unwrap();
+    satellite.start().await.unwrap();
+    rover.declare_intent().await;
+    fleet.connect_peers(rover, [satellite]);
+    rover.wait_until_stored(&ids).await;
+}
+
+#[tokio::test]
+async fn a_stations_intent_makes_robots_upload_its_area_first() {
+    let fleet = Fleet::start(build_scenario(1, 1, 2)).await;
+    let [robot, _, station] = fleet.get_nodes();
+    let urgent = Capture::new(1000, PAYLOAD_BYTES, 0.01);
+    let (lat, lon) = (urgent.parameters.lat, urgent.parameters.lon);
+    let ring = [(-1, -1), (1, -1), (1, 1), (-1, 1), (-1, -1)]
+        .map(|(east, north)| [lon + 0.005 * f64::from(east), lat + 0.002 * f64::from(north)]);
+    let geometry = serde_json::json!({"type": "Polygon", "coordinates": [ring]});
+    station.get_client().put_intent("survey", &Intent::for_geometry(geometry, fleet.get_time())).await.unwrap();
+    // A receipt is signed after the intent, and travels by the same links.
+    for seed in 0..2 {
+        fleet.wait_until_saved(robot, &robot.put_captures(seed..seed + 1).await).await;
+    }
+
+    robot.kill();
+    fleet.isolate_node(robot);
+    robot.start().await.unwrap();
+    let sent_count = robot.list_sent_prefixes().len();
+    robot.put_captures(2..8).await;
+    let id = robot.put_capture(urgent).await.unwrap().id;
+    fleet.connect_all();
+    wait_until("the robot uploads", async || robot.list_sent_prefixes().len() > sent_count).await;
+    assert_eq!(robot.list_sent_prefixes()[sent_count], get_id_prefix(&id));
+}
