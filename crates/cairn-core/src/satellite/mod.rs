@@ -352,6 +352,9 @@ impl RoleHandler for Satellite {
                 }
                 if is_new {
                     self.add_item(services, stored);
+                } else if stored.class == StorageClass::Custody && services.ledger.is_saved(stored.item.alias) {
+                    // The payload became whole as cache while this range was in flight, and no new receipt will come.
+                    self.custody.invalidate_streams([stored.item.alias.stream]);
                 }
             }
             InventoryChange::Corrupted(corrupt) => self.forget_payloads(&AliasSet::from_iter([corrupt.alias])),
