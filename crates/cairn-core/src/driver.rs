@@ -51,9 +51,28 @@ pub struct Intent {
     /// Payloads that are needed before any other, wherever they are.
     pub named: AliasSet,
     pub expected_at: Timestamp,
+    /// For a route with times: the parts of `region`, each with its own time in place of `expected_at`. Otherwise empty.
+    pub legs: Vec<Leg>,
     pub expires_at: Option<Timestamp>,
     /// The client's own description of the intent, stored and returned unread.
     pub document: Bytes,
+}
+
+/// Ground that a robot expects to enter at one time.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Leg {
+    pub region: Arc<Region>,
+    pub expected_at: Timestamp,
+}
+
+impl Intent {
+    /// Returns `legs`, or else the whole region as one leg. An intent that only names payloads has none.
+    pub fn list_legs(&self) -> Vec<Leg> {
+        if self.legs.is_empty() && !self.region.tiles.is_empty() {
+            return vec![Leg { region: self.region.clone(), expected_at: self.expected_at }];
+        }
+        self.legs.clone()
+    }
 }
 
 /// A client's change of a robot's download budget.

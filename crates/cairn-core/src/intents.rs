@@ -6,11 +6,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cairn_model::Timestamp;
 use cairn_model::grid::Region;
-use cairn_model::record_body::{EncodedTile, StoredIntent, encode_region};
+use cairn_model::record_body::{EncodedTile, StoredIntent, StoredLeg, encode_region};
 use cairn_model::value::KindSet;
 use prost::Message as _;
 
-use crate::driver::{Intent, MAX_INTENT_COUNT, RequestError};
+use crate::driver::{Intent, Leg, MAX_INTENT_COUNT, RequestError};
 
 const MAX_WITHDRAWN_COUNT: usize = 4;
 
@@ -93,9 +93,11 @@ impl Intents {
 
     pub fn encode_entry(&self, name: &str) -> Option<Vec<u8>> {
         let intent = self.by_name.get(name)?;
+        let encode_leg = |leg: &Leg| StoredLeg { tiles: encode_region(&leg.region), expected_at: leg.expected_at };
         let stored = StoredIntent {
             tiles: encode_region(&intent.region),
             expected_at: intent.expected_at,
+            legs: intent.legs.iter().map(encode_leg).collect(),
             expires_at: intent.expires_at,
             document: intent.document.clone(),
             kinds: (intent.kinds != KindSet::ALL).then_some(intent.kinds.0),
@@ -106,12 +108,16 @@ impl Intents {
 
     pub fn restore_entry(&mut self, name: String, value: Bytes) {
         let Ok(stored) = StoredIntent::decode(value) else { return };
+        let decode_region =
+            |tiles: &[EncodedTile]| Arc::new(Region { tiles: tiles.iter().map(EncodedTile::to_mask).collect() });
+        let decode_leg = |leg: &StoredLeg| Leg { region: decode_region(&leg.tiles), expected_at: leg.expected_at };
         let intent = Intent {
             name: name.clone(),
-            region: Arc::new(Region { tiles: stored.tiles.iter().map(EncodedTile::to_mask).collect() }),
+            region: decode_region(&stored.tiles),
             kinds: stored.kinds.map_or(KindSet::ALL, KindSet),
             named: stored.named.unwrap_or_default().to_set().unwrap_or_default(),
             expected_at: stored.expected_at,
+            legs: stored.legs.iter().map(decode_leg).collect(),
             expires_at: stored.expires_at,
             document: stored.document,
         };

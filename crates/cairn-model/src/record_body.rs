@@ -252,6 +252,16 @@ pub struct StoredIntent {
     pub kinds: Option<u64>,
     #[prost(message, optional, tag = "6")]
     pub named: Option<EncodedAliasSet>,
+    #[prost(message, repeated, tag = "10")]
+    pub legs: Vec<StoredLeg>,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct StoredLeg {
+    #[prost(message, repeated, tag = "1")]
+    pub tiles: Vec<EncodedTile>,
+    #[prost(int64, tag = "2")]
+    pub expected_at: Timestamp,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

@@ -16,6 +16,7 @@ use super::score::compute_priority;
 
 const INLINE_CELL_COUNT: usize = 9;
 const SPANS_TILES: u8 = 0x80;
+const IS_CORRECTION: u8 = 0x80;
 const COUNT_MASK: u8 = 0x7F;
 const MIN_PRUNED_LENGTH: usize = 128;
 
@@ -29,6 +30,7 @@ pub struct Candidate {
     pub size_bytes: u32,
     /// The factor by which the item's gain counts: see [`compute_priority`].
     pub priority: f32,
+    /// The kind's index, plus [`IS_CORRECTION`] if the item supersedes others.
     kind: u8,
     /// The item's cells in this tile, up to [`COUNT_MASK`], plus [`SPANS_TILES`] if it has cells in others too.
     offset_count: u8,
@@ -49,7 +51,7 @@ impl Candidate {
             key: compute_key(fleet, kind, item.importance, item.effective_at),
             size_bytes: item.size_bytes,
             priority: compute_priority(&fleet.model, kind, item.importance),
-            kind: item.kind?.0,
+            kind: item.kind?.0 | if item.is_correction { IS_CORRECTION } else { 0 },
             offset_count: all_offsets.len().min(COUNT_MASK.into()) as u8 | span_flag,
             offsets,
         })
@@ -60,7 +62,12 @@ impl Candidate {
     }
 
     pub fn kind_index(&self) -> usize {
-        usize::from(self.kind)
+        usize::from(self.kind & !IS_CORRECTION)
+    }
+
+    /// As [`cairn_model::value::ValueModel::get_gain_rule`], without reading the item.
+    pub fn is_distinct(&self, fleet: &Fleet) -> bool {
+        self.kind & IS_CORRECTION != 0 || fleet.model.kinds[self.kind_index()].is_distinct
     }
 
     pub fn spans_tiles(&self) -> bool {
@@ -155,7 +162,7 @@ impl TileIndex {
             if length >= MIN_PRUNED_LENGTH.max(entry.pruned_length * 5 / 4) {
                 let mut dominated = remove_dominated(tile, &mut entry.candidates);
                 self.candidate_count -= dominated.len();
-                dominated.retain(|candidate| fleet.model.kinds[candidate.kind_index()].is_distinct);
+                dominated.retain(|candidate| candidate.is_distinct(fleet));
                 self.candidate_count += dominated.len();
                 entry.dominated.append(&mut dominated);
                 entry.pruned_length = entry.candidates.len();

@@ -14,7 +14,7 @@ use cairn_model::fleet::Fleet;
 use cairn_model::grid::{CellMask, Region, Tile};
 use cairn_model::item::Item;
 use cairn_model::record_body::{EncodedTile, PayloadRequest, RequestedArea};
-use cairn_model::value::KindSet;
+use cairn_model::value::{GainRule, KindSet};
 use prost::Message as _;
 
 use super::index::{Candidate, TileIndex};
@@ -125,9 +125,7 @@ impl RequestedPayloads {
     /// Returns the distinct candidates in the requested cells, once per tile, with the number of those cells there.
     fn iter_matches<'a>(&self, index: &'a TileIndex, fleet: &Fleet) -> impl Iterator<Item = (&'a Candidate, usize)> {
         self.tiles.iter().flat_map(move |(tile, entries)| {
-            let distinct = index
-                .iter_all_candidates(*tile)
-                .filter(|candidate| fleet.model.kinds[candidate.kind_index()].is_distinct);
+            let distinct = index.iter_all_candidates(*tile).filter(|candidate| candidate.is_distinct(fleet));
             distinct.filter_map(move |candidate| {
                 let masks = entries.iter().filter(|(_, kinds)| kinds.contains_index(candidate.kind_index()));
                 let is_requested = |offset: &&u16| masks.clone().any(|(mask, _)| mask.contains(**offset));
@@ -153,7 +151,7 @@ impl RequestedPayloads {
                 let (kind, level) =
                     (&kinds[candidate.kind_index()], scale.to_level(candidate.kind_index(), candidate.key));
                 let value = kind.weight as f32 * get_level_values()[usize::from(level)];
-                let gain = kind.get_gain_rule().compute_gain(value, value) * cell_count as f32;
+                let gain = GainRule::DISTINCT.compute_gain(value, value) * cell_count as f32;
                 gains.push((candidate, gain * config.tuning.redundant_demand));
             }
         }

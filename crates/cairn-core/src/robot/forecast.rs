@@ -6,7 +6,7 @@ use prost::Message as _;
 
 use super::requests::{build_header_interest, encode_payload_request, list_occupied_targets};
 use crate::context::Context;
-use crate::driver::Intent;
+use crate::driver::{Intent, Leg};
 use crate::intents::Intents;
 use crate::planner::demand::{Target, TileWeights, build_forecast};
 use crate::planner::kind_filter::exclude_kinds;
@@ -40,19 +40,21 @@ pub fn list_targets(services: &Services, intents: &Intents, downloads: Downloads
     let context = &services.context;
     let fleet = context.fleet();
     let predictor = services.location.predictor();
-    let to_target = |intent: &Intent| Target {
-        area: predictor.get_catalog().find_key(fleet, &intent.region),
-        region: Some(intent.region.clone()),
+    let to_target = |intent: &Intent, leg: Leg| Target {
+        area: predictor.get_catalog().find_key(fleet, &leg.region),
+        region: Some(leg.region),
         kinds: intent.kinds,
         timing: EntryTiming {
             probability: context.tuning().intent_probability,
-            delay_s: intent.expected_at.saturating_sub(context.now).clamp(0, 86_400_000) as f32 / 1000.0,
+            delay_s: leg.expected_at.saturating_sub(context.now).clamp(0, 86_400_000) as f32 / 1000.0,
             ..EntryTiming::default()
         },
         is_predicted: false,
     };
-    let has_region = |intent: &&Intent| !intent.region.tiles.is_empty();
-    let mut targets: Vec<_> = intents.iter_current(context.now).filter(has_region).map(to_target).collect();
+    let mut targets = Vec::new();
+    for intent in intents.iter_current(context.now) {
+        targets.extend(intent.list_legs().into_iter().map(|leg| to_target(intent, leg)));
+    }
     match get_strategy(context.config.policy).get_demand_scope() {
         DemandScope::Nothing | DemandScope::Intents => {}
         DemandScope::Nearest => {

@@ -89,6 +89,7 @@ fn full_robot_declines_what_it_evicted_until_its_intents_change() {
             name: name.into(),
             region,
             expected_at: START,
+            legs: Vec::new(),
             expires_at: None,
             document,
         };

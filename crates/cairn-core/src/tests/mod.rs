@@ -12,5 +12,6 @@ mod planner;
 mod prediction;
 mod protocol;
 mod relay;
+mod routes;
 mod services;
 mod structures;

@@ -11,6 +11,8 @@ use cairn_model::fix::check_position;
 use cairn_model::fleet::Fleet;
 use cairn_model::grid::Region;
 use cairn_model::observation::{FieldError, validate_name};
+use cairn_model::query_area::compute_search_region;
+use cairn_model::shape::Rasterizer;
 use cairn_model::value::KindSet;
 use cairn_store::Store;
 
@@ -44,9 +46,11 @@ pub async fn put_intent(
     let fleet = api.node.get_snapshot().fleet.clone();
     let kinds = parse_kinds(&fleet, intent.kinds.as_deref())?.map_or(KindSet::ALL, KindSet::from_iter);
     let (request, ids) = (intent.clone(), intent.ids.clone());
+    let ground = api.node.run_on_store(move |_| resolve_ground(&fleet, &request)).await??;
     let declared = driver::Intent {
         name,
-        region: api.node.run_on_store(move |_| resolve_region(&fleet, &request)).await??,
+        region: ground.region,
+        legs: ground.legs,
         kinds,
         named: api.node.run_on_store(move |store| resolve_ids(store, ids.as_deref())).await??,
         expected_at: intent.expected_at.as_millisecond(),
@@ -57,19 +61,31 @@ pub async fn put_intent(
     Ok(Json(intent))
 }
 
+#[derive(Default)]
+struct Ground {
+    region: Arc<Region>,
+    legs: Vec<driver::Leg>,
+}
+
 /// Returns the cells whose observations the fleet should deliver. The planner knows a named area by its exact cells. Any
 /// other ground gets a margin, because an observation can intersect it without covering one of its cells.
-fn resolve_region(fleet: &Fleet, intent: &Intent) -> ApiResult<Arc<Region>> {
+fn resolve_ground(fleet: &Fleet, intent: &Intent) -> ApiResult<Ground> {
     if intent.ids.is_some() && intent.area.is_none() && intent.geometry.is_none() && intent.route.is_none() {
         return match &intent.kinds {
             Some(kinds) => Err(ApiError::for_field("kinds", kinds.join(","), "it needs an area, geometry or route")),
-            None => Ok(Arc::default()),
+            None => Ok(Ground::default()),
         };
     }
     let target = Target::parse(fleet, intent.area.as_deref(), intent.geometry.as_ref(), intent.route.as_ref())?;
     let area = target.to_query_area(fleet);
     let is_named = matches!(target, Target::Area(_)) || fleet.find_area(area.region()).is_some();
-    Ok(if is_named { area.region() } else { area.search_region() }.clone())
+    let region = if is_named { area.region() } else { area.search_region() }.clone();
+    let mut rasterizer = Rasterizer::new(fleet.model.resolution);
+    let legs = target.into_route().into_iter().flat_map(|route| route.split_into_legs()).map(|leg| driver::Leg {
+        region: Arc::new(compute_search_region(&leg.shape, &mut rasterizer)),
+        expected_at: leg.start_at,
+    });
+    Ok(Ground { region, legs: legs.collect() })
 }
 
 /// Returns the aliases by which the fleet knows `ids`. Only a header tells them, so each id needs one on this node.

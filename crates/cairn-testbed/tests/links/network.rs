@@ -182,6 +182,7 @@ pub async fn declare_intent(handle: &NodeHandle) {
         name: "next".into(),
         region,
         expected_at: START + 3_600_000,
+        legs: Vec::new(),
         expires_at: None,
         document: Bytes::new(),
     };

@@ -3,6 +3,7 @@
 mod files;
 mod footprints;
 mod mistakes;
+mod routes;
 mod season;
 mod tokens;
 mod workspace;

@@ -42,6 +42,7 @@ impl Host<'_> {
                     kinds: KindSet::ALL,
                     named: AliasSet::new(),
                     expected_at: scenario.settings.to_timestamp(expected_s),
+                    legs: Vec::new(),
                     expires_at: None,
                     document: Bytes::new(),
                 };
