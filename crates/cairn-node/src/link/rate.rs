@@ -16,9 +16,8 @@ const HISTORY_ROUND_COUNT: usize = 8;
 const CYCLE_GAINS: [f64; HISTORY_ROUND_COUNT] = [DRAIN_GAIN, 1.0, 1.0, 1.0, 1.0, 1.0, 1.0, PROBE_GAIN];
 const DRAIN_GAIN: f64 = 0.75;
 const PROBE_GAIN: f64 = 1.25;
-/// Replaces [`PROBE_GAIN`] after [`GROWTH_PROBE_COUNT`] successful probes in a row.
+/// The gain of every round from a successful probe until a failed one.
 const GROWTH_GAIN: f64 = 2.5;
-const GROWTH_PROBE_COUNT: u32 = 4;
 /// An estimate of at least this share of `max_rate` counts as `max_rate`, so that noise costs no air time.
 const MIN_FULL_RATE_SHARE: f64 = 0.9;
 /// More loss than this is never taken for random loss.
@@ -116,7 +115,8 @@ pub struct RateEstimator {
     samples: VecDeque<Sample>,
     rtt: Option<Duration>,
     cycle_index: usize,
-    successful_probe_count: u32,
+    /// Whether the link has carried everything that was tried above the estimate.
+    is_growing: bool,
 }
 
 impl RateEstimator {
@@ -129,7 +129,7 @@ impl RateEstimator {
             samples: VecDeque::new(),
             rtt: None,
             cycle_index: 0,
-            successful_probe_count: if limits.initial_rate < limits.max_rate { GROWTH_PROBE_COUNT } else { 0 },
+            is_growing: limits.initial_rate < limits.max_rate,
         }
     }
 
@@ -148,12 +148,10 @@ impl RateEstimator {
     }
 
     fn compute_next_rate(&self) -> f64 {
-        let gain = match self.successful_probe_count {
-            _ if self.is_at_max_rate() => f64::INFINITY,
-            0 => CYCLE_GAINS[self.cycle_index],
-            GROWTH_PROBE_COUNT.. => GROWTH_GAIN,
-            _ => PROBE_GAIN,
-        };
+        if self.is_at_max_rate() {
+            return self.limits.max_rate;
+        }
+        let gain = if self.is_growing { GROWTH_GAIN } else { CYCLE_GAINS[self.cycle_index] };
         (gain * self.estimate).min(self.limits.max_rate)
     }
 
@@ -174,7 +172,7 @@ impl RateEstimator {
             self.open_rounds.pop_front();
         }
         let rate = self.compute_next_rate();
-        let is_cycling = !self.is_at_max_rate() && self.successful_probe_count == 0;
+        let is_cycling = !self.is_at_max_rate() && !self.is_growing;
         self.cycle_index = if is_cycling { (self.cycle_index + 1) % CYCLE_GAINS.len() } else { 0 };
         self.open_rounds.push_back(Round {
             started_at: now,
@@ -248,9 +246,9 @@ impl RateEstimator {
         let carried_share = sample.compute_carried_share(self.expected_share);
         // A link that is full at the estimate carries `1 / offered_gain`.
         if carried_share < 0.6 + 0.4 / offered_gain {
-            self.successful_probe_count = 0;
+            self.is_growing = false;
         } else if sample.sent_rate > 1.1 * sample.estimate {
-            self.successful_probe_count += 1;
+            self.is_growing = true;
         }
     }
 
@@ -265,6 +263,8 @@ impl RateEstimator {
         if !may_be_noise {
             self.estimate = supported_rate;
         }
+        // A later fall of the estimate must start with a drain round.
+        self.is_growing &= !self.is_at_max_rate();
     }
 }
 
