@@ -39,3 +39,8 @@ queues its whole backlog.
 The existing measurement could not see this. It runs only while grants are waiting, and a fast link never leaves any. Having the driver report its
 estimate would have needed the same in the simulator. So the budget now also measures plain throughput, which is a lower bound, every 2 s, and a rise by
 half makes a new plan due at once. The same contact is then full from the end of discovery.
+
+## When both dial
+
+A review found two nodes that opened 50 links in one pass and carried nothing. Their address lists disagreed, so both dialed, and each let the later
+connection replace the earlier: each closed the one that the other had kept. Both now keep the connection that the lower id dialed, if it is recent.

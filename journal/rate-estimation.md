@@ -85,3 +85,14 @@ to 64 kbit/s would have flooded a real link of 9.6 kbit/s and cut its dials shor
 only the limit has the floor. A rate below 2,400 bit/s is ignored. At a real and published 9.6 kbit/s, the first payloads came after 9 and 14 s.
 The other members of that kind were a published delay of an hour, which kept a lost dial from being repeated, and a rate so high that the old
 back-off, which stopped at 1/256, could not reach the real one.
+
+## How soon to speed up
+
+Ten further links, each 50 s through a separate relay, old release against new: a real round trip of 2 s that the plan calls 20 ms carried 0.37 and 0.80
+of its capacity; 300 ms of jitter, 0.03 and 0.80; a delay that swings between 10 and 290 ms with 5% loss, 0.61 and 0.89; an MTU that shrinks in mid-pass
+at 600 ms, 0.75 and 0.85. A return link of 32 kbit/s, a queue of 10 s and repeated outages were within 0.04 of the old release, and no worse.
+
+One got worse: a rate that alternates between full and a fifth every 10 s carried 0.78, against 0.85. We had required four successful probes before the
+fast growth. In the model, the share carried in the 10 s after such a recovery was 0.68 with four, 0.74 with two and 0.77 with one, and no steady case
+lost more than 0.001, so one is enough. The real link then carried 0.82, still below the old release, which raised its rate by half whenever it saw no
+queue. A cycle of four rounds, not eight, gave 0.80 with two probes, but cost 0.6% on a lossy link at its published rate, which is the common case.

@@ -156,6 +156,10 @@ impl LinkManager {
         let peer = authenticate_connection(&connection, &self.handle.keyring)
             .inspect_err(|error| connection.close(0u32.into(), error.to_string().as_bytes()))?;
         anyhow::ensure!(peer != self.handle.id, "the peer presented this node's own certificate");
+        if self.is_crossed_by_preferred_link(peer, &connection) {
+            connection.close(0u32.into(), b"both nodes dialed");
+            return Ok(());
+        }
         self.refresh_snapshot();
         let hint = self.directory.find_hint(peer);
         let contact = hint.get_contact().copied();
@@ -169,6 +173,7 @@ impl LinkManager {
             peer,
             outbox,
             connection,
+            opened_at: Instant::now(),
             contact,
             profile,
             planning_limit: self.planning_limit.clone(),
@@ -180,6 +185,19 @@ impl LinkManager {
         handle.reporter.submit_command(|driver| driver.open_link(opened_link));
         self.link_tasks.spawn_on(link.carry_traffic(handle), &self.workers);
         Ok(())
+    }
+
+    /// Two nodes whose manifests disagree on addresses may dial each other at once. If each let the later connection
+    /// replace the earlier, they would close both, so both keep the one that the lower id dialed.
+    fn is_crossed_by_preferred_link(&self, peer: NodeId, connection: &Connection) -> bool {
+        self.links.get(&peer).is_some_and(|link| {
+            let is_preferred = |connection: &Connection| connection.side().is_client() == (self.handle.id < peer);
+            let is_recent = link.opened_at.elapsed() < link.profile.get_idle_timeout();
+            is_recent
+                && link.connection.close_reason().is_none()
+                && is_preferred(&link.connection)
+                && !is_preferred(connection)
+        })
     }
 
     /// After a new manifest or plan, closes each link whose peer is no longer allowed, or whose rates have changed.

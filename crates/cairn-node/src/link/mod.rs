@@ -49,6 +49,7 @@ pub(crate) struct Link {
     pub peer: NodeId,
     pub outbox: Outbox,
     connection: Connection,
+    opened_at: tokio::time::Instant,
     /// The pair's contact that was nearest in time when the link opened.
     contact: Option<Contact>,
     profile: LinkProfile,

@@ -150,6 +150,20 @@ async fn unplanned_station_is_dialed_and_used_above_the_default_rate() {
 }
 
 #[tokio::test]
+async fn nodes_that_both_dial_keep_the_same_link() {
+    let contact = Contact { delay_ms: 1000.0, ..build_contact(ROBOT, SATELLITE, 10..DAY_S) };
+    let mut network = Network::create(&NODES[..4], &[contact], 10.0);
+    // As if each had a manifest in which only the other has an address.
+    for node in [ROBOT, SATELLITE] {
+        network.edit_config(node, |config| {
+            config.emulation.as_mut().unwrap().peers.remove(&get_name(node));
+        });
+    }
+    upload_observation(&mut network, 100_000).await;
+    assert!(count_opened_links(&network, ROBOT) <= 2);
+}
+
+#[tokio::test]
 async fn nodes_link_by_host_name_and_across_address_families() {
     let ipv4 = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
     let ipv6 = SocketAddr::from((Ipv6Addr::LOCALHOST, 0));
