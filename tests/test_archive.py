@@ -190,6 +190,7 @@ def test_a_small_station_archives_to_s3_through_kills_an_outage_and_a_lost_disk(
             north = fleet.start_node("north", settings)
         wait_for_count(north, len(payloads))
     wait_until(lambda: get_status(robot)["backlog"]["count"] == 0)
+    wait_until(lambda: get_status(north)["archive"]["local_bytes"] < SMALL_STORAGE_BYTES / 2)
     assert get_status(north)["archive"]["packed_bytes"] > 2 * SMALL_STORAGE_BYTES
     check_payloads(north, payloads)
 
@@ -215,9 +216,10 @@ def test_a_small_station_archives_to_s3_through_kills_an_outage_and_a_lost_disk(
     check_payloads(north, payloads)
 
     # A deleted pack is fetched again from the peer.
-    for pack in sorted((s3.directory / "north/packs").glob("*/*.pack"))[:3]:
+    for pack in sorted((s3.directory / "north/packs").glob("*/*.pack"))[:8]:
         shutil.rmtree(pack)
-    assert 404 in [fetch_payload(north, key).status_code for key in payloads]
+    assert {fetch_payload(north, key).status_code for key in payloads} <= {200, 404}
+    assert get_status(north)["removals"]["quarantined"] > 0
     wait_until(lambda: all(fetch_payload(north, key).content == payload for key, payload in payloads.items()))
     assert SECRET_KEY not in (fleet.directory / "north.log").read_text()
 

@@ -25,20 +25,21 @@ pub fn adopt_packs(bucket: &Bucket, store: &Store) -> Result<usize> {
             packs.push(pack);
         }
     }
+    let prepare_pack = |pack| read_entries(bucket, pack).map(|(stored, entries)| store.prepare_pack(stored, entries));
     thread::scope(|scope| {
         let spawn_reader = |first_index| {
             let (sender, receiver) = mpsc::sync_channel(0);
             let mut own_packs = packs.iter().skip(first_index).step_by(READER_THREAD_COUNT);
-            scope.spawn(move || own_packs.try_for_each(|pack| sender.send(read_entries(bucket, pack)).ok()));
+            scope.spawn(move || own_packs.try_for_each(|pack| sender.send(prepare_pack(pack)).ok()));
             receiver
         };
         let receivers: Vec<_> = (0..READER_THREAD_COUNT.min(packs.len())).map(spawn_reader).collect();
         let (mut batch, mut entry_count, started_at) = (Vec::new(), 0, Instant::now());
         let mut logged_at = started_at;
         for (done_count, receiver) in (1..=packs.len()).zip(receivers.iter().cycle()) {
-            let (stored, entries) = receiver.recv()??;
-            entry_count += entries.len();
-            batch.push((stored, entries));
+            let pack = receiver.recv()??;
+            entry_count += pack.count_entries();
+            batch.push(pack);
             if entry_count >= MIN_BATCH_ENTRY_COUNT || done_count == packs.len() {
                 store.adopt_packs(std::mem::take(&mut batch))?;
                 entry_count = 0;

@@ -53,7 +53,7 @@ pub use inspection::{InspectedPayload, Inspector};
 pub use listing::{ListingFilter, ListingPage};
 pub use packs::{
     ArchiveBinding, ArchiveState, BuiltPack, IndexedPack, PackEntry, PackPlan, PackReader, PackScan, Planning,
-    StoredPack, scan_pack,
+    PreparedPack, StoredPack, scan_pack,
 };
 pub use payload::PayloadReader;
 pub use quarantine::QuarantineSummary;

@@ -20,6 +20,7 @@ use std::sync::{Arc, mpsc};
 use bytes::Bytes;
 use rusqlite::{Connection, OptionalExtension, Params};
 
+pub use self::adoption::PreparedPack;
 pub use self::format::{PackEntry, PackScan, scan_pack};
 pub use self::upload::{BuiltPack, PackPlan, Planning};
 use crate::change::{Change, Group};

@@ -11,17 +11,32 @@ use crate::error::Result;
 use crate::index::row::{PayloadRow, find_row};
 use crate::store::Store;
 
+/// A pack whose cells have been computed. That takes longer than inserting its rows, and any thread can do it.
+pub struct PreparedPack {
+    stored: StoredPack,
+    entries: Vec<(Item, PackEntry)>,
+}
+
+impl PreparedPack {
+    pub fn count_entries(&self) -> usize {
+        self.entries.len()
+    }
+}
+
 impl Store {
+    pub fn prepare_pack(&self, stored: StoredPack, entries: Vec<PackEntry>) -> PreparedPack {
+        let fleet = self.volume().get_fleet();
+        PreparedPack {
+            stored,
+            entries: entries.into_iter().map(|entry| (entry.envelope.to_item(&fleet), entry)).collect(),
+        }
+    }
+
     /// Lists the payloads of packs of this node's own archive without reading them, in one transaction. A known pack is
     /// skipped. Where an alias is in several packs, the first counts. The state machine learns of them at the next opening.
-    pub fn adopt_packs(&self, packs: Vec<(StoredPack, Vec<PackEntry>)>) -> Result<()> {
-        let fleet = self.volume().get_fleet();
-        let add_items =
-            |entries: Vec<PackEntry>| entries.into_iter().map(|entry| (entry.envelope.to_item(&fleet), entry));
-        let packs: Vec<(_, Vec<_>)> =
-            packs.into_iter().map(|(stored, entries)| (stored, add_items(entries).collect())).collect();
+    pub fn adopt_packs(&self, packs: Vec<PreparedPack>) -> Result<()> {
         self.change_packs(move |group| {
-            packs.iter().try_for_each(|(stored, entries)| insert_pack(group, stored, entries))
+            packs.iter().try_for_each(|pack| insert_pack(group, &pack.stored, &pack.entries))
         })
     }
 }

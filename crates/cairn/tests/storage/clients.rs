@@ -1,6 +1,6 @@
 //! Idle and slow clients take bounded resources, and none that other clients need.
 
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::process::Command;
 use std::time::Duration;
@@ -56,7 +56,15 @@ async fn unfinished_json_bodies_take_bounded_memory() {
         let _ = stream.write_all(&vec![b' '; 2_000_000]);
         stream
     };
-    let _requests: Vec<_> = (0..300).map(send_body).collect();
+    let requests: Vec<_> = (0..300).map(send_body).collect();
+    // The bodies wait in the kernel until the node reads them, and it can read them all only by closing connections.
+    let is_open = |stream: &&TcpStream| {
+        stream.set_nonblocking(true).unwrap();
+        stream.peek(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+    };
+    while requests.iter().filter(is_open).count() > 70 {
+        std::thread::sleep(Duration::from_millis(20));
+    }
     node.build_client().query_area(&serde_json::from_str(r#"{"area": "valley"}"#).unwrap()).await.unwrap();
     let growth_bytes = node.read_peak_memory_bytes() - initial_bytes;
     assert!(growth_bytes < 320 << 20, "{growth_bytes} bytes for 600 MB of bodies");
