@@ -111,6 +111,11 @@ def test_the_listing_is_paged_and_filtered(station: Endpoint, captures: list[Cap
     assert [page.observations for page in client.iter_pages(cursor=pages[-1].resume_cursor)] == [[]]
 
 
+def test_a_whole_archive_is_not_marked_partial(station: Endpoint, captures: list[Capture]) -> None:
+    [page] = station.create_client().iter_pages(partial=True)
+    assert (len(page.observations), page.partial) == (len(captures), False)
+
+
 def test_lost_responses_are_retried_and_store_one_observation(endpoints: dict[str, Endpoint], robot: Client) -> None:
     initial_count = robot.get_status().observation_count
     faults: list[Fault] = ["drop", "truncate", 502, None]

@@ -17,8 +17,8 @@ use super::need::TileNeed;
 use super::timing::{EntryTiming, PASS_RESUPPLY_S};
 
 /// Bounds the planning work and memory that one robot can cause: 20,000 km² at resolution 10.
-const MAX_TILE_COUNT: usize = 4096;
-const MAX_FORECAST_BYTES: usize = 512 * 1024;
+pub const MAX_TILE_COUNT: usize = 4096;
+pub const MAX_FORECAST_BYTES: usize = 512 * 1024;
 
 /// A region that a robot may enter.
 #[derive(Clone)]
@@ -40,9 +40,12 @@ impl Target {
         self.timing.compute_weight(0.0, PASS_RESUPPLY_S)
     }
 
+    pub fn get_region<'a>(&'a self, fleet: &'a Fleet) -> Option<&'a Arc<Region>> {
+        self.region.as_ref().or_else(|| Some(fleet.areas.get(self.area? as usize)?.get_region()))
+    }
+
     pub fn iter_tiles<'a>(&'a self, fleet: &'a Fleet) -> impl Iterator<Item = (&'a Tile, &'a CellMask)> {
-        let region = self.region.as_ref().or_else(|| Some(fleet.areas.get(self.area? as usize)?.get_region()));
-        region.into_iter().flat_map(|region| &region.tiles).take(MAX_TILE_COUNT)
+        self.get_region(fleet).into_iter().flat_map(|region| &region.tiles)
     }
 
     pub fn add_weights(&self, fleet: &Fleet, weight: f32, weights: &mut TileWeights) {
@@ -72,7 +75,7 @@ pub fn build_forecast(
             area: target.area,
         };
         let mut holdings = Vec::new();
-        for (tile, mask) in target.iter_tiles(fleet) {
+        for (tile, mask) in target.iter_tiles(fleet).take(MAX_TILE_COUNT) {
             let known = described.entry(*tile).or_default();
             let new_cells = CellMask(std::array::from_fn(|word| mask.0[word] & !known.0[word]));
             *known = CellMask(std::array::from_fn(|word| mask.0[word] | known.0[word]));

@@ -3,6 +3,7 @@
 pub mod bookings;
 pub mod catalog;
 pub mod demand;
+pub mod fitting;
 pub mod flood;
 pub mod greedy;
 pub mod index;

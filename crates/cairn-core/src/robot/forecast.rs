@@ -8,8 +8,8 @@ use super::requests::{build_header_interest, encode_payload_request, list_occupi
 use crate::context::Context;
 use crate::driver::{Intent, Leg};
 use crate::intents::Intents;
-use crate::planner::demand::{Target, TileWeights, build_forecast};
-use crate::planner::kind_filter::exclude_kinds;
+use crate::planner::demand::{Target, TileWeights};
+use crate::planner::fitting::{ForecastLimits, fit_forecast};
 use crate::planner::retention::KnownDemand;
 use crate::planner::score::get_reference_score;
 use crate::planner::strategy::{DemandScope, get_strategy};
@@ -19,6 +19,8 @@ use crate::services::Services;
 /// A forecast delays the first download, so it is limited to this much link time and this size.
 const FORECAST_BUDGET_MS: f64 = 4000.0;
 const FORECAST_BUDGET_BYTES: f64 = 163_840.0;
+/// Declared targets may take this much link time, which leaves half of the 20 s within which a download must start.
+const MAX_FORECAST_MS: f64 = 10_000.0;
 /// The `prefetch` baseline asks for this many of the nearest areas.
 const NEAREST_AREA_COUNT: usize = 16;
 /// See [`crate::planner::prediction::Predictor::predict_targets`]. Waiting is worth more where downloads are scarce.
@@ -105,10 +107,12 @@ pub fn build_demand(services: &mut Services, intents: &Intents, peer: NodeId, do
         DemandScope::Nothing => Vec::new(),
         _ => list_targets(services, intents, downloads),
     };
-    let budget_bytes =
-        (services.links[peer].budget().get_published_rate() * FORECAST_BUDGET_MS).min(FORECAST_BUDGET_BYTES) as usize;
-    let mut forecast = build_forecast(&targets, services.inventory.index(), context.fleet(), budget_bytes, context.now);
-    exclude_kinds(&mut forecast, &targets, context.fleet());
+    let rate = services.links[peer].budget().get_published_rate();
+    let limits = ForecastLimits {
+        usual_bytes: (rate * FORECAST_BUDGET_MS).min(FORECAST_BUDGET_BYTES) as usize,
+        max_bytes: (rate * MAX_FORECAST_MS) as usize,
+    };
+    let forecast = fit_forecast(&targets, services.inventory.index(), context.fleet(), limits, context.now);
     services.headers.set_interest(build_header_interest(services, intents, &targets));
     Demand {
         payload_request: encode_payload_request(services, intents),

@@ -11,6 +11,7 @@ mod placement;
 mod planner;
 mod prediction;
 mod protocol;
+mod recovery;
 mod relay;
 mod routes;
 mod services;
