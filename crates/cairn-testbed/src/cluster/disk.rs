@@ -1,5 +1,6 @@
 //! Inspection of a node's data directory, and the faults that damage or replace it.
 
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -63,7 +64,7 @@ impl ClusterNode {
 
     /// Flips the middle byte of the stored payload of each of `ids`, without the node's knowledge.
     pub fn corrupt_ids(&self, ids: &[ObservationId]) -> Result<()> {
-        let inspector = Inspector::open(self.get_data_directory())?;
+        let (inspector, ids) = (Inspector::open(self.get_data_directory())?, HashSet::<_>::from_iter(ids));
         for (_, payload) in list_whole_payloads(&inspector)?.iter().filter(|(id, _)| ids.contains(id)) {
             let (path, offset) = inspector.locate_byte(payload, payload.size_bytes / 2);
             let (file, mut byte) = (File::options().read(true).write(true).open(path)?, [0]);

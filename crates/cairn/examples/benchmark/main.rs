@@ -2,6 +2,7 @@
 
 mod answers;
 mod commands;
+mod corruption;
 mod prefill;
 mod puts;
 mod queries;
@@ -33,6 +34,8 @@ enum Command {
     Stations(stations::Arguments),
     /// Start time, memory and control bytes of a station whose robots have restarted 50 times a day
     Restarts(restarts::Arguments),
+    /// The repair of a station whose every payload is corrupt
+    Corruption(corruption::Arguments),
     /// Synced puts on a robot, against raw synced writes and dtn7
     Puts(puts::Arguments),
     /// Queries on a robot during a pass
@@ -46,6 +49,7 @@ async fn main() -> anyhow::Result<()> {
         Command::Prefill(arguments) => prefill::prefill_fleet(&arguments),
         Command::Stations(arguments) => stations::measure_stations(&arguments, &executable).await,
         Command::Restarts(arguments) => restarts::measure_restarts(&arguments, &executable).await,
+        Command::Corruption(arguments) => corruption::measure_repair(&arguments, &executable).await,
         Command::Puts(arguments) => puts::measure_puts(&arguments, &executable).await,
         Command::Queries(arguments) => queries::measure_queries(&arguments, &executable).await,
     }

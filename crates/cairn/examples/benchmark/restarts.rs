@@ -1,7 +1,8 @@
 //! A station after many restarts of its robots: start time, memory, and control bytes in a pass.
 //!
-//! Each robot makes one capture per start. The station receives them a month at a time, and signs and retires their
-//! streams itself. It is the fleet's only station, so that one disk holds the benchmark.
+//! Each robot makes one capture per start. The station receives them a month at a time, signs and retires their
+//! streams itself, and is measured after each month. It is the fleet's only station, so that one disk
+//! holds the benchmark.
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -9,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use cairn_model::fleet::Role;
 use cairn_model::transfer::TransferClass;
-use cairn_testbed::cluster::{CaptureHistory, Cluster, ClusterOptions, StateLocation};
+use cairn_testbed::cluster::{CaptureHistory, Cluster, ClusterNode, ClusterOptions, StateLocation};
 use cairn_testbed::generate::{GenerateOptions, generate_scenario};
 use cairn_testbed::scenario::{Observation, Scenario};
 
@@ -19,6 +20,7 @@ use crate::support::*;
 const ROBOT_COUNT: usize = 400;
 const STARTS_PER_DAY: usize = 50;
 const BATCH_ROW_COUNT: usize = 30 * ROBOT_COUNT * STARTS_PER_DAY;
+const SAMPLE_COUNT: usize = 3;
 const DAY_S: f64 = 86_400.0;
 /// A stream retires a cycle after its last receipt.
 const CYCLE_S: f64 = 8.0;
@@ -49,30 +51,43 @@ pub async fn measure_restarts(arguments: &Arguments, executable: &Path) -> Resul
             |row| (first_row..first_row + BATCH_ROW_COUNT).contains(&row).then_some(TransferClass::Archive);
         history.prefill_stores(&arguments.state_directory, &scenario, &[(&station, &select_row)])?;
         let cluster = Cluster::start(scenario.clone(), options.clone()).await?;
-        let client = cluster.get_node(&station).get_client();
-        wait_until("every stream has retired", async || Ok(client.get_status().await?.live_stream_count == 0)).await?;
-        eprintln!("{} observations are archived", client.get_status().await?.observation_count);
+        let station = cluster.get_node(&station);
+        wait_for_retirement(station).await?;
+        for _ in 0..SAMPLE_COUNT {
+            measure_start(station).await?;
+        }
     }
+    Ok(())
+}
 
-    let cluster = Cluster::start(scenario, options).await?;
-    let station = cluster.get_node(&station);
-    for _ in 0..3 {
-        station.kill();
-        let started_at = Instant::now();
-        station.start().await?;
-        let observation_count = station.get_client().get_status().await?.observation_count;
-        let start_duration = started_at.elapsed();
-        wait_until("the station has a link", async || Ok(!station.get_client().get_status().await?.catching_up))
-            .await?;
-        tokio::time::sleep(Duration::from_secs(3)).await;
-        wait_until_idle(station).await?;
-        let control_bytes = station.get_client().get_status().await?.counters.control_bytes_sent;
-        println!(
-            "{observation_count} observations: start {start_duration:.0?}, peak memory {:.0} MB, {control_bytes} control \
-             bytes to {satellite}",
-            read_peak_memory_mb(station)?
-        );
+/// Fails only if the number of live streams stops changing.
+async fn wait_for_retirement(station: &ClusterNode) -> Result<()> {
+    let count_live_streams = async || anyhow::Ok(station.get_client().get_status().await?.live_stream_count);
+    loop {
+        let previous_count = count_live_streams().await?;
+        if previous_count == 0 {
+            return Ok(());
+        }
+        wait_until("a stream retires", async || Ok(count_live_streams().await? != previous_count)).await?;
+        tokio::time::sleep(Duration::from_secs(1)).await;
     }
+}
+
+async fn measure_start(station: &ClusterNode) -> Result<()> {
+    station.kill();
+    let started_at = Instant::now();
+    station.start().await?;
+    let observation_count = station.get_client().get_status().await?.observation_count;
+    let start_duration = started_at.elapsed();
+    wait_until("the station has a link", async || Ok(!station.get_client().get_status().await?.catching_up)).await?;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    wait_until_idle(station).await?;
+    let control_bytes = station.get_client().get_status().await?.counters.control_bytes_sent;
+    println!(
+        "{observation_count} observations: start {start_duration:.0?}, peak memory {:.0} MB, {control_bytes} control \
+         bytes to the satellite",
+        read_peak_memory_mb(station)?
+    );
     Ok(())
 }
 
