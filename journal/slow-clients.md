@@ -30,3 +30,5 @@ Each part of a body keeps the server's whole read buffer allocated, so a client 
 per byte. That was found by reading; parts below 4 KiB are now copied together.
 
 The first test of unfinished bodies passed on 75d6e7e too: it measured memory while the bodies were still in the kernel.
+Once corrected, it showed 393 MB against a bound of 128 MiB. Closed connections kept their buffers until their tasks next ran,
+and a reused buffer is resident however little of it is written. Bodies are now charged at their declared length, and wait.

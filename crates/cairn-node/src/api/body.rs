@@ -76,8 +76,10 @@ pub struct BodyLimit {
 
 impl BodyLimit {
     pub async fn read_bytes(self, request: Request) -> ApiResult<Vec<u8>> {
-        self.check_declared_size(&request)?;
-        let (mut bytes, mut charge) = (Vec::new(), get_connection(&request).open_charge(Resource::Memory));
+        let declared_bytes = self.check_declared_size(&request)?.unwrap_or(0) as usize;
+        let mut charge = get_connection(&request).open_charge(Resource::Memory);
+        charge.grow_to(declared_bytes).await;
+        let mut bytes = Vec::with_capacity(declared_bytes);
         self.copy_body(request.into_body(), &mut bytes, &mut charge).await?;
         Ok(bytes)
     }
@@ -100,7 +102,7 @@ impl BodyLimit {
         let (mut stream, mut size_bytes) = (body.into_data_stream(), 0);
         while let Some(chunk) = stream.try_next().await.map_err(|error| NodeError::Body(error.to_string()))? {
             size_bytes = self.check_size(u64::from(size_bytes) + chunk.len() as u64)?;
-            charge.add_bytes(chunk.len());
+            charge.grow_to(size_bytes as usize).await;
             writer.write_all(&chunk).await.map_err(StoreError::from)?;
         }
         writer.flush().await.map_err(StoreError::from)?;

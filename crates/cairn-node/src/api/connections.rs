@@ -16,6 +16,7 @@ const MIN_SLOW_REQUEST_AGE: Duration = Duration::from_secs(1);
 const INITIAL_CREDIT_BYTES: u64 = 256 << 10;
 /// A socket with a buffer of 4 MiB accepts data at least this often from a client that reads 16 KB/s.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(120);
+const RELEASE_POLL_PERIOD: Duration = Duration::from_millis(1);
 
 /// What a connection holds while it waits for its client.
 #[derive(Clone, Copy)]
@@ -132,14 +133,18 @@ impl ConnectionTable {
         while self.close_lowest(|activity| activity.write_blocked_at.filter(|time| time.elapsed() > WRITE_TIMEOUT)) {}
     }
 
+    /// Returns the bytes of `resource` per connection that holds any and is not closing.
+    fn list_holdings(&self, resource: Resource) -> Vec<u64> {
+        let connections = self.connections.lock();
+        let holdings = connections.iter().map(|state| state.activity.lock().held_bytes[resource as usize]);
+        holdings.filter(|held_bytes| *held_bytes > 0).collect()
+    }
+
     /// Never closes the last holder, so that one request may exceed the limit.
     fn enforce_limit(&self, resource: Resource) {
         let (index, limit_bytes) = (resource as usize, self.limit_bytes[resource as usize]);
         loop {
-            let connections = self.connections.lock();
-            let holdings = connections.iter().map(|state| state.activity.lock().held_bytes[index]);
-            let holdings: Vec<_> = holdings.filter(|held_bytes| *held_bytes > 0).collect();
-            drop(connections);
+            let holdings = self.list_holdings(resource);
             let total_bytes: u64 = holdings.iter().sum();
             let get_rate_if_closable = |activity: &Activity| {
                 let is_closable =
@@ -231,6 +236,20 @@ impl Charge {
         self.connection.state.activity.lock().held_bytes[index] += size_bytes;
         if table.held_bytes[index].fetch_add(size_bytes, Ordering::Relaxed) + size_bytes > table.limit_bytes[index] {
             table.enforce_limit(self.resource);
+        }
+    }
+
+    /// Raises the charge to at least `size_bytes`, and waits until closed connections have released their excess. They do
+    /// so only when their tasks next run, and meanwhile every other connection could read a whole body.
+    pub async fn grow_to(&mut self, size_bytes: usize) {
+        self.add_bytes(size_bytes.saturating_sub(self.size_bytes as usize));
+        let (table, index) = (&self.connection.table, self.resource as usize);
+        let has_excess = || {
+            let held_bytes = table.held_bytes[index].load(Ordering::Relaxed);
+            held_bytes > 2 * table.limit_bytes[index] && held_bytes > table.list_holdings(self.resource).iter().sum()
+        };
+        while has_excess() {
+            tokio::time::sleep(RELEASE_POLL_PERIOD).await;
         }
     }
 }

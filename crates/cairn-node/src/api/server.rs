@@ -86,8 +86,9 @@ impl Server {
                 tasks.spawn(async move {
                     let stream = MeteredStream { stream, connection: connection.clone() };
                     tokio::select! {
-                        result = serve_connection(stream, router, tls, watcher) => tracing::trace!(?result, "an API connection ended"),
+                        biased;
                         () = connection.wait_until_closing() => tracing::debug!("closed an idle or slow API connection"),
+                        result = serve_connection(stream, router, tls, watcher) => tracing::trace!(?result, "an API connection ended"),
                     }
                 });
             } else if waiting_stream.is_some() {
