@@ -42,6 +42,32 @@ I expected two deliberate differences to show in some run, and neither did: a sa
 it answers an offer now also marks that link for reconciliation (it was the detached one), and a station replans an
 oversized relay backlog before, not after, the delivery of arrivals on the same link.
 
+## Speed
+
+`cairn simulate` on a generated fleet of 400 robots for 4 hours, 8 threads, on an otherwise idle machine, alternating:
+
+| Runs of each | a1253e2, median (range) | f340329 | Ratio of medians |
+| --- | --- | --- | --- |
+| 3 | 14.9 s (14.2-17.0) | 15.9 s (14.8-16.8) | 1.07 |
+| 8 | 15.1 s (13.5-16.9) | 14.8 s (13.9-16.8) | 0.98 |
+
+The first set looked like a loss, but both commits vary by 20% between runs, and the larger set shows no difference. CPU time
+was 63.1 against 62.5 s.
+
+## Logic that was written twice
+
+| Logic | Now |
+| --- | --- |
+| Range validation in offers and frames | `frame::validate_range`. The offer's copy also allowed an empty payload, which no header can describe. |
+| Pins in eviction and in the daemon | `pins::PinSet`, with the two durations as parameters |
+| The lazy greedy step in query ranking, delivery and placement | `PriorityQueue::pop_evaluated`. The planner's callers compare scores without the index that breaks ties, so the comparison is an argument. |
+| Rate estimation | Still two. The transport estimates the path from acknowledgements, and the core measures how fast its driver takes transfers. The simulator has no transport estimator, so removing the core's would give it a true rate that no real node knows. |
+
+## A floor for recall
+
+`recall_floor.rs` simulates two generated fleets of 30 robots. It failed within twenty minutes of being added: the header
+exchange lowered the half-duplex fleet on a 100 kbit/s uplink from 0.611 to 0.567, which no other test noticed.
+
 ## What left the production paths
 
 | Was | Now |
