@@ -1,6 +1,7 @@
 """Runs the audit, or checks the record of an earlier run. See docs/testing.md."""
 
 import argparse
+import shlex
 import shutil
 import subprocess
 import sys
@@ -17,25 +18,45 @@ from .record import Record, load_record
 from .scenario import (
     BACKBONES,
     SPEED,
-    UPGRADE_START_S,
+    UPGRADE_ORDERS,
     build_contacts,
+    build_upgrade_faults,
     draw_faults,
-    draw_upgrade_faults,
+    draw_upgrades,
     write_scenario,
 )
 
 
-def record_run(
-    executable: Path, previous_executable: Path | None, output_directory: Path, seed: int, backbone: str
-) -> Record:
+def schedule_upgrades(installed_path: Path, executable: Path, previous_executable: Path, record: Record) -> None:
+    """The launcher starts nodes from its own path. A script there runs each node's link, which a timer replaces."""
+    releases_directory = installed_path.with_name("releases").resolve()
+    releases_directory.mkdir()
+    audited_path = shutil.copy(executable, releases_directory / "audited")
+    for node, upgrade_s in record.upgrades_s.items():
+        (releases_directory / node).symlink_to(previous_executable.resolve())
+        if upgrade_s is not None:
+            staged_link = releases_directory / f"{node}.new"
+            staged_link.symlink_to(audited_path)
+            installer = Timer(upgrade_s / SPEED - 1, staged_link.replace, [releases_directory / node])
+            installer.daemon = True
+            installer.start()
+    script_path = releases_directory / "dispatch"
+    script_path.write_text(f'#!/bin/sh\nexec {shlex.quote(str(releases_directory))}/"$(basename "$2")" "$@"\n')
+    script_path.chmod(0o755)
+    script_path.replace(installed_path)
+
+
+def record_run(arguments: argparse.Namespace) -> Record:
+    executable, previous_executable = arguments.executable, arguments.previous_executable
+    output_directory, seed, backbone = arguments.output_directory, arguments.seed, arguments.backbone
     record = Record(backbone != "none", build_contacts(backbone), draw_faults(Random(seed)))
     if previous_executable:
-        faults = sorted(record.faults + draw_upgrade_faults(Random(seed)), key=lambda fault: fault.start_s)
-        record = replace(record, faults=faults, has_upgrade=True)
+        upgrades_s = draw_upgrades(Random(seed), arguments.upgrade_order)
+        faults = sorted(record.faults + build_upgrade_faults(upgrades_s), key=lambda fault: fault.start_s)
+        record = replace(record, faults=faults, upgrades_s=upgrades_s)
     scenario_directory, state_directory = output_directory / "scenario", output_directory / "state"
     write_scenario(scenario_directory, record)
-    # The launcher starts nodes from its own path, so replacing that file upgrades each node at its next restart.
-    installed_path = shutil.copy(previous_executable or executable, output_directory / "cairn")
+    installed_path = Path(shutil.copy(previous_executable or executable, output_directory / "cairn"))
     command = [
         str(installed_path),
         "cluster",
@@ -49,10 +70,7 @@ def record_run(
             if launcher.stdout is None or "nodes are ready" not in launcher.stdout.readline():
                 sys.exit("error: `cairn cluster up` did not start")
             if previous_executable:
-                staged_path = Path(shutil.copy(executable, output_directory / "cairn.new"))
-                installer = Timer(UPGRADE_START_S / SPEED, staged_path.replace, [installed_path])
-                installer.daemon = True
-                installer.start()
+                schedule_upgrades(installed_path, executable, previous_executable, record)
             Clients(state_directory, record).run_workload(seed)
         finally:
             launcher.terminate()
@@ -83,6 +101,7 @@ def main() -> None:
     parser.add_argument("output_directory", type=Path, help="receives the scenario, the nodes' data and record.json")
     parser.add_argument("--executable", type=Path, default=Path("target/release/cairn"))
     parser.add_argument("--previous-executable", type=Path, help="start with this release, and upgrade under load")
+    parser.add_argument("--upgrade-order", choices=UPGRADE_ORDERS, default="documented")
     parser.add_argument("--seed", type=int, default=1, help="determines the faults and the payloads")
     parser.add_argument("--backbone", choices=BACKBONES, default="full", help="the links between stations")
     parser.add_argument("--check-only", action="store_true", help="check the existing record.json")
@@ -91,8 +110,7 @@ def main() -> None:
     if not arguments.check_only:
         if arguments.output_directory.exists():
             parser.error(f"output_directory {arguments.output_directory} already exists")
-        executables = (arguments.executable, arguments.previous_executable)
-        record_run(*executables, arguments.output_directory, arguments.seed, arguments.backbone).save_json(record_path)
+        record_run(arguments).save_json(record_path)
     sys.exit(0 if report_verdicts(load_record(record_path)) else 1)
 
 

@@ -79,13 +79,13 @@ def check_payload_bytes(history: History) -> Verdicts:
 
 
 def check_headers(history: History) -> Verdicts:
-    """Every listed observation was put, with that capture time, source and remaining header."""
+    """Every listed or pending observation was put, with that capture time, source and remaining header."""
 
     def parse_header(header: Json) -> Json:
         return header | {"captured_at": datetime.fromisoformat(header["captured_at"])}
 
     for reply in history.record.select_exchanges("query", "list"):
-        for header in reply.response.get("headers", []):
+        for header in reply.response.get("headers", []) + reply.response.get("pending_headers", []):
             put = history.puts.get(header["id"])
             yield put is not None and parse_header(header) == parse_header(put.request | {"id": put.subject}), header
 

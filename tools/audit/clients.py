@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from datetime import datetime, timedelta
 from http.client import HTTPConnection, HTTPException
+from itertools import cycle
 from pathlib import Path
 from random import Random
 from urllib.parse import urlencode, urlsplit
@@ -22,6 +23,8 @@ from .scenario import END_S, LOAD_END_S, NODES, ROBOTS, SATELLITES, SPEED, START
 REQUEST_TIMEOUT_REAL_S = 6
 PUT_PARAMETERS = ("kind", "lat", "lon", "captured_at", "radius_m", "importance")
 HEADER_FIELDS = (*PUT_PARAMETERS, "id", "source", "size_bytes", "payload_hash")
+ID_OPERATIONS = ("survey", "watch", "list_partial")
+"""Their responses are large, so the record keeps only the ids."""
 
 
 def describe_payload(payload: bytes) -> Json:
@@ -88,9 +91,12 @@ class Clients:
         end_s = self.get_time_s()
         is_payload = status == 200 and path.endswith("/payload")
         response = describe_payload(content) if is_payload else json.loads(content or "{}")
-        if "features" in response:
-            headers = [feature["properties"] | {"id": feature["id"]} for feature in response.pop("features")]
-            response["headers"] = [{name: header.get(name) for name in HEADER_FIELDS} for header in headers]
+        for member, prefix in (("features", ""), ("pending", "pending_")):
+            if member in response and operation in ID_OPERATIONS:
+                response[f"{prefix}ids"] = [feature["id"] for feature in response.pop(member)]
+            elif member in response:
+                headers = [feature["properties"] | {"id": feature["id"]} for feature in response.pop(member)]
+                response[f"{prefix}headers"] = [{name: item.get(name) for name in HEADER_FIELDS} for item in headers]
         exchange = Exchange(node, operation, subject, start_s, end_s, status, request or {"target": target}, response)
         self.record.exchanges.append(exchange)
         return exchange
@@ -105,13 +111,13 @@ class Clients:
         return [header["id"] for header in answer.response.get("headers", [])]
 
     def put_observations(self, robot: str, random: Random) -> None:
-        for time_s in self.iterate_until(LOAD_END_S, 4):
+        for index, time_s in enumerate(self.iterate_until(LOAD_END_S, 4), start=1):
             # The large size exceeds an eighth of a pass, so it travels in ranges.
             payload = random.randbytes(900_000 if random.random() < 0.015 else random.randint(2_000, 100_000))
             header = describe_payload(payload) | {
                 "source": robot,
                 "kind": random.choice(list(scenario.KINDS)),
-                "captured_at": format_time(time_s),
+                "captured_at": format_time(time_s + (86400 if index % 150 == 0 else 0)),
                 "lat": round(scenario.AREA_SOUTH_EDGE + random.random() * scenario.AREA_DEGREES, 7),
                 "lon": round(
                     random.choice(list(scenario.AREA_WEST_EDGES.values())) + random.random() * scenario.AREA_DEGREES, 7
@@ -176,6 +182,28 @@ class Clients:
             page = self.send_request(node, "list", "GET /v1/observations?" + urlencode({"cursor": cursor}))
             cursor = "" if page.status == 410 else page.response.get("resume_cursor", cursor)
 
+    def survey_areas(self, node: str, _: Random) -> None:
+        """Queries each area in turn without limits, and then watches from the area's previous answer."""
+        cursors: dict[str, str] = {}
+        for area, _time_s in zip(cycle(scenario.AREA_WEST_EDGES), self.iterate_until(END_S, 20)):
+            answer = self.send_request(node, "survey", "POST /v1/query", area, {"area": area, "select": "all"})
+            if "cursor" in answer.response:
+                if area in cursors:
+                    request = {"area": area, "cursor": cursors[area], "timeout_s": 0}
+                    self.send_request(node, "watch", "POST /v1/watch", area, request)
+                cursors[area] = answer.response["cursor"]
+
+    def list_partially(self, station: str, _: Random) -> None:
+        for _time_s in self.iterate_until(END_S, 20):
+            self.send_request(station, "list_partial", "GET /v1/observations?partial=true&limit=10000")
+
+    def maintain_budget(self, robot: str, _: Random) -> None:
+        for _time_s in self.iterate_until(END_S, 4):
+            budget = self.send_request(robot, "get_budget", "GET /v1/download-budget")
+            if budget.status == 200 and budget.response["bytes_per_day"] is None:
+                request = {"bytes_per_day": scenario.BUDGET_BYTES}
+                self.send_request(robot, "put_budget", "PUT /v1/download-budget", request=request)
+
     def sample_archive(self, station: str, random: Random) -> None:
         for _ in self.iterate_until(END_S, 0.5):
             if self.saved_ids:
@@ -222,7 +250,10 @@ class Clients:
             (self.run_queries, NODES),
             (self.fetch_pinned_payloads, ROBOTS + SATELLITES),
             (self.corrupt_payloads, NODES),
-            (self.follow_listing, SATELLITES + STATIONS),
+            (self.follow_listing, [scenario.BUDGET_ROBOT, *SATELLITES, *STATIONS]),
+            (self.survey_areas, NODES),
+            (self.list_partially, STATIONS),
+            (self.maintain_budget, [scenario.BUDGET_ROBOT]),
             (self.sample_archive, STATIONS),
         ]
         with ThreadPoolExecutor(len(tasks) * len(NODES)) as executor:

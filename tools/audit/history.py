@@ -1,10 +1,11 @@
 """Facts that several checks derive from a record."""
 
+import math
 from collections import defaultdict
 from dataclasses import replace
 
-from .record import NO_RESPONSE, RESTART_FAULTS, STOP_FAULTS, Exchange, Fault, Record
-from .scenario import SPEED, UPGRADE_START_S
+from .record import DISK_FAULTS, NO_RESPONSE, STOP_FAULTS, Exchange, Fault, Record
+from .scenario import SPEED
 
 RESTART_TIMEOUT_S = 10 * SPEED
 
@@ -51,12 +52,12 @@ class History:
 
     def is_upgraded(self, exchange: Exchange) -> bool:
         """Returns whether the audited release certainly answered, and not the previous one."""
-        restarts = self.list_faults(exchange.node, UPGRADE_START_S + 3 * SPEED, exchange.start_s, RESTART_FAULTS)
-        return not self.record.has_upgrade or any(fault.end_s <= exchange.end_s for fault in restarts)
+        upgrade_s = self.record.upgrades_s.get(exchange.node, -math.inf)
+        return upgrade_s is not None and upgrade_s + SPEED < exchange.start_s
 
     def list_losses(self, node: str, subject: str, held_s: float, end_s: float) -> list[Fault]:
         """Returns the faults up to `end_s` that could destroy the copy of `subject` that `node` held at `held_s`."""
-        disk_faults = self.list_faults(node, held_s, end_s, ("wipe", "rollback"))
+        disk_faults = self.list_faults(node, held_s, end_s, DISK_FAULTS)
         return [fault for fault in disk_faults if fault.value is None or fault.start_s - fault.value <= held_s] + [
             fault for fault in self.list_faults(node, 0, end_s, ("corrupt",)) if fault.corrupted_id == subject
         ]

@@ -4,9 +4,9 @@ import re
 from collections.abc import Callable
 from dataclasses import replace
 
-from . import checks
+from . import answer_checks, checks
 from .record import NO_RESPONSE, Exchange, Json
-from .scenario import LOAD_END_S, PIN_DURATION_S, SATELLITES, STATIONS
+from .scenario import DISTINCT_KIND, LOAD_END_S, PIN_DURATION_S, SATELLITES, STATIONS
 
 Mutation = Callable[[Exchange], Exchange]
 
@@ -26,6 +26,20 @@ def update_response(operation: str, compute_update: Callable[[Exchange], Json]) 
 def is_sampled(observation_id: str) -> bool:
     """Selects one id in 16."""
     return observation_id.startswith("0")
+
+
+def update_coverage(update: Json) -> Mutation:
+    def compute_update(item: Exchange) -> Json:
+        coverage = item.response["coverage"]
+        return {"coverage": coverage | {DISTINCT_KIND: coverage[DISTINCT_KIND] | update}}
+
+    return update_response("survey", compute_update)
+
+
+def drop_sampled_ids(operation: str, member: str) -> Mutation:
+    return update_response(
+        operation, lambda item: {member: [key for key in item.response.get(member, []) if not is_sampled(key)]}
+    )
 
 
 MUTATIONS: dict[checks.Check, Mutation] = {
@@ -60,4 +74,16 @@ MUTATIONS: dict[checks.Check, Mutation] = {
     ),
     checks.check_full_robots_recover: replace_status("put", 507, lambda item: item.start_s > LOAD_END_S / 2),
     checks.check_final_status: update_response("final_status", lambda _: {"catching_up": True}),
+    answer_checks.check_answer_counts: drop_sampled_ids("survey", "ids"),
+    answer_checks.check_complete_through: drop_sampled_ids("survey", "pending_ids"),
+    answer_checks.check_final_completeness: update_coverage({"complete_through": None}),
+    answer_checks.check_watches: drop_sampled_ids("watch", "ids"),
+    answer_checks.check_ages: update_coverage({"oldest_age_s": 3600 + LOAD_END_S}),
+    answer_checks.check_partial_listings: update_response("list_partial", lambda _: {"partial": False}),
+    answer_checks.check_budget_persists: update_response(
+        "get_budget", lambda item: {"bytes_per_day": None} if item.start_s > LOAD_END_S else {}
+    ),
+    answer_checks.check_budget_limit: update_response(
+        "list", lambda item: {"headers": [header | {"source": ""} for header in item.response["headers"]]}
+    ),
 }

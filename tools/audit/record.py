@@ -7,8 +7,8 @@ from typing import Any
 
 Json = dict[str, Any]
 
-RESTART_FAULTS = ("kill", "wipe", "rollback")
-STOP_FAULTS = (*RESTART_FAULTS, "pause")
+DISK_FAULTS = ("wipe", "rollback")
+STOP_FAULTS = (*DISK_FAULTS, "kill", "pause")
 LINK_FAULTS = ("link_down", "link_slow")
 NO_RESPONSE = 0
 
@@ -43,7 +43,7 @@ class Exchange:
     status: int
     request: Json
     response: Json
-    """The JSON body, with `features` reduced to `headers`. For a payload, its hash and size."""
+    """The JSON body, with `features` reduced to `headers` or `ids`, and `pending` likewise. For a payload, its hash."""
 
 
 @dataclass
@@ -52,8 +52,8 @@ class Record:
     contacts: list[Contact]
     faults: list[Fault]
     exchanges: list[Exchange] = field(default_factory=list)
-    has_upgrade: bool = False
-    """Each node ran the previous release until its first restart after UPGRADE_START_S."""
+    upgrades_s: dict[str, float | None] = field(default_factory=dict)
+    """When each node was killed for its upgrade; None if it kept the previous release. Empty without an upgrade."""
 
     def select_exchanges(self, *operations: str) -> list[Exchange]:
         """Returns the exchanges of `operations` in order of completion."""
@@ -70,5 +70,5 @@ def load_record(path: Path) -> Record:
         [Contact(**row) for row in data["contacts"]],
         [Fault(**row) for row in data["faults"]],
         [Exchange(**row) for row in data["exchanges"]],
-        data.get("has_upgrade", False),
+        data["upgrades_s"],
     )

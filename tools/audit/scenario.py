@@ -21,6 +21,10 @@ ROBOTS = [f"robot-{index}" for index in range(4)]
 SATELLITES = [f"satellite-{index}" for index in range(3)]
 STATIONS = [f"station-{index}" for index in range(3)]
 NODES = ROBOTS + SATELLITES + STATIONS
+UPGRADE_ORDERS = ("documented", "random")
+BUDGET_ROBOT = ROBOTS[1]
+BUDGET_BYTES = 8_000_000
+DISTINCT_KIND = "thaw_hole"
 KINDS = {"terrain_scan": 1.0, "thaw_hole": 8.0}
 AREA_WEST_EDGES = {f"valley-{index}": -150 + 0.04 * index for index in range(4)}
 AREA_SOUTH_EDGE = 68.5
@@ -75,12 +79,16 @@ def draw_faults(random: Random) -> list[Fault]:
     return sorted(faults, key=lambda fault: fault.start_s)
 
 
-def draw_upgrade_faults(random: Random) -> list[Fault]:
-    """Kills each node once. In a random order, old nodes dial new ones and new nodes dial old ones."""
-    period_s = (UPGRADE_END_S - UPGRADE_START_S) // len(NODES)
+def draw_upgrades(random: Random, order: str) -> dict[str, float | None]:
+    """Returns each node's time of upgrade. The documented order leaves one satellite and one robot as they are."""
+    nodes = STATIONS + SATELLITES[:-1] + ROBOTS[:-1] if order == "documented" else random.sample(NODES, len(NODES))
+    period_s = (UPGRADE_END_S - UPGRADE_START_S) // len(nodes)
     starts_s = range(UPGRADE_START_S + period_s // 2, UPGRADE_END_S, period_s)
-    nodes = random.sample(NODES, len(NODES))
-    kills = [Fault(start_s, start_s + 10, "kill", node) for start_s, node in zip(starts_s, nodes, strict=True)]
+    return dict.fromkeys(NODES) | dict(zip(nodes, starts_s, strict=True))
+
+
+def build_upgrade_faults(upgrades_s: dict[str, float | None]) -> list[Fault]:
+    kills = [Fault(start_s, start_s + 10, "kill", node) for node, start_s in upgrades_s.items() if start_s is not None]
     # The other outages can all precede the upgrade of robot-0, which would then refuse no put on the audited release.
     return [*kills, Fault(UPGRADE_END_S, LOAD_END_S, "link_down", ROBOTS[0])]
 

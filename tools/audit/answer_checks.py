@@ -1,0 +1,222 @@
+"""The checks of what answers, watches, partial listings and download budgets promise. See checks.py for the form."""
+
+import math
+from collections import defaultdict
+from datetime import datetime
+from itertools import pairwise
+
+from .checks import Verdicts
+from .history import History
+from .record import DISK_FAULTS, STOP_FAULTS, Exchange, Json
+from .scenario import (
+    AREA_DEGREES,
+    AREA_WEST_EDGES,
+    BUDGET_BYTES,
+    BUDGET_ROBOT,
+    CYCLE_S,
+    DISTINCT_KIND,
+    END_S,
+    PIN_DURATION_S,
+    ROBOTS,
+    SPEED,
+    START,
+    STATIONS,
+)
+
+CLOCK_TOLERANCE_S = 120
+"""Clocks that differ by up to this much count as agreeing."""
+SKEW_DELAY_S = SPEED
+"""The launcher steps a node's clock within this time of the fault's start or end."""
+BUDGET_TOLERANCE = 1.02
+
+
+def parse_time_s(text: str) -> float:
+    return (datetime.fromisoformat(text) - START).total_seconds()
+
+
+def is_distinct_in_area(header: Json, area: str) -> bool:
+    return bool(header["kind"] == DISTINCT_KIND and 0 < header["lon"] - AREA_WEST_EDGES[area] < AREA_DEGREES)
+
+
+def list_surveys(history: History) -> list[Exchange]:
+    surveys = history.record.select_exchanges("survey")
+    return [survey for survey in surveys if survey.status == 200 and history.is_upgraded(survey)]
+
+
+def list_skews_s(history: History, node: str, start_s: float, end_s: float) -> list[float]:
+    faults = history.list_faults(node, start_s - SKEW_DELAY_S, end_s + SKEW_DELAY_S, ("clock_skew",))
+    return [fault.value or 0 for fault in faults]
+
+
+def index_listing_times(history: History) -> dict[str, dict[str, list[float]]]:
+    """Returns, by station and observation id, when the station listed it as a new arrival."""
+    times_s: dict[str, dict[str, list[float]]] = {station: defaultdict(list) for station in STATIONS}
+    for page in history.record.select_exchanges("list"):
+        if page.node in STATIONS and page.status == 200:
+            for header in page.response["headers"]:
+                times_s[page.node][header["id"]].append(page.end_s)
+    return times_s
+
+
+def check_answer_counts(history: History) -> Verdicts:
+    """An answer without limits lists nothing twice, in either list, and `coverage` counts what it lists."""
+    for survey in list_surveys(history):
+        answer = survey.response
+        ids, coverages = answer["ids"] + answer["pending_ids"], answer["coverage"].values()
+        is_consistent = (
+            len(ids) == len(set(ids))
+            and len(answer["ids"]) == sum(coverage["observation_count"] for coverage in coverages)
+            and len(answer["pending_ids"]) == sum(coverage["pending_count"] for coverage in coverages)
+        )
+        yield is_consistent and not answer["truncated"], (survey.node, survey.start_s, answer["coverage"])
+
+
+def check_complete_through(history: History) -> Verdicts:
+    """An answer lists each distinct observation that `complete_station` had listed by `complete_through`."""
+    listing_times_s = index_listing_times(history)
+    for survey in list_surveys(history):
+        coverage = survey.response["coverage"][DISTINCT_KIND]
+        if (station := coverage["complete_station"]) is None:
+            continue
+        since_s, through_s = parse_time_s(coverage["complete_since"]), parse_time_s(coverage["complete_through"])
+        # A time ahead is allowed only by as much as the station's clock has been ahead.
+        lead_s = sum(max(0, skew_s) for skew_s in list_skews_s(history, station, 0, survey.end_s))
+        is_ahead = through_s - lead_s > survey.end_s + SKEW_DELAY_S
+        has_two_leads = lead_s > 0 and any(
+            fault.kind == "clock_skew" and (fault.value or 0) > 0 and fault.start_s < survey.end_s
+            for fault in history.record.faults
+            if fault.node not in STATIONS or fault.node == station == survey.node
+        )
+        held_s = min(through_s - (lead_s if has_two_leads else 0), survey.start_s) - SKEW_DELAY_S
+        listed_ids = {*survey.response["ids"], *survey.response["pending_ids"]}
+        missing_ids = [
+            observation_id
+            for observation_id, times_s in listing_times_s[station].items()
+            if observation_id not in listed_ids
+            and is_distinct_in_area(header := history.puts[observation_id].request, survey.subject)
+            and min(parse_time_s(header["captured_at"]), history.puts[observation_id].start_s) > since_s
+            and any(
+                time_s < held_s and not history.list_losses(station, observation_id, time_s - CYCLE_S, survey.end_s)
+                for time_s in times_s
+            )
+        ]
+        yield not missing_ids and not is_ahead, (survey.node, survey.start_s, survey.subject, coverage, missing_ids)
+
+
+def check_final_completeness(history: History) -> Verdicts:
+    """After the faults, every answer of a robot is complete through a time at most two cycles ago."""
+    for survey in list_surveys(history):
+        if survey.node in ROBOTS and survey.start_s > END_S - CYCLE_S:
+            coverage = survey.response["coverage"][DISTINCT_KIND]
+            through_s = parse_time_s(coverage["complete_through"]) if coverage["complete_through"] else -math.inf
+            yield through_s > survey.start_s - 2 * CYCLE_S, (survey.node, survey.start_s, survey.subject, coverage)
+
+
+def check_watches(history: History) -> Verdicts:
+    """A watch from an answer's cursor reports each observation and payload that the next answer has gained."""
+    by_area: dict[tuple[str, str], list[Exchange]] = defaultdict(list)
+    for exchange in history.record.select_exchanges("survey", "watch"):
+        if exchange.operation == "watch" or "cursor" in exchange.response:
+            by_area[exchange.node, exchange.subject].append(exchange)
+    for (node, area), exchanges in by_area.items():
+        surveys = [(index, item) for index, item in enumerate(exchanges) if item.operation == "survey"]
+        for (_, previous), (index, survey) in pairwise(surveys):
+            watch = exchanges[index + 1]
+            if history.was_stopped(watch) or watch.end_s - survey.start_s > PIN_DURATION_S:
+                continue
+            if watch.status != 200:
+                has_new_disk = history.list_faults(node, previous.start_s, watch.end_s, DISK_FAULTS)
+                yield watch.status == 410 and bool(has_new_disk), watch
+                continue
+            before, after, reported = previous.response, survey.response, watch.response
+            missed_ids = {*after["ids"]} - {*before["ids"], *reported["ids"]}
+            missed_ids |= {*after["pending_ids"]} - {
+                *before["ids"],
+                *before["pending_ids"],
+                *reported["ids"],
+                *reported["pending_ids"],
+            }
+            missed_ids = {key for key in missed_ids if not history.list_losses(node, key, survey.start_s, watch.end_s)}
+            yield not missed_ids, (node, area, watch.start_s, missed_ids)
+
+
+def check_ages(history: History) -> Verdicts:
+    """On a node whose clock is right, ages count from the capture, or from the put if the capture time is later.
+
+    Only the origin's own wrong clock can move that time: back by its error, or on to the first arrival elsewhere.
+    """
+    bounds_s = {}
+    for observation_id, put in history.puts.items():
+        captured_s, skews_s = parse_time_s(put.request["captured_at"]), list_skews_s(history, put.node, 0, put.end_s)
+        lag_s = sum(min(0, skew_s) for skew_s in list_skews_s(history, put.node, put.start_s, put.end_s))
+        latest_s = captured_s if any(skew_s > 0 for skew_s in skews_s) else min(captured_s, put.end_s)
+        bounds_s[observation_id] = (min(captured_s, put.start_s) + lag_s, latest_s)
+    for survey in list_surveys(history):
+        ids = [key for key in survey.response["ids"] if history.puts[key].request["kind"] == DISTINCT_KIND]
+        if ids and not list_skews_s(history, survey.node, survey.start_s - CYCLE_S, survey.end_s):
+            coverage = survey.response["coverage"][DISTINCT_KIND]
+            for name, select in (("newest_age_s", max), ("oldest_age_s", min)):
+                earliest_s, latest_s = (select(bounds_s[key][side] for key in ids) for side in (0, 1))
+                lowest_s = max(0, survey.start_s - latest_s - CLOCK_TOLERANCE_S)
+                highest_s = survey.end_s - earliest_s + CLOCK_TOLERANCE_S
+                evidence = (survey.node, survey.start_s, survey.subject, name, coverage[name], lowest_s, highest_s)
+                yield lowest_s <= coverage[name] <= highest_s, evidence
+
+
+def check_partial_listings(history: History) -> Verdicts:
+    """A running station answers with all that it holds, and says `partial` while it lacks saved data that it lost."""
+    listing_times_s = index_listing_times(history)
+    for page in history.record.select_exchanges("list_partial"):
+        if history.was_stopped(page) or not history.is_upgraded(page):
+            continue
+        if page.status != 200:
+            yield False, page
+            continue
+        listed_ids, missing_ids = set(page.response["ids"]), []
+        for observation_id, times_s in listing_times_s[page.node].items():
+            earlier_times_s = [time_s for time_s in times_s if time_s < page.start_s]
+            if observation_id in listed_ids or not earlier_times_s:
+                continue
+            losses = history.list_losses(page.node, observation_id, earlier_times_s[-1], page.end_s)
+            release = history.releases.get(observation_id)
+            was_saved = release is not None and any(release.end_s < loss.start_s for loss in losses)
+            if not losses or (was_saved and not page.response["partial"]):
+                missing_ids.append(observation_id)
+        yield not missing_ids, (page.node, page.start_s, page.response["partial"], len(missing_ids), missing_ids[:3])
+
+
+def is_same_budget_day(history: History, start_s: float, end_s: float) -> bool:
+    """The run lasts an hour from midnight, so only a clock step or a lost disk can begin a new day's count."""
+    faults = history.list_faults(BUDGET_ROBOT, start_s - SKEW_DELAY_S, end_s, DISK_FAULTS)
+    return not faults and not list_skews_s(history, BUDGET_ROBOT, start_s, end_s)
+
+
+def check_budget_persists(history: History) -> Verdicts:
+    """A confirmed budget stays in force through kills, and the day's count does not restart."""
+    replies = history.record.select_exchanges("put_budget", "get_budget")
+    for previous, reply in pairwise(reply for reply in replies if reply.status == 200):
+        if previous.response["bytes_per_day"] is not None:
+            if not history.list_faults(BUDGET_ROBOT, previous.start_s, reply.end_s, DISK_FAULTS):
+                yield reply.response["bytes_per_day"] == BUDGET_BYTES, (previous, reply)
+            if is_same_budget_day(history, previous.start_s, reply.end_s):
+                was_stopped = history.list_faults(BUDGET_ROBOT, previous.start_s, reply.end_s, STOP_FAULTS)
+                # The count is an estimate that the node may revise, but a kill may forget no more than the tolerance.
+                forgotten_bytes = previous.response["received_bytes"] - reply.response["received_bytes"]
+                yield not was_stopped or forgotten_bytes <= (BUDGET_TOLERANCE - 1) * BUDGET_BYTES, (previous, reply)
+
+
+def check_budget_limit(history: History) -> Verdicts:
+    """The other robots' payloads that arrive under a budget, on one day by the robot's clock, stay within it."""
+    confirmations = [put for put in history.record.select_exchanges("put_budget") if put.status == 200]
+    pages = history.record.select_exchanges("list")
+    received_bytes = 0
+    for previous, page in pairwise(page for page in pages if page.node == BUDGET_ROBOT and page.status == 200):
+        if history.list_faults(BUDGET_ROBOT, previous.start_s, page.end_s, DISK_FAULTS):
+            received_bytes = 0
+        elif is_same_budget_day(history, previous.start_s, page.end_s) and any(
+            put.end_s < previous.start_s and not history.list_losses(BUDGET_ROBOT, "budget", put.end_s, page.end_s)
+            for put in confirmations
+        ):
+            headers = page.response["headers"]
+            received_bytes += sum(header["size_bytes"] for header in headers if header["source"] != BUDGET_ROBOT)
+            yield received_bytes <= BUDGET_TOLERANCE * BUDGET_BYTES, (page.start_s, received_bytes)
