@@ -92,12 +92,17 @@ fn find_avoidable_removal<'a>(input: &Input<'_>, copies: &'a [StoredCopy]) -> Op
     };
     let lost_at = at_stations.iter().map(|copy| copy.removed).max()?.max(saved);
     let is_overdue = |holder: &StoredCopy| {
-        at_stations
-            .iter()
-            .any(|lost| input.deadlines.find_missed_deadline(copies, lost.node, lost_at, holder.removed).is_some())
+        at_stations.iter().any(|lost| {
+            // A station repairs any other station. Other nodes react only once every station has lost its copy.
+            let is_station = input.scenario.get_role(holder.node) == Role::Station;
+            let from = if is_station { lost.removed.max(saved) } else { lost_at };
+            input.deadlines.find_missed_deadline(copies, lost.node, from, holder.removed).is_some()
+        })
     };
     let mut survivors = elsewhere.into_iter().filter(|holder| holder.removed > lost_at);
-    survivors.find(|holder| (holder.state == CopyState::Deleted && could_know(holder)) || is_overdue(holder))
+    survivors
+        .find(|holder| (holder.state == CopyState::Deleted && could_know(holder)) || is_overdue(holder))
+        .or_else(|| at_stations.iter().copied().find(|holder| is_overdue(holder)))
 }
 
 /// A saved observation that a station lost must be intact there again, if the run left enough time.

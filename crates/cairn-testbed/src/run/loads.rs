@@ -141,7 +141,11 @@ impl Totals<'_> {
             let is_archive = hop.logged.flagged_observation & ARCHIVE_FLAG != 0;
             let is_to_station = scenario.get_role(hop.receiver) == Role::Station;
             let is_custody = hop.logged.end <= saved && (is_archive || is_to_station);
-            let mut is_on_path = is_to_station;
+            // A range is part of a first copy only if the station goes on to hold the whole observation.
+            let mut is_on_path = is_to_station && {
+                let copies = self.facts.timelines[hop.receiver.index()].find_copies(observation);
+                copies.iter().any(|copy| copy.removed >= hop.logged.end)
+            };
             if let Some((untraced_bytes, forwarded)) = relays.remove(&hop.receiver) {
                 is_on_path = true;
                 if untraced_bytes > hop.logged.size_bytes {

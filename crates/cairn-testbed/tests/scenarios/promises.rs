@@ -2,7 +2,7 @@
 
 use cairn_model::storage::StorageClass;
 use cairn_model::transfer::TransferClass;
-use cairn_testbed::check::{FINAL_LOSS_RULE, Promise, RESIDUAL_DEADLINE_RULE, check_run};
+use cairn_testbed::check::{FINAL_LOSS_RULE, Promise, RESIDUAL_DEADLINE_RULE, check_run, check_run_within_capacity};
 use cairn_testbed::run::{Departure, Mismatch, MismatchKind, PutStatus, Run, Time};
 
 use crate::fixture::*;
@@ -123,6 +123,23 @@ fn last_copy_must_be_recovered_before_a_much_later_fault() {
         builder.contents.iter_mut().for_each(Vec::clear);
         let (scenario, run) = builder.finish_with_answer(&[]);
         assert_eq!(check_run(&scenario, &run).count_violations().contains_key(FINAL_LOSS_RULE), is_violation);
+    }
+}
+
+#[test]
+fn last_copy_at_a_station_must_be_repeated_before_a_much_later_fault_whatever_the_load() {
+    // `south` can have it from `north` again at 810 s. It has no room for all that is captured, which excuses lateness.
+    let small_south = ("nodes.csv", "south,station,90000000", "south,station,450000");
+    let no_island = add_fault("0,,kill,island,,");
+    for (wiped_s, is_violation) in [(1800, false), (1820, true)] {
+        let faults = ["scout", "rover", "relay", "south"].map(|node| format!("800,810,wipe,{node},,\n")).concat();
+        let north_fault = format!("{wiped_s},{wiped_s},wipe,north,,");
+        let edits = [no_island, add_fault(&faults), add_fault(&north_fault), small_south];
+        let mut builder = HistoryBuilder::with_saved_observation(&edits);
+        builder.contents.iter_mut().for_each(Vec::clear);
+        let (scenario, run) = builder.finish_with_answer(&[]);
+        let verdicts = check_run_within_capacity(&scenario, &run);
+        assert_eq!(verdicts.count_violations().contains_key(FINAL_LOSS_RULE), is_violation, "{verdicts}");
     }
 }
 

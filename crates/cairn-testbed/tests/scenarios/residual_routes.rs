@@ -155,3 +155,21 @@ fn capacity_that_shows_one_violation_does_not_show_another() {
         assert_eq!(count_late(builder, 2400.0), [0, expected_count]);
     }
 }
+
+#[test]
+fn range_of_a_copy_that_the_station_never_completes_counts_as_free() {
+    for (is_completed, expected_count) in [(true, 0), (false, 1)] {
+        let mut builder = build_history(&[LARGE_SECOND]);
+        save_observation(&mut builder, 1);
+        send_second(&mut builder, 690.0, RELAY_ROVER, RELAY, 0);
+        let arrival = create_arrival(988.0, ROVER_ISLAND, ROVER, 1, 0..8_000_000);
+        builder.get_recorder(ISLAND).record_arrival(Arrival { class: TransferClass::Delivery, ..arrival });
+        if is_completed {
+            builder.store_observation(1510.0, ISLAND, 1);
+        }
+        builder.send_observation(2398.0, SOUTH_ISLAND, SOUTH, 0);
+        let (scenario, run) = builder.finish_with_answer(&[]);
+        let verdicts = check_run(&scenario, &run).to_string();
+        assert_eq!(verdicts.matches("observation 0: due at").count(), expected_count, "{verdicts}");
+    }
+}
