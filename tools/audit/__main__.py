@@ -5,6 +5,7 @@ import shlex
 import shutil
 import subprocess
 import sys
+import tomllib
 from collections import Counter
 from dataclasses import replace
 from pathlib import Path
@@ -25,6 +26,19 @@ from .scenario import (
     draw_upgrades,
     write_scenario,
 )
+
+
+def add_own_addresses(bundles_directory: Path) -> None:
+    """Lists each node in its own `emulation.peers`, as the first release's launcher does not.
+
+    A later release takes an unlisted node for one without an address, which dials peers that also dial it.
+    """
+    texts = {path: path.read_text() for path in bundles_directory.glob("*/node.toml")}
+    peers = {path: tomllib.loads(text)["emulation"]["peers"] for path, text in texts.items()}
+    addresses = {node: address for listed in peers.values() for node, address in listed.items()}
+    for path, text in texts.items():
+        if (node := path.parent.name) in addresses and node not in peers[path]:
+            path.write_text(text.replace("[emulation.peers]\n", f'[emulation.peers]\n{node} = "{addresses[node]}"\n'))
 
 
 def schedule_upgrades(installed_path: Path, executable: Path, previous_executable: Path, record: Record) -> None:
@@ -70,6 +84,7 @@ def record_run(arguments: argparse.Namespace) -> Record:
             if launcher.stdout is None or "nodes are ready" not in launcher.stdout.readline():
                 sys.exit("error: `cairn cluster up` did not start")
             if previous_executable:
+                add_own_addresses(state_directory / "fleet" / "bundles")
                 schedule_upgrades(installed_path, executable, previous_executable, record)
             Clients(state_directory, record).run_workload(seed)
         finally:
