@@ -2,12 +2,13 @@
 
 import math
 from collections import defaultdict
+from dataclasses import replace
 from datetime import datetime
-from itertools import pairwise
+from itertools import combinations, pairwise
 
 from .checks import Verdicts
 from .history import History
-from .record import DISK_FAULTS, STOP_FAULTS, Exchange, Json
+from .record import DISK_FAULTS, STOP_FAULTS, Exchange, Fault, Json
 from .scenario import (
     AREA_DEGREES,
     AREA_WEST_EDGES,
@@ -16,7 +17,6 @@ from .scenario import (
     CYCLE_S,
     DISTINCT_KIND,
     END_S,
-    PIN_DURATION_S,
     ROBOTS,
     SPEED,
     START,
@@ -41,6 +41,10 @@ def is_distinct_in_area(header: Json, area: str) -> bool:
 def list_surveys(history: History) -> list[Exchange]:
     surveys = history.record.select_exchanges("survey")
     return [survey for survey in surveys if survey.status == 200 and history.is_upgraded(survey)]
+
+
+def collect_ids(answer: Exchange) -> set[str]:
+    return {*answer.response["ids"], *answer.response["pending_ids"]}
 
 
 def list_skews_s(history: History, node: str, start_s: float, end_s: float) -> list[float]:
@@ -88,7 +92,7 @@ def check_complete_through(history: History) -> Verdicts:
             if fault.node not in STATIONS or fault.node == station == survey.node
         )
         held_s = min(through_s - (lead_s if has_two_leads else 0), survey.start_s) - SKEW_DELAY_S
-        listed_ids = {*survey.response["ids"], *survey.response["pending_ids"]}
+        listed_ids = collect_ids(survey)
         missing_ids = [
             observation_id
             for observation_id, times_s in listing_times_s[station].items()
@@ -113,47 +117,81 @@ def check_final_completeness(history: History) -> Verdicts:
 
 
 def check_watches(history: History) -> Verdicts:
-    """A watch from an answer's cursor reports each observation and payload that the next answer has gained."""
+    """A watch from an answer's cursor reports each distinct observation, and each payload, that the next answer gained.
+
+    A payload may be omitted if it is being evicted, and a rollback restores observations that are no arrivals.
+    """
     by_area: dict[tuple[str, str], list[Exchange]] = defaultdict(list)
     for exchange in history.record.select_exchanges("survey", "watch"):
         if exchange.operation == "watch" or "cursor" in exchange.response:
             by_area[exchange.node, exchange.subject].append(exchange)
     for (node, area), exchanges in by_area.items():
-        surveys = [(index, item) for index, item in enumerate(exchanges) if item.operation == "survey"]
-        for (_, previous), (index, survey) in pairwise(surveys):
-            watch = exchanges[index + 1]
-            if history.was_stopped(watch) or watch.end_s - survey.start_s > PIN_DURATION_S:
+        # Each survey but the first is followed by its watch.
+        surveys, watches = exchanges[:1] + exchanges[1::2], exchanges[2::2]
+        for previous, survey, watch, next_survey, next_watch in zip(
+            surveys, surveys[1:], watches, surveys[2:], watches[1:], strict=False
+        ):
+            if history.was_stopped(watch):
                 continue
+            disk_faults = history.list_faults(node, previous.start_s, watch.end_s, DISK_FAULTS)
             if watch.status != 200:
-                has_new_disk = history.list_faults(node, previous.start_s, watch.end_s, DISK_FAULTS)
-                yield watch.status == 410 and bool(has_new_disk), watch
+                yield watch.status == 410 and bool(disk_faults), watch
                 continue
-            before, after, reported = previous.response, survey.response, watch.response
-            missed_ids = {*after["ids"]} - {*before["ids"], *reported["ids"]}
-            missed_ids |= {*after["pending_ids"]} - {
-                *before["ids"],
-                *before["pending_ids"],
-                *reported["ids"],
-                *reported["pending_ids"],
+            next_ids: list[str] = next_survey.response["ids"]
+            kept_ids = set(next_ids) - set(next_watch.response.get("ids", next_ids))
+            missed_ids = kept_ids.intersection(survey.response["ids"]) - {*previous.response["ids"]}
+            missed_ids -= {*watch.response["ids"]}
+            missed_ids |= {
+                observation_id
+                for observation_id in collect_ids(survey) - collect_ids(previous) - collect_ids(watch)
+                if history.puts[observation_id].request["kind"] == DISTINCT_KIND
             }
-            missed_ids = {key for key in missed_ids if not history.list_losses(node, key, survey.start_s, watch.end_s)}
+            restored_s = max((fault.start_s - (fault.value or math.inf) for fault in disk_faults), default=-math.inf)
+            missed_ids = {
+                observation_id
+                for observation_id in missed_ids
+                if history.puts[observation_id].start_s > restored_s
+                and not history.list_losses(node, observation_id, survey.start_s, watch.end_s)
+            }
             yield not missed_ids, (node, area, watch.start_s, missed_ids)
+
+
+def list_shared_skews(history: History) -> list[Fault]:
+    """Returns the periods in which two clocks were wrong by the same amount, so that they could be a majority."""
+    skews = [fault for fault in history.record.faults if fault.kind == "clock_skew"]
+    return [
+        replace(first, start_s=max(first.start_s, second.start_s), end_s=min(first.end_s, second.end_s))
+        for first, second in combinations(skews, 2)
+        if first.value == second.value
+        and abs(first.value or 0) > CLOCK_TOLERANCE_S
+        and max(first.start_s, second.start_s) < min(first.end_s, second.end_s)
+    ]
 
 
 def check_ages(history: History) -> Verdicts:
     """On a node whose clock is right, ages count from the capture, or from the put if the capture time is later.
 
-    Only the origin's own wrong clock can move that time: back by its error, or on to the first arrival elsewhere.
+    Only the origin's own wrong clock can move that time, back by its error or on to the first arrival elsewhere, or
+    two clocks that are equally wrong.
     """
-    bounds_s = {}
+    shared_skews, bounds_s = list_shared_skews(history), {}
     for observation_id, put in history.puts.items():
         captured_s, skews_s = parse_time_s(put.request["captured_at"]), list_skews_s(history, put.node, 0, put.end_s)
         lag_s = sum(min(0, skew_s) for skew_s in list_skews_s(history, put.node, put.start_s, put.end_s))
+        earliest_s = min(
+            [min(captured_s, put.start_s) + lag_s]
+            + [
+                skew.start_s + (skew.value or 0) - CYCLE_S
+                for skew in shared_skews
+                if put.start_s < skew.end_s + CYCLE_S
+            ]
+        )
         latest_s = captured_s if any(skew_s > 0 for skew_s in skews_s) else min(captured_s, put.end_s)
-        bounds_s[observation_id] = (min(captured_s, put.start_s) + lag_s, latest_s)
+        bounds_s[observation_id] = (earliest_s, latest_s)
     for survey in list_surveys(history):
         ids = [key for key in survey.response["ids"] if history.puts[key].request["kind"] == DISTINCT_KIND]
-        if ids and not list_skews_s(history, survey.node, survey.start_s - CYCLE_S, survey.end_s):
+        is_outvoted = any(skew.start_s < survey.end_s < skew.end_s + CYCLE_S for skew in shared_skews)
+        if ids and not is_outvoted and not list_skews_s(history, survey.node, survey.start_s - CYCLE_S, survey.end_s):
             coverage = survey.response["coverage"][DISTINCT_KIND]
             for name, select in (("newest_age_s", max), ("oldest_age_s", min)):
                 earliest_s, latest_s = (select(bounds_s[key][side] for key in ids) for side in (0, 1))
