@@ -18,6 +18,7 @@ from .scenario import (
     DISTINCT_KIND,
     END_S,
     ROBOTS,
+    SATELLITES,
     SPEED,
     START,
     STATIONS,
@@ -75,6 +76,19 @@ def check_answer_counts(history: History) -> Verdicts:
         yield is_consistent and not answer["truncated"], (survey.node, survey.start_s, answer["coverage"])
 
 
+def compute_undetected_lead_s(history: History, station: str, survey: Exchange) -> float:
+    """Returns by how much `complete_through` may be late: the station's clock was ahead, and its peer's too."""
+    if station == survey.node:
+        return sum(max(0, skew_s) for skew_s in list_skews_s(history, station, survey.start_s, survey.end_s))
+    shared_leads_s = [
+        min(fault.value or 0, skew_s)
+        for fault in history.list_faults(station, 0, survey.end_s, ("clock_skew",))
+        for satellite in SATELLITES
+        for skew_s in list_skews_s(history, satellite, fault.start_s, fault.end_s)
+    ]
+    return max([0, *shared_leads_s])
+
+
 def check_complete_through(history: History) -> Verdicts:
     """An answer lists each distinct observation that `complete_station` had listed by `complete_through`."""
     listing_times_s = index_listing_times(history)
@@ -83,15 +97,9 @@ def check_complete_through(history: History) -> Verdicts:
         if (station := coverage["complete_station"]) is None:
             continue
         since_s, through_s = parse_time_s(coverage["complete_since"]), parse_time_s(coverage["complete_through"])
-        # A time ahead is allowed only by as much as the station's clock has been ahead.
-        lead_s = sum(max(0, skew_s) for skew_s in list_skews_s(history, station, 0, survey.end_s))
+        lead_s = compute_undetected_lead_s(history, station, survey)
         is_ahead = through_s - lead_s > survey.end_s + SKEW_DELAY_S
-        has_two_leads = lead_s > 0 and any(
-            fault.kind == "clock_skew" and (fault.value or 0) > 0 and fault.start_s < survey.end_s
-            for fault in history.record.faults
-            if fault.node not in STATIONS or fault.node == station == survey.node
-        )
-        held_s = min(through_s - (lead_s if has_two_leads else 0), survey.start_s) - SKEW_DELAY_S
+        held_s = min(through_s - (0 if station == survey.node else lead_s), survey.start_s) - SKEW_DELAY_S
         listed_ids = collect_ids(survey)
         missing_ids = [
             observation_id
