@@ -127,7 +127,8 @@ def check_final_completeness(history: History) -> Verdicts:
 def check_watches(history: History) -> Verdicts:
     """A watch from an answer's cursor reports each distinct observation, and each payload, that the next answer gained.
 
-    A payload may be omitted if it is being evicted, and a rollback restores observations that are no arrivals.
+    It may omit what is being evicted, so only what the following answer still has counts, unless that arrived anew.
+    A rollback restores observations that are no arrivals.
     """
     by_area: dict[tuple[str, str], list[Exchange]] = defaultdict(list)
     for exchange in history.record.select_exchanges("survey", "watch"):
@@ -145,13 +146,15 @@ def check_watches(history: History) -> Verdicts:
             if watch.status != 200:
                 yield watch.status == 410 and bool(disk_faults), watch
                 continue
-            next_ids: list[str] = next_survey.response["ids"]
-            kept_ids = set(next_ids) - set(next_watch.response.get("ids", next_ids))
+            if next_watch.status != 200:
+                continue
+            kept_ids = set(next_survey.response["ids"]) - set(next_watch.response["ids"])
+            known_ids = collect_ids(next_survey) - collect_ids(next_watch)
             missed_ids = kept_ids.intersection(survey.response["ids"]) - {*previous.response["ids"]}
             missed_ids -= {*watch.response["ids"]}
             missed_ids |= {
                 observation_id
-                for observation_id in collect_ids(survey) - collect_ids(previous) - collect_ids(watch)
+                for observation_id in (collect_ids(survey) & known_ids) - collect_ids(previous) - collect_ids(watch)
                 if history.puts[observation_id].request["kind"] == DISTINCT_KIND
             }
             restored_s = max((fault.start_s - (fault.value or math.inf) for fault in disk_faults), default=-math.inf)
