@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use cairn_model::Timestamp;
-use cairn_model::alias::Alias;
+use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::completeness::CompletenessMarks;
 use cairn_model::envelope::find_header_bytes;
 use cairn_model::grid::Tile;
@@ -28,13 +28,21 @@ const MAX_STEPPED_ROW_COUNT: i64 = 6;
 /// With more arrivals than this since a cursor, reading the area's rows is cheaper than reading the arrivals.
 const MAX_CHECKED_ARRIVAL_COUNT: usize = 10_000;
 
-/// The rows that a scan skips without decoding them. The default skips none.
+/// The rows that a scan skips. The default skips none.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct ScanFilter {
+pub struct ScanFilter<'a> {
     /// The earliest `captured_at` to read.
     pub captured_since: Option<Timestamp>,
     /// Reads only what arrived after this [`AreaScan::last_arrival`].
     pub arrived_after: Option<u64>,
+    /// Payloads that count as deleted already, so that their headers are offered instead.
+    pub deleted_payloads: Option<&'a AliasSet>,
+}
+
+impl ScanFilter<'_> {
+    fn is_deleted(&self, alias: Alias) -> bool {
+        self.deleted_payloads.is_some_and(|aliases| aliases.contains(alias))
+    }
 }
 
 /// One accepted item.
@@ -63,7 +71,7 @@ pub struct AreaScan {
 struct Scanner<'a, F> {
     snapshot: &'a Connection,
     model: &'a ValueModel,
-    filter: ScanFilter,
+    filter: ScanFilter<'a>,
     matcher: Matcher<'a>,
     accept_item: F,
     /// The ids that are accepted, or whose footprints do not match. An item has a row under each of its keys, and an id
@@ -104,10 +112,12 @@ impl<F: FnMut(&Item, Holding) -> bool> Scanner<'_, F> {
         let Some(item) = self.item_row.to_matching_item(self.model, &mut self.matcher)? else { return Ok(()) };
         // The filter may have skipped the payload of this header.
         let may_have_payload = holding == Holding::Header && self.filter.arrived_after.is_some();
-        if may_have_payload && !find_whole_rows(self.snapshot, id_prefix)?.is_empty() {
+        if may_have_payload
+            && find_whole_rows(self.snapshot, id_prefix)?.iter().any(|row| !self.filter.is_deleted(row.location.alias))
+        {
             return Ok(());
         }
-        if !(self.accept_item)(&item, holding) {
+        if (holding == Holding::Payload && self.filter.is_deleted(item.alias)) || !(self.accept_item)(&item, holding) {
             self.decided_ids.remove(&id_prefix);
             return Ok(());
         }
@@ -135,7 +145,7 @@ impl Store {
     pub fn scan_area(
         &self,
         area: &QueryArea,
-        filter: ScanFilter,
+        filter: ScanFilter<'_>,
         mut accept_item: impl FnMut(&Item, Holding) -> bool,
     ) -> Result<AreaScan> {
         let fleet = self.volume().get_fleet();

@@ -34,18 +34,18 @@ pub fn find_matches(
     arrived_after: Option<u64>,
     now: Timestamp,
 ) -> ApiResult<Matches> {
-    // An item's `effective_at` is never after its `captured_at`.
-    let filter = ScanFilter { captured_since: query.since, arrived_after };
     let earlier_deletions = node.get_snapshot().pending_deletions.clone();
     let mut excluded = AliasSet::clone(&earlier_deletions);
     let time_limits = node.get_snapshot().clock.time_limits.clone();
     loop {
+        // An item's `effective_at` is never after its `captured_at`.
+        let filter = ScanFilter { captured_since: query.since, arrived_after, deleted_payloads: Some(&excluded) };
         let mut candidates = Candidates::new(area.region(), fleet, query, now);
         let mut candidate_count = 0;
         let mut scan = node.store().scan_area(area, filter, |item, holding| {
             let corrected = time_limits.correct_unless_retracted(item, &fleet.retractions);
             let item = corrected.as_ref().unwrap_or(item);
-            if !query.matches_item(item) || holding == Holding::Payload && excluded.contains(item.alias) {
+            if !query.matches_item(item) {
                 return false;
             }
             candidate_count += 1;

@@ -17,7 +17,7 @@ fn create_area() -> QueryArea {
 }
 
 /// Returns the sequence number and holding of each match, in ascending order, after checking its header.
-fn scan_matches(store: &Store, filter: ScanFilter) -> Vec<(u32, Holding)> {
+fn scan_matches(store: &Store, filter: ScanFilter<'_>) -> Vec<(u32, Holding)> {
     let mut scan = store.scan_area(&create_area(), filter, |_, _| true).unwrap();
     let indexes: Vec<_> = (0..scan.rows.len()).collect();
     let keys = store.load_headers(&mut scan, &indexes).unwrap();
@@ -72,6 +72,22 @@ fn a_scan_offers_only_the_rows_after_its_time_or_cursor() {
     let captured_since = Some(create_metadata(4).captured_at);
     let recent = scan_matches(&store, ScanFilter { captured_since, ..ScanFilter::default() });
     assert_eq!(recent, [(4, Holding::Payload), (5, Holding::Payload), (6, Holding::Header)]);
+}
+
+#[test]
+fn an_arrival_whose_payload_is_being_evicted_is_offered_as_a_header() {
+    let disk = Disk::new(SATELLITE);
+    let store = disk.open_store();
+    let cursor = store.read_last_arrival().unwrap();
+    for sample in [Sample::new(0, 9), Sample::new(1, 9)] {
+        receive_header(&store, &sample);
+        receive_sample(&store, &sample).unwrap();
+    }
+    let evicted = create_set([0]);
+    for arrived_after in [None, Some(cursor)] {
+        let filter = ScanFilter { arrived_after, deleted_payloads: Some(&evicted), ..ScanFilter::default() };
+        assert_eq!(scan_matches(&store, filter), [(0, Holding::Header), (1, Holding::Payload)], "{arrived_after:?}");
+    }
 }
 
 #[test]
