@@ -66,7 +66,11 @@ was pruned. These limits were measured together, with a plan for a distant sweep
 | 0.03; 0.002 | 0.9599 | | 146 |
 | The old staging and stock, with the same forecast | 0.9662 | 0.783 | 138 |
 
-The limits are 0.002 and 0.001. Only a tile's twelve weightiest demands are scored, which bounds the work in a crowded valley.
+The limits are 0.002 and 0.001. Of a tile's predicted demands only the twelve weightiest are scored, which bounds the work in a
+crowded valley.
+
+The fault search then found starved intents in 20 of 600 seeds. The price floor and the twelve demands had both applied to
+declared areas too, and now do not. The third cause was older: a robot was taken to hold all that it had ever captured, also after a wipe.
 
 ## Large hazards
 

@@ -30,7 +30,7 @@ pub struct Tuning {
     /// different stations. Turn it on for saturated uplinks and connected stations: see journal/transport.md.
     pub use_tail_ranges: bool,
 
-    /// The least time between two plans of a busy link to a satellite.
+    /// The least time between two plans of a station's link to a satellite that is passing robots.
     pub staging_replan_s: u32,
 
     /// The weight, in place of a chance of entry, of a redundant payload of a distinct kind in a declared or occupied area.
@@ -55,10 +55,10 @@ impl Default for Tuning {
             min_predicted_score: 0.00015,
             background_demand: 0.01,
             archive_weight: 0.02,
-            download_allowance_share: 0.095,
+            download_allowance_share: 0.11,
             neighbor_allowance_share: 0.02,
             use_tail_ranges: false,
-            staging_replan_s: 240,
+            staging_replan_s: 45,
             redundant_demand: 0.02,
             occupied_demand: 0.1,
             use_headers: true,

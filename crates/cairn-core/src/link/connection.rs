@@ -30,8 +30,8 @@ pub const LONG_LINK_PERIOD_MS: i64 = 600_000;
 const DEFERRED_RETRY_MS: i64 = 8000;
 /// An outdated plan of a link that has carried nothing is redone this soon, well within the 20 seconds promised.
 const IDLE_REPLAN_MS: i64 = 5000;
-/// A plan that is not urgent stays until the volume that it covers has been sent.
-const KEPT_PLAN_MS: i64 = 900_000;
+/// The least time between two plans of a busy link, unless its planner sets another.
+const BUSY_REPLAN_MS: i64 = 240_000;
 /// The least time between two comparisons of holdings, when something has failed since the last one.
 const REPAIR_DELAY_MS: i64 = 10_000;
 /// Each direction of a half-duplex link keeps at least the first share, for its control messages.
@@ -82,8 +82,8 @@ pub struct Link {
     /// When deliveries or staging were last ranked for this link, and when an input of that ranking first changed.
     planned_at: Option<Timestamp>,
     plan_outdated_at: Option<Timestamp>,
-    /// Whether the present plan stays for [`KEPT_PLAN_MS`].
-    is_plan_kept: bool,
+    /// How long the present plan stays while the link is busy.
+    plan_period_ms: i64,
     /// The link has proved faster since the last plan, which will soon run out.
     is_plan_undersized: bool,
     needs_reconciliation: bool,
@@ -116,7 +116,7 @@ impl Link {
             first_offer_at: None,
             planned_at: None,
             plan_outdated_at: None,
-            is_plan_kept: false,
+            plan_period_ms: BUSY_REPLAN_MS,
             is_plan_undersized: false,
             needs_reconciliation: false,
             reconciliation_timer: Timer::started_at(now),
@@ -285,18 +285,17 @@ impl Link {
         self.planned_at.is_some()
     }
 
-    /// Notes that the present plan would gain little from newer inputs.
-    pub fn keep_plan(&mut self) {
-        self.is_plan_kept = true;
+    /// Sets how long the present plan stays while the link is busy.
+    pub fn set_plan_period(&mut self, period_ms: i64) {
+        self.plan_period_ms = period_ms;
     }
 
     /// Returns whether the link has a plan that is outdated, and old enough to replace.
     pub fn is_plan_due(&self, context: &Context) -> bool {
-        let period_ms = match (self.has_sent_payload(), self.is_plan_kept) {
+        let period_ms = match self.has_sent_payload() {
             _ if self.is_plan_undersized => 0,
-            (false, _) => IDLE_REPLAN_MS,
-            (true, false) => i64::from(context.tuning().staging_replan_s) * 1000,
-            (true, true) => KEPT_PLAN_MS,
+            false => IDLE_REPLAN_MS,
+            true => self.plan_period_ms,
         };
         self.plan_outdated_at.is_some() && self.planned_at.is_some_and(|time| has_elapsed(context.now, time, period_ms))
     }
@@ -304,7 +303,7 @@ impl Link {
     /// Drops the unoffered deliveries of the last plan. Returns [`Transfer::eligible_at`] for those of the next.
     pub fn begin_plan(&mut self, now: Timestamp) -> Option<Timestamp> {
         let outdated_at = self.plan_outdated_at.take().unwrap_or(now);
-        self.is_plan_kept = false;
+        self.plan_period_ms = BUSY_REPLAN_MS;
         self.is_plan_undersized = false;
         // The remaining ranges of a split item stay, because the new plan counts the item as sent.
         self.queue.remove_unoffered(|transfer| transfer.class == TransferClass::Delivery && transfer.is_whole());

@@ -51,10 +51,25 @@ use crate::planner::score::get_reference_score;
 use crate::planner::strategy::get_strategy;
 use crate::role::{InventoryChange, LinkEvent, Request, RoleHandler};
 use crate::services::{RecordChange, Services};
-use crate::timer::Timer;
+use crate::timer::has_elapsed;
 
 /// The space that a robot keeps free for puts after a query, but at most a quarter of its capacity.
 const PUT_HEADROOM_BYTES: u64 = 16 << 20;
+
+/// Each answer queues up to a pass of transfers, so a robot answers only this many neighbours' demands in one.
+const MAX_NEIGHBOR_DEMAND_COUNT: usize = 32;
+
+/// A link that outlasts [`LONG_LINK_PERIOD_MS`] is planned again, as if a new pass had begun.
+struct Pass {
+    started_at: Timestamp,
+    neighbor_demand_count: usize,
+}
+
+impl Pass {
+    fn new(started_at: Timestamp) -> Self {
+        Self { started_at, neighbor_demand_count: 0 }
+    }
+}
 
 pub struct Robot {
     aliases: AliasAllocator,
@@ -65,8 +80,8 @@ pub struct Robot {
     air_time: AirTime,
     download_budget: DownloadBudget,
     download_meter: DownloadMeter,
-    /// By peer: when to plan its open link again, as if a new pass had begun.
-    pass_timers: BTreeMap<NodeId, Timer>,
+    /// By peer, for each open link.
+    passes: BTreeMap<NodeId, Pass>,
 }
 
 impl Robot {
@@ -80,7 +95,7 @@ impl Robot {
             air_time: AirTime::default(),
             download_budget: DownloadBudget::new(context.config.download_budget, None, context.now),
             download_meter: DownloadMeter::default(),
-            pass_timers: BTreeMap::new(),
+            passes: BTreeMap::new(),
         }
     }
 
@@ -98,7 +113,13 @@ impl Robot {
         }
     }
 
-    fn supply_neighbor(&self, services: &mut Services, peer: NodeId, demand: &Demand) {
+    fn supply_neighbor(&mut self, services: &mut Services, peer: NodeId, demand: &Demand) {
+        let Some(pass) =
+            self.passes.get_mut(&peer).filter(|pass| pass.neighbor_demand_count < MAX_NEIGHBOR_DEMAND_COUNT)
+        else {
+            return;
+        };
+        pass.neighbor_demand_count += 1;
         let link = &services.links[peer];
         if link.peer_role() == Role::Satellite
             && !link.budget().is_half_duplex()
@@ -167,7 +188,8 @@ impl Robot {
 
     fn refresh_link(&mut self, services: &mut Services, peer: NodeId) {
         let now = services.context.now;
-        if self.pass_timers.entry(peer).or_insert(Timer::started_at(now)).poll(now, LONG_LINK_PERIOD_MS) {
+        if self.passes.get(&peer).is_some_and(|pass| has_elapsed(now, pass.started_at, LONG_LINK_PERIOD_MS)) {
+            self.passes.insert(peer, Pass::new(now));
             self.leases.seal_lease(peer);
             self.download_meter.start_pass(peer);
             services.links[peer].peer_state_mut().holdings = AliasSet::new();
@@ -334,14 +356,14 @@ impl RoleHandler for Robot {
         let now = services.context.now;
         match event {
             LinkEvent::Opened => {
-                self.pass_timers.insert(peer, Timer::started_at(now));
+                self.passes.insert(peer, Pass::new(now));
                 self.download_meter.add_link(&services.context, &services.links[peer], &mut self.download_budget);
                 self.plan_uploads(services, peer, None);
                 self.divide_air_time(services, peer);
                 self.send_demand(services, peer);
             }
             LinkEvent::Closed(link) => {
-                self.pass_timers.remove(&peer);
+                self.passes.remove(&peer);
                 self.air_time.remove_link(peer);
                 self.download_meter.remove_link(peer);
                 services.persistence.write_entry_later(EntryKey::Downloads);

@@ -22,6 +22,11 @@ use crate::staging::Load;
 /// Set in the subject of a booking that reports a satellite's holdings.
 const REPORT_SUBJECT_BIT: u64 = 1 << 49;
 
+/// The plan for a distant sweep stays until the volume that it covers has been sent.
+const DISTANT_PLAN_MS: i64 = 900_000;
+/// A satellite this near to its first robot relays fresh demands, so its plan stays only for `staging_replan_s`.
+const IMMINENT_MS: i64 = 240_000;
+
 /// Returns whether `key` is that of a [`HolderReport`]. Those are large and soon outdated, so no satellite carries them.
 pub fn is_holder_report(key: RecordKey) -> bool {
     key.kind == RecordKind::BOOKING && key.subject & REPORT_SUBJECT_BIT != 0
@@ -98,7 +103,9 @@ impl Placement {
             // Such a load is worth less than what it would evict, and another station can correct it in time.
             budget_bytes =
                 if horizon == Horizon::NextStation { 0 } else { budget_bytes.min(link.peer_state().free_bytes) };
-            link.keep_plan();
+            link.set_plan_period(DISTANT_PLAN_MS);
+        } else if passes[0].start_at < context.now + IMMINENT_MS {
+            link.set_plan_period(i64::from(context.tuning().staging_replan_s) * 1000);
         }
         if budget_bytes == 0 {
             return carried;

@@ -105,6 +105,24 @@ fn load_for_a_pass_hours_ahead_omits_what_the_robot_or_the_satellite_has() {
 }
 
 #[test]
+fn robot_gets_back_its_own_lost_captures_but_not_its_newest_ones() {
+    let mut station = Station::new(&[(SATELLITE, ROBOT, 1.0)]);
+    let items = create_scans(&SCANS);
+    let mut demand = create_demand(&station.context, &items, &[]);
+    assert_eq!(station.select_sequences(&items, &demand, &AliasSet::new(), 1 << 30), [0_u32; 0]);
+    demand.issued_at += HOUR_MS / 2;
+    assert_eq!(station.select_sequences(&items, &demand, &AliasSet::new(), 1 << 30), [0, 1, 2]);
+}
+
+#[test]
+fn idle_uplink_carries_what_an_intent_needs_however_low_it_scores() {
+    let mut station = Station::new(&[(SATELLITE, RECEIVER, 1.0)]);
+    let items = create_scans(&[(0.0, 0.0, 0.001, 5000)]);
+    let demand = create_demand(&station.context, &items, &[]);
+    assert_eq!(station.select_sequences(&items, &demand, &AliasSet::new(), 1 << 30), [0]);
+}
+
+#[test]
 fn another_holder_lowers_a_score_only_if_it_passes_before_the_entry() {
     let items = create_scans(&SCANS);
     for (other_pass_hours, expected) in [(5.0, [1, 2, 0]), (10.2, [1, 2, 0]), (20.0, [0, 1, 2])] {

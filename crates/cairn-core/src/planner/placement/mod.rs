@@ -39,8 +39,9 @@ use crate::context::Context;
 const HORIZON_CYCLES: i64 = 16;
 /// A pass that ends sooner than this would be over before the load arrives.
 const MIN_REMAINING_MS: i64 = 10_000;
-/// The price of an idle uplink, in reference scores. Lower scores double the planning time and gain 0.001 of recall.
-const MIN_PRICE: f32 = 0.002;
+/// The price of an idle uplink for ground that only predictions name, in reference scores. Lower scores double the
+/// planning time and gain 0.001 of recall.
+const MIN_PREDICTED_PRICE: f32 = 0.002;
 /// A predicted target is left out below this weight, which is a thousandth of a certain entry into an unknown area.
 const MIN_PREDICTED_WEIGHT: f32 = 0.001;
 const JOB_RECEIVER_COUNT: usize = 8;
@@ -137,14 +138,15 @@ pub fn select_load(
     cache.refresh_tiles(context, tiles.iter().map(|demands| demands[0].tile), index);
 
     let scale = LevelScale::new(&config.fleet, now);
-    let mut auction = Auction::new(budget_bytes + budget_bytes / 8, MIN_PRICE * get_reference_score(config));
+    let mut auction = Auction::new(budget_bytes + budget_bytes / 8);
+    let predicted_price = MIN_PREDICTED_PRICE * get_reference_score(config);
     let mut remaining = &tiles[..];
     let mut batch_length = MIN_BATCH_TILE_COUNT;
     while !remaining.is_empty() {
         let batch;
         (batch, remaining) = remaining.split_at(batch_length.min(remaining.len()));
         batch_length = (2 * batch_length).min(MAX_BATCH_TILE_COUNT);
-        let scorer = TileScorer { fleet: &config.fleet, holders, scale: &scale, price: auction.price };
+        let scorer = TileScorer { fleet: &config.fleet, holders, scale: &scale, price: auction.price, predicted_price };
         let scores = context.map_chunks(batch, JOB_TILE_COUNT, |tiles| {
             let scores = tiles.iter().flat_map(|demands| scorer.score_tile(&cache.0[&demands[0].tile].1, demands));
             Vec::from_iter(scores.filter(|(_, candidate)| !carried.contains(candidate.alias())))
@@ -181,8 +183,8 @@ struct Auction<'a> {
 }
 
 impl<'a> Auction<'a> {
-    fn new(budget_bytes: u64, price: f32) -> Self {
-        Self { budget_bytes, price, scores: FxHashMap::default(), winners: BinaryHeap::new(), winner_bytes: 0 }
+    fn new(budget_bytes: u64) -> Self {
+        Self { budget_bytes, price: 0.0, scores: FxHashMap::default(), winners: BinaryHeap::new(), winner_bytes: 0 }
     }
 
     /// An observation that spans tiles gets one call for each.

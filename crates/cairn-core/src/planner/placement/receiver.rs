@@ -7,6 +7,7 @@ use cairn_model::record_body::Demand;
 use super::holders::{CarrierMask, Holders, MAX_CARRIER_COUNT};
 use crate::config::NodeConfig;
 use crate::planner::demand::RobotDemand;
+use crate::planner::index::Candidate;
 
 /// The mean time until a robot gets an observation anyway, by a copy that no station has planned yet.
 const RESUPPLY_S: f32 = 14_400.0;
@@ -17,6 +18,9 @@ const DELIVERY_PROBABILITY: f32 = 0.85;
 /// The weight of a forecast falls by a factor of e over this time, because the robot moves on.
 const FORECAST_LIFETIME_S: f32 = 86_400.0;
 
+/// A capture may be put this long after its time.
+const CAPTURE_DELAY_MS: i64 = 60_000;
+
 /// A coming contact of the satellite with a robot.
 #[derive(Clone, Copy)]
 pub struct Pass {
@@ -25,7 +29,9 @@ pub struct Pass {
 }
 
 pub struct Receiver {
-    pub robot: NodeId,
+    robot: NodeId,
+    /// By the robot's clock.
+    issued_at: Timestamp,
     pub demand: RobotDemand,
     /// By target: the expected entries that a delivery in this pass serves, if no other satellite holds the item.
     pub target_weights: Vec<f32>,
@@ -53,15 +59,16 @@ impl Receiver {
         let issued_at = demand.issued_at.clamp(now - 4 * config.fleet.cycle_ms, now);
         let to_seconds = |time: Timestamp| (time - issued_at) as f32 / 1000.0;
         let pass_s = to_seconds(pass.start_at);
-        let demand = RobotDemand::new(demand, &config.fleet);
+        let forecast = RobotDemand::new(demand, &config.fleet);
         let validity = (-pass_s / FORECAST_LIFETIME_S).exp();
         let target_weights =
-            demand.get_timings().iter().map(|timing| validity * timing.compute_weight(pass_s, RESUPPLY_S)).collect();
+            forecast.get_timings().iter().map(|timing| validity * timing.compute_weight(pass_s, RESUPPLY_S)).collect();
         let wait_s = (pass.start_at - now) as f64 / 1000.0;
         let kind_weights = config.fleet.model.kinds.iter().map(|kind| kind.compute_value(1.0, wait_s) as f32).collect();
         let mut receiver = Self {
             robot: pass.robot,
-            demand,
+            issued_at: demand.issued_at,
+            demand: forecast,
             target_weights,
             kind_weights,
             pass_s,
@@ -80,6 +87,13 @@ impl Receiver {
             }
         }
         receiver
+    }
+
+    /// Returns whether the robot holds `candidate` although its demand does not show it. An earlier capture that the
+    /// demand does not show has been evicted or lost, and is needed like any other observation.
+    pub fn has_captured_since(&self, candidate: &Candidate) -> bool {
+        candidate.alias().stream.source() == self.robot
+            && candidate.item.effective_at >= self.issued_at - CAPTURE_DELAY_MS
     }
 
     /// Returns the share of a target's weight that is left for an observation which the satellites `holders` hold.

@@ -10,9 +10,9 @@ use crate::planner::index::Candidate;
 use crate::planner::level::{LevelScale, get_level_values};
 use crate::planner::score::to_score;
 
-/// Only this many of a tile's weightiest demands are scored, so a busy tile costs no more than others.
+/// A predicted demand is scored only if it is among this many of the tile's weightiest, which bounds a busy tile's cost.
 const MAX_DEMAND_COUNT: usize = 12;
-/// Nor is one with less than this share of the tile's weight.
+/// It must also have this share of the tile's weight, unless it is the weightiest.
 const MIN_WEIGHT_SHARE: f32 = 0.03;
 
 /// The cells of one target of one receiver in one tile.
@@ -37,8 +37,9 @@ pub struct TileScorer<'a> {
     pub fleet: &'a Fleet,
     pub holders: &'a Holders,
     pub scale: &'a LevelScale,
-    /// The lowest score that is of interest.
+    /// The lowest score that is of interest, and the same for a tile that only predictions name.
     pub price: f32,
+    pub predicted_price: f32,
 }
 
 impl TileScorer<'_> {
@@ -46,8 +47,13 @@ impl TileScorer<'_> {
     /// `demands` are those of one tile, by descending weight.
     pub fn score_tile<'a>(&self, layers: &'a TileLayers, demands: &[TileDemand<'_>]) -> Vec<(f32, &'a Candidate)> {
         let total_weight: f32 = demands.iter().map(|demand| demand.weight).sum();
-        let is_weighty = |demand: &&TileDemand<'_>| demand.weight >= MIN_WEIGHT_SHARE * total_weight;
-        let demands = &demands[..demands.iter().take(MAX_DEMAND_COUNT).take_while(is_weighty).count().max(1)];
+        let is_predicted = |demand: &TileDemand<'_>| demand.receiver.demand.is_predicted(demand.target_index);
+        let price = if demands.iter().all(is_predicted) { self.price.max(self.predicted_price) } else { self.price };
+        let is_scored = |(rank, demand): &(usize, &TileDemand<'_>)| {
+            let is_weighty = *rank < MAX_DEMAND_COUNT && demand.weight >= MIN_WEIGHT_SHARE * total_weight;
+            *rank == 0 || is_weighty || !is_predicted(demand)
+        };
+        let demands: Vec<_> = demands.iter().enumerate().filter(is_scored).map(|(_, demand)| demand).collect();
         // The scored demands stand for the others too.
         let weight_factor = total_weight / demands.iter().map(|demand| demand.weight).sum::<f32>();
         let demanded =
@@ -58,7 +64,7 @@ impl TileScorer<'_> {
             let top_level = self.scale.to_level(kind.kind_index, kind.top_key);
             let top_value =
                 get_level_values()[usize::from(top_level)] * self.fleet.model.kinds[kind.kind_index].weight as f32;
-            let min_relative_score = self.price / (top_value * total_weight);
+            let min_relative_score = price / (top_value * total_weight);
             let affordable = kind.layers.iter().take_while(|layer| layer.relative_score >= min_relative_score);
             let mut open: Vec<_> = affordable
                 .filter(|layer| layers.get_cells(layer).iter().any(|cell| demanded.contains(cell.offset)))
@@ -70,12 +76,12 @@ impl TileScorer<'_> {
             if open.is_empty() {
                 continue;
             }
-            for demand in demands {
+            for demand in &demands {
                 self.add_gains(layers, kind.kind_index, demand, &mut open);
             }
             for OpenLayer { layer: Layer { candidate, .. }, gain, .. } in open {
                 let score = to_score(gain * weight_factor * candidate.priority, candidate.size_bytes);
-                if score > 0.0 && (score >= self.price || candidate.spans_tiles()) {
+                if score > 0.0 && (score >= price || candidate.spans_tiles()) {
                     scores.push((score, candidate));
                 }
             }
@@ -97,9 +103,9 @@ impl TileScorer<'_> {
                 let floor = entry.level.saturating_sub(cell.level_count).max(held_levels[usize::from(cell.offset)]);
                 gain += f32::from(demand.mask.contains(cell.offset)) * (value - values[usize::from(floor)]).max(0.0);
             }
-            let alias = entry.layer.candidate.alias();
-            if gain > 0.0 && alias.stream.source() != receiver.robot {
-                let holders = *entry.holders.get_or_insert_with(|| self.holders.get_mask(alias));
+            let candidate = &entry.layer.candidate;
+            if gain > 0.0 && !receiver.has_captured_since(candidate) {
+                let holders = *entry.holders.get_or_insert_with(|| self.holders.get_mask(candidate.alias()));
                 entry.gain += gain * weight * receiver.compute_uncovered_share(demand.target_index, holders);
             }
         }
