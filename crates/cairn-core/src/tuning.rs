@@ -50,9 +50,9 @@ impl Default for Tuning {
         Self {
             predicted_area_count: 48,
             intent_probability: 0.9,
-            typical_cell_count: 8.0,
+            typical_cell_count: 4.0,
             typical_size_bytes: 1e6,
-            min_predicted_score: 0.00015,
+            min_predicted_score: 0.0001,
             background_demand: 0.01,
             archive_weight: 0.02,
             download_allowance_share: 0.11,

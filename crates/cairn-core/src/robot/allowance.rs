@@ -7,8 +7,9 @@
 
 /// A robot that would keep up without the debt owes at most this fraction of its capacity.
 const CAPACITY_DIVISOR: f64 = 16.0;
-/// The price once the allowance is used up, in reference scores.
-const MAX_PRICE: f64 = 0.3;
+/// The prices once the allowance is used up, in reference scores.
+const MAX_DOWNLOAD_PRICE: f64 = 0.18;
+const MAX_COPY_PRICE: f64 = 0.3;
 /// A copy for a neighbour delays an upload, so it must reach this price however much of the allowance is left.
 const MIN_COPY_PRICE: f64 = 0.01;
 /// The price falls by a factor of e for each this much air time that is left of the allowance. One entry's downloads
@@ -43,17 +44,17 @@ impl UploadAllowance {
 
     /// Returns the score, in reference scores, that a download needs to displace uploads at `bytes_per_ms`.
     pub fn compute_download_price(&self, bytes_per_ms: f64) -> f32 {
-        self.compute_price(DOWNLOAD_CREDIT_MS * bytes_per_ms) as f32
+        self.compute_price(MAX_DOWNLOAD_PRICE, DOWNLOAD_CREDIT_MS * bytes_per_ms) as f32
     }
 
     /// Returns the same for a copy that a neighbour needs.
     pub fn compute_copy_price(&self, bytes_per_ms: f64) -> f32 {
-        self.compute_price(COPY_CREDIT_MS * bytes_per_ms).max(MIN_COPY_PRICE) as f32
+        self.compute_price(MAX_COPY_PRICE, COPY_CREDIT_MS * bytes_per_ms).max(MIN_COPY_PRICE) as f32
     }
 
-    fn compute_price(&self, scale_bytes: f64) -> f64 {
+    fn compute_price(&self, max_price: f64, scale_bytes: f64) -> f64 {
         let credit_bytes = self.allowance_bytes - self.debt_bytes;
-        if credit_bytes > 0.0 { MAX_PRICE * (-credit_bytes / scale_bytes).exp() } else { f64::INFINITY }
+        if credit_bytes > 0.0 { max_price * (-credit_bytes / scale_bytes).exp() } else { f64::INFINITY }
     }
 }
 

@@ -85,7 +85,7 @@ fn discount_by_value(context: &Context, activity: &Activity, target: &mut Target
     let cell_value: f32 = context.fleet().model.kinds.iter().map(|kind| kind.weight as f32).sum();
     let half_value = context.tuning().typical_cell_count * cell_value;
     // An area that no station has reported is taken to have been crossed once.
-    let ratio = target.area.and_then(|key| activity.find_area(key)?.value).map_or(2.5, |value| value / half_value);
+    let ratio = target.area.and_then(|key| activity.find_area(key)?.value).map_or(5.0, |value| value / half_value);
     target.timing = target.timing.scale((1.0 + ratio.max(0.0)).powf(-VALUE_EXPONENT));
 }
 
