@@ -41,10 +41,24 @@ The same model, run three steps as a Markov chain, gives each area a rate of lat
 Without the later entries, `field` loses 0.013 on seed 1 and 0.008 on seed 2. Scaling their rate by 0.4 or 2, six steps in place of three, and the start of the later entries each changed recall by
 at most 0.005. Raising the probabilities to the power 1.2 to 1.5 gained 0.004 where downloads are scarce and nothing
 elsewhere; with the power 2, and value discounted by the power 0.7, the gain under a budget was 0.010. The powers are now 1.25,
-1.75 where downloads are scarce, and 0.85 for value. Giving an intent the model's posterior in place of 0.9 gained nothing.
+1.75 where downloads are scarce, and 0.85 for value. Halving the value from which an area is discounted gained
+0.003 on `field`. Giving an intent the model's posterior in place of 0.9 gained nothing.
 
 ## Areas learned from intents
 
 Without named areas, a robot forecast three discs of ground, and `reference` scored 0.863. Now each declared polygon becomes an
 area, keyed by a hash of its cells, and stations pass the areas on to the robots near them. The discs stay, with a weight that
 falls as areas become known. With neighbours' copies that gives 0.956, against 0.967 with named areas.
+
+## Other fleets
+
+This project's generator, 100 robots, with all of the new planner against 75d6e7e. The patrols were not used for any fit.
+
+| Fleet | 75d6e7e | New |
+| --- | --- | --- |
+| Winding routes at 2 m/s, a thin station uplink | 0.831 | 0.942 |
+| 4 m/s | 0.885 | 0.943 |
+| Half on patrol and half with a base, 70% of entries unannounced, a thinner uplink | 0.786 | 0.953 |
+
+How much of the last row is due to learning was not measured. In the unit tests, the probability of a patrol's next area rises from
+under 0.15 after one round to over 0.6 after four.

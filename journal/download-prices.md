@@ -13,7 +13,8 @@ kind weights per megabyte.
 | `reference`: recall, GB a day | 0.965, 4.5 | 0.967, 3.75 | 0.963, 3.0 | 0.956, 2.3 | 0.947, 1.8 |
 | `field`: change of recall; GB a day | 0; 3.6 | -0.003; 3.3 | -0.010; 2.8 | | |
 
-The `reference` runs are of successive prototypes, with forecasts of 24 to 40 areas. The default is 0.00015.
+The `reference` runs are of successive prototypes, with forecasts of 24 to 40 areas. The default is 0.0001, on scores that
+have since fallen by about 40% (demand-prediction.md).
 
 ## With a budget of 1 GB a day, on `reference`
 
@@ -31,6 +32,9 @@ Of the bytes, 51% were in an answer, 44% were of an area that the robot did not 
 So it is prediction that limits recall. A map of the best values, against downloads that are later superseded, was planned
 and then not built.
 
+With 200 MB a day, one pass could take most of the budget at the price that suits 1 GB. The base price now rises as the budget
+falls, and a pass is granted at most a sixth of it. `reference` then scores 0.54, with a hazard recall of 0.98.
+
 ## Half duplex
 
 The old rule compared the robot's uploads with what the *published* rates would have carried. Slow passes therefore used up
@@ -41,7 +45,8 @@ the allowance before any download did. The debt is now the air time that was act
 | The old rule, with the new planner | | 0.275 |
 | Debt in downloaded bytes | 0.834 | 0.446 |
 | Debt in air time, since 2% of it is reserved for downloads in any case | 0.850 | 0.460 |
-| **An allowance of 10%** | 0.856 | 0.469 |
+| An allowance of 10% | 0.856 | 0.469 |
+| **11%, with the final planner**: saved shares of 0.914 and 0.910 of `archive-only`'s | 0.868 | 0.495 |
 | Telling the satellite the price, so that it offers nothing below | -0.010 | 0 |
 | Price at an empty allowance 0.1 or 1, in place of 0.3 | -0.008, -0.006 | -0.001, -0.017 |
 | Twenty times the station uplink | | +0.09 |

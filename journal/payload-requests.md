@@ -33,3 +33,13 @@ holes that other robots found in a valley while a robot was in it; the columns g
 
 Entry recall cannot reward either: it counts one observation per cell, and only at the entry. Here the measure and a robot's need
 disagree. Every one of these holes reaches the robot as a header whatever the weights are.
+
+The weights were first 0.02 and 0.1. They are not divided by the area's value, as those of entries are, so 0.1 made an occupied area
+count about as much as a declared one. Where downloads are scarce that is costly. On 30 robots in half duplex with a thin station uplink:
+
+| `redundant_demand`, `occupied_demand` | 0, 0 | 0.004, 0.02 | 0.02, 0.02 | 0.01, 0.05 | 0.02, 0.1 |
+| --- | --- | --- | --- | --- | --- |
+| Entry recall | 0.618 | 0.609 | 0.605 | 0.595 | 0.584 |
+
+On 100 robots, the header exchange with the first weights lowered `field` from 0.815 to 0.793, and `budget` from 0.884 to 0.849.
+They are now 0.005 and 0.02. The shares of holes above were not measured again, and will lie between the first row and the fourth.

@@ -87,3 +87,10 @@ Bars are plain HTML and line charts are SVG from `plotters`, so the page needs n
 Five policies on `small` took 82 s, 218 s of CPU and 1.4 GB together, on a busy 32-core machine, and gave a 55 KB page.
 `epidemic` on `reference` peaked at 4.7 GB. The default job count allows about twice that per simulation; other policies'
 peaks at that size were not measured.
+
+## A bound that shares the links
+
+The volume ceiling ignores the station uplink, and stays within 0.001 of the schedule's on `field`. A Lagrangian bound with a price on
+each station contact was planned and not built. It would know every entry in advance, and the planner's loss is largely of the other kind:
+under a download budget, 44% of the bytes were of areas that the robot did not enter, and 4% were superseded (download-prices.md).
+So such a bound is expected to stay far above any planner that must predict. That expectation has not been tested.

@@ -53,6 +53,10 @@ Each row changes one thing in a run of 0.746, or of 0.793 to 0.800 where marked 
 The guess that a longer horizon would be the main gain was wrong: it is the satellite's *next* sweep that matters,
 however far ahead that is.
 
+The two rows on replanning hid a gain. A northern station sees a satellite while that satellite passes robots, so a demand can be
+answered within the robot's own pass. The satellite now forwards a demand to its station at once, and the station then replans every
+45 s. On `field`, seeds 1 and 2, that gained 0.007 and 0.005; every 20 s gained no more, and every 90 s 0.002 less.
+
 ## Its cost
 
 The first version tripled the simulator's CPU time, nearly all of it at stations. A rich uplink has a price near zero, so nothing
