@@ -21,7 +21,8 @@ use super::rules::HeaderRules;
 use super::scope::{ByPriority, Priority, Scope};
 use crate::timer::{Timer, has_elapsed};
 
-const COPY_ALIAS_COUNT: usize = 4096;
+/// The payloads whose headers one write copies. The store holds all their rows in memory, which a robot has little of.
+const COPY_ALIAS_COUNT: usize = 512;
 const COPY_TILE_COUNT: usize = 16;
 const EXPIRY_PERIOD_MS: i64 = 12 * 3_600_000;
 const RETRY_MS: i64 = 10_000;

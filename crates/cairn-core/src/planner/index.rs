@@ -95,22 +95,24 @@ struct TileCandidates {
     /// Not empty.
     candidates: Vec<Candidate>,
     /// The candidates of distinct kinds that others beat in every cell. Only a request by area selects them.
-    dominated: Vec<Candidate>,
+    /// Each pruning adds one batch: a wide item is in 80 tiles, and regrowing their vectors would double its memory.
+    dominated: Vec<Vec<Candidate>>,
     pruned_length: usize,
 }
 
 impl TileCandidates {
     fn count_all(&self) -> usize {
-        self.candidates.len() + self.dominated.len()
+        self.candidates.len() + self.dominated.iter().map(Vec::len).sum::<usize>()
     }
 
     /// Returns how many candidates it has removed.
     fn retain(&mut self, is_retained: impl Fn(&Candidate) -> bool) -> usize {
         let previous_count = self.count_all();
         self.candidates.retain(&is_retained);
-        self.dominated.retain(&is_retained);
+        self.dominated.iter_mut().for_each(|batch| batch.retain(&is_retained));
+        self.dominated.retain(|batch| !batch.is_empty());
         if self.candidates.is_empty() {
-            std::mem::swap(&mut self.candidates, &mut self.dominated);
+            self.candidates.extend(self.dominated.drain(..).flatten());
         }
         previous_count - self.count_all()
     }
@@ -135,7 +137,10 @@ impl TileIndex {
 
     /// Returns [`Self::get_candidates`], and the dominated candidates of distinct kinds.
     pub fn iter_all_candidates(&self, tile: Tile) -> impl Iterator<Item = &Candidate> {
-        self.tiles.get(&tile).into_iter().flat_map(|entry| entry.candidates.iter().chain(&entry.dominated))
+        self.tiles
+            .get(&tile)
+            .into_iter()
+            .flat_map(|entry| entry.candidates.iter().chain(entry.dominated.iter().flatten()))
     }
 
     /// Returns the tiles in ascending order.
@@ -164,7 +169,10 @@ impl TileIndex {
                 self.candidate_count -= dominated.len();
                 dominated.retain(|candidate| candidate.is_distinct(fleet));
                 self.candidate_count += dominated.len();
-                entry.dominated.append(&mut dominated);
+                if !dominated.is_empty() {
+                    dominated.shrink_to_fit();
+                    entry.dominated.push(dominated);
+                }
                 entry.pruned_length = entry.candidates.len();
             }
         }
@@ -193,7 +201,8 @@ impl TileIndex {
     pub fn remove_lowest(&mut self, scale: &LevelScale, max_count: usize) {
         let get_level = |candidate: &Candidate| usize::from(scale.to_level(candidate.kind_index(), candidate.key));
         let mut counts = [0; 256];
-        let candidates = self.tiles.values().flat_map(|entry| entry.candidates.iter().chain(&entry.dominated));
+        let candidates =
+            self.tiles.values().flat_map(|entry| entry.candidates.iter().chain(entry.dominated.iter().flatten()));
         candidates.for_each(|candidate| counts[get_level(candidate)] += 1);
         let min_level = (2..255).find(|level| counts[*level..].iter().sum::<usize>() <= max_count).unwrap_or(255);
         if counts[..min_level].iter().any(|count| *count > 0) {

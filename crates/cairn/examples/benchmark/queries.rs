@@ -70,8 +70,8 @@ async fn put_largest_polygons(client: &Client, corner: [f64; 2], captured_at: Ti
     Ok(())
 }
 
-/// Positions, kinds, ages and the order of arrival are uniformly random.
-fn build_scenario() -> Result<Scenario> {
+/// Positions, kinds, ages and the order of arrival are uniformly random. Areas whose names lack `filter` stay empty.
+fn build_scenario(filter: &str) -> Result<Scenario> {
     let (mut scenario, mut rng) = (build_small_scenario()?, StdRng::seed_from_u64(1));
     let resolution = scenario.settings.model.resolution;
     (scenario.areas, scenario.contacts) = (Vec::new(), vec![build_contact(NodeId(0), NodeId(2), 2_000_000)]);
@@ -80,6 +80,7 @@ fn build_scenario() -> Result<Scenario> {
         let (east, north) = (west + width, south + height);
         let geometry = parse_geometry(&build_box([west, south], [width, height]), resolution)?;
         scenario.areas.push(Area::new(name.into(), geometry, resolution));
+        let count = if name.contains(filter) || name == "destination" { count } else { 0 };
         for index in 0..count {
             let radius_m = rng.random_range(radii_m.clone());
             let mut point = [rng.random_range(west..east), rng.random_range(south..north)];
@@ -104,7 +105,7 @@ fn build_scenario() -> Result<Scenario> {
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Measure only the rows whose names contain this text
+    /// Fill and measure only the areas whose names contain this text
     #[arg(long, default_value = "")]
     filter: String,
     /// Queries per row
@@ -113,7 +114,7 @@ pub struct Arguments {
 }
 
 pub async fn measure_queries(arguments: &Arguments, executable: &Path) -> Result<()> {
-    let (mut scenario, directory) = (build_scenario()?, tempfile::tempdir()?);
+    let (mut scenario, directory) = (build_scenario(&arguments.filter)?, tempfile::tempdir()?);
     let history = CaptureHistory::split_from(&mut scenario);
     let rows = &history.scenario.observations;
     let is_download = |row: usize| (rows[row].robot, rows[row].size_bytes) == (NodeId(1), TRANSFERRED_BYTES);
