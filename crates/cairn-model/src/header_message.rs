@@ -74,6 +74,9 @@ pub struct HeaderRequest {
     /// The same inside `declared_zones`.
     #[prost(uint64, optional, tag = "7")]
     pub max_declared_age_ms: Option<u64>,
+    /// The most that a robot with a download budget accepts in answer to this request.
+    #[prost(uint64, optional, tag = "8")]
+    pub max_bytes: Option<u64>,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

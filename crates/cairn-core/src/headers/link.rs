@@ -66,6 +66,10 @@ pub struct HeaderLink {
     incomplete_request_bytes: usize,
     /// The headers that have arrived since this node's request. The peer's reply cannot name them as needed.
     unannounced: Option<Vec<(BlockKey, Segment)>>,
+    /// What a robot's download budget leaves for headers. `None` without a budget.
+    allowance_bytes: Option<u64>,
+    /// The `max_bytes` of this node's latest request.
+    requested_bytes: Option<u64>,
     /// Encoded messages that wait for credit. They precede all batches.
     outbox: VecDeque<Bytes>,
     credit_bytes: f64,
@@ -81,6 +85,8 @@ impl HeaderLink {
             incomplete_request: EncodedAliasSet::default(),
             incomplete_request_bytes: 0,
             unannounced: None,
+            allowance_bytes: None,
+            requested_bytes: None,
             outbox: VecDeque::new(),
             credit_bytes: 0.0,
             credited_at: now - 100,
@@ -93,6 +99,19 @@ impl HeaderLink {
 
     pub fn receiver_mut(&mut self) -> &mut HeaderReceiver {
         &mut self.receiver
+    }
+
+    /// A request takes half of the allowance, because payloads and other links draw on it too. It is replaced once the
+    /// allowance no longer covers it, or has grown fourfold.
+    pub fn set_allowance(&mut self, allowance_bytes: Option<u64>) {
+        self.allowance_bytes = allowance_bytes;
+        let is_current = match (self.requested_bytes, allowance_bytes) {
+            (Some(requested), Some(allowance)) => (allowance / 8..=allowance).contains(&requested),
+            (requested, allowance) => requested == allowance,
+        };
+        if !is_current {
+            self.receiver.invalidate_request();
+        }
     }
 
     pub fn has_peer_request(&self) -> bool {
@@ -133,6 +152,7 @@ impl HeaderLink {
         now: Timestamp,
     ) {
         self.receiver.start_request(request_id, now);
+        self.requested_bytes = self.allowance_bytes.map(|bytes| bytes / 2);
         let mut streams = aliases.to_encoded().streams.into_iter();
         loop {
             let mut part = HeaderRequest::default();
@@ -170,6 +190,7 @@ impl HeaderLink {
             declared_zones: encode_zones(table.scope().declared_zones()),
             max_age_ms: excluded_until.speculative.map(to_age_ms),
             max_declared_age_ms: excluded_until.declared.map(to_age_ms),
+            max_bytes: self.requested_bytes,
         }
     }
 
@@ -198,9 +219,10 @@ impl HeaderLink {
         if self.settings.replies_to_requests() && self.outbox.is_empty() {
             self.enqueue_request(reply_id, &table.index().select_unknown(&aliases), table, rules, now);
         }
+        let max_bytes = part.max_bytes;
         let mut queue = self.build_queue(aliases, part, table.index(), rules, now);
         queue.add_arrivals(table.index(), &self.unannounced.take().unwrap_or_default());
-        self.sender = Some(HeaderSender::new(request_id, peer_kinds, queue));
+        self.sender = Some(HeaderSender::new(request_id, peer_kinds, queue, max_bytes));
         Ok(())
     }
 

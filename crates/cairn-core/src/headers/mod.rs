@@ -211,6 +211,13 @@ impl HeaderExchange {
         self.station_neighbors.remove(&peer);
     }
 
+    /// Sets how many bytes of headers this robot may still receive from `peer`. `None` removes the limit.
+    pub fn set_allowance(&mut self, peer: NodeId, allowance_bytes: Option<u64>) {
+        if let Some(link) = self.links.get_mut(&peer) {
+            link.set_allowance(allowance_bytes);
+        }
+    }
+
     /// Notes the stations that the station `peer` is linked to, and therefore sends its new headers to.
     pub fn set_station_neighbors(&mut self, peer: NodeId, neighbors: Vec<NodeId>) {
         self.station_neighbors.insert(peer, neighbors);

@@ -19,6 +19,8 @@ pub struct HeaderSender {
     peer_kinds: u64,
     queue: HeaderQueue,
     batch_count: u32,
+    /// What is left of the request's `max_bytes`.
+    remaining_bytes: usize,
     /// The batch whose acknowledgement is awaited.
     awaited_index: Option<u32>,
     /// Sent since the last batch that asked for an acknowledgement.
@@ -30,12 +32,13 @@ pub struct HeaderSender {
 }
 
 impl HeaderSender {
-    pub fn new(request_id: u32, peer_kinds: u64, queue: HeaderQueue) -> Self {
+    pub fn new(request_id: u32, peer_kinds: u64, queue: HeaderQueue, max_bytes: Option<u64>) -> Self {
         Self {
             request_id,
             peer_kinds,
             queue,
             batch_count: 0,
+            remaining_bytes: max_bytes.and_then(|bytes| bytes.try_into().ok()).unwrap_or(usize::MAX),
             awaited_index: None,
             window_used_bytes: 0,
             history_tiles: Vec::new(),
@@ -75,10 +78,10 @@ impl HeaderSender {
         window_bytes: usize,
     ) -> Option<(HeaderBatch, BatchContent)> {
         let is_window_full = self.window_used_bytes >= window_bytes;
-        if is_window_full && self.awaited_index.is_some() {
+        if self.remaining_bytes == 0 || (is_window_full && self.awaited_index.is_some()) {
             return None;
         }
-        let mut content = self.queue.pop_batch(index, max_bytes);
+        let mut content = self.queue.pop_batch(index, max_bytes.min(self.remaining_bytes));
         if content.estimated_bytes == 0 {
             return None;
         }
@@ -94,6 +97,7 @@ impl HeaderSender {
             ..HeaderBatch::default()
         };
         self.batch_count += 1;
+        self.remaining_bytes = self.remaining_bytes.saturating_sub(content.estimated_bytes);
         self.window_used_bytes += content.estimated_bytes;
         Some((batch, content))
     }

@@ -1,7 +1,8 @@
 //! A robot's daily limit on the wire bytes that it receives, and the price that spreads them over the day.
 //!
 //! The limit is hard: a payload is charged when it is granted, and is not granted unless it fits beside the control
-//! traffic that the rest of the day will bring. Headers are control traffic, so they come first. The price is soft: the
+//! traffic that the rest of the day will bring. Headers are control traffic, so they come first, but a request for them states
+//! what is left. The price is soft: the
 //! robot states it in its demand, and is offered nothing that scores less. It rises when the robot has spent more than
 //! the elapsed share of its budgets, and as the day's remainder shrinks.
 
@@ -29,6 +30,8 @@ const CREDIT_SHARE: f64 = 0.25;
 const MAX_CREDIT_STEP_COUNT: f64 = 8.0;
 /// Until a day's control traffic is known, this share of the budget is reserved for it.
 const MIN_CONTROL_SHARE: f64 = 0.03;
+/// Headers leave this much for a day's other control traffic, but at most a quarter of the budget.
+const DAILY_LINK_CONTROL_BYTES: u64 = 4_000_000;
 /// A crash loses at most this share of a budget's charges.
 const UNSAVED_SHARE: f64 = 0.01;
 
@@ -118,6 +121,27 @@ impl DownloadBudget {
         let daily_control_bytes = (state.control_bytes as f64 / (1.1 - remaining_share))
             .max(state.previous_control_bytes as f64)
             .max(limit_bytes as f64 * MIN_CONTROL_SHARE);
+        self.compute_unreserved_bytes(limit_bytes, daily_control_bytes, opened_at, now)
+    }
+
+    /// Returns the wire bytes of headers that may still arrive on a link which opened at `opened_at`, or `None` without
+    /// a limit. They may use what payloads must leave.
+    pub fn compute_header_bytes(&self, opened_at: Timestamp, now: Timestamp) -> Option<u64> {
+        let limit_bytes = self.get_limit()?;
+        let daily_control_bytes = DAILY_LINK_CONTROL_BYTES.min(limit_bytes / 4) as f64;
+        Some(self.compute_unreserved_bytes(limit_bytes, daily_control_bytes, opened_at, now))
+    }
+
+    /// Returns what is left of `limit_bytes` beside the share of `daily_control_bytes` that the day has yet to bring.
+    fn compute_unreserved_bytes(
+        &self,
+        limit_bytes: u64,
+        daily_control_bytes: f64,
+        opened_at: Timestamp,
+        now: Timestamp,
+    ) -> u64 {
+        let state = self.compute_state(now);
+        let remaining_share = self.get_remaining_ms(now) as f64 / DAY_MS as f64;
         let reserved_bytes = (daily_control_bytes * (0.02 + 1.25 * remaining_share)) as u64;
         let mut used_bytes = state.received_bytes.saturating_add(reserved_bytes);
         if self.is_from_previous_day(opened_at, now) {

@@ -148,10 +148,17 @@ impl Robot {
             reception,
             &mut self.download_budget,
         );
+        self.limit_headers(services, peer);
         if self.download_budget.needs_write() {
             self.download_budget.record_write();
             services.persistence.write_entry(EntryKey::Downloads);
         }
+    }
+
+    fn limit_headers(&self, services: &mut Services, peer: NodeId) {
+        let allowance_bytes =
+            self.download_budget.compute_header_bytes(services.links[peer].opened_at(), services.context.now);
+        services.headers.set_allowance(peer, allowance_bytes);
     }
 
     fn divide_air_time(&mut self, services: &mut Services, peer: NodeId) {
@@ -358,6 +365,7 @@ impl RoleHandler for Robot {
             LinkEvent::Opened => {
                 self.passes.insert(peer, Pass::new(now));
                 self.download_meter.add_link(&services.context, &services.links[peer], &mut self.download_budget);
+                self.limit_headers(services, peer);
                 self.plan_uploads(services, peer, None);
                 self.divide_air_time(services, peer);
                 self.send_demand(services, peer);

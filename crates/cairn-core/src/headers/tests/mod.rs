@@ -91,6 +91,24 @@ fn declared_zones_and_newer_headers_go_first() {
 }
 
 #[test]
+fn an_allowance_limits_the_headers_received_and_withholds_the_claim() {
+    let mut fleet = TestFleet::new();
+    (0..2000).for_each(|_| _ = fleet.capture_observation(SCOUT, HOLE, 0));
+    fleet.run_pass(SCOUT, SATELLITE, 30);
+    fleet.run_pass(SATELLITE, STATION, 30);
+    fleet.open_link(SATELLITE, ROVER);
+    fleet.get_node(ROVER).exchange.set_allowance(SATELLITE, Some(100_000));
+    fleet.run_seconds(30);
+    assert!((100..400).contains(&fleet.get_node(ROVER).headers.len()));
+    assert!(fleet.find_completeness(ROVER, 0, HOLE).is_none());
+
+    fleet.get_node(ROVER).exchange.set_allowance(SATELLITE, None);
+    fleet.run_seconds(30);
+    assert_eq!(fleet.get_node(ROVER).headers.len(), 2000);
+    assert!(fleet.find_completeness(ROVER, 0, HOLE).is_some());
+}
+
+#[test]
 fn max_age_limits_only_speculation() {
     let mut fleet = TestFleet::new();
     let note = fleet.capture_observation(SCOUT, NOTE, 0);
