@@ -63,6 +63,14 @@ Simulated, one run each, with 60 robots, 60 satellites and station uplinks scale
 `reference` then adds 4.1 MB a day to a robot's downlink and 2.4 MB to its uplink. In `outage`, relaying takes 31 MB a day of the
 uplink. Simulating costs 14% more processor time.
 
+## Pace
+
+Headers share a stream with offers. Sent at 35% of the published rate, they held the first payload for 21.6 s on a real link
+that was ten times slower than published. A link now starts at a quarter of that rate, and at most 4 s of it are unacknowledged.
+A window of half that size carried only 57,600 of 100,000 headers in a pass whose acknowledgements took 2 s.
+
+A download budget first charged headers without stopping them. A request now states half of what is left.
+
 ## Space
 
 The first quota was a quarter of the reserve: 4,000 headers on a robot with 1 GB. Headers now take up to a tenth of a small store,

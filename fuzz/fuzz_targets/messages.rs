@@ -106,6 +106,9 @@ fn pass_event(node: &mut Node, now: i64, event: Event) {
         match action {
             Action::Send { bytes, .. } => assert!(bytes.len() <= MAX_MESSAGE_BYTES),
             Action::Commit(_) => pass_event(node, now, Event::Committed { is_durable: true }),
+            Action::WriteHeaders { id, .. } => {
+                pass_event(node, now, Event::HeadersWritten { id, result: Some(Default::default()) });
+            }
             Action::Load { aliases } => {
                 let items = ITEMS.iter().filter(|item| aliases.contains(item.alias)).cloned().collect();
                 pass_event(node, now, Event::Loaded { items });
