@@ -127,3 +127,28 @@ At 9011d9d, seed 430 failed, alone among those 10,000: a robot ended with a save
 stream, forgotten the stream's receipts after 24 cycles, and then downloaded its own observation again. Without receipts that counts as
 unsaved until a new round trip, which the run's end cut off. Faster code had only changed the timing. A robot now keeps the receipts of
 its own streams.
+
+
+## The wider search
+
+Directed tests found faults that 30,000 seeds had not, because no seed changed a manifest or a plan, filled a disk, or failed a read. Each seed
+now adds up to three *stressors* after its ordinary faults, so a seed without them is the same scenario as before. The events are rows
+of `faults.csv`, so a failure can be written out, shrunk and kept. The 37 former regression seeds are kept as the scenarios that 75d6e7e wrote;
+whether each still reaches its bug was not checked.
+
+Custody checks cannot see a planner that has stopped delivering. So after the faults each robot declares an area, and must have what
+the archive has of it by the end, unless its downlink was still busy.
+
+On the state machine of 75d6e7e, 22 of the first 400 seeds failed, about 8 of them by the mistake in the answer check that
+[promise-checker.md](promise-checker.md#routes-with-the-capacity-that-they-had) describes.
+
+| Seed | Bug | Fix |
+| --- | --- | --- |
+| 11, 96, 106 | A transfer whose read failed counted as sent until the link closed. A station also dropped a failed read of its index. | The driver reports it, and it is offered again. |
+| 44, 226, 284 | Observations stored before their kind was added were never delivered. | The index is rebuilt as after a restart. |
+| 56, 146 | The same after a retraction was undone. | The same. |
+| 220, 222 | A wiped robot never got its own archived observations back. | |
+| 868 | With relays, a slowed half-duplex link fell to a share of 5% as soon as the first upload was polled, and control traffic took all of it. | The even split lasts a second longer. |
+| 1112 | Without its exemption, the first download waited for a reserve for puts of up to a quarter of the store. | The reserve against downloads is at most a sixteenth. |
+
+Shrinking removes rows for as long as the same rule breaks. Most failures reduced to one fault and one observation, at about half a CPU minute each.

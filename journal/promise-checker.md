@@ -36,3 +36,29 @@ enough. A run in which nothing is late computes none.
   the eight with terrestrial links kept every promise. Two of the four without did not. One observation reached the third
   station 6,600 s late, and a wiped station still lacked 116 observations 3.3 cycles after its restart. In the cases that
   we traced, both other stations held the data and were running.
+
+
+## Routes with the capacity that they had
+
+The deadline over routes through robots ignored volume, and no system can meet it ([relay.md](relay.md)). The fault search excused any
+lateness on a route that could not hold *all* captures, which also excused a satellite that evicted a needed item for prefetch. Rule B
+replaces both: it searches the capacity that the run left after custody and first copies.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| What to record | A full trace is about 60 bytes per transfer. | 12 bytes per arrival in memory, reduced to sums only if some observation is late. |
+| What `cairn check` reads | The verdict itself could be stored, but then could not be checked again. | `loads.csv.gz`: sums by link or node, interval, and interval of saving. |
+| Time resolution | One sum per contact cannot tell when a permanent link had room. Sums per interval alone would offer 85% of each idle interval after a burst at 100%. | Both limits apply. |
+| Stores | Plain Dijkstra misses a route that enters a node after a full period. | Labels are stays, of which a node can have several. |
+| An origin's custody | It ends when the observation is saved, or when the origin learns of it. | The latter, because nothing may delete it sooner. |
+| A copy that a station fetches again after a loss | It is not literally a first copy. | It counts as one, because promise 2 needs it. |
+
+On the state machine of 75d6e7e, 15 of seeds 0 to 2,999 of the former search broke rule B. All 13 that were traced had satellites of 15 to
+40 MB; in most, a satellite evicted or refused an observation that it was about to deliver. Of the seven seeds known to be excused but feasible with
+`archive-only`, rule B reports 661, 1077 and 1930, and the rule for final losses reports 1993. It accepts 108, 460 and 714.
+
+A saved observation without any copy was "not checked" before. It is now a violation if a holder deleted it after news of every
+station's loss could have arrived. Without that condition, the rule would forbid a cache to evict anything.
+
+The first version of the answer check reported an answer that lacked the second best observation of a cell, whose best turned out to be
+corrupt when it was fetched. We first took those 3% of seeds for wrong clocks. A client asks again after a failed fetch, so such queries are skipped.

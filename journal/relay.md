@@ -112,3 +112,51 @@ That delays saving by hours to improve no arrival, and was not built.
 So robots relay only while at most 1,024 observations lack a receipt. They have no plan of others' contacts, and faults
 invalidate plans, so they flood. Stations publish what *is* replicated: a list of what is missing would reach the origin after
 its best pass. Offering without a summary filled the 2% share of slow half-duplex links with declined offers.
+
+
+## Robots in a fleet of any size
+
+Robots relayed only while a station could publish everything that was replicated, in at most 256 streams, so never in the mission's
+fleet. The satellite already has the receipts, so it now tells each robot what it wants, and the request only names stations.
+
+These runs used the first 9 hours of `no-backbone`, seed 1, with the planner of 75d6e7e. "Late" is rule B's count without its limit of 1,000.
+
+| Robots relay | Late | Save p50, min |
+| --- | --- | --- |
+| Nothing | 692 | 79.6 |
+| What the satellite knows to be saved | 693 | 79.6 |
+| Also unsaved observations, by archive score | 173 to 176 | 61 |
+| That, for every remote station and not only distant ones | 182 | 61.1 |
+| That, for distant ones, with those relayed before last | 175 | 60.9 |
+| Newest first | 208 | 66.8 |
+| Own observations first | 391 | 73.6 |
+| Oldest first, those relayed before last, every station | 345 | 76.3 |
+| Own first, those relayed before last, and satellites also load robots | 307 | 72.7 |
+| **Those relayed before last, then own first, then newest** | **145** | 69.2 |
+
+We had expected that only saved observations could be relayed safely, since an early save starts a deadline that other stations do not
+know of. But a satellite learns of a save one to two cycles later, when the useful passes are over.
+
+What remains is of one kind: a robot's pass was full of relays, but too many of them reached the station another way first, and rule B
+counts those bytes as free. Zero would need receipts that are hours fresher than satellites can bring.
+
+### Full satellites in the fault search
+
+Seeds 0 to 2,999 without stressors; about 750 have small satellites.
+
+| Change | Seeds that break rule B |
+| --- | --- |
+| None | 15 |
+| **Prefetch cannot displace what a station lacks; a satellite protects what it has just released; robots relay on request** | **9** |
+| That, evicting the largest relayed item first | 8 |
+| That, with copies that no plan needs in the spare class | 10 |
+
+The three changes of the second row were not measured apart, and the last two rows are within the noise, so they were not kept. In the nine,
+the satellite or the pass was full of custody and other relayed copies, some of which the station had by then.
+
+### Where the time goes without terrestrial links
+
+100 robots, 12 stations and 12 hours, with feeder links scaled to the fleet, took 3.7 CPU minutes on 75d6e7e's planner, against 1.2 with slow links.
+In a 30 s sample with a first version of the new relay, planning the load of a satellite took 39%, half of it `Schedule::rank_items`, and
+summarizing fragmented receipts 8%. Building alias sets one alias at a time was the largest single cost. Relay bookkeeping took 30%, because each link
+recomputed the hub's backlog every 5 s; the hub now does that once for all its links, and every 2 minutes when the backlog is large.

@@ -41,8 +41,9 @@ impl<'a> ReadyTimes<'a> {
         for link in links {
             let (contact, receiver) = (get_contact(link), get_contact(link).get_peer(sender));
             let periods = self.facts.availability.list_usable_periods(contact, sender);
-            let reported =
-                link.first_payload_s.map(|time_s| get_reported_time(recorder, link.contact, &periods, time_s));
+            let reported = link.first_payload_s.map(|time_s| {
+                get_reported_time(recorder, link.contact, &periods, time_s, self.facts.settings.get_tolerance_s())
+            });
             let is_earliest_possible = reported.is_some_and(|(ready_s, _)| ready_s <= contact.start_s);
             let pending: &[Pending] = match (scenario.get_role(sender), scenario.get_role(receiver)) {
                 _ if is_earliest_possible => &[],
@@ -120,8 +121,11 @@ fn get_reported_time(
     contact: u32,
     periods: &[Range<f64>],
     first_payload_s: f64,
+    tolerance_s: f64,
 ) -> (f64, Option<u32>) {
     let period = periods.iter().rfind(|period| period.start <= first_payload_s);
+    // A node with a full file system may still take a small payload, outside any usable period.
+    let period = period.filter(|period| first_payload_s <= period.end + tolerance_s);
     // An earlier connection ended before any of its departures reached the wire.
     let connections = recorder.send_orders.get(&contact).map_or(&[][..], |order| &order.first_eligible);
     let connection = connections.iter().rfind(|(time_s, _)| *time_s <= first_payload_s).or(connections.first());
