@@ -37,6 +37,7 @@ use crate::timer::Timer;
 const REQUEST_LIFETIME_CYCLES: i64 = 8;
 /// How often a link looks for observations that its node has gained, and a hub with a small backlog reads the receipts.
 const REVIEW_PERIOD_MS: i64 = 5000;
+/// The same where the sets to compare are large.
 const LARGE_BACKLOG_REVIEW_PERIOD_MS: i64 = 120_000;
 /// A robot lists observations up to this age. Hubs forget the receipts of older ones, and would request them for ever.
 const MAX_AGE_CYCLES: i64 = 24;
@@ -140,6 +141,7 @@ struct LinkState {
     has_invitation: bool,
     /// What this robot held at its last list. `None` before the first.
     reviewed: Option<AliasSet>,
+    list_timer: Timer,
     /// What this robot has listed.
     listed: AliasSet,
     /// What a robot peer has listed. `None` before its first list.
@@ -174,9 +176,12 @@ impl RobotRelay {
     pub fn receive_need(&mut self, peer: NodeId, need: &RelayNeed, held: &AliasSet) -> Result<(), ProtocolError> {
         let requested = need.requested.to_set()?.intersection(held);
         self.replicated.insert_all(&need.replicated.to_set()?);
-        self.replicated = self.replicated.intersection(held).difference(&requested);
-        self.sent = self.sent.intersection(held);
+        self.replicated.remove_all(&requested);
         let state = self.links.entry(peer).or_default();
+        if !state.has_invitation {
+            self.replicated = self.replicated.intersection(held);
+            self.sent = self.sent.intersection(held);
+        }
         state.timer = Timer::default();
         state.has_invitation = true;
         state.pending.insert_all(&requested);
@@ -266,12 +271,15 @@ impl RobotRelay {
         if !is_needed {
             return None;
         }
-        let previous = state.reviewed.replace(inventory.held().clone());
-        let gained = inventory.held().difference(previous.as_ref().unwrap_or(&AliasSet::new()));
-        let unlisted = select_recent(context, inventory, &gained);
-        if previous.is_none() || !unlisted.is_empty() {
-            link.send_bulk(Message::Relaying(unlisted.to_encoded()).into_bytes());
-            state.listed.insert_all(&unlisted);
+        let period_ms = if is_small(&state.listed) { REVIEW_PERIOD_MS } else { LARGE_BACKLOG_REVIEW_PERIOD_MS };
+        if state.list_timer.poll(context.now, period_ms) {
+            let previous = state.reviewed.replace(inventory.held().clone());
+            let gained = inventory.held().difference(previous.as_ref().unwrap_or(&AliasSet::new()));
+            let unlisted = select_recent(context, inventory, &gained);
+            if previous.is_none() || !unlisted.is_empty() {
+                link.send_bulk(Message::Relaying(unlisted.to_encoded()).into_bytes());
+                state.listed.insert_all(&unlisted);
+            }
         }
         let requested = std::mem::take(&mut state.pending);
         if !is_peer_robot {

@@ -43,6 +43,10 @@ pub struct ReceiptSummary {
 
 impl ReceiptSummary {
     fn from_receipts(mut receipts: Vec<(NodeId, RoaringBitmap)>) -> Self {
+        // Roaring combines a run container with any other kind one element at a time.
+        if receipts.iter().any(|(_, sequences)| sequences.statistics().n_array_containers > 0 && sequences.len() > 64) {
+            receipts.iter_mut().for_each(|(_, sequences)| _ = sequences.remove_run_compression());
+        }
         receipts.sort_by_cached_key(|(_, sequences)| std::cmp::Reverse(sequences.len()));
         let mut summary = Self::default();
         // The sizes of `receipted` plus `saved`, and of `redundant`, before the next receipt.

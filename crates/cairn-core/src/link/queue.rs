@@ -138,6 +138,10 @@ impl SendQueue {
         (!self.cancelled.is_empty()).then(|| std::mem::take(&mut self.cancelled))
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.count_waiting() == 0 && self.iter_outstanding().next().is_none()
+    }
+
     pub fn count_waiting(&self) -> usize {
         self.waiting.len() + self.deferred.len() + self.overflow.len()
     }
@@ -279,8 +283,13 @@ impl SendQueue {
         if self.full_window == Some((top_priority, limits.window_bytes)) {
             return None;
         }
-        let ahead = self.iter_outstanding().filter(|ranked| ranked.priority >= top_priority);
-        let mut ahead_bytes: u64 = ahead.map(|ranked| ranked.get_link_bytes().min(limits.window_bytes / 3)).sum();
+        // An offered transfer may be declined, so it counts for at most a third of the window. A granted one counts in
+        // full, so that the receiver reserves little more than the link is about to carry.
+        let is_ahead = |ranked: &&Ranked| ranked.priority >= top_priority;
+        let offered = self.offered.iter().flatten().filter(is_ahead);
+        let offered_bytes: u64 = offered.map(|ranked| ranked.get_link_bytes().min(limits.window_bytes / 3)).sum();
+        let mut ahead_bytes =
+            offered_bytes + self.granted.iter().filter(is_ahead).map(Ranked::get_link_bytes).sum::<u64>();
         if ahead_bytes > limits.window_bytes * 3 / 4 || self.offered.len() >= MAX_OUTSTANDING_OFFER_COUNT {
             self.full_window = Some((top_priority, limits.window_bytes));
             return None;

@@ -45,6 +45,8 @@ pub struct LinkLoad {
     pub waiting_bytes: u64,
     /// The part of `waiting_bytes` that is in the archive class. The rest repairs a peer, and paces nothing.
     pub archive_bytes: u64,
+    /// Whether nothing is queued at all, not even a transfer that the peer has deferred.
+    pub is_drained: bool,
 }
 
 #[derive(Default)]
@@ -112,7 +114,7 @@ impl Backbone {
             link.is_slow = is_slow;
             link.rate = load.rate;
             self.is_pacing |= is_ample && !self.has_full_robot && to_cycles(load.archive_bytes) > MAX_BACKLOG_CYCLES;
-            if load.waiting_bytes == 0 {
+            if load.is_drained {
                 link.epoch = 0;
                 link.epoch_timer = Timer::started_at(now);
             } else if link.epoch_timer.poll(now, cycle_ms / EPOCHS_PER_CYCLE) {
@@ -195,7 +197,7 @@ mod tests {
 
     fn create_load(peer: NodeId, rate: f64, backlog_cycles: f64) -> LinkLoad {
         let waiting_bytes = (rate * backlog_cycles * CYCLE_MS as f64) as u64;
-        LinkLoad { peer, rate, waiting_bytes, archive_bytes: waiting_bytes }
+        LinkLoad { peer, rate, waiting_bytes, archive_bytes: waiting_bytes, is_drained: false }
     }
 
     #[test]
@@ -244,6 +246,8 @@ mod tests {
         backbone.update_links(&loads, START, CYCLE_MS);
         let [lowest, low] = [0.0, 1e-7].map(|archive_score| backbone.compute_score(PEER, archive_score));
         backbone.update_links(&loads, START + CYCLE_MS / 8, CYCLE_MS);
+        // The peer has deferred all that waits, which must not let new items overtake it.
+        backbone.update_links(&[create_load(PEER, AMPLE_RATE, 0.0)], START + CYCLE_MS / 8, CYCLE_MS);
         assert!(low > lowest && lowest > backbone.compute_score(PEER, f32::MAX));
     }
 }

@@ -256,9 +256,8 @@ impl Station {
         let Some(link) = links.get_mut(peer) else { return };
         link.request_flush();
         for item in items {
-            let is_saved = ledger.is_saved(item.alias);
             let class = match link.peer_role() {
-                Role::Station if !is_saved && !self.backbone.is_slow(peer) => TransferClass::Archive,
+                Role::Station if !self.backbone.is_slow(peer) && !ledger.is_saved(item.alias) => TransferClass::Archive,
                 _ if self.loader.is_spare(peer, item.alias) => TransferClass::Spare,
                 _ => TransferClass::Replication,
             };

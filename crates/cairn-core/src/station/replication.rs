@@ -156,6 +156,7 @@ pub fn list_link_loads(links: &LinkTable) -> Vec<LinkLoad> {
         rate: link.budget().get_rate(),
         waiting_bytes: link.queue().get_waiting_bytes(),
         archive_bytes: link.queue().get_waiting_class_bytes(TransferClass::Archive),
+        is_drained: link.queue().is_empty(),
     };
     links.iter().filter(|link| link.is_backbone()).map(to_load).collect()
 }
