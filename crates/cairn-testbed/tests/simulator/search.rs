@@ -2,27 +2,47 @@
 
 use std::collections::HashSet;
 use std::mem::discriminant;
-use std::path::Path;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
 
-use cairn_testbed::scenario::{FaultKind, Scenario};
-use cairn_testbed::search::{Stressor, Trial, generate_trial, search_faults};
+use cairn_model::fleet::Role;
+use cairn_testbed::check::RESIDUAL_DEADLINE_RULE;
+use cairn_testbed::scenario::{FaultKind, NodeRow, Scenario};
+use cairn_testbed::search::{Stressor, Trial, Violation, generate_trial, search_faults};
 use cairn_testbed::simulator::{Defect, SimulationOptions, simulate_scenario};
 use clap::ValueEnum;
 use rayon::prelude::*;
 
 use crate::fixture::*;
 
-/// The stressors whose known failures are fixed.
-const STRESSORS: [Stressor; 0] = [];
-/// Full satellites still evict what a station lacks.
-const OPEN_RULE: &str = cairn_testbed::check::RESIDUAL_DEADLINE_RULE;
+/// Satellites with a smaller quota are full for much of a trial.
+const SMALL_SATELLITE_BYTES: u64 = 100_000_000;
+
+/// A full satellite must choose among relayed copies without knowing which will turn out to be redundant, and rule B
+/// counts those as free space. About one in 70 trials with small satellites breaks it, so this allows one in 15 of them,
+/// and no other violation.
+fn assert_no_violation(violations: &[Violation], trials: &[Trial]) {
+    let has_small_satellite = |trial: &&Trial| {
+        let is_small = |node: &NodeRow| node.role == Role::Satellite && node.storage_bytes < SMALL_SATELLITE_BYTES;
+        trial.scenario.nodes.iter().any(is_small)
+    };
+    let small_seeds: HashSet<_> = trials.iter().filter(has_small_satellite).map(|trial| trial.seed).collect();
+    let (late, others): (Vec<&Violation>, Vec<&Violation>) = violations
+        .iter()
+        .partition(|violation| violation.rule == RESIDUAL_DEADLINE_RULE && small_seeds.contains(&violation.seed));
+    assert!(others.is_empty(), "{others:#?}");
+    assert!(late.len() <= small_seeds.len().div_ceil(15), "{late:#?}");
+}
+
+fn check_seeds(seeds: Range<u64>, stressors: &[Stressor]) {
+    let thread_count = std::thread::available_parallelism().unwrap().get();
+    let violations = search_faults(seeds.clone(), stressors, thread_count, || {}).unwrap();
+    assert_no_violation(&violations, &seeds.map(|seed| generate_trial(seed, stressors)).collect::<Vec<_>>());
+}
 
 #[test]
 fn three_hundred_seeds_have_no_violation() {
-    let thread_count = std::thread::available_parallelism().unwrap().get();
-    let mut violations = search_faults(0..300, &STRESSORS, thread_count, || {}).unwrap();
-    violations.retain(|violation| violation.rule != OPEN_RULE);
-    assert_eq!(violations, []);
+    check_seeds(0..300, &[]);
 }
 
 /// Each directory is named by the seed of its run. journal/fault-search.md says what each found.
@@ -31,12 +51,13 @@ fn scenarios_that_once_failed_pass() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/regressions");
     let directories: Vec<_> = root.read_dir().unwrap().map(|entry| entry.unwrap().path()).collect();
     assert!(!directories.is_empty());
-    let violations = directories.par_iter().flat_map_iter(|directory| {
+    let load_trial = |directory: &PathBuf| {
         let name = directory.file_name().unwrap().to_str().unwrap();
-        let seed = name.split('-').next().unwrap().parse().unwrap();
-        Trial { seed, scenario: Scenario::load(directory).unwrap() }.find_violations(None)
-    });
-    assert_eq!(violations.filter(|violation| violation.rule != OPEN_RULE).collect::<Vec<_>>(), []);
+        Trial { seed: name.split('-').next().unwrap().parse().unwrap(), scenario: Scenario::load(directory).unwrap() }
+    };
+    let trials: Vec<_> = directories.iter().map(load_trial).collect();
+    let violations: Vec<_> = trials.par_iter().flat_map_iter(|trial| trial.find_violations(None)).collect();
+    assert_no_violation(&violations, &trials);
 }
 
 #[test]
