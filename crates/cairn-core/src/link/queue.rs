@@ -40,6 +40,15 @@ impl Ranked {
         get_link_bytes(self.transfer.range.end - self.transfer.range.start)
     }
 
+    /// Returns what the transfer takes of the offer window. Most count for at most a third, so that one refusal does not
+    /// idle the link. Custody counts in full, so that a satellite reserves little more than each robot is about to send.
+    fn get_window_bytes(&self, limits: LinkLimits) -> u64 {
+        match self.transfer.class {
+            TransferClass::Archive => self.get_link_bytes(),
+            _ => self.get_link_bytes().min(limits.window_bytes / 3),
+        }
+    }
+
     fn with_range(&self, range: std::ops::Range<u32>) -> Self {
         Self { priority: self.priority, transfer: Transfer { range, ..self.transfer.clone() }, is_stale: false }
     }
@@ -283,13 +292,8 @@ impl SendQueue {
         if self.full_window == Some((top_priority, limits.window_bytes)) {
             return None;
         }
-        // An offered transfer may be declined, so it counts for at most a third of the window. A granted one counts in
-        // full, so that the receiver reserves little more than the link is about to carry.
-        let is_ahead = |ranked: &&Ranked| ranked.priority >= top_priority;
-        let offered = self.offered.iter().flatten().filter(is_ahead);
-        let offered_bytes: u64 = offered.map(|ranked| ranked.get_link_bytes().min(limits.window_bytes / 3)).sum();
-        let mut ahead_bytes =
-            offered_bytes + self.granted.iter().filter(is_ahead).map(Ranked::get_link_bytes).sum::<u64>();
+        let ahead = self.iter_outstanding().filter(|ranked| ranked.priority >= top_priority);
+        let mut ahead_bytes: u64 = ahead.map(|ranked| ranked.get_window_bytes(limits)).sum();
         if ahead_bytes > limits.window_bytes * 3 / 4 || self.offered.len() >= MAX_OUTSTANDING_OFFER_COUNT {
             self.full_window = Some((top_priority, limits.window_bytes));
             return None;
@@ -314,7 +318,7 @@ impl SendQueue {
             } else if link_bytes > limits.remaining_bytes {
                 self.overflow.push(ranked);
             } else {
-                ahead_bytes += link_bytes.min(limits.window_bytes / 3);
+                ahead_bytes += ranked.get_window_bytes(limits);
                 batch.push(ranked);
             }
         }
