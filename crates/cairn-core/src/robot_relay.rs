@@ -6,7 +6,7 @@
 //!
 //! 1. The hub sends an empty [`RelayNeed`] as an invitation, if it has a use for the robot.
 //! 2. The robot lists its recent observations in `Relaying`, and later the ones that it gains.
-//! 3. The hub requests those that a distant target on its way lacks.
+//! 3. The hub requests those that a distant target on its way lacks, and the robot sends the ones that are saved.
 //!
 //! A *small backlog*, of at most [`MAX_SPARE_COUNT`] observations without a target's receipt, spreads further, since that
 //! costs little and needs no plan. The hub then requests all of it and sends the robot the rest, and two robots exchange it.
@@ -43,6 +43,8 @@ const LARGE_BACKLOG_REVIEW_PERIOD_MS: i64 = 120_000;
 const MAX_AGE_CYCLES: i64 = 24;
 /// A robot lists at most this many observations at once, the newest.
 const MAX_LISTED_COUNT: usize = 16_384;
+/// Without terrestrial links, saving an observation takes up to this long.
+const SAVE_CYCLES: i64 = 3;
 const MAX_PEER_STREAM_COUNT: usize = 1 << 18;
 
 /// The stations that the current requests name.
@@ -111,17 +113,25 @@ impl HubView {
     fn answer_list(&self, listed: &AliasSet, held: &AliasSet) -> RelayNeed {
         let unreplicated = listed.difference(&self.replicated);
         let replicated = listed.difference(&unreplicated).to_encoded();
+        let includes_unsaved = self.small_backlog.is_some() && is_small(&unreplicated);
         let useful = match &self.at_distant_targets {
-            _ if self.small_backlog.is_some() && is_small(&unreplicated) => unreplicated,
+            _ if includes_unsaved => unreplicated,
             Some(stored) => listed.difference(stored),
             None => AliasSet::new(),
         };
-        RelayNeed { requested: useful.difference(held).to_encoded(), replicated }
+        RelayNeed { requested: useful.difference(held).to_encoded(), replicated, includes_unsaved }
     }
 }
 
 fn is_small(backlog: &AliasSet) -> bool {
     backlog.len() <= MAX_SPARE_COUNT
+}
+
+/// A relayed copy of an unsaved observation can save it ahead of the stations' bookings. That starts a deadline which the
+/// first station does not know of, and which only a small backlog, on every satellite, still meets.
+fn is_probably_saved(context: &Context, inventory: &Inventory, item: &Item) -> bool {
+    let is_own = item.alias.stream.source() == context.id();
+    !inventory.custody().contains(item.alias) && (is_own || !context.is_within_cycles(item.effective_at, SAVE_CYCLES))
 }
 
 /// Returns the members of `aliases` that a robot lists.
@@ -172,9 +182,16 @@ impl RobotRelay {
         ProtocolError::check_limit("relayed_stream_count", peer_copies.count_streams(), MAX_PEER_STREAM_COUNT)
     }
 
-    /// Handles a hub's invitation or answer, on a robot that holds `held`.
-    pub fn receive_need(&mut self, peer: NodeId, need: &RelayNeed, held: &AliasSet) -> Result<(), ProtocolError> {
-        let requested = need.requested.to_set()?.intersection(held);
+    /// Handles a hub's invitation or answer.
+    pub fn receive_need(
+        &mut self,
+        context: &Context,
+        inventory: &Inventory,
+        peer: NodeId,
+        need: &RelayNeed,
+    ) -> Result<(), ProtocolError> {
+        let held = inventory.held();
+        let mut requested = need.requested.to_set()?.intersection(held);
         self.replicated.insert_all(&need.replicated.to_set()?);
         self.replicated.remove_all(&requested);
         let state = self.links.entry(peer).or_default();
@@ -184,6 +201,10 @@ impl RobotRelay {
         }
         state.timer = Timer::default();
         state.has_invitation = true;
+        if !need.includes_unsaved {
+            let items = inventory.iter_items(&requested).filter(|item| is_probably_saved(context, inventory, item));
+            requested = items.map(|item| item.alias).collect();
+        }
         state.pending.insert_all(&requested);
         Ok(())
     }

@@ -281,6 +281,9 @@ pub struct RelayNeed {
     /// The listed observations that no station needs relayed.
     #[prost(message, required, tag = "2")]
     pub replicated: EncodedAliasSet,
+    /// Whether the robot should also send those of `requested` that may not be saved yet.
+    #[prost(bool, tag = "3")]
+    pub includes_unsaved: bool,
 }
 
 /// The stations to which the sending station has open links that keep up with its new observations.

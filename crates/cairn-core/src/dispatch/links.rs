@@ -228,7 +228,9 @@ fn route_message(
         }
         Message::Headers(message) => services.headers.handle_message(peer, message, services.context.now)?,
         Message::Relaying(aliases) => services.robot_relay.receive_list(peer, &aliases.to_set()?)?,
-        Message::RelayNeed(need) => services.robot_relay.receive_need(peer, &need, services.inventory.held())?,
+        Message::RelayNeed(need) => {
+            services.robot_relay.receive_need(&services.context, &services.inventory, peer, &need)?
+        }
         Message::Announce(announced) => {
             let audit = role.get_claim_audit(services);
             gossip::request_records(
