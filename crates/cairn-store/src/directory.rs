@@ -21,7 +21,7 @@ const RESERVED_SPACE_FILE: &str = "ballast";
 const MAX_RESERVED_SPACE_BYTES: u64 = 4 << 20;
 const RESERVED_SPACE_STEP_BYTES: u64 = 16 << 10;
 /// Exceeds the generation of every index, so that the next start rebuilds it.
-const DAMAGED_GENERATION: i64 = i64::MAX;
+pub const DAMAGED_GENERATION: i64 = i64::MAX;
 
 pub fn open_or_create(path: &Path) -> io::Result<File> {
     File::options().read(true).write(true).create(true).truncate(false).open(path)

@@ -87,7 +87,8 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
         if is_rebuild_unfinished(&config.directory) {
             return Err(StoreError::from_index_damage("an earlier rebuild was interrupted"));
         }
-        if index_file.is_empty() && records.segments.find_end_address()? > 0 {
+        let was_opened = read_generation(&config.directory).is_some() || records.segments.find_end_address()? > 0;
+        if index_file.is_empty() && was_opened {
             return Err(StoreError::from_index_damage("it is missing"));
         }
         index_file.add_checksums()?;

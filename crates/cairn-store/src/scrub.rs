@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use cairn_model::storage::get_footprint_bytes;
 
 use crate::error::Result;
+use crate::index::damage::read_damaged_ranges;
 use crate::index::row::select_rows;
 use crate::packs::FIRST_PACKED_ADDRESS;
 use crate::quarantine::QuarantineSummary;
@@ -29,16 +30,20 @@ pub struct DamageReport {
     pub retained_bytes: u64,
     /// The id prefixes of the sole copies that are still indexed, but whose last read failed with a media error.
     pub unreadable_id_prefixes: Vec<u64>,
+    /// The start of each retained range whose record is unknown.
+    unidentified_addresses: Vec<u64>,
     /// Unidentified bytes may have been a sole copy.
     has_sole_copies: bool,
 }
 
 impl DamageReport {
-    /// Names the sole copies that the state machine does not know to be lost: by id prefix, or by file in the quarantine.
+    /// Names the sole copies that the state machine does not know to be lost: by id prefix, by file in the quarantine, or
+    /// by address.
     pub fn list_unreported_losses(&self) -> Vec<String> {
         let unreadable = self.unreadable_id_prefixes.iter().map(|id_prefix| format!("{id_prefix:016x}"));
-        let unidentified = self.quarantine.unidentified_files.iter().filter(|_| self.has_sole_copies);
-        unreadable.chain(unidentified.cloned()).collect()
+        let retained = self.unidentified_addresses.iter().map(|address| format!("unidentified-{address}"));
+        let unidentified = self.quarantine.unidentified_files.iter().cloned().chain(retained);
+        unreadable.chain(unidentified.filter(|_| self.has_sole_copies)).collect()
     }
 
     /// Returns one sentence per kind of damage, with what the operator can do.
@@ -53,7 +58,7 @@ impl DamageReport {
         }
         if self.quarantine.are_control_records_lost {
             warnings.push(
-                "an index rebuild lost the control records; declare any intents again, then delete \
+                "an index rebuild lost control records; declare any intents again, then delete \
                  quarantine/control-records-lost"
                     .into(),
             );
@@ -112,9 +117,13 @@ impl Store {
             }
         }
         let quarantine = volume.directory.quarantine.read_summary();
+        let retained_bytes = volume.capacity.get_retained_bytes();
+        let retained_ranges = if retained_bytes > 0 { self.read_index(read_damaged_ranges)? } else { Vec::new() };
+        let unidentified = retained_ranges.iter().filter(|range| range.alias.is_none());
         Ok(DamageReport {
             quarantine,
-            retained_bytes: volume.capacity.get_retained_bytes(),
+            retained_bytes,
+            unidentified_addresses: unidentified.map(|range| range.addresses.start).collect(),
             unreadable_id_prefixes,
             has_sole_copies: volume.directory.profile.has_sole_copies,
         })

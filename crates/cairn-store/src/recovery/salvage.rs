@@ -13,7 +13,9 @@ use cairn_model::storage::LostPayload;
 use prost::Message;
 use rusqlite::Connection;
 
-use crate::directory::{Directory, remove_if_present, sync_directory, write_file_atomically};
+use crate::directory::{
+    DAMAGED_GENERATION, Directory, read_generation, remove_if_present, sync_directory, write_file_atomically,
+};
 use crate::error::{Result, StoreError};
 use crate::index::damage::{DamagedRange, insert_damaged_range, insert_loss, read_losses};
 use crate::index::file::IndexFile;
@@ -85,6 +87,10 @@ impl Salvage {
         {
             salvage.sole_copies = list_sole_copies(connection, records);
         }
+        if connection.as_ref().is_ok_and(|connection| has_lost_commits(connection, &directory.path)) {
+            tracing::error!("the latest control records are lost");
+            directory.quarantine.mark_control_records_lost()?;
+        }
         // The control records depend on each other, so a part of them is not used.
         match connection.and_then(|connection| read_entries(&connection)) {
             Ok(entries) => salvage.entries = entries.into_iter().map(|(key, value)| Entry { key, value }).collect(),
@@ -139,4 +145,10 @@ fn list_sole_copies(connection: &Connection, records: &Records) -> Vec<SoleCopy>
         }
     }
     copies
+}
+
+fn has_lost_commits(connection: &Connection, directory: &Path) -> bool {
+    let generation = connection.query_row("SELECT generation FROM state", [], |row| row.get::<_, i64>(0));
+    let min_generation = read_generation(directory).filter(|generation| *generation != DAMAGED_GENERATION);
+    generation.is_ok_and(|generation| Some(generation) < min_generation)
 }

@@ -359,3 +359,24 @@ fn a_sparse_copy_gets_its_reserved_blocks_back() {
     drop(image.open_store());
     assert!(measure_disk_bytes(&image.path().join("ballast")) > 1 << 20);
 }
+
+#[test]
+fn a_loss_that_nothing_can_name_is_still_reported() {
+    let read_report = |disk: &Disk| disk.open_store().read_damage_report().unwrap();
+    let mut unreadable_head = fill_disk(ROBOT);
+    fail_reads(&mut unreadable_head, 0..512);
+    delete_index(&unreadable_head);
+    assert_eq!(read_report(&unreadable_head).list_unreported_losses(), ["unidentified-0"]);
+
+    let emptied = fill_disk(ROBOT);
+    fs::remove_file(emptied.path().join(SEGMENT)).unwrap();
+    delete_index(&emptied);
+    assert!(read_report(&emptied).quarantine.are_control_records_lost);
+
+    let (disk, without_log) = (fill_disk(ROBOT), Disk::new(ROBOT));
+    let store = disk.open_store();
+    commit_transaction(&store, Transaction { entries: vec![("key".into(), None)], ..Transaction::default() }).unwrap();
+    copy_directory(disk.path(), without_log.path());
+    fs::remove_file(without_log.path().join("index.sqlite-wal")).unwrap();
+    assert!(read_report(&without_log).quarantine.are_control_records_lost);
+}
