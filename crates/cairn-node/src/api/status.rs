@@ -35,8 +35,10 @@ pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
         .as_ref()
         .and_then(|archive| archive.error.as_ref())
         .map(|error| format!("the archive's object store is failing: {error}"));
-    let status = api.node.get_status().await?;
+    let mut status = api.node.get_status().await?;
     let (id, snapshot, now) = (api.node.id(), api.node.get_snapshot(), api.node.now());
+    // Listings follow the snapshot, which changes a moment later. A client that sees false here must not get 503 there.
+    status.is_catching_up |= snapshot.is_catching_up;
     let (fleet, counters, plan_expires_at) =
         (&snapshot.fleet, &status.counters, snapshot.plan.find_coverage_end(&snapshot.fleet, id, now));
     let member = &fleet.nodes[id.index()];
