@@ -95,7 +95,13 @@ impl Committer {
                 Err(error) => volume.report_index_damage(&error),
             }
         }
-        volume.run_deletions(|| effects.into_iter().for_each(|effect| self.apply_effect(effect)));
+        let frees_records = effects.iter().any(|effect| matches!(effect, Effect::Deleted(_) | Effect::MovedToPack(_)));
+        let apply_effects = || effects.into_iter().for_each(|effect| self.apply_effect(effect));
+        if frees_records {
+            volume.run_deletions(apply_effects);
+        } else {
+            apply_effects();
+        }
         self.undecided.clear();
         Ok(results)
     }
