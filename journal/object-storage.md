@@ -50,3 +50,10 @@ The rebuild first computed each observation's cells on the thread that also wait
 readers took three alternating runs from 32,000, 49,000 and 46,000 observations a second to 60,000, 65,000 and 72,000.
 What remains is SQLite's one writer, with about eight statements per observation; inserting sorted
 batches per table is the next step, and was not tried.
+
+## Not yet measured
+
+Tiering has run under kills, and on crash images of the local disk before each durable step, but not under real power losses.
+Growth from 5 to 50 million observations was not measured. By design, a start reads nothing per packed payload. What should
+break first at 550 million is the one SQLite index: its insertions by id are random, and a rebuild of it keeps the station
+from answering for hours.
