@@ -96,3 +96,21 @@ One got worse: a rate that alternates between full and a fifth every 10 s carrie
 fast growth. In the model, the share carried in the 10 s after such a recovery was 0.68 with four, 0.74 with two and 0.77 with one, and no steady case
 lost more than 0.001, so one is enough. The real link then carried 0.82, still below the old release, which raised its rate by half whenever it saw no
 queue. A cycle of four rounds, not eight, gave 0.80 with two probes, but cost 0.6% on a lossy link at its published rate, which is the common case.
+
+## The start of a link at a tenth of its rate
+
+"What it cost" guessed at loss detection. To get a distribution, we slowed every robot of the demo to a tenth (20 kbit/s at its payload scale), which gives
+36 first payloads down in three runs. Each row is on top of the last one that was kept:
+
+| Code | Median, worst |
+| --- | --- |
+| The first release | 15, 22 s |
+| The new transport | 22, 35 s |
+| A packet threshold again: twice the packets that fit in 150 ms at the published rate, and at least three. Kept. | 20, 38 s |
+| The first window from the published round trip, not from the handshake's, which a slow link inflates. Kept. | 20, 32 s |
+| A first window of six packets and two round trips; then also a narrower window during overload. Not kept. | 22 and 20 s; up to two links carried nothing |
+| Only a round that was large enough to measure the rate may set the round trip. Kept. | 16, 24 s |
+| Lower the estimate from the spread of the first few packets. Not kept: 300 ms of jitter then carried 0.70, against 0.85. | 15, 26 s |
+
+So the guess was mostly wrong. A trace showed the cause: the first messages made a round too small to measure the rate, but its queueing delay widened the
+window fivefold, and the payload that followed buried the robot's reply. Like the first release, such a link can still miss 20 s.

@@ -7,7 +7,7 @@
 use std::any::Any;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use quinn::congestion::{Controller, ControllerFactory};
@@ -24,8 +24,6 @@ struct State {
     /// Its rates are those of all the air time, so that a new share of a half-duplex link invalidates no measurement.
     estimator: RateEstimator,
     air_time_share: f64,
-    /// Counts until the estimator has measured one.
-    initial_rtt: Duration,
     /// The bytes of data sent beyond [`MAX_OVERSHOOT`] times the rate, as of `excess_updated_at`.
     excess_bytes: f64,
     excess_updated_at: Instant,
@@ -37,7 +35,6 @@ impl State {
             profile,
             estimator: RateEstimator::new(profile.get_rate_limits()),
             air_time_share: if profile.is_half_duplex { 0.5 } else { 1.0 },
-            initial_rtt: profile.estimate_rtt(),
             excess_bytes: 0.0,
             excess_updated_at: Instant::now(),
         }
@@ -61,7 +58,7 @@ impl State {
 
     fn compute_window_bytes(&self) -> f64 {
         // quinn's own round-trip time would widen the window as a queue grows, before the rate has been lowered.
-        let rtt = self.estimator.get_rtt().unwrap_or(self.initial_rtt);
+        let rtt = self.estimator.get_rtt().unwrap_or_else(|| self.profile.estimate_rtt());
         if self.excess_bytes > self.get_max_excess_bytes() {
             (self.get_rate() * rtt.as_secs_f64()).max(4.0 * PACKET_BYTES)
         } else {
@@ -89,8 +86,7 @@ impl RateController {
     pub fn restart_for(connection: &quinn::Connection, profile: LinkProfile) -> Self {
         let controller = connection.congestion_state().into_any().downcast::<Self>();
         let controller = *controller.expect("every transport configuration has a rate controller");
-        *controller.state.lock() =
-            State { initial_rtt: connection.rtt().max(profile.estimate_rtt()), ..State::new(profile) };
+        *controller.state.lock() = State::new(profile);
         controller.update_window(&controller.state.lock());
         controller
     }

@@ -169,6 +169,13 @@ impl LinkProfile {
         (1.25 + self.scale_duration(REORDERING_MS, 0).div_duration_f32(self.estimate_rtt())).min(3.0)
     }
 
+    /// Returns how many later packets must have arrived for one to count as lost at once. On a slow link with a full
+    /// queue, that is much sooner than [`Self::compute_loss_threshold`].
+    fn compute_packet_threshold(&self) -> u32 {
+        let overtaking_bytes = self.max_send_rate * self.scale_duration(2 * REORDERING_MS, 0).as_secs_f64();
+        ((overtaking_bytes / PACKET_BYTES) as u32).max(3)
+    }
+
     /// Only the dialer sends keep-alives: the acceptor's ACKs prove the other direction.
     pub fn build_transport_config(&self, is_dialer: bool) -> Arc<TransportConfig> {
         let rtt = self.estimate_rtt();
@@ -199,7 +206,7 @@ impl LinkProfile {
             .send_window(2 * MAX_WINDOW_BYTES as u64)
             // Without fairness, quinn finishes a partly sent stream before one of higher priority.
             .send_fairness(true)
-            .packet_threshold(u32::MAX)
+            .packet_threshold(self.compute_packet_threshold())
             .time_threshold(self.compute_loss_threshold())
             .initial_rtt(rtt)
             .initial_mtu(BASE_PACKET_BYTES - self.header_bytes)

@@ -138,7 +138,7 @@ impl RateEstimator {
         self.open_rounds.back().map_or_else(|| self.compute_next_rate(), |round| round.rate)
     }
 
-    /// Returns the mean time until a packet of the last finished round was acknowledged.
+    /// Returns the mean time until a packet of the last measured round was acknowledged.
     pub fn get_rtt(&self) -> Option<Duration> {
         self.rtt
     }
@@ -210,10 +210,10 @@ impl RateEstimator {
         if round.acknowledged_bytes == 0 {
             return;
         }
-        self.rtt = Some(Duration::from_secs_f64(round.delays.sum_y / round.delays.count));
         if (round.data_bytes as f64) < ROUND_BYTES / 3.0 || round.duration < self.limits.min_round_duration {
             return;
         }
+        self.rtt = Some(Duration::from_secs_f64(round.delays.sum_y / round.delays.count));
         let duration_s = round.duration.as_secs_f64();
         let sample = Sample {
             estimate: round.estimate,
