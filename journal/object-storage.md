@@ -32,7 +32,7 @@ The seeded search mixes steps, failed and altered requests, outages, restarts, i
 16 seeds passed at first; more runs failed, depending on thread timing. After damage, two plans could cover one payload.
 If the first was released while the second was uploading, the second recorded a copy for a row that was no longer local,
 and its release punched a hole at a packed address. That created a segment with a nine-digit number, through which the next
-rebuild scanned for ever. 600 seeds pass since the fix.
+rebuild scanned for ever. 3,000 seeds pass since the fix.
 
 ## Speed
 
