@@ -125,7 +125,7 @@ impl Envelope {
     pub fn to_item(&self, fleet: &Fleet) -> Item {
         let metadata = &self.header.metadata;
         let kind = fleet.model.find_kind(&metadata.kind);
-        let mut rasterizer = Rasterizer::new(fleet.model.resolution);
+        let mut rasterizer = Rasterizer::for_single_footprint(fleet.model.resolution);
         Item {
             alias: self.alias,
             id_prefix: self.id.to_prefix(),

@@ -15,6 +15,8 @@ use crate::grid::{Cell, CellMask, EARTH_RADIUS_M, Region, Resolution, TILE_CELL_
 
 /// The centres of a tile take 14 KB and about 0.1 ms to compute.
 const MAX_CACHED_TILE_COUNT: usize = 256;
+/// Enough for every tile of a small footprint.
+const SINGLE_FOOTPRINT_TILE_COUNT: usize = 4;
 
 /// Returns a bound on the distance from a cell's centre to any point of it, and to the centre of any of its descendants.
 /// Cells are up to 11% wider than the average, and descendants reach up to 5% beyond their ancestor.
@@ -206,12 +208,18 @@ fn list_existing_cells(tile: Tile) -> CellMask {
 /// Converts shapes to cells. It keeps the centres of recent tiles, so one instance should serve neighbouring shapes.
 pub struct Rasterizer {
     resolution: Resolution,
+    max_cached_tile_count: usize,
     centres_by_tile: FxHashMap<Tile, Box<TileCentres>>,
 }
 
 impl Rasterizer {
     pub fn new(resolution: Resolution) -> Self {
-        Self { resolution, centres_by_tile: FxHashMap::default() }
+        Self { resolution, max_cached_tile_count: MAX_CACHED_TILE_COUNT, centres_by_tile: FxHashMap::default() }
+    }
+
+    /// Keeps only a few tiles. A wide footprint would otherwise take 600 KB on each thread that stores one.
+    pub fn for_single_footprint(resolution: Resolution) -> Self {
+        Self { max_cached_tile_count: SINGLE_FOOTPRINT_TILE_COUNT, ..Self::new(resolution) }
     }
 
     pub fn resolution(&self) -> Resolution {
@@ -239,7 +247,8 @@ impl Rasterizer {
             Overlap::None => CellMask::default(),
             Overlap::Full => list_existing_cells(tile),
             Overlap::Partial => {
-                if self.centres_by_tile.len() >= MAX_CACHED_TILE_COUNT && !self.centres_by_tile.contains_key(&tile) {
+                if self.centres_by_tile.len() >= self.max_cached_tile_count && !self.centres_by_tile.contains_key(&tile)
+                {
                     self.centres_by_tile.clear();
                 }
                 let centres = self.centres_by_tile.entry(tile).or_insert_with(|| TileCentres::new(tile));

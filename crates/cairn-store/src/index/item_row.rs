@@ -97,10 +97,8 @@ impl ItemRow {
 
     /// Adds the covered `cells`, and returns true, if the row then has at most `max_bytes`.
     pub fn try_add_cells(&mut self, cells: &Coverage, resolution: Resolution, max_bytes: usize) -> bool {
-        if cells.len() <= max_bytes {
-            let digits = cells.iter().map(|cell| cell.0 >> count_unused_bits(resolution));
-            self.cell_deltas.extend(digits.scan(0, |previous, cell| Some(cell - std::mem::replace(previous, cell))));
-        }
+        let digits = cells.iter().map(|cell| cell.0 >> count_unused_bits(resolution));
+        self.cell_deltas.extend(digits.scan(0, |previous, cell| Some(cell - std::mem::replace(previous, cell))));
         if self.encoded_len() > max_bytes {
             self.cell_deltas.clear();
         }

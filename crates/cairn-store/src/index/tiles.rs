@@ -62,26 +62,32 @@ impl SpatialRows {
     pub fn new(item: &Item, envelope: &Envelope, resolution: Resolution, copies_header: bool) -> Self {
         let metadata = &envelope.header().metadata;
         let footprint = metadata.get_footprint();
-        let mut rasterizer = Rasterizer::new(resolution);
-        let (covered, touched) = match footprint.outline {
-            None => (item.cells.clone(), item.cells.clone()),
-            Some(_) => {
-                (footprint.compute_covered_cells(&mut rasterizer), footprint.compute_touched_cells(&mut rasterizer))
-            }
+        let mut rasterizer = Rasterizer::for_single_footprint(resolution);
+        let touched = match footprint.outline {
+            None => item.cells.clone(),
+            Some(_) => footprint.compute_touched_cells(&mut rasterizer),
         };
+        // A cell takes at least a byte, so those of a wide footprint never fit.
+        let covered = (touched.len() <= MAX_BYTES_PER_ITEM).then(|| match footprint.outline {
+            None => touched.clone(),
+            Some(_) => footprint.compute_covered_cells(&mut rasterizer),
+        });
         // The row of `payloads` leaves a long envelope out, and an outline's rows may use that space.
         let has_extra_space = footprint.outline.is_some() && envelope.as_bytes().len() > MAX_INLINE_ENVELOPE_BYTES;
         let max_bytes = MAX_BYTES_PER_ITEM + if has_extra_space { MAX_INLINE_ENVELOPE_BYTES } else { 0 };
         let get_max_row_bytes = |keys: &BTreeSet<Tile>| (max_bytes / keys.len()).saturating_sub(ROW_OVERHEAD_BYTES);
 
+        let try_add_cells = |row: &mut ItemRow, keys: &BTreeSet<Tile>| {
+            covered.as_ref().is_some_and(|cells| row.try_add_cells(cells, resolution, get_max_row_bytes(keys)))
+        };
         let mut row = ItemRow::new(item, envelope);
         let mut keys: BTreeSet<_> = touched.iter_tiles().map(|(tile, _)| tile).collect();
-        if !row.try_add_cells(&covered, resolution, get_max_row_bytes(&keys)) {
+        if !try_add_cells(&mut row, &keys) {
             keys = keys.into_iter().map(|tile| coarsen_tile(tile, resolution)).collect();
             if footprint.outline.is_some() && row.encoded_len() > get_max_row_bytes(&keys) {
                 keys = BTreeSet::from([to_anchor(Cell::from_position(item.position, resolution), resolution)]);
             }
-            row.try_add_cells(&covered, resolution, get_max_row_bytes(&keys));
+            try_add_cells(&mut row, &keys);
         }
         if copies_header {
             row.try_add_header(envelope, get_max_row_bytes(&keys));
