@@ -92,3 +92,35 @@ The roofline of 20,000 listed is about 8 ms: 3.3 for 10 MB over loopback TCP, an
 which is its id. We are at 40 to 46. The profile is flat: after the hash (10%), copying, SQLite, decoding cells, building
 candidates and the greedy selection take 4 to 8% each, and JSON with its sending 23%. Going further needs verified, ranked
 headers in memory, which a robot's 80 MB do not allow.
+
+### After the header exchange
+
+The same robot, with 3,000 wide and 27,000 small observations, then peaked at 97 MB in place of 58. Counting page faults by
+thread found three causes, each a transient allocation that the allocator kept.
+
+| Change | Before | After |
+| --- | --- | --- |
+| Copy 512 headers per write, not 4,096; measured together with exact growth of the planner's vectors | 97 MB | 82 MB |
+| The planner keeps dominated candidates in batches, without regrowing a vector: 3,000 wide thaw holes | 70 MB | 61 MB |
+| Storing one footprint keeps the centres of 4 tiles, not 45: 3,000 of the largest polygons | 93 MB | 84 MB |
+
+The polygons still miss 80 MB. About 18 MB of each figure is the program's code. The planner's index has one candidate of 48
+bytes per tile, 13 MB for 3,000 wide items; one candidate per wide item, under coarse tiles, is the next step, and was not built.
+
+### Extreme shapes
+
+| Query or change | Before | After |
+| --- | --- | --- |
+| A thin east-west polygon of 20,000 vertices: edges east of a tile are merged | 3,505 ms | 230 ms |
+| 4,000 small polygons: parts are first filtered by latitude | 799 ms | 192 ms |
+| 37,000 cells around 3,000 of the largest scans, `limit` 20: discs are tested by chords | 424 ms | 264 ms |
+| The same: the gain of a uniform word is counted at once, and flags are packed by a product | 261 ms | 191 ms |
+
+The chords made each wide put slower, from 4.3 to 6 ms, because every boundary tile also computes unit vectors. These are
+single runs, at load averages that rose from 20 to 50.
+
+### Corrections of scans
+
+A correction that was no more valuable than the scan that it corrects added nothing, so the planner had no reason to send it
+to a robot that held the wrong one. A correction now has the distinct rule whatever its kind. Its header still does not
+travel ahead, because the exchange and its completeness are organised by kind.
