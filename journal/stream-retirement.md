@@ -51,6 +51,8 @@ After a rebuild, and at the first start after the upgrade, all streams are live 
   archived. That kept 36 streams live after a rollback.
 - Foreseen, not observed: a station that was down while the others signed and retired a stream would never hear their
   receipts. It signs an idle stream again after 4, 8, 16 and more cycles, which revives it at the others.
+- That was not enough. A satellite that waited for the missing receipt asked for it at each pass, so the stream was never
+  idle, and the satellite kept custody for good (seed 51). A request now starts the same schedule.
 
 Nothing retires while any station runs 75d6e7e, which would offer every retired stream at each comparison, or while a
 station that is not revoked is down or full.

@@ -231,8 +231,13 @@ impl Archive {
     pub fn request_receipts(&mut self, view: &ArchiveView, stream: StreamId) {
         // The asker may know of a revocation that a rollback has removed from this disk.
         let current = self.incarnations.get_round().incarnation;
-        if self.streams.activate_stream(stream, view.context.now)
-            && view.find_receipt(stream, view.context.id()).is_some_and(|receipt| receipt.incarnation != current)
+        if !self.streams.activate_stream(stream, view.context.now) {
+            return;
+        }
+        let Some(receipt) = view.find_receipt(stream, view.context.id()) else { return };
+        // Repeated requests keep the stream from becoming idle, so the review of idle streams never probes it.
+        if receipt.incarnation != current
+            || !view.is_settled(stream) && self.streams.poll_probe(stream, view.context.now, view.context.cycle_ms())
         {
             self.issuer.mark_outdated(stream);
         }

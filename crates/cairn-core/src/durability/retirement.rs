@@ -25,7 +25,7 @@ use crate::timer::has_elapsed;
 
 /// Bounds the rows of one lookup, and the streams that retire in one transaction.
 const MAX_BATCH_STREAM_COUNT: usize = 8192;
-/// An idle stream that cannot retire is signed again after this many cycles, and then at doubling intervals.
+/// An unchanged stream that cannot retire is signed again after this many cycles, and then at doubling intervals.
 const FIRST_PROBE_CYCLES: i64 = 4;
 
 /// The content of [`RetiredStream::receipts`].
@@ -233,7 +233,7 @@ impl StreamTable {
         streams
     }
 
-    /// Returns whether to sign an idle stream again that lacks some station's receipt. That station may have retired the
+    /// Returns whether to sign an unchanged stream again that lacks some station's receipt. That station may have retired the
     /// stream before this one heard its receipt, and a new version makes it revive the stream.
     pub fn poll_probe(&mut self, stream: StreamId, now: Timestamp, cycle_ms: i64) -> bool {
         let Some(live) = self.live.get_mut(&stream) else { return false };
