@@ -2,6 +2,7 @@
 
 mod admission;
 mod delivery;
+mod intents;
 mod link;
 mod persistence;
 mod records;
