@@ -15,7 +15,7 @@ from typing import Any
 from cairn_client import Client
 
 REPOSITORY = Path(__file__).parent.parent
-CAIRN = os.path.abspath(os.environ.get("CAIRN_EXECUTABLE", REPOSITORY / "target/debug/cairn"))
+CAIRN = str(Path(os.environ.get("CAIRN_EXECUTABLE", REPOSITORY / "target/debug/cairn")).resolve())
 TIMEOUT_S = 90
 START = datetime(2027, 7, 1, tzinfo=UTC)
 MARKUP = "<img src=x onerror=alert(1)>"
