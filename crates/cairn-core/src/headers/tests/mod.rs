@@ -1,4 +1,5 @@
 mod harness;
+mod scale;
 
 use std::collections::BTreeMap;
 
