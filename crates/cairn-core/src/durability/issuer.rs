@@ -170,7 +170,8 @@ mod tests {
     #[test]
     fn pause_after_repeated_losses_doubles_and_still_leaves_eight_rounds_a_cycle() {
         const CYCLE_MS: i64 = 64_000;
-        let (mut issuer, mut now) = (ReceiptIssuer::default(), 0);
+        let mut issuer = ReceiptIssuer::default();
+        let mut now = 0;
         let mut pauses_s = Vec::new();
         for _ in 0..6 {
             let lost_at = now;

@@ -278,7 +278,8 @@ impl HeaderExchange {
         if let Some(word) = batch.redundant.iter().find(|word| word.index >= SEQUENCE_LIMIT / WORD_BITS) {
             return Err(AliasSetError::SequenceTooLarge(u64::from(word.index) * u64::from(WORD_BITS)).into());
         }
-        let (header_count, envelopes) = (batch.header_count, std::mem::take(&mut batch.envelopes));
+        let header_count = batch.header_count;
+        let envelopes = std::mem::take(&mut batch.envelopes);
         let allocated_bytes = get_header_allocated_bytes(header_count.into(), envelopes.len() as u64);
         let write = BatchWrite { sender, request_id, peer_kinds, batch, allocated_bytes };
         let unwritten_bytes: u64 = self.batch_writes.values().map(|write| write.allocated_bytes).sum();

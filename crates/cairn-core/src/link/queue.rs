@@ -302,7 +302,8 @@ impl SendQueue {
         let mut batch = Vec::new();
         while ahead_bytes >> self.declined_offer_count <= limits.window_bytes && batch.len() < self.offer_entry_limit {
             let Some(ranked) = self.waiting.pop() else { break };
-            let (link_bytes, transfer) = (ranked.get_link_bytes(), &ranked.transfer);
+            let link_bytes = ranked.get_link_bytes();
+            let transfer = &ranked.transfer;
             self.waiting_bytes[transfer.class as usize] -= link_bytes;
             if self
                 .space_limit
@@ -341,7 +342,8 @@ impl SendQueue {
         self.full_window = None;
         let batch = self.offered.pop_front().filter(|batch| batch.len() == reply.verdicts.len());
         let batch = batch.ok_or(ProtocolError::UnexpectedReply(reply.verdicts.len()))?;
-        let (mut held, mut ranges) = (Vec::new(), reply.ranges.iter().peekable());
+        let mut held = Vec::new();
+        let mut ranges = reply.ranges.iter().peekable();
         let previous_grant_count = self.granted.len();
         for ((index, ranked), verdict) in (0..).zip(batch).zip(&reply.verdicts) {
             match Verdict::try_from(*verdict).unwrap_or_default() {

@@ -62,7 +62,8 @@ pub fn build_forecast(
     now: Timestamp,
 ) -> Forecast {
     let scale = LevelScale::new(fleet, now);
-    let (mut forecast, mut total_bytes) = (Forecast::default(), 0);
+    let mut forecast = Forecast::default();
+    let mut total_bytes = 0;
     let mut described: BTreeMap<Tile, CellMask> = BTreeMap::new();
     for target in targets {
         let mut encoded = EncodedTarget {
@@ -79,8 +80,8 @@ pub fn build_forecast(
             let known = described.entry(*tile).or_default();
             let new_cells = CellMask(std::array::from_fn(|word| mask.0[word] & !known.0[word]));
             *known = CellMask(std::array::from_fn(|word| mask.0[word] | known.0[word]));
-            let (cells, levels) =
-                (EncodedTile::new(*tile, mask), encode_levels(*tile, &new_cells, index, fleet, &scale));
+            let cells = EncodedTile::new(*tile, mask);
+            let levels = encode_levels(*tile, &new_cells, index, fleet, &scale);
             total_bytes += cells.encoded_len() + levels.iter().map(Message::encoded_len).sum::<usize>();
             if total_bytes > MAX_FORECAST_BYTES {
                 break;
@@ -104,7 +105,8 @@ pub fn compute_region_value(
     fleet: &Fleet,
     now: Timestamp,
 ) -> f32 {
-    let (scale, values) = (LevelScale::new(fleet, now), get_level_values());
+    let scale = LevelScale::new(fleet, now);
+    let values = get_level_values();
     tiles
         .flat_map(|(tile, mask)| encode_levels(tile, &mask, index, fleet, &scale))
         .map(|held| {

@@ -107,7 +107,8 @@ impl<'a> GreedyOrder<'a> {
     /// Returns the positive gain of each receiver that has the budget for `choice`.
     fn iter_gains(&self, choice: &Choice<'a>) -> impl Iterator<Item = (u32, f32)> {
         let values = get_level_values();
-        let (value, link_bytes) = (values[usize::from(choice.level)], get_link_bytes(choice.size_bytes));
+        let value = values[usize::from(choice.level)];
+        let link_bytes = get_link_bytes(choice.size_bytes);
         let compute_gain = move |slot: &Slot| {
             slot.weight * (value - values[usize::from(self.levels[slot.level_index as usize])]).max(0.0)
         };

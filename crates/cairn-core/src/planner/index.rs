@@ -220,7 +220,8 @@ fn remove_dominated(tile: Tile, candidates: &mut Vec<Candidate>) -> Vec<Candidat
             (kind, lowest_costs) = (candidate.kind, [u32::MAX; TILE_CELL_COUNT]);
         }
         let offsets = candidate.get_offsets(tile);
-        let (cost, mut is_retained) = (candidate.size_bytes / offsets.len() as u32, false);
+        let cost = candidate.size_bytes / offsets.len() as u32;
+        let mut is_retained = false;
         for &offset in offsets.iter() {
             let lowest_cost = &mut lowest_costs[usize::from(offset)];
             is_retained |= cost < *lowest_cost;

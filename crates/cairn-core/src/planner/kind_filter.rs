@@ -22,7 +22,8 @@ pub fn exclude_kinds(forecast: &mut Forecast, targets: &[Target], fleet: &Fleet)
     }
     for (tile, entries) in tiles {
         for kind_index in 0..fleet.model.kinds.len() {
-            let (mut needed, mut excluded) = (CellMask::default(), CellMask::default());
+            let mut needed = CellMask::default();
+            let mut excluded = CellMask::default();
             for (mask, kinds) in &entries {
                 let union = if kinds.contains_index(kind_index) { &mut needed } else { &mut excluded };
                 union.0.iter_mut().zip(mask.0).for_each(|(word, added)| *word |= added);

@@ -53,8 +53,8 @@ impl TileNeed {
 
     /// Notes that the receiver holds or will get `candidate`, if that matters and `is_held` returns true.
     pub fn add_held_item(&mut self, tile: Tile, candidate: &Candidate, is_held: impl FnOnce() -> bool) {
-        let (level, offsets) =
-            (self.scale.to_level(candidate.kind_index(), candidate.key), candidate.get_offsets(tile));
+        let level = self.scale.to_level(candidate.kind_index(), candidate.key);
+        let offsets = candidate.get_offsets(tile);
         let (levels, offsets) =
             (&mut self.levels[candidate.kind_index()], offsets.iter().map(|offset| usize::from(*offset)));
         if offsets.clone().any(|offset| level > levels[offset] && self.weights[offset] > 0.0) && is_held() {

@@ -49,7 +49,8 @@ pub struct RequestedItem<'a> {
 impl RequestedPayloads {
     /// Returns what `intents` ask for. Of more than [`MAX_REQUESTED_TILE_COUNT`] tiles, those entered first count.
     pub fn from_intents<'a>(intents: impl Iterator<Item = &'a Intent>) -> Self {
-        let (mut request, mut intents) = (Self::default(), Vec::from_iter(intents));
+        let mut request = Self::default();
+        let mut intents = Vec::from_iter(intents);
         intents.sort_by_key(|intent| intent.expected_at);
         for intent in intents {
             request.named.insert_all(&intent.named);
@@ -144,12 +145,13 @@ impl RequestedPayloads {
         is_excluded: impl Fn(Alias) -> bool,
         now: Timestamp,
     ) -> Vec<RequestedItem<'a>> {
-        let (kinds, scale) = (&config.fleet.model.kinds, LevelScale::new(&config.fleet, now));
+        let kinds = &config.fleet.model.kinds;
+        let scale = LevelScale::new(&config.fleet, now);
         let mut gains = Vec::new();
         for (candidate, cell_count) in self.iter_matches(index, &config.fleet) {
             if !self.held.contains(candidate.alias()) && !is_excluded(candidate.alias()) {
-                let (kind, level) =
-                    (&kinds[candidate.kind_index()], scale.to_level(candidate.kind_index(), candidate.key));
+                let kind = &kinds[candidate.kind_index()];
+                let level = scale.to_level(candidate.kind_index(), candidate.key);
                 let value = kind.weight as f32 * get_level_values()[usize::from(level)];
                 let gain = GainRule::DISTINCT.compute_gain(value, value) * cell_count as f32;
                 gains.push((candidate, gain * config.tuning.redundant_demand));

@@ -118,11 +118,13 @@ impl<'a> SelectionBuilder<'a> {
 
     fn compare_candidates(&mut self, tile: Tile, candidates: &'a [Candidate], held: &HeldItems) {
         let (cells, first_candidate) = self.flatten_tile(tile, candidates);
-        let (mut buffer, mut count) = (std::mem::take(&mut self.improving), 0);
+        let mut buffer = std::mem::take(&mut self.improving);
+        let mut count = 0;
         buffer.resize(buffer.len().max(cells.len()), CandidateCell::default());
         // Whether a cell improves is unpredictable, so this loop, the planner's hottest, does not branch on it.
         for cell in &self.cells[cells] {
-            let (kind_index, offset) = (usize::from(cell.kind), usize::from(cell.offset));
+            let kind_index = usize::from(cell.kind);
+            let offset = usize::from(cell.offset);
             buffer[count] = *cell;
             count +=
                 usize::from((cell.level > self.need.levels[kind_index][offset]) & (self.need.weights[offset] > 0.0));
@@ -138,7 +140,8 @@ impl<'a> SelectionBuilder<'a> {
         }
         let first_level = self.order.levels.len() as u32;
         for cell in improving {
-            let (kind_index, offset) = (usize::from(cell.kind), usize::from(cell.offset));
+            let kind_index = usize::from(cell.kind);
+            let offset = usize::from(cell.offset);
             let held_level = self.need.levels[kind_index][offset];
             if cell.level <= held_level {
                 continue;
@@ -173,10 +176,11 @@ impl<'a> SelectionBuilder<'a> {
         } else if let Some(flattened) = self.flattened.get(&tile) {
             return flattened.clone();
         }
-        let (first_cell, first_candidate) = (self.cells.len(), self.choice_indexes.len());
+        let first_cell = self.cells.len();
+        let first_candidate = self.choice_indexes.len();
         for (candidate_index, candidate) in (0..).zip(candidates) {
-            let (kind, level) =
-                (candidate.kind_index() as u8, self.need.scale.to_level(candidate.kind_index(), candidate.key));
+            let kind = candidate.kind_index() as u8;
+            let level = self.need.scale.to_level(candidate.kind_index(), candidate.key);
             let to_cell = |&offset| CandidateCell { candidate_index, offset, kind, level };
             self.cells.extend(candidate.get_offsets(tile).iter().map(to_cell));
         }
@@ -226,10 +230,11 @@ impl<'a> SelectionBuilder<'a> {
                 })
             };
             let merged_indexes: Vec<_> = order.choices.into_iter().map(add_choice).collect();
-            let (first_receiver, first_level) =
-                (merged.order.receiver_budgets.len() as u32, merged.order.levels.len() as u32);
+            let first_receiver = merged.order.receiver_budgets.len() as u32;
+            let first_level = merged.order.levels.len() as u32;
             merged.slots.extend(slots.into_iter().map(|(index, slot)| {
-                let (receiver, level_index) = (first_receiver + slot.receiver, first_level + slot.level_index);
+                let receiver = first_receiver + slot.receiver;
+                let level_index = first_level + slot.level_index;
                 (merged_indexes[index as usize], Slot { receiver, level_index, ..slot })
             }));
             merged.order.receiver_budgets.extend(order.receiver_budgets);

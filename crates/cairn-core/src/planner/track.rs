@@ -64,7 +64,8 @@ impl LocalFrame {
 
     /// Returns the indexes of the `count` nearest areas, in ascending order of index.
     pub fn find_nearest_areas(&self, areas: &Areas, count: usize) -> Vec<u32> {
-        let (mut nearest, mut radius_m) = (Vec::new(), FIRST_SEARCH_RADIUS_M);
+        let mut nearest = Vec::new();
+        let mut radius_m = FIRST_SEARCH_RADIUS_M;
         while nearest.len() < count.min(areas.len()) && radius_m.is_finite() {
             nearest = self.iter_areas_within(areas, radius_m).collect();
             radius_m *= 2.0;

@@ -68,7 +68,8 @@ pub fn encode_payload_request(services: &Services, intents: &Intents) -> Bytes {
 
 /// Raises the `gains` by which the cache is evicted to what the robot's own request gives each payload.
 pub fn raise_requested_gains(services: &Services, intents: &Intents, gains: &mut Gains) {
-    let (context, request) = (&services.context, build_payload_request(services, intents));
+    let context = &services.context;
+    let request = build_payload_request(services, intents);
     for requested in request.rank_distinct(&context.config, services.inventory.index(), |_| false, context.now) {
         let gain = gains.entry(requested.item.alias).or_default();
         *gain = requested.gain.max(*gain);
@@ -91,7 +92,8 @@ fn build_payload_request(services: &Services, intents: &Intents) -> RequestedPay
 
 /// `targets` is the robot's forecast.
 pub fn build_header_interest(services: &Services, intents: &Intents, targets: &[Target]) -> HeaderInterest {
-    let (context, position) = (&services.context, services.location.get_position());
+    let context = &services.context;
+    let position = services.location.get_position();
     let fleet = context.fleet();
     let mut declared_tiles: Vec<Tile> = Vec::new();
     let mut add_region = |index: Option<u32>, region: &Region| {

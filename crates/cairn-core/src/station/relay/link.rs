@@ -72,7 +72,8 @@ impl RelayLink {
     /// Returns a score whose integer part is the rank of `item`. The fraction is pseudo-random, and each item is among
     /// the last at exactly one station. Stations that know nothing of each other's loads thus leave out different items.
     pub fn compute_score(&self, item: &Item, satellite: NodeId) -> Option<f32> {
-        let (rank, count) = (self.find_rank(item)?, self.station_count);
+        let rank = self.find_rank(item)?;
+        let count = self.station_count;
         let hash = blake3::hash(&(item.id_prefix ^ u64::from(satellite.0) << 32).to_le_bytes());
         let is_last = FxBuildHasher.hash_one(item.alias) % count == self.station_index;
         Some(f32::from(rank) + if is_last { 0.0 } else { 0.5 } + f32::from(hash.as_bytes()[0]) / 512.0)

@@ -70,7 +70,8 @@ impl Routes {
         until: Timestamp,
         is_booked: impl Fn(NodeId, Timestamp) -> bool,
     ) -> Self {
-        let (fleet, mut hops) = (&config.fleet, Vec::new());
+        let fleet = &config.fleet;
+        let mut hops = Vec::new();
         for sender in fleet.iter_role(Role::Station).chain(fleet.iter_role(Role::Satellite)) {
             for contact in
                 config.plan.iter_contacts(sender, from, until).filter(|contact| contact.get_rate_bps(sender) > 0)

@@ -160,10 +160,14 @@ impl Schedule {
     ) -> (Vec<Alias>, Vec<usize>, Vec<Copies>) {
         let mut missing = AliasSet::new();
         backlogs.iter().for_each(|backlog| missing.insert_all(&backlog.missing));
-        let (aliases, unsaved) = (Vec::from_iter(missing.iter()), missing.difference(saved));
-        let (mut unsaved, mut indexes, mut cohorts) = (unsaved.iter().peekable(), FxHashMap::default(), Vec::new());
+        let aliases = Vec::from_iter(missing.iter());
+        let unsaved = missing.difference(saved);
+        let mut unsaved = unsaved.iter().peekable();
+        let mut indexes = FxHashMap::default();
+        let mut cohorts = Vec::new();
         let find_cohort = |alias: &Alias| {
-            let (history, is_saved) = (self.histories.get(alias), unsaved.next_if_eq(alias).is_none());
+            let history = self.histories.get(alias);
+            let is_saved = unsaved.next_if_eq(alias).is_none();
             *indexes.entry((history.map(Arc::as_ptr), is_saved)).or_insert_with(|| {
                 cohorts.push(ranking.trace_copies(history, is_saved));
                 cohorts.len() - 1
@@ -225,7 +229,9 @@ impl Ranking<'_> {
 
     /// Returns what the load adds for `station`, or `None` if its receipt should have come by now.
     fn compute_gain(&self, copies: &Copies, station: NodeId, profile: &Profile) -> Option<f32> {
-        let (cycle_ms, now, index) = (self.config.fleet.cycle_ms, self.pass.now, station.index());
+        let cycle_ms = self.config.fleet.cycle_ms;
+        let now = self.pass.now;
+        let index = station.index();
         // A later holder proves a route from those at `saved_at`, whose bookings may not have arrived.
         let compute_deadline = |saved_at: Timestamp| {
             let earliest =
@@ -252,7 +258,8 @@ impl Ranking<'_> {
         let terms = ARRIVAL_WEIGHTS
             .iter()
             .map(|(offset, weight)| weight * compute_added_probability(due_at + (offset * cycle_ms as f32) as i64));
-        let (mut gain, prompt_at) = (terms.sum(), due_at - 7 * cycle_ms / 4);
+        let mut gain = terms.sum();
+        let prompt_at = due_at - 7 * cycle_ms / 4;
         if copies.saved_at.is_none_or(|time| time >= prompt_at) {
             gain += SAVE_WEIGHT * compute_added_probability(prompt_at);
         }
