@@ -147,7 +147,8 @@ On the state machine of 75d6e7e, 22 of the first 400 seeds failed, about 8 of th
 | 11, 96, 106 | A transfer whose read failed counted as sent until the link closed. A station also dropped a failed read of its index. | The driver reports it, and it is offered again. |
 | 44, 226, 284 | Observations stored before their kind was added were never delivered. | The index is rebuilt as after a restart. |
 | 56, 146 | The same after a retraction was undone. | The same. |
-| 220, 222 | A wiped robot never got its own archived observations back. | |
+| 205, 220, 222 | A wiped robot never got its own archived observations back. | Only captures newer than its demand count as held. |
+| 699 | A node whose clock was decades behind listed a retracted observation. | Fixed for that node; seed 200 is a remaining case. |
 | 868 | With relays, a slowed half-duplex link fell to a share of 5% as soon as the first upload was polled, and control traffic took all of it. | The even split lasts a second longer. |
 | 1112 | Without its exemption, the first download waited for a reserve for puts of up to a quarter of the store. | The reserve against downloads is at most a sixteenth. |
 

@@ -132,13 +132,19 @@ These runs used the first 9 hours of `no-backbone`, seed 1, with the planner of 
 | Own observations first | 391 | 73.6 |
 | Oldest first, those relayed before last, every station | 345 | 76.3 |
 | Own first, those relayed before last, and satellites also load robots | 307 | 72.7 |
-| **Those relayed before last, then own first, then newest** | **145** | 69.2 |
+| Those relayed before last, then own first, then newest | 145 | 69.2 |
 
-We had expected that only saved observations could be relayed safely, since an early save starts a deadline that other stations do not
-know of. But a satellite learns of a save one to two cycles later, when the useful passes are over.
+A satellite learns of a save one to two cycles later, when the most useful passes are over, so only unsaved observations gained much. What
+remained was a robot's pass full of relays of which too many reached the station another way first; rule B counts those bytes as free.
 
-What remains is of one kind: a robot's pass was full of relays, but too many of them reached the station another way first, and rule B
-counts those bytes as free. Zero would need receipts that are hours fresher than satellites can bring.
+We chose the last row, since these 9 hours showed no lateness under rule A. That was wrong: two days of seed 51 had 104 late under rule A, all three
+that we saw in hour 20, where earlier seeds had had at most one. An early save starts a deadline that the first station does not know of.
+**So with a large backlog, robots relay only what they know or can presume to be saved, in the order of the last row.** The first 26 hours of seed 51
+then had none late under rule A. Rule B stays broken, probably by about as much as without robots. Robots thus matter mainly for long isolations, and for a
+station that only they reach.
+
+No arrival is later with unsaved relays, and saves are 10 to 18 minutes sooner at the median, so here rule A and a user's interest disagree. To have both,
+a station would have to load each unsaved observation as if it might be saved at any moment, which was not built.
 
 ### Full satellites in the fault search
 

@@ -45,6 +45,11 @@ fn three_hundred_seeds_have_no_violation() {
     check_seeds(0..300, &[]);
 }
 
+#[test]
+fn forty_seeds_with_stressors_have_no_violation() {
+    check_seeds(0..40, Stressor::value_variants());
+}
+
 /// Each directory is named by the seed of its run. journal/fault-search.md says what each found.
 #[test]
 fn scenarios_that_once_failed_pass() {
