@@ -5,9 +5,8 @@ use std::mem::discriminant;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use cairn_model::fleet::Role;
 use cairn_testbed::check::RESIDUAL_DEADLINE_RULE;
-use cairn_testbed::scenario::{FaultKind, NodeRow, Scenario};
+use cairn_testbed::scenario::{FaultKind, Scenario};
 use cairn_testbed::search::{Stressor, Trial, Violation, generate_trial, search_faults};
 use cairn_testbed::simulator::{Defect, SimulationOptions, simulate_scenario};
 use clap::ValueEnum;
@@ -15,44 +14,36 @@ use rayon::prelude::*;
 
 use crate::fixture::*;
 
-/// Satellites with a smaller quota are full for much of a trial.
-const SMALL_SATELLITE_BYTES: u64 = 100_000_000;
+/// The seeds that still break rule B of promise 5, a known limit: their satellites are full, and keep relayed copies that
+/// turn out to be redundant. docs/guarantees.md states it.
+const KNOWN_LATE_SEEDS: [u64; 1] = [128];
+/// The same among the regression scenarios. Its route parks the observation on a robot while the satellite is full.
+const KNOWN_LATE_SCENARIO_SEEDS: [u64; 1] = [12756];
 
-/// A full satellite must choose among relayed copies without knowing which will turn out to be redundant, and rule B
-/// counts those as free space. About one in 70 trials with small satellites breaks it, so this allows one in 15 of them,
-/// and no other violation.
-fn assert_no_violation(violations: &[Violation], trials: &[Trial]) {
-    let has_small_satellite = |trial: &&Trial| {
-        let is_small = |node: &NodeRow| node.role == Role::Satellite && node.storage_bytes < SMALL_SATELLITE_BYTES;
-        trial.scenario.nodes.iter().any(is_small)
-    };
-    let small_seeds: HashSet<_> = trials.iter().filter(has_small_satellite).map(|trial| trial.seed).collect();
-    let (late, others): (Vec<&Violation>, Vec<&Violation>) = violations
-        .iter()
-        .partition(|violation| violation.rule == RESIDUAL_DEADLINE_RULE && small_seeds.contains(&violation.seed));
-    assert!(others.is_empty(), "{others:#?}");
-    assert!(late.len() <= small_seeds.len().div_ceil(15), "{late:#?}");
+/// Asserts that exactly `expected_seeds` break rule B, and that no other rule is broken.
+fn assert_only_late(violations: &[Violation], expected_seeds: &[u64]) {
+    let broken: Vec<_> = violations.iter().map(|violation| (violation.seed, violation.rule)).collect();
+    let expected: Vec<_> = expected_seeds.iter().map(|seed| (*seed, RESIDUAL_DEADLINE_RULE)).collect();
+    assert_eq!(broken, expected, "{violations:#?}");
 }
 
-fn check_seeds(seeds: Range<u64>, stressors: &[Stressor]) {
-    let thread_count = std::thread::available_parallelism().unwrap().get();
-    let violations = search_faults(seeds.clone(), stressors, thread_count, || {}).unwrap();
-    assert_no_violation(&violations, &seeds.map(|seed| generate_trial(seed, stressors)).collect::<Vec<_>>());
+fn search_seeds(seeds: Range<u64>, stressors: &[Stressor]) -> Vec<Violation> {
+    search_faults(seeds, stressors, std::thread::available_parallelism().unwrap().get(), || {}).unwrap()
 }
 
 #[test]
-fn three_hundred_seeds_have_no_violation() {
-    check_seeds(0..300, &[]);
+fn three_hundred_seeds_break_only_rule_b_on_the_known_seeds() {
+    assert_only_late(&search_seeds(0..300, &[]), &KNOWN_LATE_SEEDS);
 }
 
 #[test]
 fn forty_seeds_with_stressors_have_no_violation() {
-    check_seeds(0..40, Stressor::value_variants());
+    assert_eq!(search_seeds(0..40, Stressor::value_variants()), []);
 }
 
 /// Each directory is named by the seed of its run. journal/fault-search.md says what each found.
 #[test]
-fn scenarios_that_once_failed_pass() {
+fn scenarios_that_once_failed_break_only_rule_b_on_the_known_seeds() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/regressions");
     let directories: Vec<_> = root.read_dir().unwrap().map(|entry| entry.unwrap().path()).collect();
     assert!(!directories.is_empty());
@@ -62,7 +53,7 @@ fn scenarios_that_once_failed_pass() {
     };
     let trials: Vec<_> = directories.iter().map(load_trial).collect();
     let violations: Vec<_> = trials.par_iter().flat_map_iter(|trial| trial.find_violations(None)).collect();
-    assert_no_violation(&violations, &trials);
+    assert_only_late(&violations, &KNOWN_LATE_SCENARIO_SEEDS);
 }
 
 #[test]
