@@ -12,7 +12,7 @@ use cairn_model::alias::{Alias, AliasSet, StreamId};
 use cairn_model::chunk::get_chunk_indexes;
 use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::item::{ByteRange, CHUNK_BYTES, Item};
-use cairn_model::storage::{RestoredState, StorageClass, get_footprint_bytes};
+use cairn_model::storage::{RestoredState, StorageClass, get_allocated_bytes};
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
 
@@ -59,13 +59,13 @@ impl Backlog {
     fn add_item(&mut self, item: &Item) {
         self.item_count += 1;
         self.payload_bytes += u64::from(item.size_bytes);
-        self.allocated_bytes += get_footprint_bytes(item.size_bytes);
+        self.allocated_bytes += get_allocated_bytes(item.size_bytes);
     }
 
     fn subtract_item(&mut self, item: &Item) {
         self.item_count -= 1;
         self.payload_bytes -= u64::from(item.size_bytes);
-        self.allocated_bytes -= get_footprint_bytes(item.size_bytes);
+        self.allocated_bytes -= get_allocated_bytes(item.size_bytes);
     }
 }
 
@@ -135,7 +135,7 @@ impl Inventory {
             capacity_bytes,
             held: restored.held,
             custody: restored.custody,
-            held_bytes: restored.held_footprint_bytes,
+            held_bytes: restored.held_allocated_bytes,
             ..Self::default()
         };
         for partial in restored.partials {
@@ -236,7 +236,7 @@ impl Inventory {
     /// Returns the further space that receiving any range of an item that is not held whole would take.
     pub fn get_needed_bytes(&self, alias: Alias, size_bytes: u32) -> u64 {
         let is_counted = self.partials.contains_key(&alias) || self.reservations.contains_key(&alias);
-        if is_counted { 0 } else { get_footprint_bytes(size_bytes) }
+        if is_counted { 0 } else { get_allocated_bytes(size_bytes) }
     }
 
     /// Returns whether the payload is held or partial.
@@ -382,7 +382,7 @@ impl Inventory {
         }
         if is_new {
             self.held_generation += 1;
-            self.held_bytes += get_footprint_bytes(item.size_bytes);
+            self.held_bytes += get_allocated_bytes(item.size_bytes);
             self.insert_item(item, fleet);
         }
         is_new
@@ -410,7 +410,7 @@ impl Inventory {
             }
         }
         let partial = self.partials.entry(item.alias).or_insert_with(|| {
-            self.partial_bytes += get_footprint_bytes(item.size_bytes);
+            self.partial_bytes += get_allocated_bytes(item.size_bytes);
             Partial { item: item.clone(), chunks: RoaringBitmap::new(), written_at: now }
         });
         partial.chunks |= chunks;
@@ -419,7 +419,7 @@ impl Inventory {
 
     fn remove_partial(&mut self, alias: Alias) {
         if let Some(partial) = self.partials.remove(&alias) {
-            self.partial_bytes -= get_footprint_bytes(partial.item.size_bytes);
+            self.partial_bytes -= get_allocated_bytes(partial.item.size_bytes);
         }
     }
 
@@ -428,7 +428,7 @@ impl Inventory {
         self.remove_partial(alias);
         if self.held.remove(alias) {
             self.held_generation += 1;
-            self.held_bytes = self.held_bytes.saturating_sub(get_footprint_bytes(size_bytes));
+            self.held_bytes = self.held_bytes.saturating_sub(get_allocated_bytes(size_bytes));
         }
         self.set_class(alias, StorageClass::Cache);
         self.items.remove(&alias);
@@ -438,7 +438,7 @@ impl Inventory {
     pub fn remove_corrupt(&mut self, alias: Alias, size_bytes: u32) -> Option<CorruptPayload> {
         let is_retired = self.is_archive && !self.contains(alias) && !self.is_deleting(alias);
         if is_retired {
-            self.held_bytes = self.held_bytes.saturating_sub(get_footprint_bytes(size_bytes));
+            self.held_bytes = self.held_bytes.saturating_sub(get_allocated_bytes(size_bytes));
         } else if !self.contains(alias) {
             return None;
         }
@@ -487,7 +487,7 @@ impl Inventory {
         for item in &items {
             assert!(!self.custody.contains(item.alias), "eviction selected {}, which is in custody", item.alias);
             self.remove_payload(item.alias, item.size_bytes);
-            self.insert_deletion(item.alias, get_footprint_bytes(item.size_bytes));
+            self.insert_deletion(item.alias, get_allocated_bytes(item.size_bytes));
         }
         self.index.remove(&items);
     }
@@ -498,7 +498,7 @@ impl Inventory {
         let mut allocated_bytes = self.get_reservation(alias).map_or(0, |reservation| reservation.allocated_bytes);
         self.cancel_reservation(alias);
         if let Some(partial) = self.partials.get(&alias) {
-            allocated_bytes = get_footprint_bytes(partial.item.size_bytes);
+            allocated_bytes = get_allocated_bytes(partial.item.size_bytes);
             self.remove_partial(alias);
         }
         self.insert_deletion(alias, allocated_bytes);

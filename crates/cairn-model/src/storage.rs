@@ -71,7 +71,7 @@ impl Member {
 pub const INDEX_FOOTPRINT_BYTES: u64 = 2048;
 
 /// Returns what one payload, whole or partial, counts against [`get_capacity_bytes`], its index entry included.
-pub fn get_footprint_bytes(size_bytes: u32) -> u64 {
+pub fn get_allocated_bytes(size_bytes: u32) -> u64 {
     (u64::from(size_bytes) + u64::from(size_bytes) / 1024 + 1536).next_multiple_of(4096) + INDEX_FOOTPRINT_BYTES
 }
 
@@ -146,8 +146,8 @@ pub struct RestoredState {
     pub held: AliasSet,
     /// The whole and partial payloads in the custody class.
     pub custody: AliasSet,
-    /// The sum of [`get_footprint_bytes`] over the whole payloads, those of retired streams included.
-    pub held_footprint_bytes: u64,
+    /// The sum of [`get_allocated_bytes`] over the whole payloads, those of retired streams included.
+    pub held_allocated_bytes: u64,
     /// The items of `held` on a robot or satellite. Empty on a station, which loads what it needs after the start.
     pub items: Vec<Arc<Item>>,
     pub partials: Vec<PartialPayload>,

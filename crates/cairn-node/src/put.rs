@@ -14,7 +14,7 @@ use cairn_model::alias::Alias;
 use cairn_model::fleet::NodeId;
 use cairn_model::grid::{Cell, Region};
 use cairn_model::observation::{Metadata, ObservationId, validate_size};
-use cairn_model::storage::get_footprint_bytes;
+use cairn_model::storage::get_allocated_bytes;
 use cairn_store::{Store, StoreError, StoredPayload};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 
@@ -62,7 +62,7 @@ pub(crate) fn build_stored_event(stored: StoredPayload, sender: Option<NodeId>) 
 /// Returns whether a refused put would fit without the puts in progress.
 fn is_blocked_by_uploads(result: &Result<Admission, NodeError>) -> bool {
     matches!(result, Err(NodeError::Refused(RequestError::StorageFull { size_bytes, custody_bytes, capacity_bytes, incomplete_bytes }))
-        if *incomplete_bytes > 0 && custody_bytes + get_footprint_bytes(*size_bytes) <= *capacity_bytes)
+        if *incomplete_bytes > 0 && custody_bytes + get_allocated_bytes(*size_bytes) <= *capacity_bytes)
 }
 
 impl NodeHandle {

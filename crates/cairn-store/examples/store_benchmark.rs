@@ -17,7 +17,7 @@ use cairn_model::fleet::NodeId;
 use cairn_model::frame::Frame;
 use cairn_model::grid::{Position, Region, Resolution, compute_coverage};
 use cairn_model::observation::Metadata;
-use cairn_model::storage::{Transaction, get_capacity_bytes, get_footprint_bytes};
+use cairn_model::storage::{Transaction, get_allocated_bytes, get_capacity_bytes};
 use cairn_model::transfer::TransferClass;
 use cairn_store::{ListingFilter, ReceptionWriter, Store, StoreConfig};
 use clap::Parser;
@@ -102,12 +102,12 @@ fn measure_ingest() {
     let (mut sequences, start) = (0.., Instant::now());
     while stored_bytes < TOTAL_BYTES {
         let indexes: Vec<usize> = (receptions.len()..400).map(|_| rng.random_range(0..samples.len())).collect();
-        let needed_bytes = indexes.iter().map(|index| get_footprint_bytes(frames[*index].range.end)).sum();
+        let needed_bytes = indexes.iter().map(|index| get_allocated_bytes(frames[*index].range.end)).sum();
         let mut eviction = Transaction::default();
         while free_bytes < needed_bytes {
             let (alias, size_bytes) = held.swap_remove(rng.random_range(0..held.len()));
             eviction.deletions.insert(alias);
-            free_bytes += get_footprint_bytes(size_bytes);
+            free_bytes += get_allocated_bytes(size_bytes);
         }
         free_bytes -= needed_bytes;
         store.commit_transaction(eviction, Result::unwrap);

@@ -20,7 +20,7 @@ use cairn_model::alias::AliasSet;
 use cairn_model::envelope::Envelope;
 use cairn_model::item::Item;
 use cairn_model::storage::{
-    LostPayload, PartialPayload, RestoredState, StorageClass, StorageProfile, get_footprint_bytes,
+    LostPayload, PartialPayload, RestoredState, StorageClass, StorageProfile, get_allocated_bytes,
 };
 use roaring::RoaringBitmap;
 
@@ -344,7 +344,7 @@ impl<'a> Recovery<'a> {
             custody: read_aliases(connection, "custody")?,
             retired_item_count: read_retired_item_count(connection)?,
             changed_retired_streams: read_changed_streams(connection)?,
-            held_footprint_bytes: self.index.state.footprint_bytes,
+            held_allocated_bytes: self.index.state.footprint_bytes,
             entries: read_entries(connection)?,
             lost: read_losses(connection)?,
             headers: read_restored_headers(connection, &self.config.fleet.model)?,
@@ -353,15 +353,15 @@ impl<'a> Recovery<'a> {
         for (row, envelope) in partials {
             let item = Arc::new(envelope.to_item(&self.config.fleet));
             state.held.remove(item.alias);
-            state.held_footprint_bytes =
-                state.held_footprint_bytes.saturating_sub(get_footprint_bytes(item.size_bytes));
+            state.held_allocated_bytes =
+                state.held_allocated_bytes.saturating_sub(get_allocated_bytes(item.size_bytes));
             state.partials.push(PartialPayload { item, chunks: row.chunks.clone().unwrap_or_default() });
         }
         if !self.profile.is_archive {
             state.items = self.read_items()?;
-            let footprint_bytes: u64 = state.items.iter().map(|item| get_footprint_bytes(item.size_bytes)).sum();
+            let footprint_bytes: u64 = state.items.iter().map(|item| get_allocated_bytes(item.size_bytes)).sum();
             let aliases = state.items.iter().map(|item| item.alias);
-            if footprint_bytes != state.held_footprint_bytes || !aliases.eq(state.held.iter()) {
+            if footprint_bytes != state.held_allocated_bytes || !aliases.eq(state.held.iter()) {
                 return Err(StoreError::from_index_damage("its tables disagree on the held payloads"));
             }
         }

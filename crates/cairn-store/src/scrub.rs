@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use cairn_model::storage::get_footprint_bytes;
+use cairn_model::storage::get_allocated_bytes;
 
 use crate::error::Result;
 use crate::index::damage::read_damaged_ranges;
@@ -91,7 +91,7 @@ impl Store {
                 report.is_cycle_complete = true;
                 break;
             };
-            report.read_bytes += get_footprint_bytes(row.location.size_bytes);
+            report.read_bytes += get_allocated_bytes(row.location.size_bytes);
             match row.verify_record(&volume.records) {
                 Ok(()) => {
                     report.verified_count += 1;

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use cairn_model::alias::Alias;
 use cairn_model::envelope::Envelope;
 use cairn_model::fleet::Fleet;
-use cairn_model::storage::get_footprint_bytes;
+use cairn_model::storage::get_allocated_bytes;
 use parking_lot::{Condvar, Mutex, RwLock};
 
 use crate::capacity::{Capacity, CapacityMeter};
@@ -120,7 +120,7 @@ impl Volume {
         let unpunched = std::mem::take(&mut *self.unpunched.lock());
         unpunched.into_iter().for_each(|location| self.free_record(location));
         let size_bytes = location.size_bytes;
-        let (footprint_bytes, deadline) = (get_footprint_bytes(size_bytes), Instant::now() + SPACE_TIMEOUT);
+        let (footprint_bytes, deadline) = (get_allocated_bytes(size_bytes), Instant::now() + SPACE_TIMEOUT);
         let mut space = self.space.lock();
         loop {
             if let Some(extent) = envelope.and_then(|envelope| self.find_extent(envelope.alias())) {
@@ -208,7 +208,7 @@ impl Volume {
 
     /// Counts a whole record that has left the index, but must stay on the disk, against the capacity instead.
     pub fn retain_damaged_record(&self, location: Location) {
-        let footprint_bytes = get_footprint_bytes(location.size_bytes);
+        let footprint_bytes = get_allocated_bytes(location.size_bytes);
         self.space.lock().used_bytes -= footprint_bytes;
         self.capacity.add_retained_bytes(footprint_bytes);
     }
@@ -246,7 +246,7 @@ impl Volume {
         let mut space = self.space.lock();
         self.freed_count.fetch_add(1, Ordering::Relaxed);
         space.allocator.free_range(range);
-        space.used_bytes -= locations.iter().map(|location| get_footprint_bytes(location.size_bytes)).sum::<u64>();
+        space.used_bytes -= locations.iter().map(|location| get_allocated_bytes(location.size_bytes)).sum::<u64>();
         self.space_freed.notify_all();
         true
     }

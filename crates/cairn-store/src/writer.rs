@@ -11,7 +11,7 @@ use cairn_model::frame::{Frame, validate_range};
 use cairn_model::item::{ByteRange, Item};
 use cairn_model::observation::{Header, Metadata, ObservationId, validate_size};
 use cairn_model::record::Signer;
-use cairn_model::storage::{StorageClass, get_footprint_bytes};
+use cairn_model::storage::{StorageClass, get_allocated_bytes};
 
 use crate::change::{Change, FinishedWrite, Outcome};
 use crate::chunking::{ChunkSplitter, PayloadHasher};
@@ -79,7 +79,7 @@ impl RangeWriter {
         result.map_err(StoreError::from).inspect_err(|error| {
             if error.is_storage_full() {
                 let used_bytes = self.store.get_used_bytes();
-                volume.capacity.record_failed_write(used_bytes - get_footprint_bytes(extent.location.size_bytes));
+                volume.capacity.record_failed_write(used_bytes - get_allocated_bytes(extent.location.size_bytes));
             }
         })
     }

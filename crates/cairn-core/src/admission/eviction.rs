@@ -5,7 +5,7 @@
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::item::Item;
-use cairn_model::storage::get_footprint_bytes;
+use cairn_model::storage::get_allocated_bytes;
 use cairn_model::transfer::TransferClass;
 
 use crate::inventory::Inventory;
@@ -90,7 +90,7 @@ pub fn get_surplus_bytes(inventory: &Inventory) -> u64 {
 }
 
 pub fn sum_allocated_bytes(victims: &[Victim]) -> u64 {
-    victims.iter().map(|victim| get_footprint_bytes(victim.size_bytes)).sum()
+    victims.iter().map(|victim| get_allocated_bytes(victim.size_bytes)).sum()
 }
 
 /// Returns the prefix of `ranked` that frees `shortfall_bytes`, and up to `batch_bytes` more.
@@ -104,7 +104,7 @@ pub fn select_victims(ranked: &[Victim], shortfall_bytes: u64, batch_bytes: u64)
             _ => batch_bytes,
         };
         let is_needed = freed_bytes < shortfall_bytes + extra_bytes;
-        freed_bytes += get_footprint_bytes(victim.size_bytes);
+        freed_bytes += get_allocated_bytes(victim.size_bytes);
         is_needed
     };
     &ranked[..ranked.iter().take_while(is_needed).count()]

@@ -4,7 +4,7 @@ use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::Role;
 use cairn_model::item::ByteRange;
 use cairn_model::message::{OfferEntry, Verdict};
-use cairn_model::storage::{StorageClass, get_footprint_bytes};
+use cairn_model::storage::{StorageClass, get_allocated_bytes};
 use cairn_model::transfer::TransferClass;
 
 use super::eviction::{Eviction, SpaceRequest, get_surplus_bytes};
@@ -93,7 +93,7 @@ impl OfferView<'_> {
 pub fn compute_space_request(view: &OfferView, entries: &[OfferEntry]) -> Option<SpaceRequest> {
     let OfferView { context, inventory, .. } = view;
     let reserved_bytes = view.limits.reserved_bytes;
-    let offered_bytes: u64 = entries.iter().map(|entry| get_footprint_bytes(entry.size_bytes)).sum();
+    let offered_bytes: u64 = entries.iter().map(|entry| get_allocated_bytes(entry.size_bytes)).sum();
     if offered_bytes + reserved_bytes <= inventory.get_free_bytes() {
         return None;
     }

@@ -8,7 +8,7 @@ use cairn_model::fleet::{NodeId, Role};
 use cairn_model::item::CHUNK_BYTES;
 use cairn_model::message::OfferEntry;
 use cairn_model::record::Record;
-use cairn_model::storage::{LostPayload, StorageClass, Transaction, get_footprint_bytes};
+use cairn_model::storage::{LostPayload, StorageClass, Transaction, get_allocated_bytes};
 use cairn_model::transfer::TransferClass;
 
 use super::headers;
@@ -79,7 +79,7 @@ pub fn change_capacity(services: &mut Services, role: &mut dyn RoleHandler, capa
     let has_grown = capacity_bytes > services.inventory.capacity_bytes();
     services.inventory.set_capacity_bytes(capacity_bytes);
     // The status must show a full file system before anything is refused, and an emptied one before the next put.
-    let is_full = services.inventory.get_custody_bytes() + get_footprint_bytes(CHUNK_BYTES) > capacity_bytes;
+    let is_full = services.inventory.get_custody_bytes() + get_allocated_bytes(CHUNK_BYTES) > capacity_bytes;
     if is_full || has_grown {
         services.admission.set_full(is_full);
     }

@@ -24,7 +24,7 @@ use cairn_model::item::{ByteRange, Item};
 use cairn_model::message::{Message, ProtocolError, RecordVersion};
 use cairn_model::record::{Record, RecordKind};
 use cairn_model::record_body::{Demand, LeaseRenewal, StoredDownloads};
-use cairn_model::storage::{StorageClass, Transaction, get_footprint_bytes};
+use cairn_model::storage::{StorageClass, Transaction, get_allocated_bytes};
 use cairn_model::transfer::TransferClass;
 use prost::Message as _;
 
@@ -273,7 +273,7 @@ impl Robot {
     /// Answers the waiting puts in order, until one must wait for an eviction.
     fn answer_puts(&mut self, services: &mut Services) {
         while let Some(PendingPut { request, size_bytes }) = services.admission.peek_put() {
-            let needed_bytes = get_footprint_bytes(size_bytes);
+            let needed_bytes = get_allocated_bytes(size_bytes);
             let mut status = self.make_custody_space(services, needed_bytes, needed_bytes);
             if status == SpaceStatus::Settled
                 && needed_bytes > services.inventory.get_free_bytes()

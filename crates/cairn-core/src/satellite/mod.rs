@@ -14,7 +14,7 @@ use cairn_model::item::Item;
 use cairn_model::message::{Message, Offer, OfferEntry, ProtocolError, RecordVersion};
 use cairn_model::record::RecordKind;
 use cairn_model::record_body::{Booking, LeaseRenewal};
-use cairn_model::storage::{StorageClass, get_footprint_bytes};
+use cairn_model::storage::{StorageClass, get_allocated_bytes};
 use cairn_model::transfer::TransferClass;
 use prost::Message as _;
 
@@ -141,7 +141,7 @@ impl Satellite {
         {
             self.turns.record_refusal(
                 peer,
-                get_footprint_bytes(entry.size_bytes),
+                get_allocated_bytes(entry.size_bytes),
                 inventory.capacity_bytes(),
                 context.now,
             );

@@ -1,7 +1,7 @@
 use cairn_model::fleet::NodeId;
 use cairn_model::item::CHUNK_BYTES;
 use cairn_model::message::{Message, Offer, OfferEntry, Reply, Verdict};
-use cairn_model::storage::{RestoredState, StorageClass, get_capacity_bytes, get_footprint_bytes};
+use cairn_model::storage::{RestoredState, StorageClass, get_allocated_bytes, get_capacity_bytes};
 use cairn_model::transfer::TransferClass;
 
 use super::harness::*;
@@ -12,7 +12,7 @@ use crate::driver::{Action, Event, Intent};
 #[test]
 fn nearly_full_satellite_evicts_cache_ahead_of_any_offer() {
     let config = NodeConfig { storage_bytes: 20_000_000, ..create_config(SATELLITE, create_fleet()) };
-    let full_count = (get_capacity_bytes(config.storage_bytes) / get_footprint_bytes(SIZE_BYTES)) as u32;
+    let full_count = (get_capacity_bytes(config.storage_bytes) / get_allocated_bytes(SIZE_BYTES)) as u32;
     for (class, item_count, is_eviction_expected) in [
         (StorageClass::Cache, full_count - 5, false),
         (StorageClass::Cache, full_count - 1, true),
@@ -29,7 +29,7 @@ fn nearly_full_satellite_evicts_cache_ahead_of_any_offer() {
 
 /// Returns a node with a link to `peer` and space for exactly 20 items.
 fn create_small_node(id: NodeId, peer: NodeId) -> Harness {
-    let (mut harness, storage_bytes) = (Harness::new(id), 20 * get_footprint_bytes(SIZE_BYTES) * 4 / 3 + 4);
+    let (mut harness, storage_bytes) = (Harness::new(id), 20 * get_allocated_bytes(SIZE_BYTES) * 4 / 3 + 4);
     let config = NodeConfig { storage_bytes, ..create_config(id, create_fleet()) };
     harness.node = Node::new(config, RestoredState::default(), START);
     harness.open_link(peer);
@@ -54,7 +54,7 @@ fn refusal_states_the_size_that_eviction_would_admit() {
     (0..15).for_each(|sequence| satellite.store_in_custody(sequence));
     (15..20).for_each(|sequence| satellite.store_range(sequence, 0..SIZE_BYTES, StorageClass::Cache, Some(STATION)));
     let entry = OfferEntry::new(create_alias(20), 10 * SIZE_BYTES, &(0..CHUNK_BYTES), TransferClass::Archive);
-    assert_eq!(pass_offer(&mut satellite, ROBOT, entry).free_bytes / get_footprint_bytes(SIZE_BYTES), 5);
+    assert_eq!(pass_offer(&mut satellite, ROBOT, entry).free_bytes / get_allocated_bytes(SIZE_BYTES), 5);
 }
 
 #[test]
@@ -140,7 +140,7 @@ fn delivery_does_not_take_the_space_that_a_waiting_put_needs() {
 fn delivery_does_not_take_the_space_that_pinned_payloads_gave_up_for_puts() {
     let mut robot = Harness::new(SECOND_ROBOT);
     let config = NodeConfig { storage_bytes: 20_000_000, ..robot.config.clone() };
-    let item_count = (get_capacity_bytes(config.storage_bytes) / get_footprint_bytes(SIZE_BYTES)) as u32;
+    let item_count = (get_capacity_bytes(config.storage_bytes) / get_allocated_bytes(SIZE_BYTES)) as u32;
     robot.node = Node::new(config, RestoredState::default(), START);
     robot.open_link(SATELLITE);
     for sequence in 0..item_count {
@@ -162,7 +162,7 @@ fn delivery_does_not_take_the_space_that_pinned_payloads_gave_up_for_puts() {
 #[test]
 fn robot_evicts_ahead_of_its_next_puts_only_after_a_query() {
     let config = NodeConfig { storage_bytes: 20_000_000, ..Harness::new(SECOND_ROBOT).config };
-    let item_count = (get_capacity_bytes(config.storage_bytes) / get_footprint_bytes(SIZE_BYTES)) as u32 - 2;
+    let item_count = (get_capacity_bytes(config.storage_bytes) / get_allocated_bytes(SIZE_BYTES)) as u32 - 2;
     for is_queried in [false, true] {
         let (mut robot, mut actions) = (Harness::new(SECOND_ROBOT), Vec::new());
         robot.node = Node::new(config.clone(), RestoredState::default(), START);

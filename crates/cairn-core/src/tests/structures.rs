@@ -10,7 +10,7 @@ use cairn_model::item::{CHUNK_BYTES, Item};
 use cairn_model::message::{Reply, Verdict};
 use cairn_model::plan::{Contact, ContactPlan};
 use cairn_model::priority_queue::PriorityQueue;
-use cairn_model::storage::{StorageClass, get_footprint_bytes};
+use cairn_model::storage::{StorageClass, get_allocated_bytes};
 use cairn_model::transfer::TransferClass;
 use geo::Rect;
 use proptest::collection::{btree_set, vec};
@@ -242,7 +242,7 @@ proptest! {
                 _ => inventory.cancel_reservation(alias),
             }
             let counted = (0..4).map(create_alias).filter(|alias| inventory.contains(*alias) || inventory.get_reservation(*alias).is_some());
-            prop_assert_eq!(inventory.get_used_bytes(), counted.count() as u64 * get_footprint_bytes(SIZE_BYTES));
+            prop_assert_eq!(inventory.get_used_bytes(), counted.count() as u64 * get_allocated_bytes(SIZE_BYTES));
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use cairn_model::alias::AliasSet;
 use cairn_model::envelope::Envelope;
-use cairn_model::storage::get_footprint_bytes;
+use cairn_model::storage::get_allocated_bytes;
 use rusqlite::Connection;
 
 use super::read::read_alias_set;
@@ -21,7 +21,7 @@ pub fn check_consistency(connection: &Connection) -> Result<()> {
     let (mut aliases, mut footprint_bytes) = (AliasSet::new(), 0);
     visit_rows(connection, "", [], |row| {
         aliases.insert(row.location.alias);
-        footprint_bytes += get_footprint_bytes(row.location.size_bytes);
+        footprint_bytes += get_allocated_bytes(row.location.size_bytes);
     })?;
     let stored_footprint_bytes: i64 =
         connection.query_row("SELECT footprint_bytes FROM state", [], |row| row.get(0))?;

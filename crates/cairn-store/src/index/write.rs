@@ -8,7 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use cairn_model::alias::{Alias, AliasSet, StreamId};
 use cairn_model::envelope::Envelope;
 use cairn_model::item::Item;
-use cairn_model::storage::{StorageClass, StorageProfile, get_footprint_bytes};
+use cairn_model::storage::{StorageClass, StorageProfile, get_allocated_bytes};
 use cairn_model::value::ValueModel;
 use roaring::RoaringBitmap;
 use rusqlite::{Connection, OptionalExtension, Params, TransactionBehavior, params};
@@ -207,7 +207,7 @@ impl IndexChange<'_> {
         model: &ValueModel,
     ) -> Result<()> {
         self.state.generation += 1;
-        self.state.footprint_bytes += get_footprint_bytes(item.size_bytes);
+        self.state.footprint_bytes += get_allocated_bytes(item.size_bytes);
         let (arrival, location) = (self.state.generation, Location::new(envelope, address));
         let inline_envelope = Some(envelope.as_bytes().clone())
             .filter(|bytes| bytes.len() <= MAX_INLINE_ENVELOPE_BYTES || address >= FIRST_PACKED_ADDRESS);
@@ -262,7 +262,7 @@ impl IndexChange<'_> {
 
     /// Removes `row` and keeps its alias's class, for a row that is about to be replaced.
     pub fn remove_row(&mut self, row: &PayloadRow) -> Result<()> {
-        self.state.footprint_bytes -= get_footprint_bytes(row.location.size_bytes);
+        self.state.footprint_bytes -= get_allocated_bytes(row.location.size_bytes);
         let mut statement =
             self.connection.prepare_cached("SELECT captured_at, all_tiles FROM payloads WHERE arrival = ?")?;
         let (captured_at, all_tiles): (_, Vec<u8>) = statement.query_row([row.arrival], |row| row.try_into())?;
@@ -274,7 +274,7 @@ impl IndexChange<'_> {
     pub fn delete_payload(&mut self, row: &PayloadRow) -> Result<()> {
         self.remove_row(row)?;
         if row.is_packed() {
-            add_packed_totals(self.connection, -1, -get_footprint_bytes(row.location.size_bytes).cast_signed())?;
+            add_packed_totals(self.connection, -1, -get_allocated_bytes(row.location.size_bytes).cast_signed())?;
         } else if self.profile.is_archive {
             self.execute("DELETE FROM packed_copies WHERE arrival = ?", [row.arrival])?;
         }

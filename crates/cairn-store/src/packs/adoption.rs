@@ -3,7 +3,7 @@
 use cairn_model::alias::AliasSet;
 use cairn_model::envelope::Envelope;
 use cairn_model::item::Item;
-use cairn_model::storage::{StorageClass, get_footprint_bytes};
+use cairn_model::storage::{StorageClass, get_allocated_bytes};
 
 use super::{PackEntry, StoredPack, add_packed_totals, get_pack_addresses};
 use crate::change::Group;
@@ -59,7 +59,7 @@ fn insert_pack(group: &mut Group, stored: &StoredPack, entries: &[(Item, PackEnt
             None => {
                 group.index.insert_row(envelope, item, address, None, &fleet.model)?;
                 aliases.insert(item.alias);
-                footprint_bytes += get_footprint_bytes(item.size_bytes);
+                footprint_bytes += get_allocated_bytes(item.size_bytes);
             }
             Some(row) if is_local_copy(&row, envelope) => {
                 insert_copy.execute([address.cast_signed(), row.arrival])?;

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use cairn_model::chunk::get_chunk_indexes;
-use cairn_model::storage::get_footprint_bytes;
+use cairn_model::storage::get_allocated_bytes;
 
 use super::upload::insert_plan;
 use super::{IndexedPack, add_packed_totals, find_pack, get_address_parameters, get_pack_number};
@@ -82,7 +82,7 @@ fn move_rows_to_pack(group: &mut Group, number: u32) -> Result<()> {
         freed.push(local);
     }
     connection.execute("DELETE FROM packed_copies WHERE address >= ? AND address < ?", parameters)?;
-    let footprint_bytes: u64 = freed.iter().map(|location| get_footprint_bytes(location.size_bytes)).sum();
+    let footprint_bytes: u64 = freed.iter().map(|location| get_allocated_bytes(location.size_bytes)).sum();
     add_packed_totals(connection, freed.len() as i64, footprint_bytes.cast_signed())?;
     group.effects.push(Effect::MovedToPack(freed));
     Ok(())

@@ -6,7 +6,7 @@ use std::{fs, io};
 
 use cairn_model::fleet::NodeId;
 use cairn_model::item::CHUNK_BYTES;
-use cairn_model::storage::{RestoredState, Transaction, get_footprint_bytes};
+use cairn_model::storage::{RestoredState, Transaction, get_allocated_bytes};
 use cairn_model::transfer::TransferClass::Archive;
 use cairn_store::{DurableStep, Store};
 
@@ -52,7 +52,7 @@ fn check_recovery(disk: &Disk) -> RestoredState {
     let (store, state) = disk.restore_store();
     let payload_count = state.held.len() + state.partials.len() as u64;
     assert!(
-        measure_disk_bytes(&disk.path().join("segments")) <= payload_count * get_footprint_bytes(SIZE_BYTES) + 16_384
+        measure_disk_bytes(&disk.path().join("segments")) <= payload_count * get_allocated_bytes(SIZE_BYTES) + 16_384
     );
     put_sample(&store, &create_sample(9)).unwrap();
     assert_eq!(store.scrub_payloads(u64::MAX).unwrap().verified_count, payload_count + 1);

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use cairn_model::item::CHUNK_BYTES;
 use cairn_model::observation::Metadata;
-use cairn_model::storage::{get_capacity_bytes, get_footprint_bytes};
+use cairn_model::storage::{get_allocated_bytes, get_capacity_bytes};
 use cairn_model::transfer::TransferClass;
 use cairn_store::StoreError;
 use rand::prelude::*;
@@ -24,7 +24,7 @@ fn the_disk_stays_within_the_quota_and_admits_what_the_accounting_does() {
         let properties = format!("{{{:width$}}}", "", width = if sequence % 8 == 0 { 1022 } else { 220 });
         let metadata = Metadata { properties, radius_mm: 1_450_000, ..create_metadata(sequence) };
         let mut evicted = Vec::new();
-        while free_bytes < get_footprint_bytes(size_bytes) {
+        while free_bytes < get_allocated_bytes(size_bytes) {
             let (sequence, footprint_bytes) = held.swap_remove(rng.random_range(0..held.len()));
             evicted.push(sequence);
             free_bytes += footprint_bytes;
@@ -33,8 +33,8 @@ fn the_disk_stays_within_the_quota_and_admits_what_the_accounting_does() {
         let transaction = cairn_model::storage::Transaction { deletions: create_set(evicted), ..Default::default() };
         store.commit_transaction(transaction, drop);
         receive_sample(&store, &Sample::with_metadata(sequence, size_bytes, metadata)).unwrap();
-        held.push((sequence, get_footprint_bytes(size_bytes)));
-        free_bytes -= get_footprint_bytes(size_bytes);
+        held.push((sequence, get_allocated_bytes(size_bytes)));
+        free_bytes -= get_allocated_bytes(size_bytes);
         let disk_bytes = measure_disk_bytes(disk.path());
         assert!(disk_bytes + free_bytes <= STORAGE_BYTES, "{disk_bytes} bytes after sequence {sequence}");
     }

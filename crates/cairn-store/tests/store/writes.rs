@@ -3,7 +3,7 @@
 use std::fs;
 
 use cairn_model::item::CHUNK_BYTES;
-use cairn_model::storage::{StorageClass, Transaction, get_footprint_bytes};
+use cairn_model::storage::{StorageClass, Transaction, get_allocated_bytes};
 use cairn_model::transfer::TransferClass::{Archive, Delivery};
 use cairn_store::{ListingFilter, Store, StoreConfig, StoreError};
 
@@ -39,7 +39,7 @@ fn puts_survive_a_restart() {
     let (store, state) = disk.restore_store();
     assert_eq!(state.items, items);
     assert_eq!((state.held, state.custody), (create_set(sizes), create_set(sizes)));
-    assert_eq!(state.held_footprint_bytes, sizes.map(get_footprint_bytes).iter().sum::<u64>());
+    assert_eq!(state.held_allocated_bytes, sizes.map(get_allocated_bytes).iter().sum::<u64>());
     for sample in samples {
         let reader = store.open_verified_payload(sample.envelope.id()).unwrap().unwrap();
         assert_eq!(reader.to_frame(Archive), sample.to_frame(sample.get_range(), Archive));
@@ -79,7 +79,7 @@ fn ranges_are_forwarded_and_assembled_across_restarts() {
     assert!(!receive_range(&disk.open_store(), &sample, tail.clone(), Archive).unwrap().is_complete);
 
     let (store, state) = disk.restore_store();
-    assert_eq!((state.held.len(), state.held_footprint_bytes, state.custody), (0, 0, create_set([0])));
+    assert_eq!((state.held.len(), state.held_allocated_bytes, state.custody), (0, 0, create_set([0])));
     assert_eq!(state.partials[0].chunks, [3, 4].into());
     check_range(&store, &sample, tail).unwrap();
     assert!(matches!(check_sample(&store, &sample), Err(StoreError::NotHeld(_))));

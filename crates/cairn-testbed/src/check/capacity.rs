@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use cairn_model::fleet::NodeId;
 use cairn_model::plan::Contact;
-use cairn_model::storage::{get_capacity_bytes, get_footprint_bytes};
+use cairn_model::storage::{get_allocated_bytes, get_capacity_bytes};
 
 use super::{FIRST_PAYLOAD_LIMIT_S, Input};
 use crate::run::Time;
@@ -49,7 +49,7 @@ impl<'a> Load<'a> {
         Self {
             input,
             from_s: from.to_seconds(),
-            total_bytes: captures.map(|capture| get_footprint_bytes(capture.size_bytes)).sum(),
+            total_bytes: captures.map(|capture| get_allocated_bytes(capture.size_bytes)).sum(),
         }
     }
 

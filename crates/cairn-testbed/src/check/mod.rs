@@ -3,13 +3,13 @@
 mod capacity;
 mod consistency;
 mod deadline;
+mod first_payload_deadline;
 mod header_trace;
 mod never_blocked;
 mod never_lost;
+mod replication_deadline;
 mod residual;
 mod saved;
-mod twenty_seconds;
-mod two_cycles;
 mod verdict;
 
 use std::sync::LazyLock;
@@ -17,10 +17,10 @@ use std::sync::LazyLock;
 use cairn_model::fleet::{NodeId, Role};
 use rayon::prelude::*;
 
+pub use first_payload_deadline::FIRST_PAYLOAD_LIMIT_S;
 pub use never_lost::FINAL_LOSS_RULE;
+pub use replication_deadline::REPLICATION_DEADLINE_RULE;
 pub use residual::RESIDUAL_DEADLINE_RULE;
-pub use twenty_seconds::FIRST_PAYLOAD_LIMIT_S;
-pub use two_cycles::REPLICATION_DEADLINE_RULE;
 pub use verdict::{Promise, Verdict, Verdicts, Violations};
 
 use self::deadline::Deadlines;
@@ -82,8 +82,8 @@ impl<'a> Input<'a> {
             Promise::Saved => saved::validate_run(self),
             Promise::NeverLost => never_lost::validate_run(self),
             Promise::NeverBlocked => never_blocked::validate_run(self),
-            Promise::TwentySeconds => twenty_seconds::validate_run(self),
-            Promise::TwoCycles => two_cycles::validate_run(self),
+            Promise::TwentySeconds => first_payload_deadline::validate_run(self),
+            Promise::TwoCycles => replication_deadline::validate_run(self),
         }
     }
 

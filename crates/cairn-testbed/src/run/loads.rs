@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use cairn_model::fleet::{NodeId, Role};
-use cairn_model::storage::get_footprint_bytes;
+use cairn_model::storage::get_allocated_bytes;
 use cairn_model::transfer::TransferClass;
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
@@ -176,7 +176,7 @@ impl Totals<'_> {
             return;
         }
         let footprint_bytes =
-            get_footprint_bytes(self.facts.scenario.observations[observation as usize].size_bytes) as i64;
+            get_allocated_bytes(self.facts.scenario.observations[observation as usize].size_bytes) as i64;
         let key = LoadKey { contact: None, node, time: self.round_down(period.start), saved: self.round_down(saved) };
         *self.bytes.entry(key).or_default() += footprint_bytes;
         if period.end != Time::NEVER {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use cairn_model::fleet::{NodeId, Role};
-use cairn_model::storage::{get_capacity_bytes, get_footprint_bytes};
+use cairn_model::storage::{get_allocated_bytes, get_capacity_bytes};
 use rustc_hash::FxHashMap;
 
 use super::facts::Facts;
@@ -95,7 +95,7 @@ impl<'a> ReadyTimes<'a> {
             .find(|(entry, ready_s)| {
                 let limit_s = get_limit_s(*ready_s);
                 let size_bytes = scenario.observations[entry.observation as usize].size_bytes;
-                let footprint_bytes = get_footprint_bytes(settings.scale_size(size_bytes));
+                let footprint_bytes = get_allocated_bytes(settings.scale_size(size_bytes));
                 limit_s <= period.end.min(entry.until.to_seconds())
                     && f64::from(size_bytes) <= bytes_per_s * (contact.end_s - limit_s)
                     && footprint_bytes <= compute_free_bytes(*ready_s)

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use cairn_model::fleet::{NodeId, Role};
-use cairn_model::storage::{StorageClass, get_footprint_bytes};
+use cairn_model::storage::{StorageClass, get_allocated_bytes};
 use roaring::RoaringBitmap;
 
 use super::gauge::Gauge;
@@ -196,7 +196,7 @@ impl Replay<'_> {
         let periods = copies.iter().map(|copy| (copy.observation, copy.stored..copy.removed));
         let footprints = periods.chain(custody_periods.iter().cloned()).map(|(observation, period)| {
             let size_bytes = self.scenario.observations[observation as usize].size_bytes;
-            (get_footprint_bytes(self.settings.scale_size(size_bytes)), period)
+            (get_allocated_bytes(self.settings.scale_size(size_bytes)), period)
         });
         let mut occupancy = Gauge::new(self.end, footprints);
         // A rollback restores payloads that had been deleted, and no event says so.

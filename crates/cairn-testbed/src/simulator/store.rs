@@ -9,8 +9,8 @@ use cairn_model::chunk::get_chunk_indexes;
 use cairn_model::grid::Region;
 use cairn_model::item::{ByteRange, CHUNK_BYTES, Item};
 use cairn_model::storage::{
-    PartialPayload, RestoredState, RetiredSelection, RetiredStream, StorageClass, Transaction, get_capacity_bytes,
-    get_footprint_bytes,
+    PartialPayload, RestoredState, RetiredSelection, RetiredStream, StorageClass, Transaction, get_allocated_bytes,
+    get_capacity_bytes,
 };
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
@@ -115,7 +115,7 @@ impl<'a> SimulatedStore<'a> {
     pub fn write_range(&mut self, item: &Arc<Item>, range: &ByteRange, class: StorageClass) -> Option<WriteOutcome> {
         let index = get_observation_index(item);
         if !self.contains(index) {
-            let used_bytes = self.used_bytes + get_footprint_bytes(item.size_bytes);
+            let used_bytes = self.used_bytes + get_allocated_bytes(item.size_bytes);
             self.used_bytes = (used_bytes <= self.get_capacity_bytes()).then_some(used_bytes)?;
             if !Arc::ptr_eq(item, self.catalog.get_item(index)) {
                 self.restamped.insert(index, item.clone());
@@ -269,7 +269,7 @@ impl<'a> SimulatedStore<'a> {
             custody: self.custody.iter().map(|index| self.get_item(index).alias).filter(is_live).collect(),
             retired_item_count: self.retired.count_items(),
             changed_retired_streams: self.retired.list_changed(),
-            held_footprint_bytes: items().map(|item| get_footprint_bytes(item.size_bytes)).sum(),
+            held_allocated_bytes: items().map(|item| get_allocated_bytes(item.size_bytes)).sum(),
             items: if includes_items { items().map(|item| self.resolve_kind(item)).collect() } else { Vec::new() },
             partials: (self.partials.iter())
                 .map(|(index, chunks)| PartialPayload {
@@ -292,7 +292,7 @@ impl<'a> SimulatedStore<'a> {
 
     fn remove_payload(&mut self, index: u32) {
         self.retired.mark_changed(self.get_item(index).alias.stream);
-        self.used_bytes -= get_footprint_bytes(self.get_item(index).size_bytes);
+        self.used_bytes -= get_allocated_bytes(self.get_item(index).size_bytes);
         for set in [&mut self.whole, &mut self.custody, &mut self.corrupt] {
             set.remove(index);
         }

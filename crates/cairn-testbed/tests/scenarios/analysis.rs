@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use cairn_model::fleet::NodeId;
 use cairn_model::grid::{Position, Region};
-use cairn_model::storage::{get_capacity_bytes, get_footprint_bytes};
+use cairn_model::storage::{get_allocated_bytes, get_capacity_bytes};
 use cairn_testbed::run::{Analysis, Cause, PutStatus, RecallAnalysis, Report, Run};
 use cairn_testbed::scenario::{Observation, Scenario};
 use rand::{RngExt, SeedableRng};
@@ -185,7 +185,7 @@ fn store_fill_follows_the_copies() {
     builder.delete_observation(3000.0, RELAY, 0);
     let fill = analyze_history(builder, &[]).store_fill;
     assert_eq!(fill.first_satellite_full_hours, Some(0.5));
-    let (shares, expected) = (&fill.mean_share["satellite"], get_footprint_bytes(64_000_000) as f64);
+    let (shares, expected) = (&fill.mean_share["satellite"], get_allocated_bytes(64_000_000) as f64);
     let get_share = |time_s: f64| shares[(time_s / fill.interval_s) as usize];
     assert_close(get_share(2500.0), expected / get_capacity_bytes(70_000_000) as f64);
     assert_eq!([get_share(1700.0), get_share(3200.0)], [0.0; 2]);

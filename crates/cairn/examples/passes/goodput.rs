@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use cairn_client::Intent;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::grid::Position;
-use cairn_model::storage::get_footprint_bytes;
+use cairn_model::storage::get_allocated_bytes;
 use cairn_model::transfer::TransferClass::{self, Archive, Delivery};
 use cairn_node::event_log::NodeEvent;
 use cairn_testbed::cluster::{CaptureHistory, Cluster, ClusterOptions, PrefillTarget, StateLocation};
@@ -144,10 +144,10 @@ fn assign_holders(arguments: &Arguments, scenario: &mut Scenario, history: &mut 
         if index < arguments.filler_items {
             (row.size_bytes, row.position) = (200, Position::from_degrees(-row.position.lat(), row.position.lon())?);
             *holder = Some((satellite, Archive));
-            filler_bytes += get_footprint_bytes(row.size_bytes);
+            filler_bytes += get_allocated_bytes(row.size_bytes);
         } else if (cache_bytes as f64) < arguments.cache_gb * 1e9 {
             *holder = Some((satellite, Delivery));
-            cache_bytes += get_footprint_bytes(row.size_bytes);
+            cache_bytes += get_allocated_bytes(row.size_bytes);
         }
     }
     if arguments.evicting {

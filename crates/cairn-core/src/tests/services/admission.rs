@@ -3,7 +3,7 @@ use cairn_model::fleet::Role;
 use cairn_model::item::CHUNK_BYTES;
 use cairn_model::message::OfferEntry;
 use cairn_model::storage::StorageClass::{Cache, Custody};
-use cairn_model::storage::get_footprint_bytes;
+use cairn_model::storage::get_allocated_bytes;
 use cairn_model::transfer::TransferClass;
 
 use super::{create_context, create_inventory};
@@ -53,7 +53,7 @@ fn space_is_requested_for_the_new_entries_of_the_most_important_class() {
     let mut entries = [0, 1, 2].map(|sequence| create_entry(sequence, TransferClass::Archive)).to_vec();
     entries.push(create_entry(3, TransferClass::Spare));
     let request = compute_space_request(&view, &entries).unwrap();
-    let item_bytes = get_footprint_bytes(SIZE_BYTES);
+    let item_bytes = get_allocated_bytes(SIZE_BYTES);
     assert_eq!(
         (request.needed_bytes, request.min_bytes, request.class),
         (2 * item_bytes, item_bytes, TransferClass::Archive)

@@ -8,7 +8,7 @@ mod persistence;
 mod records;
 
 use cairn_model::fleet::NodeId;
-use cairn_model::storage::{StorageClass, get_footprint_bytes};
+use cairn_model::storage::{StorageClass, get_allocated_bytes};
 
 use super::harness::*;
 use crate::context::Context;
@@ -22,7 +22,7 @@ fn create_context(id: NodeId) -> Context {
 /// given class for each `index` of `contents`.
 fn create_inventory(context: &Context, capacity_count: u64, contents: &[(u32, StorageClass)]) -> Inventory {
     let mut inventory =
-        Inventory::restore(context, capacity_count * get_footprint_bytes(SIZE_BYTES), Default::default());
+        Inventory::restore(context, capacity_count * get_allocated_bytes(SIZE_BYTES), Default::default());
     for (sequence, &(end, class)) in (0..).zip(contents) {
         let stored = StoredRange {
             item: create_item(sequence),

@@ -5,7 +5,7 @@ mod capacity;
 mod routes;
 
 use cairn_model::fleet::{NodeId, Role};
-use cairn_model::storage::get_footprint_bytes;
+use cairn_model::storage::get_allocated_bytes;
 use rayon::prelude::*;
 
 use self::capacity::{Request, ResidualCapacity};
@@ -60,7 +60,7 @@ fn build_request(input: &Input<'_>, observation: u32) -> Request {
         // Loads carry the start of an interval, so this selects the same ones and lets searches share more.
         saved_limit: Time(limit.0 - limit.0 % get_load_interval_ms(settings)),
         link_bytes: f64::from(size_bytes) + FRAME_BYTES,
-        footprint_bytes: get_footprint_bytes(size_bytes) as i64,
+        footprint_bytes: get_allocated_bytes(size_bytes) as i64,
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use cairn_model::fleet::{NodeId, Role};
-use cairn_model::storage::{get_capacity_bytes, get_footprint_bytes};
+use cairn_model::storage::{get_allocated_bytes, get_capacity_bytes};
 use cairn_operator::nodes::ROLES;
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
@@ -37,7 +37,7 @@ pub(super) fn measure_store_fill(scenario: &Scenario, timelines: &[Timeline]) ->
     let measure_node = |(index, timeline): (usize, &Timeline)| -> (Vec<f64>, Time) {
         let footprints = timeline.copies.iter().map(|copy| {
             let size_bytes = scenario.observations[copy.observation as usize].size_bytes;
-            (get_footprint_bytes(size_bytes), copy.stored..copy.removed)
+            (get_allocated_bytes(size_bytes), copy.stored..copy.removed)
         });
         let gauge = Gauge::new(Time::from_seconds(scenario.settings.duration_s), footprints);
         let capacity_bytes = get_capacity_bytes(scenario.nodes[index].storage_bytes).max(1) as f64;
