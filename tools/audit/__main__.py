@@ -15,6 +15,7 @@ from threading import Timer
 from .clients import Clients
 from .history import History
 from .mutations import MUTATIONS
+from .object_storage import draw_archive_faults, enable_archives
 from .record import Record, load_record
 from .scenario import (
     BACKBONES,
@@ -66,8 +67,10 @@ def record_run(arguments: argparse.Namespace) -> Record:
     record = Record(backbone != "none", build_contacts(backbone), draw_faults(Random(seed)))
     if previous_executable:
         upgrades_s = draw_upgrades(Random(seed), arguments.upgrade_order)
-        faults = sorted(record.faults + build_upgrade_faults(upgrades_s), key=lambda fault: fault.start_s)
-        record = replace(record, faults=faults, upgrades_s=upgrades_s)
+        record = replace(record, faults=record.faults + build_upgrade_faults(upgrades_s), upgrades_s=upgrades_s)
+    if arguments.object_storage:
+        record.faults += draw_archive_faults(Random(seed))
+    record.faults.sort(key=lambda fault: fault.start_s)
     scenario_directory, state_directory = output_directory / "scenario", output_directory / "state"
     write_scenario(scenario_directory, record)
     installed_path = Path(shutil.copy(previous_executable or executable, output_directory / "cairn"))
@@ -83,8 +86,11 @@ def record_run(arguments: argparse.Namespace) -> Record:
         try:
             if launcher.stdout is None or "nodes are ready" not in launcher.stdout.readline():
                 sys.exit("error: `cairn cluster up` did not start")
+            bundles_directory = state_directory / "fleet" / "bundles"
+            if arguments.object_storage:
+                enable_archives(bundles_directory, output_directory / "archives", record)
             if previous_executable:
-                add_own_addresses(state_directory / "fleet" / "bundles")
+                add_own_addresses(bundles_directory)
                 schedule_upgrades(installed_path, executable, previous_executable, record)
             Clients(state_directory, record).run_workload(seed)
         finally:
@@ -115,7 +121,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m tools.audit", description=__doc__)
     parser.add_argument("output_directory", type=Path, help="receives the scenario, the nodes' data and record.json")
     parser.add_argument("--executable", type=Path, default=Path("target/release/cairn"))
-    parser.add_argument("--previous-executable", type=Path, help="start with this release, and upgrade under load")
+    variants = parser.add_mutually_exclusive_group()
+    variants.add_argument("--previous-executable", type=Path, help="start with this release, and upgrade under load")
+    variants.add_argument("--object-storage", action="store_true", help="stations keep most payloads only in packs")
     parser.add_argument("--upgrade-order", choices=UPGRADE_ORDERS, default="documented")
     parser.add_argument("--seed", type=int, default=1, help="determines the faults and the payloads")
     parser.add_argument("--backbone", choices=BACKBONES, default="full", help="the links between stations")

@@ -4,7 +4,7 @@ import math
 from collections import defaultdict
 from dataclasses import replace
 
-from .record import DISK_FAULTS, NO_RESPONSE, STOP_FAULTS, Exchange, Fault, Record
+from .record import ARCHIVE_OUTAGE, DISK_FAULTS, NO_RESPONSE, STOP_FAULTS, Exchange, Fault, Record
 from .scenario import SPEED
 
 RESTART_TIMEOUT_S = 10 * SPEED
@@ -48,7 +48,10 @@ class History:
         ]
 
     def was_stopped(self, exchange: Exchange) -> bool:
-        return bool(self.list_faults(exchange.node, exchange.start_s, exchange.end_s, STOP_FAULTS))
+        """A payload whose object store is down counts as that of a stopped node, if the status is 503."""
+        is_unavailable = exchange.status == 503 and exchange.operation.startswith("fetch")
+        kinds = (*STOP_FAULTS, ARCHIVE_OUTAGE) if is_unavailable else STOP_FAULTS
+        return bool(self.list_faults(exchange.node, exchange.start_s, exchange.end_s, kinds))
 
     def is_upgraded(self, exchange: Exchange) -> bool:
         """Returns whether the audited release certainly answered, and not the previous one."""

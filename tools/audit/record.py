@@ -10,6 +10,8 @@ Json = dict[str, Any]
 DISK_FAULTS = ("wipe", "rollback")
 STOP_FAULTS = (*DISK_FAULTS, "kill", "pause")
 LINK_FAULTS = ("link_down", "link_slow")
+ARCHIVE_OUTAGE = "archive_outage"
+"""The audit applies this fault itself."""
 NO_RESPONSE = 0
 
 

@@ -6,7 +6,7 @@ from itertools import combinations, pairwise
 from pathlib import Path
 from random import Random
 
-from .record import Contact, Fault, Record
+from .record import ARCHIVE_OUTAGE, Contact, Fault, Record
 
 START = datetime(2027, 7, 1, tzinfo=UTC)
 SPEED = 15
@@ -100,6 +100,7 @@ def write_scenario(directory: Path, record: Record) -> None:
         return {"type": "Feature", "properties": {"name": name}, "geometry": {"type": "Polygon", "coordinates": [ring]}}
 
     areas = [build_area(name, west) for name, west in AREA_WEST_EDGES.items()]
+    launcher_faults = [fault for fault in record.faults if fault.kind != ARCHIVE_OUTAGE]
     files = {
         "scenario.toml": [
             f'name = "audit"\nstart = "{START.isoformat()}"\nduration_s = {END_S + 4 * CYCLE_S}',
@@ -120,7 +121,7 @@ def write_scenario(directory: Path, record: Record) -> None:
         ],
         "faults.csv": [
             "start_s,end_s,fault,node,peer,value",
-            *(f"{row.start_s},{row.end_s},{row.kind},{row.node},,{row.value or ''}" for row in record.faults),
+            *(f"{row.start_s},{row.end_s},{row.kind},{row.node},,{row.value or ''}" for row in launcher_faults),
         ],
         "observations.csv": ["time_s,robot,kind,lat,lon,radius_m,importance,size_bytes"],
         "visits.csv": ["robot,area,declared_s,expected_s,entry_s"],
