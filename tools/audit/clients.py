@@ -185,7 +185,10 @@ class Clients:
     def survey_areas(self, node: str, _: Random) -> None:
         """Queries each area in turn without limits, and then watches from the area's previous answer."""
         cursors: dict[str, str] = {}
-        for area, _time_s in zip(cycle(scenario.AREA_WEST_EDGES), self.iterate_until(END_S, 20)):
+        # Pins last three real seconds, or 45 of the scenario's. If they covered a full satellite's whole cache, an
+        # upload would wait that long for space, which says nothing about the 20 s of a real pass.
+        areas = list(scenario.AREA_WEST_EDGES)[: 1 if node in SATELLITES else None]
+        for area, _time_s in zip(cycle(areas), self.iterate_until(END_S, 20)):
             answer = self.send_request(node, "survey", "POST /v1/query", area, {"area": area, "select": "all"})
             if "cursor" in answer.response:
                 if area in cursors:

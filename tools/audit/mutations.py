@@ -79,7 +79,7 @@ MUTATIONS: dict[checks.Check, Mutation] = {
     answer_checks.check_final_completeness: update_coverage({"complete_through": None}),
     answer_checks.check_watches: drop_sampled_ids("watch", "ids"),
     answer_checks.check_ages: update_coverage({"newest_age_s": 0}),
-    answer_checks.check_partial_listings: update_response("list_partial", lambda _: {"partial": False}),
+    answer_checks.check_partial_listings: drop_sampled_ids("list_partial", "ids"),
     answer_checks.check_budget_persists: update_response(
         "get_budget", lambda item: {"bytes_per_day": None} if item.start_s > LOAD_END_S else {}
     ),
