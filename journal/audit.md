@@ -16,10 +16,17 @@ what clients see. It was written from the mission and the manual, and computes i
 | A station that is catching up answers 503, and cursors skip nothing | `complete_listings` |
 | Listed observations are pinned; intents are durable | `listed_payloads`, `pinned_payloads` (a whole answer, 2.4 s later), `intents_persist` |
 | A full robot answers 507 and later recovers; all custody ends | `put_responses`, `refusals` (by the figures that the node states), `full_robots_recover`, `final_status` |
+| `pending` entries are real, and `coverage` counts both lists | `headers`, `answer_counts` |
+| `complete_through` is true, and advances | `complete_through`, against what the named station had listed by then; `final_completeness` |
+| A watch misses no arrival | `watches`: what an answer gained since the previous one, and still has at the next |
+| No relay's clock changes an age, and a future capture counts from its put | `ages`, on nodes whose own clock is right |
+| A partial listing has all that the station holds, and says that it is partial | `partial_listings` |
+| A download budget holds, and survives kills | `budget_persists`; `budget_limit`, on payload bytes only, because clients cannot see the wire |
+| An archive in an object store changes nothing but 503 during its outage | All of these, with `--object-storage` |
 | Releases mix, and are upgraded one node at a time | All of these, with `--previous-executable` |
 
 Not audited: send order, the start of transfers other than uploads, syncs under power loss, full stations, half duplex,
-quotas on disk, authentication, operator records and recall.
+quotas on disk, S3 and damaged packs, footprints, routes, corrections, authentication, operator records and recall.
 
 ## Method
 
@@ -127,6 +134,62 @@ Still open:
 - The audit's stations never go two cycles with a link and without progress. Only a unit test shows that they then keep catching up.
 - Its archives are too small for the summaries that narrow a filtered listing.
 
+## Fifth audit
+
+It covers the changes since the release, 75d6e7e, and added the eight checks of `answer_checks.py`. The host's load average was
+70 to 170 on 32 cores, and the builds were of the dev profile.
+
+| Finding | Evidence | After the fix |
+| --- | --- | --- |
+| **A watch never reported a new hazard whose payload was marked for eviction.** It skipped the payload as deleted, and the header because a payload row existed. | b4fb88e, seeds 703 and 704: 5 of 2,115 watches, all on the 7 MB robot. | The scan treats such a payload as absent. None since. |
+| **Two nodes that both dialed closed each other's connection, again and again,** for up to a whole pass. | c156cae, upgrading with seed 701: 10 of 73 passes had no upload in 20 s, and one had 50 connections. The old launcher omits a node from its own `emulation.peers`, so upgraded nodes took themselves for dialers. Two manifests that disagree on an address could do the same. | b5acb71 keeps one link. The audit also completes that table, and then the same seed and build had 0 of 73. |
+| **One equally wrong peer ages a robot's whole store for good.** A step discards the votes, so the next peer makes a majority of two. | 680d161, seed 702: a robot and a satellite were both 400 days behind. The robot's right captures stayed 400 days old after both clocks were corrected. | It is within the manual's limit on clocks, which `ages` now follows. |
+
+Three parts of the audit were wrong, and each was corrected against the recorded runs.
+
+- `watches` first expected payloads that were being evicted, headers that a full table had deleted again, and what a rollback
+  restored. It now expects only what the following answer still has. The finding above survived that change.
+- `complete_through` excused a station for any lead that its clock had ever had. Claims name the last station of an orbit, so on
+  seed 704 it excused nearly all and missed its planted defect. Now a satellite's clock must have been ahead at the same time, and it
+  detects the defect in 217 answers.
+- The new unlimited queries pinned every payload of a satellite, and at 075f65e 11 of 180 uploads started after 24 to 42 s (seeds
+  703 and 705). Each began within 0.5 s of a deletion that had waited for its pins. Those last 3 real seconds, which is 45 s at
+  speed 15. At speed 1, a full satellite that was queried whole every 50 ms had its first 400 KB upload after 4.9 s. The limit
+  stays at 20 s, and the audit now surveys one area of a satellite. **Nobody else has reviewed this change of workload yet.**
+
+RESULTS
+
+**The released clients.** The Python tests of 75d6e7e (client, example, STAC, export), with its client, ran against b4fb88e: 64 of 65
+pass. The other asserts that the client knows every member of each schema, and answers have gained `cursor` and `pending`. Its Python
+example, its Rust example compiled against today's crate, and its `put`, `query`, `status` and `intent` commands also worked on the
+directories of an upgraded fleet.
+
+**The limits of the guarantees.** Ten simulations in `tests/simulator/caveats.rs` test them: a destroyed origin, before, during and
+after an upload; one reachable station; a receipt voided on its way; a destroyed holder, revoked or not; a full station; a wrong
+majority of clocks; streams kept for a dead station; a budget of one byte. All passed as first written.
+
+### Rules A and B of promise 5, and the rule for a final loss
+
+0e990f1 replaced the deadline over routes through robots, and the search's excuse for it. The rules were read against their
+specification, and two further broken histories were tried. **Both passed the checker,** and are now tests.
+
+| History | Why it passed | Now |
+| --- | --- | --- |
+| A pass carries 8 MB of a copy that its station never completes, and another observation is late. | Every range to a station was subtracted as a first copy, so wasted air time excused lateness. | Only if the station goes on to hold it whole. |
+| One station is wiped, the other holds the last copy for over two cycles without repairing it, and is then wiped too. | The rule looked only at robots and satellites. That left the recovery deadline, which the search excuses under overload. | A station's copy counts too, from each other station's loss. None of 1,300 trials fails it. |
+
+| Reading | Verdict |
+| --- | --- |
+| An origin's custody takes space until its release; a station's fetch after a loss is a first copy | Right: no correct node could do otherwise. |
+| A node offers its quota less the reserve for its index | Right: the quota includes the index. |
+| Loads are summed per hundredth of a cycle | Looser by at most one interval per stay. |
+| A hop must fit in one contact | **Looser.** An observation larger than any pass's residue gets no deadline from rule B, although the product sends ranges. Rule A still applies to it. |
+| Rule A uses no contact of a robot, the origin's included | As at 75d6e7e. Rule B covers those. |
+| A fault extends a deadline from the moment that it begins, also after the earliest arrival | As at 75d6e7e, and needed: a station that fails at that moment cannot receive. |
+
+In `cairn check`, rule B is looser than the rule that it replaces, which ignored capacity and which no system could meet. In the
+search it is stricter: a robot is excused only if it cannot hold one observation, not all that was captured.
+
 ## Tests and checks that changed after failing
 
 Judged from the diffs and the journal. A change made before a test's first commit is visible only if the journal records it.
@@ -160,3 +223,20 @@ Judged from the diffs and the journal. A change made before a test's first commi
 | 49893c6 | Not after a failure: ready times skip a backlog when the receiver has no free byte. | Yes. None of it passed the test of size before. |
 | 48be32e | The audit's upgrade runs gain a later outage, because `refusals` examined nothing. | Yes, by the review of someone other than the auditor: it only adds a fault. |
 | 217d6f5 | The audit expects 201 for a repeated put whose first copy it had corrupted. | Yes, by the same review. It applies only to that id, and accepts either status only while the fault overlaps the put. |
+| 0e990f1 | The search's tests ignored violations of rule B (`OPEN_RULE`), while the product failed it. | **No.** 75d6e7e enforced routes through robots there. Restored by c27bb0a. |
+| c414948 | The 37 regression seeds became scenario directories, and the 300 seeds run without stressors. | Yes. All 37 equal what 75d6e7e writes for their seeds, and so do 8 sampled of the 300, but for new optional fields. Trials gained checks of answers. |
+| f340329 | The five planted defects moved from the state machine to the simulator's driver. | Yes: the same 20 seeds and expected rules. Two now act on the store's transactions, where the invariants look too. The daemon no longer contains them. |
+| c0a28ef | A station with a replication backlog has room, and grants every offer. | Stricter. The old assertions described the bug. |
+| c0a28ef | `wiped_station_without_its_terrestrial_link_stays_catching_up` also ends the robots' passes. | Yes. Robots now return the data, so the old workload no longer left the station incomplete. The assertion is unchanged, and still requires that. |
+| c0a28ef | Deliveries may take the space that pinned payloads gave up for puts, down to a sixteenth of the capacity. Before, only a link's first payload could. | **No:** the behaviour is weaker, and the test follows it. On the 7 MB robot, 3 to 10 puts a run took over 1 s, against 2 to 7 in the third audit, and no refusal was due to a download. |
+| 680d161 | A stalled put no longer makes a second one fail, and 128 stalled puts no longer cause 429. | Yes. Those assertions described the bug. The timeout and the return of space are still asserted, another test has the preemption, and 200 stalled puts must now all finish. |
+| b144429 | A satellite's wrong clock no longer moves a stamp; a later stamp replaces an earlier one; a plausible capture time is its own stamp (1603a75); restarts take 0 bytes, not 8. | Yes, or stricter. The first described the bug, and its replacement tries four offsets. |
+| b144429 | The forged receipts have a round and the real entry key; a sign of loss is a receipt of a later round. | Yes. The forgery test still ends by showing that the same receipts, rightly signed, release the observation. |
+| 11175d1 | A revocation is two records below 400 bytes, not one. | Yes. Every other assertion is unchanged. |
+| 8761c36 | Random loss must leave 0.97 of the published rate, not 0.996. The half-duplex share is read from the controller, not measured in a model. | **Looser** in both. The first has ten seeds, and adds delay and jitter. |
+| f11283c | `transfers_take_their_air_time_one_after_another` skips the first of over 70 transfers, which shares the link with headers. | Slightly looser. The bounds on the others are unchanged. |
+| f11283c | The intent that gets 409 goes to a satellite, because stations now take intents. | Yes. |
+| 099d02a | After packs are deleted, the archive's test requires a quarantine, not a 404. | Yes. A repair can precede the fetch, and every payload must still come back. |
+| 37c6125 | Region reads are compared with the scan only inside the region. | Yes, for the new contract of clipped items. |
+| 78d067c | Promise 4 for a robot with a download budget rests on the sender's own report. | Only such robots, which are new. It leaves their deliveries without an independent check. |
+| Others | Renames, moves between crates, new fields, error texts, the dashboard's selectors, a sixth policy, and the replaced planner's unit tests. | Yes. The frozen encodings changed only in their imports. |
