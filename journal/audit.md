@@ -223,7 +223,8 @@ Judged from the diffs and the journal. A change made before a test's first commi
 | 49893c6 | Not after a failure: ready times skip a backlog when the receiver has no free byte. | Yes. None of it passed the test of size before. |
 | 48be32e | The audit's upgrade runs gain a later outage, because `refusals` examined nothing. | Yes, by the review of someone other than the auditor: it only adds a fault. |
 | 217d6f5 | The audit expects 201 for a repeated put whose first copy it had corrupted. | Yes, by the same review. It applies only to that id, and accepts either status only while the fault overlaps the put. |
-| 0e990f1 | The search's tests ignored violations of rule B (`OPEN_RULE`), while the product failed it. | **No.** 75d6e7e enforced routes through robots there. Restored by c27bb0a. |
+| 0e990f1 | The search's tests ignored violations of rule B (`OPEN_RULE`), while the product failed it. | **No.** 75d6e7e enforced routes through robots there. Replaced by the next row. |
+| c27bb0a | They allow one in 15 trials with small satellites to break rule B, the regression scenarios included. | **No.** About one in 70 does, so the product misses the rule there, and a fourfold regression would pass. Other trials allow none. |
 | c414948 | The 37 regression seeds became scenario directories, and the 300 seeds run without stressors. | Yes. All 37 equal what 75d6e7e writes for their seeds, and so do 8 sampled of the 300, but for new optional fields. Trials gained checks of answers. |
 | f340329 | The five planted defects moved from the state machine to the simulator's driver. | Yes: the same 20 seeds and expected rules. Two now act on the store's transactions, where the invariants look too. The daemon no longer contains them. |
 | c0a28ef | A station with a replication backlog has room, and grants every offer. | Stricter. The old assertions described the bug. |
