@@ -148,7 +148,9 @@ It covers the changes since the release, 75d6e7e, and added the eight checks of 
 Three parts of the audit were wrong, and each was corrected against the recorded runs.
 
 - `watches` first expected payloads that were being evicted, headers that a full table had deleted again, and what a rollback
-  restored. It now expects only what the following answer still has. The finding above survived that change.
+  restored. It now expects only what the following answer still has. The finding above survived that change. In 2 of 2,230
+  later watches, a kill undid an eviction that waited for its pins, so a payload came back unreported. The manual now states that
+  limit, and the check excuses payloads, never a distinct observation, in the 4 s before a kill.
 - `complete_through` excused a station for any lead that its clock had ever had. Claims name the last station of an orbit, so on
   seed 704 it excused nearly all and missed its planted defect. Now a satellite's clock must have been ahead at the same time, and it
   detects the defect in 217 answers.
@@ -157,7 +159,13 @@ Three parts of the audit were wrong, and each was corrected against the recorded
   speed 15. At speed 1, a full satellite that was queried whole every 50 ms had its first 400 KB upload after 4.9 s. The limit
   stays at 20 s, and the audit now surveys one area of a satellite. **Nobody else has reviewed this change of workload yet.**
 
-RESULTS
+After those changes, all 25 checks pass and each detects its planted defect. In an upgrade, one robot and one satellite keep 75d6e7e.
+
+| Commit | Seed | Terrestrial links, and variant | Puts accepted, refused | Longest put |
+| --- | --- | --- | --- | --- |
+| 7d481d1 | 703 again | All | 1,832, 66 | 2.7 s |
+| 7d481d1 | 705 again | None | 1,778, 65 | 3.2 s |
+| 7d481d1 | 707 | None; upgrading | 1,737, 161 | 3.0 s |
 
 **The released clients.** The Python tests of 75d6e7e (client, example, STAC, export), with its client, ran against b4fb88e: 64 of 65
 pass. The other asserts that the client knows every member of each schema, and answers have gained `cursor` and `pending`. Its Python

@@ -17,6 +17,7 @@ from .scenario import (
     CYCLE_S,
     DISTINCT_KIND,
     END_S,
+    PIN_DURATION_S,
     ROBOTS,
     SATELLITES,
     SPEED,
@@ -124,6 +125,12 @@ def check_final_completeness(history: History) -> Verdicts:
             yield through_s > survey.start_s - 2 * CYCLE_S, (survey.node, survey.start_s, survey.subject, coverage)
 
 
+def is_followed_by_kill(history: History, answer: Exchange) -> bool:
+    """Returns whether a kill could undo the evictions that `answer` anticipated, which wait for their pins."""
+    kills = history.list_faults(answer.node, answer.start_s, answer.end_s + PIN_DURATION_S + SPEED, ("kill",))
+    return any(kill.start_s > answer.start_s for kill in kills)
+
+
 def check_watches(history: History) -> Verdicts:
     """A watch from an answer's cursor reports each distinct observation, and each payload, that the next answer gained.
 
@@ -152,6 +159,8 @@ def check_watches(history: History) -> Verdicts:
             known_ids = collect_ids(next_survey) - collect_ids(next_watch)
             missed_ids = kept_ids.intersection(survey.response["ids"]) - {*previous.response["ids"]}
             missed_ids -= {*watch.response["ids"]}
+            if any(is_followed_by_kill(history, answer) for answer in (previous, watch)):
+                missed_ids.clear()
             missed_ids |= {
                 observation_id
                 for observation_id in (collect_ids(survey) & known_ids) - collect_ids(previous) - collect_ids(watch)
