@@ -47,6 +47,11 @@ pub struct DownloadBudget {
     unsaved_bytes: u64,
 }
 
+/// Returns what headers must leave of `limit_bytes` for a whole day's other control traffic.
+fn get_link_control_bytes(limit_bytes: u64) -> f64 {
+    DAILY_LINK_CONTROL_BYTES.min(limit_bytes / 4) as f64
+}
+
 impl DownloadBudget {
     pub fn new(config: BudgetConfig, stored: Option<StoredDownloads>, now: Timestamp) -> Self {
         let state = stored.unwrap_or(StoredDownloads { updated_at: now, ..StoredDownloads::default() });
@@ -120,7 +125,9 @@ impl DownloadBudget {
         let remaining_share = self.get_remaining_ms(now) as f64 / DAY_MS as f64;
         let daily_control_bytes = (state.control_bytes as f64 / (1.1 - remaining_share))
             .max(state.previous_control_bytes as f64)
-            .max(limit_bytes as f64 * MIN_CONTROL_SHARE);
+            .max(limit_bytes as f64 * MIN_CONTROL_SHARE)
+            // Payloads leave what headers must leave, and as much again for the headers themselves.
+            .max(2.0 * get_link_control_bytes(limit_bytes));
         self.compute_unreserved_bytes(limit_bytes, daily_control_bytes, opened_at, now)
     }
 
@@ -128,7 +135,7 @@ impl DownloadBudget {
     /// a limit. They may use what payloads must leave.
     pub fn compute_header_bytes(&self, opened_at: Timestamp, now: Timestamp) -> Option<u64> {
         let limit_bytes = self.get_limit()?;
-        let daily_control_bytes = DAILY_LINK_CONTROL_BYTES.min(limit_bytes / 4) as f64;
+        let daily_control_bytes = get_link_control_bytes(limit_bytes);
         Some(self.compute_unreserved_bytes(limit_bytes, daily_control_bytes, opened_at, now))
     }
 
@@ -265,5 +272,17 @@ mod tests {
             day_ends_at,
         };
         assert_eq!(budget.get_status(now), expected);
+    }
+
+    #[test]
+    fn payloads_leave_room_for_headers_in_a_budget_of_any_size() {
+        let now = 100 * DAY_MS + DAY_MS / 24;
+        for bytes_per_day in [1_000_000, 8_000_000, 100_000_000, 1_000_000_000] {
+            let mut budget = DownloadBudget::new(BudgetConfig::default(), None, now);
+            budget.change_limit(BudgetChange::Limit { bytes_per_day }, now);
+            budget.record_traffic(Traffic::Payload, budget.compute_available_bytes(now, now), now, now);
+            let header_bytes = budget.compute_header_bytes(now, now).unwrap();
+            assert!(header_bytes >= (bytes_per_day / 4).min(4_000_000), "{header_bytes} of {bytes_per_day}");
+        }
     }
 }
