@@ -155,6 +155,11 @@ impl FleetClock {
         corrected
     }
 
+    /// Returns the limits that may change the node's own items. The view also has the provisional one.
+    pub fn copy_confirmed_limits(&self) -> TimeLimits {
+        TimeLimits(self.confirmed_limits.clone())
+    }
+
     fn update_time_limits(&mut self) {
         let limits = self.confirmed_limits.iter().chain(&self.provisional_limit).cloned().collect();
         self.view.time_limits = Arc::new(TimeLimits(limits));
