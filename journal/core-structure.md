@@ -54,6 +54,9 @@ oversized relay backlog before, not after, the delivery of arrivals on the same 
 The first set looked like a loss, but both commits vary by 20% between runs, and the larger set shows no difference. CPU time
 was 63.1 against 62.5 s.
 
+With the header exchange and the new planner (075f65e), 400 robots for 4 hours took 23.4 s (21.7-24.0) against 22.8 s
+(22.5-24.8) for edd3ff6, and 99 s of CPU against 78 s: 1.27 times, where 75d6e7e took 1.9 times. Three runs each, alternating.
+
 ## Logic that was written twice
 
 | Logic | Now |
@@ -66,7 +69,8 @@ was 63.1 against 62.5 s.
 ## A floor for recall
 
 `recall_floor.rs` simulates two generated fleets of 30 robots. It failed within twenty minutes of being added: the header
-exchange lowered the half-duplex fleet on a 100 kbit/s uplink from 0.611 to 0.567, which no other test noticed.
+exchange lowered the half-duplex fleet on a 100 kbit/s uplink from 0.611 to 0.567, which no other test noticed. The cause was two
+demand weights on the wrong scale ([payload-requests.md](payload-requests.md)); they were fixed, and the floor stayed.
 
 ## What left the production paths
 
