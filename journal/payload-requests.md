@@ -42,4 +42,5 @@ count about as much as a declared one. Where downloads are scarce that is costly
 | Entry recall | 0.618 | 0.609 | 0.605 | 0.595 | 0.584 |
 
 On 100 robots, the header exchange with the first weights lowered `field` from 0.815 to 0.793, and `budget` from 0.884 to 0.849.
-They are now 0.005 and 0.02. The shares of holes above were not measured again, and will lie between the first row and the fourth.
+They are now 0.005 and 0.02. On the 40 robots above, against weights of zero, they raise the share of holes that arrive before the
+robot leaves from 0.34 to 0.60, and lower entry recall from 0.9539 to 0.9522.
