@@ -143,6 +143,8 @@ It covers the changes since the release, 75d6e7e, and added the eight checks of 
 | --- | --- | --- |
 | **A watch never reported a new hazard whose payload was marked for eviction.** It skipped the payload as deleted, and the header because a payload row existed. | b4fb88e, seeds 703 and 704: 5 of 2,115 watches, all on the 7 MB robot. | The scan treats such a payload as absent. None since. |
 | **Two nodes that both dialed closed each other's connection, again and again,** for up to a whole pass. | c156cae, upgrading with seed 701: 10 of 73 passes had no upload in 20 s, and one had 50 connections. The old launcher omits a node from its own `emulation.peers`, so upgraded nodes took themselves for dialers. Two manifests that disagree on an address could do the same. | b5acb71 keeps one link. The audit also completes that table, and then the same seed and build had 0 of 73. |
+| **A robot spent a small budget on payloads, and then heard of no hazard that day.** Since ef35d6d, headers had to leave more of a budget below about 130 MB than payloads did. | f37fa95, seeds 708 and 709, with 8 MB: `complete_through` stopped after 5 and 30 minutes. | Payloads leave twice what headers must. Both seeds pass. Budgets over 267 MB are unaffected. |
+| **Open: a station kept reporting `newest_age_s` 0.** | 2032094, upgrading with seed 710: 13 answers of one station and area, to the end of the run. A robot on 75d6e7e had put a hazard there that was dated a day ahead, while a satellite and two other stations had wrong clocks. Presumably the station had no confirmed time at the arrival, and corrects nothing later. | Not fixed. |
 | **One equally wrong peer ages a robot's whole store for good.** A step discards the votes, so the next peer makes a majority of two. | 680d161, seed 702: a robot and a satellite were both 400 days behind. The robot's right captures stayed 400 days old after both clocks were corrected. | It is within the manual's limit on clocks, which `ages` now follows. |
 
 Three parts of the audit were wrong, and each was corrected against the recorded runs.
@@ -159,13 +161,23 @@ Three parts of the audit were wrong, and each was corrected against the recorded
   speed 15. At speed 1, a full satellite that was queried whole every 50 ms had its first 400 KB upload after 4.9 s. The limit
   stays at 20 s, and the audit now surveys one area of a satellite. **Nobody else has reviewed this change of workload yet.**
 
-After those changes, all 25 checks pass and each detects its planted defect. In an upgrade, one robot and one satellite keep 75d6e7e.
+After those changes, all 25 checks pass in these runs, and each detects its planted defect. In an upgrade in the documented order, one
+robot and one satellite keep 75d6e7e.
 
 | Commit | Seed | Terrestrial links, and variant | Puts accepted, refused | Longest put |
 | --- | --- | --- | --- | --- |
 | 7d481d1 | 703 again | All | 1,832, 66 | 2.7 s |
 | 7d481d1 | 705 again | None | 1,778, 65 | 3.2 s |
 | 7d481d1 | 707 | None; upgrading | 1,737, 161 | 3.0 s |
+| 86f692e with 055cb3f | 708 again | Two; object storage | 1,885, 100 | 3.0 s |
+| 86f692e with 055cb3f | 709 again | All; upgrading every node in a random order | 1,820, 161 | 2.8 s |
+| 2032094 | 711 | None | 1,832, 143 | 2.3 s |
+| 2032094 | 712 | All; object storage | 1,872, 80 | 3.0 s |
+
+**Seed 710 failed at 2032094,** upgrading with two terrestrial links. It has the open finding above, and the five promises held. In it,
+`complete_through` also missed its planted defect: a station and a satellite were once 400 days ahead together, and the check excuses
+that station's claims from then on. That excuse should end with the station's next claim. The planted defect of `partial_listings` now
+removes ids. The first one cleared `partial`, and showed nothing on seed 706, which had object storage.
 
 **The released clients.** The Python tests of 75d6e7e (client, example, STAC, export), with its client, ran against b4fb88e: 64 of 65
 pass. The other asserts that the client knows every member of each schema, and answers have gained `cursor` and `pending`. Its Python
@@ -232,7 +244,8 @@ Judged from the diffs and the journal. A change made before a test's first commi
 | 48be32e | The audit's upgrade runs gain a later outage, because `refusals` examined nothing. | Yes, by the review of someone other than the auditor: it only adds a fault. |
 | 217d6f5 | The audit expects 201 for a repeated put whose first copy it had corrupted. | Yes, by the same review. It applies only to that id, and accepts either status only while the fault overlaps the put. |
 | 0e990f1 | The search's tests ignored violations of rule B (`OPEN_RULE`), while the product failed it. | **No.** 75d6e7e enforced routes through robots there. Replaced by the next row. |
-| c27bb0a | They allow one in 15 trials with small satellites to break rule B, the regression scenarios included. | **No.** About one in 70 does, so the product misses the rule there, and a fourfold regression would pass. Other trials allow none. |
+| c27bb0a | They allow one in 15 trials with small satellites to break rule B, the regression scenarios included. | **No.** About one in 70 does, so the product misses the rule there, and a fourfold regression would pass. Replaced by the next row. |
+| 7176dea | They name the two trials that break rule B, seed 128 and scenario 12756, and allow no other violation. | As strict for every other trial. For those two the product misses the rule, and the manual says so. |
 | c414948 | The 37 regression seeds became scenario directories, and the 300 seeds run without stressors. | Yes. All 37 equal what 75d6e7e writes for their seeds, and so do 8 sampled of the 300, but for new optional fields. Trials gained checks of answers. |
 | f340329 | The five planted defects moved from the state machine to the simulator's driver. | Yes: the same 20 seeds and expected rules. Two now act on the store's transactions, where the invariants look too. The daemon no longer contains them. |
 | c0a28ef | A station with a replication backlog has room, and grants every offer. | Stricter. The old assertions described the bug. |
