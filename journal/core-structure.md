@@ -54,6 +54,10 @@ oversized relay backlog before, not after, the delivery of arrivals on the same 
 The first set looked like a loss, but both commits vary by 20% between runs, and the larger set shows no difference. CPU time
 was 63.1 against 62.5 s.
 
+`benchmark puts` showed no difference either, in three runs each. Medians for a1253e2 and f340329: 1,017 and 1,026 puts a second
+of 50 KB from one client, 5,192 and 5,078 from 16; 465 and 481 of 1 MB from one, 1,183 and 1,093 from 16. The last is 8% lower,
+and the ranges overlap (1,158-1,293 and 1,070-1,372).
+
 With the header exchange and the new planner (075f65e), 400 robots for 4 hours took 23.4 s (21.7-24.0) against 22.8 s
 (22.5-24.8) for edd3ff6, and 99 s of CPU against 78 s: 1.27 times, where 75d6e7e took 1.9 times. Three runs each, alternating.
 

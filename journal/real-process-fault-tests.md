@@ -73,3 +73,11 @@ of an earlier process is now compared with what the disk held at the start.
 
 The test could still miss a custody that lasts milliseconds, when the revocation and the new receipt arrive in one pass. It now makes
 the station's payload syncs fail until the robot has taken custody, and asserts the same three things as before.
+
+## A removed file that kept its space
+
+`a_full_file_system_shows_in_the_status_of_every_role_until_it_is_emptied` failed once on a loaded machine: a station
+without payloads measured 0 available bytes after the filler file had been removed. Neither a deletion nor a failed write can
+have held the capacity down on that node, so the file system itself was still full. The inferred cause, which was not
+reproduced: the other tests of the same process fork, a child inherits the filler's descriptor until it calls `exec`, and an
+unlinked file keeps its blocks while it is open. The tests now truncate the filler. Their assertions and timing are unchanged.

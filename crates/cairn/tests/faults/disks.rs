@@ -81,12 +81,17 @@ fn fill_disk(filler_path: &str) {
     assert_eq!(result.unwrap_err().kind(), io::ErrorKind::StorageFull);
 }
 
+/// Truncates the filler. Removing it would free nothing while another test's forked child still has its descriptor.
+fn empty_disk(filler_path: &str) {
+    File::create(filler_path).unwrap();
+}
+
 #[tokio::test]
 async fn full_disk_refuses_puts_takes_receipts_and_recovers() {
     let fleet = Fleet::start(build_scenario(1, 1, 2)).await;
     let [robot] = fleet.get_nodes();
     let Some(filler_path) = restart_on_small_disk(robot).await else { return };
-    check_disk_fault(&fleet, 507, true, || fill_disk(&filler_path), || fs::remove_file(&filler_path).unwrap()).await;
+    check_disk_fault(&fleet, 507, true, || fill_disk(&filler_path), || empty_disk(&filler_path)).await;
 }
 
 #[tokio::test]
@@ -98,7 +103,7 @@ async fn a_full_file_system_shows_in_the_status_of_every_role_until_it_is_emptie
         let status = node.get_status().await;
         let has_warning = status.warnings.iter().any(|warning| warning.contains("the file system is filling"));
         assert!(status.full && has_warning && status.storage.capacity_bytes == 0, "{status:?}");
-        fs::remove_file(&filler_path).unwrap();
+        empty_disk(&filler_path);
         let status = node.get_status().await;
         assert!(!status.full && status.storage.capacity_bytes > 8 << 20, "{status:?}");
     }
