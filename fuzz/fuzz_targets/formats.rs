@@ -25,7 +25,7 @@ fn check_envelope(envelope: &Envelope) {
     let signed = Envelope::sign(envelope.header(), envelope.alias(), &signer).unwrap();
     assert_eq!(signed.id(), envelope.id(), "the header's encoding is not canonical");
     if signed.verify(&fleet, &signer).is_ok() {
-        signed.with_stamp(START).to_item(&fleet);
+        add_stamp(&signed, START).to_item(&fleet);
     }
 }
 

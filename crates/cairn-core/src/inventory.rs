@@ -136,6 +136,7 @@ impl Inventory {
             held: restored.held,
             custody: restored.custody,
             held_bytes: restored.held_allocated_bytes,
+            index: TileIndex::new(context.now),
             ..Self::default()
         };
         for partial in restored.partials {
@@ -518,7 +519,7 @@ impl Inventory {
         self.items.values().filter(|item| item.kind.is_none()).map(|item| item.alias).collect()
     }
 
-    /// Replaces the items of held payloads with versions of another kind or time. Returns whether any has changed.
+    /// Replaces the items of held payloads with versions of another kind. Returns whether any has changed.
     pub fn replace_items(&mut self, items: impl IntoIterator<Item = Arc<Item>>, fleet: &Fleet) -> bool {
         let mut has_changed = false;
         for item in items {
@@ -536,11 +537,10 @@ impl Inventory {
     /// Builds the index as a start would: from all items, and not from its own candidates, which omit those that were
     /// retracted, of an unknown kind, or redundant. A station's index becomes empty, and its role loads it again.
     pub fn rebuild_index(&mut self, fleet: &Fleet) {
-        self.index = if self.is_archive {
-            TileIndex::default()
-        } else {
-            TileIndex::from_items(self.iter_items(&self.held), fleet)
-        };
+        self.index.clear();
+        if !self.is_archive {
+            self.held.iter().filter_map(|alias| self.items.get(&alias)).for_each(|item| self.index.insert(item, fleet));
+        }
         self.corrupt = AliasSet::new();
     }
 }

@@ -18,7 +18,7 @@ impl Location {
     /// Replays the node's own captures in `inventory` and the `stored` position, in order of time.
     pub fn restore(context: &Context, inventory: &Inventory, stored: Option<Fix>) -> Self {
         let captures = inventory.iter_items(inventory.held()).filter(|item| item.alias.stream.source() == context.id());
-        let mut fixes: Vec<_> = captures.map(|item| Fix { time: item.effective_at, position: item.position }).collect();
+        let mut fixes: Vec<_> = captures.map(|item| Fix { time: item.captured_at, position: item.position }).collect();
         // The stored position was the latest when it was written, whatever times a wrong clock gave the captures.
         fixes.retain(|fix| stored.is_none() || fix.time <= context.now);
         fixes.sort_by_key(|fix| fix.time);

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
-use cairn_model::clock::ClockView;
 use cairn_model::fix::Fix;
 use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::item::Item;
@@ -25,7 +24,9 @@ use crate::role::{InventoryChange, Request, RoleHandler};
 use crate::satellite::Satellite;
 use crate::services::Services;
 use crate::station::Station;
-use crate::status::{ArchiveProgress, CustodyState, DriverReport, Explanation, Health, ReceivedHealth, Status};
+use crate::status::{
+    ArchiveProgress, ClockComparison, CustodyState, DriverReport, Explanation, Health, ReceivedHealth, Status,
+};
 use crate::timer::{Timer, has_elapsed};
 
 const MAINTENANCE_PERIOD_MS: i64 = 600_000;
@@ -146,7 +147,7 @@ impl Node {
     pub fn poll_actions(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
         let services = &mut self.services;
         clock::set_time(services, now);
-        clock::review_items(services, &mut *self.role);
+        clock::update_index_time(services, &mut *self.role);
         self.role.update_custody(services);
         storage::start_commit(services, &mut *self.role);
         if let Some(aliases) = self.role.poll_load(services) {
@@ -193,9 +194,9 @@ impl Node {
         views::count_missing(&self.services, &*self.role)
     }
 
-    /// Returns what a driver needs to stamp and to rank observations. It changes about twice a minute.
-    pub fn get_clock_view(&self) -> &ClockView {
-        self.services.clock.get_view()
+    /// Returns `None` if no peer has stated its clock since the start, or since the latest step of this node's clock.
+    pub fn get_clock_comparison(&self) -> Option<ClockComparison> {
+        self.services.clock.get_comparison()
     }
 
     pub fn get_latest_fix(&self) -> Option<Fix> {

@@ -18,7 +18,7 @@ const DEFERRED_WRITE_MS: i64 = 300_000;
 /// The delay before a failed transaction is repeated, unless a client waits for it.
 const RETRY_MS: i64 = 2000;
 
-/// The key of a store entry. On disk it is a letter, then big-endian fields.
+/// The key of a store entry. On disk it is a letter, then big-endian fields. Release 0.2.0 also wrote `t`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum EntryKey {
     Record(RecordKey),
@@ -37,8 +37,6 @@ pub enum EntryKey {
     Archive,
     /// When a robot or satellite heard of each station's last loss.
     StationLosses,
-    /// The corrections of observations that were dated in the future.
-    TimeLimits,
 }
 
 impl EntryKey {
@@ -61,7 +59,6 @@ impl EntryKey {
             Self::Delivered => b"d".to_vec(),
             Self::Archive => b"a".to_vec(),
             Self::StationLosses => b"w".to_vec(),
-            Self::TimeLimits => b"t".to_vec(),
         }
         .into()
     }
@@ -85,7 +82,6 @@ impl EntryKey {
             b'd' => Self::Delivered,
             b'a' => Self::Archive,
             b'w' => Self::StationLosses,
-            b't' => Self::TimeLimits,
             _ => return None,
         })
     }

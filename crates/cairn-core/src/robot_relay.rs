@@ -131,17 +131,17 @@ fn is_small(backlog: &AliasSet) -> bool {
 /// first station does not know of, and which only a small backlog, on every satellite, still meets.
 fn is_probably_saved(context: &Context, inventory: &Inventory, item: &Item) -> bool {
     let is_own = item.alias.stream.source() == context.id();
-    !inventory.custody().contains(item.alias) && (is_own || !context.is_within_cycles(item.effective_at, SAVE_CYCLES))
+    !inventory.custody().contains(item.alias) && (is_own || !context.is_within_cycles(item.captured_at, SAVE_CYCLES))
 }
 
 /// Returns the members of `aliases` that a robot lists.
 fn select_recent(context: &Context, inventory: &Inventory, aliases: &AliasSet) -> AliasSet {
     let mut items: Vec<_> = inventory.iter_items(aliases).collect();
-    items.sort_unstable_by_key(|item| (Reverse(item.effective_at), item.alias));
+    items.sort_unstable_by_key(|item| (Reverse(item.captured_at), item.alias));
     // A clock that runs ahead would make every observation seem old.
-    let newest_at = items.first().map_or(context.now, |item| item.effective_at.min(context.now));
+    let newest_at = items.first().map_or(context.now, |item| item.captured_at.min(context.now));
     let since = newest_at.saturating_sub(MAX_AGE_CYCLES * context.cycle_ms());
-    items.iter().take_while(|item| item.effective_at >= since).take(MAX_LISTED_COUNT).map(|item| item.alias).collect()
+    items.iter().take_while(|item| item.captured_at >= since).take(MAX_LISTED_COUNT).map(|item| item.alias).collect()
 }
 
 #[derive(Default)]

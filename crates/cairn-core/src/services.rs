@@ -12,7 +12,7 @@ use cairn_model::storage::{RestoredState, StorageClass, get_capacity_bytes};
 
 use crate::admission::eviction::{Eviction, SpaceStatus, Victim, get_batch_bytes, select_victims};
 use crate::admission::waiting::AdmissionQueue;
-use crate::clock::FleetClock;
+use crate::clock::PeerClocks;
 use crate::context::Context;
 use crate::delivery::Deliveries;
 use crate::driver::{Action, RequestError, RequestId};
@@ -34,7 +34,7 @@ use crate::status::Counters;
 
 pub struct Services {
     pub context: Context,
-    pub clock: FleetClock,
+    pub clock: PeerClocks,
     pub entropy: Entropy,
     pub inventory: Inventory,
     pub admission: AdmissionQueue,
@@ -82,7 +82,7 @@ impl Services {
         let mut ledger = ReceiptLedger::default();
         ledger.set_stations(context.fleet());
         Self {
-            clock: FleetClock::new(context.role, context.now),
+            clock: PeerClocks::new(context.now),
             entropy: Entropy::new(&context.config.seed),
             inventory: Inventory::restore(&context, get_capacity_bytes(context.config.storage_bytes), restored),
             admission: AdmissionQueue::default(),

@@ -105,7 +105,7 @@ pub struct DriverReport {
     /// The planned contacts that ended without a link, since the start.
     #[prost(uint64, tag = "3")]
     pub missed_pass_count: u64,
-    /// The node's clock less the time on which its peers agree, if they do.
+    /// See [`ClockComparison::get_error_ms`].
     #[prost(sint64, optional, tag = "4")]
     pub clock_error_ms: Option<i64>,
 }
@@ -147,4 +147,19 @@ pub struct Explanation {
     pub score: f64,
     /// Why it is or is not being sent.
     pub reason: String,
+}
+
+/// How a node's clock differs from those of its recent peers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ClockComparison {
+    /// The node's clock less the median of its peers' clocks; 0 if that is within the tolerance.
+    pub difference_ms: i64,
+    pub peer_count: usize,
+}
+
+impl ClockComparison {
+    /// Returns `difference_ms`, or `None` if the node disagrees with its only peer, so that either may be wrong.
+    pub fn get_error_ms(self) -> Option<i64> {
+        (self.difference_ms == 0 || self.peer_count > 1).then_some(self.difference_ms)
+    }
 }

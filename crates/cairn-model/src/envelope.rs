@@ -1,31 +1,41 @@
-//! A header as nodes store and relay it: with its alias, its origin's signature and its stamp.
+//! A header as nodes store and relay it: with its alias and its origin's signature.
+//!
+//! Releases before 0.3.0 also wrote an unsigned arrival time, the *stamp*. It is decoded, and changes no result.
 
 use bytes::{Buf, BufMut, Bytes};
 
 use crate::Timestamp;
 use crate::alias::{Alias, SEQUENCE_LIMIT, StreamId};
-use crate::clock::ClockView;
 use crate::fleet::Fleet;
 use crate::item::Item;
 use crate::observation::{FieldError, Header, MAX_HEADER_BYTES, ObservationId, check_format, convert_radius};
 use crate::record::{SIGNATURE_BYTES, Signer};
 use crate::shape::Rasterizer;
 
-pub const MAX_ENVELOPE_BYTES: usize = get_envelope_bytes(MAX_HEADER_BYTES, true);
+pub const MAX_ENVELOPE_BYTES: usize = get_envelope_bytes(MAX_HEADER_BYTES) + STAMP_BYTES;
 /// Also the first signed byte, which differs from that of a [`crate::record::Record`].
 const ENVELOPE_FORMAT: u8 = 0xE1;
 /// The format and the alias.
 const SIGNED_PREFIX_BYTES: usize = 13;
 const STAMP_OFFSET: usize = SIGNED_PREFIX_BYTES + SIGNATURE_BYTES;
+const STAMP_BYTES: usize = size_of::<Timestamp>();
 
-/// Returns the encoded length of an envelope.
-pub const fn get_envelope_bytes(header_bytes: usize, is_stamped: bool) -> usize {
-    STAMP_OFFSET + 1 + if is_stamped { 8 } else { 0 } + header_bytes
+/// Returns the encoded length of an envelope without a stamp.
+pub const fn get_envelope_bytes(header_bytes: usize) -> usize {
+    STAMP_OFFSET + 1 + header_bytes
 }
 
 /// Returns the header's part of an encoded envelope, without checking it.
 pub fn find_header_bytes(envelope: &[u8]) -> Option<&[u8]> {
-    envelope.get(get_envelope_bytes(0, *envelope.get(STAMP_OFFSET)? == 1)..)
+    let stamp_bytes = if *envelope.get(STAMP_OFFSET)? == 1 { STAMP_BYTES } else { 0 };
+    envelope.get(get_envelope_bytes(0) + stamp_bytes..)
+}
+
+/// The result of [`Envelope::find_retraction_change`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RetractionChange {
+    NowRetracted,
+    NoLongerRetracted,
 }
 
 /// A well-formed envelope. One from a peer is trusted only after [`Self::verify`].
@@ -42,7 +52,7 @@ pub struct Envelope {
 impl Envelope {
     pub fn sign(header: &Header, alias: Alias, signer: &dyn Signer) -> Result<Self, FieldError> {
         let header_bytes = header.encode()?;
-        let mut bytes = Vec::with_capacity(get_envelope_bytes(header_bytes.len(), false));
+        let mut bytes = Vec::with_capacity(get_envelope_bytes(header_bytes.len()));
         bytes.put_u8(ENVELOPE_FORMAT);
         bytes.put_u64(alias.stream.0);
         bytes.put_u32(alias.sequence);
@@ -89,38 +99,6 @@ impl Envelope {
         Ok(())
     }
 
-    /// Returns the envelope with `stamp` in place of any earlier one. See [`crate::clock`] for who may set it.
-    #[must_use]
-    pub fn with_stamp(self, stamp: Timestamp) -> Self {
-        if self.stamped_at == Some(stamp) {
-            return self;
-        }
-        let header_bytes = &self.bytes[get_envelope_bytes(0, self.stamped_at.is_some())..];
-        let bytes = [&self.bytes[..STAMP_OFFSET], &[1], &stamp.to_be_bytes(), header_bytes].concat();
-        Self { stamped_at: Some(stamp), bytes: bytes.into(), ..self }
-    }
-
-    /// Returns the envelope as a node stores it that receives it from a peer when its clock reads `now`.
-    #[must_use]
-    pub fn with_arrival_stamp(self, clock: &ClockView, now: Timestamp, fleet: &Fleet) -> Self {
-        match clock.get_arrival_stamp(now, self.get_effective_time(fleet)) {
-            Some(stamp) => self.with_stamp(stamp),
-            None => self,
-        }
-    }
-
-    /// Like [`Self::with_arrival_stamp`], for a header that arrives without its payload. Its stamp is its first arrival,
-    /// from which its retention counts, so an origin's slow clock does not expire it.
-    #[must_use]
-    pub fn with_header_stamp(self, clock: &ClockView, now: Timestamp, fleet: &Fleet) -> Self {
-        let effective_at = self.get_effective_time(fleet);
-        match (clock.get_arrival_stamp(now, effective_at), clock.get_fleet_time(now)) {
-            (Some(stamp), _) if stamp < effective_at => self.with_stamp(stamp),
-            (_, Some(arrived_at)) if self.stamped_at.is_none() => self.with_stamp(arrived_at.max(effective_at)),
-            _ => self,
-        }
-    }
-
     /// The envelope must be verified or this node's own, because the cost of the coverage grows with the radius.
     pub fn to_item(&self, fleet: &Fleet) -> Item {
         let metadata = &self.header.metadata;
@@ -129,7 +107,7 @@ impl Envelope {
         Item {
             alias: self.alias,
             id_prefix: self.id.to_prefix(),
-            effective_at: self.get_effective_time(fleet),
+            captured_at: metadata.captured_at,
             kind,
             is_correction: !metadata.supersedes.is_empty(),
             importance: metadata.importance() as f32,
@@ -139,8 +117,17 @@ impl Envelope {
         }
     }
 
-    pub fn get_effective_time(&self, fleet: &Fleet) -> Timestamp {
-        fleet.get_effective_time(self.header.metadata.captured_at, self.stamped_at)
+    /// Returns how an upgrade from a release before 0.3.0 changes the observation's retraction, if it does. Those
+    /// releases compared retracted periods and revocation cutoffs with the stamp, where it preceded `captured_at`.
+    pub fn find_retraction_change(&self, fleet: &Fleet) -> Option<RetractionChange> {
+        let captured_at = self.header.metadata.captured_at;
+        let stamped_at = self.stamped_at.filter(|stamp| (fleet.created_at..captured_at).contains(stamp))?;
+        let is_retracted_at = |time| fleet.retractions.matches_capture(self.id.to_prefix(), self.alias, time);
+        match (is_retracted_at(stamped_at), is_retracted_at(captured_at)) {
+            (false, true) => Some(RetractionChange::NowRetracted),
+            (true, false) => Some(RetractionChange::NoLongerRetracted),
+            _ => None,
+        }
     }
 
     pub fn id(&self) -> ObservationId {
@@ -149,10 +136,6 @@ impl Envelope {
 
     pub fn alias(&self) -> Alias {
         self.alias
-    }
-
-    pub fn stamped_at(&self) -> Option<Timestamp> {
-        self.stamped_at
     }
 
     pub fn header(&self) -> &Header {

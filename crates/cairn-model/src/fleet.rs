@@ -151,13 +151,13 @@ pub struct Retractions {
 
 impl Retractions {
     pub fn contains(&self, item: &Item) -> bool {
-        self.matches_capture(item.id_prefix, item.alias, item.effective_at)
+        self.matches_capture(item.id_prefix, item.alias, item.captured_at)
     }
 
-    pub fn matches_capture(&self, id_prefix: u64, alias: Alias, effective_at: Timestamp) -> bool {
+    pub fn matches_capture(&self, id_prefix: u64, alias: Alias, captured_at: Timestamp) -> bool {
         let source = alias.stream.source();
         self.id_prefixes.contains(&id_prefix)
-            || self.periods.iter().any(|(node, period)| *node == source && period.contains(&effective_at))
+            || self.periods.iter().any(|(node, period)| *node == source && period.contains(&captured_at))
     }
 }
 
@@ -191,11 +191,6 @@ impl Fleet {
         let centre = tile.join(mask.iter().next()?).get_centre()?;
         let matches = self.areas.iter_containing(centre).filter(|(_, area)| **area.get_region() == *region);
         matches.map(|(index, _)| index).min()
-    }
-
-    /// Returns the earlier of the capture time and the stamp, ignoring a stamp before `created_at`.
-    pub fn get_effective_time(&self, captured_at: Timestamp, stamped_at: Option<Timestamp>) -> Timestamp {
-        stamped_at.filter(|stamp| *stamp >= self.created_at).map_or(captured_at, |stamp| stamp.min(captured_at))
     }
 }
 

@@ -16,9 +16,9 @@ const FRAME_FORMAT: u8 = 0xF1;
 const FIXED_BODY_BYTES: usize = 7;
 
 /// Returns the exact length of an encoded frame. `header_bytes` is [`crate::observation::get_header_bytes`], and
-/// `size_bytes` the size of the whole payload. An envelope is stamped unless the sender stored it by a put.
-pub fn get_frame_bytes(header_bytes: usize, is_stamped: bool, size_bytes: u32) -> usize {
-    FRAME_PREFIX_BYTES + FIXED_BODY_BYTES + get_envelope_bytes(header_bytes, is_stamped) + get_table_bytes(size_bytes)
+/// `size_bytes` the size of the whole payload.
+pub fn get_frame_bytes(header_bytes: usize, size_bytes: u32) -> usize {
+    FRAME_PREFIX_BYTES + FIXED_BODY_BYTES + get_envelope_bytes(header_bytes) + get_table_bytes(size_bytes)
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -33,22 +33,18 @@ pub struct HeaderEntry {
     pub zone: Zone,
     /// `None` for a kind that the manifest lacks.
     pub kind: Option<KindId>,
-    /// The time from which the header's age counts: the capture, or its first arrival at another node if that is
-    /// later. An origin's slow clock therefore does not expire it. It is never before the item's `effective_at`.
-    pub dated_at: Timestamp,
+    pub captured_at: Timestamp,
     pub envelope_bytes: u16,
 }
 
 impl HeaderEntry {
-    /// An envelope without a stamp is this node's own, and counts as stamped `now`.
-    pub fn from_envelope(envelope: &Envelope, fleet: &Fleet, now: Timestamp) -> Self {
+    pub fn from_envelope(envelope: &Envelope, fleet: &Fleet) -> Self {
         let metadata = &envelope.header().metadata;
-        let arrived_at = envelope.stamped_at().map_or(now, |stamped_at| stamped_at.min(now));
         Self {
             alias: envelope.alias(),
             zone: Zone::for_header(metadata.position, metadata.radius_m(), fleet.model.resolution),
             kind: fleet.model.find_kind(&metadata.kind),
-            dated_at: envelope.get_effective_time(fleet).max(arrived_at),
+            captured_at: metadata.captured_at,
             envelope_bytes: envelope.as_bytes().len() as u16,
         }
     }
@@ -91,11 +87,11 @@ impl HeaderQuota {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum HeaderWrite {
-    /// Verifies, stamps and inserts the envelopes of a [`crate::header_message::HeaderBatch`]. Invalid ones are omitted.
+    /// Verifies and inserts the envelopes of a [`crate::header_message::HeaderBatch`]. Invalid ones are omitted.
     Receive { sender: NodeId, envelopes: Bytes },
     /// Inserts the headers of the whole payloads among `aliases` whose kinds are distinct. Those with a
-    /// [`HeaderEntry::dated_at`] before `min_dated_at` are omitted.
-    CopyPayloads { aliases: AliasSet, min_dated_at: Timestamp },
+    /// [`HeaderEntry::captured_at`] before `min_captured_at` are omitted.
+    CopyPayloads { aliases: AliasSet, min_captured_at: Timestamp },
     /// Inserts the headers of all whole payloads of distinct kinds that touch `tiles`. Beyond
     /// [`MAX_TILE_COPY_COUNT`], the oldest are omitted.
     CopyTiles { tiles: Vec<Tile> },

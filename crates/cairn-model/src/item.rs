@@ -18,8 +18,8 @@ pub struct Item {
     pub alias: Alias,
     /// The first eight bytes of the id, big-endian. Retractions match on it.
     pub id_prefix: u64,
-    /// The time from which age counts: see [`crate::fleet::Fleet::get_effective_time`].
-    pub effective_at: Timestamp,
+    /// As the origin signed it. It may be in the future: see [`crate::clock::is_in_future`].
+    pub captured_at: Timestamp,
     /// `None` for a kind that the manifest lacks. Such an item is archived and has no value.
     pub kind: Option<KindId>,
     /// Its header names other observations in `supersedes`.

@@ -41,7 +41,7 @@ pub enum Selection {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Query {
     pub kinds: Option<Vec<KindId>>,
-    /// The earliest `effective_at` to consider.
+    /// The earliest `captured_at` to consider.
     pub since: Option<Timestamp>,
     /// Bounds [`Ranking::items`] and, separately, [`Ranking::pending`].
     pub limit: Option<usize>,
@@ -53,7 +53,7 @@ pub struct Query {
 impl Query {
     /// Returns whether `item` passes `kinds` and `since`.
     pub fn matches_item(&self, item: &Item) -> bool {
-        self.since.is_none_or(|since| item.effective_at >= since) && self.includes_kind(item.kind)
+        self.since.is_none_or(|since| item.captured_at >= since) && self.includes_kind(item.kind)
     }
 
     fn includes_kind(&self, kind: Option<KindId>) -> bool {
@@ -176,7 +176,7 @@ impl RankingBuilder<'_> {
             let Some((Valued(gain, candidate), words)) = upper_bounds.pop_evaluated(evaluate, Valued::lt) else {
                 break;
             };
-            if self.try_append(candidate, gain) {
+            if self.try_append(candidate, gain) && !candidate.is_in_future {
                 slot_values.raise_values(words, candidate.cell_value);
             }
         }
@@ -196,7 +196,7 @@ impl RankingBuilder<'_> {
         }
         // One whose successors the limits excluded stays. The newest goes first, because it may replace older ones.
         let mut superseded: Vec<_> = iter_members(Membership::Superseded).collect();
-        superseded.sort_by_key(|candidate| Reverse(candidate.effective_at));
+        superseded.sort_by_key(|candidate| Reverse(candidate.captured_at));
         for candidate in superseded {
             if lists_all || !self.replacements.is_replaced(candidate.id_prefix) {
                 self.try_append(candidate, 0.0);
@@ -231,7 +231,9 @@ impl RankingBuilder<'_> {
         self.size_bytes = size_bytes;
         self.ranking.items.push(RankedItem { index: candidate.index as usize, value });
         self.is_listed[candidate.index as usize] = true;
-        self.replacements.add_successor(candidate.id_prefix);
+        if !candidate.is_in_future {
+            self.replacements.add_successor(candidate.id_prefix);
+        }
         true
     }
 }

@@ -3,6 +3,7 @@
 use num_traits::Float;
 
 use crate::Timestamp;
+use crate::clock::is_in_future;
 use crate::grid::Resolution;
 use crate::item::Item;
 
@@ -137,8 +138,12 @@ impl ValueModel {
     }
 
     /// Returns the value per covered cell of `item` at `now`; zero for an unknown kind.
+    ///
+    /// An item that is dated an hour in the future counts as an hour old, and so on up to one half-life.
     pub fn compute_value(&self, item: &Item, now: Timestamp) -> f64 {
-        let age_s = now.saturating_sub(item.effective_at) as f64 / 1000.0;
-        self.get_kind(item.kind).map_or(0.0, |kind| kind.compute_value(f64::from(item.importance), age_s))
+        let Some(kind) = self.get_kind(item.kind) else { return 0.0 };
+        let age_s = now.saturating_sub(item.captured_at) as f64 / 1000.0;
+        let age_s = if is_in_future(item.captured_at, now) { kind.half_life_s.min(-age_s) } else { age_s };
+        kind.compute_value(f64::from(item.importance), age_s)
     }
 }

@@ -60,6 +60,7 @@ export interface RankedHeader {
   properties: object;
   footprint?: { type: "LineString"; coordinates: Point[] } | { type: "Polygon"; coordinates: Point[][] };
   width_m?: number;
+  captured_in_future?: boolean;
   superseded_by?: string[];
   value: number;
 }

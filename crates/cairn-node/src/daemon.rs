@@ -79,7 +79,7 @@ impl Daemon {
             plan_number: assembler.get_plan_number(),
             operator_pages: assembler.get_pages(),
             is_catching_up: true,
-            clock: Default::default(),
+            clock_comparison: None,
             latest_fix: None,
             pending_deletions: Arc::default(),
             recent_passes: Vec::new(),

@@ -100,7 +100,7 @@ impl Driver {
             manifest_number: snapshot.manifest_number,
             plan_number: snapshot.plan_number,
             missed_pass_count: self.missed_passes.update_count(now, &snapshot.plan, &snapshot.recent_passes),
-            clock_error_ms: snapshot.clock.get_fleet_time(now).map(|fleet_time| now - fleet_time),
+            clock_error_ms: snapshot.clock_comparison.and_then(|comparison| comparison.get_error_ms()),
         });
     }
 
@@ -200,10 +200,12 @@ impl Driver {
             if is_catching_up != self.handle.snapshot.load().is_catching_up {
                 self.update_snapshot(|snapshot, _| snapshot.is_catching_up = is_catching_up);
             }
-            let (clock, latest_fix) = (self.node.get_clock_view(), self.node.get_latest_fix());
+            let (comparison, latest_fix) = (self.node.get_clock_comparison(), self.node.get_latest_fix());
             let snapshot = self.handle.snapshot.load();
-            if *clock != snapshot.clock || latest_fix != snapshot.latest_fix {
-                self.update_snapshot(|snapshot, _| (snapshot.clock, snapshot.latest_fix) = (clock.clone(), latest_fix));
+            if comparison != snapshot.clock_comparison || latest_fix != snapshot.latest_fix {
+                self.update_snapshot(|snapshot, _| {
+                    (snapshot.clock_comparison, snapshot.latest_fix) = (comparison, latest_fix)
+                });
             }
             let pending_deletions = self.node.list_pending_deletions();
             if pending_deletions != *self.handle.snapshot.load().pending_deletions {

@@ -5,10 +5,10 @@ use std::sync::{Arc, mpsc};
 use arc_swap::ArcSwap;
 use cairn_core::Node;
 use cairn_core::driver::{BudgetChange, BudgetStatus, Event, Intent, RequestError, RequestId};
+use cairn_core::status::ClockComparison;
 use cairn_core::status::{CustodyState, Explanation, Status};
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
-use cairn_model::clock::ClockView;
 use cairn_model::fix::Fix;
 use cairn_model::fleet::{Fleet, NodeId};
 use cairn_model::frame::Frame;
@@ -76,7 +76,7 @@ pub struct Snapshot {
     /// The signed pages that `fleet` and `plan` were decoded from.
     pub operator_pages: Arc<HeldPages>,
     pub is_catching_up: bool,
-    pub clock: ClockView,
+    pub clock_comparison: Option<ClockComparison>,
     /// A robot's position, and its time.
     pub latest_fix: Option<Fix>,
     /// Evicted payloads that the store may still list.
@@ -182,11 +182,6 @@ impl NodeHandle {
         self.reporter.clock.now()
     }
 
-    /// Returns the time from which to compute ages: that of the node's peers if they agree that its clock is wrong.
-    pub fn estimate_time(&self) -> Timestamp {
-        self.snapshot.load().clock.estimate_time(self.now())
-    }
-
     pub fn get_snapshot(&self) -> Arc<Snapshot> {
         self.snapshot.load_full()
     }
@@ -213,11 +208,10 @@ impl NodeHandle {
         })
     }
 
-    /// Verifies the origin's signature, stamps the envelope, and starts to store the frame's range. It may block.
-    pub(crate) fn begin_reception(&self, mut frame: Frame) -> Result<ReceptionWriter, StoreError> {
+    /// Verifies the origin's signature, and starts to store the frame's range. It may block.
+    pub(crate) fn begin_reception(&self, frame: Frame) -> Result<ReceptionWriter, StoreError> {
         let snapshot = self.get_snapshot();
         frame.envelope.verify(&snapshot.fleet, &*self.keyring)?;
-        frame.envelope = frame.envelope.with_arrival_stamp(&snapshot.clock, self.now(), &snapshot.fleet);
         self.store.begin_reception(frame)
     }
 

@@ -20,17 +20,14 @@ pub(crate) fn send_headers(handle: &NodeHandle, link: &Link, aliases: &[AliasWor
 
 /// Performs [`cairn_core::driver::Action::WriteHeaders`].
 pub(crate) fn write_headers(handle: &NodeHandle, id: u32, write: HeaderWrite) {
-    let (snapshot, now, reporter) = (handle.get_snapshot(), handle.now(), handle.reporter.clone());
-    let accept_envelope = |envelope: Envelope| {
-        envelope.verify(&snapshot.fleet, &*handle.keyring)?;
-        Ok(envelope.with_header_stamp(&snapshot.clock, now, &snapshot.fleet))
-    };
+    let (snapshot, reporter) = (handle.get_snapshot(), handle.reporter.clone());
+    let verify_envelope = |envelope: &Envelope| envelope.verify(&snapshot.fleet, &*handle.keyring);
     let arrived_real_us = get_real_time_us();
     let sender = match &write {
         HeaderWrite::Receive { sender, .. } => Some(*sender),
         _ => None,
     };
-    handle.store.write_headers(write, &accept_envelope, now, move |result| {
+    handle.store.write_headers(write, &verify_envelope, move |result| {
         let result = result.inspect_err(|error| tracing::warn!(%error, "cannot write headers to the index")).ok();
         if let (Some(peer), Some(written)) = (sender, &result) {
             let aliases = written.entries.iter().map(|entry| (entry.alias.stream.0, entry.alias.sequence)).collect();

@@ -84,7 +84,7 @@ struct Scanner<'a, F> {
 impl<F: FnMut(&Item, Holding) -> bool> Scanner<'_, F> {
     fn scan_table(&mut self, holding: Holding, keys: &BTreeSet<Tile>) -> Result<()> {
         let mut statement = self.snapshot.prepare_cached(&format!(
-            "SELECT item, arrival FROM {} WHERE tile = ? AND captured_at >= ? AND arrival > ?",
+            "SELECT item, captured_at, arrival FROM {} WHERE tile = ? AND captured_at >= ? AND arrival > ?",
             holding.get_table_name()
         ))?;
         let min_captured_at = self.filter.captured_since.unwrap_or(Timestamp::MIN);
@@ -104,7 +104,7 @@ impl<F: FnMut(&Item, Holding) -> bool> Scanner<'_, F> {
         if holding == Holding::Header && self.decided_ids.contains(&decode_id_prefix(bytes)?) {
             return Ok(());
         }
-        self.item_row.load(bytes)?;
+        self.item_row.load(row)?;
         let id_prefix = self.item_row.id_prefix();
         if !self.decided_ids.insert(id_prefix) {
             return Ok(());
@@ -126,7 +126,7 @@ impl<F: FnMut(&Item, Holding) -> bool> Scanner<'_, F> {
             let envelope = find_header_envelope(self.snapshot, item.alias)?;
             header = envelope.and_then(|envelope| self.scan.headers.insert(find_header_bytes(&envelope)?));
         }
-        self.scan.rows.push(ScannedRow { alias: item.alias, holding, id_prefix, arrival: row.get(1)?, header });
+        self.scan.rows.push(ScannedRow { alias: item.alias, holding, id_prefix, arrival: row.get(2)?, header });
         Ok(())
     }
 }

@@ -17,21 +17,19 @@ use crate::index::headers::{
 };
 use crate::store::Store;
 
-/// Verifies a received envelope, and returns it with its stamp.
-type AcceptEnvelope<'a> = dyn Fn(Envelope) -> Result<Envelope, FieldError> + 'a;
+type VerifyEnvelope<'a> = dyn Fn(&Envelope) -> Result<(), FieldError> + 'a;
 
 /// Collects the headers of one write.
 struct Insertion<'a> {
     fleet: &'a Fleet,
-    now: Timestamp,
     rows: Vec<HeaderRows>,
     result: WrittenHeaders,
 }
 
 impl Insertion<'_> {
-    fn add_header(&mut self, envelope: &Envelope, min_dated_at: Timestamp) {
-        let entry = HeaderEntry::from_envelope(envelope, self.fleet, self.now);
-        if entry.dated_at < min_dated_at {
+    fn add_header(&mut self, envelope: &Envelope, min_captured_at: Timestamp) {
+        let entry = HeaderEntry::from_envelope(envelope, self.fleet);
+        if entry.captured_at < min_captured_at {
             self.result.omitted_count += 1;
             return;
         }
@@ -39,10 +37,10 @@ impl Insertion<'_> {
         self.rows.push(HeaderRows::new(entry, envelope, self.fleet));
     }
 
-    fn add_payload_header(&mut self, envelope: &Envelope, min_dated_at: Timestamp) {
+    fn add_payload_header(&mut self, envelope: &Envelope, min_captured_at: Timestamp) {
         let model = &self.fleet.model;
         if model.is_distinct(model.find_kind(&envelope.header().metadata.kind)) {
-            self.add_header(envelope, min_dated_at);
+            self.add_header(envelope, min_captured_at);
         } else {
             self.result.redundant.push(envelope.alias());
         }
@@ -55,11 +53,10 @@ impl Store {
     pub fn write_headers(
         &self,
         write: HeaderWrite,
-        accept_envelope: &AcceptEnvelope,
-        now: Timestamp,
+        verify_envelope: &VerifyEnvelope,
         callback: impl FnOnce(Result<WrittenHeaders>) + Send + 'static,
     ) {
-        match self.prepare_header_change(write, accept_envelope, now) {
+        match self.prepare_header_change(write, verify_envelope) {
             Ok((change, written)) => {
                 self.submit_change(Change::Headers(change), |result| callback(result.map(|_| written)))
             }
@@ -70,15 +67,14 @@ impl Store {
     fn prepare_header_change(
         &self,
         write: HeaderWrite,
-        accept_envelope: &AcceptEnvelope,
-        now: Timestamp,
+        verify_envelope: &VerifyEnvelope,
     ) -> Result<(HeaderChange, WrittenHeaders)> {
         let fleet = self.volume().get_fleet();
-        let mut insertion = Insertion { fleet: &fleet, now, rows: Vec::new(), result: WrittenHeaders::default() };
+        let mut insertion = Insertion { fleet: &fleet, rows: Vec::new(), result: WrittenHeaders::default() };
         match write {
             HeaderWrite::Receive { sender, envelopes } => {
                 for bytes in split_envelopes(envelopes) {
-                    match Envelope::parse(bytes).and_then(accept_envelope) {
+                    match Envelope::parse(bytes).and_then(|envelope| verify_envelope(&envelope).map(|()| envelope)) {
                         Ok(envelope) => insertion.add_header(&envelope, Timestamp::MIN),
                         Err(error) => {
                             tracing::debug!(peer = sender.0, %error, "cannot accept a header");
@@ -87,9 +83,9 @@ impl Store {
                     }
                 }
             }
-            HeaderWrite::CopyPayloads { aliases, min_dated_at } => {
+            HeaderWrite::CopyPayloads { aliases, min_captured_at } => {
                 for envelope in self.read_envelopes(aliases.iter())?.into_iter().flatten() {
-                    insertion.add_payload_header(&envelope, min_dated_at);
+                    insertion.add_payload_header(&envelope, min_captured_at);
                 }
             }
             HeaderWrite::CopyTiles { tiles } => {
@@ -112,7 +108,7 @@ impl Store {
     fn list_distinct_payloads(&self, tiles: &[Tile], fleet: &Fleet) -> Result<Vec<Alias>> {
         let region = Region { tiles: tiles.iter().map(|tile| (*tile, CellMask::FULL)).collect() };
         let mut items = self.find_items(&region, |item| fleet.model.is_distinct(item.kind))?;
-        items.sort_unstable_by_key(|item| std::cmp::Reverse(item.effective_at));
+        items.sort_unstable_by_key(|item| std::cmp::Reverse(item.captured_at));
         Ok(items.into_iter().map(|item| item.alias).collect())
     }
 

@@ -21,7 +21,7 @@ impl Store {
         let fleet = self.volume().get_fleet();
         self.read_index(|connection| {
             let mut statement = connection.prepare_cached(
-                "SELECT item FROM payloads CROSS JOIN tiles USING (tile, captured_at, arrival)
+                "SELECT item, captured_at FROM payloads CROSS JOIN tiles USING (tile, captured_at, arrival)
                  WHERE stream = ? AND sequence BETWEEN ? AND ? ORDER BY sequence",
             )?;
             let mut decoder = ItemDecoder::new(&fleet.model);

@@ -370,7 +370,7 @@ impl<'a> Recovery<'a> {
 
     /// Returns all items, sorted by alias.
     fn read_items(&self) -> Result<Vec<Arc<Item>>> {
-        let mut statement = self.index.connection.prepare("SELECT item FROM tiles")?;
+        let mut statement = self.index.connection.prepare("SELECT item, captured_at FROM tiles")?;
         let mut decoder = ItemDecoder::new(&self.config.fleet.model);
         let decode = |row: &rusqlite::Row| decoder.decode_item(row).map(|item| (item.alias, Arc::new(item)));
         Ok(statement.query_and_then([], decode)?.collect::<Result<BTreeMap<_, _>>>()?.into_values().collect())

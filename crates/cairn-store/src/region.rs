@@ -8,7 +8,7 @@ use cairn_model::query_area::Clipper;
 use rustc_hash::FxHashSet;
 
 use crate::error::Result;
-use crate::index::item_row::{ItemRow, get_item_bytes};
+use crate::index::item_row::ItemRow;
 use crate::index::tiles::list_search_keys;
 use crate::store::Store;
 
@@ -31,8 +31,8 @@ impl Store {
         let fleet = self.volume().get_fleet();
         self.read_index(|connection| {
             let snapshot = connection.unchecked_transaction()?;
-            let mut statement =
-                snapshot.prepare_cached("SELECT item FROM tiles WHERE tile = ? ORDER BY captured_at DESC")?;
+            let mut statement = snapshot
+                .prepare_cached("SELECT item, captured_at FROM tiles WHERE tile = ? ORDER BY captured_at DESC")?;
             let mut clipper = Clipper::new(region, fleet.model.resolution);
             let mut item_row = ItemRow::default();
             let mut accepted_ids = FxHashSet::default();
@@ -42,7 +42,7 @@ impl Store {
                 while accepted_ids.len() < max_count
                     && let Some(row) = rows.next()?
                 {
-                    item_row.load(get_item_bytes(row)?)?;
+                    item_row.load(row)?;
                     // An item has a row under each of its keys, and an id may have several aliases.
                     if accepted_ids.contains(&item_row.id_prefix()) {
                         continue;

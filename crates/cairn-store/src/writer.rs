@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, StreamId};
 use cairn_model::chunk::ChunkHashes;
 use cairn_model::envelope::{Envelope, get_envelope_bytes};
@@ -124,7 +123,6 @@ impl RangeWriter {
 pub struct PutWriter {
     writer: RangeWriter,
     metadata: Metadata,
-    stamp: Option<Timestamp>,
     hasher: PayloadHasher,
 }
 
@@ -151,7 +149,7 @@ impl PutWriter {
     /// Signs the observation and stores it in custody, without waiting for the sync. `callback` gets
     /// [`StoreError::RepeatedPut`] if an intact copy of its id is already durable.
     pub fn finish(self, alias: Alias, signer: &dyn Signer, callback: impl WriteCallback) {
-        let Self { writer, metadata, stamp, hasher } = self;
+        let Self { writer, metadata, hasher } = self;
         if writer.error.is_some() || writer.received_bytes < writer.range.len() {
             let error = writer.get_length_error(0);
             return writer.report_failure(error, callback);
@@ -159,7 +157,7 @@ impl PutWriter {
         let hashes = hasher.into_hashes(writer.range.end);
         let header = Header { metadata, size_bytes: writer.range.end, payload_hash: hashes.compute_payload_hash() };
         let sign_unless_repeated = || {
-            let envelope = stamp.into_iter().fold(Envelope::sign(&header, alias, signer)?, Envelope::with_stamp);
+            let envelope = Envelope::sign(&header, alias, signer)?;
             match writer.store.open_verified_payload(envelope.id()) {
                 Ok(Some(_)) => Err(StoreError::RepeatedPut(envelope.id())),
                 Ok(None) | Err(StoreError::Corrupt(_)) => Ok(envelope),
@@ -212,27 +210,17 @@ impl ReceptionWriter {
 impl Store {
     /// Starts a put that the state machine has admitted.
     pub fn begin_put(&self, metadata: Metadata, size_bytes: u32) -> Result<PutWriter> {
-        self.begin_stamped_put(metadata, size_bytes, None)
-    }
-
-    /// As [`Self::begin_put`]. `stamp` is the arrival time of a put whose capture time is in the future.
-    pub fn begin_stamped_put(
-        &self,
-        metadata: Metadata,
-        size_bytes: u32,
-        stamp: Option<Timestamp>,
-    ) -> Result<PutWriter> {
         metadata.validate(self.volume().get_fleet().model.resolution)?;
         validate_size(size_bytes)?;
-        let envelope_bytes = get_envelope_bytes(metadata.get_header_bytes(), stamp.is_some()) as u16;
+        let envelope_bytes = get_envelope_bytes(metadata.get_header_bytes()) as u16;
         // The extent of a put is not shared, so nothing looks it up by alias.
         let alias = Alias { stream: StreamId::new(NodeId::OPERATOR, 0), sequence: 0 };
         let extent = self.volume().allocate_extent(Location { alias, address: 0, envelope_bytes, size_bytes }, None)?;
         let writer = RangeWriter::new(self, Some(extent), 0..size_bytes);
-        Ok(PutWriter { writer, metadata, stamp, hasher: PayloadHasher::new(size_bytes) })
+        Ok(PutWriter { writer, metadata, hasher: PayloadHasher::new(size_bytes) })
     }
 
-    /// Starts a transfer that the state machine has granted. The caller has verified and stamped `frame.envelope`.
+    /// Starts a transfer that the state machine has granted. The caller has verified `frame.envelope`.
     pub fn begin_reception(&self, frame: Frame) -> Result<ReceptionWriter> {
         let Frame { envelope, range, class, hashes } = frame;
         validate_range(&range, envelope.header().size_bytes)?;

@@ -61,6 +61,8 @@ class Observation(Header):
 class RankedHeader(Header):
     value: float
     """What the observation adds to those listed before it."""
+    captured_in_future: bool = False
+    """`captured_at` is more than two minutes ahead of the node's clock, so the observation's age is unknown."""
     superseded_by: list[str] = []
     """The ids of the unretracted observations, known to this node, that correct this one."""
     route_offset_m: float | None = None

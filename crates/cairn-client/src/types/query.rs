@@ -122,6 +122,10 @@ pub struct RankedHeader {
     pub header: Header,
     /// What the observation adds to those listed before it. In `pending`, what it would add to an empty answer.
     pub value: f64,
+    /// `captured_at` is more than two minutes ahead of the node's clock, so the observation's age is unknown. It hides no
+    /// other observation, and does not count in `newest_age_s`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub captured_in_future: bool,
     /// The ids of the unretracted observations, known to this node, that correct this one.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub superseded_by: Vec<String>,

@@ -179,7 +179,7 @@ pub struct HealthDetails {
     pub plan_number: u64,
     /// Planned contacts that ended without a link, since the node's start.
     pub missed_pass_count: u64,
-    /// The node's clock less the time on which its peers agree; null if they do not.
+    /// The node's clock less the median of its recent peers' clocks; null without peers, or if its only peer disagrees.
     pub clock_error_s: Option<f64>,
 }
 

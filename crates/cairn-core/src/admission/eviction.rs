@@ -42,14 +42,14 @@ pub enum Tier {
 pub struct Victim {
     pub tier: Tier,
     pub score: f32,
-    effective_at: Timestamp,
+    captured_at: Timestamp,
     pub alias: Alias,
     pub size_bytes: u32,
 }
 
 impl Victim {
-    fn new(&Item { alias, effective_at, size_bytes, .. }: &Item) -> Self {
-        Self { tier: Tier::Unreserved, score: 0.0, effective_at, alias, size_bytes }
+    fn new(&Item { alias, captured_at, size_bytes, .. }: &Item) -> Self {
+        Self { tier: Tier::Unreserved, score: 0.0, captured_at, alias, size_bytes }
     }
 }
 
@@ -196,7 +196,7 @@ impl Eviction {
                 }
             }
         });
-        victims.sort_unstable_by_key(|victim| (victim.tier, victim.score.to_bits(), victim.effective_at, victim.alias));
+        victims.sort_unstable_by_key(|victim| (victim.tier, victim.score.to_bits(), victim.captured_at, victim.alias));
         victims
     }
 }

@@ -5,7 +5,7 @@ use cairn_model::fleet::NodeId;
 use cairn_model::message::{ClockReading, Message};
 
 use crate::link::connection::Link;
-use crate::persistence::EntryKey;
+use crate::planner::index::TimeChange;
 use crate::role::RoleHandler;
 use crate::services::Services;
 
@@ -23,21 +23,21 @@ pub fn set_time(services: &mut Services, now: Timestamp) {
 
 pub fn receive_reading(services: &mut Services, peer: NodeId, reading: ClockReading) {
     let link = &mut services.links[peer];
-    services.clock.record_vote(peer, link.peer_role(), reading.time);
+    services.clock.record_reading(peer, reading.time);
     if reading.needs_reply {
         send_reading(link, services.context.now, false);
     }
 }
 
-/// Corrects the held observations that are dated in the future, if the clock or the fleet's time has changed.
-pub fn review_items(services: &mut Services, role: &mut dyn RoleHandler) {
-    if !services.clock.needs_review() {
-        return;
-    }
-    let Services { context, clock, inventory, .. } = services;
-    let corrected = clock.review_items(inventory.iter_all_items(), inventory.held());
-    if inventory.replace_items(corrected, context.fleet()) {
-        services.persistence.write_entry(EntryKey::TimeLimits);
-        super::fleet::revalue_items(services, role);
+/// Tells the planner's index the time, which decides the observations that it treats as dated in the future.
+pub fn update_index_time(services: &mut Services, role: &mut dyn RoleHandler) {
+    let Services { context, inventory, .. } = services;
+    match inventory.index_mut().set_time(context.now, context.fleet()) {
+        TimeChange::None => {}
+        TimeChange::CandidatesRaised => services.links.iter_mut().for_each(|link| link.invalidate_plan(context.now)),
+        TimeChange::SteppedBack => {
+            inventory.rebuild_index(context.fleet());
+            super::fleet::revalue_items(services, role);
+        }
     }
 }

@@ -54,8 +54,6 @@ pub fn reload_unknown_kinds(services: &mut Services) {
 /// Takes the result of [`reload_unknown_kinds`].
 pub fn replace_items(services: &mut Services, role: &mut dyn RoleHandler, items: Vec<Arc<Item>>) {
     debug_assert!(services.context.role != Role::Station, "a station keeps no items");
-    let time_limits = services.clock.copy_confirmed_limits();
-    let items = items.into_iter().map(|item| time_limits.correct_item(&item).map_or(item, Arc::new));
     if services.inventory.replace_items(items, services.context.fleet()) {
         revalue_items(services, role);
     }

@@ -1,7 +1,5 @@
 //! What the store reports, and the transactions and entries that go to it.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::{NodeId, Role};
@@ -134,7 +132,6 @@ fn encode_entry(services: &Services, role: &dyn RoleHandler, key: &EntryKey) -> 
     match key {
         EntryKey::Record(key) => Some(services.records.get(*key)?.record.as_bytes().clone()),
         EntryKey::Position => services.location.encode_entry().map(Bytes::from),
-        EntryKey::TimeLimits => Some(services.clock.encode_limits().into()),
         _ => role.encode_entry(services, key).map(Bytes::from),
     }
 }
@@ -160,15 +157,10 @@ pub fn restore_entries(services: &mut Services, entries: Vec<(Bytes, Bytes)>) ->
                 }
             }
             Some(EntryKey::Position) => position = Location::decode_entry(&value),
-            Some(EntryKey::TimeLimits) => services.clock.restore_limits(value),
             Some(key) => role_entries.push((key, value)),
             None => {}
         }
     }
-    let Services { context, clock, inventory, location, .. } = services;
-    let time_limits = &clock.get_view().time_limits;
-    let corrected: Vec<_> = inventory.iter_all_items().filter_map(|item| time_limits.correct_item(item)).collect();
-    inventory.replace_items(corrected.into_iter().map(Arc::new), context.fleet());
-    *location = Location::restore(context, inventory, position);
+    services.location = Location::restore(&services.context, &services.inventory, position);
     role_entries
 }

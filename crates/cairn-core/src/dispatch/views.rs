@@ -34,7 +34,7 @@ pub fn build_status(services: &Services, role: &dyn RoleHandler) -> Status {
         counters: services.counters.clone(),
         backlog_count: inventory.backlog().item_count,
         backlog_bytes: inventory.backlog().payload_bytes,
-        oldest_unsaved_at: inventory.iter_items(inventory.custody()).map(|item| item.effective_at).min(),
+        oldest_unsaved_at: inventory.iter_items(inventory.custody()).map(|item| item.captured_at).min(),
     }
 }
 

@@ -126,7 +126,7 @@ impl Exposure {
     pub fn collect_endangered<'a>(&self, items: impl Iterator<Item = &'a Arc<Item>>) -> AliasSet {
         let is_endangered = |item: &&Arc<Item>| {
             let loss_count = self.count_losses(item);
-            loss_count >= self.station_count.max(1) || (loss_count >= 2 && item.effective_at >= self.replicated_before)
+            loss_count >= self.station_count.max(1) || (loss_count >= 2 && item.captured_at >= self.replicated_before)
         };
         items.filter(is_endangered).map(|item| item.alias).collect()
     }

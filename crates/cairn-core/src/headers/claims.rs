@@ -21,10 +21,10 @@ const MAX_MARK_COUNT: usize = 8;
 /// A station's claim ends this long before the present, because the report of a completed write takes time.
 const REPORT_MARGIN_MS: i64 = 2000;
 
-/// Excludes from `kinds` the headers of `kind` that are dated up to `dated_at`. An unknown kind may be any of them.
-pub fn raise_since(kinds: &mut [KindSince], kind: Option<KindId>, dated_at: Timestamp) {
+/// Excludes from `kinds` the headers of `kind` that are dated up to `captured_at`. An unknown kind may be any of them.
+pub fn raise_since(kinds: &mut [KindSince], kind: Option<KindId>, captured_at: Timestamp) {
     for entry in kinds.iter_mut().filter(|entry| kind.is_none_or(|kind| entry.kind == u32::from(kind.0))) {
-        entry.since = entry.since.max(dated_at);
+        entry.since = entry.since.max(captured_at);
     }
 }
 
@@ -69,8 +69,8 @@ impl StationClaims {
         self.valid_from = if is_catching_up { None } else { Some(self.valid_from.unwrap_or(now).min(now)) };
     }
 
-    pub fn record_omission(&mut self, dated_at: Timestamp) {
-        self.omitted_until = self.omitted_until.max(dated_at).max(UNLIMITED_SINCE + 1);
+    pub fn record_omission(&mut self, captured_at: Timestamp) {
+        self.omitted_until = self.omitted_until.max(captured_at).max(UNLIMITED_SINCE + 1);
         self.history_tiles.clear();
     }
 
@@ -162,7 +162,7 @@ impl RobotMarks {
         for mark in &mut self.0 {
             let Ok(index) = mark.zones.binary_search(&deleted.zone.0) else { continue };
             if is_requested {
-                raise_since(&mut mark.kinds, deleted.kind, deleted.dated_at);
+                raise_since(&mut mark.kinds, deleted.kind, deleted.captured_at);
                 mark.history_tiles.clear();
             } else {
                 mark.zones.remove(index);
@@ -182,9 +182,9 @@ pub enum Claims {
 impl Claims {
     pub fn record_deletion(&mut self, deleted: &Segment, scope: &Scope) {
         match self {
-            Self::Station(claims) => claims.record_omission(deleted.dated_at),
+            Self::Station(claims) => claims.record_omission(deleted.captured_at),
             Self::Satellite(Some(claim)) => {
-                raise_since(&mut claim.kinds, deleted.kind, deleted.dated_at);
+                raise_since(&mut claim.kinds, deleted.kind, deleted.captured_at);
                 claim.history_tiles.clear();
             }
             Self::Satellite(None) => {}

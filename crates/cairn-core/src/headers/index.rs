@@ -46,8 +46,8 @@ impl BlockKey {
 pub struct Segment {
     pub zone: Zone,
     pub kind: Option<KindId>,
-    /// The latest [`HeaderEntry::dated_at`] among them.
-    pub dated_at: Timestamp,
+    /// The latest [`HeaderEntry::captured_at`] among them.
+    pub captured_at: Timestamp,
     pub bits: u64,
 }
 
@@ -100,7 +100,7 @@ fn merge_segment(segments: &mut Vec<Segment>, added: Segment) {
     match segments.iter_mut().find(|segment| segment.zone == added.zone && segment.kind == added.kind) {
         Some(segment) => {
             segment.bits |= added.bits;
-            segment.dated_at = segment.dated_at.max(added.dated_at);
+            segment.captured_at = segment.captured_at.max(added.captured_at);
         }
         None => segments.push(added),
     }
@@ -147,7 +147,7 @@ impl HeaderIndex {
         self.by_zone.get(&zone).into_iter().flatten().map(|key| (*key, &self.blocks[key]))
     }
 
-    /// Inserts `entries`, and returns the new ones as segments. `get_retained_from` maps a header's `dated_at` to the
+    /// Inserts `entries`, and returns the new ones as segments. `get_retained_from` maps a header's `captured_at` to the
     /// time by which it is ordered for deletion.
     pub fn insert_entries(
         &mut self,
@@ -166,8 +166,8 @@ impl HeaderIndex {
                 if block.held_bits & bits == 0 {
                     block.held_bits |= bits;
                     block.envelope_bytes += u32::from(entry.envelope_bytes);
-                    let HeaderEntry { zone, kind, dated_at, .. } = *entry;
-                    merge_segment(&mut new_segments, Segment { zone, kind, dated_at, bits });
+                    let HeaderEntry { zone, kind, captured_at, .. } = *entry;
+                    merge_segment(&mut new_segments, Segment { zone, kind, captured_at, bits });
                 }
             }
             self.allocated_bytes += block.get_allocated_bytes();
@@ -175,7 +175,7 @@ impl HeaderIndex {
                 if block.segments.iter().all(|existing| existing.zone != segment.zone) {
                     self.by_zone.entry(segment.zone).or_default().push(key);
                 }
-                block.retained_from = block.retained_from.max(get_retained_from(segment.dated_at));
+                block.retained_from = block.retained_from.max(get_retained_from(segment.captured_at));
                 merge_segment(&mut block.segments, segment);
                 inserted.push((key, segment));
             }

@@ -18,7 +18,7 @@ use super::scope::{ByPriority, Priority, Scope};
 /// The encoded size of an entry in `HeaderBatch::redundant`.
 const WORD_BYTES: usize = 24;
 
-/// By kind: the latest `dated_at` of a header that the peer lacks and that was too old to send.
+/// By kind: the latest `captured_at` of a header that the peer lacks and that was too old to send.
 pub type Omissions = BTreeMap<Option<KindId>, Timestamp>;
 
 /// What a request says of the peer's aliases.
@@ -49,7 +49,7 @@ impl AgeLimits {
 #[derive(Clone, Copy)]
 struct QueuedWord {
     priority: Priority,
-    dated_at: Timestamp,
+    captured_at: Timestamp,
     key: BlockKey,
     header_bits: u64,
     redundant_bits: u64,
@@ -107,7 +107,7 @@ impl HeaderQueue {
             };
             queue.add_segments(key, block, block.segments(), lacking_bits);
         }
-        queue.words.sort_by_key(|word| (word.priority, word.dated_at));
+        queue.words.sort_by_key(|word| (word.priority, word.captured_at));
         queue
     }
 
@@ -156,13 +156,13 @@ impl HeaderQueue {
             for (key, block) in index.iter_zone(zone) {
                 let is_excluded = |segment: &&Segment| {
                     segment.zone == zone
-                        && segment.dated_at <= self.limits.get_limit(Priority::Speculative, segment.kind)
+                        && segment.captured_at <= self.limits.get_limit(Priority::Speculative, segment.kind)
                 };
                 let excluded: Vec<_> = block.segments().iter().filter(is_excluded).copied().collect();
                 self.add_segments(key, block, &excluded, self.select_lacking_bits(key));
             }
         }
-        self.words.sort_by_key(|word| word.dated_at);
+        self.words.sort_by_key(|word| word.captured_at);
         self.words.extend(earlier_words);
     }
 
@@ -183,7 +183,7 @@ impl HeaderQueue {
         }
         let mut word = QueuedWord {
             priority: Priority::Unrequested,
-            dated_at: Timestamp::MIN,
+            captured_at: Timestamp::MIN,
             key,
             header_bits: 0,
             redundant_bits: 0,
@@ -193,13 +193,13 @@ impl HeaderQueue {
         for segment in segments {
             let priority = self.scope.get_priority(segment.zone);
             let Some(omissions) = self.omissions.get_mut(priority) else { continue };
-            if segment.dated_at > self.limits.get_limit(priority, segment.kind) {
+            if segment.captured_at > self.limits.get_limit(priority, segment.kind) {
                 requested_bits |= segment.bits;
                 word.priority = word.priority.max(priority);
-                word.dated_at = word.dated_at.max(segment.dated_at);
+                word.captured_at = word.captured_at.max(segment.captured_at);
             } else if segment.bits & lacking_bits != 0 {
-                let omitted_until = omissions.entry(segment.kind).or_insert(segment.dated_at);
-                *omitted_until = segment.dated_at.max(*omitted_until);
+                let omitted_until = omissions.entry(segment.kind).or_insert(segment.captured_at);
+                *omitted_until = segment.captured_at.max(*omitted_until);
             }
         }
         word.header_bits = requested_bits & lacking_bits;

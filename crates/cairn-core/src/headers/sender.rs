@@ -124,7 +124,7 @@ impl HeaderSender {
 }
 
 fn apply_omissions(kinds: &mut [KindSince], omissions: &Omissions) {
-    for (kind, dated_at) in omissions {
-        raise_since(kinds, *kind, *dated_at);
+    for (kind, captured_at) in omissions {
+        raise_since(kinds, *kind, *captured_at);
     }
 }

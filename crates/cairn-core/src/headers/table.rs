@@ -56,7 +56,7 @@ pub enum PayloadSource {
 
 enum LocalWrite {
     Update { deletions: Vec<AliasWord> },
-    CopyPayloads { aliases: AliasSet, min_dated_at: Timestamp, completes_at: Option<Timestamp> },
+    CopyPayloads { aliases: AliasSet, min_captured_at: Timestamp, completes_at: Option<Timestamp> },
     CopyTiles { tiles: Vec<Tile>, omission_count: u64 },
 }
 
@@ -109,7 +109,7 @@ impl HeaderTable {
             state = StoredState { omitted_until: state.omitted_until, ..StoredState::default() };
         }
         let mut index = HeaderIndex::default();
-        index.insert_entries(&restored.entries, |dated_at| dated_at);
+        index.insert_entries(&restored.entries, |captured_at| captured_at);
         index.restore_redundant(&state.known.to_set().unwrap_or_default());
         let claims = match role {
             Role::Station => Claims::Station(StationClaims::new(node, state.omitted_until)),
@@ -203,16 +203,16 @@ impl HeaderTable {
         }
         if source == PayloadSource::Upload {
             self.uncopied_uploads.insert(item.alias);
-        } else if item.effective_at >= rules.get_retention_start(now) {
+        } else if item.captured_at >= rules.get_retention_start(now) {
             self.uncopied.insert(item.alias);
         } else {
-            self.record_omission(item.effective_at);
+            self.record_omission(item.captured_at);
         }
     }
 
-    fn record_omission(&mut self, dated_at: Timestamp) {
+    fn record_omission(&mut self, captured_at: Timestamp) {
         if let Claims::Station(claims) = &mut self.claims {
-            claims.record_omission(dated_at);
+            claims.record_omission(captured_at);
             self.omission_count += 1;
         }
     }
@@ -285,7 +285,7 @@ impl HeaderTable {
     pub fn insert_entries(&mut self, entries: &[HeaderEntry], rules: &HeaderRules, now: Timestamp) -> TableChange {
         // A header that is already past its retention was requested as history, and is kept as if it were new.
         let retention_start = rules.get_retention_start(now);
-        let get_retained_from = |dated_at| if dated_at < retention_start { now } else { dated_at };
+        let get_retained_from = |captured_at| if captured_at < retention_start { now } else { captured_at };
         let arrivals = self.index.insert_entries(entries, get_retained_from);
         TableChange { arrivals, has_deletions: self.trim_if_full() }
     }
@@ -326,7 +326,7 @@ impl HeaderTable {
             words.push(key.to_word(block.held_bits()));
             for segment in block.segments() {
                 if let Some(until) = evicted_until.get_mut(self.scope.get_priority(segment.zone)) {
-                    *until = Some(segment.dated_at).max(*until);
+                    *until = Some(segment.captured_at).max(*until);
                 }
             }
         }
@@ -421,7 +421,7 @@ impl HeaderTable {
     }
 
     fn start_payload_copy(&mut self, rules: &HeaderRules, now: Timestamp) -> (LocalWrite, HeaderWrite) {
-        let (source, min_dated_at) = if self.uncopied_uploads.is_empty() {
+        let (source, min_captured_at) = if self.uncopied_uploads.is_empty() {
             (&mut self.uncopied, rules.get_retention_start(now))
         } else {
             (&mut self.uncopied_uploads, Timestamp::MIN)
@@ -429,8 +429,8 @@ impl HeaderTable {
         let aliases: AliasSet = source.iter().take(COPY_ALIAS_COUNT).collect();
         source.remove_all(&aliases);
         let completes_at = (!self.has_uncopied_payloads()).then_some(now);
-        let write = HeaderWrite::CopyPayloads { aliases: aliases.clone(), min_dated_at };
-        (LocalWrite::CopyPayloads { aliases, min_dated_at, completes_at }, write)
+        let write = HeaderWrite::CopyPayloads { aliases: aliases.clone(), min_captured_at };
+        (LocalWrite::CopyPayloads { aliases, min_captured_at, completes_at }, write)
     }
 
     /// Takes the result of the write in progress: `None` if it failed.
@@ -454,9 +454,9 @@ impl HeaderTable {
                 return TableChange { arrivals: Vec::new(), has_deletions: self.remove_from_index(&deletions) };
             }
             _ if self.is_write_outdated => {}
-            LocalWrite::CopyPayloads { min_dated_at, completes_at, .. } => {
+            LocalWrite::CopyPayloads { min_captured_at, completes_at, .. } => {
                 if written.omitted_count > 0 {
-                    self.record_omission(min_dated_at);
+                    self.record_omission(min_captured_at);
                 }
                 self.copied_at = completes_at.or(self.copied_at);
                 let change = self.insert_entries(&written.entries, rules, now);

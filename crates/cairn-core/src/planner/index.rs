@@ -1,10 +1,12 @@
 //! The planner's candidates, by tile.
 
 use std::borrow::Cow;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet, StreamId};
+use cairn_model::clock::{is_in_future, is_plausible_time};
 use cairn_model::fleet::Fleet;
 use cairn_model::grid::{TILE_CELL_COUNT, Tile};
 use cairn_model::item::Item;
@@ -19,6 +21,8 @@ const SPANS_TILES: u8 = 0x80;
 const IS_CORRECTION: u8 = 0x80;
 const COUNT_MASK: u8 = 0x7F;
 const MIN_PRUNED_LENGTH: usize = 128;
+/// An item that is dated in the future ranks as this many half-lives old, so that it displaces no recent item.
+const FUTURE_AGE_HALF_LIVES: f64 = 4.0;
 
 /// An item in one tile, with what scoring needs inline, so that a scan of a tile reads contiguous memory.
 #[derive(Clone)]
@@ -38,17 +42,20 @@ pub struct Candidate {
 }
 
 impl Candidate {
-    /// Returns `None` for an item without value: retracted, or of an unknown kind.
-    fn new(item: &Arc<Item>, tile: Tile, fleet: &Fleet) -> Option<Self> {
+    /// Returns `None` for an item without value: retracted, or of an unknown kind. `future_as_of` is the present time
+    /// if the item is dated in the future.
+    fn new(item: &Arc<Item>, tile: Tile, fleet: &Fleet, future_as_of: Option<Timestamp>) -> Option<Self> {
         let kind = fleet.model.get_kind(item.kind).filter(|_| !fleet.retractions.contains(item))?;
         let (all_offsets, mut offsets) = (compute_offsets(item, tile), [0; INLINE_CELL_COUNT]);
         offsets.iter_mut().zip(&all_offsets).for_each(|(target, offset)| *target = *offset);
         let span_flag = if all_offsets.len() < item.cells.len() { SPANS_TILES } else { 0 };
+        let future_age_ms = (FUTURE_AGE_HALF_LIVES * kind.half_life_s * 1000.0) as i64;
+        let ranked_at = future_as_of.map_or(item.captured_at, |now| now.saturating_sub(future_age_ms));
         Some(Self {
             item: item.clone(),
             stream: item.alias.stream,
             sequence: item.alias.sequence,
-            key: compute_key(fleet, kind, item.importance, item.effective_at),
+            key: compute_key(fleet, kind, item.importance, ranked_at),
             size_bytes: item.size_bytes,
             priority: compute_priority(&fleet.model, kind, item.importance),
             kind: item.kind?.0 | if item.is_correction { IS_CORRECTION } else { 0 },
@@ -118,13 +125,54 @@ impl TileCandidates {
     }
 }
 
+/// The result of [`TileIndex::set_time`].
+pub enum TimeChange {
+    None,
+    /// Items that were dated in the future now rank by their capture times.
+    CandidatesRaised,
+    /// Items that are now in the future may have displaced others, so the caller must rebuild the index.
+    SteppedBack,
+}
+
 #[derive(Default)]
 pub struct TileIndex {
     tiles: FxHashMap<Tile, TileCandidates>,
     candidate_count: usize,
+    /// The node's clock. `None` if it is unknown or certainly wrong; no item then counts as dated in the future.
+    now: Option<Timestamp>,
+    /// The items that are dated in the future, by capture time.
+    future_items: BTreeMap<(Timestamp, Alias), Arc<Item>>,
 }
 
 impl TileIndex {
+    pub fn new(now: Timestamp) -> Self {
+        Self { now: is_plausible_time(now).then_some(now), ..Self::default() }
+    }
+
+    /// Removes all candidates, and keeps the time.
+    pub fn clear(&mut self) {
+        *self = Self { now: self.now, ..Self::default() };
+    }
+
+    pub fn set_time(&mut self, now: Timestamp, fleet: &Fleet) -> TimeChange {
+        let previous = std::mem::replace(&mut self.now, is_plausible_time(now).then_some(now));
+        if self.now.is_some() && previous.is_none_or(|previous| is_in_future(previous, now)) {
+            return TimeChange::SteppedBack;
+        }
+        let mut due = Vec::new();
+        while let Some(entry) = self.future_items.first_entry()
+            && !self.now.is_some_and(|now| is_in_future(entry.key().0, now))
+        {
+            due.push(entry.remove());
+        }
+        if due.is_empty() {
+            return TimeChange::None;
+        }
+        self.remove(&due);
+        due.iter().for_each(|item| self.insert(item, fleet));
+        TimeChange::CandidatesRaised
+    }
+
     pub fn from_items<'a>(items: impl IntoIterator<Item = &'a Arc<Item>>, fleet: &Fleet) -> Self {
         let mut index = Self::default();
         items.into_iter().for_each(|item| index.insert(item, fleet));
@@ -155,8 +203,12 @@ impl TileIndex {
     }
 
     pub fn insert(&mut self, item: &Arc<Item>, fleet: &Fleet) {
+        let future_as_of = self.now.filter(|now| is_in_future(item.captured_at, *now));
+        if future_as_of.is_some() {
+            self.future_items.insert((item.captured_at, item.alias), item.clone());
+        }
         for tile in iter_tiles(item) {
-            let Some(candidate) = Candidate::new(item, tile, fleet) else { return };
+            let Some(candidate) = Candidate::new(item, tile, fleet, future_as_of) else { return };
             let entry = self.tiles.entry(tile).or_default();
             let length = entry.candidates.len();
             if length == entry.candidates.capacity() {
@@ -180,6 +232,9 @@ impl TileIndex {
 
     pub fn remove(&mut self, items: &[Arc<Item>]) {
         let aliases: AliasSet = items.iter().map(|item| item.alias).collect();
+        for item in items {
+            self.future_items.remove(&(item.captured_at, item.alias));
+        }
         for tile in items.iter().flat_map(|item| iter_tiles(item)).collect::<BTreeSet<_>>() {
             let Some(entry) = self.tiles.get_mut(&tile) else { continue };
             self.candidate_count -= entry.retain(|candidate| !aliases.contains(candidate.alias()));

@@ -51,7 +51,7 @@ pub fn get_value_unit(config: &NodeConfig) -> f32 {
 /// Returns what archiving `item` is worth. The constant part favours small items. The part that is proportional to
 /// size grows with age without bound, so items that add no value leave oldest first and none starves.
 pub fn compute_archive_term(config: &NodeConfig, item: &Item, now: Timestamp) -> f32 {
-    let age_hours = now.saturating_sub(item.effective_at).max(0) as f32 / 3.6e6;
+    let age_hours = now.saturating_sub(item.captured_at).max(0) as f32 / 3.6e6;
     let relative_size = get_link_bytes(item.size_bytes) as f32 / config.tuning.typical_size_bytes as f32;
     get_value_unit(config) * config.tuning.archive_weight * (0.5 + relative_size * (1.0 + age_hours).log2())
 }
@@ -62,5 +62,5 @@ pub fn to_score(gain: f32, size_bytes: u32) -> f32 {
 
 /// Returns a positive number that falls with the age of `item`.
 pub fn compute_recency(item: &Item, now: Timestamp) -> f32 {
-    1.0 / (1.0 + now.saturating_sub(item.effective_at).max(0) as f32 / 1000.0)
+    1.0 / (1.0 + now.saturating_sub(item.captured_at).max(0) as f32 / 1000.0)
 }

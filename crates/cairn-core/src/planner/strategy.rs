@@ -156,7 +156,7 @@ impl Strategy for Epidemic {
     }
 
     fn compute_flood_key(&self, _: &NodeConfig, item: &Item) -> Option<Timestamp> {
-        Some(item.effective_at)
+        Some(item.captured_at)
     }
 }
 
@@ -197,7 +197,7 @@ impl Strategy for Rapid {
     /// The key is the time at which the item's value per byte would be 1.
     fn compute_flood_key(&self, config: &NodeConfig, item: &Item) -> Option<Timestamp> {
         let kind = config.fleet.model.get_kind(item.kind)?;
-        let half_lives = f64::from(self.compute_standalone_score(config, item, item.effective_at).log2());
-        Some(item.effective_at.saturating_add((half_lives * kind.half_life_s * 1000.0) as i64))
+        let half_lives = f64::from(self.compute_standalone_score(config, item, item.captured_at).log2());
+        Some(item.captured_at.saturating_add((half_lives * kind.half_life_s * 1000.0) as i64))
     }
 }

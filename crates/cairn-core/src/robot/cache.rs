@@ -115,7 +115,7 @@ impl RobotCache {
                 && !ledger.get_summary(alias.stream).redundant.contains(alias.sequence)
             {
                 // Of released observations that add equally little, those with the fewest receipts go last.
-                gain += 1e-4 * compute_archive_term(&context.config, item, item.effective_at);
+                gain += 1e-4 * compute_archive_term(&context.config, item, item.captured_at);
             }
             to_score(gain, item.size_bytes)
         };

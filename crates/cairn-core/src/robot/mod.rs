@@ -245,7 +245,7 @@ impl Robot {
     fn add_capture(&mut self, services: &mut Services, item: &Arc<Item>) {
         let now = services.context.now;
         self.air_time.add_capture(item.size_bytes);
-        if services.location.record_capture(&services.context, Fix { time: item.effective_at, position: item.position })
+        if services.location.record_capture(&services.context, Fix { time: item.captured_at, position: item.position })
         {
             services.persistence.write_entry_later(EntryKey::Position);
         }

@@ -130,7 +130,7 @@ impl UploadView<'_> {
         for Selected { item, alias, score, .. } in builder.build().take_while(|selected| selected.score > min_score) {
             let awaits_upload =
                 self.inventory.custody().contains(alias) && self.leases.iter_holders(alias).next().is_none();
-            let is_eligible = u64::from(item.size_bytes) < max_bytes && now - item.effective_at >= min_age_ms;
+            let is_eligible = u64::from(item.size_bytes) < max_bytes && now - item.captured_at >= min_age_ms;
             if is_eligible && !awaits_upload && !link.peer_state().holdings.contains(alias) {
                 let class =
                     if score > price + demand.min_score { TransferClass::Requested } else { TransferClass::Spare };

@@ -34,7 +34,7 @@ pub fn create_scans(scans: &[(f64, f64, f32, u32)]) -> Vec<Arc<Item>> {
             alias,
             id_prefix: 0,
             is_correction: false,
-            effective_at: START,
+            captured_at: START,
             kind: Some(KindId(0)),
             importance,
             size_bytes,

@@ -119,3 +119,10 @@ impl Sample {
         Frame { envelope: self.envelope.clone(), range, class, hashes: ChunkHashes::for_payload(&self.payload) }
     }
 }
+
+/// Returns `envelope` with an arrival stamp, as releases before 0.3.0 stored and sent it.
+pub fn add_stamp(envelope: &Envelope, stamp: cairn_model::Timestamp) -> Envelope {
+    let (bytes, header_bytes) = (envelope.as_bytes(), envelope.header().encode().unwrap());
+    let signed_bytes = &bytes[..bytes.len() - header_bytes.len() - 1];
+    Envelope::parse([signed_bytes, &[1], &stamp.to_be_bytes(), &header_bytes].concat().into()).unwrap()
+}

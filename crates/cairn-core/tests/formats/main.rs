@@ -4,7 +4,7 @@ mod fixtures;
 
 use cairn_model::alias::{Alias, StreamId};
 use cairn_model::chunk::ChunkHashes;
-use cairn_model::envelope::{Envelope, MAX_ENVELOPE_BYTES};
+use cairn_model::envelope::{Envelope, MAX_ENVELOPE_BYTES, RetractionChange};
 use cairn_model::frame::{FRAME_PREFIX_BYTES, Frame, get_frame_bytes};
 use cairn_model::grid::Resolution;
 use cairn_model::item::CHUNK_BYTES;
@@ -33,7 +33,7 @@ fn encodings_match_the_test_vectors() {
     assert_eq!(hex::encode(envelope.as_bytes()), format!("{signed_hex}00{HEADER_HEX}"));
     assert_eq!(envelope.id().to_string(), ID_HEX);
 
-    let (envelope, hashes) = (envelope.with_stamp(0x0102), ChunkHashes::for_payload(b"hello"));
+    let (envelope, hashes) = (add_stamp(&envelope, 0x0102), ChunkHashes::for_payload(b"hello"));
     let frame = Frame { envelope, range: 0..5, class: TransferClass::Delivery, hashes };
     assert_eq!(
         hex::encode(frame.encode()),
@@ -47,10 +47,10 @@ fn frames_round_trip_with_the_predicted_length() {
         let sample = Sample::new(1, size_bytes);
         let last_chunk = (size_bytes - 1) / CHUNK_BYTES * CHUNK_BYTES..size_bytes;
         let plain = sample.to_frame(last_chunk, TransferClass::Replication);
-        let stamped = Frame { envelope: plain.envelope.clone().with_stamp(START), ..plain.clone() };
-        for (frame, is_stamped) in [(plain, false), (stamped, true)] {
+        let stamped = Frame { envelope: add_stamp(&plain.envelope, START), ..plain.clone() };
+        for (frame, stamp_bytes) in [(plain, 0), (stamped, 8)] {
             let bytes = frame.encode();
-            assert_eq!(bytes.len(), get_frame_bytes(create_metadata(1).get_header_bytes(), is_stamped, size_bytes));
+            assert_eq!(bytes.len(), get_frame_bytes(create_metadata(1).get_header_bytes(), size_bytes) + stamp_bytes);
             let (prefix, body) = bytes.split_first_chunk().unwrap();
             assert_eq!(Frame::get_body_bytes(*prefix), Ok(body.len()));
             assert_eq!(Frame::decode(body), Ok(frame));
@@ -88,10 +88,20 @@ fn a_node_cannot_sign_for_another_source() {
 }
 
 #[test]
-fn stamp_bounds_the_effective_time() {
-    let envelope = Sample::new(900, 9).envelope.with_stamp(START + 700).with_stamp(START + 500);
-    assert_eq!(envelope.verify(&create_fleet(), &HashSigner(STATION)), Ok(()));
-    assert_eq!(envelope.to_item(&create_fleet()).effective_at, START + 500);
+fn stamp_of_an_earlier_release_changes_no_time_and_its_former_effect_is_reported() {
+    let plain = Sample::new(900, 9).envelope;
+    let (stamped, mut fleet) = (add_stamp(&plain, START + 500), (*create_fleet()).clone());
+    assert_eq!(stamped.verify(&fleet, &HashSigner(STATION)), Ok(()));
+    assert_eq!(stamped.to_item(&fleet), plain.to_item(&fleet));
+    for (start_ms, end_ms, expected) in [
+        (0, 100, None),
+        (0, 600, Some(RetractionChange::NoLongerRetracted)),
+        (600, 1000, Some(RetractionChange::NowRetracted)),
+        (0, 1000, None),
+    ] {
+        fleet.retractions.periods = vec![(ROBOT, START + start_ms..START + end_ms)];
+        assert_eq!((stamped.find_retraction_change(&fleet), plain.find_retraction_change(&fleet)), (expected, None));
+    }
 }
 
 #[test]
@@ -127,7 +137,7 @@ fn fields_keep_their_precision_and_maximum_length() {
         importance_e9: convert_importance(0.654_321).unwrap(),
         ..create_metadata(0)
     };
-    let envelope = Sample::with_metadata(0, 1, metadata).envelope.with_stamp(START);
+    let envelope = add_stamp(&Sample::with_metadata(0, 1, metadata).envelope, START);
     assert_eq!(envelope.as_bytes().len(), MAX_ENVELOPE_BYTES);
     let decoded = &envelope.header().metadata;
     assert_eq!((decoded.radius_m(), decoded.importance()), (1234.567, 0.654_321));

@@ -9,6 +9,7 @@ use super::corrections::{Correction, Replacements};
 use super::slots::SlotWord;
 use super::{KindCoverage, Query, Selection};
 use crate::Timestamp;
+use crate::clock::is_in_future;
 use crate::fleet::Fleet;
 use crate::grid::{Cell, CellMask, Region, Tile};
 use crate::item::Item;
@@ -16,8 +17,8 @@ use crate::value::{GainRule, KindId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Membership {
-    /// Every answer lists it unless a limit excludes it: it is of a distinct kind, corrects another observation, or is
-    /// the most valuable item in a slot.
+    /// Every answer lists it unless a limit excludes it: it is of a distinct kind, corrects another observation, is
+    /// dated in the future, or is the most valuable item in a slot.
     Required,
     /// More valuable items cover all its slots.
     Redundant,
@@ -30,7 +31,9 @@ pub struct Candidate {
     /// As [`super::RankedItem::index`].
     pub index: u32,
     pub id_prefix: u64,
-    pub effective_at: Timestamp,
+    pub captured_at: Timestamp,
+    /// Its age is unknown, so it makes no other item redundant or superseded.
+    pub is_in_future: bool,
     pub kind: Option<KindId>,
     pub size_bytes: u32,
     pub cell_value: f64,
@@ -57,7 +60,7 @@ pub struct Valued<'a>(pub f64, pub &'a Candidate);
 
 impl Ord for Valued<'_> {
     fn cmp(&self, other: &Self) -> Ordering {
-        let get_tie_key = |Self(_, candidate): &Self| (candidate.effective_at, candidate.id_prefix, candidate.index);
+        let get_tie_key = |Self(_, candidate): &Self| (candidate.captured_at, candidate.id_prefix, candidate.index);
         self.0.total_cmp(&other.0).then_with(|| get_tie_key(self).cmp(&get_tie_key(other)))
     }
 }
@@ -156,15 +159,18 @@ impl<'a> Candidates<'a> {
         let has_weight = model.get_kind(item.kind).is_some_and(|kind| kind.weight > 0.0);
         let cell_value = if has_weight { model.compute_value(item, self.now).max(f64::MIN_POSITIVE) } else { 0.0 };
         let gain_rule = model.get_gain_rule(item).unwrap_or(GainRule::REDUNDANT);
+        let is_in_future = is_in_future(item.captured_at, self.now);
+        let is_required = gain_rule == GainRule::DISTINCT || (is_in_future && has_weight);
         Some(Candidate {
             index,
             id_prefix: item.id_prefix,
-            effective_at: item.effective_at,
+            captured_at: item.captured_at,
+            is_in_future,
             kind: item.kind,
             size_bytes: item.size_bytes,
             cell_value,
             gain_rule,
-            membership: if gain_rule == GainRule::DISTINCT { Membership::Required } else { Membership::Redundant },
+            membership: if is_required { Membership::Required } else { Membership::Redundant },
             covers_region,
             own_value: f64::from(slot_count) * cell_value,
             word_range: start as u32..self.words.len() as u32,
@@ -206,7 +212,10 @@ impl<'a> Candidates<'a> {
             self.pending.retain(|entry| !held.contains(&entry.id_prefix));
         }
         let mut replacements = Replacements::new(corrections);
-        self.entries.iter().for_each(|entry| replacements.add_successor(entry.id_prefix));
+        self.entries
+            .iter()
+            .filter(|entry| !entry.is_in_future)
+            .for_each(|entry| replacements.add_successor(entry.id_prefix));
         for entry in self.entries.iter_mut().chain(&mut self.pending) {
             if replacements.is_replaced(entry.id_prefix) {
                 entry.membership = Membership::Superseded;
@@ -220,6 +229,7 @@ impl<'a> Candidates<'a> {
     fn require_slot_maxima(&mut self) {
         let can_be_maximum = |entry: &Candidate| {
             entry.cell_value > 0.0
+                && !entry.is_in_future
                 && entry.membership != Membership::Superseded
                 && !self.fleet.model.is_distinct(entry.kind)
         };
@@ -257,8 +267,10 @@ impl<'a> Candidates<'a> {
             if entry.covers_region {
                 coverage.covered_cell_count += cover_slots(&mut covered_bits, self.get_words(entry));
             }
-            coverage.newest_at = coverage.newest_at.max(Some(entry.effective_at));
-            coverage.oldest_at = Some(coverage.oldest_at.unwrap_or(Timestamp::MAX).min(entry.effective_at));
+            if !entry.is_in_future {
+                coverage.newest_at = coverage.newest_at.max(Some(entry.captured_at));
+                coverage.oldest_at = Some(coverage.oldest_at.unwrap_or(Timestamp::MAX).min(entry.captured_at));
+            }
         }
         let pending = self.pending.iter().filter(|entry| lists_all || entry.membership != Membership::Superseded);
         pending.filter_map(|entry| entry.kind).for_each(|kind| by_kind[usize::from(kind.0)].pending_count += 1);

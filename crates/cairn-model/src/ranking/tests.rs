@@ -36,7 +36,7 @@ fn make_item(id: u32, cell_indexes: Range<usize>, half_life_count: i64) -> Item 
     Item {
         alias: Alias { stream: StreamId(0), sequence: id },
         id_prefix: id.into(),
-        effective_at: NOW - half_life_count * HALF_LIFE_MS,
+        captured_at: NOW - half_life_count * HALF_LIFE_MS,
         kind: Some(KindId(0)),
         is_correction: false,
         importance: 1.0,

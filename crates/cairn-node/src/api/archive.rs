@@ -25,7 +25,11 @@ pub fn check_caught_up(snapshot: &Snapshot) -> ApiResult<()> {
 }
 
 pub fn is_retracted(fleet: &Fleet, envelope: &Envelope) -> bool {
-    fleet.retractions.matches_capture(envelope.id().to_prefix(), envelope.alias(), envelope.get_effective_time(fleet))
+    fleet.retractions.matches_capture(
+        envelope.id().to_prefix(),
+        envelope.alias(),
+        envelope.header().metadata.captured_at,
+    )
 }
 
 pub fn parse_parameter<T>(

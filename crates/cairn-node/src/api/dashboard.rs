@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use axum::http::header;
 use axum::routing::get;
 use axum::{Json, Router};
+use cairn_model::clock::is_in_future;
 use cairn_store::Store;
 use jiff::Timestamp;
 use serde::Serialize;
@@ -84,7 +85,7 @@ struct ScheduledContact {
 /// A station knows those of the whole fleet, and another node only its own.
 #[utoipa::path(get, path = "/v1/schedule", responses((status = 200, description = "As published", body = Schedule)))]
 pub async fn get_schedule(api: Api) -> Json<Schedule> {
-    let (snapshot, now) = (api.node.get_snapshot(), api.node.estimate_time());
+    let (snapshot, now) = (api.node.get_snapshot(), api.node.now());
     let (start_at, end_at) = (now - snapshot.fleet.cycle_ms / 2, now + snapshot.fleet.cycle_ms * 3 / 2);
     let contacts = snapshot.plan.contacts().iter().take_while(|contact| contact.start_at < end_at);
     let contacts = contacts.filter(|contact| contact.end_at > start_at).map(|contact| ScheduledContact {
@@ -107,13 +108,15 @@ pub struct Coverage {
 #[utoipa::path(get, path = "/v1/coverage", responses((status = 200, description = "As held here", body = Coverage)))]
 pub async fn get_coverage(api: Api) -> ApiResult<Json<Coverage>> {
     let fleet = api.node.get_snapshot().fleet.clone();
+    let now = api.node.now();
     let compute_coverage = move |store: &Store| {
         let mut newest_captured_at = BTreeMap::new();
         for area in fleet.areas.iter() {
             let mut newest_at = None;
             store.scan_region(area.get_region(), LATEST_ARRIVAL_COUNT, |item| {
-                let is_counted = item.kind.is_some() && !fleet.retractions.contains(item);
-                newest_at = newest_at.max(is_counted.then_some(item.effective_at));
+                let is_counted =
+                    item.kind.is_some() && !is_in_future(item.captured_at, now) && !fleet.retractions.contains(item);
+                newest_at = newest_at.max(is_counted.then_some(item.captured_at));
                 is_counted
             })?;
             newest_captured_at.extend(newest_at.map(|time| (area.name.clone(), convert_time(time))));

@@ -5,6 +5,8 @@
 
 use std::ops::Range;
 
+use cairn_model::Timestamp;
+use cairn_model::clock::is_in_future;
 use cairn_model::observation::{HeaderFields, ObservationId};
 use cairn_model::route::Route;
 use cairn_store::StoredCorrection;
@@ -59,6 +61,7 @@ pub fn append_feature(
     id: ObservationId,
     header_bytes: &[u8],
     value: f64,
+    now: Timestamp,
     corrections: &[StoredCorrection],
     route: Option<&Route>,
 ) {
@@ -104,6 +107,7 @@ pub fn append_feature(
     append_member(buffer, "width_m", header.outline.as_ref().and_then(get_width_m));
     append_member(buffer, "supersedes", omit_empty(header.supersedes.iter().map(ObservationId::to_string).collect()));
     append_member(buffer, "value", Some(value));
+    append_member(buffer, "captured_in_future", is_in_future(header.captured_at, now).then_some(true));
     append_member(buffer, "superseded_by", omit_empty(list_successor_ids(corrections, id)));
     append_member(buffer, "route_offset_m", route_point.map(|point| point.offset_m));
     append_member(buffer, "passed_at", route_point.and_then(|point| point.passed_at).map(convert_time));
@@ -168,11 +172,21 @@ mod tests {
             let successor = ObservationId([9; 32]);
             let correction =
                 route.map(|_| StoredCorrection { predecessor_prefix: envelope.id().to_prefix(), successor });
+            let now = if route.is_some() { -1_000_000 } else { 0 };
             let mut actual = Vec::new();
-            append_feature(&mut actual, envelope.id(), &header.encode().unwrap(), 1e-300, correction.as_slice(), route);
+            append_feature(
+                &mut actual,
+                envelope.id(),
+                &header.encode().unwrap(),
+                1e-300,
+                now,
+                correction.as_slice(),
+                route,
+            );
             let expected = build_feature(&envelope, |header| RankedHeader {
                 header,
                 value: 1e-300,
+                captured_in_future: route.is_some(),
                 superseded_by: correction.iter().map(|_| successor.to_string()).collect(),
                 route_offset_m: route.map(|route| route.locate_observation(position, 0.0).unwrap().offset_m),
                 passed_at: route.map(|_| convert_time(1000)),

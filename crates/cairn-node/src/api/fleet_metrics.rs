@@ -105,7 +105,7 @@ const REPORTED_GAUGES: [ReportedGauge; 9] = [
     ("free_bytes", "Space that is empty, or that eviction can free", |health| {
         Some(get_details(health)?.free_bytes as f64)
     }),
-    ("clock_error_seconds", "The node's clock less the time on which its peers agree", |health| {
+    ("clock_error_seconds", "The node's clock less the median of its recent peers' clocks", |health| {
         get_details(health)?.clock_error_s
     }),
     ("manifest_number", "The manifest in force", |health| Some(get_details(health)?.manifest_number as f64)),

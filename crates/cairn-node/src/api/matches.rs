@@ -23,6 +23,8 @@ pub struct Matches {
     pub scan: AreaScan,
     /// The verified header in `scan.headers` of each of `ranking.items`, and then of each of `ranking.pending`.
     pub keys: Vec<HeaderKey>,
+    /// The time of the ranking.
+    pub ranked_at: Timestamp,
 }
 
 /// Pins the listed payloads. With `arrived_after`, it considers only what arrived after that cursor.
@@ -36,15 +38,11 @@ pub fn find_matches(
 ) -> ApiResult<Matches> {
     let earlier_deletions = node.get_snapshot().pending_deletions.clone();
     let mut excluded = AliasSet::clone(&earlier_deletions);
-    let time_limits = node.get_snapshot().clock.time_limits.clone();
     loop {
-        // An item's `effective_at` is never after its `captured_at`.
         let filter = ScanFilter { captured_since: query.since, arrived_after, deleted_payloads: Some(&excluded) };
         let mut candidates = Candidates::new(area.region(), fleet, query, now);
         let mut candidate_count = 0;
         let mut scan = node.store().scan_area(area, filter, |item, holding| {
-            let corrected = time_limits.correct_unless_retracted(item, &fleet.retractions);
-            let item = corrected.as_ref().unwrap_or(item);
             if !query.matches_item(item) {
                 return false;
             }
@@ -77,7 +75,7 @@ pub fn find_matches(
             missing.insert(row.alias);
         }
         if missing.is_empty() {
-            return Ok(Matches { ranking, scan, keys: keys.into_iter().flatten().collect() });
+            return Ok(Matches { ranking, scan, keys: keys.into_iter().flatten().collect(), ranked_at: now });
         }
         // These were evicted or quarantined meanwhile, so the items that they made redundant now add value.
         excluded.insert_all(&missing);

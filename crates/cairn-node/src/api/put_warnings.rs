@@ -1,7 +1,7 @@
 //! Likely mistakes in a put, which do not prevent it.
 
 use cairn_model::Timestamp;
-use cairn_model::clock::CLOCK_TOLERANCE_MS;
+use cairn_model::clock::{CLOCK_TOLERANCE_MS, is_in_future};
 use cairn_model::fix::{Fix, FixError, check_fix};
 use cairn_model::observation::Metadata;
 
@@ -17,11 +17,11 @@ pub fn list_put_warnings(snapshot: &Snapshot, metadata: &Metadata, now: Timestam
     if snapshot.fleet.model.find_kind(kind).is_none() {
         warnings.push(format!("kind {kind:?} is not in the manifest, so the observation is archived but has no value"));
     }
-    if let Some(stamp) = snapshot.clock.get_put_stamp(now, *captured_at) {
-        let (captured_at, arrived_at) = (convert_time(*captured_at), convert_time(stamp));
+    if is_in_future(*captured_at, now) {
+        let (captured_at, now) = (convert_time(*captured_at), convert_time(now));
         warnings.push(format!(
-            "captured_at {captured_at} is in the future, so the observation's age counts from its arrival at \
-             {arrived_at}; check the clocks of the client and the node"
+            "captured_at {captured_at} is in the future at the node's time {now}, so answers flag the observation and \
+             rank it lower until then; check the clocks of the client and the node"
         ));
     }
     match check_fix(Fix { time: now.min(*captured_at), position: *position }, snapshot.latest_fix, now) {

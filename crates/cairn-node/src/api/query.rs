@@ -35,7 +35,7 @@ pub async fn query_area(api: Api, JsonBody(request): JsonBody<QueryRequest>) -> 
 }
 
 fn compute_answer(node: &NodeHandle, request: &QueryRequest) -> ApiResult<Response> {
-    let (snapshot, now) = (node.get_snapshot(), node.estimate_time());
+    let (snapshot, now) = (node.get_snapshot(), node.now());
     let fleet = &snapshot.fleet;
     let query = Query {
         kinds: parse_kinds(fleet, request.kinds.as_deref())?,

@@ -52,9 +52,9 @@ pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
     let coming_passes = (snapshot.plan.iter_contacts(id, now, Timestamp::MAX))
         .map(|contact| build_pass(contact.get_peer(id), contact.start_at, contact.end_at));
 
-    let clock_error_s = (now - snapshot.clock.estimate_time(now)) / 1000;
+    let clock_error_s = snapshot.clock_comparison.map_or(0, |comparison| comparison.difference_ms / 1000);
     let clock_warning =
-        format!("the clock differs by {clock_error_s:+} s from the time on which this node's peers agree");
+        format!("the clock differs by {clock_error_s:+} s from those of most of this node's recent peers");
     let conditions = [
         (clock_error_s != 0, clock_warning.as_str()),
         (member.is_revoked, "this node is revoked"),
@@ -79,7 +79,7 @@ pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
         backlog: Backlog {
             count: status.backlog_count,
             bytes: status.backlog_bytes,
-            oldest_unsaved_age_s: compute_age_s(status.oldest_unsaved_at, snapshot.clock.estimate_time(now)),
+            oldest_unsaved_age_s: compute_age_s(status.oldest_unsaved_at, now),
         },
         storage: Storage {
             capacity_bytes: status.capacity_bytes,

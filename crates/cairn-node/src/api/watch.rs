@@ -104,5 +104,5 @@ fn find_arrivals(node: &NodeHandle, watch: &Watch, cursor: u64) -> ApiResult<Mat
         matches.scan.last_arrival = last_arrival;
         return Ok(matches);
     }
-    find_matches(node, &node.get_snapshot().fleet, &watch.area, &watch.query, Some(cursor), node.estimate_time())
+    find_matches(node, &node.get_snapshot().fleet, &watch.area, &watch.query, Some(cursor), node.now())
 }

@@ -136,12 +136,7 @@ impl TransferReader {
         }
         let mut payload = store.open_payload(item.alias, range.clone())?;
         let chunk = read_next(&mut payload)?;
-        let mut frame = self.payload.insert(payload).to_frame(*class);
-        // The state machine has corrected the item if it turned out to be dated in the future after it was stored.
-        let envelope = &frame.envelope;
-        if item.effective_at < envelope.stamped_at().unwrap_or(i64::MAX).min(envelope.header().metadata.captured_at) {
-            frame.envelope = frame.envelope.with_stamp(item.effective_at);
-        }
+        let frame = self.payload.insert(payload).to_frame(*class);
         Ok([frame.encode(), chunk])
     }
 }

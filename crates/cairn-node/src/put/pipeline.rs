@@ -36,9 +36,8 @@ pub async fn store_body(
     let permit = node.read_ahead_permits.try_acquire();
     let (batch_sender, batches) = mpsc::channel(if permit.is_ok() { READ_AHEAD_BATCH_COUNT } else { 1 });
     let (keyring, (result_sender, result)) = (node.keyring.clone(), oneshot::channel());
-    let stamp = node.get_snapshot().clock.get_put_stamp(node.now(), metadata.captured_at);
     let mut unfinished =
-        Some(BatchWriter { writer: None, admission, metadata, stamp, size_bytes, batches, keyring, result_sender });
+        Some(BatchWriter { writer: None, admission, metadata, size_bytes, batches, keyring, result_sender });
     let write_batches = async {
         while let Some(mut writer) = unfinished.take()
             && let Some(batch) = writer.batches.recv().await
@@ -92,7 +91,6 @@ struct BatchWriter {
     writer: Option<PutWriter>,
     admission: Admission,
     metadata: Metadata,
-    stamp: Option<cairn_model::Timestamp>,
     size_bytes: u32,
     batches: mpsc::Receiver<Batch>,
     keyring: Arc<Keyring>,
@@ -102,10 +100,8 @@ struct BatchWriter {
 impl BatchWriter {
     /// Never waits for the client. Returns `None` after the last batch.
     fn write_queued_batches(mut self, store: &Store, first: Batch) -> Result<Option<Self>, StoreError> {
-        let mut writer = self
-            .writer
-            .take()
-            .map_or_else(|| store.begin_stamped_put(self.metadata.clone(), self.size_bytes, self.stamp), Ok)?;
+        let mut writer =
+            self.writer.take().map_or_else(|| store.begin_put(self.metadata.clone(), self.size_bytes), Ok)?;
         let queued = std::iter::from_fn(|| self.batches.try_recv().ok()).take(READ_AHEAD_BATCH_COUNT);
         for Batch { parts, hasher } in [first].into_iter().chain(queued) {
             parts.into_iter().try_for_each(|part| writer.write_unhashed(&part))?;

@@ -21,7 +21,7 @@ pub struct StoredCorrection {
 pub struct Successor {
     id: ObservationId,
     alias: Alias,
-    effective_at: Timestamp,
+    captured_at: Timestamp,
     predecessor_prefixes: Vec<u64>,
 }
 
@@ -32,14 +32,14 @@ impl Successor {
         (!supersedes.is_empty()).then(|| Self {
             id: envelope.id(),
             alias: item.alias,
-            effective_at: item.effective_at,
+            captured_at: item.captured_at,
             predecessor_prefixes: supersedes.iter().map(|id| id.to_prefix()).collect(),
         })
     }
 
     pub fn insert(&self, connection: &Connection, arrival: i64) -> Result<()> {
         let prefixes: Vec<u8> = self.predecessor_prefixes.iter().flat_map(|prefix| prefix.to_be_bytes()).collect();
-        let values = (arrival, self.id.0, self.alias.stream.0 as i64, self.alias.sequence, self.effective_at, prefixes);
+        let values = (arrival, self.id.0, self.alias.stream.0 as i64, self.alias.sequence, self.captured_at, prefixes);
         connection.prepare_cached("INSERT INTO successors VALUES (?, ?, ?, ?, ?, ?)")?.execute(values)?;
         let mut statement = connection.prepare_cached("INSERT OR IGNORE INTO corrections VALUES (?, ?)")?;
         for prefix in &self.predecessor_prefixes {
@@ -78,8 +78,12 @@ pub fn find_corrections(
     let mut prefixes: Vec<_> = id_prefixes.into_iter().map(u64::cast_signed).collect();
     prefixes.sort_unstable();
     let mut next_statement = connection.prepare_cached("SELECT predecessor FROM corrections WHERE predecessor >= ?")?;
+    // Releases before 0.3.0 may have written an arrival time into `successors.effective_at`.
     let mut successors_statement = connection.prepare_cached(
-        "SELECT id, stream, sequence, effective_at FROM corrections CROSS JOIN successors USING (arrival)
+        "SELECT id, stream, sequence, coalesce(
+             (SELECT captured_at FROM payloads WHERE payloads.arrival = successors.arrival),
+             (SELECT captured_at FROM headers WHERE headers.arrival = successors.arrival), effective_at)
+         FROM corrections CROSS JOIN successors USING (arrival)
          WHERE predecessor = ?",
     )?;
     let mut corrections = Vec::new();

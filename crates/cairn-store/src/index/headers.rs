@@ -23,7 +23,6 @@ pub struct HeaderRows {
     id_prefix: u64,
     kind: String,
     envelope: Bytes,
-    captured_at: Timestamp,
     spatial_rows: SpatialRows,
 }
 
@@ -35,7 +34,6 @@ impl HeaderRows {
             id_prefix: envelope.id().to_prefix(),
             kind: metadata.kind.clone(),
             envelope: envelope.as_bytes().clone(),
-            captured_at: metadata.captured_at,
             spatial_rows: SpatialRows::new(&envelope.to_item(fleet), envelope, fleet.model.resolution, true),
         }
     }
@@ -65,7 +63,7 @@ pub fn apply_header_change(index: &mut IndexChange, change: &HeaderChange) -> Re
 }
 
 fn insert_header(index: &mut IndexChange, rows: &HeaderRows) -> Result<()> {
-    let HeaderEntry { alias, zone, dated_at, .. } = rows.entry;
+    let HeaderEntry { alias, zone, captured_at, .. } = rows.entry;
     let arrival = index.state.generation + 1;
     let sql = "INSERT OR IGNORE INTO headers VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)";
     let values = params![
@@ -74,8 +72,8 @@ fn insert_header(index: &mut IndexChange, rows: &HeaderRows) -> Result<()> {
         alias.sequence,
         rows.id_prefix as i64,
         zone.0 as i64,
-        dated_at,
-        rows.captured_at,
+        captured_at, // The column `dated_at`, which is no longer read.
+        captured_at,
         rows.kind,
         rows.spatial_rows.encode_keys(),
         &rows.envelope[..]
@@ -116,12 +114,12 @@ pub fn read_completeness(connection: &Connection) -> Result<CompletenessMarks> {
 
 pub fn read_restored_headers(connection: &Connection, model: &ValueModel) -> Result<RestoredHeaders> {
     let mut statement =
-        connection.prepare("SELECT stream, sequence, zone, dated_at, kind, length(envelope) FROM headers")?;
+        connection.prepare("SELECT stream, sequence, zone, captured_at, kind, length(envelope) FROM headers")?;
     let decode_entry = |row: &rusqlite::Row| -> Result<HeaderEntry> {
         Ok(HeaderEntry {
             alias: Alias { stream: StreamId(row.get::<_, i64>(0)? as u64), sequence: row.get(1)? },
             zone: Zone(row.get::<_, i64>(2)? as u64),
-            dated_at: row.get(3)?,
+            captured_at: row.get(3)?,
             kind: model.find_kind(row.get_ref(4)?.as_str().map_err(StoreError::from_index_damage)?),
             envelope_bytes: row.get(5)?,
         })

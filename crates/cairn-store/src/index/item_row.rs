@@ -28,7 +28,7 @@ pub struct ItemRow {
     #[prost(fixed64, tag = "3")]
     id_prefix: u64,
     #[prost(int64, tag = "4")]
-    effective_at: i64,
+    captured_at: i64,
     /// The name, because a later manifest may add a kind that is unknown now.
     #[prost(string, tag = "5")]
     kind: String,
@@ -78,7 +78,7 @@ impl ItemRow {
             stream: item.alias.stream.0,
             sequence: item.alias.sequence,
             id_prefix: item.id_prefix,
-            effective_at: item.effective_at,
+            captured_at: item.captured_at,
             kind: metadata.kind.clone(),
             is_correction: item.is_correction,
             importance: item.importance,
@@ -115,10 +115,13 @@ impl ItemRow {
         }
     }
 
-    /// Replaces this row by the encoded one, and reuses its buffers.
-    pub fn load(&mut self, bytes: &[u8]) -> Result<()> {
+    /// Replaces this row, and reuses its buffers. The first two columns of `row` must be `item` and `captured_at`.
+    pub fn load(&mut self, row: &rusqlite::Row) -> Result<()> {
         self.clear();
-        self.merge(bytes).map_err(StoreError::from_index_damage)
+        self.merge(get_item_bytes(row)?).map_err(StoreError::from_index_damage)?;
+        // Releases before 0.3.0 encoded an arrival time in this field, where it preceded the capture time.
+        self.captured_at = row.get(1)?;
+        Ok(())
     }
 
     pub fn id_prefix(&self) -> u64 {
@@ -166,7 +169,7 @@ impl ItemRow {
         Item {
             alias: self.alias(),
             id_prefix: self.id_prefix,
-            effective_at: self.effective_at,
+            captured_at: self.captured_at,
             kind: model.find_kind(&self.kind),
             is_correction: self.is_correction,
             importance: self.importance,
@@ -218,9 +221,9 @@ impl<'a> ItemDecoder<'a> {
         Self { model, row: ItemRow::default(), rasterizer: Rasterizer::new(model.resolution) }
     }
 
-    /// Decodes the first column of `row`.
+    /// Decodes `row` as [`ItemRow::load`] does.
     pub fn decode_item(&mut self, row: &rusqlite::Row) -> Result<Item> {
-        self.row.load(get_item_bytes(row)?)?;
+        self.row.load(row)?;
         self.row.to_item(self.model, &mut self.rasterizer)
     }
 }

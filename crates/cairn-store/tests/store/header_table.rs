@@ -11,9 +11,8 @@ use cairn_store::Store;
 use crate::support::*;
 
 pub fn write_headers(store: &Store, write: HeaderWrite) -> WrittenHeaders {
-    let accept_envelope =
-        |envelope: Envelope| envelope.verify(&create_fleet(), &HashSigner(SATELLITE)).map(|()| envelope);
-    wait_for_callback(|callback| store.write_headers(write, &accept_envelope, START, callback)).unwrap()
+    let verify_envelope = |envelope: &Envelope| envelope.verify(&create_fleet(), &HashSigner(SATELLITE));
+    wait_for_callback(|callback| store.write_headers(write, &verify_envelope, callback)).unwrap()
 }
 
 pub fn receive_envelopes<'a>(store: &Store, encoded: impl IntoIterator<Item = &'a [u8]>) -> WrittenHeaders {
@@ -60,7 +59,7 @@ fn a_copied_header_outlives_its_payload() {
         receive_sample(&store, &sample).unwrap();
     }
     let written =
-        write_headers(&store, HeaderWrite::CopyPayloads { aliases: create_set(0..4), min_dated_at: START + 1 });
+        write_headers(&store, HeaderWrite::CopyPayloads { aliases: create_set(0..4), min_captured_at: START + 1 });
     assert_eq!((written.redundant, written.omitted_count), (vec![create_alias(1)], 1));
     assert_eq!(list_stored_sequences(&store), [2]);
 

@@ -87,7 +87,7 @@ fn ranges_are_forwarded_and_assembled_across_restarts() {
     assert_eq!(store.list_observations(&ListingFilter::default(), 0, 9).unwrap().envelopes, []);
 
     // The rest arrives by another path, whose envelope is longer.
-    sample.envelope = sample.envelope.with_stamp(START);
+    sample.envelope = add_stamp(&sample.envelope, START);
     let stored = receive_range(&store, &sample, 0..4 * CHUNK_BYTES, Delivery).unwrap();
     assert_eq!((stored.is_complete, stored.duplicate_bytes), (true, CHUNK_BYTES));
     drop(store);

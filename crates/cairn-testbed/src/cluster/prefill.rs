@@ -109,7 +109,7 @@ impl CaptureHistory {
         }
         let ((header, payload), alias) = (self.build_observation(row)?, self.get_alias(row));
         let keyring = &*keyrings[alias.stream.source().index()];
-        let envelope = Envelope::sign(&header, alias, keyring)?.with_stamp(header.metadata.captured_at);
+        let envelope = Envelope::sign(&header, alias, keyring)?;
         for &((node, store), class) in holders {
             let sender = sender.clone();
             let report_result = move |result: Result<_, _>| drop(sender.send(result.map(drop)));

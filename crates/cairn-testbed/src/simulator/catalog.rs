@@ -46,7 +46,7 @@ impl Catalog {
             alias,
             // The high half is scrambled so that, as with real ids, the order of prefixes is unrelated to time.
             id_prefix: u64::from(index.wrapping_mul(0x9E37_79B9)) << 32 | u64::from(index),
-            effective_at: captured_at,
+            captured_at,
             kind: Some(row.kind),
             is_correction: false,
             importance: row.importance,

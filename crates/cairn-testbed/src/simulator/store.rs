@@ -51,8 +51,6 @@ pub struct SimulatedStore<'a> {
     custody: RoaringBitmap,
     /// Payloads that will fail their next verification.
     corrupt: RoaringBitmap,
-    /// Items that differ from the catalog's, because a custodian with a slow clock stamped them.
-    restamped: FxHashMap<u32, Arc<Item>>,
     entries: FxHashMap<Bytes, Bytes>,
     retired: RetiredStreams,
     headers: HeaderTable,
@@ -70,7 +68,6 @@ impl<'a> SimulatedStore<'a> {
             partials: BTreeMap::new(),
             custody: RoaringBitmap::new(),
             corrupt: RoaringBitmap::new(),
-            restamped: FxHashMap::default(),
             entries: FxHashMap::default(),
             retired: RetiredStreams::default(),
             headers: HeaderTable::default(),
@@ -117,9 +114,6 @@ impl<'a> SimulatedStore<'a> {
         if !self.contains(index) {
             let used_bytes = self.used_bytes + get_allocated_bytes(item.size_bytes);
             self.used_bytes = (used_bytes <= self.get_capacity_bytes()).then_some(used_bytes)?;
-            if !Arc::ptr_eq(item, self.catalog.get_item(index)) {
-                self.restamped.insert(index, item.clone());
-            }
         }
         if class == StorageClass::Custody {
             self.custody.insert(index);
@@ -287,7 +281,7 @@ impl<'a> SimulatedStore<'a> {
     }
 
     fn get_item(&self, index: u32) -> &Arc<Item> {
-        self.restamped.get(&index).unwrap_or_else(|| self.catalog.get_item(index))
+        self.catalog.get_item(index)
     }
 
     fn remove_payload(&mut self, index: u32) {
@@ -297,6 +291,5 @@ impl<'a> SimulatedStore<'a> {
             set.remove(index);
         }
         self.partials.remove(&index);
-        self.restamped.remove(&index);
     }
 }

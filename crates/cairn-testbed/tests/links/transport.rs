@@ -71,14 +71,13 @@ async fn observation_is_saved_released_and_delivered_to_another_robot() {
     declare_intent(daemons[OTHER_ROBOT.index()].handle()).await;
     network.start_clock(&[]);
 
-    let mut stamps = Vec::new();
+    let mut envelopes = Vec::new();
     for daemon in &daemons {
         wait_for_payload(daemon, id).await;
         assert_eq!(read_payload(daemon, id).unwrap(), build_observation(ROBOT, 1, 700_000).1);
-        stamps.push(daemon.handle().store().find_envelopes(id).unwrap()[0].stamped_at());
+        envelopes.extend(daemon.handle().store().find_envelopes(id).unwrap());
     }
-    assert_eq!(stamps[1], Some(START), "a plausible capture time is its own stamp");
-    assert_eq!(stamps, [None, stamps[1], stamps[1], stamps[1], stamps[1]]);
+    assert_eq!(envelopes, vec![envelopes[0].clone(); daemons.len()], "no relay changes the envelope");
     let is_release = |event: &NodeEvent| matches!(event, NodeEvent::Released { .. });
     wait_until("the origin releases it", async || count_events(&network, ROBOT, is_release) == 1).await;
 }

@@ -203,7 +203,7 @@ fn relay_with_a_wrong_clock_changes_no_age() {
         scenario.contacts.retain(|contact| contact.start_s < 4300.0);
         let simulation =
             simulate_valid(&add_fault(scenario, SATELLITE, 4150.0..4350.0, FaultKind::ClockSkew { offset_s }));
-        let effective_at = get_status(&simulation, SATELLITE).oldest_unsaved_at.unwrap();
-        assert_eq!(effective_at - build_scenario(0, 1).settings.start_at, 4_100_000, "offset_s {offset_s}");
+        let captured_at = get_status(&simulation, SATELLITE).oldest_unsaved_at.unwrap();
+        assert_eq!(captured_at - build_scenario(0, 1).settings.start_at, 4_100_000, "offset_s {offset_s}");
     }
 }

@@ -13,17 +13,17 @@ async fn put_and_get_warnings(client: &Client, parameters: PutParameters) -> Str
 }
 
 #[tokio::test]
-async fn future_capture_warns_and_ages_from_its_put() {
+async fn future_capture_warns_is_flagged_and_hides_no_older_scan() {
     let mut node = TestNode::start_robot();
     let client = node.build_client(Scope::Write);
     let warnings = put_and_get_warnings(&client, build_parameters("scan", -YEAR_HOURS)).await;
     assert!(warnings.contains("is in the future"), "{warnings}");
-    tokio::time::sleep(std::time::Duration::from_millis(5)).await;
-    let later = PutParameters { captured_at: cairn_client::Timestamp::now(), ..build_parameters("scan", 0) };
-    let later_id = client.put_observation(&later, "text/plain", "later").await.unwrap().id;
+    let older_id = client.put_observation(&build_parameters("scan", 1), "text/plain", "older").await.unwrap().id;
     for _ in 0..2 {
         let answer = node.build_client(Scope::Read).query_area(&QueryRequest::for_area("valley")).await.unwrap();
-        assert_eq!(answer.features[0].id, later_id);
+        let flags: Vec<_> = answer.features.iter().map(|feature| feature.properties.captured_in_future).collect();
+        assert_eq!((&answer.features[0].id, &flags[..]), (&older_id, &[false, true][..]));
+        assert!(answer.coverage["scan"].newest_age_s >= Some(3600.0), "{:?}", answer.coverage);
         node.restart_daemon();
     }
 }

@@ -14,7 +14,7 @@ async fn put_current_capture(robot: Node<'_>) -> String {
 }
 
 /// Returns the time from which `node` counts the age of its newest observation.
-async fn get_effective_time(node: Node<'_>) -> jiff::Timestamp {
+async fn get_newest_time(node: Node<'_>) -> jiff::Timestamp {
     let answer = node.get_client().query_area(&QueryRequest::for_area(AREA)).await.unwrap();
     answer.answered_at - jiff::SignedDuration::from_secs_f64(answer.coverage[KIND].newest_age_s.unwrap())
 }
@@ -27,7 +27,7 @@ async fn set_clock_offset(fleet: &Fleet, node: Node<'_>, offset_s: f64) {
 }
 
 #[tokio::test]
-async fn capture_from_a_clock_that_ran_ahead_ages_on_its_origin_once_the_clock_is_corrected() {
+async fn capture_from_a_clock_that_ran_ahead_is_flagged_everywhere_once_the_clock_is_corrected() {
     let fleet = Fleet::start(build_scenario(1, 1, 2)).await;
     let [robot, _, station] = fleet.get_nodes();
     fleet.isolate_node(robot);
@@ -36,12 +36,13 @@ async fn capture_from_a_clock_that_ran_ahead_ages_on_its_origin_once_the_clock_i
     set_clock_offset(&fleet, robot, 0.0).await;
     fleet.connect_all();
     fleet.wait_until_saved(robot, &[id]).await;
-    let saved_at = fleet.get_time();
     robot.wait_for_pass().await;
     robot.kill();
     robot.start().await.unwrap();
     for node in [robot, station] {
-        assert!(get_effective_time(node).await < saved_at, "{}", node.get_name());
+        let answer = node.get_client().query_area(&QueryRequest::for_area(AREA)).await.unwrap();
+        let actual = (answer.features[0].properties.captured_in_future, answer.coverage[KIND].newest_age_s);
+        assert_eq!(actual, (true, None), "{}", node.get_name());
     }
 }
 
@@ -49,7 +50,6 @@ async fn capture_from_a_clock_that_ran_ahead_ages_on_its_origin_once_the_clock_i
 async fn satellite_whose_clock_is_behind_changes_no_age() {
     let fleet = Fleet::start(build_scenario(1, 1, 2)).await;
     let [robot, satellite, station] = fleet.get_nodes();
-    // A time before the creation of the fleet is ignored anyway, so the fleet must be older than the error.
     for node in fleet.iter_nodes() {
         let cycle_count = if node.get_id() == satellite.get_id() { 20.0 } else { 50.0 };
         set_clock_offset(&fleet, node, cycle_count * CYCLE_S).await;
@@ -57,5 +57,5 @@ async fn satellite_whose_clock_is_behind_changes_no_age() {
     let put_at = robot.get_status().await.time;
     let id = put_current_capture(robot).await;
     station.wait_until_stored(&[id]).await;
-    assert!(get_effective_time(station).await.duration_since(put_at).as_secs_f64() > -CYCLE_S);
+    assert!(get_newest_time(station).await.duration_since(put_at).as_secs_f64() > -CYCLE_S);
 }

@@ -71,7 +71,7 @@ impl Capture {
             is_correction: false,
             alias: self.entry.alias,
             id_prefix: 0,
-            effective_at: self.entry.dated_at,
+            captured_at: self.entry.captured_at,
             kind: self.entry.kind,
             importance: 1.0,
             size_bytes: 1,
@@ -200,7 +200,8 @@ impl TestFleet {
         *sequence += 1;
         self.now += 1;
         let zone = Zone::for_header(get_position(site), 0.0, RESOLUTION);
-        let entry = HeaderEntry { alias, zone, kind: Some(kind), dated_at: self.now, envelope_bytes: ENVELOPE_BYTES };
+        let entry =
+            HeaderEntry { alias, zone, kind: Some(kind), captured_at: self.now, envelope_bytes: ENVELOPE_BYTES };
         self.captures.insert(alias, Capture { entry, site });
         self.store_payload(robot, alias, PayloadSource::Upload);
         alias
@@ -310,12 +311,12 @@ impl TestFleet {
                     split_envelopes(envelopes).map(decode_alias).filter(|alias| Some(*alias) != node.rejected_alias);
                 written.entries = accepted.map(|alias| self.captures[&alias].entry).collect();
             }
-            HeaderWrite::CopyPayloads { aliases, min_dated_at } => {
+            HeaderWrite::CopyPayloads { aliases, min_captured_at } => {
                 for alias in aliases.iter().filter(|alias| node.payloads.contains(*alias)) {
                     let entry = self.captures[&alias].entry;
                     if !self.model.is_distinct(entry.kind) {
                         written.redundant.push(alias);
-                    } else if entry.dated_at < min_dated_at {
+                    } else if entry.captured_at < min_captured_at {
                         written.omitted_count += 1;
                     } else {
                         written.entries.push(entry);

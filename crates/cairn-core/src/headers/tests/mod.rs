@@ -118,7 +118,7 @@ fn max_age_limits_only_speculation() {
     fleet.run_pass(SATELLITE, STATION, 10);
     fleet.run_pass(SATELLITE, ROVER, 10);
     assert!(!fleet.has_header(ROVER, note));
-    assert_eq!(fleet.find_completeness(ROVER, 0, NOTE).unwrap().since, fleet.captures[&note].entry.dated_at);
+    assert_eq!(fleet.find_completeness(ROVER, 0, NOTE).unwrap().since, fleet.captures[&note].entry.captured_at);
 
     fleet.set_interest(ROVER, 0, Some(0));
     fleet.run_pass(SATELLITE, ROVER, 10);
@@ -206,7 +206,7 @@ fn a_full_table_keeps_the_newest_headers_and_does_not_fetch_the_others_again() {
     assert_eq!(fleet.traffic[&(STATION, SECOND_SATELLITE)].header_count, 0);
     fleet.run_pass(SECOND_SATELLITE, ROVER, 30);
     let since = fleet.find_completeness(ROVER, 0, HOLE).unwrap().since;
-    let covered: Vec<_> = holes.iter().filter(|alias| fleet.captures[alias].entry.dated_at > since).collect();
+    let covered: Vec<_> = holes.iter().filter(|alias| fleet.captures[alias].entry.captured_at > since).collect();
     assert!(covered.len() >= 1300 && covered.iter().all(|alias| fleet.has_header(ROVER, **alias)));
 }
 
@@ -266,7 +266,7 @@ fn completeness_is_true_under_random_faults() {
                     let capture = &fleet.captures[&alias];
                     let is_covered = capture.site == site
                         && capture.entry.kind == Some(kind)
-                        && capture.entry.dated_at > found.since;
+                        && capture.entry.captured_at > found.since;
                     assert!(!is_covered || fleet.has_header(robot, alias), "seed {seed}: {alias} in {found:?}");
                 }
             }

@@ -25,12 +25,12 @@ fn with_ten_million_items_a_request_is_small_and_only_the_difference_is_queued()
             alias: get_alias(sequence),
             zone: Zone(u64::from(node) << 32 | u64::from(sequence / 500)),
             kind: Some(HOLE),
-            dated_at: START + i64::from(sequence),
+            captured_at: START + i64::from(sequence),
             envelope_bytes: 180,
         };
         // Even sequences are distinct, and odd ones are scans.
         let entries: Vec<_> = (0..SEQUENCE_COUNT).step_by(2).map(build_entry).collect();
-        index.insert_entries(&entries, |dated_at| dated_at);
+        index.insert_entries(&entries, |captured_at| captured_at);
         for sequence in (0..SEQUENCE_COUNT).step_by(64) {
             index.insert_redundant(AliasWord {
                 bits: 0xAAAA_AAAA_AAAA_AAAA,

@@ -93,7 +93,7 @@ impl Receiver {
     /// demand does not show has been evicted or lost, and is needed like any other observation.
     pub fn has_captured_since(&self, candidate: &Candidate) -> bool {
         candidate.alias().stream.source() == self.robot
-            && candidate.item.effective_at >= self.issued_at - CAPTURE_DELAY_MS
+            && candidate.item.captured_at >= self.issued_at - CAPTURE_DELAY_MS
     }
 
     /// Returns the share of a target's weight that is left for an observation which the satellites `holders` hold.

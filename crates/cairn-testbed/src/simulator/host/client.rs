@@ -1,13 +1,9 @@
 //! The requests of a robot's client.
 
-use std::sync::Arc;
-
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use cairn_core::driver::{Event, Intent, RequestId};
-use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
-use cairn_model::item::Item;
 use cairn_model::ranking::{Query, rank_items};
 use cairn_model::value::KindSet;
 
@@ -59,21 +55,11 @@ impl Host<'_> {
     pub(super) fn write_put(&mut self, request: RequestId, alias: Alias) -> Result<()> {
         let row = &self.environment.scenario.observations[request as usize];
         let captured_at = self.environment.scenario.settings.to_timestamp(row.time_s);
-        let mut item = (self.environment.catalog.register_item(request as u32, row, alias, captured_at))
+        let item = (self.environment.catalog.register_item(request as u32, row, alias, captured_at))
             .with_context(|| format!("alias {alias} or request {request} was admitted twice"))?;
         self.register_header(&item);
-        let stamp = self.node.as_ref().and_then(|node| node.get_clock_view().get_put_stamp(self.clock, captured_at));
-        self.apply_stamp(&mut item, stamp);
         self.start_disk_operation(DiskOperation::Put(item));
         Ok(())
-    }
-
-    /// Changes `item` as `stamp` changes its envelope in the daemon.
-    pub(super) fn apply_stamp(&self, item: &mut Arc<Item>, stamp: Option<Timestamp>) {
-        let effective_at = self.environment.fleet.get_effective_time(item.effective_at, stamp);
-        if effective_at != item.effective_at {
-            Arc::make_mut(item).effective_at = effective_at;
-        }
     }
 
     /// Records the reply to `request`, if it is a pending put.
@@ -93,23 +79,14 @@ impl Host<'_> {
     fn answer_query(&mut self, visit: u32) {
         let scenario = self.environment.scenario;
         let region = scenario.areas[scenario.visits[visit as usize].area].get_region();
-        let mut candidates = self.store.find_items(region);
-        let clock_view = self.node.as_ref().expect("only a running node answers").get_clock_view();
-        let now = clock_view.estimate_time(self.clock);
-        for item in &mut candidates {
-            if let Some(corrected) =
-                clock_view.time_limits.correct_unless_retracted(item, &self.view.get_fleet().retractions)
-            {
-                *item = Arc::new(corrected);
-            }
-        }
+        let candidates = self.store.find_items(region);
         // A client whose fetch fails asks again, and only that answer has what the failed payload had displaced.
         let can_fail = self.faults.has_read_errors
             || candidates.iter().any(|item| self.store.is_corrupt(get_observation_index(item)));
         if self.environment.options.is_traced && !can_fail {
             self.summary.intact_at_entries.push((visit, self.store.list_intact()));
         }
-        let ranking = rank_items(&candidates, region, self.view.get_fleet(), &Query::default(), now);
+        let ranking = rank_items(&candidates, region, self.view.get_fleet(), &Query::default(), self.clock);
         let listed = ranking.items.iter().map(|ranked| &candidates[ranked.index]);
         self.pass_event(Event::Pinned { aliases: listed.clone().map(|item| item.alias).collect() });
         let mut observations: Vec<_> =

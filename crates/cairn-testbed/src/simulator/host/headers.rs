@@ -39,9 +39,8 @@ impl Host<'_> {
             alias: item.alias,
             zone: Zone::for_header(row.position, row.radius_m.into(), model.resolution),
             kind: Some(row.kind),
-            // The true capture time stands for the first receiver's stamp.
-            dated_at: item.effective_at.max(scenario.settings.to_timestamp(row.time_s)),
-            envelope_bytes: get_envelope_bytes(header_bytes, true) as u16,
+            captured_at: item.captured_at,
+            envelope_bytes: get_envelope_bytes(header_bytes) as u16,
         };
         self.environment.header_catalog.register_header(CatalogHeader { observation, entry });
     }
@@ -79,8 +78,8 @@ impl Host<'_> {
                 arrival.map(|(contact, time_s)| self.receive_headers(contact, sender, time_s, decode_words(envelopes)))
             }
             HeaderWrite::CopyPayloads { .. } | HeaderWrite::CopyTiles { .. } if self.faults.has_read_errors => None,
-            HeaderWrite::CopyPayloads { aliases, min_dated_at } => {
-                Some(self.copy_headers(&self.store.load_items(&aliases), min_dated_at))
+            HeaderWrite::CopyPayloads { aliases, min_captured_at } => {
+                Some(self.copy_headers(&self.store.load_items(&aliases), min_captured_at))
             }
             HeaderWrite::CopyTiles { tiles } => {
                 let region = Region { tiles: tiles.into_iter().map(|tile| (tile, CellMask::FULL)).collect() };
@@ -121,7 +120,7 @@ impl Host<'_> {
         written
     }
 
-    fn copy_headers(&mut self, items: &[std::sync::Arc<Item>], min_dated_at: Timestamp) -> WrittenHeaders {
+    fn copy_headers(&mut self, items: &[std::sync::Arc<Item>], min_captured_at: Timestamp) -> WrittenHeaders {
         let mut written = WrittenHeaders::default();
         for item in items {
             let word = AliasWord::from_alias(item.alias);
@@ -129,7 +128,7 @@ impl Host<'_> {
                 let entry = self.resolve_entry(header.entry);
                 if !self.view.get_fleet().model.is_distinct(entry.kind) {
                     written.redundant.push(item.alias);
-                } else if entry.dated_at < min_dated_at {
+                } else if entry.captured_at < min_captured_at {
                     written.omitted_count += 1;
                 } else {
                     self.store.headers_mut().insert_word(word);

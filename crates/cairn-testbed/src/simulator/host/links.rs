@@ -283,18 +283,15 @@ impl<'a> Host<'a> {
         let (scenario, source) = (self.environment.scenario, item.alias.stream.source());
         let kind = scenario.settings.model.get_kind(item.kind).map_or("", |kind| &kind.name);
         let header_bytes = get_header_bytes(scenario.get_name(source), kind, DEFAULT_MEDIA_TYPE, "");
-        get_frame_bytes(header_bytes, source != self.id, item.size_bytes)
+        get_frame_bytes(header_bytes, item.size_bytes)
     }
 
     fn write_transfer(&mut self, connection: &Connection, storage_class: StorageClass, sent: SentTransfer) {
-        let SentTransfer { transfer: Transfer { mut item, range, class, score, .. }, start_s, end_s } = sent;
+        let SentTransfer { transfer: Transfer { item, range, class, score, .. }, start_s, end_s } = sent;
         if self.find_link(connection).is_some_and(|link| link.discarded.contains(item.alias)) {
             return;
         }
         let sender = connection.contact.get_peer(self.id);
-        let stamp =
-            self.node.as_ref().and_then(|node| node.get_clock_view().get_arrival_stamp(self.clock, item.effective_at));
-        self.apply_stamp(&mut item, stamp);
         let (contact, observation) = (connection.contact_index, get_observation_index(&item));
         let arrival = Arrival { contact, sender, observation, start_s, end_s, range, duplicate_bytes: 0, class, score };
         self.start_disk_operation(DiskOperation::Receive { item, class: storage_class, arrival });
