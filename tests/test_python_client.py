@@ -2,6 +2,7 @@
 
 import io
 import random
+import socket
 import sys
 import time
 from collections.abc import Iterator
@@ -148,6 +149,18 @@ def test_a_retry_waits_for_retry_after_unless_that_is_too_long(station: Endpoint
         with pytest.raises(ApiError) as failure:
             Client(proxy.url, proxy.token, retry_timeout_s=0.5).get_status()
     assert (failure.value.status, failure.value.retry_after_s) == (429, 1)
+
+
+@pytest.mark.parametrize("is_listening", [True, False])
+def test_the_timeout_of_a_call_includes_its_retries(is_listening: bool) -> None:
+    with socket.socket() as frozen_node:
+        frozen_node.bind(("127.0.0.1", 0))
+        if is_listening:
+            frozen_node.listen()
+        started_s = time.monotonic()
+        with pytest.raises(TransportError):
+            Client(f"http://127.0.0.1:{frozen_node.getsockname()[1]}", "token").query_area("alder", timeout_s=0.5)
+    assert 0.1 <= time.monotonic() - started_s < 10
 
 
 def test_a_corrupt_payload_is_refused(station: Endpoint, captures: list[Capture]) -> None:

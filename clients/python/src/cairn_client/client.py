@@ -5,11 +5,12 @@ import math
 import ssl
 import time
 from collections.abc import Iterator, Mapping, Sequence
+from concurrent import futures
 from datetime import datetime
 from email.utils import mktime_tz, parsedate_tz
 from http import HTTPStatus
 from os import PathLike
-from typing import Any, Literal, Self, TypeVar
+from typing import Any, Literal, TypeVar
 from urllib.parse import quote
 
 import httpx
@@ -21,10 +22,13 @@ from .errors import ApiError, CairnError, NotFoundError, PayloadMismatchError, S
 
 FIRST_RETRY_DELAY_S = 0.1
 MAX_RETRY_DELAY_S = 5.0
+# How long after the end of a watch its response may arrive.
+WATCH_RESPONSE_TIMEOUT_S = 5.0
 TRANSIENT_STATUSES = (429, 502, 503, 504)
 ERROR_TYPES: dict[int, type[ApiError]] = {404: NotFoundError, 507: StorageFullError}
 LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
 
+ClientT = TypeVar("ClientT", bound="Client")
 ModelT = TypeVar("ModelT", bound=BaseModel)
 
 
@@ -35,6 +39,9 @@ class Client:
     502 to 504. Each retry waits for as long as `Retry-After` asks, and none starts later than `retry_timeout_s` after
     the first failure. `ca_certificate` is a PEM file to trust for an https `url`, in place of the system's
     certificates.
+
+    The client's `timeout_s` bounds each wait within one attempt. Every method also takes a `timeout_s`, which bounds that
+    whole call, retries included.
     """
 
     def __init__(
@@ -63,7 +70,7 @@ class Client:
             trust_env=httpx.URL(url).host not in LOOPBACK_HOSTS,
         )
 
-    def __enter__(self) -> Self:
+    def __enter__(self: ClientT) -> ClientT:
         return self
 
     def __exit__(self, *_: object) -> None:
@@ -87,6 +94,7 @@ class Client:
         footprint: Mapping[str, Any] | None = None,
         width_m: float | None = None,
         supersedes: Sequence[str] | str = (),
+        timeout_s: float | None = None,
     ) -> models.PutResponse:
         """Return once the observation is durable. Equal arguments give the same id, and store it only once.
 
@@ -113,27 +121,37 @@ class Client:
         # A retry must send the same bytes, so a buffer is copied, and a file or iterator is refused.
         content = bytes(memoryview(payload))
         response = self._send_request(
-            "POST", "observations", params=parameters, content=content, headers={"Content-Type": media_type}
+            "POST",
+            "observations",
+            params=parameters,
+            content=content,
+            headers={"Content-Type": media_type},
+            timeout_s=timeout_s,
         )
         result = _parse_response(models.PutResponse, response)
         result.is_new = response.status_code == HTTPStatus.CREATED
         return result
 
-    def get_observation(self, observation_id: str) -> models.Observation:
-        return self._fetch_model(models.Observation, "GET", "observations", observation_id)
+    def get_observation(self, observation_id: str, *, timeout_s: float | None = None) -> models.Observation:
+        return self._fetch_model(models.Observation, "GET", "observations", observation_id, timeout_s=timeout_s)
 
-    def get_payload(self, observation: models.Header | str) -> bytes:
+    def get_payload(self, observation: models.Header | str, *, timeout_s: float | None = None) -> bytes:
         """Return the payload of a header or id, after verifying it against the header's `payload_hash`."""
-        header = self.get_observation(observation) if isinstance(observation, str) else observation
-        payload = self._send_request("GET", "observations", header.id, "payload").content
+        started_at_s = time.monotonic()
+        header = self.get_observation(observation, timeout_s=timeout_s) if isinstance(observation, str) else observation
+        if timeout_s is not None:
+            timeout_s -= time.monotonic() - started_at_s
+        payload = self._send_request("GET", "observations", header.id, "payload", timeout_s=timeout_s).content
         if (actual_hash := blake3(payload).hexdigest()) != header.payload_hash:
             raise PayloadMismatchError(
                 f"the payload of {header.id} has hash {actual_hash}, expected payload_hash {header.payload_hash}"
             )
         return payload
 
-    def get_explanation(self, observation_id: str) -> models.Explanation:
-        return self._fetch_model(models.Explanation, "GET", "observations", observation_id, "explanation")
+    def get_explanation(self, observation_id: str, *, timeout_s: float | None = None) -> models.Explanation:
+        return self._fetch_model(
+            models.Explanation, "GET", "observations", observation_id, "explanation", timeout_s=timeout_s
+        )
 
     def query_area(
         self,
@@ -146,6 +164,7 @@ class Client:
         limit: int | None = None,
         max_bytes: int | None = None,
         select: Literal["best", "all"] = "best",
+        timeout_s: float | None = None,
     ) -> models.Answer:
         """Return at once what is on board of a named `area`, a GeoJSON `geometry` or a `route`, most useful first."""
         body = _encode_fields(
@@ -158,7 +177,7 @@ class Client:
             max_bytes=max_bytes,
             select=select,
         )
-        return self._fetch_model(models.Answer, "POST", "query", json=body)
+        return self._fetch_model(models.Answer, "POST", "query", json=body, timeout_s=timeout_s)
 
     def watch_area(
         self,
@@ -168,17 +187,27 @@ class Client:
         route: models.Route | None = None,
         kinds: Sequence[str] | None = None,
         since: datetime | None = None,
+        select: Literal["best", "all"] | None = None,
         cursor: str | None = None,
         timeout_s: float | None = None,
     ) -> models.Arrivals:
-        """Return as soon as something has arrived after `cursor`, which is that of an earlier answer or watch.
+        """Return as soon as the answer has changed after `cursor`, which is that of an earlier answer or watch.
 
-        After `timeout_s` (default 25, at most 50, and below the client's own) the lists are empty.
+        After `timeout_s` (default 25, at most 50, and below the client's own) the lists are empty. With a `timeout_s`,
+        the call fails 5 s after it if the node has not responded. `Answer.apply_changes` takes the result.
         """
         body = _encode_fields(
-            area=area, geometry=geometry, route=route, kinds=kinds, since=since, cursor=cursor, timeout_s=timeout_s
+            area=area,
+            geometry=geometry,
+            route=route,
+            kinds=kinds,
+            since=since,
+            select=select,
+            cursor=cursor,
+            timeout_s=timeout_s,
         )
-        return self._fetch_model(models.Arrivals, "POST", "watch", json=body)
+        call_timeout_s = None if timeout_s is None else timeout_s + WATCH_RESPONSE_TIMEOUT_S
+        return self._fetch_model(models.Arrivals, "POST", "watch", json=body, timeout_s=call_timeout_s)
 
     def iter_pages(
         self,
@@ -192,10 +221,11 @@ class Client:
         cursor: str | None = None,
         page_size: int = 1000,
         partial: bool = False,
+        timeout_s: float | None = None,
     ) -> Iterator[models.Page]:
         """Yield the node's listing. `bbox` is west, south, east, north; `cursor` an earlier page's `resume_cursor`.
 
-        A station that is catching up answers with status 503, unless `partial` is true.
+        A station that is catching up answers with status 503, unless `partial` is true. `timeout_s` is per page.
         """
         bounds = _encode_fields(since=since, until=until)
         filters = _encode_fields(
@@ -208,14 +238,16 @@ class Client:
             partial="true" if partial else None,
         )
         while True:
-            page = self._fetch_model(models.Page, "GET", "observations", params=filters | _encode_fields(cursor=cursor))
+            page = self._fetch_model(
+                models.Page, "GET", "observations", params=filters | _encode_fields(cursor=cursor), timeout_s=timeout_s
+            )
             yield page
             if (cursor := page.next_cursor) is None:
                 return
 
-    def list_areas(self) -> dict[str, dict[str, Any]]:
+    def list_areas(self, *, timeout_s: float | None = None) -> dict[str, dict[str, Any]]:
         """Return the GeoJSON geometry of each of the fleet's areas, by name."""
-        areas = self._fetch_model(models.FeatureCollection[models.AreaProperties], "GET", "areas")
+        areas = self._fetch_model(models.FeatureCollection[models.AreaProperties], "GET", "areas", timeout_s=timeout_s)
         return {area.properties.name: area.geometry for area in areas.features}
 
     def put_intent(
@@ -229,6 +261,7 @@ class Client:
         kinds: Sequence[str] | None = None,
         ids: Sequence[str] | None = None,
         expires_at: datetime | None = None,
+        timeout_s: float | None = None,
     ) -> models.Intent:
         """Declare or replace the intent `name` to enter an `area`, `geometry` or `route`. Return once it is durable.
 
@@ -244,67 +277,86 @@ class Client:
             expected_at=expected_at,
             expires_at=expires_at,
         )
-        return self._fetch_model(models.Intent, "PUT", "intents", name, json=body)
+        return self._fetch_model(models.Intent, "PUT", "intents", name, json=body, timeout_s=timeout_s)
 
-    def get_intent(self, name: str) -> models.Intent:
-        return self._fetch_model(models.Intent, "GET", "intents", name)
+    def get_intent(self, name: str, *, timeout_s: float | None = None) -> models.Intent:
+        return self._fetch_model(models.Intent, "GET", "intents", name, timeout_s=timeout_s)
 
-    def list_intents(self) -> list[models.Intent]:
-        return self._fetch_model(models.IntentList, "GET", "intents").intents
+    def list_intents(self, *, timeout_s: float | None = None) -> list[models.Intent]:
+        return self._fetch_model(models.IntentList, "GET", "intents", timeout_s=timeout_s).intents
 
-    def delete_intent(self, name: str) -> bool:
+    def delete_intent(self, name: str, *, timeout_s: float | None = None) -> bool:
         """Return False if the intent did not exist, which includes a retry after a lost response."""
         try:
-            self._send_request("DELETE", "intents", name)
+            self._send_request("DELETE", "intents", name, timeout_s=timeout_s)
         except NotFoundError:
             return False
         return True
 
-    def put_position(self, *, lat: float, lon: float) -> None:
-        self._send_request("PUT", "position", json={"lat": lat, "lon": lon})
+    def put_position(self, *, lat: float, lon: float, timeout_s: float | None = None) -> None:
+        self._send_request("PUT", "position", json={"lat": lat, "lon": lon}, timeout_s=timeout_s)
 
-    def get_download_budget(self) -> models.DownloadBudget:
-        return self._fetch_model(models.DownloadBudget, "GET", "download-budget")
+    def get_download_budget(self, *, timeout_s: float | None = None) -> models.DownloadBudget:
+        return self._fetch_model(models.DownloadBudget, "GET", "download-budget", timeout_s=timeout_s)
 
-    def put_download_budget(self, *, bytes_per_day: int | None) -> models.DownloadBudget:
+    def put_download_budget(
+        self, *, bytes_per_day: int | None, timeout_s: float | None = None
+    ) -> models.DownloadBudget:
         """Replace the limit of the robot's configuration; None means no limit. Return once that is durable."""
-        return self._fetch_model(models.DownloadBudget, "PUT", "download-budget", json={"bytes_per_day": bytes_per_day})
+        return self._fetch_model(
+            models.DownloadBudget, "PUT", "download-budget", json={"bytes_per_day": bytes_per_day}, timeout_s=timeout_s
+        )
 
-    def delete_download_budget(self) -> models.DownloadBudget:
+    def delete_download_budget(self, *, timeout_s: float | None = None) -> models.DownloadBudget:
         """Return to the limit of the robot's configuration."""
-        return self._fetch_model(models.DownloadBudget, "DELETE", "download-budget")
+        return self._fetch_model(models.DownloadBudget, "DELETE", "download-budget", timeout_s=timeout_s)
 
-    def get_status(self) -> models.Status:
-        return self._fetch_model(models.Status, "GET", "status")
+    def get_status(self, *, timeout_s: float | None = None) -> models.Status:
+        return self._fetch_model(models.Status, "GET", "status", timeout_s=timeout_s)
 
-    def get_fleet(self) -> models.Fleet:
-        return self._fetch_model(models.Fleet, "GET", "fleet")
+    def get_fleet(self, *, timeout_s: float | None = None) -> models.Fleet:
+        return self._fetch_model(models.Fleet, "GET", "fleet", timeout_s=timeout_s)
 
     def _fetch_model(self, model: type[ModelT], method: str, *segments: str, **options: Any) -> ModelT:
         return _parse_response(model, self._send_request(method, *segments, **options))
 
-    def _send_request(self, method: str, *segments: str, **options: Any) -> httpx.Response:
+    def _send_request(self, method: str, *segments: str, timeout_s: float | None, **options: Any) -> httpx.Response:
         # Dots are encoded too, so that the name ".." stays a name.
         path = "/".join(quote(segment, safe="").replace(".", "%2E") for segment in segments)
         request = self._http.build_request(method, path, **options)
         backoff_s = FIRST_RETRY_DELAY_S
-        deadline_s = math.inf
+        deadline_s = math.inf if timeout_s is None else time.monotonic() + timeout_s
+        retry_deadline_s = deadline_s
         for _ in range(self._retry_count):
             try:
-                return self._send_once(request)
+                return self._send_once(request, deadline_s)
             except (ApiError, TransportError) as error:
                 is_transient = isinstance(error, TransportError) or error.status in TRANSIENT_STATUSES
                 delay_s = max(backoff_s, error.retry_after_s if isinstance(error, ApiError) else 0)
-                deadline_s = min(deadline_s, time.monotonic() + self._retry_timeout_s)
-                if not is_transient or time.monotonic() + delay_s > deadline_s:
+                retry_deadline_s = min(retry_deadline_s, time.monotonic() + self._retry_timeout_s)
+                if not is_transient or time.monotonic() + delay_s > retry_deadline_s:
                     raise
             time.sleep(delay_s)
             backoff_s = min(2 * backoff_s, MAX_RETRY_DELAY_S)
-        return self._send_once(request)
+        return self._send_once(request, deadline_s)
 
-    def _send_once(self, request: httpx.Request) -> httpx.Response:
+    def _send_before(self, request: httpx.Request, deadline_s: float) -> httpx.Response:
+        """httpx bounds each read and write but not their sum, so a request with a deadline runs on its own thread."""
+        if deadline_s == math.inf:
+            return self._http.send(request)
+        remaining_s = max(deadline_s - time.monotonic(), 0)
+        request.extensions["timeout"] = httpx.Timeout(remaining_s).as_dict()
+        executor = futures.ThreadPoolExecutor(1)
         try:
-            response = self._http.send(request)
+            return executor.submit(self._http.send, request).result(remaining_s)
+        except futures.TimeoutError:
+            raise httpx.TimeoutException("no complete response arrived within timeout_s") from None
+        finally:
+            executor.shutdown(wait=False)
+
+    def _send_once(self, request: httpx.Request, deadline_s: float) -> httpx.Response:
+        try:
+            response = self._send_before(request, deadline_s)
         except httpx.RequestError as error:
             raise TransportError(f"{request.method} {request.url} failed: {error!r}") from error
         if response.is_success:
@@ -345,7 +397,7 @@ def _encode_fields(**fields: object) -> dict[str, Any]:
     for name, value in fields.items():
         if isinstance(value, datetime):
             if value.utcoffset() is None:
-                raise ValueError(f"{name} {value.isoformat()} has no time zone; use one such as datetime.UTC")
+                raise ValueError(f"{name} {value.isoformat()} has no time zone; use one such as datetime.timezone.utc")
             fields[name] = value.isoformat()
         elif isinstance(value, BaseModel):
             fields[name] = value.model_dump(mode="json", exclude_none=True)
