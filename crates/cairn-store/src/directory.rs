@@ -102,8 +102,8 @@ pub struct Directory {
 }
 
 impl Directory {
-    /// Restores a damaged identity file from the other one, and upgrades format 1. If both are damaged, it refuses the
-    /// directory, unless `may_replace_identity` lets it assume that the node in `config` is the owner.
+    /// If both identity files are damaged, it refuses the directory, unless `may_replace_identity` lets it assume that
+    /// the node in `config` is the owner.
     pub fn open(config: &StoreConfig, may_replace_identity: bool) -> Result<Self> {
         let path = config.directory.clone();
         let profile = config.get_profile();
@@ -131,7 +131,7 @@ impl Directory {
         if is_nearly_full(&path) {
             reserved_space.set_len(0)?;
         }
-        let directory = Self {
+        Ok(Self {
             identity,
             profile,
             quarantine: Quarantine::new(&path, config.get_reserve_share_bytes()),
@@ -140,10 +140,12 @@ impl Directory {
             reserved_space_bytes: config.get_reserve_share_bytes().min(MAX_RESERVED_SPACE_BYTES),
             lock,
             path,
-        };
-        directory
-            .retry_with_reserved_space(|_| Ok(directory.identity.write_files(&directory.path, &directory.lock)?))?;
-        Ok(directory)
+        })
+    }
+
+    /// Restores a damaged identity file, and upgrades format 1, after which release 0.1.0 refuses the directory.
+    pub fn write_identity(&self) -> Result<()> {
+        Ok(self.identity.write_files(&self.path, &self.lock)?)
     }
 
     /// Not synced, and a failure is ignored: an older value is still a lower bound.

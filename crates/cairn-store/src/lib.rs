@@ -36,6 +36,7 @@ mod scrub;
 mod segments;
 mod space;
 mod store;
+mod upgrade;
 mod volume;
 mod writer;
 mod zero_fill;

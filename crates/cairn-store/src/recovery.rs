@@ -47,6 +47,7 @@ use crate::packs::read_archive_state;
 use crate::record::{RecordHead, Records};
 use crate::segments::Segments;
 use crate::space::Allocator;
+use crate::upgrade::upgrade_index;
 use crate::volume::{Space, Volume};
 use crate::zero_fill::ZeroFill;
 
@@ -80,7 +81,7 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
     let records = Records::new(Segments::open_writable(config), &directory.profile, directory.identity.nonce);
     records.segments.sync_names()?;
     let mut index_file = IndexFile::detect_format(&config.directory);
-    let first_result = directory.retry_with_reserved_space(|_| {
+    let first_result = directory.retry_with_reserved_space(|is_disk_full| {
         if thoroughness == Thoroughness::Rebuild {
             return Err(StoreError::from_index_damage("the operator asked for a rebuild"));
         }
@@ -91,14 +92,17 @@ pub fn recover_store(config: &StoreConfig, thoroughness: Thoroughness) -> Result
         if index_file.is_empty() && was_opened {
             return Err(StoreError::from_index_damage("it is missing"));
         }
+        let has_evicted = upgrade_index(config, &directory, &records, &index_file, is_disk_full)?;
+        directory.write_identity()?;
         index_file.add_checksums()?;
-        Recovery::new(config, &directory, &records, &index_file)?.recover_index(thoroughness)
+        Recovery::new(config, &directory, &records, &index_file)?.recover_index(thoroughness, has_evicted)
     });
     let (recovered, rebuild_cause) = match first_result {
         Err(StoreError::IndexDamaged(cause)) => {
             tracing::warn!(%cause, "rebuilding the damaged index from the records");
             let rebuild_index = |_| {
                 let salvage = Salvage::prepare(&directory, &index_file, &records)?;
+                directory.write_identity()?;
                 index_file.delete_files()?;
                 Recovery::new(config, &directory, &records, &index_file)?.rebuild_index(&salvage)
             };
@@ -160,12 +164,13 @@ impl<'a> Recovery<'a> {
         Ok(Self { config, profile: directory.profile, directory, records, index })
     }
 
-    fn recover_index(mut self, thoroughness: Thoroughness) -> Result<Recovered> {
+    /// `has_evicted`: an upgrade has freed records whose rows remain.
+    fn recover_index(mut self, thoroughness: Thoroughness, has_evicted: bool) -> Result<Recovered> {
         let is_repair = thoroughness != Thoroughness::Start;
         let min_generation = read_generation(&self.config.directory);
         self.check_index(min_generation.unwrap_or(0), is_repair)?;
         // Without the bound, the index may claim addresses that newer records use. An archive reuses no address.
-        let is_exhaustive = is_repair || (min_generation.is_none() && !self.profile.is_archive);
+        let is_exhaustive = is_repair || has_evicted || (min_generation.is_none() && !self.profile.is_archive);
         let missing_rows = find_rows_without_records(&self.index.connection, self.records, is_exhaustive)?;
         let (records, has_sole_copies) = (self.records, self.directory.profile.has_sole_copies);
         self.index.advance_generation_to_clock();

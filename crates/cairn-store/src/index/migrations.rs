@@ -1,8 +1,10 @@
 //! The schema of the index, as the list of migrations that builds it.
 //!
-//! `PRAGMA user_version` is the number of migrations applied. Each runs in a transaction of its own, so an interrupted
-//! upgrade resumes at the next start. A new or rebuilt index runs all of them on empty tables. To change the schema,
-//! append to [`MIGRATIONS`]; never edit or reorder a released entry.
+//! `PRAGMA user_version` is the number of migrations applied. All missing ones run in one transaction, so an upgrade
+//! that fails leaves the index as the previous release wrote it. A new or rebuilt index runs all of them on empty
+//! tables. To change the schema, append to [`MIGRATIONS`]; never edit or reorder a released entry.
+
+use std::collections::BTreeSet;
 
 use rusqlite::Connection;
 
@@ -12,55 +14,80 @@ use crate::config::StoreConfig;
 use crate::error::{Result, StoreError};
 use crate::record::Records;
 
-/// Fills the tables that a migration has created from the existing rows and their records.
-type Backfill = fn(&Connection, &StoreConfig, &Records) -> Result<()>;
+/// Fills tables from the existing rows and their records. Backfills use the present code, so they run after the SQL of
+/// every missing migration. Each runs once, in the order of this list.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Backfill {
+    LiveStreams,
+    SpatialRows,
+}
 
 struct Migration {
     sql: &'static str,
-    /// Runs after `sql`, in the same transaction.
     backfill: Option<Backfill>,
 }
 
 const MIGRATIONS: &[Migration] = &[
     Migration { sql: include_str!("migrations/initial.sql"), backfill: None },
     Migration { sql: include_str!("migrations/listing.sql"), backfill: None },
-    Migration { sql: include_str!("migrations/retired_streams.sql"), backfill: Some(super::streams::mark_all_live) },
+    Migration { sql: include_str!("migrations/retired_streams.sql"), backfill: Some(Backfill::LiveStreams) },
     Migration { sql: include_str!("migrations/headers.sql"), backfill: None },
     Migration { sql: include_str!("migrations/answers.sql"), backfill: None },
-    Migration { sql: include_str!("migrations/damage.sql"), backfill: Some(derive_spatial_rows) },
+    // The spatial rows of release 0.1.0 had no checksum of any kind.
+    Migration { sql: include_str!("migrations/damage.sql"), backfill: Some(Backfill::SpatialRows) },
     Migration { sql: include_str!("migrations/packs.sql"), backfill: None },
 ];
 
-/// Applies the migrations that the index lacks, and refuses an index that a newer release has migrated further.
-pub fn migrate_schema(connection: &Connection, config: &StoreConfig, records: &Records) -> Result<()> {
+/// Refuses an index that a newer release has migrated further.
+fn list_missing_migrations(connection: &Connection, config: &StoreConfig) -> Result<&'static [Migration]> {
     let version: u32 = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
-    let Some(missing_migrations) = MIGRATIONS.get(version as usize..) else {
+    MIGRATIONS.get(version as usize..).ok_or_else(|| {
         let reason = format!(
             "its index has schema version {version}, above this release's {}; install a newer release",
             MIGRATIONS.len()
         );
-        return Err(StoreError::from_directory(&config.directory, reason));
-    };
-    for (migration, new_version) in missing_migrations.iter().zip(version + 1..) {
-        let transaction = connection.unchecked_transaction()?;
-        transaction.execute_batch(migration.sql)?;
-        if let Some(backfill) = migration.backfill {
-            backfill(&transaction, config, records)?;
-        }
-        transaction.pragma_update(None, "user_version", new_version)?;
-        transaction.commit()?;
-        if version > 0 {
-            tracing::info!(schema_version = new_version, "migrated the index");
-        }
-    }
-    Ok(())
+        StoreError::from_directory(&config.directory, reason)
+    })
 }
 
-/// Derives the spatial rows again from the envelopes, because those of release 75d6e7e had no checksum of any kind.
+/// Returns whether an earlier release wrote the index.
+pub fn needs_upgrade(connection: &Connection, config: &StoreConfig) -> Result<bool> {
+    Ok((1..MIGRATIONS.len()).contains(&list_missing_migrations(connection, config)?.len()))
+}
+
+/// Applies the migrations that the index lacks. An error of `prepare_commit` rolls all of them back.
+pub fn migrate_schema(
+    connection: &Connection,
+    config: &StoreConfig,
+    records: &Records,
+    prepare_commit: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    let migrations = list_missing_migrations(connection, config)?;
+    if migrations.is_empty() {
+        return Ok(());
+    }
+    let transaction = connection.unchecked_transaction()?;
+    migrations.iter().try_for_each(|migration| transaction.execute_batch(migration.sql))?;
+    for backfill in migrations.iter().filter_map(|migration| migration.backfill).collect::<BTreeSet<_>>() {
+        match backfill {
+            Backfill::LiveStreams => super::streams::mark_all_live(&transaction, config, records)?,
+            Backfill::SpatialRows => derive_spatial_rows(&transaction, config, records)?,
+        }
+    }
+    transaction.pragma_update(None, "user_version", MIGRATIONS.len() as u32)?;
+    prepare_commit()?;
+    Ok(transaction.commit()?)
+}
+
+/// Derives the spatial rows and the corrections of whole payloads again from their envelopes.
 fn derive_spatial_rows(connection: &Connection, config: &StoreConfig, records: &Records) -> Result<()> {
     let copies_header = config.get_profile().copies_headers;
     let mut update = connection.prepare("UPDATE payloads SET tile = ?, all_tiles = ? WHERE arrival = ?")?;
-    connection.execute_batch("DELETE FROM tiles")?;
+    connection.execute_batch(
+        "DELETE FROM tiles;
+         DELETE FROM successors WHERE arrival IN (SELECT arrival FROM payloads);
+         DELETE FROM corrections WHERE arrival IN (SELECT arrival FROM payloads);",
+    )?;
     let mut last_arrival = 0;
     loop {
         let rows = select_rows(

@@ -94,7 +94,7 @@ impl Index {
         let reuse_log =
             || if is_disk_full { connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)") } else { Ok(()) };
         reuse_log()?;
-        migrate_schema(&connection, config, records)?;
+        migrate_schema(&connection, config, records, || Ok(()))?;
         reuse_log()?;
         connection.busy_timeout(BUSY_TIMEOUT)?;
         connection.set_prepared_statement_cache_capacity(48);

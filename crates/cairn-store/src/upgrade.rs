@@ -1,0 +1,131 @@
+//! Migrating the index of an earlier release. Until the migration is certain to finish, that release can still start.
+//!
+//! The transaction's pages go to SQLite's log first. The commit follows only if the disk also has room to copy them
+//! into the index.
+
+use std::io;
+use std::path::Path;
+
+use rusqlite::Connection;
+
+use crate::config::StoreConfig;
+use crate::directory::{Directory, measure_file_system, read_generation};
+use crate::error::{Result, StoreError};
+use crate::index::INDEX_FILE;
+use crate::index::file::IndexFile;
+use crate::index::migrations::{migrate_schema, needs_upgrade};
+use crate::index::page_checksum::PAGE_BYTES;
+use crate::index::read::read_alias_set;
+use crate::index::row::visit_rows;
+use crate::payload_store::PayloadStore;
+use crate::record::{Location, Records};
+
+/// For the identity files and the commit's last page.
+const COMMIT_MARGIN_BYTES: u64 = 4 * PAGE_BYTES as u64;
+/// For the tables that a migration creates empty.
+const NEW_TABLE_BYTES: u64 = 128 << 10;
+
+pub fn measure_available_bytes(directory: &Path) -> u64 {
+    measure_file_system(directory).map_or(u64::MAX, |space| space.available_bytes)
+}
+
+fn read_index_bytes(connection: &Connection) -> Result<u64> {
+    let page_count: u32 = connection.pragma_query_value(None, "page_count", |row| row.get(0))?;
+    Ok(u64::from(page_count) * PAGE_BYTES as u64)
+}
+
+/// Returns an upper bound of the free space that a migration needs: it may rewrite every page, and add as many.
+pub fn estimate_required_bytes(connection: &Connection) -> Result<u64> {
+    Ok(2 * read_index_bytes(connection)? + NEW_TABLE_BYTES)
+}
+
+/// Returns the whole payloads in the cache class: other nodes' observations first, and then oldest first.
+pub fn list_evictable_records(connection: &Connection, config: &StoreConfig) -> Result<Vec<Location>> {
+    let mut locations = Vec::new();
+    if !config.get_profile().is_archive {
+        let custody = read_alias_set(connection, "custody")?;
+        visit_rows(connection, "WHERE chunks IS NULL ORDER BY arrival", [], |row| locations.push(row.location))?;
+        locations.retain(|location| !custody.contains(location.alias));
+        locations.sort_by_key(|location| location.alias.stream.source() == config.node);
+    }
+    Ok(locations)
+}
+
+pub fn sum_payload_bytes(locations: &[Location]) -> u64 {
+    locations.iter().map(|location| u64::from(location.size_bytes)).sum()
+}
+
+/// Does nothing to a new or current index. With `may_evict`, it first frees cached records if that gives enough room.
+/// Returns whether it has; the caller then removes their rows.
+pub fn upgrade_index(
+    config: &StoreConfig,
+    directory: &Directory,
+    records: &Records,
+    file: &IndexFile,
+    may_evict: bool,
+) -> Result<bool> {
+    if file.is_empty() {
+        return Ok(false);
+    }
+    let connection = file.open_writer()?;
+    // Closing would delete the log, whose blocks a start on a full disk reuses.
+    connection.set_db_config(rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+    if !needs_upgrade(&connection, config)? {
+        return Ok(false);
+    }
+    connection.set_db_config(rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false)?;
+    let cache_kib = config.index_cache_bytes >> 10;
+    connection.execute_batch(&format!(
+        "PRAGMA synchronous = FULL; PRAGMA temp_store = MEMORY; PRAGMA cache_size = -{cache_kib};
+         PRAGMA wal_checkpoint(TRUNCATE);"
+    ))?;
+    let required_bytes = estimate_required_bytes(&connection)?;
+    let available_bytes = measure_available_bytes(&config.directory);
+    let has_evicted = may_evict
+        && available_bytes < required_bytes
+        && evict_cache(&connection, config, records, required_bytes - available_bytes)?;
+    tracing::info!(required_bytes, available_bytes, has_evicted, "migrating the index");
+    let prepare_commit = || {
+        connection.cache_flush()?;
+        let file_bytes = config.directory.join(INDEX_FILE).metadata()?.len();
+        let growth_bytes = read_index_bytes(&connection)?.saturating_sub(file_bytes);
+        if measure_available_bytes(&config.directory) < growth_bytes + COMMIT_MARGIN_BYTES {
+            return Err(io::Error::from(io::ErrorKind::StorageFull).into());
+        }
+        // Release 0.1.0 ignores the schema's version, so only the identity's format keeps it from a migrated index.
+        directory.write_identity()
+    };
+    match migrate_schema(&connection, config, records, prepare_commit) {
+        Err(error) if error.is_storage_full() => {
+            let cause = format!(
+                "upgrading the index needs up to {required_bytes} free bytes, and the disk has {available_bytes}; \
+                 free some space, or start the previous release, which can still open the directory"
+            );
+            Err(io::Error::new(io::ErrorKind::StorageFull, cause).into())
+        }
+        result => result.map(|()| has_evicted),
+    }
+}
+
+/// Frees cached records of at least `missing_bytes`, or none if there are too few. Returns whether it freed them.
+fn evict_cache(connection: &Connection, config: &StoreConfig, records: &Records, missing_bytes: u64) -> Result<bool> {
+    let generation: i64 = connection.query_row("SELECT generation FROM state", [], |row| row.get(0))?;
+    if Some(generation) < read_generation(&config.directory) {
+        return Err(StoreError::from_index_damage("it lacks commits, so its storage classes may be outdated"));
+    }
+    let locations = list_evictable_records(connection, config)?;
+    if sum_payload_bytes(&locations) < missing_bytes {
+        return Ok(false);
+    }
+    let mut freed_bytes = 0;
+    // The head proves that the addresses still belong to this record.
+    for location in locations.iter().filter(|location| records.read_head(location).is_ok()) {
+        records.segments.punch_hole(records.get_range(location))?;
+        freed_bytes += u64::from(location.size_bytes);
+        if freed_bytes >= missing_bytes {
+            break;
+        }
+    }
+    records.segments.sync_changes()?;
+    Ok(true)
+}
