@@ -59,13 +59,48 @@ impl Deadlines {
         from: Time,
         actual: Time,
     ) -> Option<Time> {
+        self.find_delayed_deadline(copies, station, from, actual, |_| Some(0))
+    }
+
+    /// As [`Self::find_missed_deadline`], but the routes of each holder start only when the receipt of each of `writes`,
+    /// a station and the time of its write, could have reached that holder.
+    pub fn find_missed_deadline_after_receipts(
+        &self,
+        copies: &[StoredCopy],
+        writes: &[(NodeId, Time)],
+        station: NodeId,
+        from: Time,
+        actual: Time,
+    ) -> Option<Time> {
+        // Receipts only delay the earliest arrival, and most observations are in time without that allowance.
+        let until_ms = i64::from(actual.0) - self.limit_ms;
+        if !self.can_be_late(station, from, actual) {
+            return None;
+        }
+        self.compute_arrival(Schedule::Working, &list_sources(copies, station, from, |_| Some(0)), station, until_ms)?;
+        let search_arrivals = |(author, written): &(NodeId, Time)| {
+            self.working_plan.compute_earliest_arrivals(&[(*author, written.0.into())], actual.0.into())
+        };
+        let receipts: Vec<_> = writes.iter().map(search_arrivals).collect();
+        self.find_delayed_deadline(copies, station, from, actual, |holder| {
+            receipts.iter().try_fold(0, |latest_ms, arrivals| Some((*arrivals.get(holder.index())?)?.max(latest_ms)))
+        })
+    }
+
+    /// `get_start_ms` returns from when a holder may send, or `None` if it never may.
+    fn find_delayed_deadline(
+        &self,
+        copies: &[StoredCopy],
+        station: NodeId,
+        from: Time,
+        actual: Time,
+        get_start_ms: impl Fn(NodeId) -> Option<i64>,
+    ) -> Option<Time> {
         if !self.can_be_late(station, from, actual) {
             return None;
         }
         let compute_arrival = |schedule, held_at: Time, until_ms: i64| {
-            let holders = copies.iter().filter(|copy| copy.is_held_at(held_at) && copy.node != station);
-            let sources: Vec<_> = holders.map(|copy| (copy.node, i64::from(held_at.0))).collect();
-            self.compute_arrival(schedule, &sources, station, until_ms)
+            self.compute_arrival(schedule, &list_sources(copies, station, held_at, &get_start_ms), station, until_ms)
         };
         let arrival_ms = compute_arrival(Schedule::Working, from, i64::from(actual.0) - self.limit_ms)?;
         self.extend_for_faults(copies, from, arrival_ms, actual, compute_arrival)
@@ -117,4 +152,15 @@ impl Deadlines {
         }
         (deadline_ms < actual_ms).then_some(Time(deadline_ms as u32))
     }
+}
+
+/// Returns the holders at `held_at` other than `station`, each with the time from which it may send.
+fn list_sources(
+    copies: &[StoredCopy],
+    station: NodeId,
+    held_at: Time,
+    get_start_ms: impl Fn(NodeId) -> Option<i64>,
+) -> Vec<(NodeId, i64)> {
+    let holders = copies.iter().filter(|copy| copy.is_held_at(held_at) && copy.node != station);
+    holders.filter_map(|copy| Some((copy.node, get_start_ms(copy.node)?.max(held_at.0.into())))).collect()
 }

@@ -21,6 +21,7 @@ pub use first_payload_deadline::FIRST_PAYLOAD_LIMIT_S;
 pub use never_lost::FINAL_LOSS_RULE;
 pub use replication_deadline::REPLICATION_DEADLINE_RULE;
 pub use residual::RESIDUAL_DEADLINE_RULE;
+pub(crate) use verdict::MAX_ROUTED_VIOLATION_COUNT;
 pub use verdict::{Promise, Verdict, Verdicts, Violations};
 
 use self::deadline::Deadlines;
@@ -93,23 +94,19 @@ impl<'a> Input<'a> {
         Verdict { unchecked: unchecked.into_iter().collect(), ..Verdict::default() }
     }
 
-    /// Applies [`Deadlines::find_missed_deadline`], and then any excuse for overload.
-    fn find_missed_deadline(
+    /// Returns the missed deadline, counted from `from`, that `find_missed` finds in `deadlines`, unless overload excuses it.
+    fn excuse_overload(
         &self,
         deadlines: &Deadlines,
-        copies: &[StoredCopy],
-        station: NodeId,
         from: Time,
-        actual: Time,
+        find_missed: impl Fn(&Deadlines) -> Option<Time>,
     ) -> Option<Time> {
-        let deadline = deadlines.find_missed_deadline(copies, station, from, actual)?;
+        let deadline = find_missed(deadlines)?;
         if !self.excuses_overload {
             return Some(deadline);
         }
         let load = capacity::Load::new(self, from, deadline);
-        deadlines
-            .restrict_routes(|contact| load.fits_contact(contact))
-            .find_missed_deadline(copies, station, from, actual)
+        find_missed(&deadlines.restrict_routes(|contact| load.fits_contact(contact)))
     }
 
     fn find_copies(&self, observation: u32) -> &[StoredCopy] {

@@ -124,7 +124,9 @@ fn check_recovery(input: &Input<'_>, verdict: &mut Verdict) {
         .collect();
     verdict.search_violations(RECOVERY_DEADLINE_RULE, &missing, |(copy, from)| {
         let copies = input.find_copies(copy.observation);
-        input.find_missed_deadline(&input.deadlines, copies, copy.node, *from, latest_starts[copy.node.index()])?;
+        input.excuse_overload(&input.deadlines, *from, |deadlines| {
+            deadlines.find_missed_deadline(copies, copy.node, *from, latest_starts[copy.node.index()])
+        })?;
         Some(input.describe_copy(copy))
     });
     if verdict.is_kept() && !missing.is_empty() {

@@ -1,7 +1,7 @@
 //! Promise 5: a saved observation reaches each station within two cycles of its earliest possible arrival there.
 //!
-//! Rule A takes the earliest arrival over stations and satellites, and ignores volume. Rule B, in [`super::residual`],
-//! takes it over every route, with the capacity that the run left.
+//! Rule A takes the earliest arrival over stations and satellites, from when a holder could know of the save, and ignores
+//! volume. Rule B, in [`super::residual`], takes it over every route, from the save, with the capacity that the run left.
 
 use cairn_model::fleet::{NodeId, Role};
 
@@ -45,16 +45,27 @@ fn describe_late_station(input: &Input<'_>, stations: &[NodeId], observation: u3
         return is_late_for_any_holders(input, deadlines, stations, observation, outcome.replicated.min(end))
             .then(|| format!("observation {observation}: saved_s {saved_s}, replicated_s {replicated_s}"));
     }
-    stations.iter().find_map(|station| {
-        let stored = copies.iter().find(|copy| copy.node == *station).map_or(Time::NEVER, |copy| copy.stored);
-        let deadline = input.find_missed_deadline(deadlines, copies, *station, outcome.saved, stored.min(end))?;
+    let find_stored = |station| copies.iter().find(|copy| copy.node == station).map_or(Time::NEVER, |copy| copy.stored);
+    let mut writes: Vec<_> = stations.iter().map(|station| (*station, find_stored(*station))).collect();
+    writes.sort_by_key(|(_, stored)| *stored);
+    let (saving_writes, later_writes) = writes.split_at_checked(2)?;
+    later_writes.iter().find_map(|(station, stored)| {
+        let deadline = input.excuse_overload(deadlines, outcome.saved, |deadlines| {
+            deadlines.find_missed_deadline_after_receipts(
+                copies,
+                saving_writes,
+                *station,
+                outcome.saved,
+                end.min(*stored),
+            )
+        })?;
         let (name, due_s, stored_s) = (scenario.get_name(*station), deadline.to_seconds(), stored.to_seconds());
         Some(format!("observation {observation} at {name}: saved_s {saved_s}, due at {due_s}, stored_s {stored_s}"))
     })
 }
 
-/// Decides from the outcome alone: returns whether `replicated` is late, whichever station held the observation when it
-/// was saved and whichever received it last.
+/// Decides from the outcome alone: returns whether `replicated` is late, whichever stations saved the observation and
+/// whichever received it last.
 fn is_late_for_any_holders(
     input: &Input<'_>,
     deadlines: &Deadlines,
@@ -63,13 +74,16 @@ fn is_late_for_any_holders(
     replicated: Time,
 ) -> bool {
     let saved = input.run.outcomes[observation as usize].saved;
+    let writes: Vec<_> = stations.iter().map(|station| (*station, saved)).collect();
     let is_late_from = |holder: &NodeId| {
         let mut copy =
             StoredCopy { observation, node: *holder, stored: saved, removed: Time::NEVER, state: CopyState::Unread };
         copy.removed =
             input.iter_loss_causes(&copy).map(|fault| Time::from_seconds(fault.start_s)).min().unwrap_or(Time::NEVER);
         let mut others = stations.iter().filter(|station| *station != holder);
-        others.all(|station| deadlines.find_missed_deadline(&[copy], *station, saved, replicated).is_some())
+        others.all(|station| {
+            deadlines.find_missed_deadline_after_receipts(&[copy], &writes, *station, saved, replicated).is_some()
+        })
     };
     stations.iter().all(|station| deadlines.can_be_late(*station, saved, replicated))
         && stations.iter().all(is_late_from)

@@ -9,7 +9,7 @@ use serde_json::{Map, Value, json};
 
 const MAX_EXAMPLE_COUNT: usize = 3;
 /// A check that computes routes for each violation stops once it has found this many.
-pub(super) const MAX_ROUTED_VIOLATION_COUNT: usize = 1000;
+pub(crate) const MAX_ROUTED_VIOLATION_COUNT: usize = 1000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]

@@ -44,7 +44,7 @@ const TRANSFER_COLUMNS: [&str; 10] = [
 ];
 const HEADER_COLUMNS: [&str; 4] = ["contact", "sender", "observation", "time_s"];
 const COPY_COLUMNS: [&str; 5] = ["observation", "node", "stored_s", "removed_s", "state"];
-const LOAD_COLUMNS: [&str; 5] = ["contact", "node", "time_s", "saved_s", "bytes"];
+const LOAD_COLUMNS: [&str; 5] = ["contact", "node", "time_s", "captured_s", "bytes"];
 const MISMATCH_COLUMNS: [&str; 4] = ["time_s", "node", "observation", "mismatch"];
 const DOWNTIME_COLUMNS: [&str; 3] = ["node", "start_s", "end_s"];
 
@@ -167,7 +167,7 @@ fn write_evidence(scenario: &Scenario, evidence: &Evidence, directory: &Path) ->
     if let Some(loads) = &evidence.loads {
         write_table(&directory.join("loads.csv.gz"), &LOAD_COLUMNS, loads, |row, _, Load { key, size_bytes }| {
             row.add_optional(key.contact).add_text(scenario.get_name(key.node)).add_number(key.time.to_seconds());
-            row.add_optional(key.saved.to_finite_seconds()).add_number(size_bytes);
+            row.add_optional(key.captured.to_finite_seconds()).add_number(size_bytes);
         })?;
     }
     write_table(&directory.join("mismatches.csv"), &MISMATCH_COLUMNS, &evidence.mismatches, |row, _, mismatch| {
@@ -339,12 +339,12 @@ impl RunReader<'_> {
     }
 
     fn read_loads(&self, path: &Path) -> table::Result<Vec<Load>> {
-        let mut loads = read_large_table(path, LOAD_COLUMNS, |[contact, node, time, saved, size]| {
+        let mut loads = read_large_table(path, LOAD_COLUMNS, |[contact, node, time, captured, size]| {
             let key = LoadKey {
                 contact: contact.parse_optional(|contact| Ok(self.parse_link(contact, node)?.0))?,
                 node: self.node_names.parse_node(node)?,
                 time: Time::from_seconds(time.parse_number_in(0.0..=MAX_DURATION_S * 1.01)?),
-                saved: parse_time(saved)?,
+                captured: parse_time(captured)?,
             };
             Ok(Load { key, size_bytes: size.parse_number_in(-1e15..=1e15)? as i64 })
         })?;

@@ -1,24 +1,28 @@
 //! The link and store capacity that a run spent on what the promises need, for rule B of promise 5.
 //!
-//! Two things count: unsaved observations in custody, and each hop on the path by which a station got an observation
-//! that it lacked. Prefetch, spare copies that led nowhere, and duplicates do not. Bytes are summed per *interval* of a
-//! hundredth of a cycle.
+//! Three things count: custody; what reaches a station, with the path of each first copy; and needed copies, which
+//! [`ReceiptRoutes`] defines. `docs/checker.md` has the rule. Bytes are summed per *interval* of a hundredth of a cycle.
 
 use std::ops::Range;
 
 use cairn_model::fleet::{NodeId, Role};
-use cairn_model::storage::get_allocated_bytes;
+use cairn_model::storage::{get_allocated_bytes, get_capacity_bytes};
 use cairn_model::transfer::TransferClass;
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use super::facts::Facts;
 use super::history::NodeRecorder;
-use super::{Arrival, Time};
+use super::receipt_routes::ReceiptRoutes;
+use super::{Arrival, StoredCopy, Time, find_rows};
+use crate::check::MAX_ROUTED_VIOLATION_COUNT;
 use crate::scenario::Settings;
 
 const INTERVALS_PER_CYCLE: f64 = 100.0;
 const ARCHIVE_FLAG: u32 = 1 << 31;
+const PREFETCH_FLAG: u32 = 1 << 30;
+/// The capture time under which custody is summed, so that it counts against every observation.
+const CUSTODY_CAPTURED: Time = Time(0);
 
 pub fn get_load_interval_ms(settings: &Settings) -> u32 {
     (settings.cycle_s * 1000.0 / INTERVALS_PER_CYCLE).max(1000.0) as u32
@@ -37,14 +41,14 @@ pub struct LoadKey {
     pub contact: Option<u32>,
     pub node: NodeId,
     pub time: Time,
-    /// The start of the interval in which the observations were saved. Zero for unsaved custody.
-    pub saved: Time,
+    /// The start of the interval in which the observations were captured. Zero for custody.
+    pub captured: Time,
 }
 
 /// The new bytes of an [`Arrival`], in 12 bytes.
 #[derive(Clone, Copy)]
 pub(super) struct LoggedArrival {
-    /// With [`ARCHIVE_FLAG`] if it was sent in the archive class.
+    /// With [`ARCHIVE_FLAG`] or [`PREFETCH_FLAG`], according to the class of the transfer.
     flagged_observation: u32,
     end: Time,
     size_bytes: u32,
@@ -54,7 +58,11 @@ impl LoggedArrival {
     /// Returns `None` if the receiver already held all of `arrival`.
     pub fn new(arrival: &Arrival) -> Option<Self> {
         let size_bytes = (arrival.range.len() as u32).saturating_sub(arrival.duplicate_bytes);
-        let flag = if arrival.class == TransferClass::Archive { ARCHIVE_FLAG } else { 0 };
+        let flag = match arrival.class {
+            TransferClass::Archive => ARCHIVE_FLAG,
+            TransferClass::Requested | TransferClass::Delivery => PREFETCH_FLAG,
+            TransferClass::Replication | TransferClass::Spare => 0,
+        };
         let end = Time::from_seconds(arrival.end_s);
         (size_bytes > 0).then_some(Self { flagged_observation: arrival.observation | flag, end, size_bytes })
     }
@@ -69,7 +77,11 @@ struct Hop {
 
 impl Hop {
     fn get_observation(&self) -> u32 {
-        self.logged.flagged_observation & !ARCHIVE_FLAG
+        self.logged.flagged_observation & !(ARCHIVE_FLAG | PREFETCH_FLAG)
+    }
+
+    fn has_flag(&self, flag: u32) -> bool {
+        self.logged.flagged_observation & flag != 0
     }
 }
 
@@ -81,129 +93,234 @@ pub(super) fn compute_loads(facts: Facts<'_>, recorders: &mut [NodeRecorder]) ->
         hops.extend(log.into_iter().map(|logged| Hop { logged, contact, sender, receiver }));
     }
     hops.par_sort_unstable_by_key(|hop| (hop.get_observation(), hop.logged.end, hop.contact, hop.sender));
-    let create_totals =
-        || Totals { facts, interval_ms: get_load_interval_ms(&facts.scenario.settings), bytes: FxHashMap::default() };
-    let by_observation = hops.par_chunk_by(|left, right| left.get_observation() == right.get_observation());
-    let mut parts: Vec<_> = by_observation
-        .fold(create_totals, |mut totals, hops| {
-            totals.add_hops(hops);
-            totals
-        })
+    let holders = list_limited_holders(facts);
+    let routes = ReceiptRoutes::compute_all(facts.scenario, facts.availability);
+    let interval_ms = get_load_interval_ms(&facts.scenario.settings);
+    let add_observation = |mut totals: Totals, observation| {
+        let history = ObservationHistory::new(facts, &routes, observation);
+        let paths = history.add_hops(&mut totals, find_rows(&hops, observation, Hop::get_observation));
+        for (_, node) in find_rows(&holders, observation, |(observation, _)| *observation) {
+            history.add_stays(&mut totals, *node, &paths);
+        }
+        totals
+    };
+    let mut loads: Vec<_> = (0..facts.outcomes.len() as u32)
+        .into_par_iter()
+        .fold(|| Totals { interval_ms, bytes: FxHashMap::default() }, add_observation)
+        .flat_map_iter(|totals| totals.bytes.into_iter().map(|(key, size_bytes)| Load { key, size_bytes }))
         .collect();
-    parts.push(create_totals());
-    parts.last_mut().expect("one was just added").add_custody();
-    let entries = parts.into_iter().flat_map(|totals| totals.bytes);
-    let mut loads: Vec<_> = entries.map(|(key, size_bytes)| Load { key, size_bytes }).collect();
     loads.par_sort_unstable();
     let sum_loads =
         |loads: &[Load]| Load { key: loads[0].key, size_bytes: loads.iter().map(|load| load.size_bytes).sum() };
     loads.chunk_by(|left, right| left.key == right.key).map(sum_loads).filter(|load| load.size_bytes != 0).collect()
 }
 
-struct Totals<'a> {
-    facts: Facts<'a>,
-    interval_ms: u32,
-    bytes: FxHashMap<LoadKey, i64>,
+/// Returns each observation with each node that held it, in order. It leaves out the nodes whose space cannot limit a
+/// route, because they could store at once all that they ever held and all that the checker can reserve.
+fn list_limited_holders(facts: Facts<'_>) -> Vec<(u32, NodeId)> {
+    let scenario = facts.scenario;
+    let get_footprint_bytes = |index: u32| get_allocated_bytes(scenario.observations[index as usize].size_bytes);
+    let max_footprint_bytes = (0..scenario.observations.len() as u32).map(get_footprint_bytes).max().unwrap_or(0);
+    let reservable_bytes = max_footprint_bytes * MAX_ROUTED_VIOLATION_COUNT as u64;
+    let mut holders = Vec::new();
+    for (node, timeline) in scenario.iter_nodes().zip(facts.timelines) {
+        let in_custody = timeline.custody_periods.iter().map(|(observation, _)| *observation);
+        let mut held: Vec<_> = timeline.copies.iter().map(|copy| copy.observation).chain(in_custody).collect();
+        held.sort();
+        held.dedup();
+        let held_bytes: u64 = held.iter().copied().map(get_footprint_bytes).sum();
+        if held_bytes + reservable_bytes > get_capacity_bytes(scenario.nodes[node.index()].storage_bytes) {
+            holders.extend(held.into_iter().map(|observation| (observation, node)));
+        }
+    }
+    holders.par_sort_unstable();
+    holders
 }
 
-impl Totals<'_> {
-    fn round_down(&self, time: Time) -> Time {
-        if time == Time::NEVER { time } else { Time(time.0 / self.interval_ms * self.interval_ms) }
-    }
+/// A period in which `node` held an observation on the path of a first copy.
+struct PathStay {
+    node: NodeId,
+    period: Range<Time>,
+}
 
-    /// Returns when `node` may stop keeping `observation` in custody. An origin must wait for the receipts.
-    fn get_custody_end(&self, node: NodeId, observation: u32) -> Time {
-        let outcome = &self.facts.outcomes[observation as usize];
-        if self.facts.scenario.observations[observation as usize].robot == node {
-            outcome.released
-        } else {
-            outcome.saved
+/// Decides which transfers and stays of one observation count.
+struct ObservationHistory<'a> {
+    facts: Facts<'a>,
+    observation: u32,
+    captured: Time,
+    saved: Time,
+    /// For each station, with its copies of the observation.
+    stations: Vec<(&'a ReceiptRoutes, &'a [StoredCopy])>,
+}
+
+impl<'a> ObservationHistory<'a> {
+    fn new(facts: Facts<'a>, routes: &'a [ReceiptRoutes], observation: u32) -> Self {
+        let find_copies = |routes: &ReceiptRoutes| facts.timelines[routes.station.index()].find_copies(observation);
+        Self {
+            facts,
+            observation,
+            captured: Time::from_seconds(facts.scenario.observations[observation as usize].time_s),
+            saved: facts.outcomes[observation as usize].saved,
+            stations: routes.iter().map(|routes| (routes, find_copies(routes))).collect(),
         }
     }
 
-    fn add_custody(&mut self) {
-        for (node, timeline) in self.facts.scenario.iter_nodes().zip(self.facts.timelines) {
-            for (observation, period) in &timeline.custody_periods {
-                let end = period.end.min(self.get_custody_end(node, *observation));
-                self.add_stored(node, *observation, period.start..end, Time(0));
-            }
-        }
+    fn is_station(&self, node: NodeId) -> bool {
+        self.facts.scenario.get_role(node) == Role::Station
     }
 
-    /// `hops` are all those of one observation, by time.
-    fn add_hops(&mut self, hops: &[Hop]) {
-        let (scenario, observation) = (self.facts.scenario, hops[0].get_observation());
-        let saved = self.facts.outcomes[observation as usize].saved;
-        let size_bytes = self.facts.settings.scale_size(scenario.observations[observation as usize].size_bytes);
+    fn find_copies(&self, node: NodeId) -> &[StoredCopy] {
+        self.facts.timelines[node.index()].find_copies(self.observation)
+    }
+
+    /// Returns when custody at `node` stops counting: at the save, or when a robot or satellite could know of two receipts.
+    fn find_custody_end(&self, node: NodeId) -> Time {
+        if self.is_station(node) {
+            return self.saved;
+        }
+        let mut earliest = [Time::NEVER; 3];
+        for (routes, copies) in &self.stations {
+            earliest[2] = copies.first().map_or(Time::NEVER, |copy| routes.find_arrival(copy.stored, node));
+            earliest.sort_unstable();
+        }
+        earliest[1]
+    }
+
+    fn iter_needed_periods(&self, node: NodeId) -> impl Iterator<Item = Range<Time>> {
+        self.stations.iter().flat_map(move |(routes, copies)| routes.iter_needed_periods(copies, node))
+    }
+
+    /// Adds those of `hops`, which are in order of time, that count. Returns the stays on the paths of first copies.
+    fn add_hops(&self, totals: &mut Totals, hops: &[Hop]) -> Vec<PathStay> {
+        let Facts { scenario, settings, .. } = self.facts;
+        let size_bytes = settings.scale_size(scenario.observations[self.observation as usize].size_bytes);
         // By relay on a path: the bytes whose arrival is still to be found, and when it last passed them on.
         let mut relays: FxHashMap<NodeId, (u32, Time)> = FxHashMap::default();
+        let mut paths = Vec::new();
         for hop in hops.iter().rev() {
-            let is_archive = hop.logged.flagged_observation & ARCHIVE_FLAG != 0;
-            let is_to_station = scenario.get_role(hop.receiver) == Role::Station;
-            let is_custody = hop.logged.end <= saved && (is_archive || is_to_station);
+            let end = hop.logged.end;
+            let is_to_station = self.is_station(hop.receiver);
             // A range is part of a first copy only if the station goes on to hold the whole observation.
-            let mut is_on_path = is_to_station && {
-                let copies = self.facts.timelines[hop.receiver.index()].find_copies(observation);
-                copies.iter().any(|copy| copy.removed >= hop.logged.end)
-            };
+            let mut is_on_path = is_to_station && self.find_copies(hop.receiver).iter().any(|copy| copy.removed >= end);
             if let Some((untraced_bytes, forwarded)) = relays.remove(&hop.receiver) {
                 is_on_path = true;
                 if untraced_bytes > hop.logged.size_bytes {
                     relays.insert(hop.receiver, (untraced_bytes - hop.logged.size_bytes, forwarded));
                 } else {
-                    // `add_custody` has counted the time until the observation was saved.
-                    let start = if is_custody { saved } else { hop.logged.end };
-                    self.add_stored(hop.receiver, observation, start..forwarded, saved);
+                    paths.push(PathStay { node: hop.receiver, period: end..forwarded });
                 }
             }
-            if is_custody || is_on_path {
-                self.add_sent(hop, if is_custody { Time(0) } else { saved });
+            if is_on_path && !self.is_station(hop.sender) {
+                relays.entry(hop.sender).or_insert((size_bytes, end)).0 = size_bytes;
             }
-            if is_on_path && scenario.get_role(hop.sender) != Role::Station {
-                relays.entry(hop.sender).or_insert((size_bytes, hop.logged.end)).0 = size_bytes;
+            let unscaled_bytes = f64::from(hop.logged.size_bytes) / settings.payload_scale;
+            let start = self.estimate_start(hop, unscaled_bytes);
+            let is_custody = (is_to_station && end <= self.saved)
+                || (hop.has_flag(ARCHIVE_FLAG) && start < self.find_custody_end(hop.sender));
+            let is_needed = || self.iter_needed_periods(hop.receiver).any(|period| period.contains(&start));
+            if is_custody {
+                totals.add_sent(hop, unscaled_bytes, start, CUSTODY_CAPTURED);
+            } else if is_to_station || is_on_path || (!hop.has_flag(PREFETCH_FLAG) && is_needed()) {
+                totals.add_sent(hop, unscaled_bytes, start, self.captured);
             }
         }
-        for station in scenario.iter_role(Role::Station) {
-            for copy in self.facts.timelines[station.index()].find_copies(observation) {
-                self.add_stored(station, observation, copy.stored..copy.removed.min(saved), Time(0));
-                self.add_stored(station, observation, copy.stored.max(saved)..copy.removed, saved);
+        // Every path begins at the origin, to which no hop leads.
+        let origin = scenario.observations[self.observation as usize].robot;
+        paths.extend(relays.get(&origin).map(|(_, sent)| PathStay { node: origin, period: self.captured..*sent }));
+        paths
+    }
+
+    /// Returns when `hop` began, if its `size_bytes` had the whole rate of the link.
+    fn estimate_start(&self, hop: &Hop, size_bytes: f64) -> Time {
+        let (contact, end) = (&self.facts.scenario.contacts[hop.contact as usize], hop.logged.end);
+        let faults = self.facts.availability.iter_link_faults(contact);
+        let factors = faults.filter(|(period, factor)| period.contains(&end.to_seconds()) && *factor > 0.0);
+        let rate_bps = contact.get_rate_bps(hop.sender) as f64 * factors.map(|(_, factor)| factor).product::<f64>();
+        let duration_ms = (8000.0 * size_bytes / rate_bps) as u32;
+        Time(end.0.saturating_sub(duration_ms)).max(Time::from_seconds(contact.start_s)).min(end)
+    }
+
+    /// Adds the space that the observation took at `node`.
+    fn add_stays(&self, totals: &mut Totals, node: NodeId, paths: &[PathStay]) {
+        let row = &self.facts.scenario.observations[self.observation as usize];
+        let whole = self.find_copies(node).iter().map(|copy| copy.stored..copy.removed);
+        let (mut custody, mut others) = (Vec::new(), Vec::new());
+        if self.is_station(node) {
+            custody.extend(whole.clone());
+            others.extend(whole);
+        } else {
+            let periods = &self.facts.timelines[node.index()].custody_periods;
+            custody.extend(find_rows(periods, self.observation, |row| row.0).iter().map(|row| row.1.clone()));
+            others.extend(paths.iter().filter(|stay| stay.node == node).map(|stay| stay.period.clone()));
+            for needed in self.iter_needed_periods(node) {
+                let held = whole.clone().chain(custody.iter().cloned());
+                others.extend(held.map(|held| held.start.max(needed.start)..held.end.min(needed.end)));
+            }
+        }
+        let released = self.facts.outcomes[self.observation as usize].released;
+        for period in &mut custody {
+            period.end = period.end.min(if node == row.robot { released } else { self.find_custody_end(node) });
+        }
+        totals.add_stored(node, get_allocated_bytes(row.size_bytes) as i64, custody, others, self.captured);
+    }
+}
+
+struct Totals {
+    interval_ms: u32,
+    bytes: FxHashMap<LoadKey, i64>,
+}
+
+impl Totals {
+    fn round_down(&self, time: Time) -> Time {
+        Time(time.0 / self.interval_ms * self.interval_ms)
+    }
+
+    /// Adds `footprint_bytes` once to each interval that a period touches, as custody if one of `custody` does.
+    fn add_stored(
+        &mut self,
+        node: NodeId,
+        footprint_bytes: i64,
+        mut custody: Vec<Range<Time>>,
+        mut others: Vec<Range<Time>>,
+        captured: Time,
+    ) {
+        others.extend_from_slice(&custody);
+        self.add_union(node, footprint_bytes, &mut others, captured);
+        self.add_union(node, -footprint_bytes, &mut custody, captured);
+        self.add_union(node, footprint_bytes, &mut custody, CUSTODY_CAPTURED);
+    }
+
+    fn add_union(&mut self, node: NodeId, size_bytes: i64, periods: &mut Vec<Range<Time>>, captured: Time) {
+        periods.retain(|period| !period.is_empty());
+        periods.sort_unstable_by_key(|period| period.start);
+        let key = LoadKey { contact: None, node, time: Time(0), captured: self.round_down(captured) };
+        let mut periods = periods.iter().peekable();
+        while let Some(first) = periods.next() {
+            let mut end = first.end;
+            while let Some(next) = periods.next_if(|next| self.round_down(next.start) <= end) {
+                end = end.max(next.end);
+            }
+            *self.bytes.entry(LoadKey { time: self.round_down(first.start), ..key }).or_default() += size_bytes;
+            if end != Time::NEVER {
+                let time = Time(self.round_down(end).0 + self.interval_ms);
+                *self.bytes.entry(LoadKey { time, ..key }).or_default() -= size_bytes;
             }
         }
     }
 
-    fn add_stored(&mut self, node: NodeId, observation: u32, period: Range<Time>, saved: Time) {
-        if period.is_empty() {
-            return;
-        }
-        let footprint_bytes =
-            get_allocated_bytes(self.facts.scenario.observations[observation as usize].size_bytes) as i64;
-        let key = LoadKey { contact: None, node, time: self.round_down(period.start), saved: self.round_down(saved) };
-        *self.bytes.entry(key).or_default() += footprint_bytes;
-        if period.end != Time::NEVER {
-            let time = Time(self.round_down(period.end).0 + self.interval_ms);
-            *self.bytes.entry(LoadKey { time, ..key }).or_default() -= footprint_bytes;
-        }
-    }
-
-    /// Spreads the bytes of `hop` over the time that they took at the link's rate.
-    fn add_sent(&mut self, hop: &Hop, saved: Time) {
-        let Facts { scenario, settings, availability, .. } = self.facts;
-        let (contact, end) = (&scenario.contacts[hop.contact as usize], hop.logged.end);
-        let size_bytes = f64::from(hop.logged.size_bytes) / settings.payload_scale;
-        let factors = availability.iter_link_faults(contact).filter(|(period, _)| period.contains(&end.to_seconds()));
-        let rate_factor: f64 = factors.map(|(_, factor)| factor).filter(|factor| *factor > 0.0).product();
-        let duration_ms = 8000.0 * size_bytes / (contact.get_rate_bps(hop.sender) as f64 * rate_factor);
-        let start_ms = end.0.saturating_sub(duration_ms as u32).max(Time::from_seconds(contact.start_s).0).min(end.0);
+    /// Spreads `size_bytes` evenly from `start` to the end of `hop`.
+    fn add_sent(&mut self, hop: &Hop, size_bytes: f64, start: Time, captured: Time) {
+        let end = hop.logged.end;
         let mut key = LoadKey {
             contact: Some(hop.contact),
             node: hop.sender,
-            time: self.round_down(Time(start_ms)),
-            saved: self.round_down(saved),
+            time: self.round_down(start),
+            captured: self.round_down(captured),
         };
         while key.time <= end {
-            let overlap_ms = (key.time.0 + self.interval_ms).min(end.0 + 1) - key.time.0.max(start_ms);
+            let overlap_ms = (key.time.0 + self.interval_ms).min(end.0 + 1) - key.time.0.max(start.0);
             *self.bytes.entry(key).or_default() +=
-                (size_bytes * f64::from(overlap_ms) / f64::from(end.0 + 1 - start_ms)).round() as i64;
+                (size_bytes * f64::from(overlap_ms) / f64::from(end.0 + 1 - start.0)).round() as i64;
             key.time.0 += self.interval_ms;
         }
     }

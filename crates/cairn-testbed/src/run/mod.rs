@@ -18,6 +18,7 @@ mod loads;
 mod pending;
 mod ready;
 mod recall;
+mod receipt_routes;
 mod reduce;
 mod report;
 mod send_order;

@@ -15,4 +15,8 @@ pub enum Defect {
     ReverseSendOrder,
     /// Each `complete_through` is the time of the query.
     OverstateCompleteness,
+    /// A satellite never learns which of its cached payloads a station lacks.
+    IgnoreMissingLists,
+    /// A robot never learns which payloads to relay between stations.
+    IgnoreRelayNeeds,
 }

@@ -1,4 +1,4 @@
-//! Rule B of promise 5 against broken histories, and against the nearest ones that are not broken.
+//! Promise 5 against broken histories, and against the nearest ones that are not broken.
 //!
 //! Observation 0 is saved at 305 s. `island` can have it at 922 s through `relay` and `rover`, whose pass carries 8.18 MB,
 //! and at 1,520 s from `south`. So it is due at 1,922 s if the first route had room, and otherwise at 2,520 s.
@@ -16,6 +16,7 @@ const ROBOT_ROUTE: Edit =
     ("contacts.csv", "900,950.5,relay,island,8000000,4000000,half", "900,1100,rover,island,1000000,1000000,full");
 /// Observation 1 then leaves less of the pass than observation 0 needs.
 const LARGE_SECOND: Edit = ("observations.csv", "300001", "8050000");
+const SMALL_ROVER: Edit = ("nodes.csv", "rover,robot,60000000", "rover,robot,10250000");
 
 fn build_history(edits: &[Edit<'_>]) -> HistoryBuilder {
     let mut builder = HistoryBuilder::new(&[&[ROBOT_ROUTE], edits].concat());
@@ -43,7 +44,7 @@ fn send_second(builder: &mut HistoryBuilder, end_s: f64, contact: u32, sender: N
 
 /// Stores observation 0 at `island` at `stored_s`, and returns the violations of rule A and of rule B.
 fn count_late(mut builder: HistoryBuilder, stored_s: f64) -> [u64; 2] {
-    builder.send_observation(stored_s - 2.0, SOUTH_ISLAND, SOUTH, 0);
+    builder.store_observation(stored_s, ISLAND, 0);
     let (scenario, run) = builder.finish_with_answer(&[]);
     let counts = check_run(&scenario, &run).count_violations();
     let loaded = Run::load(&scenario, write_run(&scenario, &run).path()).unwrap();
@@ -104,30 +105,88 @@ fn prefetch_and_duplicates_count_as_free_and_a_first_copy_does_not() {
 }
 
 #[test]
-fn first_copy_of_an_observation_saved_two_cycles_later_counts_as_free() {
-    for (saved_s, expected_count) in [(1300.0, 0), (1320.0, 1)] {
-        let mut builder = build_history(&[LARGE_SECOND]);
+fn first_copy_of_an_observation_captured_two_cycles_after_the_save_counts_as_free() {
+    for (captured_s, expected_count) in [(1304, 0), (1311, 1)] {
+        let capture = format!("{captured_s},rover,scan");
+        let late_pass = ("contacts.csv", "900,1100,rover,island", "1340,1440,rover,island");
+        let mut builder = build_history(&[LARGE_SECOND, late_pass, ("observations.csv", "0,scout,scan", &capture)]);
         builder.put_observation(1);
-        builder.send_observation(101.0, SCOUT_RELAY, SCOUT, 1);
-        send_second(&mut builder, 690.0, RELAY_ROVER, RELAY, 0);
-        send_second(&mut builder, 990.0, ROVER_ISLAND, ROVER, 0);
-        builder.store_observation(saved_s, NORTH, 1);
-        builder.store_observation(saved_s, SOUTH, 1);
-        assert_eq!(count_late(builder, 2400.0), [0, expected_count], "saved_s {saved_s}");
+        [NORTH, SOUTH].into_iter().for_each(|station| builder.store_observation(1330.0, station, 1));
+        send_second(&mut builder, 1435.0, ROVER_ISLAND, ROVER, 0);
+        assert_eq!(count_late(builder, 2450.0), [0, expected_count], "captured_s {captured_s}");
     }
 }
 
 #[test]
-fn unsaved_custody_takes_space_and_cache_does_not() {
-    let small_rover = ("nodes.csv", "rover,robot,60000000", "rover,robot,10250000");
-    let own_capture = ("observations.csv", "scout,scan", "rover,scan");
-    let mut builder = build_history(&[LARGE_SECOND, small_rover, own_capture]);
+fn custody_takes_space_at_its_origin() {
+    let mut builder = build_history(&[LARGE_SECOND, SMALL_ROVER, ("observations.csv", "scout,scan", "rover,scan")]);
     builder.put_observation(1);
     assert_eq!(count_late(builder, 2400.0), [0, 0]);
+}
 
-    let mut builder = build_history(&[LARGE_SECOND, small_rover]);
-    builder.get_recorder(ROVER).record_stored(10.0, 1, true, StorageClass::Cache);
-    assert_eq!(count_late(builder, 2400.0), [0, 1]);
+/// Every station has observation 1, `island` from `stored_s`. A pass that is too slow for any payload takes the receipts
+/// that `island` signs before 560 s, 10 s after the write, to `relay`. They can reach `rover` at 620 s.
+fn build_replicated_second(stored_s: f64, edits: &[Edit<'_>]) -> HistoryBuilder {
+    let receipt_pass = ("contacts.csv", "600,700,relay", "530,560,relay,island,100,100,full,5,0\n600,700,relay");
+    let overloaded = ("scenario.toml", "cycle_s = 500", "cycle_s = 500\nis_overloaded = true");
+    let mut builder = build_history(&[&[LARGE_SECOND, receipt_pass, overloaded], edits].concat());
+    save_observation(&mut builder, 1);
+    builder.store_observation(stored_s, ISLAND, 1);
+    builder
+}
+
+#[test]
+fn transfer_counts_while_its_copy_is_needed_unless_it_is_prefetch() {
+    let short_pass = ("contacts.csv", "530,560", "540,560");
+    let cases = [
+        (549.0, TransferClass::Spare, &[][..], 1),
+        (551.0, TransferClass::Spare, &[], 0),
+        (551.0, TransferClass::Replication, &[], 0),
+        (551.0, TransferClass::Delivery, &[], 1),
+        (551.0, TransferClass::Requested, &[], 1),
+        (400.0, TransferClass::Spare, &[short_pass], 0),
+    ];
+    for (stored_s, class, edits, expected_count) in cases {
+        let mut builder = build_replicated_second(stored_s, edits);
+        let arrival = create_arrival(690.0, RELAY_ROVER + 1, RELAY, 1, 0..8_050_000);
+        builder.get_recorder(ROVER).record_arrival(Arrival { class, ..arrival });
+        assert_eq!(count_late(builder, 2400.0), [0, expected_count], "stored_s {stored_s}, {class:?}");
+    }
+}
+
+#[test]
+fn cached_copy_takes_space_while_it_is_needed() {
+    for (stored_s, expected_count) in [(549.0, 1), (551.0, 0)] {
+        let mut builder = build_replicated_second(stored_s, &[SMALL_ROVER]);
+        builder.get_recorder(ROVER).record_stored(10.0, 1, true, StorageClass::Cache);
+        builder.contents[ROVER.index()].push(1);
+        assert_eq!(count_late(builder, 2400.0), [0, expected_count], "stored_s {stored_s}");
+    }
+}
+
+#[test]
+fn copy_is_not_needed_for_a_station_to_which_the_plan_has_no_route() {
+    let dock = ("nodes.csv", "", "dock,station,100000000");
+    let dock_link = ("contacts.csv", "", "4900,5000,island,dock,100,100,full,5,0");
+    for (edits, expected_count) in [(&[SMALL_ROVER, dock][..], 1), (&[SMALL_ROVER, dock, dock_link], 0)] {
+        let mut builder = build_replicated_second(549.0, edits);
+        builder.get_recorder(ROVER).record_stored(10.0, 1, true, StorageClass::Cache);
+        builder.contents[ROVER.index()].push(1);
+        assert_eq!(count_late(builder, 2400.0), [0, expected_count]);
+    }
+}
+
+#[test]
+fn rule_a_starts_when_both_receipts_could_have_reached_a_holder() {
+    // After a save at 401 s, `relay` passes `island` at 900 s without knowing of it, and `south` has the first route.
+    for (saved_s, stored_s, expected) in [(399.0, 1901.0, [1, 0]), (401.0, 2499.0, [0, 1]), (401.0, 2501.0, [1, 1])] {
+        let mut builder = HistoryBuilder::new(&[]);
+        builder.put_observation(0);
+        builder.send_observation(101.0, SCOUT_RELAY, SCOUT, 0);
+        builder.send_observation(301.0, RELAY_NORTH, RELAY, 0);
+        builder.send_observation(saved_s - 2.0, NORTH_SOUTH, NORTH, 0);
+        assert_eq!(count_late(builder, stored_s), expected, "saved_s {saved_s}, stored_s {stored_s}");
+    }
 }
 
 #[test]

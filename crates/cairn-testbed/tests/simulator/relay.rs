@@ -4,6 +4,7 @@ use cairn_model::fleet::{NodeId, Role};
 use cairn_testbed::check::{RESIDUAL_DEADLINE_RULE, check_run, check_run_within_capacity};
 use cairn_testbed::run::Time;
 use cairn_testbed::scenario::{ContactRow, FaultKind, NodeRow, Observation, Scenario};
+use cairn_testbed::simulator::{Defect, SimulationOptions, simulate_scenario};
 
 use crate::fixture::*;
 
@@ -32,6 +33,13 @@ fn robot_relays_to_a_station_that_no_satellite_route_reaches() {
     for outcome in simulate_valid(&build_island_scenario()).run.outcomes {
         assert_within(outcome.replicated.to_seconds(), 840.0..940.0);
     }
+}
+
+#[test]
+fn robot_that_ignores_relay_needs_breaks_only_rule_b() {
+    let options = SimulationOptions { defect: Some(Defect::IgnoreRelayNeeds), ..Default::default() };
+    let verdicts = simulate_scenario(&build_island_scenario(), &options).unwrap().report.verdicts;
+    assert_eq!(verdicts.count_violations(), [(RESIDUAL_DEADLINE_RULE, 10)].into());
 }
 
 #[test]

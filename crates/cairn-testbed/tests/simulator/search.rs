@@ -5,7 +5,7 @@ use std::mem::discriminant;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use cairn_testbed::check::RESIDUAL_DEADLINE_RULE;
+use cairn_testbed::check::{REPLICATION_DEADLINE_RULE, RESIDUAL_DEADLINE_RULE};
 use cairn_testbed::scenario::{FaultKind, Scenario};
 use cairn_testbed::search::{Stressor, Trial, Violation, generate_trial, search_faults};
 use cairn_testbed::simulator::{Defect, SimulationOptions, simulate_scenario};
@@ -14,11 +14,8 @@ use rayon::prelude::*;
 
 use crate::fixture::*;
 
-/// The seeds that still break rule B of promise 5, a known limit: their satellites are full, and keep relayed copies that
-/// turn out to be redundant. docs/guarantees.md states it.
+/// The seeds that still break rule B of promise 5: prefetch takes the air time that a relayed copy needs.
 const KNOWN_LATE_SEEDS: [u64; 1] = [128];
-/// The same among the regression scenarios. Its route parks the observation on a robot while the satellite is full.
-const KNOWN_LATE_SCENARIO_SEEDS: [u64; 1] = [12756];
 
 /// Asserts that exactly `expected_seeds` break rule B, and that no other rule is broken.
 fn assert_only_late(violations: &[Violation], expected_seeds: &[u64]) {
@@ -43,7 +40,7 @@ fn forty_seeds_with_stressors_have_no_violation() {
 
 /// Each directory is named by the seed of its run. journal/fault-search.md says what each found.
 #[test]
-fn scenarios_that_once_failed_break_only_rule_b_on_the_known_seeds() {
+fn scenarios_that_once_failed_have_no_violation() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/regressions");
     let directories: Vec<_> = root.read_dir().unwrap().map(|entry| entry.unwrap().path()).collect();
     assert!(!directories.is_empty());
@@ -53,7 +50,7 @@ fn scenarios_that_once_failed_break_only_rule_b_on_the_known_seeds() {
     };
     let trials: Vec<_> = directories.iter().map(load_trial).collect();
     let violations: Vec<_> = trials.par_iter().flat_map_iter(|trial| trial.find_violations(None)).collect();
-    assert_only_late(&violations, &KNOWN_LATE_SCENARIO_SEEDS);
+    assert_eq!(violations, []);
 }
 
 #[test]
@@ -90,6 +87,8 @@ fn each_deliberate_defect_is_caught() {
         (Defect::SkipVerification, "returned payload altered or incomplete"),
         (Defect::ReverseSendOrder, "sent out of order"),
         (Defect::OverstateCompleteness, "answer with a false complete_through"),
+        (Defect::IgnoreMissingLists, REPLICATION_DEADLINE_RULE),
+        (Defect::IgnoreMissingLists, RESIDUAL_DEADLINE_RULE),
     ] {
         let mut violations = (0..20).flat_map(|seed| generate_trial(seed, &[]).find_violations(Some(defect)));
         assert!(violations.any(|violation| violation.rule == expected_rule), "{defect:?} passed 20 seeds");

@@ -1,7 +1,7 @@
 //! What links and stores had left after the run's [`Load`]s, and after the routes that the checker has reserved.
 //!
-//! Times are milliseconds from the scenario's start. A `saved_limit` selects the loads that count: those of observations
-//! saved up to that time, and unsaved custody.
+//! Times are milliseconds from the scenario's start. A `capture_limit` selects the loads that count: those of observations
+//! captured up to that time, and custody.
 
 use std::ops::Range;
 
@@ -28,14 +28,14 @@ struct Piece {
 /// Air time in milliseconds at the published rate.
 #[derive(Clone, Default)]
 struct Usage {
-    /// By ascending time of saving: the total of the loads up to that time.
+    /// By ascending capture time: the total of the loads up to that time.
     totals: Vec<(Time, f32)>,
     reserved_ms: f64,
 }
 
 impl Usage {
     fn accumulate_totals(&mut self) {
-        self.totals.sort_by_key(|(saved, _)| *saved);
+        self.totals.sort_by_key(|(captured, _)| *captured);
         let mut total_ms = 0.0;
         for (_, air_time_ms) in &mut self.totals {
             total_ms += f64::from(*air_time_ms);
@@ -43,8 +43,8 @@ impl Usage {
         }
     }
 
-    fn get_used_ms(&self, saved_limit: Time) -> f64 {
-        let counted = &self.totals[..self.totals.partition_point(|(saved, _)| *saved <= saved_limit)];
+    fn get_used_ms(&self, capture_limit: Time) -> f64 {
+        let counted = &self.totals[..self.totals.partition_point(|(captured, _)| *captured <= capture_limit)];
         self.reserved_ms + counted.last().map_or(0.0, |(_, total_ms)| f64::from(*total_ms))
     }
 }
@@ -188,7 +188,7 @@ impl ResidualCapacity {
         let Some(contact) = load.key.contact else { return self.stores[load.key.node.index()].changes.push(*load) };
         let is_backward = load.key.node == scenario.contacts[contact as usize].node_b;
         let link = &self.links[2 * contact as usize + usize::from(is_backward)];
-        let entry = (load.key.saved, (load.size_bytes as f64 / link.bytes_per_ms) as f32);
+        let entry = (load.key.captured, (load.size_bytes as f64 / link.bytes_per_ms) as f32);
         let interval = self.to_interval(load.key.time.0.into());
         let channel = &mut self.channels[link.channel_index];
         // The last bytes of a contact can arrive just after its end.
@@ -225,7 +225,7 @@ impl ResidualCapacity {
     ) -> Option<i64> {
         let (offer, channel) = (&link.offers[request.schedule as usize], &self.channels[link.channel_index]);
         let mut needed_ms = request.link_bytes / link.bytes_per_ms;
-        if needed_ms > offer.air_time_ms - channel.overall.get_used_ms(request.saved_limit) {
+        if needed_ms > offer.air_time_ms - channel.overall.get_used_ms(request.capture_limit) {
             return None;
         }
         let get_interval = |piece: &Piece| self.to_interval(piece.period.start);
@@ -235,7 +235,7 @@ impl ResidualCapacity {
                 break;
             }
             let interval = get_interval(&pieces[0]);
-            let used_ms = channel.by_interval[interval - channel.first_interval].get_used_ms(request.saved_limit);
+            let used_ms = channel.by_interval[interval - channel.first_interval].get_used_ms(request.capture_limit);
             let free_share = 1.0 - used_ms / sum_air_time_ms(pieces);
             for piece in pieces.iter().filter(|piece| free_share > 0.0 && piece.period.end > period.start) {
                 let (start_ms, share) = (piece.period.start.max(period.start), piece.share * free_share);
@@ -278,9 +278,9 @@ impl ResidualCapacity {
     }
 
     /// Returns, by interval, the footprint of the loads that `node` stored.
-    pub fn compute_stored_bytes(&self, node: NodeId, saved_limit: Time) -> Vec<i64> {
+    pub fn compute_stored_bytes(&self, node: NodeId, capture_limit: Time) -> Vec<i64> {
         let mut totals = vec![0; self.interval_count + 1];
-        for load in self.stores[node.index()].changes.iter().filter(|load| load.key.saved <= saved_limit) {
+        for load in self.stores[node.index()].changes.iter().filter(|load| load.key.captured <= capture_limit) {
             totals[((i64::from(load.key.time.0) / self.interval_ms) as usize).min(self.interval_count)] +=
                 load.size_bytes;
         }
@@ -306,7 +306,7 @@ fn sum_air_time_ms(pieces: &[Piece]) -> f64 {
 #[derive(Clone, Copy)]
 pub struct Request {
     pub schedule: Schedule,
-    pub saved_limit: Time,
+    pub capture_limit: Time,
     /// The payload with its frame.
     pub link_bytes: f64,
     pub footprint_bytes: i64,

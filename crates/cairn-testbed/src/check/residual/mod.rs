@@ -58,7 +58,7 @@ fn build_request(input: &Input<'_>, observation: u32) -> Request {
     Request {
         schedule: Schedule::Working,
         // Loads carry the start of an interval, so this selects the same ones and lets searches share more.
-        saved_limit: Time(limit.0 - limit.0 % get_load_interval_ms(settings)),
+        capture_limit: Time(limit.0 - limit.0 % get_load_interval_ms(settings)),
         link_bytes: f64::from(size_bytes) + FRAME_BYTES,
         footprint_bytes: get_allocated_bytes(size_bytes) as i64,
     }
@@ -81,14 +81,23 @@ fn find_lateness(
     let mut stations: Vec<_> = scenario.iter_role(Role::Station).collect();
     stations.retain(|station| input.deadlines.can_be_late(*station, saved, find_stored(*station).min(end)));
     let until_ms = stations.iter().map(|station| get_latest_ms(*station)).max()?;
-    let routes = router.find_routes(capacity, &request, copies.iter(), saved.0.into()..until_ms, scenario.nodes.len());
+    let routes = router.find_routes(
+        capacity,
+        &request,
+        copies.iter(),
+        &stations,
+        saved.0.into()..until_ms,
+        scenario.nodes.len(),
+    );
     stations.retain(|station| routes.get_arrival(*station).is_some_and(|time_ms| time_ms < get_latest_ms(*station)));
     stations.sort_by_key(|station| routes.get_arrival(*station));
     let (station, deadline) = stations.into_iter().find_map(|station| {
         let compute_arrival = |schedule, held_at: Time, until_ms| {
             let holders = copies.iter().filter(|copy| copy.node != station);
             let (request, period) = (Request { schedule, ..request }, held_at.0.into()..until_ms);
-            router.find_routes(capacity, &request, holders, period, scenario.nodes.len()).get_arrival(station)
+            router
+                .find_routes(capacity, &request, holders, &[station], period, scenario.nodes.len())
+                .get_arrival(station)
         };
         let actual = find_stored(station).min(end);
         Some((

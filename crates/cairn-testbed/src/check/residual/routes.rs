@@ -71,17 +71,19 @@ impl Routes {
 /// Keeps what searches can share.
 #[derive(Default)]
 pub struct Router {
-    /// By node and `saved_limit`: the result of [`ResidualCapacity::compute_stored_bytes`].
+    /// By node and `capture_limit`: the result of [`ResidualCapacity::compute_stored_bytes`].
     stored_bytes: FxHashMap<(NodeId, Time), Vec<i64>>,
 }
 
 impl Router {
-    /// Searches from those of `holders` that are held at `period.start`, for arrivals within `period`.
+    /// Searches from those of `holders` that are held at `period.start`, for arrivals within `period`, until it has
+    /// reached all `targets`.
     pub fn find_routes<'a>(
         &mut self,
         capacity: &ResidualCapacity,
         request: &Request,
         holders: impl Iterator<Item = &'a StoredCopy>,
+        targets: &[NodeId],
         period: Range<i64>,
         node_count: usize,
     ) -> Routes {
@@ -100,6 +102,9 @@ impl Router {
         while let Some(Reverse((_, previous))) = frontier.pop() {
             let (sender, stay) = (routes.stays[previous].node, routes.stays[previous].period.clone());
             routes.first_stays[sender.index()].get_or_insert(previous);
+            if targets.iter().all(|target| routes.first_stays[target.index()].is_some()) {
+                break;
+            }
             if stay.end <= expanded_until[sender.index()] {
                 continue;
             }
@@ -142,8 +147,8 @@ impl Router {
         if period.is_empty() || capacity.is_ample(node, request) {
             return if has_room { period.end } else { period.start.min(period.end) };
         }
-        let stored_bytes = (self.stored_bytes.entry((node, request.saved_limit)))
-            .or_insert_with(|| capacity.compute_stored_bytes(node, request.saved_limit));
+        let stored_bytes = (self.stored_bytes.entry((node, request.capture_limit)))
+            .or_insert_with(|| capacity.compute_stored_bytes(node, request.capture_limit));
         let changed = (capacity.to_interval(period.start)..=capacity.to_interval(period.end)).find(|interval| {
             (stored_bytes[*interval] + request.footprint_bytes <= capacity.get_unreserved_bytes(node, *interval))
                 != has_room

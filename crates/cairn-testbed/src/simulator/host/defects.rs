@@ -27,6 +27,18 @@ impl Host<'_> {
         }
     }
 
+    /// Returns whether `event` is withheld from the node.
+    pub(super) fn drops_event(&self, event: &Event) -> bool {
+        let (Some(defect), Event::Message { bytes, .. }) = (self.environment.options.defect, event) else {
+            return false;
+        };
+        matches!(
+            (defect, Message::parse(bytes.clone())),
+            (Defect::IgnoreMissingLists, Ok(Some(Message::Missing(_))))
+                | (Defect::IgnoreRelayNeeds, Ok(Some(Message::RelayNeed(_))))
+        )
+    }
+
     /// Acts on a disk operation that is about to start.
     pub(super) fn plant_disk_defect(&mut self, operation: &mut DiskOperation) {
         match operation {

@@ -276,7 +276,9 @@ impl<'a> Host<'a> {
     }
 
     fn pass_event(&mut self, event: Event) {
-        if let Some(node) = &mut self.node {
+        if !self.drops_event(&event)
+            && let Some(node) = &mut self.node
+        {
             node.handle_event(self.clock, event);
             self.needs_poll = true;
         }
