@@ -35,6 +35,8 @@ pub struct CaptureHistory {
     pub scenario: Scenario,
     sequences: Vec<u32>,
     has_restart_per_capture: bool,
+    /// How often the history has been repeated.
+    repetition_count: u64,
 }
 
 impl CaptureHistory {
@@ -46,7 +48,7 @@ impl CaptureHistory {
         let sequences = observations.iter().filter_map(|row| counters[row.robot.index()].next()).collect();
         let mut earlier = Scenario { observations, ..scenario.clone() };
         earlier.settings.start_at = scenario.settings.to_timestamp(-scenario.settings.duration_s);
-        Self { scenario: earlier, sequences, has_restart_per_capture: false }
+        Self { scenario: earlier, sequences, has_restart_per_capture: false, repetition_count: 0 }
     }
 
     /// Gives each observation a stream of its own.
@@ -55,10 +57,18 @@ impl CaptureHistory {
         Self { has_restart_per_capture: true, ..self }
     }
 
+    /// Moves the history forward by its duration, into new streams.
+    pub fn advance_period(&mut self) {
+        let settings = &mut self.scenario.settings;
+        settings.start_at = settings.to_timestamp(settings.duration_s);
+        self.repetition_count += 1;
+    }
+
     pub fn get_alias(&self, row: usize) -> Alias {
         let robot = self.scenario.observations[row].robot;
         let (seed, sequence) =
             if self.has_restart_per_capture { (row as u64, 0) } else { (robot.0.into(), self.sequences[row]) };
+        let seed = seed | self.repetition_count << 32;
         Alias { stream: StreamId::new(robot, seed.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 16), sequence }
     }
 

@@ -1,6 +1,7 @@
 //! Benchmarks of real `cairn node` processes with large stores. docs/benchmarks.md lists the commands and results.
 
 mod answers;
+mod archive;
 mod commands;
 mod corruption;
 mod prefill;
@@ -34,6 +35,8 @@ enum Command {
     Stations(stations::Arguments),
     /// Start time, memory and control bytes of a station whose robots have restarted 50 times a day
     Restarts(restarts::Arguments),
+    /// Memory, restart, ingest and queries of a station whose payloads are all in packs
+    Archive(archive::Arguments),
     /// The repair of a station whose every payload is corrupt
     Corruption(corruption::Arguments),
     /// Synced puts on a robot, against raw synced writes and dtn7
@@ -49,6 +52,7 @@ async fn main() -> anyhow::Result<()> {
         Command::Prefill(arguments) => prefill::prefill_fleet(&arguments),
         Command::Stations(arguments) => stations::measure_stations(&arguments, &executable).await,
         Command::Restarts(arguments) => restarts::measure_restarts(&arguments, &executable).await,
+        Command::Archive(arguments) => archive::measure_archive(&arguments, &executable).await,
         Command::Corruption(arguments) => corruption::measure_repair(&arguments, &executable).await,
         Command::Puts(arguments) => puts::measure_puts(&arguments, &executable).await,
         Command::Queries(arguments) => queries::measure_queries(&arguments, &executable).await,

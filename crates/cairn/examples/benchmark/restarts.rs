@@ -61,7 +61,7 @@ pub async fn measure_restarts(arguments: &Arguments, executable: &Path) -> Resul
 }
 
 /// Fails only if the number of live streams stops changing.
-async fn wait_for_retirement(station: &ClusterNode) -> Result<()> {
+pub async fn wait_for_retirement(station: &ClusterNode) -> Result<()> {
     let count_live_streams = async || anyhow::Ok(station.get_client().get_status().await?.live_stream_count);
     loop {
         let previous_count = count_live_streams().await?;
