@@ -157,6 +157,7 @@ def test_pending_headers_completeness_and_corrections_are_shown(page: Page, stat
         answer["pending"] = [answer["features"].pop()]
         answer["coverage"][answer["pending"][0]["properties"]["kind"]]["pending_count"] = 1
         answer["features"][0]["properties"]["superseded_by"] = ["abc"]
+        answer["coverage"]["thaw_hole"]["complete_since"] = "2027-06-23T00:00:00Z"
 
     edit_responses(page, "query", make_pending)
     open_dashboard(page, station)
@@ -167,7 +168,76 @@ def test_pending_headers_completeness_and_corrections_are_shown(page: Page, stat
     expect(page.locator("#pending").get_by_title("Download")).to_have_count(0)
     expect(page.locator("#map-observations .pending")).to_have_count(1)
     expect(page.locator("#on-board .warning")).to_have_text("Superseded by abc")
-    expect(page.get_by_title("every header that south held").first).to_have_text("0 s ago")
+    expect(page.locator("#coverage")).to_contain_text("0 s ago at south")
+    expect(page.get_by_text("Captures before 2027-06-23 00:00 UTC may be missing: thaw_hole.")).to_be_visible()
+
+
+def test_small_hazards_stand_out_and_a_correction_links_to_its_original(
+    page: Page, endpoints: dict[str, Endpoint]
+) -> None:
+    def put_shape(kind: str, lat: float, lon: float, **fields: Any) -> str:
+        return client.put_observation(b"x", kind=kind, lat=lat, lon=lon, captured_at=START, **fields).id
+
+    def make_line_pending(answer: dict[str, Any]) -> None:
+        answer["pending"] = [feature for feature in answer["features"] if feature["id"] == line_id]
+        answer["features"].remove(answer["pending"][0])
+
+    client = endpoints["offline"].create_client()
+    for index in range(40):
+        put_shape(FORMULA_KIND, 39.98 + 0.008 * (index % 5), 29.96 + 0.002 * index, radius_m=400)
+    put_shape("thaw_hole", 40, 30, radius_m=3)
+    line = {"type": "LineString", "coordinates": [[29.97, 39.99], [30, 40], [30.03, 39.995]]}
+    line_id = put_shape("thaw_hole", 40, 30, footprint=line, width_m=500)
+    original_id = put_shape("thaw_hole", 40.01, 30.01, radius_m=3)
+    put_shape("thaw_hole", 40.01, 30.02, supersedes=original_id)
+    edit_responses(page, "fleet", lambda fleet: fleet["kinds"][2].update(distinct=False))
+    edit_responses(page, "query", make_line_pending)
+    open_dashboard(page, endpoints["offline"])
+    expect(page.locator("#map-areas path")).to_have_count(2)
+    submit_search(page, "40, 30")
+
+    hole = page.locator("#map-observations circle.hazard:not(.marker)")
+    assert hole.evaluate("hole => hole.getBoundingClientRect().width") >= 9
+    expect(page.locator("#map-observations > :last-child")).to_have_class("hazard")
+    expect(page.locator("#map-observations path.pending")).to_have_css("fill", "none")
+    page.locator("#on-board .correction").get_by_role("button", name=original_id[:12]).click()
+    expect(page.locator("#linked")).to_contain_text("Superseded by")
+    expect(page.locator("#map-observations .superseded")).to_have_css("stroke-dasharray", "2px, 4px")
+
+
+def test_a_station_names_troubled_robots_and_skips_revoked_satellites(page: Page, station: Endpoint) -> None:
+    def edit_fleet(fleet: dict[str, Any]) -> None:
+        nodes = {node["name"]: node for node in fleet["nodes"]}
+        nodes["rover"]["health"]["plan_expires_at"] = (START - timedelta(hours=1)).isoformat()
+        nodes["rover"]["health"]["details"]["free_bytes"] = 0
+        nodes[FORMULA_ROBOT]["health"]["position"] = {"lat": 68.51, "lon": -149.98}
+        nodes[FORMULA_ROBOT]["revoked"] = nodes["relay"]["revoked"] = True
+
+    edit_responses(page, "fleet", edit_fleet)
+    progress = {"catching_up": True, "missing_count": 1200, "catch_up_remaining_s": 600}
+    edit_responses(page, "status", lambda status: status.update(progress))
+    open_dashboard(page, station)
+    expect(page.locator("#warnings")).to_contain_text("the contact plan has expired on: rover")
+    expect(page.locator("#warnings")).to_contain_text("storage is full or nearly full on: rover")
+    expect(page.locator("#figures")).to_contain_text("1,200 missing, about 10 min left")
+    expect(page.locator("#map-robots .revoked")).to_have_text(FORMULA_ROBOT)
+    expect(page.locator("#nodes tr[data-key=rover]")).to_contain_text("none for")
+
+
+def test_a_new_area_does_not_move_the_map(page: Page, station: Endpoint) -> None:
+    open_dashboard(page, station)
+    expect(page.locator("#map-areas path")).to_have_count(2)
+    submit_search(page, "alder")
+    area = page.locator("[data-area=alder]")
+    expected_box = area.bounding_box()
+    distant = {
+        "properties": {"name": "new"},
+        "geometry": {"coordinates": [build_box(-140, 60, -139, 61)["coordinates"]]},
+    }
+    edit_responses(page, "areas", lambda areas: areas["features"].append(distant))
+    edit_responses(page, "status", lambda status: status.update(manifest_number=1000))
+    expect(page.locator("#map-areas path")).to_have_count(3)
+    assert area.bounding_box() == pytest.approx(expected_box, abs=1)
 
 
 def test_hover_focus_and_a_slow_click_survive_refreshes(page: Page, station: Endpoint) -> None:
@@ -294,14 +364,22 @@ def test_a_large_fleet_across_the_antimeridian_is_navigable(page: Page, station:
 
     reports = [node.health for node in station.create_client().get_fleet().nodes if node.health]
     health = reports[0].model_dump(mode="json")
-    page.route("**/v1/fleet", lambda route: route.fulfill(json={"nodes": list(map(build_robot, range(472)))}))
+    page.route(
+        "**/v1/fleet", lambda route: route.fulfill(json={"kinds": [], "nodes": list(map(build_robot, range(472)))})
+    )
     page.route("**/v1/areas", lambda route: route.fulfill(json={"features": list(map(build_area, range(1200)))}))
     open_dashboard(page, station)
     expect(page.locator("#map-areas path")).to_have_count(1200)
     expect(page.locator("#area-names option")).to_have_count(1200)
     expect(page.locator("#map-robots path")).to_have_count(472)
     expect(page.locator("#map-scale")).to_have_text("200 km")
+    page.get_by_role("button", name="Search this view").click()
+    expect(page.locator("#answer")).to_contain_text("Zoom in")
+    submit_search(page, "ley-119")
+    expect(page.locator("#answer li")).to_have_count(11)
+    page.locator("#nodes tbody tr").last.scroll_into_view_if_needed()
     page.get_by_role("button", name="Backlog").click()
+    expect(page.locator("#nodes tbody tr").first).to_be_in_viewport()
     page.locator("#nodes tbody button").first.click()
     expect(page.locator("#map-labels")).to_contain_text("robot-471")
 

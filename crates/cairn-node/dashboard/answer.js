@@ -1,17 +1,26 @@
 // The panel that shows the answer to the open query, and keeps it current.
 
 /** @import { FleetMap } from "./map.js" */
-/** @import { Answer, KindCoverage, Observation, Query } from "./types.d.ts" */
-import { fetchJson, RefusalError } from "./api.js";
-import { createButton, createElement, createHeaderRow, createRow, findElement, showError } from "./dom.js";
+/** @import { Answer, Kind, Observation, Query, RankedHeader } from "./types.d.ts" */
+import { fetchJson, RefusalError, sendRequest } from "./api.js";
+import { createCoverageSummary } from "./coverage.js";
+import {
+  createButton,
+  createElement,
+  createHeaderRow,
+  createRow,
+  createWarning,
+  findElement,
+  showError,
+} from "./dom.js";
 import { downloadPayload } from "./download.js";
-import { formatAge, formatBytes, formatCount, formatDateTime, formatDuration, formatError } from "./format.js";
+import { formatBytes, formatCount, formatDateTime, formatError } from "./format.js";
 import { patchChildren } from "./patch.js";
 
 /** Both apply to each of an answer's two lists. */
 const MAX_ROW_COUNT = 100;
 const MAX_DRAWN_COUNT = 3000;
-const COVERAGE_TITLES = ["Kind", "Covered", "On board", "Pending", "Newest", "Complete as of"];
+const SHORT_ID_LENGTH = 12;
 const OBSERVATION_TITLES = ["Captured (UTC)", "Source", "Kind", "Value", "Payload"];
 
 export class AnswerPanel {
@@ -20,10 +29,39 @@ export class AnswerPanel {
   #open;
   /** The observation whose details are shown. */
   #selectedId = "";
+  /** @type {Observation[]} The observation, if any, that a link of a correction has led to. */
+  #linked = [];
+  /** @type {Set<string>} The kinds that are not distinct. */
+  #scanKinds = new Set();
 
   /** @param {FleetMap} map */
   constructor(map) {
     this.#map = map;
+  }
+
+  /** @param {Kind[]} kinds */
+  setKinds(kinds) {
+    this.#scanKinds = new Set(kinds.filter((kind) => !kind.distinct).map((kind) => kind.name));
+  }
+
+  /**
+   * Closes the query, and offers the areas whose names contain `text`.
+   * @param {string} text
+   * @param {string[]} names
+   * @param {(name: string) => void} handleChoice
+   */
+  offerAreas(text, names, handleChoice) {
+    this.#open = undefined;
+    this.#map.selectArea("");
+    this.#map.drawObservations([], "");
+    const createChoice = (/** @type {string} */ name) =>
+      createElement(
+        "li",
+        {},
+        createButton(name, "Query this area", () => handleChoice(name)),
+      );
+    const choices = createElement("ul", {}, ...names.slice(0, MAX_ROW_COUNT).map(createChoice));
+    drawPanel(text, `${formatCount(names.length)} areas match:`, choices);
   }
 
   /**
@@ -34,6 +72,7 @@ export class AnswerPanel {
     const open = { title, query };
     this.#open = open;
     this.#selectedId = "";
+    this.#linked = [];
     this.#map.selectArea("area" in query ? query.area : "");
     this.#map.drawObservations([], "");
     drawPanel(title, "Querying…");
@@ -55,32 +94,66 @@ export class AnswerPanel {
       if (!(error instanceof RefusalError)) throw error;
       if (open !== this.#open) return;
       this.#open = undefined;
-      drawPanel(open.title, createWarning(error.message));
+      // The map's view is a valid polygon, so the node refuses only its size.
+      const reason = "geometry" in open.query ? "Zoom in: this view is too large to search." : error.message;
+      drawPanel(open.title, createWarning(reason));
     }
   }
 
   #drawAnswer() {
     if (!this.#open?.answer) return;
-    const { answered_at, catching_up, coverage, features, pending } = this.#open.answer;
-    const onBoard = features.map((feature) => ({ ...feature.properties, isPending: false }));
-    const headers = pending.map((feature) => ({ ...feature.properties, isPending: true }));
+    const { coverage, features, pending } = this.#open.answer;
+    const onBoard = features.map((feature) => this.#buildObservation(feature.properties, false));
+    const headers = pending.map((feature) => this.#buildObservation(feature.properties, true));
     const kinds = Object.values(coverage);
     const onBoardCount = kinds.reduce((sum, kind) => sum + kind.observation_count, 0);
     const pendingCount = kinds.reduce((sum, kind) => sum + kind.pending_count, 0);
     drawPanel(
       this.#open.title,
-      catching_up ? createWarning("This station is catching up, so the answer may be incomplete.") : "",
-      createElement(
-        "table",
-        { id: "coverage" },
-        createHeaderRow(COVERAGE_TITLES),
-        ...Object.entries(coverage).map(([kind, figures]) => createCoverageRow(kind, figures, answered_at)),
-      ),
-      createElement("p", { class: "muted" }, "Uncovered ground is unknown, not safe."),
+      createCoverageSummary(this.#open.answer),
+      this.#createList("linked", "Linked by a correction", this.#linked, 1),
       this.#createList("pending", "Known, without their payloads", headers, pendingCount),
       this.#createList("on-board", "On board, most useful first", onBoard, onBoardCount),
     );
-    this.#map.drawObservations([...onBoard, ...headers], this.#selectedId);
+    const byId = new Map([...this.#linked, ...onBoard, ...headers].map((observation) => [observation.id, observation]));
+    this.#map.drawObservations([...byId.values()], this.#selectedId);
+  }
+
+  /**
+   * @param {RankedHeader} header
+   * @param {boolean} isPending
+   * @returns {Observation}
+   */
+  #buildObservation(header, isPending) {
+    return { ...header, isPending, isDistinct: !this.#scanKinds.has(header.kind) };
+  }
+
+  /**
+   * Shows the observation `id`. An answer leaves out what its corrections supersede, so it may have to be fetched.
+   * @param {string} id
+   */
+  async #followLink(id) {
+    const pending = this.#open?.answer?.pending.find((feature) => feature.properties.id === id);
+    const listed = pending ?? this.#open?.answer?.features.find((feature) => feature.properties.id === id);
+    const header = listed?.properties ?? { ...(await (await sendRequest(`observations/${id}`)).json()), value: 0 };
+    this.#linked = [this.#buildObservation(header, pending !== undefined)];
+    this.#selectedId = id;
+    this.#drawAnswer();
+    document.querySelector("#linked")?.scrollIntoView({ block: "nearest" });
+  }
+
+  /**
+   * @param {string} text
+   * @param {string} className
+   * @param {string[]} ids
+   */
+  #createLinks(text, className, ids = []) {
+    const createLink = (/** @type {string} */ id) =>
+      createButton(id.slice(0, SHORT_ID_LENGTH), `Show ${id}`, () =>
+        this.#followLink(id).catch((error) => showError(`Cannot show ${id}: ${formatError(error)}`)),
+      );
+    const links = ids.flatMap((id) => [" ", createLink(id)]);
+    return ids.length > 0 ? [createElement("p", { class: className }, text, ...links)] : [];
   }
 
   /**
@@ -104,7 +177,7 @@ export class AnswerPanel {
 
   /** @param {Observation} observation */
   #createObservationRows(observation) {
-    const { id, captured_at, source, kind, value, size_bytes, media_type, properties, superseded_by } = observation;
+    const { id, captured_at, source, kind, value, size_bytes, media_type, properties } = observation;
     const isSelected = id === this.#selectedId;
     const timeButton = createButton(formatDateTime(captured_at).slice(0, -3), "Show the details", () => {
       this.#selectedId = isSelected ? "" : id;
@@ -117,7 +190,8 @@ export class AnswerPanel {
           downloadPayload(observation).catch((error) => showError(`The download failed: ${formatError(error)}`)),
         );
     const notes = [
-      ...(superseded_by ? [createWarning(`Superseded by ${superseded_by.join(", ")}`)] : []),
+      ...this.#createLinks("Superseded by", "warning", observation.superseded_by),
+      ...this.#createLinks("Corrects", "correction", observation.supersedes),
       ...(Object.keys(properties).length > 0 ? [createElement("p", {}, formatProperties(properties))] : []),
       ...(isSelected
         ? [createElement("p", {}, describeFootprint(observation)), createElement("p", {}, `Id ${id}`)]
@@ -132,38 +206,12 @@ export class AnswerPanel {
   }
 }
 
-/** @param {string} text */
-function createWarning(text) {
-  return createElement("p", { class: "warning" }, text);
-}
-
 /**
  * @param {string} title
  * @param {(Node | string)[]} content
  */
 function drawPanel(title, ...content) {
   patchChildren(findElement("#answer"), [createElement("h2", {}, title), ...content]);
-}
-
-/**
- * @param {string} kind
- * @param {KindCoverage} coverage
- * @param {string} now
- */
-function createCoverageRow(kind, coverage, now) {
-  const { covered_share, observation_count, pending_count, newest_age_s } = coverage;
-  const { complete_since, complete_through, complete_station } = coverage;
-  const since =
-    complete_since && Date.parse(complete_since) > 0 ? ` captured after ${formatDateTime(complete_since)}` : "";
-  const title = `This node has every header${since} that ${complete_station} held then.`;
-  return createRow(COVERAGE_TITLES, [
-    kind,
-    `${(100 * covered_share).toFixed(1)}%`,
-    formatCount(observation_count),
-    formatCount(pending_count),
-    newest_age_s === null ? "–" : `${formatDuration(newest_age_s)} ago`,
-    complete_through ? createElement("span", { title }, formatAge(complete_through, now)) : "unknown",
-  ]);
 }
 
 /** @param {object} properties */

@@ -43,6 +43,11 @@ export function createButton(text, title, handleClick) {
   return Object.assign(createElement("button", { title }, text), { onclick: handleClick });
 }
 
+/** @param {string} text */
+export function createWarning(text) {
+  return createElement("p", { class: "warning" }, text);
+}
+
 /** @param {(Node | string)[]} titles */
 export function createHeaderRow(titles) {
   return createElement("tr", { class: "titles" }, ...titles.map((title) => createElement("th", {}, title)));

@@ -5,6 +5,11 @@ export function formatCount(count) {
   return count.toLocaleString("en-US");
 }
 
+/** @param {number} share From 0 to 1. */
+export function formatShare(share) {
+  return `${(100 * share).toFixed(1)}%`;
+}
+
 /** @param {number} sizeBytes */
 export function formatBytes(sizeBytes) {
   const rounded = Number(sizeBytes.toPrecision(3));

@@ -5,6 +5,8 @@ import { computeAgeS } from "./format.js";
 
 /** A report normally needs under an hour: one gap between passes, and a satellite's way to a station. */
 export const SILENCE_HOURS = 3;
+/** As in the alert CairnDiskFilling. */
+const MIN_FREE_SHARE = 0.2;
 
 /**
  * Returns false for a node that has never reported, which may not be deployed yet.
@@ -13,4 +15,20 @@ export const SILENCE_HOURS = 3;
  */
 export function isSilent({ health, revoked }, now) {
   return health !== null && !revoked && computeAgeS(health.reported_at, now) > SILENCE_HOURS * 3600;
+}
+
+/**
+ * Returns whether data that cannot be evicted leaves little room.
+ * @param {FleetNode} node
+ */
+export function isNearlyFull({ health }) {
+  return Boolean(health?.details && health.details.free_bytes < MIN_FREE_SHARE * health.capacity_bytes);
+}
+
+/**
+ * @param {FleetNode} node
+ * @param {string} now
+ */
+export function hasExpiredPlan({ health }, now) {
+  return Boolean(health?.plan_expires_at && computeAgeS(health.plan_expires_at, now) > 0);
 }

@@ -37,7 +37,7 @@ function queryView() {
   panel.openQuery("The map's view", { geometry: map.getViewPolygon() });
 }
 
-/** @param {string} text An area's name in any letter case, a part of only one name, or "latitude, longitude". */
+/** @param {string} text An area's name in any letter case, a part of a name, or "latitude, longitude". */
 function searchMap(text) {
   const exactName = areaNames.find((name) => name === text);
   const matches = areaNames.filter((name) => name.toLowerCase().includes(text.toLowerCase()));
@@ -46,6 +46,8 @@ function searchMap(text) {
   if (!name && Math.abs(lat) <= 90 && Math.abs(lon) <= 180) {
     map.zoomToPosition([lon, lat]);
     queryView();
+  } else if (!name && matches.length > 1) {
+    panel.offerAreas(text, matches, searchMap);
   } else {
     map.zoomToArea(name ?? text);
     queryArea(name ?? text);
@@ -58,12 +60,13 @@ async function refreshStatus() {
 }
 
 async function refreshFleet() {
-  const [status, { nodes }, schedule] = await Promise.all([
+  const [status, { kinds, nodes }, schedule] = await Promise.all([
     fetchJson("status"),
     fetchJson("fleet"),
     fetchJson("schedule"),
   ]);
   fleetNodes = nodes;
+  panel.setKinds(kinds);
   findElement("main").hidden = !hasToken();
   drawSummary(status, nodes);
   table.drawNodes(nodes, schedule, status);

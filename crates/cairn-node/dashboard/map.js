@@ -4,6 +4,7 @@
 
 /** @import { Area, FleetNode, Observation, Point } from "./types.d.ts" */
 import { createElement, createShape, findElement } from "./dom.js";
+import { createFootprints, FOOTPRINT_CLASSES, formatRings } from "./footprints.js";
 import { computeAgeS, formatDateTime } from "./format.js";
 import { isSilent } from "./health.js";
 import { patchChildren } from "./patch.js";
@@ -15,8 +16,6 @@ const LABEL_CHARACTER_PX = { width: 7.5, height: 16 };
 const DRAG_THRESHOLD_PX = 4;
 /** Pixels per kilometre at which a valley fills the map. */
 const VALLEY_SCALE = 40;
-/** A smaller disc or a narrower line would be invisible. */
-const MIN_RADIUS_M = 15;
 const AGE_CLASSES = [
   { maxAgeS: 3600, label: "under 1 h" },
   { maxAgeS: 21_600, label: "6 h" },
@@ -39,9 +38,6 @@ function roundStep(value) {
   return power * ([5, 2].find((factor) => factor * power <= value) ?? 1);
 }
 
-/** @param {Point[][]} rings */
-const formatRings = (rings) => rings.map((ring) => `M${ring.join(" ")}Z`).join("");
-
 /** @param {Point[]} points */
 function computeBounds(points) {
   let [left, top, right, bottom] = [Infinity, Infinity, -Infinity, -Infinity];
@@ -54,7 +50,7 @@ function computeBounds(points) {
 /** @param {FleetNode[]} nodes */
 function listRobots(nodes) {
   return nodes.flatMap((node) => {
-    const position = node.role === "robot" && !node.revoked ? node.health?.position : null;
+    const position = node.role === "robot" ? node.health?.position : null;
     return position ? [{ node, position: /** @type {Point} */ ([position.lon, position.lat]) }] : [];
   });
 }
@@ -72,6 +68,8 @@ export class FleetMap {
   #areas = new Map();
   /** @type {Map<string, Point>} */
   #robots = new Map();
+  /** @type {[observations: Observation[], selectedId: string]} */
+  #drawnObservations = [[], ""];
 
   /** @param {(name: string) => void} handleAreaClick */
   constructor(handleAreaClick) {
@@ -105,12 +103,15 @@ export class FleetMap {
       createElement("span", { class: "key age-none" }, "none"),
       createElement("span", { class: "key robot" }, "robot"),
       createElement("span", { class: "key silent" }, "silent"),
-      createElement("span", { class: "key pending" }, "pending"),
+      createElement("span", { class: "key revoked" }, "revoked"),
+      ...FOOTPRINT_CLASSES.toReversed().map((name) => createElement("span", { class: `key footprint ${name}` }, name)),
+      createElement("span", { class: "key footprint hazard pending" }, "pending"),
     );
   }
 
   /**
-   * Also centres the projection, on the mean direction so that a survey can span the antimeridian.
+   * Until the user moves the map, it also centres the projection, on the mean direction so that a survey can span the
+   * antimeridian.
    * @param {Area[]} areas
    * @param {FleetNode[]} nodes
    * @returns {boolean} False if no position is known to centre on.
@@ -124,7 +125,7 @@ export class FleetMap {
       cosine += Math.cos(convertToRadians(lon));
       meanLat += lat / positions.length;
     }
-    this.#origin = { lon: Math.atan2(sine, cosine) / convertToRadians(1), lat: meanLat };
+    if (this.#isFollowingExtent) this.#origin = { lon: Math.atan2(sine, cosine) / convertToRadians(1), lat: meanLat };
     this.#areas.clear();
     for (const { properties, geometry } of areas) {
       const rings = this.#projectRings(geometry.coordinates.flat());
@@ -135,6 +136,7 @@ export class FleetMap {
     }
     findElement("#map-areas").replaceChildren(...[...this.#areas.values()].map((area) => area.shape));
     this.selectArea(this.#selectedArea);
+    this.drawObservations(...this.#drawnObservations);
     findElement("#map-legend").ariaBusy = "true";
     return positions.length > 0;
   }
@@ -166,7 +168,8 @@ export class FleetMap {
     const robots = listRobots(nodes);
     this.#robots = new Map(robots.map(({ node, position }) => [node.name, this.#projectPosition(position)]));
     const markers = robots.map(({ node }) => {
-      const attributes = { "data-key": node.name, class: isSilent(node, now) ? "silent" : "robot" };
+      const state = isSilent(node, now) ? "silent" : "robot";
+      const attributes = { "data-key": node.name, class: node.revoked ? "revoked" : state };
       const d = `M${this.#robots.get(node.name)}h0.001`;
       return createShape("path", { ...attributes, d }, createShape("title", {}, node.name));
     });
@@ -179,28 +182,9 @@ export class FleetMap {
    * @param {string} selectedId
    */
   drawObservations(observations, selectedId) {
-    const shapes = observations.map((observation) => {
-      const shape = this.#createFootprint(observation);
-      shape.classList.toggle("pending", observation.isPending);
-      shape.classList.toggle("selected", observation.id === selectedId);
-      return shape;
-    });
+    this.#drawnObservations = [observations, selectedId];
+    const shapes = createFootprints(observations, selectedId, (position) => this.#projectPosition(position));
     findElement("#map-observations").replaceChildren(...shapes);
-  }
-
-  /** @param {Observation} observation */
-  #createFootprint({ lon, lat, radius_m, footprint, width_m = 0 }) {
-    if (footprint?.type === "Polygon")
-      return createShape("path", { d: formatRings(this.#projectRings(footprint.coordinates)) });
-    if (footprint) {
-      const [points] = this.#projectRings([footprint.coordinates]);
-      return createShape("polyline", {
-        points: points.join(" "),
-        "stroke-width": Math.max(width_m, MIN_RADIUS_M) / 1000,
-      });
-    }
-    const [cx, cy] = this.#projectPosition([lon, lat]);
-    return createShape("circle", { cx, cy, r: Math.max(radius_m, MIN_RADIUS_M) / 1000 });
   }
 
   /** @param {string} selectedName Empty for none. */
@@ -313,6 +297,7 @@ export class FleetMap {
     const [{ x, y, scale }, { width, height }] = [this.#view, this.#element.getBoundingClientRect()];
     const [left, top] = [width / 2 - x * scale, height / 2 - y * scale];
     findElement("#map-content").setAttribute("transform", `translate(${left} ${top}) scale(${scale})`);
+    findElement("#map-observations").style.setProperty("--pixel", `${1 / scale}px`);
     findElement("#map-robots").setAttribute("stroke-width", String(Math.min(2 + scale, 10)));
     // A wide outline keeps the colour of an area visible when it is smaller than a marker.
     findElement("#map-areas").setAttribute("stroke-width", String(Math.max(6 - 2 * scale, 1.5)));

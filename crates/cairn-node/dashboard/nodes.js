@@ -39,11 +39,11 @@ export class NodeTable {
   /** @param {(name: string) => void} handleRobotClick */
   constructor(handleRobotClick) {
     this.#handleRobotClick = handleRobotClick;
-    this.#filter.oninput = () => this.#drawRows();
+    this.#filter.oninput = () => this.#drawFromTop();
     const buttons = COLUMNS.map((column) =>
       createButton(column.title, "Sort by this column", () => {
         this.#sortColumn = column;
-        this.#drawRows();
+        this.#drawFromTop();
       }),
     );
     findElement("#nodes thead").replaceChildren(createHeaderRow([...buttons, this.#axis]));
@@ -61,6 +61,11 @@ export class NodeTable {
     this.#data = { nodes, timeline, status };
     this.#axis.replaceChildren(...timeline.createTicks());
     this.#drawRows();
+  }
+
+  #drawFromTop() {
+    this.#drawRows();
+    findElement("#node-scroller").scrollTop = 0;
   }
 
   #drawRows() {
@@ -89,7 +94,7 @@ export class NodeTable {
     const { name, role, revoked, health } = node;
     const titles = COLUMNS.map((column) => column.title);
     const row = createRow(titles, [
-      role === "robot" && health?.position && !revoked
+      role === "robot" && health?.position
         ? createButton(name, `Show ${name} on the map`, () => this.#handleRobotClick(name))
         : createElement("span", { title: name }, name),
       revoked ? createElement("span", { class: "warning" }, `revoked ${role}`) : role,

@@ -3,7 +3,7 @@
 /** @import { FleetNode, Status } from "./types.d.ts" */
 import { createElement, findElement } from "./dom.js";
 import { computeAgeS, formatAge, formatBytes, formatCount, formatDateTime, formatDuration } from "./format.js";
-import { isSilent, SILENCE_HOURS } from "./health.js";
+import { hasExpiredPlan, isNearlyFull, isSilent, SILENCE_HOURS } from "./health.js";
 import { patchChildren } from "./patch.js";
 
 const MAX_LISTED_NAME_COUNT = 5;
@@ -18,6 +18,7 @@ export function drawSummary(status, nodes) {
   const figures = {
     "Observations held here": formatCount(status.observation_count),
     ...(status.role === "station" ? listFleetFigures(status, members) : listOwnFigures(status)),
+    ...(status.catching_up && { "Catching up": describeCatchUp(status) }),
     "Open links": formatCount(status.open_links.length),
     "Contact plan": planRemainingS > 0 ? `${formatDuration(planRemainingS)} left` : "expired",
   };
@@ -35,6 +36,13 @@ export function drawSummary(status, nodes) {
   patchChildren(findElement("#node-name"), [status.node]);
   findElement("#clock").textContent = `${formatDateTime(status.time)} UTC`;
   document.title = `Cairn: ${status.node}`;
+}
+
+/** @param {Status} status */
+function describeCatchUp({ missing_count, catch_up_remaining_s }) {
+  if (missing_count === 0) return "comparing with stations";
+  const estimate = catch_up_remaining_s ? `about ${formatDuration(catch_up_remaining_s)} left` : "no estimate yet";
+  return `${formatCount(missing_count)} missing, ${estimate}`;
 }
 
 /** @param {Status} status */
@@ -76,6 +84,8 @@ function listFleetWarnings(status, members) {
   /** @type {[string, (node: FleetNode) => unknown][]} */
   const conditions = [
     [`silent for over ${SILENCE_HOURS} h`, (node) => isSilent(node, status.time)],
+    ["the contact plan has expired on", (node) => hasExpiredPlan(node, status.time)],
+    ["storage is full or nearly full on", isNearlyFull],
     ["unsaved observations were lost to corruption on", (node) => node.health?.lost_count],
   ];
   return conditions.flatMap(([description, isAffected]) => {

@@ -28,7 +28,10 @@ export class Timeline {
     this.#durationMs = Date.parse(schedule.end_at) - this.#startMs;
     this.#now = now;
     this.#roles = new Map(nodes.map((node) => [node.name, node.role]));
-    const ends = schedule.contacts.flatMap((contact) =>
+    // The plan keeps the contacts of a revoked node, but none of them takes place.
+    const revokedNames = new Set(nodes.filter((node) => node.revoked).map((node) => node.name));
+    const contacts = schedule.contacts.filter((contact) => !contact.nodes.some((name) => revokedNames.has(name)));
+    const ends = contacts.flatMap((contact) =>
       contact.nodes.map((name, index) => ({ ...contact, name, peer: contact.nodes[1 - index] })),
     );
     this.#contactsByNode = Map.groupBy(ends, (contact) => contact.name);

@@ -7,6 +7,9 @@ export interface Status {
   role: FleetNode["role"];
   backlog: { count: number; bytes: number };
   time: string;
+  catching_up: boolean;
+  missing_count: number;
+  catch_up_remaining_s: number | null;
   observation_count: number;
   open_links: string[];
   last_contact_at: string | null;
@@ -27,7 +30,14 @@ export interface FleetNode {
     capacity_bytes: number;
     position: { lat: number; lon: number } | null;
     lost_count: number;
+    plan_expires_at: string | null;
+    details?: { free_bytes: number } | null;
   } | null;
+}
+
+export interface Kind {
+  name: string;
+  distinct: boolean;
 }
 
 export interface Area {
@@ -61,12 +71,13 @@ export interface RankedHeader {
   footprint?: { type: "LineString"; coordinates: Point[] } | { type: "Polygon"; coordinates: Point[][] };
   width_m?: number;
   captured_in_future?: boolean;
+  supersedes?: string[];
   superseded_by?: string[];
   value: number;
 }
 
 /** An entry of either list of an answer. */
-export type Observation = RankedHeader & { isPending: boolean };
+export type Observation = RankedHeader & { isPending: boolean; isDistinct: boolean };
 
 export type Query = { area: string } | { geometry: object };
 
@@ -91,7 +102,7 @@ export interface Answer {
 /** By path below `/v1`. */
 export interface Responses {
   status: Status;
-  fleet: { nodes: FleetNode[] };
+  fleet: { kinds: Kind[]; nodes: FleetNode[] };
   areas: { features: Area[] };
   schedule: Schedule;
   coverage: { newest_captured_at: Record<string, string> };
