@@ -3,11 +3,13 @@
 //! An observation *covers* the cell that contains its position, and every cell whose centre lies in its footprint.
 
 use bytes::{Buf, BufMut};
-use geo::{BoundingRect, LineString, Polygon};
+use geo::{Area, BoundingRect, Haversine, Length, LineString, Polygon};
 
 use crate::grid::{Cell, Coverage, Position, Region, Resolution, compute_coverage};
 use crate::observation::FieldError;
-use crate::shape::{Rasterizer, Shape, compute_distance_m, get_max_cell_radius_m, unwrap_longitudes};
+use crate::shape::{
+    METRES_PER_DEGREE, Rasterizer, Shape, compute_distance_m, get_max_cell_radius_m, unwrap_longitudes,
+};
 
 /// Headers travel to many robots, so an outline is small: this many vertices take 512 bytes.
 pub const MAX_OUTLINE_VERTEX_COUNT: usize = 64;
@@ -41,7 +43,7 @@ impl Outline {
     }
 
     /// Returns the line or the rings, with longitudes that continue across the antimeridian.
-    fn iter_unwrapped_paths(&self) -> impl Iterator<Item = LineString> {
+    pub(crate) fn iter_unwrapped_paths(&self) -> impl Iterator<Item = LineString> {
         let first_longitude = self.get_paths().iter().flatten().next().map_or(0.0, |vertex| vertex.lon());
         (self.get_paths().iter())
             .map(move |path| unwrap_longitudes(path.iter().map(|vertex| vertex.to_coord()), first_longitude))
@@ -144,6 +146,21 @@ impl Footprint<'_> {
         self.outline.map_or_else(|| Shape::from_disc(self.position.to_coord(), self.radius_m), Outline::to_shape)
     }
 
+    /// Returns about the area of the footprint. Where a line overlaps itself, the ground counts twice.
+    pub fn estimate_area_m2(&self) -> f64 {
+        let Some(outline) = self.outline else { return std::f64::consts::PI * self.radius_m * self.radius_m };
+        let mut paths = outline.iter_unwrapped_paths();
+        let path = paths.next().unwrap_or_else(LineString::empty);
+        let reach_m = outline.get_reach_m();
+        match outline {
+            Outline::Line { .. } => reach_m * (2.0 * Haversine.length(&path) + std::f64::consts::PI * reach_m),
+            Outline::Polygon { .. } => {
+                let square_degree_m2 = METRES_PER_DEGREE.powi(2) * self.position.lat().to_radians().cos();
+                Polygon::new(path, paths.collect()).unsigned_area() * square_degree_m2
+            }
+        }
+    }
+
     /// Returns the cells that the observation covers. They count in its value and in an answer's coverage.
     pub fn compute_covered_cells(&self, rasterizer: &mut Rasterizer) -> Coverage {
         if self.outline.is_none() && is_small_radius(self.radius_m, rasterizer.resolution()) {
@@ -179,9 +196,9 @@ impl Footprint<'_> {
     }
 }
 
-/// Up to about 1,000 cells, walking the rings around a disc's centre is faster than testing whole tiles.
+/// Up to about 100 cells, walking the rings around a disc's centre is faster than testing whole tiles.
 fn is_small_radius(radius_m: f64, resolution: Resolution) -> bool {
-    radius_m < 30.0 * resolution.edge_length_m()
+    radius_m < 9.0 * resolution.edge_length_m()
 }
 
 /// Returns how far a point of a footprint can be from the nearest centre of its touched cells. The point lies in a disc

@@ -9,7 +9,7 @@ use geo::{Coord, MultiPolygon};
 
 use crate::fleet::Area;
 use crate::footprint::{Footprint, get_search_margin_m};
-use crate::grid::{Cell, Coverage, Position, Region, Resolution, Tile};
+use crate::grid::{Cell, CellMask, Coverage, Position, Region, Resolution, Tile};
 use crate::route::Route;
 use crate::shape::{Rasterizer, Shape, get_max_tile_radius_m};
 
@@ -57,6 +57,15 @@ impl QueryArea {
         let mut region = route.compute_crossed_cells();
         region.insert_all(&area.inner_region);
         Self { region: Arc::new(region), ..area }
+    }
+
+    pub fn resolution(&self) -> Resolution {
+        self.resolution
+    }
+
+    pub fn estimate_memory_bytes(&self) -> usize {
+        let tile_count = self.inner_region.tiles.len() + self.region.tiles.len() + self.search_region.tiles.len();
+        self.shape.count_edges() * size_of::<geo::Line>() + tile_count * size_of::<(Tile, CellMask)>()
     }
 
     pub fn shape(&self) -> &Shape {

@@ -5,10 +5,13 @@
 //! lazy greedy selection gives the exact greedy order.
 //!
 //! Value decides the order. It decides membership only for kinds that are not distinct: without limits, every item of a
-//! distinct kind is listed, unless a listed item supersedes it.
+//! distinct kind is listed, unless a listed item supersedes it. An item of another kind is left out only if more valuable
+//! ones cover all its slots, and also all of the queried ground that its footprint covers.
 
 mod candidates;
 mod corrections;
+mod quotas;
+mod repeats;
 mod slots;
 
 use std::borrow::Borrow;
@@ -20,9 +23,11 @@ pub use self::candidates::Candidates;
 use self::candidates::{Candidate, Membership, Valued};
 pub use self::corrections::Correction;
 use self::corrections::Replacements;
+use self::quotas::SourceQuotas;
 use self::slots::SlotValues;
 use crate::Timestamp;
 use crate::fleet::Fleet;
+use crate::footprint::Footprint;
 use crate::grid::Region;
 use crate::item::Item;
 use crate::priority_queue::PriorityQueue;
@@ -30,7 +35,7 @@ use crate::value::KindId;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Selection {
-    /// The items of distinct kinds, and the others that are the most valuable of their kind in at least one cell.
+    /// The items of distinct kinds, and the others that are the most valuable of their kind in a cell or on some ground.
     #[default]
     Best,
     /// Those, followed by the redundant and the superseded items.
@@ -81,6 +86,8 @@ pub struct KindCoverage {
     pub pending_count: usize,
     /// Of the region's cells. Like the times, it ignores pending items.
     pub covered_cell_count: usize,
+    /// The share of the queried ground that lies in their footprints.
+    pub covered_share: f64,
     pub newest_at: Option<Timestamp>,
     pub oldest_at: Option<Timestamp>,
 }
@@ -98,6 +105,8 @@ pub struct Ranking {
 }
 
 /// Ranks those of `items` that cover a cell of `region`, one per id. Retracted items are left out.
+///
+/// An [`Item`] has no footprint, so this omits the scans that add only part of a cell, which have no value.
 pub fn rank_items(
     items: &[impl Borrow<Item>],
     region: &Region,
@@ -105,11 +114,11 @@ pub fn rank_items(
     query: &Query,
     now: Timestamp,
 ) -> Ranking {
-    let mut candidates = Candidates::new(region, fleet, query, now);
+    let mut candidates = Candidates::for_region(region, fleet, query, now);
     let mut id_prefixes = FxHashSet::default();
     for item in items.iter().map(Borrow::borrow) {
         if item.cells.overlaps(region) && id_prefixes.insert(item.id_prefix) {
-            candidates.add_item(item);
+            candidates.add_item(item, Footprint { position: item.position, radius_m: 0.0, outline: None });
         } else {
             candidates.skip_index();
         }
@@ -119,15 +128,24 @@ pub fn rank_items(
 
 /// `corrections` are those of unretracted successors that name one of the candidates.
 pub fn rank_candidates(mut candidates: Candidates, corrections: &[Correction]) -> Ranking {
-    let query = candidates.query;
     candidates.assign_memberships(corrections);
-    let coverage = candidates.compute_coverage();
+    Ranking { coverage: candidates.compute_coverage(), ..order_members(candidates, corrections) }
+}
 
+/// As [`rank_candidates`], without `coverage`.
+pub fn select_candidates(mut candidates: Candidates, corrections: &[Correction]) -> Ranking {
+    candidates.assign_memberships(corrections);
+    order_members(candidates, corrections)
+}
+
+fn order_members(mut candidates: Candidates, corrections: &[Correction]) -> Ranking {
+    let query = candidates.query;
     // Plain greedy would list a wide item first even if narrower ones then outdo it in every cell. Such a redundant item
     // competes only when the limits leave no room for all of those.
     let required = candidates.entries.iter().filter(|entry| entry.membership == Membership::Required);
     let required_bytes = required.clone().map(|entry| u64::from(entry.size_bytes)).sum();
-    let do_required_fit = query.is_within_limits(required.count(), required_bytes);
+    let do_required_fit = query.is_within_limits(required.clone().count(), required_bytes);
+    let quotas = (!do_required_fit).then(|| SourceQuotas::new(query, required));
     if do_required_fit && query.selection == Selection::Best {
         candidates.entries.retain(|entry| entry.membership != Membership::Redundant);
     }
@@ -136,7 +154,8 @@ pub fn rank_candidates(mut candidates: Candidates, corrections: &[Correction]) -
 
     let mut builder = RankingBuilder {
         candidates: &candidates,
-        ranking: Ranking { coverage, ..Ranking::default() },
+        ranking: Ranking::default(),
+        quotas,
         size_bytes: 0,
         is_listed: vec![false; candidates.count_indexes()],
         replacements: Replacements::new(corrections),
@@ -154,6 +173,8 @@ pub fn rank_candidates(mut candidates: Candidates, corrections: &[Correction]) -
 struct RankingBuilder<'a> {
     candidates: &'a Candidates<'a>,
     ranking: Ranking,
+    /// Present if the limits exclude a required candidate.
+    quotas: Option<SourceQuotas>,
     size_bytes: u64,
     /// By [`Candidate::index`].
     is_listed: Vec<bool>,
@@ -164,10 +185,14 @@ impl RankingBuilder<'_> {
     fn append_greedily(&mut self, is_competitor: impl Fn(Membership) -> bool) {
         let candidates = self.candidates;
         let mut slot_values = SlotValues::new(candidates.count_words());
-        let competitors = candidates.entries.iter().filter(|entry| is_competitor(entry.membership));
+        let competitors =
+            candidates.entries.iter().filter(|entry| is_competitor(entry.membership) && entry.cell_value > 0.0);
         let mut upper_bounds: PriorityQueue<_> = competitors.map(Candidate::with_own_value).collect();
         while !self.is_finished() {
             let evaluate = |Valued(upper_bound, candidate)| {
+                if self.quotas.as_ref().is_some_and(|quotas| !quotas.has_room(candidate)) {
+                    return None;
+                }
                 let words = candidates.get_words(candidate);
                 // Rounding can make the sum exceed its bound, which would break the descending order.
                 let gain = slot_values.compute_gain(words, candidate.cell_value, candidate.gain_rule).min(upper_bound);
@@ -214,6 +239,11 @@ impl RankingBuilder<'_> {
         let limit = query.limit.unwrap_or(usize::MAX);
         self.ranking.is_truncated |= pending.len() > limit;
         let to_ranked = |Valued(value, candidate)| RankedItem { index: candidate.index as usize, value };
+        if pending.len() > limit {
+            let limits = Query { limit: query.limit, ..Query::default() };
+            let mut quotas = SourceQuotas::new(&limits, pending.iter().map(|Valued(_, candidate)| *candidate));
+            pending.retain(|Valued(_, candidate)| quotas.try_take(candidate));
+        }
         self.ranking.pending = pending.into_iter().take(limit).map(to_ranked).collect();
     }
 
@@ -224,7 +254,9 @@ impl RankingBuilder<'_> {
     /// Returns false, and marks the ranking as truncated, if `candidate` exceeds the limits.
     fn try_append(&mut self, candidate: &Candidate, value: f64) -> bool {
         let size_bytes = self.size_bytes + u64::from(candidate.size_bytes);
-        if !self.candidates.query.is_within_limits(self.ranking.items.len() + 1, size_bytes) {
+        if !self.candidates.query.is_within_limits(self.ranking.items.len() + 1, size_bytes)
+            || self.quotas.as_mut().is_some_and(|quotas| !quotas.try_take(candidate))
+        {
             self.ranking.is_truncated = true;
             return false;
         }
@@ -239,4 +271,4 @@ impl RankingBuilder<'_> {
 }
 
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;

@@ -3,6 +3,7 @@
 use geo::{BoundingRect, Coord, LineString};
 
 use crate::Timestamp;
+use crate::footprint::Footprint;
 use crate::geometry::{MAX_BOUNDARY_CELL_COUNT, MAX_CELL_COUNT, get_cell_width_m};
 use crate::grid::{Cell, Position, Region, Resolution, get_max_radius_m};
 use crate::observation::FieldError;
@@ -103,12 +104,12 @@ impl Route {
         region
     }
 
-    /// Returns the point of the route that is nearest to an observation that matches it, whose footprint lies within
-    /// `radius_m` of `position`.
-    pub fn locate_observation(&self, position: Position, radius_m: f64) -> Option<RoutePoint> {
-        let max_distance_m = self.buffer_m + radius_m + 2.0 * get_max_cell_radius_m(self.resolution);
-        let LinePosition { edge_index, fraction } =
-            self.shape.find_nearest_position(position.to_coord(), max_distance_m)?;
+    /// Returns the first point at which the route, with its buffer, touches `footprint`. For an observation that matches
+    /// only by the cell of its position, it is the point nearest to that position.
+    pub fn locate_observation(&self, footprint: Footprint) -> Option<RoutePoint> {
+        let max_distance_m = self.buffer_m + 2.0 * get_max_cell_radius_m(self.resolution);
+        let LinePosition { edge_index, fraction } = (self.shape.find_first_contact(&footprint.to_shape()))
+            .or_else(|| self.shape.find_nearest_position(footprint.position.to_coord(), max_distance_m))?;
         let interpolate = |start: f64, end: f64| start + (end - start) * fraction;
         Some(RoutePoint {
             offset_m: interpolate(self.offsets_m[edge_index], self.offsets_m[edge_index + 1]),
@@ -168,9 +169,9 @@ mod tests {
     }
 
     #[test]
-    fn an_observation_is_located_by_distance_and_time() {
-        let position = Position::from_degrees(68.025, 10.0003).unwrap();
-        let point = create_route().locate_observation(position, 0.0).unwrap();
+    fn an_observation_beside_the_buffer_is_located_at_the_nearest_point() {
+        let position = Position::from_degrees(68.025, 10.001).unwrap();
+        let point = create_route().locate_observation(Footprint { position, radius_m: 0.0, outline: None }).unwrap();
         assert_eq!((point.offset_m.round(), point.passed_at), (2780.0, Some(HOUR_MS / 4)));
     }
 

@@ -4,13 +4,17 @@
 //! sphere of [`crate::grid::EARTH_RADIUS_M`]. A shape may cross the antimeridian: its longitudes then continue past 180
 //! or -180, and every other point is shifted by 360 degrees to the same side before a comparison.
 
+mod centres;
+pub mod cover;
 mod distance;
+mod quadtree;
 mod raster;
 
 use geo::{Coord, Intersects, Line, LineString, Polygon, Rect};
 
-pub use self::distance::compute_distance_m;
-use self::distance::{METRES_PER_DEGREE, Neighbourhood, find_nearest_point};
+pub use self::distance::{METRES_PER_DEGREE, compute_distance_m};
+use self::distance::{Neighbourhood, find_nearest_point};
+pub use self::quadtree::Figures;
 pub use self::raster::{Rasterizer, get_max_cell_radius_m, get_max_tile_radius_m};
 
 /// Shapes this close count as intersecting, because stored coordinates are rounded to about 1 cm.
@@ -37,7 +41,7 @@ struct Part {
 }
 
 /// A point on a line.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct LinePosition {
     pub edge_index: usize,
     /// From 0 at the edge's start to 1 at its end.
@@ -75,6 +79,10 @@ impl Shape {
         Self { reach_m: self.reach_m.max(radius_m), ..self }
     }
 
+    pub fn count_edges(&self) -> usize {
+        self.parts.iter().map(|part| part.edges.len()).sum()
+    }
+
     /// Returns whether the shapes share a point. It is fastest if `other` has the fewer edges.
     pub fn intersects(&self, other: &Self) -> bool {
         let distance_m = self.reach_m + other.reach_m + TOLERANCE_M;
@@ -93,16 +101,40 @@ impl Shape {
         }
     }
 
-    /// Returns the point of a line that is nearest to `point`; `None` only if that is further than `max_distance_m`.
+    /// Returns the first point of a line that is nearest to `point`; `None` only if that is further than `max_distance_m`.
     pub fn find_nearest_position(&self, point: Coord, max_distance_m: f64) -> Option<LinePosition> {
         let part = self.parts.first()?;
         let point = part.shift_point(point);
         let x_scale = point.y.to_radians().cos();
-        let near_edges = part.iter_edges_in(Neighbourhood::around_point(point, max_distance_m).bounds);
-        let nearest_points = near_edges.map(|(index, edge)| (index, find_nearest_point(edge, point, x_scale)));
-        let (edge_index, nearest) =
-            nearest_points.min_by(|left, right| left.1.squared_degrees.total_cmp(&right.1.squared_degrees))?;
-        Some(LinePosition { edge_index, fraction: nearest.fraction })
+        let mut position = None;
+        let mut min_distance_m = f64::INFINITY;
+        for (edge_index, edge) in part.iter_edges_in(Neighbourhood::around_point(point, max_distance_m).bounds) {
+            let nearest = find_nearest_point(edge, point, x_scale);
+            let distance_m = nearest.squared_degrees.sqrt() * METRES_PER_DEGREE;
+            if distance_m < min_distance_m - TOLERANCE_M {
+                min_distance_m = distance_m;
+                position = Some(LinePosition { edge_index, fraction: nearest.fraction });
+            }
+        }
+        position
+    }
+
+    /// Returns the first point of a line at which its width touches `other`, or `None` if the shapes do not intersect.
+    /// The result is never late, and at most a few centimetres early.
+    pub fn find_first_contact(&self, other: &Self) -> Option<LinePosition> {
+        let line = self.parts.first()?;
+        let distance_m = self.reach_m + other.reach_m + TOLERANCE_M;
+        let mut first: Option<LinePosition> = None;
+        for part in &other.parts {
+            let offset = line.shift_point(part.bounds.center()) - part.bounds.center();
+            if part.encloses_point(line.edges[0].start - offset) {
+                return Some(LinePosition::default());
+            }
+            for other_edge in part.edges.iter().map(|edge| Line::new(edge.start + offset, edge.end + offset)) {
+                first = line.find_earlier_contact(other_edge, distance_m, first).or(first);
+            }
+        }
+        first
     }
 }
 
@@ -176,13 +208,36 @@ impl Part {
         other.edges.iter().any(|other_edge| {
             let other_edge = Line::new(other_edge.start + offset, other_edge.end + offset);
             let neighbourhood = Neighbourhood::new(get_bounds(&other_edge), distance_m);
-            self.iter_edges_in(neighbourhood.bounds).any(|(_, edge)| {
-                neighbourhood.is_within(edge, other_edge.start, distance_m)
-                    || neighbourhood.is_within(edge, other_edge.end, distance_m)
-                    || neighbourhood.is_within(other_edge, edge.start, distance_m)
-                    || neighbourhood.is_within(other_edge, edge.end, distance_m)
-                    || edge.intersects(&other_edge)
-            })
+            let mut near_edges = self.iter_edges_in(neighbourhood.bounds);
+            near_edges.any(|(_, edge)| neighbourhood.are_edges_within(edge, other_edge, distance_m))
+        })
+    }
+
+    /// Returns the first point of this line that is within `distance_m` of `other_edge`, unless it comes after `limit`.
+    fn find_earlier_contact(
+        &self,
+        other_edge: Line,
+        distance_m: f64,
+        limit: Option<LinePosition>,
+    ) -> Option<LinePosition> {
+        let limit = limit.unwrap_or(LinePosition { edge_index: self.edges.len(), fraction: 0.0 });
+        let neighbourhood = Neighbourhood::new(get_bounds(&other_edge), distance_m);
+        let near_edges = self.iter_edges_in(neighbourhood.bounds);
+        near_edges.take_while(|(edge_index, _)| *edge_index <= limit.edge_index).find_map(|(edge_index, edge)| {
+            let has_contact_by = |fraction: f64| {
+                let prefix = Line::new(edge.start, edge.start + edge.delta() * fraction);
+                neighbourhood.are_edges_within(prefix, other_edge, distance_m)
+            };
+            let mut fractions = 0.0..if edge_index == limit.edge_index { limit.fraction } else { 1.0 };
+            if !has_contact_by(fractions.end) {
+                return None;
+            }
+            let length_m = (edge.dx() * neighbourhood.min_x_scale).hypot(edge.dy()) * METRES_PER_DEGREE;
+            while (fractions.end - fractions.start) * length_m > TOLERANCE_M {
+                let middle = f64::midpoint(fractions.start, fractions.end);
+                fractions = if has_contact_by(middle) { fractions.start..middle } else { middle..fractions.end };
+            }
+            Some(LinePosition { edge_index, fraction: fractions.start })
         })
     }
 }

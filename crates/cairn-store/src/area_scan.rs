@@ -6,6 +6,8 @@ use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::completeness::CompletenessMarks;
 use cairn_model::envelope::find_header_bytes;
+use cairn_model::fleet::Retractions;
+use cairn_model::footprint::Footprint;
 use cairn_model::grid::Tile;
 use cairn_model::item::Item;
 use cairn_model::observation::ObservationId;
@@ -19,22 +21,19 @@ use crate::headers::{HeaderArena, HeaderKey};
 use crate::index::corrections::{StoredCorrection, find_corrections};
 use crate::index::headers::{find_header_envelope, read_completeness};
 use crate::index::item_row::{ItemRow, decode_id_prefix, get_item_bytes};
-use crate::index::row::find_whole_rows;
-use crate::index::tiles::{Holding, decode_keys, list_search_keys};
+use crate::index::tiles::{Holding, list_search_keys};
 use crate::store::Store;
 
 /// Stepping over this many rows is faster than a new search of the table.
 const MAX_STEPPED_ROW_COUNT: i64 = 6;
-/// With more arrivals than this since a cursor, reading the area's rows is cheaper than reading the arrivals.
-const MAX_CHECKED_ARRIVAL_COUNT: usize = 10_000;
 
 /// The rows that a scan skips. The default skips none.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ScanFilter<'a> {
     /// The earliest `captured_at` to read.
     pub captured_since: Option<Timestamp>,
-    /// Reads only what arrived after this [`AreaScan::last_arrival`].
-    pub arrived_after: Option<u64>,
+    /// Those whose corrections do not count. The default is those of the store's fleet.
+    pub retractions: Option<&'a Retractions>,
     /// Payloads that count as deleted already, so that their headers are offered instead.
     pub deleted_payloads: Option<&'a AliasSet>,
 }
@@ -49,10 +48,10 @@ impl ScanFilter<'_> {
 pub struct ScannedRow {
     pub alias: Alias,
     pub holding: Holding,
-    id_prefix: u64,
-    arrival: i64,
+    pub(crate) id_prefix: u64,
+    pub(crate) arrival: i64,
     /// The row's unverified copy of the header.
-    header: Option<HeaderKey>,
+    pub(crate) header: Option<HeaderKey>,
 }
 
 #[derive(Default)]
@@ -65,6 +64,24 @@ pub struct AreaScan {
     pub completeness: CompletenessMarks,
     /// Whatever arrives after the scan has a higher number.
     pub last_arrival: u64,
+}
+
+impl AreaScan {
+    pub(crate) fn add_row(
+        &mut self,
+        snapshot: &Connection,
+        row: &ItemRow,
+        holding: Holding,
+        arrival: i64,
+    ) -> Result<()> {
+        let mut header = self.headers.insert(row.header());
+        if header.is_none() && holding == Holding::Header {
+            let envelope = find_header_envelope(snapshot, row.alias())?;
+            header = envelope.and_then(|envelope| self.headers.insert(find_header_bytes(&envelope)?));
+        }
+        self.rows.push(ScannedRow { alias: row.alias(), holding, id_prefix: row.id_prefix(), arrival, header });
+        Ok(())
+    }
 }
 
 /// The state of one scan.
@@ -81,16 +98,15 @@ struct Scanner<'a, F> {
     scan: AreaScan,
 }
 
-impl<F: FnMut(&Item, Holding) -> bool> Scanner<'_, F> {
+impl<F: FnMut(&Item, Footprint, Holding) -> bool> Scanner<'_, F> {
     fn scan_table(&mut self, holding: Holding, keys: &BTreeSet<Tile>) -> Result<()> {
         let mut statement = self.snapshot.prepare_cached(&format!(
-            "SELECT item, captured_at, arrival FROM {} WHERE tile = ? AND captured_at >= ? AND arrival > ?",
+            "SELECT item, captured_at, arrival FROM {} WHERE tile = ? AND captured_at >= ?",
             holding.get_table_name()
         ))?;
         let min_captured_at = self.filter.captured_since.unwrap_or(Timestamp::MIN);
-        let arrived_after = self.filter.arrived_after.map_or(0, to_arrival);
         for key in keys {
-            let mut rows = statement.query([key.0 as i64, min_captured_at, arrived_after])?;
+            let mut rows = statement.query([key.0 as i64, min_captured_at])?;
             while let Some(row) = rows.next()? {
                 self.scan_row(holding, row)?;
             }
@@ -109,33 +125,22 @@ impl<F: FnMut(&Item, Holding) -> bool> Scanner<'_, F> {
         if !self.decided_ids.insert(id_prefix) {
             return Ok(());
         }
-        let Some(item) = self.item_row.to_matching_item(self.model, &mut self.matcher)? else { return Ok(()) };
-        // The filter may have skipped the payload of this header.
-        let may_have_payload = holding == Holding::Header && self.filter.arrived_after.is_some();
-        if may_have_payload
-            && find_whole_rows(self.snapshot, id_prefix)?.iter().any(|row| !self.filter.is_deleted(row.location.alias))
-        {
+        let Some((item, outline)) = self.item_row.to_matching_item(self.model, &mut self.matcher)? else {
             return Ok(());
-        }
-        if (holding == Holding::Payload && self.filter.is_deleted(item.alias)) || !(self.accept_item)(&item, holding) {
+        };
+        let footprint =
+            Footprint { position: item.position, radius_m: self.item_row.get_radius_m(), outline: outline.as_ref() };
+        if (holding == Holding::Payload && self.filter.is_deleted(item.alias))
+            || !(self.accept_item)(&item, footprint, holding)
+        {
             self.decided_ids.remove(&id_prefix);
             return Ok(());
         }
-        let mut header = self.scan.headers.insert(self.item_row.header());
-        if header.is_none() && holding == Holding::Header {
-            let envelope = find_header_envelope(self.snapshot, item.alias)?;
-            header = envelope.and_then(|envelope| self.scan.headers.insert(find_header_bytes(&envelope)?));
-        }
-        self.scan.rows.push(ScannedRow { alias: item.alias, holding, id_prefix, arrival: row.get(2)?, header });
-        Ok(())
+        self.scan.add_row(self.snapshot, &self.item_row, holding, row.get(2)?)
     }
 }
 
-fn to_arrival(cursor: u64) -> i64 {
-    i64::try_from(cursor).unwrap_or(i64::MAX)
-}
-
-fn read_last_arrival(connection: &Connection) -> Result<u64> {
+pub(crate) fn read_last_arrival(connection: &Connection) -> Result<u64> {
     Ok(connection.prepare_cached("SELECT generation FROM state")?.query_row([], |row| row.get::<_, i64>(0))? as u64)
 }
 
@@ -146,10 +151,11 @@ impl Store {
         &self,
         area: &QueryArea,
         filter: ScanFilter<'_>,
-        mut accept_item: impl FnMut(&Item, Holding) -> bool,
+        mut accept_item: impl FnMut(&Item, Footprint, Holding) -> bool,
     ) -> Result<AreaScan> {
         let fleet = self.volume().get_fleet();
         let keys = list_search_keys(area.search_region(), fleet.model.resolution);
+        self.volume().removals.enable();
         self.read_index(|connection| {
             let snapshot = connection.unchecked_transaction()?;
             let mut scanner = Scanner {
@@ -166,7 +172,11 @@ impl Store {
             scanner.scan_table(Holding::Header, &keys)?;
             let id_prefixes = scanner.scan.rows.iter().map(|row| row.id_prefix);
             Ok(AreaScan {
-                corrections: find_corrections(&snapshot, id_prefixes, &fleet.retractions)?,
+                corrections: find_corrections(
+                    &snapshot,
+                    id_prefixes,
+                    filter.retractions.unwrap_or(&fleet.retractions),
+                )?,
                 completeness: read_completeness(&snapshot)?,
                 last_arrival: read_last_arrival(&snapshot)?,
                 ..scanner.scan
@@ -176,27 +186,8 @@ impl Store {
 
     /// Returns the current [`AreaScan::last_arrival`].
     pub fn read_last_arrival(&self) -> Result<u64> {
+        self.volume().removals.enable();
         self.read_index(read_last_arrival)
-    }
-
-    /// Returns a later cursor if nothing has arrived near `area` after `cursor`, and `None` if something may have. The
-    /// cost follows the arrivals since `cursor`, not the area's history.
-    pub fn skip_distant_arrivals(&self, area: &QueryArea, cursor: u64) -> Result<Option<u64>> {
-        let keys = list_search_keys(area.search_region(), self.volume().get_fleet().model.resolution);
-        self.read_index(|connection| {
-            let snapshot = connection.unchecked_transaction()?;
-            let mut statement = snapshot.prepare_cached(
-                "SELECT all_tiles FROM payloads WHERE arrival > ?1 UNION ALL SELECT all_tiles FROM headers WHERE arrival > ?1",
-            )?;
-            let mut rows = statement.query([to_arrival(cursor)])?;
-            for _ in 0..MAX_CHECKED_ARRIVAL_COUNT {
-                let Some(row) = rows.next()? else { return read_last_arrival(&snapshot).map(Some) };
-                if decode_keys(row.get_ref(0)?.as_blob().unwrap_or_default()).any(|key| keys.contains(&key)) {
-                    break;
-                }
-            }
-            Ok(None)
-        })
     }
 
     /// Returns the corrections of `ids` by unretracted payloads and headers that are held here, sorted.
@@ -222,6 +213,9 @@ impl Store {
             if key.is_none() && scanned.holding == Holding::Payload {
                 unread.push((scanned, key));
             }
+        }
+        if unread.is_empty() {
+            return Ok(indexes.iter().map(|index| keys[*index]).collect());
         }
         let mut insert_header = |envelope: &[u8], id_prefix| {
             headers.insert(find_header_bytes(envelope)?).filter(|key| headers.verify_header(*key, id_prefix))

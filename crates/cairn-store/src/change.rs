@@ -78,7 +78,9 @@ impl Group<'_, '_> {
         match change {
             Change::Write(write) => self.apply_write(write),
             Change::Transaction(transaction) => self.apply_transaction(transaction),
-            Change::Headers(change) => apply_header_change(self.index, change).map(|()| Ok(Outcome::default())),
+            Change::Headers(change) => {
+                apply_header_change(self.index, change, &self.volume.removals).map(|()| Ok(Outcome::default()))
+            }
             Change::Quarantine(row) => self.apply_quarantine(row),
             Change::Packs(change) => change(self).map(|()| Ok(Outcome::default())),
         }
@@ -162,6 +164,7 @@ impl Group<'_, '_> {
         }
         for alias in transaction.deletions.iter() {
             if let Some(row) = find_row(index.connection, alias)? {
+                self.volume.record_payload_removal(index, &row);
                 index.delete_payload(&row)?;
                 index.insert_tombstone(&row.location)?;
                 self.effects.push(Effect::Deleted(row));
@@ -183,6 +186,7 @@ impl Group<'_, '_> {
         let was_in_custody = self.index.find_in_custody(&AliasSet::from_iter([location.alias]))?.is_some();
         let is_sole_copy = was_in_custody && self.volume.directory.profile.has_sole_copies;
         tracing::error!(alias = %location.alias, was_in_custody, "removing a payload that failed verification");
+        self.volume.record_payload_removal(self.index, row);
         self.index.delete_payload(row)?;
         if is_sole_copy {
             insert_loss(self.index.connection, &LostPayload { alias: location.alias, id_prefix: Some(row.id_prefix) })?;

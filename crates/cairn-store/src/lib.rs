@@ -11,6 +11,7 @@
 mod area_scan;
 mod capacity;
 mod change;
+mod change_scan;
 mod chunking;
 mod committer;
 mod config;
@@ -31,6 +32,7 @@ mod quarantine;
 mod record;
 mod recovery;
 mod region;
+mod removal_log;
 mod repair;
 mod scrub;
 mod segments;
@@ -43,6 +45,7 @@ mod zero_fill;
 
 pub use area_scan::{AreaScan, ScanFilter, ScannedRow};
 pub use capacity::Capacity;
+pub use change_scan::{ChangeCandidate, ChangeRequest, ChangeScan, WatchedArea};
 pub use chunking::PayloadHasher;
 pub use config::{DurableStep, FaultInjector, Notice, ReadFaultInjector, StoreConfig};
 pub use error::StoreError;

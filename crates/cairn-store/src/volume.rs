@@ -18,6 +18,7 @@ use crate::directory::Directory;
 use crate::error::{Result, StoreError};
 use crate::packs::PackReader;
 use crate::record::{Location, Records};
+use crate::removal_log::RemovalLog;
 use crate::space::Allocator;
 use crate::zero_fill::ZeroFill;
 
@@ -45,6 +46,7 @@ pub struct Volume {
     pub pack_reader: OnceLock<Arc<dyn PackReader>>,
     /// The id prefixes of sole copies whose last read failed with a media error.
     pub unreadable: Mutex<BTreeMap<Alias, u64>>,
+    pub removals: RemovalLog,
     space_freed: Condvar,
     freed_count: AtomicU64,
     /// Records whose hole could not be punched. They count against the quota until it can.
@@ -99,6 +101,7 @@ impl Volume {
             capacity: CapacityMeter::new(config),
             pack_reader: OnceLock::new(),
             unreadable: Mutex::default(),
+            removals: RemovalLog::default(),
             space_freed: Condvar::new(),
             freed_count: AtomicU64::new(0),
             unpunched: Mutex::default(),

@@ -40,8 +40,8 @@ class Client:
     the first failure. `ca_certificate` is a PEM file to trust for an https `url`, in place of the system's
     certificates.
 
-    The client's `timeout_s` bounds each wait within one attempt. Every method also takes a `timeout_s`, which bounds that
-    whole call, retries included.
+    The client's `timeout_s` bounds each wait within one attempt. Every method also takes a `timeout_s`, which bounds
+    that whole call, retries included.
     """
 
     def __init__(

@@ -1,6 +1,6 @@
 //! Queries of an area, and their answers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -12,7 +12,7 @@ use crate::{Feature, GeoJsonType, Header};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Select {
-    /// Every observation of a distinct kind, and the others that are the most valuable of their kind in a cell.
+    /// Every observation of a distinct kind, and the others that are the most valuable of their kind on some ground.
     #[default]
     Best,
     /// Those, followed by the redundant and the superseded observations.
@@ -78,7 +78,7 @@ impl QueryRequest {
     }
 }
 
-/// Exactly one of `area`, `geometry` and `route` is required. They, `kinds` and `since` are as in a query.
+/// Exactly one of `area`, `geometry` and `route` is required. They, `kinds`, `since` and `select` are as in a query.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct WatchRequest {
@@ -88,32 +88,45 @@ pub struct WatchRequest {
     pub route: Option<Route>,
     pub kinds: Option<Vec<String>>,
     pub since: Option<Timestamp>,
+    pub select: Option<Select>,
     /// The `cursor` of an earlier answer or watch from the same node. By default the watch starts now.
     pub cursor: Option<String>,
-    /// How long to wait for an arrival, from 0 to 50. Default 25.
+    /// How long to wait for a change, from 0 to 50. Default 25.
     pub timeout_s: Option<f64>,
 }
 
 impl WatchRequest {
-    /// Returns the request for what arrives after `answer`, which is the answer to `query`.
+    /// Returns the request for the changes of `answer`, which is the answer to `query`.
     pub fn after_answer(query: &QueryRequest, answer: &Answer) -> Self {
-        let QueryRequest { area, geometry, route, kinds, since, .. } = query.clone();
-        Self { area, geometry, route, kinds, since, cursor: Some(answer.cursor.clone()), timeout_s: None }
+        let QueryRequest { area, geometry, route, kinds, since, select, .. } = query.clone();
+        Self { area, geometry, route, kinds, since, select, cursor: Some(answer.cursor.clone()), timeout_s: None }
     }
 }
 
-/// A GeoJSON FeatureCollection of what has arrived in an area since a cursor. Both lists are empty after a timeout.
+/// A GeoJSON FeatureCollection of the changes of an answer since a cursor. Its lists are empty after a timeout.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Arrivals {
     pub r#type: GeoJsonType,
-    /// More than 200,000 arrived, and some are not listed.
+    /// The answer of a reset has more than 200,000 entries, and some are not listed.
     pub truncated: bool,
-    /// Continues the watch after these arrivals.
+    /// Continues the watch after these changes.
     pub cursor: String,
-    /// The payloads that arrived. Each `value` is relative to the others of this list.
+    /// `features` and `pending` are the whole answer, and every earlier entry is void. It follows a restart, for example.
+    pub reset: bool,
+    /// The ids that have left the answer: retracted, superseded, evicted, or made redundant.
+    pub removed: Vec<String>,
+    /// The new and changed entries of the answer's `features`. Each replaces the entry with its id in either list. Its
+    /// `value` takes only nearby changes into account.
     pub features: Vec<Feature<RankedHeader>>,
-    /// The headers that arrived without their payloads.
+    /// The same for `pending`.
     pub pending: Vec<Feature<RankedHeader>>,
+}
+
+impl Arrivals {
+    /// Returns false after a timeout.
+    pub fn has_changes(&self) -> bool {
+        self.reset || !(self.removed.is_empty() && self.features.is_empty() && self.pending.is_empty())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -129,7 +142,7 @@ pub struct RankedHeader {
     /// The ids of the unretracted observations, known to this node, that correct this one.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub superseded_by: Vec<String>,
-    /// For a `route`: the distance along it to the point that is nearest to the observation's position.
+    /// For a `route`: the distance along it to the first point at which its buffer touches the footprint.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub route_offset_m: Option<f64>,
     /// For a `route` with `times`: when the robot passes that point.
@@ -140,13 +153,15 @@ pub struct RankedHeader {
 /// What the node holds of one kind, whatever `limit` and `max_bytes` are. Ground that is not covered is unknown, not safe.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct KindCoverage {
+    /// No observation of this kind makes another redundant, and its headers travel ahead of its payloads.
+    pub distinct: bool,
     /// The length that `features` would have without the limits.
     pub observation_count: usize,
     /// The same for `pending`. The cells and ages below count only payloads on board.
     #[serde(default)]
     pub pending_count: usize,
     pub covered_cell_count: usize,
-    /// The share of the area's cells, from 0 to 1.
+    /// The share of the queried ground that lies in their footprints, from 0 to 1, with a standard error below 0.01.
     pub covered_share: f64,
     pub newest_age_s: Option<f64>,
     pub oldest_age_s: Option<f64>,
@@ -174,7 +189,7 @@ pub struct Answer {
     pub last_contact_at: Option<Timestamp>,
     /// The start of the next scheduled contact.
     pub next_contact_at: Option<Timestamp>,
-    /// A watch with this cursor lists what arrives after this answer.
+    /// A watch with this cursor reports the changes of this answer.
     #[serde(default)]
     pub cursor: String,
     /// The observations whose payloads are on board.
@@ -182,6 +197,30 @@ pub struct Answer {
     /// The observations of which only the header is on board.
     #[serde(default)]
     pub pending: Vec<Feature<RankedHeader>>,
+}
+
+impl Answer {
+    /// Returns what a map should show: the entries of both lists, except those that a correction has replaced. A
+    /// correction that is dated in the future replaces nothing.
+    pub fn iter_current(&self) -> impl Iterator<Item = &RankedHeader> {
+        let entries = self.features.iter().chain(&self.pending).map(|feature| &feature.properties);
+        let future_ids: BTreeSet<_> =
+            entries.clone().filter(|entry| entry.captured_in_future).map(|entry| &entry.header.id).collect();
+        entries.filter(move |entry| entry.superseded_by.iter().all(|id| future_ids.contains(id)))
+    }
+
+    /// Updates `features`, `pending` and `cursor` from a watch. The lists lose their order, and `coverage` stays.
+    pub fn apply_changes(&mut self, changes: Arrivals) {
+        let changed_ids = changes.features.iter().chain(&changes.pending).map(|feature| &feature.id);
+        let void_ids: BTreeSet<_> = changed_ids.chain(&changes.removed).collect();
+        for list in [&mut self.features, &mut self.pending] {
+            list.retain(|feature| !changes.reset && !void_ids.contains(&feature.id));
+        }
+        self.features.extend(changes.features);
+        self.pending.extend(changes.pending);
+        self.truncated |= changes.truncated;
+        self.cursor = changes.cursor;
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -1,4 +1,6 @@
-//! Compares matching and cell cover with a brute-force computation, which uses only the `geo` and `h3o` libraries.
+//! Compares matching, cover and route offsets with a brute-force computation, which uses only `geo` and `h3o`.
+
+mod ground;
 
 use std::collections::BTreeSet;
 
@@ -27,6 +29,19 @@ struct Ground {
     paths: Vec<LineString>,
     is_filled: bool,
     reach_m: f64,
+}
+
+impl Ground {
+    fn to_route(&self) -> Route {
+        Route::new(self.paths[0].clone(), self.reach_m, None, RESOLUTION).unwrap()
+    }
+
+    fn to_query_area(&self) -> QueryArea {
+        if !self.is_filled {
+            return QueryArea::from_route(&self.to_route(), RESOLUTION);
+        }
+        QueryArea::from_geometry(&Polygon::new(self.paths[0].clone(), self.paths[1..].to_vec()).into(), RESOLUTION)
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -184,16 +199,7 @@ proptest! {
         let origin = Coord::from(origin);
         let area_centre = Position::from_coord(origin);
         let area_ground = area_drawing.to_ground(area_centre, origin);
-        let area = match &area_drawing {
-            Drawing::Polygon { .. } => {
-                let polygon = Polygon::new(area_ground.paths[0].clone(), area_ground.paths[1..].to_vec());
-                QueryArea::from_geometry(&polygon.into(), RESOLUTION)
-            }
-            _ => {
-                let route = Route::new(area_ground.paths[0].clone(), area_ground.reach_m, None, RESOLUTION).unwrap();
-                QueryArea::from_route(&route, RESOLUTION)
-            }
-        };
+        let area = area_ground.to_query_area();
         let origin_cell = LatLng::new(origin.y, origin.x).unwrap().to_cell(RESOLUTION);
         let centres: Vec<_> = (origin_cell.grid_disk::<Vec<_>>(55).into_iter().map(|cell| Cell(cell.into())))
             .map(|cell| (cell, project_point(cell.get_centre().unwrap(), origin)))

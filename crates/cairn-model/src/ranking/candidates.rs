@@ -6,21 +6,26 @@ use std::ops::Range;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::corrections::{Correction, Replacements};
+use super::repeats::{Extent, discount_repeats};
 use super::slots::SlotWord;
 use super::{KindCoverage, Query, Selection};
 use crate::Timestamp;
 use crate::clock::is_in_future;
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, NodeId};
+use crate::footprint::Footprint;
 use crate::grid::{Cell, CellMask, Region, Tile};
 use crate::item::Item;
+use crate::query_area::QueryArea;
+use crate::shape::cover::{GroundSample, StackedFootprint, mark_visible};
+use crate::shape::{Figures, Shape};
 use crate::value::{GainRule, KindId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Membership {
     /// Every answer lists it unless a limit excludes it: it is of a distinct kind, corrects another observation, is
-    /// dated in the future, or is the most valuable item in a slot.
+    /// dated in the future, or is the most valuable item in a slot or on some of the queried ground.
     Required,
-    /// More valuable items cover all its slots.
+    /// More valuable items cover all its slots and all its ground.
     Redundant,
     /// Another candidate, whose payload is held, corrects it.
     Superseded,
@@ -35,6 +40,7 @@ pub struct Candidate {
     /// Its age is unknown, so it makes no other item redundant or superseded.
     pub is_in_future: bool,
     pub kind: Option<KindId>,
+    pub source: NodeId,
     pub size_bytes: u32,
     pub cell_value: f64,
     pub gain_rule: GainRule,
@@ -46,11 +52,23 @@ pub struct Candidate {
     own_value: f64,
     /// Its part of [`Candidates::words`].
     word_range: Range<u32>,
+    /// Its footprint in [`Ground::figures`].
+    figure_index: u32,
 }
 
 impl Candidate {
     pub fn with_own_value(&self) -> Valued<'_> {
         Valued(self.own_value, self)
+    }
+
+    /// Orders by value per cell. Of equally valuable candidates, the wider one is greater.
+    pub fn compare_per_cell(&self, other: &Self) -> Ordering {
+        self.cell_value.total_cmp(&other.cell_value).then_with(|| self.with_own_value().cmp(&other.with_own_value()))
+    }
+
+    pub fn scale_value(&mut self, factor: f64) {
+        self.cell_value *= factor;
+        self.own_value *= factor;
     }
 }
 
@@ -86,13 +104,22 @@ struct TileSlots {
     first_word_index: Option<u32>,
 }
 
+/// The queried ground, with the footprints of [`Candidates::entries`].
+struct Ground<'a> {
+    shape: &'a Shape,
+    figures: Figures,
+}
+
 /// Takes items one at a time, so that a caller need not keep them. Each addition takes the next index, from 0.
 pub struct Candidates<'a> {
     region: &'a Region,
+    /// `None` if only cells are known.
+    ground: Option<Ground<'a>>,
     pub(super) fleet: &'a Fleet,
     pub(super) query: &'a Query,
     now: Timestamp,
-    index_count: u32,
+    /// By [`Candidate::index`].
+    extents: Vec<Extent>,
     /// The items whose payloads are held.
     pub(super) entries: Vec<Candidate>,
     /// The items of which only the header is held. They have no words.
@@ -104,13 +131,20 @@ pub struct Candidates<'a> {
 }
 
 impl<'a> Candidates<'a> {
-    pub fn new(region: &'a Region, fleet: &'a Fleet, query: &'a Query, now: Timestamp) -> Self {
+    pub fn for_area(area: &'a QueryArea, fleet: &'a Fleet, query: &'a Query, now: Timestamp) -> Self {
+        let ground = Ground { shape: area.shape(), figures: Figures::new(area.shape()) };
+        Self { ground: Some(ground), ..Self::for_region(area.region(), fleet, query, now) }
+    }
+
+    /// Cells alone then decide which items are redundant, and every `covered_share` is 0.
+    pub(super) fn for_region(region: &'a Region, fleet: &'a Fleet, query: &'a Query, now: Timestamp) -> Self {
         Self {
             region,
             fleet,
             query,
             now,
-            index_count: 0,
+            ground: None,
+            extents: Vec::new(),
             entries: Vec::new(),
             pending: Vec::new(),
             words: Vec::new(),
@@ -121,26 +155,39 @@ impl<'a> Candidates<'a> {
 
     /// Adds an item whose payload is held and whose footprint matches the queried ground, once per id. If it covers no
     /// cell of the region, it is ranked by the cell of its position. A filtered or retracted item only takes an index.
-    pub fn add_item(&mut self, item: &Item) {
-        let candidate = self.build_candidate(item);
-        self.entries.extend(candidate);
+    pub fn add_item(&mut self, item: &Item, footprint: Footprint) {
+        let Some(mut candidate) = self.build_candidate(item, footprint) else { return };
+        if let Some(Ground { figures, .. }) = &mut self.ground {
+            candidate.figure_index = match footprint.outline {
+                Some(outline) => figures.add_shape(&outline.to_shape()),
+                None => figures.add_disc(footprint.position.to_coord(), footprint.radius_m),
+            };
+        }
+        // Wide footprints that contain the whole region share one copy of its words.
+        if let Some(previous) = self.entries.last()
+            && self.get_words(previous) == self.get_words(&candidate)
+        {
+            self.words.truncate(candidate.word_range.start as usize);
+            candidate.word_range = previous.word_range.clone();
+        }
+        self.entries.push(candidate);
     }
 
     /// As [`Self::add_item`], for an item of which the header is held. It is ignored if its payload is added too.
-    pub fn add_header(&mut self, item: &Item) {
+    pub fn add_header(&mut self, item: &Item, footprint: Footprint) {
         let word_length = self.words.len();
-        let candidate = self.build_candidate(item);
+        let candidate = self.build_candidate(item, footprint);
         self.words.truncate(word_length);
         self.pending.extend(candidate.map(|candidate| Candidate { word_range: 0..0, ..candidate }));
     }
 
-    pub(super) fn skip_index(&mut self) {
-        self.index_count += 1;
+    pub fn skip_index(&mut self) {
+        self.extents.push(Extent::default());
     }
 
-    fn build_candidate(&mut self, item: &Item) -> Option<Candidate> {
-        let index = self.index_count;
-        self.index_count += 1;
+    fn build_candidate(&mut self, item: &Item, footprint: Footprint) -> Option<Candidate> {
+        let index = self.extents.len() as u32;
+        self.extents.push(Extent::new(footprint));
         if !self.query.matches_item(item) || self.fleet.retractions.contains(item) {
             return None;
         }
@@ -167,6 +214,7 @@ impl<'a> Candidates<'a> {
             captured_at: item.captured_at,
             is_in_future,
             kind: item.kind,
+            source: item.alias.stream.source(),
             size_bytes: item.size_bytes,
             cell_value,
             gain_rule,
@@ -174,6 +222,7 @@ impl<'a> Candidates<'a> {
             covers_region,
             own_value: f64::from(slot_count) * cell_value,
             word_range: start as u32..self.words.len() as u32,
+            figure_index: 0,
         })
     }
 
@@ -194,7 +243,7 @@ impl<'a> Candidates<'a> {
     }
 
     pub(super) fn count_indexes(&self) -> usize {
-        self.index_count as usize
+        self.extents.len()
     }
 
     pub(super) fn count_words(&self) -> usize {
@@ -205,7 +254,7 @@ impl<'a> Candidates<'a> {
         &self.words[candidate.word_range.start as usize..candidate.word_range.end as usize]
     }
 
-    /// Sets each candidate's `membership`, and drops the headers whose payloads are held.
+    /// Sets each candidate's `membership` and final value, and drops the headers whose payloads are held.
     pub(super) fn assign_memberships(&mut self, corrections: &[Correction]) {
         if !self.pending.is_empty() {
             let held: FxHashSet<_> = self.entries.iter().map(|entry| entry.id_prefix).collect();
@@ -221,12 +270,14 @@ impl<'a> Candidates<'a> {
                 entry.membership = Membership::Superseded;
             }
         }
-        self.require_slot_maxima();
+        self.require_maxima();
+        discount_repeats(&mut self.entries, &self.extents);
+        discount_repeats(&mut self.pending, &self.extents);
     }
 
-    /// Visits the items of the kinds that are not distinct from the most valuable: each that covers a new slot is its
-    /// maximum. Of equally valuable items, the wider one goes first.
-    fn require_slot_maxima(&mut self) {
+    /// Visits the items of the kinds that are not distinct from the most valuable: each that covers a new slot or new
+    /// ground is the maximum there.
+    fn require_maxima(&mut self) {
         let can_be_maximum = |entry: &Candidate| {
             entry.cell_value > 0.0
                 && !entry.is_in_future
@@ -236,14 +287,21 @@ impl<'a> Candidates<'a> {
         let entries = self.entries.iter().enumerate().filter(|(_, entry)| can_be_maximum(entry));
         let mut order: Vec<_> = entries.map(|(index, entry)| (entry.cell_value, index)).collect();
         order.sort_unstable_by(|left, right| {
-            let get_tie_key = |index: usize| self.entries[index].with_own_value();
-            right.0.total_cmp(&left.0).then_with(|| get_tie_key(right.1).cmp(&get_tie_key(left.1)))
+            right.0.total_cmp(&left.0).then_with(|| self.entries[right.1].compare_per_cell(&self.entries[left.1]))
         });
         let mut covered_bits = vec![0; self.count_words()];
-        for (_, index) in order {
-            if cover_slots(&mut covered_bits, self.get_words(&self.entries[index])) > 0 {
-                self.entries[index].membership = Membership::Required;
-            }
+        let stack_footprint = |(_, index): &(f64, usize)| {
+            let entry = &self.entries[*index];
+            let is_slot_maximum = cover_slots(&mut covered_bits, self.get_words(entry)) > 0;
+            let is_visible = is_slot_maximum || entry.membership == Membership::Required;
+            StackedFootprint { figure_index: entry.figure_index, is_visible }
+        };
+        let mut footprints: Vec<_> = order.iter().map(stack_footprint).collect();
+        if let Some(ground) = &self.ground {
+            mark_visible(&ground.figures, &mut footprints);
+        }
+        for ((_, index), _) in order.into_iter().zip(footprints).filter(|(_, footprint)| footprint.is_visible) {
+            self.entries[index].membership = Membership::Required;
         }
     }
 
@@ -254,16 +312,19 @@ impl<'a> Candidates<'a> {
             item_count: 0,
             pending_count: 0,
             covered_cell_count: 0,
+            covered_share: 0.0,
             newest_at: None,
             oldest_at: None,
         };
         let mut by_kind: Vec<_> = (0..self.fleet.model.kinds.len() as u8).map(KindId).map(create_coverage).collect();
+        let mut figures_by_kind = vec![Vec::new(); by_kind.len()];
         let lists_all = self.query.selection == Selection::All;
         let mut covered_bits = vec![0; self.count_words()];
         for entry in self.entries.iter().filter(|entry| lists_all || entry.membership == Membership::Required) {
             let Some(kind) = entry.kind else { continue };
             let coverage = &mut by_kind[usize::from(kind.0)];
             coverage.item_count += 1;
+            figures_by_kind[usize::from(kind.0)].push(entry.figure_index);
             if entry.covers_region {
                 coverage.covered_cell_count += cover_slots(&mut covered_bits, self.get_words(entry));
             }
@@ -274,6 +335,12 @@ impl<'a> Candidates<'a> {
         }
         let pending = self.pending.iter().filter(|entry| lists_all || entry.membership != Membership::Superseded);
         pending.filter_map(|entry| entry.kind).for_each(|kind| by_kind[usize::from(kind.0)].pending_count += 1);
+        if let Some(Ground { shape, figures }) = self.ground.as_ref().filter(|_| !self.entries.is_empty()) {
+            let sample = GroundSample::new(shape, figures);
+            for (coverage, indexes) in by_kind.iter_mut().zip(figures_by_kind) {
+                coverage.covered_share = sample.measure_share(figures, &indexes);
+            }
+        }
         by_kind.retain(|coverage| self.query.includes_kind(Some(coverage.kind)));
         by_kind
     }

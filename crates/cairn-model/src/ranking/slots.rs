@@ -6,7 +6,7 @@ use crate::grid::iter_bits;
 use crate::value::GainRule;
 
 /// The slots that an item covers in one word. It is packed, because 3,000 wide items have over a million of them.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 #[repr(C, packed(4))]
 pub struct SlotWord {
     pub index: u32,

@@ -12,7 +12,7 @@ const NOW: Timestamp = 1_800_000_000_000;
 const HALF_LIFE_MS: i64 = 3_600_000;
 const REGION_CELL_COUNT: usize = 12;
 
-fn make_fleet() -> Fleet {
+pub(crate) fn make_fleet() -> Fleet {
     let kinds = [("scan", 1.0), ("hole", 8.0)]
         .map(|(name, weight)| Kind::new(name, weight, 3600.0).with_overrides(Some(name == "hole"), None));
     let model = ValueModel { resolution: Resolution::Ten, kinds: kinds.into() };
@@ -121,17 +121,20 @@ fn coverage_counts_very_old_items_and_lists_absent_kinds() {
     assert_eq!((holes.item_count, holes.covered_cell_count, holes.newest_at), (0, 0, None));
 }
 
+/// Holes are 11 m apart, so that none repeats another.
 fn make_hole(id: u32, cell_indexes: Range<usize>, half_life_count: i64) -> Item {
-    Item { kind: Some(KindId(1)), ..make_item(id, cell_indexes, half_life_count) }
+    let position = Position { lat_e7: 1000 * id as i32, lon_e7: 0 };
+    Item { kind: Some(KindId(1)), position, ..make_item(id, cell_indexes, half_life_count) }
 }
 
 /// Ranks `items`, and then `headers` under the following indexes. A correction is a predecessor's and a successor's id.
 fn rank_with_corrections(items: &[Item], headers: &[Item], corrections: &[(u64, u64)], query: Query) -> Ranking {
     let fleet = make_fleet();
     let region = list_cells().into_iter().take(REGION_CELL_COUNT).collect();
-    let mut candidates = Candidates::new(&region, &fleet, &query, NOW);
-    items.iter().for_each(|item| candidates.add_item(item));
-    headers.iter().for_each(|item| candidates.add_header(item));
+    let mut candidates = Candidates::for_region(&region, &fleet, &query, NOW);
+    let get_footprint = |item: &Item| Footprint { position: item.position, radius_m: 0.0, outline: None };
+    items.iter().for_each(|item| candidates.add_item(item, get_footprint(item)));
+    headers.iter().for_each(|item| candidates.add_header(item, get_footprint(item)));
     let corrections = corrections.iter().map(|&(predecessor, successor)| Correction { predecessor, successor });
     rank_candidates(candidates, &corrections.collect::<Vec<_>>())
 }
@@ -150,6 +153,53 @@ fn distinct_items_of_one_cell_are_all_listed() {
     let mut fleet = make_fleet();
     fleet.model.kinds[1].weight = 0.0;
     assert_eq!(run_query(&items, &fleet, Query::default()).items.len(), 4);
+}
+
+#[test]
+fn repeated_reports_of_one_hole_rank_below_much_older_holes_of_the_same_cell() {
+    let build_report = |id: u32| {
+        let position = Position { lat_e7: 12_000 + 5 * id as i32, lon_e7: 100 };
+        Item { position, captured_at: NOW - i64::from(id), ..make_hole(id, 0..1, 0) }
+    };
+    let items: Vec<_> = (0..5).map(|id| make_hole(id, 0..1, 30)).chain((5..35).map(build_report)).collect();
+    let query = Query { limit: Some(10), ..Query::default() };
+    for listed in [
+        rank_with_corrections(&items, &[], &[], query.clone()).items,
+        rank_with_corrections(&[], &items, &[], query).pending,
+    ] {
+        assert_eq!(listed[0], RankedItem { index: 5, value: make_fleet().model.compute_value(&items[5], NOW) });
+        assert!((0..5).all(|index| list_indexes(&listed).contains(&index)), "{listed:?}");
+    }
+    assert_eq!(run_query(&items, &make_fleet(), Query::default()).items.len(), items.len());
+}
+
+#[test]
+fn the_newest_report_of_some_ground_is_no_repeat() {
+    let build_report =
+        |id, age, importance| Item { position: Position::default(), importance, ..make_hole(id, 0..1, age) };
+    let items: Vec<_> =
+        [build_report(0, 0, 0.2)].into_iter().chain((1..30).map(|id| build_report(id, 1, 1.0))).collect();
+    assert_eq!(run_query(&items, &make_fleet(), Query::default()).items[1].index, 0);
+}
+
+#[test]
+fn one_source_takes_at_most_half_of_a_limit_that_others_need() {
+    let other_stream = StreamId(1 << 48);
+    let build_other = |id| Item { alias: Alias { stream: other_stream, sequence: id }, ..make_hole(id, 0..1, 9) };
+    let items: Vec<_> = (0..6).map(build_other).chain((6..100).map(|id| make_hole(id, 0..12, 0))).collect();
+    for (limit, expected_other_count) in [(1, 0), (2, 1), (9, 4), (12, 6), (50, 6)] {
+        let by_count = Query { limit: Some(limit), ..Query::default() };
+        let by_bytes = Query { max_bytes: Some(100 * limit as u64), ..Query::default() };
+        for listed in [
+            rank_with_corrections(&items, &[], &[], by_count.clone()).items,
+            rank_with_corrections(&items, &[], &[], by_bytes).items,
+            rank_with_corrections(&[], &items, &[], by_count).pending,
+        ] {
+            let other_count = listed.iter().filter(|ranked| ranked.index < 6).count();
+            assert_eq!((listed.len(), other_count), (limit, expected_other_count));
+            assert!(listed.is_sorted_by(|first, second| first.value >= second.value));
+        }
+    }
 }
 
 #[test]

@@ -3,7 +3,7 @@
 //! Trigonometry is slow, so a distance is first bounded on a flat map, on which a degree of longitude has a fixed
 //! length. Only a point that the bounds cannot decide gets the exact distance.
 
-use geo::{Coord, Line, Rect};
+use geo::{Coord, Intersects, Line, Rect};
 use h3o::LatLng;
 
 use crate::grid::EARTH_RADIUS_M;
@@ -74,6 +74,16 @@ impl Neighbourhood {
     /// Returns false only if `point` is further than `distance_m` from `edge`.
     pub fn may_be_within(&self, edge: Line, point: Coord, distance_m: f64) -> bool {
         find_nearest_point(edge, point, self.min_x_scale).squared_degrees <= *self.get_undecided_range(distance_m).end()
+    }
+
+    /// Returns whether two edges come within `distance_m` of each other, under the conditions of [`Self::is_within`].
+    pub fn are_edges_within(&self, edge: Line, other_edge: Line, distance_m: f64) -> bool {
+        self.is_within(edge, other_edge.start, distance_m)
+            || (other_edge.start != other_edge.end
+                && (self.is_within(edge, other_edge.end, distance_m)
+                    || self.is_within(other_edge, edge.start, distance_m)
+                    || self.is_within(other_edge, edge.end, distance_m)
+                    || edge.intersects(&other_edge)))
     }
 
     /// Returns whether `point` is within `distance_m` of `edge`. One of the two must lie in the inner box, and

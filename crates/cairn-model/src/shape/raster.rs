@@ -4,16 +4,18 @@
 //! tiles on the shape's boundary are tested cell by cell, so the cost follows the perimeter and not the area.
 
 use std::f64::consts::FRAC_PI_2;
+use std::sync::LazyLock;
 
 use geo::{Coord, Intersects, Rect};
-use h3o::{CellIndex, LatLng};
+use h3o::CellIndex;
 use rustc_hash::FxHashMap;
 
+use super::centres::{TileCentres, get_centre, get_tile_resolution, list_existing_cells, to_unit_vector};
 use super::distance::{Neighbourhood, find_nearest_point};
-use super::{Part, Shape, compute_inverse_slope, is_crossed_by_ray, merge_bounds, shift_longitude};
+use super::{Part, Shape, compute_inverse_slope, is_crossed_by_ray, shift_longitude};
 use crate::grid::{Cell, CellMask, EARTH_RADIUS_M, Region, Resolution, TILE_CELL_COUNT, Tile};
 
-/// The centres of a tile take 14 KB and about 0.1 ms to compute.
+/// The centres of a tile take up to 14 KB.
 const MAX_CACHED_TILE_COUNT: usize = 256;
 /// Enough for every tile of a small footprint.
 const SINGLE_FOOTPRINT_TILE_COUNT: usize = 4;
@@ -29,20 +31,8 @@ pub fn get_max_tile_radius_m(resolution: Resolution) -> f64 {
     get_max_cell_radius_m(get_tile_resolution(resolution))
 }
 
-fn get_tile_resolution(resolution: Resolution) -> Resolution {
-    Resolution::try_from(u8::from(resolution).saturating_sub(3)).expect("a lower resolution is valid")
-}
-
-fn get_centre(cell: CellIndex) -> Coord {
-    let centre = LatLng::from(cell);
-    Coord { x: centre.lng(), y: centre.lat() }
-}
-
-fn to_unit_vector(point: Coord) -> [f64; 3] {
-    let (lon_sine, lon_cosine) = point.x.to_radians().sin_cos();
-    let (lat_sine, lat_cosine) = point.y.to_radians().sin_cos();
-    [lat_cosine * lon_cosine, lat_cosine * lon_sine, lat_sine]
-}
+static BASE_CELL_CENTRES: LazyLock<Vec<(CellIndex, Coord)>> =
+    LazyLock::new(|| CellIndex::base_cells().map(|cell| (cell, get_centre(cell))).collect());
 
 /// How much of a disc lies in a shape.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -83,8 +73,10 @@ impl Shape {
             };
             (overlap != Overlap::None).then_some((cell, overlap))
         };
-        let mut cells: Vec<_> =
-            CellIndex::base_cells().filter_map(|cell| classify_cell(cell, Overlap::Partial)).collect();
+        let base_radius_m = get_max_cell_radius_m(Resolution::Zero);
+        let base_cells =
+            BASE_CELL_CENTRES.iter().map(|(cell, centre)| (*cell, self.classify_disc(*centre, base_radius_m)));
+        let mut cells: Vec<_> = base_cells.filter(|(_, overlap)| *overlap != Overlap::None).collect();
         for level in Resolution::range(Resolution::Zero, resolution).skip(1) {
             let children =
                 cells.into_iter().flat_map(|(cell, overlap)| cell.children(level).map(move |child| (child, overlap)));
@@ -92,40 +84,22 @@ impl Shape {
         }
         cells
     }
-}
 
-/// The centres of a tile's cells, by offset. The entries of an offset without a cell, as in a pentagon, mean nothing.
-struct TileCentres {
-    longitudes: [f64; TILE_CELL_COUNT],
-    latitudes: [f64; TILE_CELL_COUNT],
-    /// The three coordinates of each centre on the unit sphere.
-    vectors: [[f64; TILE_CELL_COUNT]; 3],
-    bounds: Rect,
-    existing: CellMask,
+    /// Returns the central cell, of `resolution`, of each H3 cell `level_count` resolutions up that has a descendant whose
+    /// centre lies in the shape, and of a few others. The time follows the number of results.
+    pub fn list_central_cells(&self, resolution: Resolution, level_count: u8) -> Vec<Cell> {
+        let ancestor_resolution = Resolution::try_from(u8::from(resolution).saturating_sub(level_count));
+        let ancestors = self.classify_cells(ancestor_resolution.expect("a lower resolution is valid")).into_iter();
+        ancestors.filter_map(|(cell, _)| cell.center_child(resolution)).map(|cell| Cell(cell.into())).collect()
+    }
+
+    /// Returns a region with one cell of each tile that the shape may overlap.
+    pub fn compute_tile_region(&self, resolution: Resolution) -> Region {
+        self.list_central_cells(resolution, 3).into_iter().collect()
+    }
 }
 
 impl TileCentres {
-    fn new(tile: Tile) -> Box<Self> {
-        let first = tile.get_centre();
-        let mut centres = Box::new(Self {
-            longitudes: [first.x; _],
-            latitudes: [first.y; _],
-            vectors: [[0.0; _]; 3],
-            bounds: Rect::new(first, first),
-            existing: list_existing_cells(tile),
-        });
-        for offset in centres.existing.iter() {
-            let centre = tile.join(offset).get_centre().expect("the cell exists");
-            centres.longitudes[usize::from(offset)] = centre.x;
-            centres.latitudes[usize::from(offset)] = centre.y;
-            for (coordinates, coordinate) in centres.vectors.iter_mut().zip(to_unit_vector(centre)) {
-                coordinates[usize::from(offset)] = coordinate;
-            }
-            centres.bounds = merge_bounds(centres.bounds, Rect::new(centre, centre));
-        }
-        centres
-    }
-
     /// Compares chords, which is exact without any trigonometry per cell.
     fn mark_disc(&self, centre: Coord, radius_m: f64, is_inside: &mut [u8; TILE_CELL_COUNT]) {
         let [x, y, z] = to_unit_vector(centre);
@@ -139,24 +113,25 @@ impl TileCentres {
 
     /// Sets the entries of `is_inside` for the centres that are enclosed by `part` or within `reach_m` of it.
     fn mark_part(&self, part: &Part, reach_m: f64, is_inside: &mut [u8; TILE_CELL_COUNT]) {
-        if !part.is_near_latitudes(self.bounds, reach_m) {
-            return;
-        }
         if part.bounds.min() == part.bounds.max() {
             return self.mark_disc(part.bounds.min(), reach_m, is_inside);
         }
+        let degrees = self.get_degrees();
+        if !part.is_near_latitudes(degrees.bounds, reach_m) {
+            return;
+        }
         let reference = part.bounds.center().x;
         let shifted_longitudes;
-        let mut longitudes = &self.longitudes;
-        let mut bounds = self.bounds;
+        let mut longitudes = &degrees.longitudes;
+        let mut bounds = degrees.bounds;
         if bounds.min().x < reference - 180.0 || bounds.max().x > reference + 180.0 {
-            shifted_longitudes = self.longitudes.map(|longitude| shift_longitude(longitude, reference));
+            shifted_longitudes = degrees.longitudes.map(|longitude| shift_longitude(longitude, reference));
             longitudes = &shifted_longitudes;
             let west = longitudes.iter().copied().fold(f64::INFINITY, f64::min);
             let east = longitudes.iter().copied().fold(f64::NEG_INFINITY, f64::max);
             bounds = Rect::new((west, bounds.min().y), (east, bounds.max().y));
         }
-        let iter_centres = || longitudes.iter().zip(&self.latitudes).map(|(x, y)| Coord { x: *x, y: *y });
+        let iter_centres = || longitudes.iter().zip(&degrees.latitudes).map(|(x, y)| Coord { x: *x, y: *y });
 
         if part.is_filled && part.bounds.intersects(&bounds) {
             let mut parities = [0; TILE_CELL_COUNT];
@@ -192,17 +167,6 @@ impl TileCentres {
             }
         }
     }
-}
-
-/// Returns the cells of `tile`: fewer than [`TILE_CELL_COUNT`] around a pentagon, and at resolutions below 3.
-fn list_existing_cells(tile: Tile) -> CellMask {
-    let centre = CellIndex::try_from(tile.join(0).0).expect("a tile has a central cell");
-    let resolution = centre.resolution();
-    let ancestor = centre.parent(get_tile_resolution(resolution)).expect("the resolution is lower");
-    if u8::from(resolution) >= 3 && !ancestor.is_pentagon() {
-        return CellMask::FULL;
-    }
-    ancestor.children(resolution).map(|cell| Cell(cell.into()).split().1).collect()
 }
 
 /// Converts shapes to cells. It keeps the centres of recent tiles, so one instance should serve neighbouring shapes.

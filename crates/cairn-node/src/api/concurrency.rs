@@ -5,6 +5,7 @@
 use axum::http::StatusCode;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use super::connections::Connection;
 use super::problem::{ApiError, ApiResult};
 
 pub struct Limit {
@@ -23,16 +24,31 @@ impl Limit {
 
     /// Refuses at once, or waits until the request may run. It counts until the result is dropped.
     pub async fn admit_request(&self) -> ApiResult<[SemaphorePermit<'_>; 2]> {
-        let Self { description, max_admitted_count, admitted, .. } = self;
-        let admitted = admitted.try_acquire().map_err(|_| {
-            let detail = format!("the limit of {max_admitted_count} {description} in progress is reached; retry later");
-            ApiError::new(StatusCode::TOO_MANY_REQUESTS, detail)
-        })?;
-        Ok([admitted, self.wait_until_running().await])
+        Ok([self.try_admit()?, self.acquire_running_permit().await])
     }
 
-    /// For work of a request that another limit has admitted.
-    pub async fn wait_until_running(&self) -> SemaphorePermit<'_> {
+    /// Counts a request as in progress until the result is dropped. Its work needs [`Self::wait_until_running`] too.
+    pub fn try_admit(&self) -> ApiResult<SemaphorePermit<'_>> {
+        let Self { description, max_admitted_count, admitted, .. } = self;
+        admitted.try_acquire().map_err(|_| {
+            let detail = format!("the limit of {max_admitted_count} {description} in progress is reached; retry later");
+            ApiError::new(StatusCode::TOO_MANY_REQUESTS, detail)
+        })
+    }
+
+    /// Fails if the request has to wait and its client has probably gone away, so that it delays no other.
+    pub async fn wait_until_running(&self, connection: &Connection) -> ApiResult<SemaphorePermit<'_>> {
+        tokio::select! {
+            biased;
+            permit = self.acquire_running_permit() => Ok(permit),
+            () = connection.wait_for_end_of_input() => {
+                let detail = format!("the client closed its connection while waiting for other {}", self.description);
+                Err(ApiError::new(StatusCode::TOO_MANY_REQUESTS, detail))
+            }
+        }
+    }
+
+    async fn acquire_running_permit(&self) -> SemaphorePermit<'_> {
         self.running.acquire().await.expect("the semaphore is never closed")
     }
 }
@@ -40,7 +56,7 @@ impl Limit {
 pub struct Limits {
     pub queries: Limit,
     pub scans: Limit,
-    /// A waiting watch runs nothing. Its reads count as running queries.
+    /// A watch runs only while it checks for changes. All watches together take at most one core.
     pub watches: Limit,
 }
 
@@ -50,7 +66,7 @@ impl Default for Limits {
         Self {
             queries: Limit::new("queries", 64, 3),
             scans: Limit::new("listings and searches", 32, 2),
-            watches: Limit::new("watches", 64, 64),
+            watches: Limit::new("watches", 64, 1),
         }
     }
 }

@@ -68,6 +68,8 @@ pub struct Connection {
 struct ConnectionState {
     activity: Mutex<Activity>,
     closing: CancellationToken,
+    /// The client has closed the connection, or its sending direction.
+    input_ended: CancellationToken,
 }
 
 pub struct ConnectionTable {
@@ -96,7 +98,11 @@ impl ConnectionTable {
             transferred_bytes: 0,
             held_bytes: [0; 2],
         };
-        let state = Arc::new(ConnectionState { activity: Mutex::new(activity), closing: CancellationToken::new() });
+        let state = Arc::new(ConnectionState {
+            activity: Mutex::new(activity),
+            closing: CancellationToken::new(),
+            input_ended: CancellationToken::new(),
+        });
         self.connections.lock().push(state.clone());
         Connection { table: self.clone(), state }
     }
@@ -166,6 +172,15 @@ impl Connection {
 
     pub async fn wait_until_closing(&self) {
         self.state.closing.cancelled().await;
+    }
+
+    pub fn record_end_of_input(&self) {
+        self.state.input_ended.cancel();
+    }
+
+    /// Returns once the client has gone away, or has closed its sending direction, which looks the same.
+    pub async fn wait_for_end_of_input(&self) {
+        self.state.input_ended.cancelled().await;
     }
 
     /// The request lasts until the result is dropped.

@@ -58,12 +58,15 @@ pub fn get_width_m(outline: &Outline) -> Option<f64> {
     }
 }
 
-/// Returns the ids of the observations that supersede `id`, among the sorted `corrections`.
+/// Returns the observations that supersede the one with `id_prefix`, among the sorted `corrections`.
+pub fn iter_successors(corrections: &[StoredCorrection], id_prefix: u64) -> impl Iterator<Item = ObservationId> {
+    let rest = &corrections[corrections.partition_point(|correction| correction.predecessor_prefix < id_prefix)..];
+    let own = rest.iter().take_while(move |correction| correction.predecessor_prefix == id_prefix);
+    own.map(|correction| correction.successor)
+}
+
 pub fn list_successor_ids(corrections: &[StoredCorrection], id: ObservationId) -> Vec<String> {
-    let prefix = id.to_prefix();
-    let rest = &corrections[corrections.partition_point(|correction| correction.predecessor_prefix < prefix)..];
-    let own = rest.iter().take_while(|correction| correction.predecessor_prefix == prefix);
-    own.map(|correction| correction.successor.to_string()).collect()
+    iter_successors(corrections, id.to_prefix()).map(|successor| successor.to_string()).collect()
 }
 
 pub fn convert_header(envelope: &Envelope) -> Header {

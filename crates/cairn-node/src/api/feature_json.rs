@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use cairn_model::Timestamp;
 use cairn_model::clock::is_in_future;
+use cairn_model::footprint::Footprint;
 use cairn_model::observation::{HeaderFields, ObservationId};
 use cairn_model::route::Route;
 use cairn_store::StoredCorrection;
@@ -101,8 +102,9 @@ pub fn append_feature(
     buffer.push(b'"');
 
     let omit_empty = |ids: Vec<String>| Some(ids).filter(|ids| !ids.is_empty());
-    let route_point =
-        route.and_then(|route| route.locate_observation(header.position, f64::from(header.radius_mm) / 1000.0));
+    let radius_m = f64::from(header.radius_mm) / 1000.0;
+    let footprint = Footprint { position: header.position, radius_m, outline: header.outline.as_ref() };
+    let route_point = route.and_then(|route| route.locate_observation(footprint));
     append_member(buffer, "footprint", header.outline.as_ref().map(convert_outline));
     append_member(buffer, "width_m", header.outline.as_ref().and_then(get_width_m));
     append_member(buffer, "supersedes", omit_empty(header.supersedes.iter().map(ObservationId::to_string).collect()));
@@ -183,13 +185,14 @@ mod tests {
                 correction.as_slice(),
                 route,
             );
+            let route_point = route.map(|route| route.locate_observation(header.metadata.get_footprint()).unwrap());
             let expected = build_feature(&envelope, |header| RankedHeader {
                 header,
                 value: 1e-300,
                 captured_in_future: route.is_some(),
                 superseded_by: correction.iter().map(|_| successor.to_string()).collect(),
-                route_offset_m: route.map(|route| route.locate_observation(position, 0.0).unwrap().offset_m),
-                passed_at: route.map(|_| convert_time(1000)),
+                route_offset_m: route_point.map(|point| point.offset_m),
+                passed_at: route.map(|_| convert_time(989)),
             });
             assert_eq!(serde_json::from_slice::<Value>(&actual).unwrap(), serde_json::to_value(expected).unwrap());
         }

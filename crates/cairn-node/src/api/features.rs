@@ -25,7 +25,7 @@ const TYPICAL_FEATURE_BYTES: usize = 640;
 const EMPTY_LISTS: &str = r#""features":[],"pending":[]}"#;
 
 /// Returns the JSON of `summary`, whose last members are the empty `features` and `pending`, with `matches` in them.
-pub fn stream_features(summary: &impl Serialize, matches: Matches, route: Option<Route>) -> Response {
+pub fn stream_features(summary: &impl Serialize, matches: Matches, route: Option<Arc<Route>>) -> Response {
     let summary = serde_json::to_string(summary).expect("a response is valid JSON");
     let prefix = summary.strip_suffix(EMPTY_LISTS).expect("features and pending are the last members");
     let held_count = matches.ranking.items.len();
@@ -46,7 +46,7 @@ pub fn stream_features(summary: &impl Serialize, matches: Matches, route: Option
 
 struct FeatureEncoder {
     matches: Matches,
-    route: Option<Route>,
+    route: Option<Arc<Route>>,
 }
 
 impl FeatureEncoder {
@@ -70,7 +70,7 @@ impl FeatureEncoder {
                     ranked.value,
                     *ranked_at,
                     &scan.corrections,
-                    self.route.as_ref(),
+                    self.route.as_deref(),
                 );
             }
             buffer

@@ -8,7 +8,7 @@ use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::Fleet;
 use cairn_model::query_area::QueryArea;
 use cairn_model::ranking::{Candidates, Correction, Query, Ranking, rank_candidates};
-use cairn_store::{AreaScan, HeaderKey, Holding, ScanFilter};
+use cairn_store::{AreaScan, HeaderKey, Holding, ScanFilter, StoredCorrection};
 
 use super::problem::{ApiError, ApiResult};
 use crate::NodeHandle;
@@ -17,7 +17,6 @@ use crate::NodeHandle;
 const MAX_CANDIDATE_COUNT: usize = 2_000_000;
 pub const MAX_FEATURE_COUNT: usize = 200_000;
 
-#[derive(Default)]
 pub struct Matches {
     pub ranking: Ranking,
     pub scan: AreaScan,
@@ -27,30 +26,33 @@ pub struct Matches {
     pub ranked_at: Timestamp,
 }
 
-/// Pins the listed payloads. With `arrived_after`, it considers only what arrived after that cursor.
+/// Pins the listed payloads.
 pub fn find_matches(
     node: &NodeHandle,
     fleet: &Fleet,
     area: &QueryArea,
     query: &Query,
-    arrived_after: Option<u64>,
     now: Timestamp,
 ) -> ApiResult<Matches> {
     let earlier_deletions = node.get_snapshot().pending_deletions.clone();
     let mut excluded = AliasSet::clone(&earlier_deletions);
     loop {
-        let filter = ScanFilter { captured_since: query.since, arrived_after, deleted_payloads: Some(&excluded) };
-        let mut candidates = Candidates::new(area.region(), fleet, query, now);
+        let filter = ScanFilter {
+            captured_since: query.since,
+            retractions: Some(&fleet.retractions),
+            deleted_payloads: Some(&excluded),
+        };
+        let mut candidates = Candidates::for_area(area, fleet, query, now);
         let mut candidate_count = 0;
-        let mut scan = node.store().scan_area(area, filter, |item, holding| {
+        let scan = node.store().scan_area(area, filter, |item, footprint, holding| {
             if !query.matches_item(item) {
                 return false;
             }
             candidate_count += 1;
             match holding {
                 _ if candidate_count > MAX_CANDIDATE_COUNT => return false,
-                Holding::Payload => candidates.add_item(item),
-                Holding::Header => candidates.add_header(item),
+                Holding::Payload => candidates.add_item(item, footprint),
+                Holding::Header => candidates.add_header(item, footprint),
             }
             true
         })?;
@@ -58,28 +60,46 @@ pub fn find_matches(
             let detail = format!("more observations match than the limit {MAX_CANDIDATE_COUNT}; set since");
             return Err(ApiError::new(StatusCode::BAD_REQUEST, detail).with_field("since", None));
         }
-        let corrections = scan.corrections.iter().map(|correction| Correction {
-            predecessor: correction.predecessor_prefix,
-            successor: correction.successor.to_prefix(),
-        });
-        let ranking = rank_candidates(candidates, &corrections.collect::<Vec<_>>());
-        let indexes: Vec<_> = ranking.items.iter().chain(&ranking.pending).map(|ranked| ranked.index).collect();
-        let listed = ranking.items.iter().map(|ranked| scan.rows[ranked.index].alias).collect();
-        let mut missing = pin_listed_items(node, listed, &earlier_deletions)?;
-        let keys = node.store().load_headers(&mut scan, &indexes)?;
-        for row in indexes.iter().zip(&keys).filter(|(_, key)| key.is_none()).map(|(index, _)| &scan.rows[*index]) {
-            if row.holding == Holding::Header {
-                let detail = format!("the stored header of alias {} does not match its id", row.alias);
-                return Err(ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, detail));
-            }
-            missing.insert(row.alias);
+        let ranking = rank_candidates(candidates, &convert_corrections(&scan.corrections));
+        match load_matches(node, ranking, scan, &earlier_deletions, now)? {
+            Ok(matches) => return Ok(matches),
+            // The items that these made redundant now add value.
+            Err(missing) => excluded.insert_all(&missing),
         }
-        if missing.is_empty() {
-            return Ok(Matches { ranking, scan, keys: keys.into_iter().flatten().collect(), ranked_at: now });
-        }
-        // These were evicted or quarantined meanwhile, so the items that they made redundant now add value.
-        excluded.insert_all(&missing);
     }
+}
+
+pub fn convert_corrections(corrections: &[StoredCorrection]) -> Vec<Correction> {
+    let convert_correction = |correction: &StoredCorrection| Correction {
+        predecessor: correction.predecessor_prefix,
+        successor: correction.successor.to_prefix(),
+    };
+    corrections.iter().map(convert_correction).collect()
+}
+
+/// Pins the payloads of `ranking`, and verifies its headers. The inner error has the payloads that were evicted or
+/// quarantined after `scan`, which was read after `earlier_deletions`.
+pub fn load_matches(
+    node: &NodeHandle,
+    ranking: Ranking,
+    mut scan: AreaScan,
+    earlier_deletions: &Arc<AliasSet>,
+    ranked_at: Timestamp,
+) -> ApiResult<Result<Matches, AliasSet>> {
+    let indexes: Vec<_> = ranking.items.iter().chain(&ranking.pending).map(|ranked| ranked.index).collect();
+    let listed: Vec<_> = ranking.items.iter().map(|ranked| scan.rows[ranked.index].alias).collect();
+    let mut missing =
+        if listed.is_empty() { AliasSet::new() } else { pin_listed_items(node, listed, earlier_deletions)? };
+    let keys = node.store().load_headers(&mut scan, &indexes)?;
+    for row in indexes.iter().zip(&keys).filter(|(_, key)| key.is_none()).map(|(index, _)| &scan.rows[*index]) {
+        if row.holding == Holding::Header {
+            let detail = format!("the stored header of alias {} does not match its id", row.alias);
+            return Err(ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, detail));
+        }
+        missing.insert(row.alias);
+    }
+    let keys = keys.into_iter().flatten().collect();
+    Ok(if missing.is_empty() { Ok(Matches { ranking, scan, keys, ranked_at }) } else { Err(missing) })
 }
 
 /// Returns those of `listed` whose eviction preceded the pin. They were read from the index after `earlier_deletions`.

@@ -119,6 +119,10 @@ impl AsyncWrite for MeteredStream {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        // The server does not read while a request is being handled, but it flushes each time that its task runs.
+        if let Poll::Ready(Ok(0) | Err(_)) = self.stream.poll_peek(context, &mut ReadBuf::new(&mut [0])) {
+            self.connection.record_end_of_input();
+        }
         Pin::new(&mut self.stream).poll_flush(context)
     }
 

@@ -1,5 +1,6 @@
 //! The HTTP API. docs/api.md is its manual, and `cairn_client` has its request and response types.
 
+mod answer_cursor;
 mod archive;
 mod area_filter;
 mod auth;
@@ -61,6 +62,8 @@ struct Context {
     uses_tls: bool,
     limits: concurrency::Limits,
     query_threads: query_threads::QueryThreads,
+    rules_history: answer_cursor::RulesHistory,
+    watched_grounds: watch::GroundCache,
     tokens: tokens::Tokens,
     download_buffers: download::DownloadBuffers,
     request_durations: metrics::RequestDurations,
@@ -108,6 +111,8 @@ fn build_router(node: NodeHandle, config: &Config) -> Router {
         uses_tls: config.api.tls.is_some(),
         limits: concurrency::Limits::default(),
         query_threads: query_threads::QueryThreads::default(),
+        rules_history: Default::default(),
+        watched_grounds: Default::default(),
         tokens: tokens::Tokens::new(config),
         download_buffers: download::DownloadBuffers::default(),
         request_durations: metrics::create_request_durations(),

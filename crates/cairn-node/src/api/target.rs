@@ -1,9 +1,13 @@
 //! The members that queries, watches and intents share: the ground that they name, and their kinds.
 
+use std::sync::Arc;
+
 use axum::http::StatusCode;
+use cairn_client::Select;
 use cairn_model::fleet::{Area, Fleet};
 use cairn_model::geometry::{GeometryError, parse_geometry, parse_line};
 use cairn_model::query_area::QueryArea;
+use cairn_model::ranking::Selection;
 use cairn_model::route::Route;
 use cairn_model::value::KindId;
 use geo::MultiPolygon;
@@ -55,9 +59,9 @@ impl<'a> Target<'a> {
         }
     }
 
-    pub fn into_route(self) -> Option<Route> {
+    pub fn into_route(self) -> Option<Arc<Route>> {
         match self {
-            Self::Route(route) => Some(route),
+            Self::Route(route) => Some(route.into()),
             Self::Area(_) | Self::Geometry(_) => None,
         }
     }
@@ -78,4 +82,8 @@ pub fn parse_kinds(fleet: &Fleet, names: Option<&[String]>) -> ApiResult<Option<
         names => names.iter().map(|name| fleet.model.find_kind(name).ok_or_else(|| refuse_kind(name))).collect(),
     };
     names.map(find_kinds).transpose()
+}
+
+pub fn convert_selection(select: Option<Select>) -> Selection {
+    if select == Some(Select::All) { Selection::All } else { Selection::Best }
 }

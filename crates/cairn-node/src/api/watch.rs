@@ -1,108 +1,155 @@
-//! Waiting for new arrivals in an area: a request that stays open until something arrives or its timeout ends.
+//! Waiting for an answer to change: a request that stays open until it does or its timeout ends.
 //!
-//! The store's commits wake a watch. It then reads only the arrivals since its cursor, and scans the area only if one of
-//! them is near it. The node keeps no state between requests, so a lost response or a restart loses no arrival.
+//! The store's commits wake a watch, which then reads only what has changed since its cursor. The node keeps no state for
+//! any one client, so a lost response or a restart loses no change.
+
+mod changes;
+mod ground_cache;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::response::Response;
 use cairn_client::{Arrivals, GeoJsonType, MAX_WATCH_TIMEOUT_S, WatchRequest};
-use cairn_model::query_area::QueryArea;
-use cairn_model::ranking::{Query, Selection};
-use cairn_model::route::Route;
-use tokio::time::{Instant, sleep, timeout_at};
+use cairn_model::fleet::Fleet;
+use cairn_model::ranking::Query;
+use tokio::time::{Instant, sleep, sleep_until};
 
-use super::Api;
-use super::cursor::{format_cursor, resolve_cursor};
+use self::changes::{ChangeFinder, Changes};
+pub use self::ground_cache::GroundCache;
+use self::ground_cache::WatchedGround;
+use super::answer_cursor::AnswerCursor;
+use super::connections::Connection;
 use super::extract::JsonBody;
 use super::features::stream_features;
-use super::matches::{MAX_FEATURE_COUNT, Matches, find_matches};
+use super::matches::MAX_FEATURE_COUNT;
 use super::problem::{ApiError, ApiResult};
-use super::target::{Target, parse_kinds};
-use crate::NodeHandle;
+use super::target::{convert_selection, parse_kinds};
+use super::{Api, Context};
 
 const DEFAULT_TIMEOUT_S: f64 = 25.0;
 /// Bounds the rate at which one watch reads the index on a station, which commits hundreds of times a second.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// A manifest can take effect after its commit, and then nothing wakes a watch.
+const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-struct Watch {
-    area: QueryArea,
-    route: Option<Route>,
-    query: Query,
-}
-
-/// Wait for observations of an area or a route to arrive
+/// Wait for the answer of an area or a route to change
 ///
-/// Answers as soon as a payload or header that matches has arrived after `cursor`, and with empty lists after
-/// `timeout_s`. Status 410: `cursor` is no longer valid, so query again.
+/// Answers as soon as an entry has been added, changed or removed after `cursor`, and with empty lists after `timeout_s`.
+/// Status 410: `cursor` is no longer valid, so query again.
 #[utoipa::path(post, path = "/v1/watch", request_body = WatchRequest,
-    responses((status = 200, description = "The arrivals, if any", body = Arrivals)))]
-pub async fn watch_area(api: Api, JsonBody(request): JsonBody<WatchRequest>) -> ApiResult<Response> {
+    responses((status = 200, description = "The changes, if any", body = Arrivals)))]
+pub async fn watch_area(
+    api: Api,
+    Extension(connection): Extension<Connection>,
+    JsonBody(request): JsonBody<WatchRequest>,
+) -> ApiResult<Response> {
     let timeout_s = request.timeout_s.unwrap_or(DEFAULT_TIMEOUT_S);
     if !(0.0..=MAX_WATCH_TIMEOUT_S).contains(&timeout_s) {
         return Err(ApiError::for_field("timeout_s", timeout_s, format!("expected 0 to {MAX_WATCH_TIMEOUT_S}")));
     }
     let deadline = Instant::now() + Duration::from_secs_f64(timeout_s);
-    let _permits = api.limits.watches.admit_request().await?;
+    let _permit = api.limits.watches.try_admit()?;
     // It subscribes before the first read, so that no commit after that read goes unnoticed.
     let mut commits = api.node.subscribe_to_commits();
-    let (watch, mut cursor) = run_as_query(&api, move |node| start_watch(node, &request)).await?;
-    let watch = Arc::new(watch);
-    loop {
-        let checked_watch = watch.clone();
-        let matches = run_as_query(&api, move |node| find_arrivals(node, &checked_watch, cursor)).await?;
-        cursor = matches.scan.last_arrival;
-        if matches.keys.is_empty() && Instant::now() < deadline {
-            sleep(MIN_CHECK_INTERVAL).await;
-            if let Ok(Ok(())) = timeout_at(deadline, commits.changed()).await {
-                continue;
+    let mut check = run_check(&api, &connection, move |context| Watch::start(context, request)).await?;
+    while check.changes.is_empty() && Instant::now() < deadline {
+        sleep(MIN_CHECK_INTERVAL).await;
+        tokio::select! {
+            biased;
+            () = connection.wait_for_end_of_input() => break,
+            Ok(()) = commits.changed() => {}
+            () = sleep_until(deadline) => break,
+            () = sleep(MAX_CHECK_INTERVAL) => {}
+        }
+        let watch = check.watch;
+        check = run_check(&api, &connection, |_| Ok(watch)).await?;
+    }
+    let Check { watch, changes, cursor_text } = check;
+    let summary = Arrivals {
+        r#type: GeoJsonType::FeatureCollection,
+        truncated: changes.matches.ranking.is_truncated,
+        cursor: cursor_text,
+        reset: changes.is_reset,
+        removed: changes.removed_ids.iter().map(ToString::to_string).collect(),
+        features: Vec::new(),
+        pending: Vec::new(),
+    };
+    Ok(stream_features(&summary, changes.matches, watch.ground.route.clone()))
+}
+
+/// Checks the watch that `get_watch` returns, within the limit on running watches.
+async fn run_check(
+    api: &Api,
+    connection: &Connection,
+    get_watch: impl FnOnce(&Context) -> ApiResult<Watch> + Send + 'static,
+) -> ApiResult<Check> {
+    let _permit = api.limits.watches.wait_until_running(connection).await?;
+    let context = api.0.clone();
+    api.query_threads.run_operation(move || get_watch(&context)?.check_for_changes(&context)).await
+}
+
+struct Watch {
+    /// Without its `geometry` and `route`.
+    request: WatchRequest,
+    ground: Arc<WatchedGround>,
+    query: Query,
+    /// `None` if the node no longer knows the state of the client's cursor.
+    cursor: Option<AnswerCursor>,
+    /// The manifest from which `ground` was built.
+    fleet: Arc<Fleet>,
+}
+
+struct Check {
+    watch: Watch,
+    changes: Changes,
+    cursor_text: String,
+}
+
+impl Watch {
+    fn start(context: &Context, request: WatchRequest) -> ApiResult<Self> {
+        let store = context.node.store();
+        let fleet = context.node.get_snapshot().fleet.clone();
+        let cursor = match &request.cursor {
+            Some(text) => context.rules_history.resolve_cursor(store, text)?,
+            None => Some(AnswerCursor {
+                last_arrival: store.read_last_arrival()?,
+                rules: context.rules_history.get_rules(&fleet),
+            }),
+        };
+        let query = Query {
+            kinds: parse_kinds(&fleet, request.kinds.as_deref())?,
+            since: request.since.map(jiff::Timestamp::as_millisecond),
+            limit: Some(MAX_FEATURE_COUNT),
+            max_bytes: None,
+            selection: convert_selection(request.select),
+        };
+        let ground = context.watched_grounds.get_ground(&fleet, &request)?;
+        Ok(Self { request: WatchRequest { geometry: None, route: None, ..request }, ground, query, cursor, fleet })
+    }
+
+    /// Finds the changes since the cursor, and advances it.
+    fn check_for_changes(mut self, context: &Context) -> ApiResult<Check> {
+        let node = &context.node;
+        let fleet = node.get_snapshot().fleet.clone();
+        let rules = context.rules_history.get_rules(&fleet);
+        if let Some(name) = &self.request.area {
+            self.cursor.take_if(|cursor| !cursor.rules.has_same_area(&rules, name));
+            if !Arc::ptr_eq(&fleet, &self.fleet) {
+                self.ground = context.watched_grounds.get_ground(&fleet, &self.request)?;
+                self.fleet = fleet;
             }
         }
-        let summary = Arrivals {
-            r#type: GeoJsonType::FeatureCollection,
-            truncated: matches.ranking.is_truncated,
-            cursor: api.node.run_on_store(move |store| format_cursor(store, cursor)).await??,
-            features: Vec::new(),
-            pending: Vec::new(),
+        let finder = ChangeFinder {
+            node,
+            watched: &self.ground.watched,
+            query: &self.query,
+            fleet: &rules.fleet,
+            now: node.now(),
         };
-        return Ok(stream_features(&summary, matches, watch.route.clone()));
+        let changes = finder.find_changes(self.cursor.as_ref())?;
+        let cursor = self.cursor.insert(AnswerCursor { last_arrival: changes.matches.scan.last_arrival, rules });
+        Ok(Check { cursor_text: cursor.format_text(node.store())?, watch: self, changes })
     }
-}
-
-/// Runs `operation` within the limit on running queries.
-async fn run_as_query<T: Send + 'static>(
-    api: &Api,
-    operation: impl FnOnce(&NodeHandle) -> ApiResult<T> + Send + 'static,
-) -> ApiResult<T> {
-    let _permit = api.limits.queries.wait_until_running().await;
-    let node = api.node.clone();
-    api.query_threads.run_operation(move || operation(&node)).await
-}
-
-/// Returns the watch and the arrival number after which it starts.
-fn start_watch(node: &NodeHandle, request: &WatchRequest) -> ApiResult<(Watch, u64)> {
-    let cursor = match &request.cursor {
-        Some(text) => resolve_cursor(node.store(), text)?,
-        None => node.store().read_last_arrival()?,
-    };
-    let fleet = node.get_snapshot().fleet.clone();
-    let query = Query {
-        kinds: parse_kinds(&fleet, request.kinds.as_deref())?,
-        since: request.since.map(jiff::Timestamp::as_millisecond),
-        limit: Some(MAX_FEATURE_COUNT),
-        max_bytes: None,
-        selection: Selection::All,
-    };
-    let target = Target::parse(&fleet, request.area.as_deref(), request.geometry.as_ref(), request.route.as_ref())?;
-    Ok((Watch { area: target.to_query_area(&fleet), route: target.into_route(), query }, cursor))
-}
-
-fn find_arrivals(node: &NodeHandle, watch: &Watch, cursor: u64) -> ApiResult<Matches> {
-    if let Some(last_arrival) = node.store().skip_distant_arrivals(&watch.area, cursor)? {
-        let mut matches = Matches::default();
-        matches.scan.last_arrival = last_arrival;
-        return Ok(matches);
-    }
-    find_matches(node, &node.get_snapshot().fleet, &watch.area, &watch.query, Some(cursor), node.now())
 }

@@ -4,7 +4,6 @@ use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, StreamId};
 use cairn_model::envelope::Envelope;
 use cairn_model::fleet::Retractions;
-use cairn_model::item::Item;
 use cairn_model::observation::ObservationId;
 use rusqlite::{Connection, OptionalExtension};
 
@@ -27,12 +26,12 @@ pub struct Successor {
 
 impl Successor {
     /// Returns `None` if the observation supersedes nothing.
-    pub fn new(item: &Item, envelope: &Envelope) -> Option<Self> {
+    pub fn new(envelope: &Envelope) -> Option<Self> {
         let supersedes = &envelope.header().metadata.supersedes;
         (!supersedes.is_empty()).then(|| Self {
             id: envelope.id(),
-            alias: item.alias,
-            captured_at: item.captured_at,
+            alias: envelope.alias(),
+            captured_at: envelope.header().metadata.captured_at,
             predecessor_prefixes: supersedes.iter().map(|id| id.to_prefix()).collect(),
         })
     }
@@ -63,6 +62,17 @@ pub fn delete_successor(connection: &Connection, arrival: i64) -> Result<()> {
     Ok(())
 }
 
+/// Returns the id prefixes that the payloads and headers with the numbers `arrivals` supersede.
+pub fn list_predecessors(connection: &Connection, arrivals: std::ops::RangeInclusive<i64>) -> Result<Vec<u64>> {
+    let mut statement =
+        connection.prepare_cached("SELECT predecessors FROM successors WHERE arrival BETWEEN ? AND ?")?;
+    let mut prefixes = Vec::new();
+    for encoded in statement.query_map([arrivals.start(), arrivals.end()], |row| row.get::<_, Vec<u8>>(0))? {
+        prefixes.extend(encoded?.as_chunks().0.iter().map(|prefix| u64::from_be_bytes(*prefix)));
+    }
+    Ok(prefixes)
+}
+
 /// Returns the corrections of the observations `id_prefixes` by unretracted successors, sorted and without repeats.
 ///
 /// Each search skips the prefixes below its result, so the number of searches is at most the smaller of the number of
@@ -71,6 +81,16 @@ pub fn find_corrections(
     connection: &Connection,
     id_prefixes: impl IntoIterator<Item = u64>,
     retractions: &Retractions,
+) -> Result<Vec<StoredCorrection>> {
+    find_corrections_through(connection, id_prefixes, retractions, i64::MAX)
+}
+
+/// As [`find_corrections`], without the successors that arrived after `last_arrival`.
+pub fn find_corrections_through(
+    connection: &Connection,
+    id_prefixes: impl IntoIterator<Item = u64>,
+    retractions: &Retractions,
+    last_arrival: i64,
 ) -> Result<Vec<StoredCorrection>> {
     if !connection.prepare_cached("SELECT 1 FROM corrections")?.exists([])? {
         return Ok(Vec::new());
@@ -84,7 +104,7 @@ pub fn find_corrections(
              (SELECT captured_at FROM payloads WHERE payloads.arrival = successors.arrival),
              (SELECT captured_at FROM headers WHERE headers.arrival = successors.arrival), effective_at)
          FROM corrections CROSS JOIN successors USING (arrival)
-         WHERE predecessor = ?",
+         WHERE predecessor = ? AND corrections.arrival <= ?",
     )?;
     let mut corrections = Vec::new();
     let mut remaining = &prefixes[..];
@@ -96,7 +116,7 @@ pub fn find_corrections(
         if passed.last() != Some(&predecessor) {
             continue;
         }
-        let mut rows = successors_statement.query([predecessor])?;
+        let mut rows = successors_statement.query([predecessor, last_arrival])?;
         while let Some(row) = rows.next()? {
             let successor = ObservationId(row.get(0)?);
             let alias = Alias { stream: StreamId(row.get::<_, i64>(1)? as u64), sequence: row.get(2)? };

@@ -16,6 +16,7 @@ use rusqlite::{Connection, OptionalExtension, params};
 use super::tiles::{Holding, SpatialRows, delete_spatial_rows};
 use super::write::IndexChange;
 use crate::error::{Result, StoreError};
+use crate::removal_log::{Removal, RemovalLog};
 
 /// The rows of one header. They are computed before the write, so that the store's thread only inserts them.
 pub struct HeaderRows {
@@ -34,7 +35,7 @@ impl HeaderRows {
             id_prefix: envelope.id().to_prefix(),
             kind: metadata.kind.clone(),
             envelope: envelope.as_bytes().clone(),
-            spatial_rows: SpatialRows::new(&envelope.to_item(fleet), envelope, fleet.model.resolution, true),
+            spatial_rows: SpatialRows::for_header(envelope, fleet.model.resolution),
         }
     }
 }
@@ -49,12 +50,12 @@ pub enum HeaderChange {
     },
 }
 
-pub fn apply_header_change(index: &mut IndexChange, change: &HeaderChange) -> Result<()> {
+pub fn apply_header_change(index: &mut IndexChange, change: &HeaderChange, removals: &RemovalLog) -> Result<()> {
     match change {
         HeaderChange::Insert(headers) => headers.iter().try_for_each(|rows| insert_header(index, rows)),
         HeaderChange::Update { deletions, marks, state } => {
             let mut aliases = deletions.iter().flat_map(|word| word.iter());
-            aliases.try_for_each(|alias| delete_header(index.connection, alias))?;
+            aliases.try_for_each(|alias| delete_header(index, alias, removals))?;
             let mut statement = index.connection.prepare_cached("UPDATE header_state SET marks = ?, state = ?")?;
             statement.execute((marks.encode_to_vec(), &state[..]))?;
             Ok(())
@@ -85,11 +86,15 @@ fn insert_header(index: &mut IndexChange, rows: &HeaderRows) -> Result<()> {
     rows.spatial_rows.insert(index.connection, Holding::Header, arrival)
 }
 
-fn delete_header(connection: &Connection, alias: Alias) -> Result<()> {
-    let sql = "DELETE FROM headers WHERE stream = ? AND sequence = ? RETURNING arrival, captured_at, all_tiles";
-    let read_row = |row: &rusqlite::Row| <(i64, Timestamp, Vec<u8>)>::try_from(row);
+fn delete_header(index: &IndexChange, alias: Alias, removals: &RemovalLog) -> Result<()> {
+    let connection = index.connection;
+    let sql =
+        "DELETE FROM headers WHERE stream = ? AND sequence = ? RETURNING arrival, captured_at, all_tiles, envelope";
+    let read_row = |row: &rusqlite::Row| <(i64, Timestamp, Vec<u8>, Vec<u8>)>::try_from(row);
     let deleted = connection.prepare_cached(sql)?.query_row((alias.stream.0 as i64, alias.sequence), read_row);
-    let Some((arrival, captured_at, all_tiles)) = deleted.optional()? else { return Ok(()) };
+    let Some((arrival, captured_at, all_tiles, envelope)) = deleted.optional()? else { return Ok(()) };
+    let removal = Removal { holding: Holding::Header, arrival, envelope: envelope.into() };
+    removals.record_removal(index.state.generation, || Some(removal));
     delete_spatial_rows(connection, Holding::Header, arrival, captured_at, &all_tiles)
 }
 

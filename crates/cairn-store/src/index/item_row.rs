@@ -4,13 +4,14 @@
 
 use cairn_model::alias::{Alias, StreamId};
 use cairn_model::envelope::{Envelope, find_header_bytes};
+use cairn_model::fleet::Retractions;
 use cairn_model::footprint::{Footprint, Outline};
 use cairn_model::grid::{Cell, Coverage, Position, Resolution};
 use cairn_model::item::Item;
 use cairn_model::observation::{BASIC_HEADER_FORMAT, HeaderFields, convert_radius};
 use cairn_model::query_area::{Clipper, Matcher};
 use cairn_model::shape::Rasterizer;
-use cairn_model::value::ValueModel;
+use cairn_model::value::{KindId, ValueModel};
 use prost::Message;
 
 use crate::error::{Result, StoreError};
@@ -72,18 +73,18 @@ pub fn decode_id_prefix(bytes: &[u8]) -> Result<u64> {
 
 impl ItemRow {
     /// Returns a row without cells. It has a copy of the header only if that holds its outline.
-    pub fn new(item: &Item, envelope: &Envelope) -> Self {
+    pub fn new(envelope: &Envelope) -> Self {
         let metadata = &envelope.header().metadata;
         let mut row = Self {
-            stream: item.alias.stream.0,
-            sequence: item.alias.sequence,
-            id_prefix: item.id_prefix,
-            captured_at: item.captured_at,
+            stream: envelope.alias().stream.0,
+            sequence: envelope.alias().sequence,
+            id_prefix: envelope.id().to_prefix(),
+            captured_at: metadata.captured_at,
             kind: metadata.kind.clone(),
-            is_correction: item.is_correction,
-            importance: item.importance,
-            size_bytes: item.size_bytes,
-            position: item.position,
+            is_correction: !metadata.supersedes.is_empty(),
+            importance: metadata.importance() as f32,
+            size_bytes: envelope.header().size_bytes,
+            position: metadata.position,
             radius_mm: metadata.radius_mm,
             ..Self::default()
         };
@@ -128,7 +129,23 @@ impl ItemRow {
         self.id_prefix
     }
 
-    fn alias(&self) -> Alias {
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    pub fn get_radius_m(&self) -> f64 {
+        f64::from(self.radius_mm) / 1000.0
+    }
+
+    pub fn find_kind(&self, model: &ValueModel) -> Option<KindId> {
+        model.find_kind(&self.kind)
+    }
+
+    pub fn is_retracted(&self, retractions: &Retractions) -> bool {
+        retractions.matches_capture(self.id_prefix, self.alias(), self.captured_at)
+    }
+
+    pub fn alias(&self) -> Alias {
         Alias { stream: StreamId(self.stream), sequence: self.sequence }
     }
 
@@ -157,12 +174,16 @@ impl ItemRow {
         Ok(self.build_item(model, stored_cells.unwrap_or_else(compute_cells)))
     }
 
-    /// Returns the item if it matches. Its cells are then those of [`Matcher::match_footprint`].
-    pub fn to_matching_item(&self, model: &ValueModel, matcher: &mut Matcher) -> Result<Option<Item>> {
+    /// Returns the item and its outline if it matches. Its cells are then those of [`Matcher::match_footprint`].
+    pub fn to_matching_item(
+        &self,
+        model: &ValueModel,
+        matcher: &mut Matcher,
+    ) -> Result<Option<(Item, Option<Outline>)>> {
         let outline = self.decode_outline()?;
         let footprint = self.get_footprint(outline.as_ref(), model)?;
         let cells = matcher.match_footprint(footprint, self.decode_cells(model.resolution));
-        Ok(cells.map(|cells| self.build_item(model, cells)))
+        Ok(cells.map(|cells| (self.build_item(model, cells), outline)))
     }
 
     fn build_item(&self, model: &ValueModel, cells: Coverage) -> Item {
@@ -170,7 +191,7 @@ impl ItemRow {
             alias: self.alias(),
             id_prefix: self.id_prefix,
             captured_at: self.captured_at,
-            kind: model.find_kind(&self.kind),
+            kind: self.find_kind(model),
             is_correction: self.is_correction,
             importance: self.importance,
             size_bytes: self.size_bytes,
@@ -180,7 +201,7 @@ impl ItemRow {
     }
 
     fn get_footprint<'a>(&self, outline: Option<&'a Outline>, model: &ValueModel) -> Result<Footprint<'a>> {
-        let radius_m = f64::from(self.radius_mm) / 1000.0;
+        let radius_m = self.get_radius_m();
         // A damaged radius would make the cells take unbounded time and memory.
         convert_radius(radius_m, model.resolution).map_err(StoreError::from_index_damage)?;
         Ok(Footprint { position: self.position, radius_m, outline })

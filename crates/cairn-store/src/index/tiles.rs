@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use cairn_model::Timestamp;
 use cairn_model::envelope::Envelope;
 use cairn_model::footprint::get_search_margin_m;
-use cairn_model::grid::{Cell, Region, Resolution, Tile, get_max_radius_m};
+use cairn_model::grid::{Cell, Coverage, Region, Resolution, Tile, get_max_radius_m};
 use cairn_model::item::Item;
 use cairn_model::shape::Rasterizer;
 use h3o::CellIndex;
@@ -31,8 +31,8 @@ const COARSE_LEVEL_COUNT: u8 = 6;
 /// No H3 cell index has this bit.
 const ANCHOR_FLAG: u64 = 1 << 62;
 
-/// What a node holds of an observation. Each has its own table, of the same layout.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What a node holds of an observation. Each has its own table, of the same layout. A payload sorts first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Holding {
     /// The whole payload: the table `tiles`.
     Payload,
@@ -60,18 +60,36 @@ pub struct SpatialRows {
 impl SpatialRows {
     /// If `copies_header`, the rows include the header where it fits.
     pub fn new(item: &Item, envelope: &Envelope, resolution: Resolution, copies_header: bool) -> Self {
+        Self::build_rows(envelope, Some(item), resolution, copies_header)
+    }
+
+    pub fn for_header(envelope: &Envelope, resolution: Resolution) -> Self {
+        Self::build_rows(envelope, None, resolution, true)
+    }
+
+    /// `item` saves computing the cells of a disc again.
+    fn build_rows(envelope: &Envelope, item: Option<&Item>, resolution: Resolution, copies_header: bool) -> Self {
         let metadata = &envelope.header().metadata;
         let footprint = metadata.get_footprint();
         let mut rasterizer = Rasterizer::for_single_footprint(resolution);
-        let touched = match footprint.outline {
-            None => item.cells.clone(),
-            Some(_) => footprint.compute_touched_cells(&mut rasterizer),
-        };
-        // A cell takes at least a byte, so those of a wide footprint never fit.
-        let covered = (touched.len() <= MAX_BYTES_PER_ITEM).then(|| match footprint.outline {
-            None => touched.clone(),
-            Some(_) => footprint.compute_covered_cells(&mut rasterizer),
+        // A cell takes at least a byte, so those of a wide footprint never fit, and are not computed.
+        let may_cells_fit = footprint.estimate_area_m2() <= MAX_BYTES_PER_ITEM as f64 * resolution.area_m2();
+        let covered = may_cells_fit.then(|| match item.filter(|_| footprint.outline.is_none()) {
+            Some(item) => item.cells.clone(),
+            None => footprint.compute_covered_cells(&mut rasterizer),
         });
+        let list_tiles = |cells: &Coverage| cells.iter_tiles().map(|(tile, _)| tile).collect();
+        let mut keys: BTreeSet<_> = match (&covered, footprint.outline) {
+            (Some(covered), None) => list_tiles(covered),
+            (Some(_), Some(_)) => list_tiles(&footprint.compute_touched_cells(&mut rasterizer)),
+            // One tile of each coarse tile.
+            (None, _) => {
+                let mut cells =
+                    footprint.to_touched_shape(resolution).list_central_cells(resolution, COARSE_LEVEL_COUNT);
+                cells.push(Cell::from_position(metadata.position, resolution));
+                cells.into_iter().map(|cell| cell.split().0).collect()
+            }
+        };
         // The row of `payloads` leaves a long envelope out, and an outline's rows may use that space.
         let has_extra_space = footprint.outline.is_some() && envelope.as_bytes().len() > MAX_INLINE_ENVELOPE_BYTES;
         let max_bytes = MAX_BYTES_PER_ITEM + if has_extra_space { MAX_INLINE_ENVELOPE_BYTES } else { 0 };
@@ -80,12 +98,11 @@ impl SpatialRows {
         let try_add_cells = |row: &mut ItemRow, keys: &BTreeSet<Tile>| {
             covered.as_ref().is_some_and(|cells| row.try_add_cells(cells, resolution, get_max_row_bytes(keys)))
         };
-        let mut row = ItemRow::new(item, envelope);
-        let mut keys: BTreeSet<_> = touched.iter_tiles().map(|(tile, _)| tile).collect();
+        let mut row = ItemRow::new(envelope);
         if !try_add_cells(&mut row, &keys) {
             keys = keys.into_iter().map(|tile| coarsen_tile(tile, resolution)).collect();
             if footprint.outline.is_some() && row.encoded_len() > get_max_row_bytes(&keys) {
-                keys = BTreeSet::from([to_anchor(Cell::from_position(item.position, resolution), resolution)]);
+                keys = BTreeSet::from([to_anchor(Cell::from_position(metadata.position, resolution), resolution)]);
             }
             try_add_cells(&mut row, &keys);
         }
@@ -96,7 +113,7 @@ impl SpatialRows {
             keys,
             captured_at: metadata.captured_at,
             value: row.encode_to_vec(),
-            successor: Successor::new(item, envelope),
+            successor: Successor::new(envelope),
         }
     }
 

@@ -1,13 +1,16 @@
 //! The scans behind queries and watches.
 
+use cairn_model::alias::AliasSet;
 use cairn_model::completeness::CompletenessMarks;
 use cairn_model::grid::Resolution;
 use cairn_model::header_message::AliasWord;
 use cairn_model::header_storage::HeaderWrite;
 use cairn_model::observation::{Header, Metadata};
 use cairn_model::query_area::QueryArea;
+use cairn_model::ranking::Query;
 use cairn_model::shape::Shape;
-use cairn_store::{Holding, ScanFilter, Store};
+use cairn_store::Holding::{Header as HeaderOnly, Payload};
+use cairn_store::{ChangeRequest, Holding, ScanFilter, Store, WatchedArea};
 
 use crate::header_table::{receive_envelopes, write_headers};
 use crate::support::*;
@@ -18,7 +21,7 @@ fn create_area() -> QueryArea {
 
 /// Returns the sequence number and holding of each match, in ascending order, after checking its header.
 fn scan_matches(store: &Store, filter: ScanFilter<'_>) -> Vec<(u32, Holding)> {
-    let mut scan = store.scan_area(&create_area(), filter, |_, _| true).unwrap();
+    let mut scan = store.scan_area(&create_area(), filter, |_, _, _| true).unwrap();
     let indexes: Vec<_> = (0..scan.rows.len()).collect();
     let keys = store.load_headers(&mut scan, &indexes).unwrap();
     let mut matches = Vec::new();
@@ -29,6 +32,25 @@ fn scan_matches(store: &Store, filter: ScanFilter<'_>) -> Vec<(u32, Holding)> {
     }
     matches.sort_unstable_by_key(|(sequence, _)| *sequence);
     matches
+}
+
+/// The sequence number of an observation, and what the store held of it at a cursor and holds now.
+type Change = (u32, Option<Holding>, Option<Holding>);
+
+fn scan_changes(disk: &Disk, store: &Store, cursor: u64, deleted_payloads: &AliasSet) -> Option<Vec<Change>> {
+    let request = ChangeRequest {
+        watched: &WatchedArea::new(create_area()),
+        query: &Query::default(),
+        fleet: &disk.config.fleet,
+        cursor,
+        earlier_retractions: None,
+        deleted_payloads,
+    };
+    let candidates = store.scan_changes(request).unwrap()?.candidates.into_iter();
+    let mut changes: Vec<_> =
+        candidates.map(|change| (change.item.alias.sequence, change.earlier_holding, change.holding)).collect();
+    changes.sort_unstable();
+    Some(changes)
 }
 
 fn receive_header(store: &Store, sample: &Sample) {
@@ -61,14 +83,18 @@ fn a_scan_offers_only_the_rows_after_its_time_or_cursor() {
     let mut distant = create_metadata(7);
     distant.position.lat_e7 += 10_000_000;
     receive_sample(&store, &Sample::with_metadata(7, 9, distant)).unwrap();
-    assert!(store.skip_distant_arrivals(&create_area(), cursor).unwrap() > Some(cursor));
+    assert_eq!(scan_changes(&disk, &store, cursor, &AliasSet::new()).unwrap(), []);
 
     // The header of a payload that is already held is no arrival.
     [2, 5, 6].into_iter().for_each(|sequence| receive_header(&store, &Sample::new(sequence, 9)));
-    assert_eq!(store.skip_distant_arrivals(&create_area(), cursor).unwrap(), None);
     receive_sample(&store, &Sample::new(0, 9)).unwrap();
-    let new = scan_matches(&store, ScanFilter { arrived_after: Some(cursor), ..ScanFilter::default() });
-    assert_eq!(new, [(0, Holding::Payload), (2, Holding::Header), (6, Holding::Header)]);
+    let expected = [
+        (0, None, Some(Payload)),
+        (2, None, Some(HeaderOnly)),
+        (5, Some(Payload), Some(Payload)),
+        (6, None, Some(HeaderOnly)),
+    ];
+    assert_eq!(scan_changes(&disk, &store, cursor, &AliasSet::new()).unwrap(), expected);
     let captured_since = Some(create_metadata(4).captured_at);
     let recent = scan_matches(&store, ScanFilter { captured_since, ..ScanFilter::default() });
     assert_eq!(recent, [(4, Holding::Payload), (5, Holding::Payload), (6, Holding::Header)]);
@@ -84,10 +110,39 @@ fn an_arrival_whose_payload_is_being_evicted_is_offered_as_a_header() {
         receive_sample(&store, &sample).unwrap();
     }
     let evicted = create_set([0]);
-    for arrived_after in [None, Some(cursor)] {
-        let filter = ScanFilter { arrived_after, deleted_payloads: Some(&evicted), ..ScanFilter::default() };
-        assert_eq!(scan_matches(&store, filter), [(0, Holding::Header), (1, Holding::Payload)], "{arrived_after:?}");
-    }
+    let filter = ScanFilter { deleted_payloads: Some(&evicted), ..ScanFilter::default() };
+    assert_eq!(scan_matches(&store, filter), [(0, HeaderOnly), (1, Payload)]);
+    let expected = [(0, None, Some(HeaderOnly)), (1, None, Some(Payload))];
+    assert_eq!(scan_changes(&disk, &store, cursor, &evicted).unwrap(), expected);
+}
+
+#[test]
+fn deletions_are_changes_until_the_log_no_longer_reaches_the_cursor() {
+    let disk = Disk::new(SATELLITE);
+    let store = disk.open_store();
+    let create_sample = |sequence| {
+        Sample::with_metadata(
+            sequence,
+            9,
+            Metadata { properties: format!("{{{:900}}}", ""), ..create_metadata(sequence) },
+        )
+    };
+    let samples: Vec<_> = (0..1200).map(create_sample).collect();
+    receive_envelopes(&store, samples.iter().map(|sample| &sample.envelope.as_bytes()[..]));
+    samples[..2].iter().for_each(|sample| drop(receive_sample(&store, sample).unwrap()));
+    let delete_headers = |samples: &[Sample]| {
+        let deletions = samples.iter().map(|sample| AliasWord::from_alias(sample.alias())).collect();
+        write_headers(&store, HeaderWrite::Update { deletions, marks: CompletenessMarks::default(), state: "".into() });
+    };
+    let cursor = store.read_last_arrival().unwrap();
+    delete_aliases(&store, create_set([0, 1])).unwrap();
+    delete_headers(&samples[1..3]);
+    let expected = [(0, Some(Payload), Some(HeaderOnly)), (1, Some(Payload), None), (2, Some(HeaderOnly), None)];
+    assert_eq!(scan_changes(&disk, &store, cursor, &AliasSet::new()).unwrap(), expected);
+
+    delete_headers(&samples[3..]);
+    assert_eq!(scan_changes(&disk, &store, cursor, &AliasSet::new()), None);
+    assert_eq!(scan_changes(&disk, &store, store.read_last_arrival().unwrap(), &AliasSet::new()).unwrap(), []);
 }
 
 #[test]

@@ -97,12 +97,7 @@ pub fn format_answer(answer: &Answer) -> String {
             kind.clone(),
             coverage.observation_count.to_string(),
             coverage.pending_count.to_string(),
-            format!(
-                "{} of {} ({:.1}%)",
-                coverage.covered_cell_count,
-                answer.cell_count,
-                100.0 * coverage.covered_share
-            ),
+            format!("{:.1}%", 100.0 * coverage.covered_share),
             format_age(coverage.newest_age_s),
             format_age(coverage.oldest_age_s),
             format_completeness(coverage),
@@ -113,7 +108,7 @@ pub fn format_answer(answer: &Answer) -> String {
         sections.push("No observations listed. The area is unknown, which does not mean that it is safe.".into());
     }
     sections.extend([
-        format_table(["KIND", "OBSERVATIONS", "PENDING", "CELLS COVERED", "NEWEST", "OLDEST", "COMPLETE"], coverage),
+        format_table(["KIND", "OBSERVATIONS", "PENDING", "GROUND COVERED", "NEWEST", "OLDEST", "COMPLETE"], coverage),
         format!(
             "Last contact: {}. Next contact: {}.",
             format_time(answer.last_contact_at),

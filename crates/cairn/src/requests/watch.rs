@@ -3,7 +3,7 @@
 use std::io::{ErrorKind, Write};
 
 use anyhow::Result;
-use cairn_client::{Arrivals, Client, WatchRequest};
+use cairn_client::{Arrivals, Client, Select, WatchRequest};
 use cairn_node::config::Scope;
 
 use super::arguments::Target;
@@ -22,7 +22,10 @@ pub struct Arguments {
     /// Start after the query or watch of the same node whose JSON had this cursor [default: now]
     #[arg(long)]
     cursor: Option<String>,
-    /// Exit after the first arrivals
+    /// Also report redundant and superseded observations
+    #[arg(long)]
+    all: bool,
+    /// Exit after the first changes
     #[arg(long)]
     once: bool,
     #[command(flatten)]
@@ -43,12 +46,13 @@ async fn print_arrivals(client: &Client, arguments: &Arguments) -> Result<()> {
         geometry: arguments.target.read_geometry()?,
         route: arguments.target.read_route(client).await?,
         kinds: arguments.kinds.clone(),
+        select: arguments.all.then_some(Select::All),
         cursor: arguments.cursor.clone(),
         ..WatchRequest::default()
     };
     loop {
         let arrivals = client.watch_area(&request).await?;
-        if !(arrivals.features.is_empty() && arrivals.pending.is_empty()) {
+        if arrivals.has_changes() {
             match writeln!(std::io::stdout(), "{}", arguments.output.format_result(&arrivals, format_arrivals)?) {
                 // A reader that stops early, such as `head`, ends the watch.
                 Err(error) if error.kind() == ErrorKind::BrokenPipe => return Ok(()),
@@ -64,8 +68,14 @@ async fn print_arrivals(client: &Client, arguments: &Arguments) -> Result<()> {
 
 fn format_arrivals(arrivals: &Arrivals) -> String {
     let mut sections = format_observations(&arrivals.features, &arrivals.pending);
+    if arrivals.reset {
+        sections.insert(0, "Reset: this is the whole answer, and it replaces everything before it.".into());
+    }
+    if !arrivals.removed.is_empty() {
+        sections.push(format!("Removed from the answer:\n{}", arrivals.removed.join("\n")));
+    }
     if arrivals.truncated {
-        sections.push("Truncated: more arrived than one response lists. Query again.".into());
+        sections.push("Truncated: the answer has more entries than one response lists.".into());
     }
     sections.join("\n\n")
 }

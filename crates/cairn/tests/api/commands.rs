@@ -100,7 +100,7 @@ fn footprints_routes_and_corrections_pass_through_the_commands() {
 
     let table = run_cairn(&node, &format!("query {route}")).unwrap();
     assert!(
-        table.contains("1112 m along the route") && table.contains(&second_id) && !table.contains(&first_id),
+        table.contains("1106 m along the route") && table.contains(&second_id) && !table.contains(&first_id),
         "{table}"
     );
     let arrivals = run_cairn(&node, &format!("watch {route} --once --cursor {cursor}")).unwrap();

@@ -57,8 +57,9 @@ async fn a_corridor_and_a_route_list_every_hole_that_they_touch() {
     check_ids(&answer, &ids);
     assert!((15..22).contains(&answer.cell_count), "2 km cross {} cells", answer.cell_count);
     let tenth = &answer.features.iter().find(|feature| feature.id == ids[10]).unwrap().properties;
-    assert_eq!(tenth.route_offset_m.unwrap().round(), 550.0);
-    assert_eq!(tenth.passed_at.unwrap().duration_since(start_at).as_secs_f64().round(), 550.0);
+    // Its centre is at 550 m. The buffer reaches 10 m ahead, and its radius is 2 m.
+    assert_eq!(tenth.route_offset_m.unwrap().round(), 538.0);
+    assert_eq!(tenth.passed_at.unwrap().duration_since(start_at).as_secs_f64().round(), 538.0);
 
     let limited = client.query_area(&QueryRequest { limit: Some(1), ..QueryRequest::for_route(route) }).await.unwrap();
     assert_eq!((limited.features.len(), limited.truncated, limited.coverage["hole"].observation_count), (1, true, 40));

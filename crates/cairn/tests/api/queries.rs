@@ -52,7 +52,8 @@ async fn answer_is_ranked_by_marginal_value() {
 
     let answer = client.query_area(&QueryRequest::for_area("valley")).await.unwrap();
     let (holes, notes) = (&answer.coverage["hole"], &answer.coverage["note"]);
-    assert_eq!((holes.covered_cell_count, holes.covered_share), (1, 1.0 / answer.cell_count as f64));
+    // A point covers its cell, but no ground.
+    assert_eq!((holes.covered_cell_count, holes.covered_share), (1, 0.0));
     assert_eq!((holes.newest_age_s.unwrap() / 3600.0).round(), 48.0);
     assert_eq!((notes.covered_share, notes.newest_age_s), (0.0, None));
     assert_eq!((answer.catching_up, answer.last_contact_at), (false, None));

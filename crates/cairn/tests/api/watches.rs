@@ -1,10 +1,15 @@
-//! Waiting for arrivals.
+//! Waiting for an answer to change.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use cairn_client::{Arrivals, PutParameters, QueryRequest, WatchRequest};
+use cairn_client::{Answer, Arrivals, PutParameters, QueryRequest, Route, Select, WatchRequest};
+use cairn_model::observation::ObservationId;
 use cairn_node::config::Scope;
+use rand::prelude::*;
 use serde_json::json;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
 
 use crate::fixture::{TestNode, build_parameters, expect_problem};
 
@@ -50,7 +55,8 @@ async fn a_cursor_loses_nothing_between_requests_or_across_a_restart() {
     node.restart_daemon();
     let client = node.build_client(Scope::Read);
     let arrivals = client.watch_area(&request).await.unwrap();
-    assert_eq!(list_ids(&arrivals), [id]);
+    // A crash can also undo changes, so the whole answer follows a restart.
+    assert!(arrivals.reset && arrivals.features.len() == 2 && list_ids(&arrivals).contains(&id.as_str()));
     request.cursor = Some(arrivals.cursor);
     assert!(list_ids(&client.watch_area(&request).await.unwrap()).is_empty());
 
@@ -59,5 +65,109 @@ async fn a_cursor_loses_nothing_between_requests_or_across_a_restart() {
     for (field, value) in [("cursor", json!("x")), ("timeout_s", json!(51)), ("kinds", json!(["holes"]))] {
         let request = node.build_request("POST", "/v1/watch").json(&json!({"area": "valley", field: value}));
         assert_eq!(expect_problem(request, 400).await.field.as_deref(), Some(field));
+    }
+}
+
+/// Returns by id whether the entry is pending, and its successors.
+fn summarize_entries(answer: &Answer) -> BTreeMap<&str, (bool, &[String])> {
+    let entries = [(false, &answer.features), (true, &answer.pending)].into_iter().flat_map(|(is_pending, list)| {
+        list.iter().map(move |feature| (feature.id.as_str(), (is_pending, &feature.properties.superseded_by[..])))
+    });
+    entries.collect()
+}
+
+/// Returns a scan or a hole near the valley's northern edge, which may correct one of `ids`.
+fn draw_capture(rng: &mut StdRng, ids: &[String]) -> PutParameters {
+    let lat = 68.04 + rng.random_range(-0.004..0.002);
+    let lon = -149.95 + rng.random_range(-0.006..0.006);
+    let kind = if rng.random_bool(0.7) { "scan" } else { "hole" };
+    let mut parameters = PutParameters { lat, lon, ..build_parameters(kind, rng.random_range(0..1000)) };
+    parameters.supersedes = ids.choose(rng).filter(|_| rng.random_bool(0.25)).cloned();
+    if rng.random_bool(0.3) {
+        return parameters.with_line([[lon, lat], [lon + 0.003, lat - 0.001]], 30.0);
+    }
+    PutParameters { radius_m: Some(rng.random_range(0.0..150.0)), ..parameters }
+}
+
+#[tokio::test]
+async fn a_query_and_its_watches_equal_a_new_query() {
+    let mut node = TestNode::start_robot();
+    let client = node.build_client(Scope::Write);
+    let queries = [
+        QueryRequest::for_area("valley"),
+        QueryRequest { select: Some(Select::All), ..QueryRequest::for_area("valley") },
+        QueryRequest { kinds: Some(vec!["hole".into()]), ..QueryRequest::for_area("valley") },
+        QueryRequest::for_route(Route::new(&[[-149.96, 68.037], [-149.94, 68.041]], 20.0)),
+    ];
+    let mut views = Vec::new();
+    for query in &queries {
+        views.push(client.query_area(query).await.unwrap());
+    }
+    let mut rng = StdRng::seed_from_u64(1);
+    let mut ids: Vec<String> = Vec::new();
+    let mut retracted_ids = Vec::new();
+    let mut removal_count = 0;
+    for step in 0..150 {
+        if step % 10 == 9 {
+            let id: String = retracted_ids.swap_remove(rng.random_range(0..retracted_ids.len()));
+            node.operator.undo_id_retractions(&[id.parse::<ObservationId>().unwrap().0]).unwrap();
+            node.publish_manifest().await;
+            ids.push(id);
+        } else if step % 5 == 3 {
+            retracted_ids.push(ids.swap_remove(rng.random_range(0..ids.len())));
+            node.retract_observation(retracted_ids.last().unwrap()).await;
+        } else {
+            ids.push(client.put_observation(&draw_capture(&mut rng, &ids), "text/plain", "x").await.unwrap().id);
+        }
+        // A watch that skips steps gets several changes at once.
+        for (query, view) in queries.iter().zip(&mut views).filter(|_| rng.random_bool(0.6)) {
+            let request = WatchRequest { timeout_s: Some(0.0), ..WatchRequest::after_answer(query, view) };
+            let changes = client.watch_area(&request).await.unwrap();
+            let expected = client.query_area(query).await.unwrap();
+            let (earlier_entries, entries) = (summarize_entries(view), summarize_entries(&expected));
+            let is_changed = |id: &str| earlier_entries.get(id) != entries.get(id);
+            let mut reported_ids = list_ids(&changes).into_iter().chain(changes.removed.iter().map(String::as_str));
+            assert!(!changes.reset && reported_ids.all(is_changed), "step {step}: {changes:?}");
+            removal_count += changes.removed.len();
+            drop(reported_ids);
+            view.apply_changes(changes);
+            assert_eq!(summarize_entries(view), entries, "step {step}: {query:?}");
+        }
+    }
+    assert!(removal_count > 50, "removal_count {removal_count}");
+}
+
+#[tokio::test]
+async fn a_retraction_ends_a_waiting_watch() {
+    let mut node = TestNode::start_robot();
+    let client = node.build_client(Scope::Write);
+    let id = client.put_observation(&build_parameters("hole", 0), "text/plain", "false alarm").await.unwrap().id;
+    let query = QueryRequest::for_area("valley");
+    let answer = client.query_area(&query).await.unwrap();
+    let request = WatchRequest { timeout_s: Some(50.0), ..WatchRequest::after_answer(&query, &answer) };
+    let (changes, ()) = tokio::join!(client.watch_area(&request), node.retract_observation(&id));
+    assert_eq!(changes.unwrap().removed, [id]);
+}
+
+#[tokio::test]
+async fn a_watch_ends_when_its_client_goes_away() {
+    let node = TestNode::start_robot();
+    let client = node.build_client(Scope::Read);
+    let body = r#"{"area": "valley", "timeout_s": 50}"#;
+    let headers = format!("Authorization: Bearer {}\r\nContent-Length: {}", node.get_token(Scope::Read), body.len());
+    let probe = WatchRequest { area: Some("valley".into()), timeout_s: Some(0.0), ..WatchRequest::default() };
+    let mut streams = Vec::new();
+    while client.watch_area(&probe).await.is_ok() {
+        assert!(streams.len() < 200, "the limit on watches was never reached");
+        let mut stream = TcpStream::connect(node.address).await.unwrap();
+        stream.write_all(format!("POST /v1/watch HTTP/1.1\r\n{headers}\r\n\r\n{body}").as_bytes()).await.unwrap();
+        streams.push(stream);
+    }
+    client.query_area(&QueryRequest::for_area("valley")).await.unwrap();
+    drop(streams);
+    let closed_at = Instant::now();
+    while let Err(error) = client.watch_area(&probe).await {
+        assert!(closed_at.elapsed() < Duration::from_secs(20), "{error}");
+        tokio::time::sleep(Duration::from_millis(20)).await;
     }
 }
