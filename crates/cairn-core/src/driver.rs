@@ -3,7 +3,8 @@
 //! A driver passes any number of [`Event`]s to `handle_event`, then calls `poll_actions` and performs the [`Action`]s
 //! in order. It also calls `poll_actions` after `poll_transfers`. Larger batches give fewer control messages.
 //!
-//! A link has two reliable, ordered channels in each direction: control messages, which have priority, and payloads.
+//! A link has three reliable, ordered lanes in each direction: urgent messages, bulk messages and payloads. The driver
+//! divides the link's bytes between them by [`crate::lanes`].
 //! There is at most one link to a peer at a time.
 
 use std::sync::Arc;
@@ -19,10 +20,12 @@ use cairn_model::item::{ByteRange, Item};
 use cairn_model::plan::ContactPlan;
 use cairn_model::record::Record;
 use cairn_model::storage::{RetiredSelection, RetiredStream, StorageClass, Transaction};
-use cairn_model::transfer::TransferClass;
+use cairn_model::transfer::Priority;
 use cairn_model::value::KindSet;
 
 pub const MAX_INTENT_COUNT: usize = 256;
+/// Each direction of a half-duplex link keeps at least this share, for its control messages.
+pub const MIN_AIR_TIME_SHARE: f64 = 0.02;
 
 /// Chosen by the driver, to match a client's request with its result.
 pub type RequestId = u64;
@@ -118,7 +121,7 @@ pub enum Event {
         size_bytes: u32,
     },
     /// `range` of the payload is verified and synced. `sender` is `None` for a put. `is_complete`: the whole payload
-    /// now is. A put is stored in custody, a transfer in [`TransferClass::get_storage_class`], and the verified prefix
+    /// now is. A put is stored in custody, a transfer in the storage class of its transfer class, and the verified prefix
     /// of an interrupted transfer as cache.
     Stored {
         item: Arc<Item>,
@@ -174,6 +177,10 @@ pub enum Event {
         id: u32,
         result: Option<WrittenHeaders>,
     },
+    /// The message of the last [`Action::SendHeaders`] on the open link to `peer` has left.
+    HeadersSent {
+        peer: NodeId,
+    },
     /// This and the next three are answered by `Completed` once durable.
     IntentDeclared {
         request: RequestId,
@@ -218,7 +225,7 @@ pub enum Action {
         is_bulk: bool,
     },
     /// Read the envelopes of `aliases` from the table of headers, leaving out any that cannot be read, and send
-    /// `message` with them as a bulk message. Other messages may overtake it.
+    /// `message` with them as a bulk message, which later ones may overtake. Report `HeadersSent` once it has left.
     SendHeaders {
         peer: NodeId,
         aliases: Vec<AliasWord>,
@@ -297,10 +304,8 @@ pub enum RequestError {
 pub struct Transfer {
     pub item: Arc<Item>,
     pub range: ByteRange,
-    pub class: TransferClass,
-    /// Per byte.
-    pub score: f32,
-    /// When the item entered the link's queue with this class and score.
+    pub priority: Priority,
+    /// When the item entered the link's queue with this priority.
     pub ranked_at: Timestamp,
     /// When the input arrived that made the item worth sending here: the item itself, a changed demand, free space at
     /// the receiver. `None` if it already was when the link opened.
@@ -308,17 +313,6 @@ pub struct Transfer {
 }
 
 impl Transfer {
-    /// Returns a transfer of the whole of `item`.
-    pub fn new(
-        item: &Arc<Item>,
-        class: TransferClass,
-        score: f32,
-        ranked_at: Timestamp,
-        eligible_at: Option<Timestamp>,
-    ) -> Self {
-        Self { item: item.clone(), range: 0..item.size_bytes, class, score, ranked_at, eligible_at }
-    }
-
     pub fn is_whole(&self) -> bool {
         self.range == (0..self.item.size_bytes)
     }

@@ -1,30 +1,37 @@
-//! Queuing payloads that travel towards stations, in the ways that several roles share.
+//! The producers that several roles share for payloads that travel towards stations.
 
-use cairn_model::Timestamp;
+use std::sync::Arc;
+
 use cairn_model::alias::AliasSet;
 use cairn_model::fleet::Role;
-use cairn_model::transfer::TransferClass;
+use cairn_model::item::Item;
+use cairn_model::transfer::{Priority, TransferClass};
 
 use crate::context::Context;
-use crate::driver::Transfer;
 use crate::inventory::{Inventory, list_byte_ranges};
+use crate::link::candidate::TransferCandidate;
 use crate::link::connection::Link;
 use crate::planner::strategy::compute_archive_score;
 
 /// Bounds the spare copies that one plan of a link adds. See journal/relay.md.
 pub const MAX_SPARE_COUNT: u64 = 1024;
 
-/// Queues the stored ranges of the partial payloads in `class`. A satellite sends those outside its custody only to
-/// stations, in the replication class.
-pub fn enqueue_partials(
+/// Returns a candidate for the whole of `item`, with its archive score.
+pub fn create_archive_candidate(context: &Context, item: &Arc<Item>, class: TransferClass) -> TransferCandidate {
+    TransferCandidate::new(item, Priority::new(class, compute_archive_score(&context.config, item, None, context.now)))
+}
+
+/// Returns the stored ranges of the partial payloads that `link` has not queued, in `class`. A satellite sends those
+/// outside its custody only to stations, in the replication class.
+pub fn list_partials(
     context: &Context,
     inventory: &Inventory,
-    link: &mut Link,
+    link: &Link,
     class: TransferClass,
-    eligible_at: Option<Timestamp>,
-) {
+) -> Vec<TransferCandidate> {
+    let mut candidates = Vec::new();
     if inventory.partials().is_empty() {
-        return;
+        return candidates;
     }
     let queued = link.queue().collect_aliases();
     for partial in inventory.partials().values().filter(|partial| !queued.contains(partial.item.alias)) {
@@ -33,24 +40,15 @@ pub fn enqueue_partials(
             Role::Station => TransferClass::Replication,
             _ => continue,
         };
-        let score = compute_archive_score(&context.config, &partial.item, None, context.now);
-        let whole = Transfer::new(&partial.item, class, score, context.now, eligible_at);
+        let whole = create_archive_candidate(context, &partial.item, class);
         for range in list_byte_ranges(&partial.chunks, partial.item.size_bytes) {
-            link.enqueue_transfer(Transfer { range, ..whole.clone() });
+            candidates.push(TransferCandidate { range, ..whole.clone() });
         }
     }
+    candidates
 }
 
-/// Queues the held members of `aliases` in the spare class. Not for a station, which must first load their items.
-pub fn enqueue_spare_copies(
-    context: &Context,
-    inventory: &Inventory,
-    link: &mut Link,
-    aliases: &AliasSet,
-    eligible_at: Option<Timestamp>,
-) {
-    for item in inventory.iter_items(aliases) {
-        let score = compute_archive_score(&context.config, item, None, context.now);
-        link.enqueue_transfer(Transfer::new(item, TransferClass::Spare, score, context.now, eligible_at));
-    }
+/// Returns the held members of `aliases` in the spare class. Not for a station, which must first load their items.
+pub fn list_spare_copies(context: &Context, inventory: &Inventory, aliases: &AliasSet) -> Vec<TransferCandidate> {
+    inventory.iter_items(aliases).map(|item| create_archive_candidate(context, item, TransferClass::Spare)).collect()
 }

@@ -16,6 +16,7 @@
 pub mod config;
 pub mod driver;
 pub mod inspection;
+pub mod lanes;
 pub mod pins;
 pub mod status;
 
@@ -34,12 +35,10 @@ mod intents;
 mod inventory;
 mod link;
 mod location;
-mod named_payloads;
 mod node;
 mod persistence;
 mod planner;
 mod records;
-mod request_queue;
 mod robot;
 mod robot_relay;
 mod role;

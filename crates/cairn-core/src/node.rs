@@ -134,11 +134,12 @@ impl Node {
             }
             Event::OperatorRecordsPublished { request, records } => self.publish_operator_records(request, &records),
             Event::HeadersWritten { id, result } => services.headers.finish_write(id, result, now),
+            Event::HeadersSent { peer } => headers::resume_link(services, peer),
             Event::Pinned { aliases } => services.eviction.pin_payloads(aliases, now),
             Event::FleetChanged { fleet } => self.change_fleet(fleet),
             Event::PlanChanged { plan } => {
                 services.context.config.plan = plan;
-                services.links.iter_mut().for_each(|link| link.reset_budget(&services.context));
+                services.links.iter_mut().for_each(|link| link.scheduler_mut().reset_budget(&services.context));
             }
         }
     }

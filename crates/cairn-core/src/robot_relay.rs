@@ -248,7 +248,7 @@ impl RobotRelay {
             Role::Robot => self.poll_robot(context, records, inventory, link)?,
             _ => self.poll_hub(context, records, ledger, inventory.held(), link)?,
         };
-        let unsent = Some(unsent.difference(&link.peer_state().holdings)).filter(|unsent| !unsent.is_empty())?;
+        let unsent = Some(unsent.difference(link.holdings())).filter(|unsent| !unsent.is_empty())?;
         Some(unsent.difference(&link.queue().collect_aliases()))
     }
 

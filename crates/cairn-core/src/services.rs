@@ -8,13 +8,16 @@ use cairn_model::fleet::{NodeId, Role};
 use cairn_model::header_storage::HeaderQuota;
 use cairn_model::message::Message;
 use cairn_model::record::{Record, RecordKey, RecordKind};
+use cairn_model::record_body::Demand;
 use cairn_model::storage::{RestoredState, StorageClass, get_capacity_bytes};
+use prost::Message as _;
 
 use crate::admission::eviction::{Eviction, SpaceStatus, Victim, get_batch_bytes, select_victims};
 use crate::admission::waiting::AdmissionQueue;
 use crate::clock::PeerClocks;
 use crate::context::Context;
 use crate::delivery::Deliveries;
+use crate::delivery::named::NamedPayloads;
 use crate::driver::{Action, RequestError, RequestId};
 use crate::durability::archive::ArchiveView;
 use crate::durability::ledger::ReceiptLedger;
@@ -24,7 +27,6 @@ use crate::headers::{HeaderExchange, HeaderSettings, PayloadSource};
 use crate::inventory::Inventory;
 use crate::link::table::LinkTable;
 use crate::location::Location;
-use crate::named_payloads::NamedPayloads;
 use crate::persistence::{EntryKey, Persistence};
 use crate::planner::retention::KnownDemand;
 use crate::records::spec::{self, RecordSpec, Storage};
@@ -243,8 +245,7 @@ impl Services {
             return self.receive_own_record(record, is_newer);
         }
         if is_peer_demand {
-            self.deliveries.set_demand(&self.context, peer, &record);
-            self.deliveries.plan_link(&self.context, self.inventory.index(), link);
+            self.deliveries.set_demand(&self.context, peer, Demand::decode(record.body()).unwrap_or_default());
             // The demand names the streams whose receipts the robot needs.
             link.exchange_mut().invalidate_announcement();
         }

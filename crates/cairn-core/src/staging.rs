@@ -8,12 +8,12 @@ use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::plan::Contact;
 use cairn_model::record_body::{BookedDelivery, Demand};
-use cairn_model::transfer::TransferClass;
+use cairn_model::transfer::{Priority, TransferClass};
 use rustc_hash::FxHashSet;
 
 use crate::contacts::{compute_staging_horizon_ms, get_payload_rate, iter_coming_contacts};
 use crate::context::Context;
-use crate::driver::Transfer;
+use crate::link::candidate::TransferCandidate;
 use crate::link::connection::Link;
 use crate::planner::bookings::{Bookings, encode_delivery};
 use crate::planner::demand::RobotDemand;
@@ -49,7 +49,7 @@ impl Load {
 
 #[derive(Default)]
 pub struct StagingPlan {
-    pub transfers: Vec<Transfer>,
+    pub transfers: Vec<TransferCandidate>,
     /// What the satellite will then deliver in each pass.
     pub deliveries: Vec<BookedDelivery>,
 }
@@ -96,8 +96,8 @@ impl StagingView<'_> {
         for selected in SelectionBuilder::merge(builders).into_iter().flat_map(SelectionBuilder::build) {
             selected.receivers.iter().for_each(|receiver| aliases_by_pass[*receiver as usize].push(selected.alias));
             if selected.needs_transfer {
-                let class = TransferClass::Delivery;
-                transfers.push(Transfer::new(selected.item, class, selected.score, context.now, load.eligible_at));
+                let priority = Priority::new(TransferClass::Delivery, selected.score);
+                transfers.push(TransferCandidate::new(selected.item, priority));
             }
         }
         tracing::debug!(satellite = satellite.0, pass_count = passes.len(), transfer_count = transfers.len(), "staged");

@@ -145,6 +145,9 @@ pub struct Offer {
     /// The score of the first entry, by which a robot divides a half-duplex link.
     #[prost(float, tag = "2")]
     pub top_score: f32,
+    /// Whether the first entry has an immediate deadline, for which a robot gives up air time at any score.
+    #[prost(bool, tag = "3")]
+    pub is_immediate: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, prost::Message)]

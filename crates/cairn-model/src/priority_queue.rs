@@ -81,8 +81,8 @@ impl<T: Ord> PriorityQueue<T> {
         self.sorted.iter().rev().take_while(is_high).chain(self.recent.iter().filter(is_high))
     }
 
-    pub fn retain(&mut self, is_retained: impl Fn(&T) -> bool) {
-        self.sorted.retain(&is_retained);
-        self.recent.retain(&is_retained);
+    pub fn retain(&mut self, mut is_retained: impl FnMut(&T) -> bool) {
+        self.sorted.retain(&mut is_retained);
+        self.recent.retain(&mut is_retained);
     }
 }

@@ -23,7 +23,7 @@ fn repeat_stream(runs: Vec<u32>) -> Message {
 fn decoding_stays_within_the_stated_limit() {
     let entry_count = MAX_MESSAGE_BYTES / 2 - 8;
     let messages = [
-        Message::Offer(Offer { entries: vec![Default::default(); entry_count], top_score: 0.0 }),
+        Message::Offer(Offer { entries: vec![Default::default(); entry_count], ..Offer::default() }),
         Message::Announce(RecordList { entries: vec![Default::default(); entry_count], is_last: false }),
         Message::Digest(Digest { item_hashes: vec![0; entry_count / 4], ..Default::default() }),
         Message::Missing(EncodedAliasSet { streams: vec![Default::default(); entry_count] }),

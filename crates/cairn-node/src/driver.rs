@@ -10,7 +10,6 @@ use cairn_core::status::DriverReport;
 use cairn_model::Timestamp;
 use cairn_model::alias::AliasSet;
 use cairn_model::fleet::NodeId;
-use cairn_model::message::MAX_MESSAGE_BYTES;
 use cairn_model::storage::Transaction;
 use cairn_store::StoreError;
 use tokio::sync::oneshot;
@@ -25,14 +24,12 @@ use crate::put::Admission;
 
 /// Bounds how long the actions of the first command in a batch are delayed.
 const MAX_BATCH_DURATION: Duration = Duration::from_millis(3);
-/// Ticks release bulk messages and rank arrivals, on which the first payloads of a new link can depend.
+/// Ticks rank arrivals, on which the first payloads of a new link can depend.
 const STARTING_TICK_INTERVAL_MS: i64 = 50;
 const STARTING_PERIOD_MS: i64 = 1000;
 const LINKED_TICK_INTERVAL_MS: i64 = 1000;
 const IDLE_TICK_INTERVAL_MS: i64 = 20_000;
 const MIN_REAL_TICK_INTERVAL: Duration = Duration::from_millis(10);
-/// A peer that reads no control messages loses its link rather than this node its memory.
-const MAX_QUEUED_CONTROL_BYTES: usize = 32 * MAX_MESSAGE_BYTES;
 
 pub(crate) type Command = Box<dyn FnOnce(&mut Driver) + Send>;
 type Reply = oneshot::Sender<Result<Option<Admission>, RequestError>>;
@@ -178,9 +175,9 @@ impl Driver {
             self.node.poll_transfers(self.handle.now(), peer, credit_bytes, unsent_bytes, &mut transfers);
         }
         self.handle.reporter.log_events(transfers.iter().cloned().map(|transfer| {
-            let Transfer { item, range, class, score, ranked_at, eligible_at } = transfer;
+            let Transfer { item, range, priority, ranked_at, eligible_at } = transfer;
             let (id_prefix, alias) = (item.id_prefix, item.alias);
-            NodeEvent::TransferPolled { peer, id_prefix, alias, range, class, score, ranked_at, eligible_at }
+            NodeEvent::TransferPolled { peer, id_prefix, alias, range, priority, ranked_at, eligible_at }
         }));
         transfers
     }
@@ -222,9 +219,8 @@ impl Driver {
     fn perform_action(&mut self, action: Action) {
         match action {
             Action::Send { peer, bytes, is_bulk } => {
-                let queued_bytes = self.links.get(&peer).map(|link| link.outbox.push_message(bytes, is_bulk));
-                if queued_bytes > Some(MAX_QUEUED_CONTROL_BYTES) {
-                    self.remove_link(peer, "too many control bytes are queued");
+                if let Some(Err(error)) = self.links.get(&peer).map(|link| link.outbox.push_message(bytes, is_bulk)) {
+                    self.remove_link(peer, &error.to_string());
                 }
             }
             Action::SendHeaders { peer, aliases, message } => {

@@ -11,7 +11,7 @@ use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, StreamId};
 use cairn_model::fleet::NodeId;
 use cairn_model::item::ByteRange;
-use cairn_model::transfer::TransferClass;
+use cairn_model::transfer::Priority;
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
 use serde::de::DeserializeOwned;
@@ -49,8 +49,8 @@ pub enum NodeEvent {
         #[serde(with = "AliasFields")]
         alias: Alias,
         range: ByteRange,
-        class: TransferClass,
-        score: f32,
+        #[serde(flatten)]
+        priority: Priority,
         ranked_at: Timestamp,
         eligible_at: Option<Timestamp>,
     },

@@ -10,12 +10,12 @@ use crate::event_log::NodeEvent;
 use crate::handle::NodeHandle;
 use crate::link::Link;
 
-/// Performs [`cairn_core::driver::Action::SendHeaders`]. The state machine's window bounds what this queues.
+/// Performs [`cairn_core::driver::Action::SendHeaders`]. The state machine issues one at a time on each link.
 pub(crate) fn send_headers(handle: &NodeHandle, link: &Link, aliases: &[AliasWord], message: HeaderMessage) {
     // The receiver notices the missing envelopes, and requests them again.
     let envelopes = handle.store.read_header_envelopes(aliases);
     let envelopes = envelopes.inspect_err(|error| tracing::error!(%error, "cannot read headers from the index"));
-    link.outbox.push_message(message.with_envelopes(envelopes.unwrap_or_default().into()).into_bytes(), true);
+    link.outbox.push_headers(message.with_envelopes(envelopes.unwrap_or_default().into()).into_bytes());
 }
 
 /// Performs [`cairn_core::driver::Action::WriteHeaders`].

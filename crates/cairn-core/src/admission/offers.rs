@@ -11,7 +11,8 @@ use super::eviction::{Eviction, SpaceRequest, get_surplus_bytes};
 use crate::contacts::get_link_bytes;
 use crate::context::Context;
 use crate::inventory::{Inventory, list_missing_ranges};
-use crate::link::connection::{GRANT_EXCLUSION_MS, Link};
+use crate::link::connection::Link;
+use crate::link::scheduler::GRANT_EXCLUSION_MS;
 use crate::timer::has_elapsed;
 
 /// What a role adds to the rules that all nodes apply to offers.

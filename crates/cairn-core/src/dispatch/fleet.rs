@@ -17,6 +17,7 @@ use crate::services::Services;
 pub fn apply_fleet(services: &mut Services, role: &mut dyn RoleHandler, previous: &Fleet) {
     let fleet = services.context.config.fleet.clone();
     services.ledger.set_stations(&fleet);
+    services.deliveries.apply_fleet(&services.context);
     let has_same_areas = previous.areas.len() == fleet.areas.len()
         && previous.areas.iter().zip(fleet.areas.iter()).all(|(left, right)| left.geometry == right.geometry);
     if !has_same_areas {

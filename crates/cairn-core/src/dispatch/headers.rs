@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use cairn_model::Timestamp;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::grid::Tile;
 
@@ -10,15 +9,8 @@ use crate::contacts::list_served_robots;
 use crate::driver::Action;
 use crate::headers::PayloadSource;
 use crate::inventory::StoredRange;
-use crate::link::connection::Link;
 use crate::planner::strategy::get_strategy;
 use crate::services::Services;
-use crate::timer::has_elapsed;
-
-/// Until its first payload, and for at most this long, a link carries headers at a lower rate. The link may be far
-/// slower than published, and the first payload must still start within 20 s.
-const START_PERIOD_MS: i64 = 20_000;
-const START_RATE_SHARE: f64 = 0.25;
 
 pub fn open_link(services: &mut Services, peer: NodeId) {
     let Services { context, links, headers, .. } = services;
@@ -66,12 +58,20 @@ pub fn poll_actions(services: &mut Services, is_catching_up: bool, actions: &mut
     headers.set_spare_bytes(inventory.get_spare_bytes());
     inventory.set_header_bytes(headers.get_excess_bytes());
     headers.set_catching_up(is_catching_up, context.now);
-    counters.control_bytes_sent +=
-        headers.poll_actions(context.now, |peer| get_rate(&links[peer], context.now), actions);
+    let first_index = actions.len();
+    let get_rate =
+        |peer| links[peer].scheduler().get_header_limit_bytes().map_or(0.0, |_| links[peer].budget().get_rate());
+    counters.control_bytes_sent += headers.poll_actions(context.now, get_rate, actions);
+    for action in &actions[first_index..] {
+        if let Action::SendHeaders { peer, .. } = action {
+            links[*peer].scheduler_mut().set_unsent_headers(true);
+        }
+    }
 }
 
-/// Returns the rate of `link` of which headers take their share.
-fn get_rate(link: &Link, now: Timestamp) -> f64 {
-    let is_starting = !link.has_sent_payload() && !has_elapsed(now, link.opened_at(), START_PERIOD_MS);
-    link.budget().get_rate() * if is_starting { START_RATE_SHARE } else { 1.0 }
+/// See [`crate::driver::Event::HeadersSent`].
+pub fn resume_link(services: &mut Services, peer: NodeId) {
+    if let Some(link) = services.links.get_mut(peer) {
+        link.scheduler_mut().set_unsent_headers(false);
+    }
 }

@@ -1,19 +1,21 @@
 //! The life of a link: its start, its messages, its periodic work, its transfers, and its end.
 
 use bytes::Bytes;
-use cairn_model::alias::StreamId;
+use cairn_model::alias::{AliasSet, StreamId};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::message::{Inventory, Message, ProtocolError, Reply, Verdict};
 use cairn_model::record::{Record, RecordKind};
 use cairn_model::transfer::TransferClass;
 
 use super::clock;
+use super::headers;
 use super::offers::answer_offers;
-use super::{headers, named};
+use crate::contacts::list_served_robots;
 use crate::driver::Transfer;
 use crate::gossip::{self, Announcement};
 use crate::link::connection::Link;
 use crate::link::exchange::AnnouncementCause;
+use crate::planner::requests::RequestedPayloads;
 use crate::role::{LinkEvent, MessageStatus, RoleHandler};
 use crate::services::Services;
 
@@ -42,9 +44,11 @@ pub fn close_link(services: &mut Services, role: &mut dyn RoleHandler, peer: Nod
 pub fn refresh_links(services: &mut Services, role: &mut dyn RoleHandler) {
     let mut due_peers = Vec::new();
     for link in services.links.iter_mut() {
-        link.handle_tick(&services.context);
+        link.scheduler_mut().handle_tick(&services.context);
+        if let Some(aliases) = link.receiver_mut().poll_unstored(services.context.now) {
+            link.send_urgent(Message::Unstored(aliases.to_encoded()));
+        }
         if !link.is_backbone() || link.poll_reconciliation(&services.context) {
-            link.request_flush();
             due_peers.push((link.peer(), link.is_backbone()));
         }
     }
@@ -70,16 +74,15 @@ fn refresh_pass(services: &mut Services, role: &mut dyn RoleHandler, peer: NodeI
     if services.context.role != Role::Robot && link.budget().is_half_duplex() {
         services.actions.extend(link.apply_assigned_share(services.context.now));
     }
-    if link.is_plan_due(&services.context) {
+    if link.scheduler().is_plan_due(services.context.now) {
         plan_link(services, role, peer);
     }
-    named::enqueue_named(services, peer);
 }
 
 /// Replaces the plan of every link that has one.
 pub fn plan_links(services: &mut Services, role: &mut dyn RoleHandler) {
     for peer in services.links.list_peers() {
-        if services.links[peer].has_plan() {
+        if services.links[peer].scheduler().has_plan() {
             plan_link(services, role, peer);
         }
     }
@@ -87,14 +90,30 @@ pub fn plan_links(services: &mut Services, role: &mut dyn RoleHandler) {
 
 /// Ranks what goes to a robot, or onto a satellite for others.
 fn plan_link(services: &mut Services, role: &mut dyn RoleHandler, peer: NodeId) {
-    let link = &mut services.links[peer];
+    let Services { context, inventory, links, deliveries, .. } = services;
+    let link = &mut links[peer];
+    let eligible_at = link.scheduler_mut().start_plan(context.now);
     if link.peer_role() == Role::Robot {
-        services.deliveries.plan_link(&services.context, services.inventory.index(), link);
+        let plan = deliveries.build_plan(context, inventory.index(), link);
+        link.scheduler_mut().submit(plan, context.now, eligible_at);
     } else {
-        let eligible_at = link.begin_plan(services.context.now);
         role.handle_link_event(services, peer, LinkEvent::StagingDue { eligible_at });
     }
-    named::update_named(services, peer);
+    plan_named(services, peer);
+}
+
+/// Adds to the plan what the robot `peer`, or the robots that the satellite `peer` will pass, have named.
+fn plan_named(services: &mut Services, peer: NodeId) {
+    let Services { context, inventory, records, links, deliveries, named_payloads, .. } = services;
+    let mut named = AliasSet::new();
+    for robot in list_served_robots(context, peer) {
+        if let Some(demand) = if robot == peer { deliveries.get_demand(robot) } else { records.get_demand(robot) } {
+            named.insert_all(&RequestedPayloads::decode_named(demand.payload_request.clone()));
+        }
+    }
+    named.remove_all(links[peer].holdings());
+    named_payloads.set_named(peer, &named);
+    inventory.iter_items(&named).for_each(|item| named_payloads.submit_item(context, links, item));
 }
 
 /// Announces the records that `peer` needs and has not been told of, if an announcement is due.
@@ -166,15 +185,13 @@ fn apply_message(
                 role.handle_record_change(services, change);
             }
             if is_peer_demand {
+                plan_link(services, role, peer);
                 role.handle_link_event(services, peer, LinkEvent::DemandReceived);
-                named::update_named(services, peer);
             }
         }
         message => {
             route_message(services, role, peer, message)?;
-            let link = &mut services.links[peer];
-            link.request_flush();
-            link.check_limits()?;
+            services.links[peer].check_limits()?;
         }
     }
     role.handle_link_event(services, peer, LinkEvent::MessageHandled);
@@ -196,10 +213,10 @@ fn route_message(
         Message::Clock(reading) => clock::receive_reading(services, peer, reading),
         Message::Unstored(aliases) => {
             let aliases = aliases.to_set()?;
-            link.peer_state_mut().holdings.remove_all(&aliases);
+            link.scheduler_mut().record_unstored(&aliases);
             link.request_reconciliation();
             role.handle_link_event(services, peer, LinkEvent::PayloadsUnstored(&aliases));
-            if services.links[peer].has_plan() {
+            if services.links[peer].scheduler().has_plan() {
                 plan_link(services, role, peer);
             }
         }
@@ -260,7 +277,7 @@ fn apply_reply(
     if reply.verdicts.contains(&Verdict::NoSpace.into()) {
         role.handle_link_event(services, peer, LinkEvent::OfferRefused);
     }
-    for transfer in services.links[peer].queue_mut().apply_reply(reply)? {
+    for transfer in services.links[peer].scheduler_mut().apply_reply(reply)? {
         record_peer_copy(services, role, peer, &transfer);
         let event = LinkEvent::RangeConfirmed { alias: transfer.item.alias, range: transfer.range };
         role.handle_link_event(services, peer, event);
@@ -276,10 +293,9 @@ fn receive_satellite_inventory(
 ) -> Result<(), ProtocolError> {
     let aliases = inventory.aliases.to_set()?;
     role.handle_link_event(services, peer, LinkEvent::InventoryReceived(&aliases));
-    let state = services.links[peer].peer_state_mut();
-    state.holdings.insert_all(&aliases);
-    state.free_bytes = inventory.free_bytes;
-    state.custody_streams.extend(inventory.custody_streams.iter().copied().map(StreamId));
+    let link = &mut services.links[peer];
+    link.scheduler_mut().record_inventory(&aliases, inventory.free_bytes);
+    link.peer_state_mut().custody_streams.extend(inventory.custody_streams.iter().copied().map(StreamId));
     if inventory.is_last && services.context.role != Role::Robot {
         plan_link(services, role, peer);
         services.links[peer].exchange_mut().request_announcement();
@@ -295,7 +311,7 @@ fn record_peer_copy(services: &mut Services, role: &mut dyn RoleHandler, peer: N
         && transfer.range.end == transfer.item.size_bytes
         && (transfer.range.start == 0 || services.inventory.held().contains(alias))
     {
-        link.peer_state_mut().holdings.insert(alias);
+        link.scheduler_mut().record_held(alias);
         role.handle_link_event(services, peer, LinkEvent::PayloadSent(transfer));
     }
 }
@@ -307,10 +323,7 @@ pub fn retry_transfer(services: &mut Services, role: &mut dyn RoleHandler, peer:
         return;
     }
     role.handle_link_event(services, peer, LinkEvent::TransferFailed(&transfer));
-    let link = &mut services.links[peer];
-    link.peer_state_mut().holdings.remove(alias);
-    link.queue_mut().defer_failed(transfer);
-    link.request_flush();
+    services.links[peer].scheduler_mut().retry_transfer(transfer);
 }
 
 /// See [`crate::Node::poll_transfers`].
@@ -326,18 +339,18 @@ pub fn poll_transfers(
     let Some((link, other_links)) = links.split_mut(peer) else { return };
     // The simultaneous links of a robot draw on one backlog.
     let is_uploaded_elsewhere = move |transfer: &Transfer| {
-        let has_copy = |other: &Link| {
-            other.peer_role() != Role::Robot && other.peer_state().holdings.contains(transfer.item.alias)
-        };
-        transfer.class == TransferClass::Archive && other_links.clone().any(has_copy)
+        let has_copy =
+            |other: &Link| other.peer_role() != Role::Robot && other.holdings().contains(transfer.item.alias);
+        transfer.priority.class == TransferClass::Archive && other_links.clone().any(has_copy)
     };
     let is_robot = context.role == Role::Robot;
     let is_needed = move |transfer: &Transfer| {
         inventory.may_contain(transfer.item.alias) && !(is_robot && is_uploaded_elsewhere(transfer))
     };
     let first_index = transfers.len();
-    link.poll_transfers(context.now, credit_bytes, unsent_bytes, is_needed, transfers);
+    link.scheduler_mut().poll_transfers(context.now, credit_bytes, unsent_bytes, is_needed, transfers);
     for transfer in &transfers[first_index..] {
+        services.links[peer].await_acknowledgement(transfer.item.alias);
         services.counters.payload_bytes_sent += transfer.range.len() as u64;
         role.handle_link_event(services, peer, LinkEvent::TransferPolled(transfer));
         record_peer_copy(services, role, peer, transfer);

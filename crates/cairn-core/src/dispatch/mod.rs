@@ -5,7 +5,6 @@ pub mod clock;
 pub mod fleet;
 pub mod headers;
 pub mod links;
-pub mod named;
 pub mod offers;
 pub mod storage;
 pub mod views;

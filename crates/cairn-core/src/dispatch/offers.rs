@@ -19,7 +19,6 @@ fn create_view<'a>(services: &'a Services, peer: NodeId, limits: OfferLimits<'a>
 pub fn resume_offers(services: &mut Services, role: &mut dyn RoleHandler) {
     for peer in services.admission.list_peers(&services.links, services.context.role) {
         answer_offers(services, role, peer);
-        services.links[peer].request_flush();
     }
 }
 

@@ -35,7 +35,7 @@ pub fn handle_stored(services: &mut Services, role: &mut dyn RoleHandler, stored
             link.send_acknowledgement(OfferEntry::new(item.alias, item.size_bytes, range, TransferClass::Archive));
         }
         if *is_complete && !link.is_backbone() {
-            link.peer_state_mut().holdings.insert(item.alias);
+            link.scheduler_mut().record_held(item.alias);
         }
     }
     let is_new = inventory.commit_range(stored, context.fleet(), context.now);
@@ -47,6 +47,7 @@ pub fn handle_stored(services: &mut Services, role: &mut dyn RoleHandler, stored
         for link in links.select_mut(|peer, role| role == Role::Satellite && Some(peer) != holder) {
             link.invalidate_plan(context.now);
         }
+        services.named_payloads.submit_item(context, links, item);
         services.deliveries.add_arrival(item, holder, context.now);
         headers::add_payload(services, stored);
     }
@@ -69,7 +70,10 @@ pub fn handle_store_failure(services: &mut Services, alias: Alias, sender: Optio
 pub fn handle_corruption(services: &mut Services, role: &mut dyn RoleHandler, alias: Alias, size_bytes: u32) {
     let Some(corrupt) = services.inventory.remove_corrupt(alias, size_bytes) else { return };
     services.counters.quarantined_count += 1;
-    services.links.iter_mut().for_each(|link| link.forget_payload(alias));
+    for link in services.links.iter_mut() {
+        link.scheduler_mut().record_lost_payload(alias, services.context.now);
+        link.request_reconciliation();
+    }
     role.handle_inventory_change(services, InventoryChange::Corrupted(&corrupt));
 }
 

@@ -1,12 +1,15 @@
 //! The state of the open links. Nothing here outlives its link, so a node keeps no history per peer.
 //!
 //! A payload moves in three steps on every link: the sender *offers* it, the receiver's reply *grants* it space, and the
-//! driver polls and sends it. [`connection::Link`] joins the parts of one link, and [`table::LinkTable`] holds them all.
+//! driver polls and sends it. [`connection::Link`] joins the sending side ([`scheduler::LinkScheduler`]), the receiving
+//! side and the exchange of records. [`table::LinkTable`] holds all links.
 
 pub mod budget;
+pub mod candidate;
 pub mod connection;
 pub mod exchange;
-pub mod outbox;
+mod plan_timer;
 pub mod queue;
 pub mod receiver;
+pub mod scheduler;
 pub mod table;

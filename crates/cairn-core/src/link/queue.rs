@@ -9,21 +9,24 @@ use cairn_model::frame::validate_range;
 use cairn_model::item::CHUNK_BYTES;
 use cairn_model::message::{Offer, OfferEntry, ProtocolError, Reply, Verdict};
 use cairn_model::priority_queue::PriorityQueue;
-use cairn_model::transfer::TransferClass;
+use cairn_model::transfer::{Deadline, Priority, TransferClass};
 
+use super::candidate::split_range;
 use crate::contacts::{FRAME_BYTES, get_link_bytes};
 use crate::driver::Transfer;
 use crate::timer::has_elapsed;
 
+/// About 50 KB of offer, and one second of the smallest payloads at 1 Gbit/s.
 pub const MAX_OFFER_ENTRY_COUNT: usize = 2048;
+/// Bounds what a receiver keeps of one link while an eviction delays its replies.
 pub const MAX_OUTSTANDING_OFFER_COUNT: usize = 16;
+/// A granted transfer may overtake an unanswered higher one for this long, so that a round trip does not idle the link.
 const MAX_OVERTAKING_MS: i64 = 1500;
 /// The first offer of a link is this short, so that its reply returns quickly. Each next one may be twice as long.
 const FIRST_OFFER_ENTRY_COUNT: usize = 32;
 
 /// Orders transfers so that the greatest leaves first.
 struct Ranked {
-    priority: u64,
     transfer: Transfer,
     /// Whether it was already granted at the last call of [`SendQueue::return_stale_grants`].
     is_stale: bool,
@@ -31,9 +34,7 @@ struct Ranked {
 
 impl Ranked {
     fn new(transfer: Transfer) -> Self {
-        // The bits of a non-negative float sort like its value.
-        let priority = u64::from(!(transfer.class as u8)) << 32 | u64::from(transfer.score.max(0.0).to_bits());
-        Self { priority, transfer, is_stale: false }
+        Self { transfer, is_stale: false }
     }
 
     fn get_link_bytes(&self) -> u64 {
@@ -43,21 +44,21 @@ impl Ranked {
     /// Returns what the transfer takes of the offer window. Most count for at most a third, so that one refusal does not
     /// idle the link. Custody counts in full, so that a satellite reserves little more than each robot is about to send.
     fn get_window_bytes(&self, limits: LinkLimits) -> u64 {
-        match self.transfer.class {
+        match self.transfer.priority.class {
             TransferClass::Archive => self.get_link_bytes(),
             _ => self.get_link_bytes().min(limits.window_bytes / 3),
         }
     }
 
     fn with_range(&self, range: std::ops::Range<u32>) -> Self {
-        Self { priority: self.priority, transfer: Transfer { range, ..self.transfer.clone() }, is_stale: false }
+        Self::new(Transfer { range, ..self.transfer.clone() })
     }
 }
 
 impl Ord for Ranked {
     fn cmp(&self, other: &Self) -> Ordering {
         let get_tie_key = |ranked: &Self| (ranked.transfer.item.alias, ranked.transfer.range.start);
-        self.priority.cmp(&other.priority).then_with(|| get_tie_key(other).cmp(&get_tie_key(self)))
+        self.transfer.priority.cmp(&other.transfer.priority).then_with(|| get_tie_key(other).cmp(&get_tie_key(self)))
     }
 }
 
@@ -103,7 +104,7 @@ pub struct SendQueue {
     space_limit: Option<(TransferClass, u64)>,
     offer_entry_limit: usize,
     /// A priority and a window that the outstanding transfers are known to fill.
-    full_window: Option<(u64, u64)>,
+    full_window: Option<(Priority, u64)>,
     /// Consecutive replies that granted nothing. Each doubles the window, so that declined items soon give way.
     declined_offer_count: u32,
     /// Grants that will not be used, of which the receiver has not been told.
@@ -122,18 +123,14 @@ impl SendQueue {
     }
 
     /// Pushes `transfer` as ranges of about `range_bytes`.
-    pub fn push_split(&mut self, transfer: &Transfer, range_bytes: u64) {
-        let step = (range_bytes / u64::from(CHUNK_BYTES)).clamp(1, 1024) as u32 * CHUNK_BYTES;
-        for start in (transfer.range.start..transfer.range.end.max(1)).step_by(step as usize) {
-            self.push(Transfer {
-                range: start..start.saturating_add(step).min(transfer.range.end),
-                ..transfer.clone()
-            });
+    fn push_split(&mut self, transfer: &Transfer, range_bytes: u64) {
+        for range in split_range(transfer.range.clone(), range_bytes) {
+            self.push(Transfer { range, ..transfer.clone() });
         }
     }
 
     fn push_ranked(&mut self, ranked: Ranked) {
-        self.waiting_bytes[ranked.transfer.class as usize] += ranked.get_link_bytes();
+        self.waiting_bytes[ranked.transfer.priority.class as usize] += ranked.get_link_bytes();
         self.waiting.push(ranked);
     }
 
@@ -165,7 +162,11 @@ impl SendQueue {
 
     /// Returns whether the best waiting transfer, or an outstanding one, is of `class`.
     pub fn has_class(&self, class: TransferClass) -> bool {
-        self.waiting.peek().into_iter().chain(self.iter_outstanding()).any(|ranked| ranked.transfer.class == class)
+        self.waiting
+            .peek()
+            .into_iter()
+            .chain(self.iter_outstanding())
+            .any(|ranked| ranked.transfer.priority.class == class)
     }
 
     pub fn has_grants(&self) -> bool {
@@ -175,7 +176,7 @@ impl SendQueue {
     /// Returns whether a granted transfer may leave. It overtakes a higher one only while that one's offer is fresh.
     pub fn can_send(&self, now: Timestamp) -> bool {
         let Some(next) = self.granted.peek() else { return false };
-        let is_higher = |ranked: &&Ranked| ranked.priority > next.priority;
+        let is_higher = |ranked: &&Ranked| ranked.transfer.priority > next.transfer.priority;
         let mut unanswered = self.offered.iter().flat_map(|batch| batch.iter().take_while(is_higher));
         self.waiting.peek().filter(is_higher).is_none()
             && !unanswered.any(|ranked| has_elapsed(now, ranked.transfer.ranked_at, MAX_OVERTAKING_MS))
@@ -187,17 +188,23 @@ impl SendQueue {
 
     /// Returns the aliases of every transfer that has not left yet.
     pub fn collect_aliases(&self) -> AliasSet {
+        self.collect_aliases_except(None)
+    }
+
+    pub fn collect_aliases_except(&self, excluded_class: Option<TransferClass>) -> AliasSet {
         let unoffered = self.waiting.iter().chain(&self.deferred).chain(&self.overflow);
         // A loop that only reads the items overlaps their cache misses.
         let queued = unoffered.chain(self.iter_outstanding());
         let mut aliases = Vec::with_capacity(queued.size_hint().0);
-        queued.for_each(|ranked| aliases.push(ranked.transfer.item.alias));
+        queued
+            .filter(|ranked| Some(ranked.transfer.priority.class) != excluded_class)
+            .for_each(|ranked| aliases.push(ranked.transfer.item.alias));
         AliasSet::from_iter(aliases)
     }
 
     /// Returns the transfers that are outstanding, or that wait in a class ahead of `class`.
     pub fn iter_ahead(&self, class: TransferClass) -> impl Iterator<Item = &Transfer> {
-        let waiting = self.waiting.iter_highest(move |ranked| ranked.transfer.class < class);
+        let waiting = self.waiting.iter_highest(move |ranked| ranked.transfer.priority.class < class);
         waiting.chain(self.iter_outstanding()).map(|ranked| &ranked.transfer)
     }
 
@@ -205,14 +212,23 @@ impl SendQueue {
         self.iter_ahead(class).map(|transfer| get_link_bytes(transfer.range.end - transfer.range.start)).sum()
     }
 
-    /// Drops the selected transfers that have not been offered.
-    pub fn remove_unoffered(&mut self, is_selected: impl Fn(&Transfer) -> bool) {
-        self.waiting.retain(|ranked| !is_selected(&ranked.transfer));
-        self.deferred.retain(|ranked| !is_selected(&ranked.transfer));
-        self.overflow.retain(|ranked| !is_selected(&ranked.transfer));
+    /// Gives each unoffered transfer the result of `compute_priority`, and drops those for which it is `None`.
+    pub fn rerank(&mut self, now: Timestamp, compute_priority: impl Fn(&Transfer) -> Option<Priority>) {
+        let mut changed = Vec::new();
+        let mut is_unchanged = |Ranked { transfer, .. }: &Ranked| match compute_priority(transfer) {
+            Some(priority) if priority != transfer.priority => {
+                changed.push(Transfer { priority, ranked_at: now, ..transfer.clone() });
+                false
+            }
+            priority => priority.is_some(),
+        };
+        self.waiting.retain(&mut is_unchanged);
+        self.deferred.retain(&mut is_unchanged);
+        self.overflow.retain(&mut is_unchanged);
+        changed.into_iter().for_each(|transfer| self.waiting.push(Ranked::new(transfer)));
         self.waiting_bytes.fill(0);
         for ranked in self.waiting.iter() {
-            self.waiting_bytes[ranked.transfer.class as usize] += ranked.get_link_bytes();
+            self.waiting_bytes[ranked.transfer.priority.class as usize] += ranked.get_link_bytes();
         }
     }
 
@@ -220,17 +236,16 @@ impl SendQueue {
     pub fn demote_requested(&mut self, price: f32, now: Timestamp) {
         let mut requested = Vec::new();
         // Those that stay are demoted when they reach the top, so the usual call takes constant time.
-        while self
-            .waiting
-            .peek()
-            .is_some_and(|top| top.transfer.class == TransferClass::Requested && top.transfer.score <= price)
-            && let Some(ranked) = self.waiting.pop()
+        while self.waiting.peek().is_some_and(|top| {
+            top.transfer.priority.class == TransferClass::Requested && top.transfer.priority.score <= price
+        }) && let Some(ranked) = self.waiting.pop()
         {
-            self.waiting_bytes[ranked.transfer.class as usize] -= ranked.get_link_bytes();
+            self.waiting_bytes[ranked.transfer.priority.class as usize] -= ranked.get_link_bytes();
             requested.push(ranked.transfer);
         }
         for transfer in requested {
-            self.push(Transfer { class: TransferClass::Spare, ranked_at: now, ..transfer });
+            let priority = Priority { class: TransferClass::Spare, ..transfer.priority };
+            self.push(Transfer { priority, ranked_at: now, ..transfer });
         }
     }
 
@@ -271,19 +286,20 @@ impl SendQueue {
         }
         let range_bytes = chunk_count * CHUNK_BYTES;
         let splittable = self.overflow.iter_mut().filter(|Ranked { transfer, .. }| {
-            transfer.class == TransferClass::Archive && transfer.range.len() > range_bytes as usize
+            transfer.priority.class == TransferClass::Archive && transfer.range.len() > range_bytes as usize
         });
         let Some(Ranked { transfer, .. }) = splittable.max() else { return };
         let range = transfer.range.start..transfer.range.start + range_bytes;
         transfer.range.start = range.end;
-        let tail = Transfer { range, score: 0.0, ranked_at: now, eligible_at: Some(now), ..transfer.clone() };
+        let priority = Priority::new(TransferClass::Archive, 0.0);
+        let tail = Transfer { range, priority, ranked_at: now, eligible_at: Some(now), ..transfer.clone() };
         self.push(tail);
     }
 
     /// Returns the next offer. Outstanding transfers of lower rank do not count against the window, so a new item of
-    /// high rank waits for one round trip at most.
-    pub fn build_offer(&mut self, limits: LinkLimits) -> Option<Offer> {
-        let top_priority = self.waiting.peek()?.priority;
+    /// high rank waits for one round trip at most. `holdings` is what the peer has.
+    pub fn build_offer(&mut self, limits: LinkLimits, holdings: &AliasSet) -> Option<Offer> {
+        let top_priority = self.waiting.peek()?.transfer.priority;
         // The length doubles once per round trip. A series of offers would delay the payloads that the first one wins.
         let last_entry_count = self.offered.back().map(Vec::len);
         if self.offer_entry_limit < MAX_OFFER_ENTRY_COUNT && last_entry_count == Some(self.offer_entry_limit) {
@@ -292,7 +308,7 @@ impl SendQueue {
         if self.full_window == Some((top_priority, limits.window_bytes)) {
             return None;
         }
-        let ahead = self.iter_outstanding().filter(|ranked| ranked.priority >= top_priority);
+        let ahead = self.iter_outstanding().filter(|ranked| ranked.transfer.priority >= top_priority);
         let mut ahead_bytes: u64 = ahead.map(|ranked| ranked.get_window_bytes(limits)).sum();
         if ahead_bytes > limits.window_bytes * 3 / 4 || self.offered.len() >= MAX_OUTSTANDING_OFFER_COUNT {
             self.full_window = Some((top_priority, limits.window_bytes));
@@ -304,15 +320,19 @@ impl SendQueue {
             let Some(ranked) = self.waiting.pop() else { break };
             let link_bytes = ranked.get_link_bytes();
             let transfer = &ranked.transfer;
-            self.waiting_bytes[transfer.class as usize] -= link_bytes;
-            if self
-                .space_limit
-                .is_some_and(|(class, limit)| transfer.class >= class && u64::from(transfer.item.size_bytes) >= limit)
-            {
+            self.waiting_bytes[transfer.priority.class as usize] -= link_bytes;
+            // An offer in these two classes also makes the peer protect a copy that it holds.
+            let protects_copy = matches!(transfer.priority.class, TransferClass::Archive | TransferClass::Replication);
+            if !protects_copy && transfer.is_whole() && holdings.contains(transfer.item.alias) {
+                continue;
+            }
+            if self.space_limit.is_some_and(|(class, limit)| {
+                transfer.priority.class >= class && u64::from(transfer.item.size_bytes) >= limit
+            }) {
                 self.deferred.push(ranked);
             } else if link_bytes > limits.max_transfer_bytes.max(get_link_bytes(CHUNK_BYTES)) {
                 self.push_split(transfer, limits.max_transfer_bytes / 4);
-            } else if transfer.class == TransferClass::Spare
+            } else if transfer.priority.class == TransferClass::Spare
                 && link_bytes > get_link_bytes(CHUNK_BYTES).max(limits.max_spare_bytes)
             {
                 self.push_split(transfer, limits.max_spare_bytes / 2);
@@ -329,12 +349,12 @@ impl SendQueue {
         let entries = batch
             .iter()
             .map(|Ranked { transfer, .. }| {
-                OfferEntry::new(transfer.item.alias, transfer.item.size_bytes, &transfer.range, transfer.class)
+                OfferEntry::new(transfer.item.alias, transfer.item.size_bytes, &transfer.range, transfer.priority.class)
             })
             .collect();
-        let top_score = batch[0].transfer.score;
+        let Priority { deadline, score: top_score, .. } = batch[0].transfer.priority;
         self.offered.push_back(batch);
-        Some(Offer { entries, top_score })
+        Some(Offer { entries, top_score, is_immediate: deadline == Deadline::Immediate })
     }
 
     /// Applies the reply to the oldest offer, and returns the transfers whose bytes the receiver already holds.
@@ -359,8 +379,9 @@ impl SendQueue {
                 Verdict::Held => held.push(ranked.transfer),
                 Verdict::Busy => self.deferred.push(ranked),
                 Verdict::NoSpace => {
-                    let class =
-                        self.space_limit.map_or(ranked.transfer.class, |(class, _)| class.min(ranked.transfer.class));
+                    let class = self
+                        .space_limit
+                        .map_or(ranked.transfer.priority.class, |(class, _)| class.min(ranked.transfer.priority.class));
                     self.space_limit = Some((class, reply.free_bytes));
                     self.deferred.push(ranked);
                 }

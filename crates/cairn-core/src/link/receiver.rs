@@ -26,6 +26,7 @@ pub struct Receiver {
     pending_offers: VecDeque<Offer>,
     /// The top score of the peer's latest offer.
     offered_score: f32,
+    is_offer_immediate: bool,
     has_granted: bool,
     last_payload_at: Option<Timestamp>,
     /// When, since the last grant, the peer first offered an item that another transfer was bringing.
@@ -52,6 +53,7 @@ impl Receiver {
         )?;
         ProtocolError::check_limit("offer_entry_count", offer.entries.len(), MAX_OFFER_ENTRY_COUNT)?;
         self.offered_score = offer.top_score;
+        self.is_offer_immediate = offer.is_immediate;
         self.pending_offers.push_back(offer);
         Ok(())
     }
@@ -71,8 +73,9 @@ impl Receiver {
         first_entries.any(|entry| entry.get_class().get_storage_class(role) == StorageClass::Custody)
     }
 
-    pub fn offered_score(&self) -> f32 {
-        self.offered_score
+    /// Returns whether the peer's latest offer is worth air time that costs `price` per byte.
+    pub fn is_offer_worth(&self, price: f32) -> bool {
+        self.offered_score >= price || (self.is_offer_immediate && price.is_finite())
     }
 
     pub fn has_granted(&self) -> bool {

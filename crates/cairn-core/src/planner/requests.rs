@@ -19,16 +19,12 @@ use prost::Message as _;
 
 use super::index::{Candidate, TileIndex};
 use super::level::{LevelScale, get_level_values};
-use super::score::{get_value_unit, to_score};
+use super::score::to_score;
 use crate::config::NodeConfig;
 use crate::driver::Intent;
 
 /// Bounds the size of a request, and the work that it causes: 20,000 km² at resolution 10.
 pub const MAX_REQUESTED_TILE_COUNT: usize = 4096;
-/// What a named payload is worth, in smallest kind weights: more than any forecast gives one.
-const NAMED_GAIN: f32 = 1e9;
-/// The same for an upload from an area that a station asks for. It exceeds any observation's own gain.
-const REQUESTED_UPLOAD_GAIN: f32 = 1e6;
 
 /// A decoded [`PayloadRequest`].
 #[derive(Default)]
@@ -169,7 +165,7 @@ impl RequestedPayloads {
     }
 
     /// Returns whether `item` is of a requested kind and covers a requested cell.
-    fn covers_item(&self, item: &Item) -> bool {
+    pub fn covers_item(&self, item: &Item) -> bool {
         let covers_cell = |(tile, cells): (Tile, CellMask)| {
             self.tiles.get(&tile).into_iter().flatten().any(|(mask, kinds)| {
                 kinds.contains(item.kind) && mask.0.iter().zip(cells.0).any(|(left, right)| left & right != 0)
@@ -177,20 +173,4 @@ impl RequestedPayloads {
         };
         item.cells.iter_tiles().any(covers_cell)
     }
-}
-
-/// Returns what a station's `requests` add to the gain of uploading `item`.
-pub fn compute_upload_gain(config: &NodeConfig, requests: &[RequestedPayloads], item: &Item) -> f32 {
-    if requests.iter().any(|request| request.named.contains(item.alias)) {
-        get_named_gain(config)
-    } else if requests.iter().any(|request| request.covers_item(item)) {
-        REQUESTED_UPLOAD_GAIN * get_value_unit(config)
-    } else {
-        0.0
-    }
-}
-
-/// Returns the gain of a payload that an intent names.
-pub fn get_named_gain(config: &NodeConfig) -> f32 {
-    NAMED_GAIN * get_value_unit(config)
 }

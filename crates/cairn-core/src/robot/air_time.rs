@@ -96,11 +96,11 @@ impl AirTime {
         // Another link may have taken over the reservation, and the peer still sends what it was granted.
         let is_first_download = receiver.has_granted() && now - *state.first_granted_at.get_or_insert(now) < start_ms;
         // A transfer that the driver has polled still waits behind the control messages of a slow link.
-        let is_first_upload = link.first_sent_at().is_none_or(|time| now - time < START_MS);
+        let is_first_upload = link.scheduler().first_sent_at().is_none_or(|time| now - time < START_MS);
         let share = match (has_upload, has_download) {
             (true, _) if is_first_download => 0.5,
             (_, true) if is_first_upload && (has_upload || link.queue().has_class(TransferClass::Spare)) => 0.5,
-            (true, true) if receiver.offered_score() < price => MAX_UPLOAD_SHARE,
+            (true, true) if !receiver.is_offer_worth(price) => MAX_UPLOAD_SHARE,
             (_, true) => MIN_UPLOAD_SHARE,
             // Until the peer has answered the demand, both directions carry control messages.
             _ if now - link.opened_at() < START_MS => 0.5,

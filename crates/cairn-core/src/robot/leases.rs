@@ -130,7 +130,7 @@ impl Leases {
     /// Notes what the closed `link` took of `custody` without acknowledging it.
     pub fn finish_link(&mut self, link: &Link, custody: &AliasSet) {
         self.seal_lease(link.peer());
-        let mut unacknowledged = link.peer_state().holdings.clone();
+        let mut unacknowledged = link.holdings().clone();
         unacknowledged.insert_all(&self.interrupted);
         unacknowledged.remove_all(&self.collect_aliases(|lease| lease.holder == link.peer()));
         self.interrupted = unacknowledged.intersection(custody);

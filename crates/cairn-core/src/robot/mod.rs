@@ -25,7 +25,7 @@ use cairn_model::message::{Message, ProtocolError, RecordVersion};
 use cairn_model::record::{Record, RecordKind};
 use cairn_model::record_body::{Demand, LeaseRenewal, StoredDownloads};
 use cairn_model::storage::{StorageClass, Transaction, get_allocated_bytes};
-use cairn_model::transfer::TransferClass;
+use cairn_model::transfer::{Priority, TransferClass};
 use prost::Message as _;
 
 use self::air_time::AirTime;
@@ -44,6 +44,7 @@ use crate::context::Context;
 use crate::driver::{Action, BudgetStatus, Intent, RequestError, RequestId, Transfer};
 use crate::gossip::{FLEET_KINDS, list_versions};
 use crate::intents::Intents;
+use crate::link::candidate::TransferCandidate;
 use crate::link::connection::LONG_LINK_PERIOD_MS;
 use crate::link::table::LinkTable;
 use crate::persistence::EntryKey;
@@ -108,12 +109,13 @@ impl Robot {
         if services.links[peer].peer_role() != Role::Robot {
             let orphans = self.custody.collect_orphans(&services.context, services.inventory.held());
             let (view, links) = self.create_upload_view(services);
-            view.plan_uploads(&mut links[peer], &orphans, eligible_at);
+            let backlog = view.list_backlog(&links[peer], &orphans);
+            links[peer].scheduler_mut().submit(backlog, view.context.now, eligible_at);
             self.air_time.set_backlog(services.links[peer].queue().compute_bytes_ahead(TransferClass::Delivery));
         }
     }
 
-    fn supply_neighbor(&mut self, services: &mut Services, peer: NodeId, demand: &Demand) {
+    fn supply_neighbor(&mut self, services: &mut Services, peer: NodeId, demand: Demand) {
         let Some(pass) =
             self.passes.get_mut(&peer).filter(|pass| pass.neighbor_demand_count < MAX_NEIGHBOR_DEMAND_COUNT)
         else {
@@ -127,17 +129,18 @@ impl Robot {
         {
             let price = self.air_time.compute_copy_price(&services.context, link);
             let (view, links) = self.create_upload_view(services);
-            view.enqueue_copies(&mut links[peer], demand, price);
+            let copies = view.list_neighbor_copies(&links[peer], demand, price);
+            links[peer].scheduler_mut().submit(copies, view.context.now, Some(view.context.now));
         }
     }
 
     fn record_sent_transfer(&mut self, services: &mut Services, peer: NodeId, transfer: &Transfer) {
         self.charge_reception(services, peer, Reception::Acknowledgements { sent_bytes: transfer.range.len() });
-        if transfer.class == TransferClass::Requested {
+        if transfer.priority.class == TransferClass::Requested {
             self.air_time.add_requested_copy(transfer.range.len() as u32);
             let link = &mut services.links[peer];
             let price = self.air_time.compute_copy_price(&services.context, link);
-            link.queue_mut().demote_requested(price, services.context.now);
+            link.scheduler_mut().apply_request_price(price, services.context.now);
         }
     }
 
@@ -166,7 +169,7 @@ impl Robot {
         if link.peer_role() != Role::Robot
             && let Some(share) = self.air_time.poll_upload_share(&services.context, &services.inventory, link)
         {
-            services.actions.extend(link.set_air_time_share(services.context.now, share));
+            services.actions.extend(link.scheduler_mut().set_air_time_share(services.context.now, share));
             link.send_urgent(Message::AirTime(1.0 - share as f32));
         }
     }
@@ -199,7 +202,7 @@ impl Robot {
             self.passes.insert(peer, Pass::new(now));
             self.leases.seal_lease(peer);
             self.download_meter.start_pass(peer);
-            services.links[peer].peer_state_mut().holdings = AliasSet::new();
+            services.links[peer].scheduler_mut().clear_holdings();
             self.plan_uploads(services, peer, Some(now));
             self.send_demand(services, peer);
         }
@@ -223,7 +226,7 @@ impl Robot {
         let renewed = renewal.aliases.to_set().unwrap_or_default().intersection(services.inventory.custody());
         if !renewed.is_empty() {
             for link in services.links.iter_mut() {
-                link.queue_mut().remove_unoffered(|transfer| renewed.contains(transfer.item.alias));
+                link.scheduler_mut().withdraw(services.context.now, |transfer| renewed.contains(transfer.item.alias));
             }
             self.leases.renew_lease(
                 &services.context,
@@ -254,11 +257,9 @@ impl Robot {
         }
         let aliases = AliasSet::from_iter([item.alias]);
         let (view, links) = self.create_upload_view(services);
-        for link in links.iter_mut() {
-            if link.peer_role() != Role::Robot {
-                view.enqueue_uploads(link, &aliases, TransferClass::Archive, Some(now));
-            }
-            link.request_flush();
+        for link in links.select_mut(|_, role| role != Role::Robot) {
+            let uploads = view.list_uploads(link, &aliases, TransferClass::Archive);
+            link.scheduler_mut().submit(uploads, now, Some(now));
         }
     }
 
@@ -392,19 +393,14 @@ impl RoleHandler for Robot {
             }
             LinkEvent::TransferPolled(transfer) => self.record_sent_transfer(services, peer, transfer),
             LinkEvent::PayloadsUnstored(_) => self.plan_uploads(services, peer, Some(now)),
-            LinkEvent::PayloadSent(transfer) if transfer.class == TransferClass::Spare => {
+            LinkEvent::PayloadSent(transfer) if transfer.priority.class == TransferClass::Spare => {
                 services.robot_relay.record_sent(peer, transfer.item.alias)
             }
             LinkEvent::SpareCopiesNeeded(aliases) => {
                 for item in services.inventory.iter_items(aliases) {
                     let score = services.robot_relay.compute_score(&services.context, item);
-                    services.links[peer].enqueue_transfer(Transfer::new(
-                        item,
-                        TransferClass::Spare,
-                        score,
-                        now,
-                        Some(now),
-                    ));
+                    let copy = TransferCandidate::new(item, Priority::new(TransferClass::Spare, score));
+                    services.links[peer].scheduler_mut().submit([copy], now, Some(now));
                 }
             }
             LinkEvent::OfferPending(offer) => {
@@ -421,7 +417,7 @@ impl RoleHandler for Robot {
 
     fn handle_message(&mut self, services: &mut Services, peer: NodeId, message: Message) -> Result<(), ProtocolError> {
         if let Message::NeighborDemand(demand) = message {
-            self.supply_neighbor(services, peer, &demand);
+            self.supply_neighbor(services, peer, demand);
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use prost::Message as _;
 use crate::headers::HeaderInterest;
 use crate::intents::Intents;
 use crate::planner::demand::Target;
-use crate::planner::requests::{RequestedPayloads, get_named_gain};
+use crate::planner::requests::RequestedPayloads;
 use crate::planner::retention::Gains;
 use crate::planner::strategy::get_strategy;
 use crate::planner::timing::EntryTiming;
@@ -74,7 +74,8 @@ pub fn raise_requested_gains(services: &Services, intents: &Intents, gains: &mut
         let gain = gains.entry(requested.item.alias).or_default();
         *gain = requested.gain.max(*gain);
     }
-    gains.extend(request.named().iter().map(|alias| (alias, get_named_gain(&context.config))));
+    // A named payload is evicted after every other, whatever their sizes.
+    gains.extend(request.named().iter().map(|alias| (alias, f32::MAX)));
 }
 
 /// Returns the payloads that the intents name, and the distinct ones of the declared and occupied areas. The baseline

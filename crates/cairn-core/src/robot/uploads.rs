@@ -1,21 +1,19 @@
 //! Which observations a robot uploads on a link, and in which order.
 
-use cairn_model::Timestamp;
 use cairn_model::alias::AliasSet;
 use cairn_model::fleet::Role;
 use cairn_model::record::RecordKind;
 use cairn_model::record_body::Demand;
-use cairn_model::transfer::TransferClass;
+use cairn_model::transfer::{Deadline, Priority, TransferClass};
 
 use super::leases::Leases;
 use crate::context::Context;
-use crate::driver::Transfer;
+use crate::delivery::ranking::{DecodedDemand, DeliveryView};
 use crate::inventory::{Inventory, list_missing_ranges};
+use crate::link::candidate::{TransferCandidate, split_range};
 use crate::link::connection::Link;
-use crate::planner::demand::RobotDemand;
-use crate::planner::greedy::Selected;
 use crate::planner::index::TileIndex;
-use crate::planner::requests::{RequestedPayloads, compute_upload_gain};
+use crate::planner::requests::RequestedPayloads;
 use crate::planner::retention::{Gains, add_prior_demand};
 use crate::planner::score::get_reference_score;
 use crate::planner::selection::{HeldItems, SelectionBuilder};
@@ -35,12 +33,12 @@ pub struct UploadView<'a> {
 }
 
 impl UploadView<'_> {
-    /// Queues the unsaved observations without a lease, and then, as spare copies, overdue ones and `orphans`.
-    pub fn plan_uploads(&self, link: &mut Link, orphans: &AliasSet, eligible_at: Option<Timestamp>) {
+    /// Returns the unsaved observations without a lease, and then, as spare copies, overdue ones and `orphans`.
+    pub fn list_backlog(&self, link: &Link, orphans: &AliasSet) -> Vec<TransferCandidate> {
         let mut unsent = self.inventory.custody().difference(&link.queue().collect_aliases());
-        unsent.remove_all(&link.peer_state().holdings);
+        unsent.remove_all(link.holdings());
         let first_copies = unsent.difference(&self.leases.collect_leased());
-        self.enqueue_uploads(link, &first_copies, TransferClass::Archive, eligible_at);
+        let mut candidates = self.list_uploads(link, &first_copies, TransferClass::Archive);
 
         // Without later uploads, nothing proves that a lease has lapsed, so overdue items go again in spare air time.
         // A station in direct contact gets every unsaved item that way.
@@ -62,16 +60,12 @@ impl UploadView<'_> {
             repeat_count = overdue.len(),
             "planned uploads"
         );
-        self.enqueue_uploads(link, &overdue, TransferClass::Spare, eligible_at);
+        candidates.extend(self.list_uploads(link, &overdue, TransferClass::Spare));
+        candidates
     }
 
-    pub fn enqueue_uploads(
-        &self,
-        link: &mut Link,
-        aliases: &AliasSet,
-        class: TransferClass,
-        eligible_at: Option<Timestamp>,
-    ) {
+    /// What a station has named is due immediately, and what lies in an area that it has requested within a cycle.
+    pub fn list_uploads(&self, link: &Link, aliases: &AliasSet, class: TransferClass) -> Vec<TransferCandidate> {
         let Context { config, now, .. } = self.context;
         let gains = if get_strategy(config.policy).ranks_by_marginal_gain() {
             self.compute_gains(aliases)
@@ -81,20 +75,29 @@ impl UploadView<'_> {
         let requests = self.records.iter_kind(RecordKind::UPLOAD_REQUEST);
         let requests: Vec<_> = requests.map(|record| RequestedPayloads::decode(record.body())).collect();
         let range_bytes = link.budget().get_limits(*now).max_transfer_bytes / 16;
+        let mut candidates = Vec::new();
         for item in self.inventory.iter_items(aliases) {
-            let gain = gains.get(&item.alias).copied().unwrap_or(0.0) + compute_upload_gain(config, &requests, item);
-            let score = compute_archive_score(config, item, Some(gain), *now);
-            let transfer = Transfer::new(item, class, score, *now, eligible_at);
-            if let Some(chunks) = self.leases.get_acknowledged_chunks(item.alias) {
-                for range in list_missing_ranges(&transfer.range, chunks) {
-                    link.enqueue_ranges(&Transfer { range, ..transfer.clone() }, range_bytes);
-                }
-            } else if self.leases.was_interrupted(item.alias) {
-                link.enqueue_ranges(&transfer, range_bytes);
+            let deadline = if requests.iter().any(|request| request.named().contains(item.alias)) {
+                Deadline::Immediate
+            } else if requests.iter().any(|request| request.covers_item(item)) {
+                Deadline::At(link.opened_at() + self.context.cycle_ms())
             } else {
-                link.enqueue_transfer(transfer);
-            }
+                Deadline::None
+            };
+            let score = compute_archive_score(config, item, Some(gains.get(&item.alias).copied().unwrap_or(0.0)), *now);
+            let whole = TransferCandidate::new(item, Priority { class, deadline, score });
+            let ranges = match self.leases.get_acknowledged_chunks(item.alias) {
+                Some(chunks) => list_missing_ranges(&whole.range, chunks),
+                None if self.leases.was_interrupted(item.alias) => vec![whole.range.clone()],
+                None => {
+                    candidates.push(whole);
+                    continue;
+                }
+            };
+            let parts = ranges.into_iter().flat_map(|range| split_range(range, range_bytes));
+            candidates.extend(parts.map(|range| TransferCandidate { range, ..whole.clone() }));
         }
+        candidates
     }
 
     /// Returns what each of `aliases` adds to the fleet's knowledge, for which the rest of this robot's store stands.
@@ -110,32 +113,33 @@ impl UploadView<'_> {
         builder.build().map(|selected| (selected.alias, selected.gain)).collect()
     }
 
-    /// Queues what a neighbour under the same satellite lacks: ahead of the uploads if it scores above `price`, and
+    /// Returns what a neighbour under the same satellite lacks: ahead of the uploads if it scores above `price`, and
     /// otherwise for spare air time. Observations that wait for their first upload keep their place.
-    pub fn enqueue_copies(&self, link: &mut Link, demand: &Demand, price: f32) {
+    pub fn list_neighbor_copies(&self, link: &Link, demand: Demand, price: f32) -> Vec<TransferCandidate> {
         let Context { config, now, .. } = self.context;
-        let forecast = RobotDemand::new(demand, &config.fleet);
-        let budget_bytes = link.budget().get_planning_bytes(*now);
-        let mut builder = SelectionBuilder::for_receiver(config, *now, self.inventory.index(), budget_bytes);
-        for tile in forecast.iter_tiles() {
-            builder.add_tile(tile, &HeldItems::NONE, |need| {
-                forecast.describe_need(need, tile, forecast.iter_weights(tile, 0.0))
-            });
-        }
+        let price = price + demand.min_score;
+        let min_score = demand.min_score.max(config.tuning.min_predicted_score * get_reference_score(config));
+        let demand = DecodedDemand::new(Demand { min_score, ..demand }, &config.fleet);
+        let view = DeliveryView {
+            context: self.context,
+            index: self.inventory.index(),
+            arrivals: None,
+            is_held: &|_| false,
+            pass_bytes: link.budget().get_planning_bytes(*now),
+        };
         // A range of a cached item would only take space on the satellite.
         let max_bytes = link.budget().get_limits(*now).max_transfer_bytes / 2;
         let min_age_ms =
             if link.peer_state().hello.is_relaying { RELAYED_SAVE_CYCLES * self.context.cycle_ms() } else { i64::MIN };
-        let min_score = demand.min_score.max(config.tuning.min_predicted_score * get_reference_score(config));
-        for Selected { item, alias, score, .. } in builder.build().take_while(|selected| selected.score > min_score) {
+        let mut candidates = view.rank_by_forecast(&demand, 0.0);
+        candidates.retain_mut(|TransferCandidate { item, priority, .. }| {
+            let alias = item.alias;
+            priority.class = if priority.score > price { TransferClass::Requested } else { TransferClass::Spare };
             let awaits_upload =
                 self.inventory.custody().contains(alias) && self.leases.iter_holders(alias).next().is_none();
             let is_eligible = u64::from(item.size_bytes) < max_bytes && now - item.captured_at >= min_age_ms;
-            if is_eligible && !awaits_upload && !link.peer_state().holdings.contains(alias) {
-                let class =
-                    if score > price + demand.min_score { TransferClass::Requested } else { TransferClass::Spare };
-                link.enqueue_transfer(Transfer::new(item, class, score, *now, Some(*now)));
-            }
-        }
+            is_eligible && !awaits_upload && !link.holdings().contains(alias)
+        });
+        candidates
     }
 }

@@ -1,5 +1,6 @@
 //! A satellite's part in archiving: carrying uploads to the stations, and renewing its leases meanwhile.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -8,15 +9,15 @@ use cairn_model::alias::{Alias, AliasSet, EncodedAliasSet};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::item::Item;
 use cairn_model::message::{self, Hello, MAX_LEASE_CYCLES, Message, Offer};
-use cairn_model::transfer::TransferClass;
+use cairn_model::transfer::{Priority, TransferClass};
 use prost::Message as _;
 use rustc_hash::FxHashMap;
 
 use crate::contacts::iter_coming_contacts;
 use crate::context::Context;
-use crate::driver::Transfer;
-use crate::forwarding::enqueue_partials;
+use crate::forwarding::list_partials;
 use crate::inventory::Inventory;
+use crate::link::candidate::TransferCandidate;
 use crate::link::connection::Link;
 use crate::link::table::LinkTable;
 use crate::planner::strategy::compute_archive_score;
@@ -131,17 +132,15 @@ impl Carrier {
     /// Queues the undelivered members of `aliases` again for a satellite that could not store them.
     pub fn repeat_backlog(&self, context: &Context, inventory: &Inventory, link: &mut Link, aliases: &AliasSet) {
         if self.earlier_satellites.contains(&link.peer()) {
-            for item in inventory.iter_items(&self.undelivered.intersection(aliases)) {
-                link.enqueue_transfer(self.create_transfer(context, inventory, item, Some(context.now)));
-            }
+            let candidates = self.list_candidates(context, inventory, &self.undelivered.intersection(aliases));
+            link.scheduler_mut().submit(candidates, context.now, Some(context.now));
         }
     }
 
     fn enqueue_backlog(&self, context: &Context, inventory: &Inventory, link: &mut Link) {
-        for item in inventory.iter_items(&self.undelivered) {
-            link.enqueue_transfer(self.create_transfer(context, inventory, item, None));
-        }
-        enqueue_partials(context, inventory, link, TransferClass::Archive, None);
+        let mut candidates = self.list_candidates(context, inventory, &self.undelivered);
+        candidates.extend(list_partials(context, inventory, link, TransferClass::Archive));
+        link.scheduler_mut().submit(candidates, context.now, None);
     }
 
     /// Lists everything held, in parts that payloads can overtake.
@@ -175,11 +174,9 @@ impl Carrier {
         let Some(sent) = self.inventories.get_mut(&link.peer()) else { return };
         let eligible_at = Some(sent.sent_at).filter(|time| *time != link.opened_at());
         let queued = sent.queued.get_or_insert_with(|| link.queue().collect_aliases());
-        let unqueued = missing.difference(queued).difference(&link.peer_state().holdings);
+        let unqueued = missing.difference(queued).difference(link.holdings());
         queued.insert_all(&unqueued);
-        for item in inventory.iter_items(&unqueued) {
-            link.enqueue_transfer(self.create_transfer(context, inventory, item, eligible_at));
-        }
+        link.scheduler_mut().submit(self.list_candidates(context, inventory, &unqueued), context.now, eligible_at);
     }
 
     /// Offers `item` on the open links that lead to a station which may lack it, except that to `excluded_peer`.
@@ -191,7 +188,7 @@ impl Carrier {
         item: &Arc<Item>,
         excluded_peer: Option<NodeId>,
     ) {
-        let transfer = self.create_transfer(context, inventory, item, Some(context.now));
+        let candidate = LazyCell::new(|| self.create_candidate(context, inventory, item));
         let is_undelivered = self.undelivered.contains(item.alias);
         let leads_to_station = |peer, role| match role {
             Role::Robot => false,
@@ -199,24 +196,22 @@ impl Carrier {
             Role::Station => true,
         };
         for link in links.select_mut(|peer, role| leads_to_station(peer, role) && Some(peer) != excluded_peer) {
-            if !link.peer_state().holdings.contains(item.alias) {
-                link.enqueue_transfer(transfer.clone());
+            if !link.holdings().contains(item.alias) {
+                link.scheduler_mut().submit([candidate.clone()], context.now, Some(context.now));
             }
         }
     }
 
-    fn create_transfer(
-        &self,
-        context: &Context,
-        inventory: &Inventory,
-        item: &Arc<Item>,
-        eligible_at: Option<Timestamp>,
-    ) -> Transfer {
+    fn list_candidates(&self, context: &Context, inventory: &Inventory, aliases: &AliasSet) -> Vec<TransferCandidate> {
+        inventory.iter_items(aliases).map(|item| self.create_candidate(context, inventory, item)).collect()
+    }
+
+    fn create_candidate(&self, context: &Context, inventory: &Inventory, item: &Arc<Item>) -> TransferCandidate {
         let class =
             if inventory.custody().contains(item.alias) { TransferClass::Archive } else { TransferClass::Replication };
         let relay_score = self.relay_scores.get(&item.alias).copied().unwrap_or(0.0);
         let score = compute_archive_score(&context.config, item, None, context.now).max(relay_score);
-        Transfer::new(item, class, score, context.now, eligible_at)
+        TransferCandidate::new(item, Priority::new(class, score))
     }
 
     /// Encodes the whole payloads in custody that have been sent to a station.

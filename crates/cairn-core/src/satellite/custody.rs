@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::durability::ledger::{CustodyChange, ReceiptLedger};
 use crate::durability::loss_watch::LossWatch;
 use crate::inventory::Inventory;
-use crate::link::connection::GRANT_EXCLUSION_MS;
+use crate::link::scheduler::GRANT_EXCLUSION_MS;
 use crate::records::table::RecordTable;
 use crate::timer::has_elapsed;
 

@@ -25,7 +25,7 @@ use self::protection::Protection;
 use self::turns::Turns;
 use crate::admission::eviction::{SpaceRequest, SpaceStatus, Tier, Victim, get_batch_bytes, sum_allocated_bytes};
 use crate::admission::offers::{OfferDecision, OfferLimits, get_eviction_class, is_custody};
-use crate::forwarding::{MAX_SPARE_COUNT, enqueue_spare_copies};
+use crate::forwarding::{MAX_SPARE_COUNT, list_spare_copies};
 use crate::gossip::{FLEET_KINDS, list_versions};
 use crate::inventory::{Inventory, StoredRange};
 use crate::link::connection::Link;
@@ -225,11 +225,11 @@ fn plan_crosslink(services: &mut Services, peer: NodeId, eligible_at: Option<Tim
     if matches!(get_strategy(context.config.policy).get_staging(), Staging::Booked | Staging::Placed) {
         let view = StagingView { context, index: inventory.index(), records, bookings: &Bookings::default() };
         let plan = view.plan_load(&Load::new(link, context.now, eligible_at));
-        plan.transfers.into_iter().for_each(|transfer| link.enqueue_transfer(transfer));
+        link.scheduler_mut().submit(plan.transfers, context.now, eligible_at);
     }
-    let unsent = inventory.held().difference(&link.peer_state().holdings).difference(&link.queue().collect_aliases());
+    let unsent = inventory.held().difference(link.holdings()).difference(&link.queue().collect_aliases());
     let spare = ledger.filter_unreplicated(&unsent).select_first(MAX_SPARE_COUNT);
-    enqueue_spare_copies(context, inventory, link, &spare, eligible_at);
+    link.scheduler_mut().submit(list_spare_copies(context, inventory, &spare), context.now, eligible_at);
 }
 
 /// Tells the stations what the closed `link` brought its robot, whose demand describes its holdings before the pass.
@@ -238,7 +238,7 @@ fn publish_delivery(services: &mut Services, link: &Link) {
     if get_strategy(context.config.policy).get_staging() == Staging::Booked {
         let contact = context.config.plan.find_nearest_contact(context.id(), link.peer(), link.opened_at());
         let delivered_at = contact.map_or(context.now, |contact| contact.end_at);
-        let deliveries = vec![encode_delivery(link.peer(), delivered_at, &link.peer_state().holdings)];
+        let deliveries = vec![encode_delivery(link.peer(), delivered_at, link.holdings())];
         let booking = Booking { carrier: context.id().0.into(), deliveries, ..Booking::default() };
         services.publish_record(RecordKind::BOOKING, link.peer().0.into(), &booking.encode_to_vec());
     }
@@ -292,7 +292,7 @@ impl RoleHandler for Satellite {
             LinkEvent::Refresh => {
                 let link = &mut links[peer];
                 if link.peer_role() == Role::Station && link.poll_reconciliation(context) {
-                    link.peer_state_mut().holdings = AliasSet::new();
+                    link.scheduler_mut().clear_holdings();
                     self.carrier.send_inventory(context.now, inventory, link);
                 }
             }
@@ -307,14 +307,16 @@ impl RoleHandler for Satellite {
             }
             LinkEvent::StagingDue { eligible_at } => plan_crosslink(services, peer, eligible_at),
             LinkEvent::SpareCopiesNeeded(aliases) => {
-                enqueue_spare_copies(context, inventory, &mut links[peer], aliases, Some(context.now))
+                let copies = list_spare_copies(context, inventory, aliases);
+                links[peer].scheduler_mut().submit(copies, context.now, Some(context.now));
             }
             LinkEvent::OfferAnswered { offer, decisions } => {
                 self.apply_decisions(services, peer, offer, decisions);
                 self.update_turns(services, peer, offer, decisions);
             }
             LinkEvent::TransferFailed(transfer)
-                if transfer.class == TransferClass::Archive && inventory.held().contains(transfer.item.alias) =>
+                if transfer.priority.class == TransferClass::Archive
+                    && inventory.held().contains(transfer.item.alias) =>
             {
                 self.carrier.add_undelivered(transfer.item.alias)
             }

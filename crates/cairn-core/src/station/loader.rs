@@ -8,6 +8,7 @@ use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::NodeId;
 use cairn_model::item::Item;
+use cairn_model::transfer::TransferClass;
 
 use super::candidates::CandidateLoader;
 use super::relay::planner::Relay;
@@ -94,7 +95,8 @@ impl Loader {
             .iter_mut()
             .filter(|(peer, backlog)| !backlog.unloaded.is_empty() && count_waiting(peer) < MAX_QUEUED_COUNT);
         if let Some((&peer, backlog)) = backlogs.min_by_key(|(peer, _)| count_waiting(peer)) {
-            backlog.unloaded.remove_all(&links[peer].queue().collect_aliases());
+            // A payload that is queued only as a delivery still needs the higher class.
+            backlog.unloaded.remove_all(&links[peer].queue().collect_aliases_except(Some(TransferClass::Delivery)));
             // Most urgent, or else fewest copies, first.
             let required = backlog.unloaded.difference(&backlog.spare);
             let first = relay.select_most_urgent(peer, &required).unwrap_or_else(|| ledger.filter_unsaved(&required));

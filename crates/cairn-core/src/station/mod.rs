@@ -23,7 +23,7 @@ use cairn_model::message::{Message, ProtocolError, RecordVersion};
 use cairn_model::record::{MAX_RECORD_BYTES, Record, RecordKind};
 use cairn_model::record_body::Booking;
 use cairn_model::storage::Transaction;
-use cairn_model::transfer::TransferClass;
+use cairn_model::transfer::{Priority, TransferClass};
 use prost::Message as _;
 
 use self::activity::ActivityPublisher;
@@ -39,19 +39,21 @@ use self::upload_request::UploadRequester;
 use crate::admission::eviction::{SpaceRequest, SpaceStatus, Tier};
 use crate::admission::offers::{OfferDecision, OfferLimits};
 use crate::contacts::{compute_staging_horizon_ms, iter_coming_contacts, list_served_robots};
-use crate::driver::{Action, Intent, RequestId, RetiredRequest, Transfer};
+use crate::delivery::ranking::DeliveryView;
+use crate::driver::{Action, Intent, RequestId, RetiredRequest};
 use crate::durability::archive::{Archive, RestoredArchive};
-use crate::forwarding::enqueue_partials;
+use crate::forwarding::list_partials;
 use crate::gossip::{Announcement, ClaimAudit, FLEET_KINDS, list_versions};
 use crate::inventory::StoredRange;
+use crate::link::candidate::TransferCandidate;
 use crate::link::connection::Link;
 use crate::persistence::EntryKey;
 use crate::planner::bookings::Bookings;
 use crate::planner::flood::FloodOrder;
+use crate::planner::requests::RequestedPayloads;
 use crate::planner::strategy::{Staging, compute_archive_score, get_strategy};
 use crate::records::spec::RECENT_CYCLES;
 use crate::records::table::get_robot_subjects;
-use crate::request_queue::enqueue_redundant;
 use crate::robot_relay::collect_targets;
 use crate::role::{InventoryChange, LinkEvent, MessageStatus, Request, RoleHandler};
 use crate::services::{RecordChange, Services};
@@ -145,58 +147,69 @@ impl Station {
         self.loader.replace_backlog(peer, load.required, load.spare);
         if !remote_stations.is_empty() {
             let link = &mut services.links[peer];
-            enqueue_partials(&services.context, &services.inventory, link, TransferClass::Replication, eligible_at);
+            let partials = list_partials(&services.context, &services.inventory, link, TransferClass::Replication);
+            link.scheduler_mut().submit(partials, services.context.now, eligible_at);
         }
         let load = Load::new(&services.links[peer], services.context.now, eligible_at);
-        match get_strategy(services.context.config.policy).get_staging() {
+        let mut plan = match get_strategy(services.context.config.policy).get_staging() {
             Staging::Placed => self.place_load(services, load),
             Staging::Booked => self.stage_for_robots(services, &load, subject),
-            Staging::Flood => self.flood_satellite(services, &load),
-            Staging::Nothing => {}
-        }
+            Staging::Flood => self.list_flooded(services, &load),
+            Staging::Nothing => Vec::new(),
+        };
         let Services { context, inventory, records, links, .. } = services;
+        let link = &mut links[peer];
         let demands = list_served_robots(context, peer).into_iter().filter_map(|robot| records.get_demand(robot));
-        enqueue_redundant(context, inventory.index(), demands, &mut links[peer], eligible_at);
-        self.relay.remove_deliveries(&mut services.links[peer]);
+        let requests: Vec<_> = demands
+            .map(|demand| (RequestedPayloads::decode(demand.payload_request.clone()), demand.min_score))
+            .collect();
+        let is_held = &|alias| link.holdings().contains(alias);
+        let pass_bytes = link.budget().get_planning_bytes(context.now);
+        let view = DeliveryView { context, index: inventory.index(), arrivals: None, is_held, pass_bytes };
+        view.append_redundant(&mut plan, requests.iter().map(|(request, min_score)| (request, *min_score)));
+        link.scheduler_mut().submit(plan, context.now, eligible_at);
     }
 
-    /// Queues the copies that add most for the robots on the satellite's next passes, and reports what it will then hold.
-    fn place_load(&mut self, services: &mut Services, load: Load) {
+    /// Returns the copies that add most for the robots on the satellite's next passes, and reports what it will then hold.
+    fn place_load(&mut self, services: &mut Services, load: Load) -> Vec<TransferCandidate> {
         let satellite = load.satellite;
         let now = services.context.now;
         if load.eligible_at.is_none() {
-            let report =
-                self.placement.report_inventory(satellite, &services.links[satellite].peer_state().holdings, now);
+            let report = self.placement.report_inventory(satellite, services.links[satellite].holdings(), now);
             publish_report(services, &report);
         }
         let horizon =
             if has_live_remote_station(services, &self.backbone) { Horizon::NextStation } else { Horizon::NextSweep };
         let Services { context, inventory, records, links, .. } = services;
         let view = PlacementView { context, index: inventory.index(), records, horizon };
-        let holdings = self.placement.plan_link(&view, &mut links[satellite], load);
-        publish_report(services, &self.placement.report_load(satellite, &holdings, now));
+        let plan = self.placement.plan_link(&view, &links[satellite], load);
+        if let Some(period_ms) = plan.period_ms {
+            links[satellite].scheduler_mut().set_plan_period(period_ms);
+        }
+        publish_report(services, &self.placement.report_load(satellite, &plan.holdings, now));
+        plan.candidates
     }
 
-    /// Queues what the robots on the satellite's coming passes ask for, and books it under `subject`.
-    fn stage_for_robots(&mut self, services: &mut Services, load: &Load, subject: u64) {
-        let Services { context, inventory, records, links, .. } = services;
+    /// Returns what the robots on the satellite's coming passes ask for, and books it under `subject`.
+    fn stage_for_robots(&mut self, services: &mut Services, load: &Load, subject: u64) -> Vec<TransferCandidate> {
+        let Services { context, inventory, records, .. } = services;
         let plan = StagingView { context, index: inventory.index(), records, bookings: &self.bookings }.plan_load(load);
-        plan.transfers.into_iter().for_each(|transfer| links[load.satellite].enqueue_transfer(transfer));
         if !plan.deliveries.is_empty() {
             let booking =
                 Booking { carrier: load.satellite.0.into(), deliveries: plan.deliveries, ..Booking::default() };
             self.publish_booking(services, subject, &booking);
         }
+        plan.transfers
     }
 
-    fn flood_satellite(&self, services: &mut Services, load: &Load) {
+    fn list_flooded(&self, services: &Services, load: &Load) -> Vec<TransferCandidate> {
         let context = &services.context;
-        let link = &mut services.links[load.satellite];
-        for item in self.flood_order.iter_best(&load.carried, load.budget_bytes) {
+        let to_candidate = |item: &Arc<Item>| {
             let score =
                 get_strategy(context.config.policy).compute_standalone_score(&context.config, item, context.now);
-            link.enqueue_transfer(Transfer::new(item, TransferClass::Delivery, score, context.now, load.eligible_at));
-        }
+            TransferCandidate::new(item, Priority::new(TransferClass::Delivery, score))
+        };
+        self.flood_order.iter_best(&load.carried, load.budget_bytes).map(to_candidate).collect()
     }
 
     fn close_link(&mut self, services: &mut Services, link: &Link) {
@@ -205,7 +218,7 @@ impl Station {
         }
         let is_placing = get_strategy(services.context.config.policy).get_staging() == Staging::Placed;
         if is_placing && link.peer_role() == Role::Satellite && link.has_sent_payload() {
-            let report = self.placement.report_load(link.peer(), &link.peer_state().holdings, services.context.now);
+            let report = self.placement.report_load(link.peer(), link.holdings(), services.context.now);
             publish_report(services, &report);
         }
         self.relay.remove_link(link.peer());
@@ -218,9 +231,9 @@ impl Station {
         } else if !inventory.partials().is_empty() {
             for other in links.iter_mut() {
                 if other.is_backbone() {
-                    enqueue_partials(context, inventory, other, TransferClass::Archive, Some(context.now));
+                    let partials = list_partials(context, inventory, other, TransferClass::Archive);
+                    other.scheduler_mut().submit(partials, context.now, Some(context.now));
                 }
-                other.request_flush();
             }
         }
     }
@@ -254,7 +267,6 @@ impl Station {
     fn enqueue_loaded(&self, services: &mut Services, peer: NodeId, items: &[Arc<Item>]) {
         let Services { context, ledger, links, .. } = services;
         let Some(link) = links.get_mut(peer) else { return };
-        link.request_flush();
         for item in items {
             let class = match link.peer_role() {
                 Role::Station if !self.backbone.is_slow(peer) && !ledger.is_saved(item.alias) => TransferClass::Archive,
@@ -266,7 +278,8 @@ impl Station {
                 .compute_score(peer, item)
                 .unwrap_or_else(|| compute_archive_score(&context.config, item, None, context.now));
             let score = if link.is_backbone() { self.backbone.compute_score(peer, score) } else { score };
-            link.enqueue_transfer(Transfer::new(item, class, score, context.now, Some(context.now)));
+            let candidate = TransferCandidate::new(item, Priority::new(class, score));
+            link.scheduler_mut().submit([candidate], context.now, Some(context.now));
         }
     }
 }
@@ -331,8 +344,9 @@ impl RoleHandler for Station {
                 self.replication.send_digest(services, peer, true)
             }
             LinkEvent::Refresh if self.relay.needs_plan(peer) => {
-                let eligible_at = services.links[peer].begin_plan(services.context.now);
-                self.plan_satellite(services, peer, eligible_at);
+                let scheduler = services.links[peer].scheduler_mut();
+                scheduler.invalidate_plan(services.context.now);
+                scheduler.set_plan_period(0);
             }
             LinkEvent::TransferFailed(transfer) => self.relay.remove_carried(transfer.item.alias),
             LinkEvent::InventoryReceived(aliases) => {
@@ -360,7 +374,7 @@ impl RoleHandler for Station {
             LinkEvent::OfferRefused if self.relay.is_relaying(peer) => {
                 services.links[peer].exchange_mut().skip_announcement_delay()
             }
-            LinkEvent::PayloadSent(transfer) if transfer.class == TransferClass::Replication => {
+            LinkEvent::PayloadSent(transfer) if transfer.priority.class == TransferClass::Replication => {
                 self.relay.add_carried(peer, transfer.item.alias)
             }
             _ => {}
@@ -420,9 +434,8 @@ impl RoleHandler for Station {
                     services.links.iter_mut().for_each(|link| link.invalidate_plan(services.context.now));
                 }
                 Some(LoadPurpose::Named) => {
-                    let Services { context, inventory, links, named_payloads, .. } = services;
-                    named_payloads.add_loaded(items);
-                    links.iter_mut().for_each(|link| named_payloads.enqueue_named(context, inventory, link));
+                    let Services { context, links, named_payloads, .. } = services;
+                    items.iter().for_each(|item| named_payloads.submit_item(context, links, item));
                 }
                 None => {}
             },
@@ -476,7 +489,7 @@ impl RoleHandler for Station {
         if let Some(selection) = self.candidates.poll_page() {
             services.actions.push(Action::LoadRetired { request: RetiredRequest::CandidateIndex, selection });
         }
-        let named = self.loader.start_named_load(|| services.named_payloads.poll_load(&services.context));
+        let named = self.loader.start_named_load(|| services.named_payloads.poll_load(services.context.now));
         named.or_else(|| {
             self.loader.poll_load(&services.links, &mut services.ledger, &mut self.relay, &mut self.candidates)
         })

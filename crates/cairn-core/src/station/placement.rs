@@ -6,12 +6,12 @@ use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::NodeId;
 use cairn_model::record::{RecordKey, RecordKind};
 use cairn_model::record_body::Booking;
-use cairn_model::transfer::TransferClass;
+use cairn_model::transfer::{Priority, TransferClass};
 use prost::Message as _;
 
 use crate::contacts::{compute_staging_horizon_ms, get_link_bytes};
 use crate::context::Context;
-use crate::driver::Transfer;
+use crate::link::candidate::TransferCandidate;
 use crate::link::connection::Link;
 use crate::planner::bookings::decode_aliases;
 use crate::planner::index::TileIndex;
@@ -44,6 +44,16 @@ pub enum Horizon {
     NextSweep,
     /// Until the satellite meets the next station. Relaying between stations takes the rest of the uplink.
     NextStation,
+}
+
+/// The result of one plan of a link to a satellite.
+#[derive(Default)]
+pub struct PlacementPlan {
+    pub candidates: Vec<TransferCandidate>,
+    /// What the satellite will hold at the end of the contact.
+    pub holdings: AliasSet,
+    /// How long the plan stays, unless that is the link's default.
+    pub period_ms: Option<i64>,
 }
 
 /// The state that placement reads.
@@ -93,22 +103,22 @@ impl Placement {
         }
     }
 
-    /// Queues the load of the satellite of `link`, and returns what it will then hold.
-    pub fn plan_link(&mut self, view: &PlacementView<'_>, link: &mut Link, load: Load) -> AliasSet {
+    pub fn plan_link(&mut self, view: &PlacementView<'_>, link: &Link, load: Load) -> PlacementPlan {
         let PlacementView { context, index, records, horizon } = *view;
-        let Load { satellite, mut carried, mut budget_bytes, eligible_at } = load;
+        let Load { satellite, mut carried, mut budget_bytes, .. } = load;
         let passes = list_passes(&context.config, satellite, context.now);
         let horizon_end_at = context.now + compute_staging_horizon_ms(context, satellite);
+        let mut plan = PlacementPlan::default();
         if passes.first().is_none_or(|pass| pass.start_at > horizon_end_at) {
             // Such a load is worth less than what it would evict, and another station can correct it in time.
             budget_bytes =
-                if horizon == Horizon::NextStation { 0 } else { budget_bytes.min(link.peer_state().free_bytes) };
-            link.set_plan_period(DISTANT_PLAN_MS);
+                if horizon == Horizon::NextStation { 0 } else { budget_bytes.min(link.scheduler().free_bytes()) };
+            plan.period_ms = Some(DISTANT_PLAN_MS);
         } else if passes[0].start_at < context.now + IMMINENT_MS {
-            link.set_plan_period(i64::from(context.tuning().staging_replan_s) * 1000);
+            plan.period_ms = Some(i64::from(context.tuning().staging_replan_s) * 1000);
         }
         if budget_bytes == 0 {
-            return carried;
+            return PlacementPlan { holdings: carried, ..plan };
         }
         let passes: Vec<_> =
             passes.into_iter().filter_map(|pass| Some((pass, records.get_demand(pass.robot)?))).collect();
@@ -127,10 +137,10 @@ impl Placement {
                 budget_bytes = remaining_bytes;
                 expected.push(item.alias);
             }
-            link.enqueue_transfer(Transfer::new(&item, TransferClass::Delivery, score, context.now, eligible_at));
+            plan.candidates.push(TransferCandidate::new(&item, Priority::new(TransferClass::Delivery, score)));
         }
         carried.insert_all(&AliasSet::from_iter(expected));
-        carried
+        PlacementPlan { holdings: carried, ..plan }
     }
 
     pub fn iter_holders(&self, alias: Alias) -> impl Iterator<Item = NodeId> {

@@ -9,16 +9,16 @@ use cairn_model::fleet::{NodeId, Role};
 use cairn_model::item::Item;
 use cairn_model::message::{self, Digest, Message, Neighbors};
 use cairn_model::record::{Record, SIGNATURE_BYTES};
-use cairn_model::transfer::TransferClass;
+use cairn_model::transfer::{Priority, TransferClass};
 use prost::Message as _;
 use smallvec::SmallVec;
 
 use super::backbone::{Backbone, LinkLoad, compute_first_copy_score};
 use crate::context::Context;
-use crate::driver::Transfer;
-use crate::forwarding::enqueue_partials;
+use crate::forwarding::list_partials;
 use crate::gossip::{list_versions, send_announcement};
 use crate::inventory::Inventory;
+use crate::link::candidate::TransferCandidate;
 use crate::link::connection::Link;
 use crate::link::table::LinkTable;
 use crate::planner::strategy::compute_archive_score;
@@ -102,7 +102,8 @@ impl Replication {
         }
         let differs = |bucket: usize| digest.record_hashes.get(bucket) != Some(&own.record_hashes[bucket]);
         send_announcement(link, list_versions(records, |received| differs(get_record_bucket(&received.record))));
-        enqueue_partials(context, inventory, link, TransferClass::Archive, Some(context.now));
+        let partials = list_partials(context, inventory, link, TransferClass::Archive);
+        link.scheduler_mut().submit(partials, context.now, Some(context.now));
         if digest.needs_digest {
             link.postpone_reconciliation(context.now);
             counters.summary_bytes_sent += own.encoded_len() as u64;
@@ -146,7 +147,8 @@ pub fn forward_item(
         } else {
             backbone.compute_score(link.peer(), score)
         };
-        link.enqueue_transfer(Transfer::new(item, TransferClass::Archive, score, context.now, Some(context.now)));
+        let candidate = TransferCandidate::new(item, Priority::new(TransferClass::Archive, score));
+        link.scheduler_mut().submit([candidate], context.now, Some(context.now));
     }
 }
 

@@ -38,7 +38,7 @@ fn create_small_node(id: NodeId, peer: NodeId) -> Harness {
 
 fn pass_offer(harness: &mut Harness, peer: NodeId, entry: OfferEntry) -> Reply {
     harness.sent.clear();
-    harness.pass_message(peer, Message::Offer(Offer { entries: vec![entry], top_score: 0.0 }));
+    harness.pass_message(peer, Message::Offer(Offer { entries: vec![entry], ..Offer::default() }));
     let mut messages = harness.sent.drain(..);
     messages.find_map(|message| if let Message::Reply(reply) = message { Some(reply) } else { None }).unwrap()
 }
@@ -124,7 +124,7 @@ fn delivery_does_not_take_the_space_that_a_waiting_put_needs() {
     robot.open_link(SATELLITE);
     robot.store_range(0, 0..SIZE_BYTES, StorageClass::Cache, Some(SATELLITE));
     let entry = OfferEntry::new(create_alias(1), SIZE_BYTES, &(0..SIZE_BYTES), TransferClass::Delivery);
-    let bytes = Message::Offer(Offer { entries: vec![entry], top_score: 0.0 }).into_bytes();
+    let bytes = Message::Offer(Offer { entries: vec![entry], ..Offer::default() }).into_bytes();
     for event in [
         Event::PutRequested { request: 1, size_bytes },
         Event::Message { peer: SATELLITE, bytes },

@@ -47,7 +47,7 @@ pub fn sign_receipt(station: NodeId, incarnation: u64, sequences: &[u32]) -> Rec
 
 pub fn create_offer(sequence: u32) -> Offer {
     let entry = OfferEntry::new(create_alias(sequence), SIZE_BYTES, &(0..SIZE_BYTES), TransferClass::Archive);
-    Offer { entries: vec![entry], top_score: 0.0 }
+    Offer { entries: vec![entry], ..Offer::default() }
 }
 
 pub struct Harness {

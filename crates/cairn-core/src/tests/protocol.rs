@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use cairn_model::message::MAX_MESSAGE_BYTES;
-use cairn_model::message::{Inventory, Message, Offer, OfferEntry, RecordList, RecordVersion, Reply, Verdict};
+use cairn_model::message::{Inventory, Message, Offer, OfferEntry, RecordVersion, Reply, Verdict};
 use cairn_model::record::{Record, RecordKind};
 use cairn_model::record_body::Demand;
 use cairn_model::transfer::TransferClass;
@@ -24,7 +24,7 @@ fn check_link_closure(messages: impl IntoIterator<Item = Bytes>, expected_reason
 #[test]
 fn malformed_messages_close_the_link() {
     let misaligned = OfferEntry::new(create_alias(0), SIZE_BYTES, &(5..SIZE_BYTES), TransferClass::Archive);
-    let offer = Offer { entries: vec![misaligned], top_score: 0.0 };
+    let offer = Offer { entries: vec![misaligned], ..Offer::default() };
     check_link_closure([Message::Offer(offer).into_bytes()], "is not one or more whole chunks");
     check_link_closure([Message::Reply(Reply::default()).into_bytes()], "matches no outstanding offer");
     check_link_closure([Message::Record("short".into()).into_bytes()], "record length 5");
@@ -34,17 +34,12 @@ fn malformed_messages_close_the_link() {
 
 #[test]
 fn peer_cannot_grow_a_queue_without_bound() {
-    let offer = Offer { entries: create_offer(0).entries.repeat(2049), top_score: 0.0 };
+    let offer = Offer { entries: create_offer(0).entries.repeat(2049), ..Offer::default() };
     check_link_closure([Message::Offer(offer).into_bytes()], "offer_entry_count 2049");
 
     let to_inventory =
         |part: u64| Inventory { custody_streams: (part << 17..(part + 1) << 17).collect(), ..Default::default() };
     check_link_closure((0..3).map(|part| Message::Inventory(to_inventory(part)).into_bytes()), "custody_stream_count");
-
-    let record = sign_record(RecordKind(200), 0, SATELLITE, 1, &vec![0_u8; 1_000_000]);
-    let request = Message::Request(RecordList { entries: vec![RecordVersion::new(record.key, 0)], is_last: false });
-    let messages = [Message::Record(record.as_bytes().clone())].into_iter().chain(vec![request; 300]);
-    check_link_closure(messages.map(Message::into_bytes), "unsent_bulk_bytes");
 }
 
 #[test]

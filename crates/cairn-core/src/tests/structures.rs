@@ -11,7 +11,7 @@ use cairn_model::message::{Reply, Verdict};
 use cairn_model::plan::{Contact, ContactPlan};
 use cairn_model::priority_queue::PriorityQueue;
 use cairn_model::storage::{StorageClass, get_allocated_bytes};
-use cairn_model::transfer::TransferClass;
+use cairn_model::transfer::{Priority, TransferClass};
 use geo::Rect;
 use proptest::collection::{btree_set, vec};
 use proptest::prelude::*;
@@ -55,7 +55,7 @@ fn create_contact(start_at: i64, end_at: i64, node_a: NodeId, node_b: NodeId) ->
 
 fn create_transfer(template: &Item, sequence: u32, size_bytes: u32, class: TransferClass, score: f32) -> Transfer {
     let item = Arc::new(Item { alias: create_alias(sequence), size_bytes, ..template.clone() });
-    Transfer { item, range: 0..size_bytes, class, score, ranked_at: 0, eligible_at: None }
+    Transfer { item, range: 0..size_bytes, priority: Priority::new(class, score), ranked_at: 0, eligible_at: None }
 }
 
 fn create_inventory() -> Inventory {
@@ -74,7 +74,7 @@ fn store_prefix(inventory: &mut Inventory, item: &Arc<Item>, end: u32) {
 fn drain_queue(queue: &mut SendQueue, is_held: impl Fn(Alias) -> bool) -> (Vec<Transfer>, usize) {
     let (mut sent, mut offer_count) = (Vec::new(), 0);
     while queue.count_waiting() > 0 || queue.has_grants() {
-        if let Some(offer) = queue.build_offer(LIMITS) {
+        if let Some(offer) = queue.build_offer(LIMITS, &AliasSet::new()) {
             let to_verdict = |alias| if is_held(alias) { Verdict::Held } else { Verdict::Granted };
             let verdicts = offer.entries.iter().map(|entry| to_verdict(entry.alias()).into()).collect();
             queue.apply_reply(&Reply { verdicts, ..Reply::default() }).unwrap();
@@ -215,7 +215,7 @@ proptest! {
             queue.push(create_transfer(&template, sequence, *size_bytes, class, *score));
         }
         let (sent, _) = drain_queue(&mut queue, |alias| alias.sequence % 3 == 0);
-        prop_assert!(sent.is_sorted_by_key(|transfer| (transfer.class, -transfer.score)));
+        prop_assert!(sent.is_sorted_by_key(|transfer| (transfer.priority.class, -transfer.priority.score)));
         let mut offsets = vec![0; rows.len()];
         for Transfer { item, range, .. } in sent {
             prop_assert_eq!(std::mem::replace(&mut offsets[item.alias.sequence as usize], range.end), range.start);
@@ -267,8 +267,8 @@ fn offers_of_small_items_double_in_length_once_per_reply() {
     let (mut queue, template) = (SendQueue::default(), create_item(0));
     (0..500).for_each(|sequence| queue.push(create_transfer(&template, sequence, 200, TransferClass::Delivery, 1.0)));
     for entry_count in [32, 64, 128] {
-        assert_eq!(queue.build_offer(LIMITS).unwrap().entries.len(), entry_count);
-        assert!(queue.build_offer(LIMITS).is_none());
+        assert_eq!(queue.build_offer(LIMITS, &AliasSet::new()).unwrap().entries.len(), entry_count);
+        assert!(queue.build_offer(LIMITS, &AliasSet::new()).is_none());
         let verdicts = vec![Verdict::Granted.into(); entry_count];
         queue.apply_reply(&Reply { verdicts, ..Reply::default() }).unwrap();
     }
@@ -277,7 +277,7 @@ fn offers_of_small_items_double_in_length_once_per_reply() {
 fn create_granted_queue() -> SendQueue {
     let mut queue = SendQueue::default();
     queue.push(create_transfer(&create_item(0), 0, 1000, TransferClass::Delivery, 1.0));
-    queue.build_offer(LIMITS).unwrap();
+    queue.build_offer(LIMITS, &AliasSet::new()).unwrap();
     queue.apply_reply(&Reply { verdicts: vec![Verdict::Granted.into()], ..Reply::default() }).unwrap();
     queue
 }
@@ -286,7 +286,7 @@ fn create_granted_queue() -> SendQueue {
 fn granted_transfer_waits_for_a_higher_one_whose_offer_is_overdue() {
     let mut queue = create_granted_queue();
     queue.push(create_transfer(&create_item(0), 1, 1000, TransferClass::Archive, 0.0));
-    queue.build_offer(LIMITS).unwrap();
+    queue.build_offer(LIMITS, &AliasSet::new()).unwrap();
     assert_eq!([100, 2000].map(|now| queue.can_send(now)), [true, false]);
 }
 

@@ -1,6 +1,6 @@
 //! QUIC links between nodes: one connection per pass. docs/transport.md describes the protocol.
 //!
-//! Each side opens two unidirectional streams. The first carries control messages and has priority; the second carries
+//! Each side opens two unidirectional streams. The first carries control messages; the second carries
 //! payload frames in the order in which the state machine released them.
 
 mod beacon;
@@ -102,7 +102,7 @@ impl Link {
         tracing::info!(peer = peer_name, address = %self.connection.remote_address(), "link opened");
         let send = async {
             let Err(error) = tokio::select! {
-                result = sender::write_bursts(&self) => result,
+                result = sender::write_bursts(&self, &handle) => result,
                 result = sender::read_transfers(&self, &handle) => result,
                 error = self.wait_for_stalled_handshake() => Err(error),
                 error = self.connection.closed() => Err(error.into()),

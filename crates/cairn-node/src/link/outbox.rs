@@ -1,10 +1,25 @@
 //! What waits to be sent on one link. The driver and the payload reader fill it, and the paced writer drains it.
+//!
+//! Urgent and bulk messages share the control stream. Each frame there starts with four bytes, big-endian: its length, and
+//! one of two flags if it is a fragment. Bulk messages leave in fragments, so that an urgent one never waits for the end
+//! of a long record.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use cairn_core::lanes::LaneBytes;
+use cairn_model::message::ProtocolError;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+
+/// The frame is a part of a bulk message, of which more follow.
+pub const FRAGMENT_FLAG: u32 = 1 << 31;
+/// The frame is the last part of a bulk message.
+pub const LAST_FRAGMENT_FLAG: u32 = 1 << 30;
+const FRAME_PREFIX_BYTES: usize = 4;
+/// A peer that reads no control messages loses its link rather than this node its memory. One request for records can
+/// cause 256 of 1 MiB each.
+const MAX_QUEUED_CONTROL_BYTES: usize = 257 << 20;
 
 /// A queue of stream bytes.
 #[derive(Default)]
@@ -19,10 +34,9 @@ impl ByteQueue {
         self.chunks.push_back(chunk);
     }
 
-    /// Appends `message` after its length, four bytes big-endian.
-    fn push_message(&mut self, message: Bytes) {
-        self.push(Bytes::copy_from_slice(&(message.len() as u32).to_be_bytes()));
-        self.push(message);
+    fn push_frame(&mut self, content: Bytes, flag: u32) {
+        self.push(Bytes::copy_from_slice(&(content.len() as u32 | flag).to_be_bytes()));
+        self.push(content);
     }
 
     /// Moves up to `max_bytes` from the front to `popped`, and returns their number.
@@ -49,20 +63,52 @@ pub struct Burst {
     pub control: Vec<Bytes>,
     pub payload: Vec<Bytes>,
     pub byte_count: usize,
+    /// Whether it has the end of a message of [`Outbox::push_headers`].
+    pub completes_headers: bool,
+}
+
+struct BulkMessage {
+    unsent: Bytes,
+    has_headers: bool,
 }
 
 #[derive(Default)]
 struct State {
     control: ByteQueue,
     payload: ByteQueue,
-    /// Messages that enter `control` one at a time, when it is empty.
-    bulk_messages: VecDeque<Bytes>,
+    bulk_messages: VecDeque<BulkMessage>,
+    /// With one frame prefix for each message.
     bulk_bytes: usize,
-    /// The payload bytes that precede the next bulk message: as many as the last one had.
-    payload_credit_bytes: usize,
     air_time_share: Option<f64>,
     /// The number of payload bytes that the reader keeps queued.
     read_ahead_bytes: usize,
+}
+
+impl State {
+    fn push_bulk(&mut self, message: BulkMessage) {
+        self.bulk_bytes += FRAME_PREFIX_BYTES + message.unsent.len();
+        self.bulk_messages.push_back(message);
+    }
+
+    /// Moves `max_bytes` of bulk messages to the control stream, or more if the last one cannot be divided.
+    fn frame_bulk(&mut self, mut max_bytes: usize, may_fragment: bool, burst: &mut Burst) {
+        while max_bytes > FRAME_PREFIX_BYTES
+            && let Some(mut message) = self.bulk_messages.pop_front()
+        {
+            let length = if may_fragment { max_bytes - FRAME_PREFIX_BYTES } else { usize::MAX };
+            let content = message.unsent.split_to(length.min(message.unsent.len()));
+            max_bytes = max_bytes.saturating_sub(FRAME_PREFIX_BYTES + content.len());
+            self.bulk_bytes -= content.len();
+            if message.unsent.is_empty() {
+                self.bulk_bytes -= FRAME_PREFIX_BYTES;
+                self.control.push_frame(content, if may_fragment { LAST_FRAGMENT_FLAG } else { 0 });
+                burst.completes_headers |= message.has_headers;
+            } else {
+                self.control.push_frame(content, FRAGMENT_FLAG);
+                self.bulk_messages.push_front(message);
+            }
+        }
+    }
 }
 
 #[derive(Default)]
@@ -88,17 +134,23 @@ impl Outbox {
         self.state.lock().read_ahead_bytes = read_ahead_bytes;
     }
 
-    /// Returns the control bytes that now wait.
-    pub fn push_message(&self, message: Bytes, is_bulk: bool) -> usize {
+    /// Fails if the control bytes that now wait exceed their limit.
+    pub fn push_message(&self, message: Bytes, is_bulk: bool) -> Result<(), ProtocolError> {
         let mut state = self.state.lock();
         if is_bulk {
-            state.bulk_bytes += message.len();
-            state.bulk_messages.push_back(message);
+            state.push_bulk(BulkMessage { unsent: message, has_headers: false });
         } else {
-            state.control.push_message(message);
+            state.control.push_frame(message, 0);
         }
         self.filled.notify_one();
-        state.control.byte_count + state.bulk_bytes
+        let queued_bytes = state.control.byte_count + state.bulk_bytes;
+        ProtocolError::check_limit("unsent_control_bytes", queued_bytes, MAX_QUEUED_CONTROL_BYTES)
+    }
+
+    /// Queues a bulk message whose end sets [`Burst::completes_headers`].
+    pub fn push_headers(&self, message: Bytes) {
+        self.state.lock().push_bulk(BulkMessage { unsent: message, has_headers: true });
+        self.filled.notify_one();
     }
 
     pub fn push_payload(&self, chunks: impl IntoIterator<Item = Bytes>) {
@@ -144,20 +196,16 @@ impl Outbox {
         burst
     }
 
-    /// Removes up to `max_bytes`: urgent messages first, then bulk messages and payload in equal shares.
-    pub fn pop_burst(&self, max_bytes: usize) -> Burst {
+    /// Removes up to `max_bytes`, divided between the lanes by [`LaneBytes::divide_bytes`]. Unless `may_fragment`, a
+    /// bulk message that has begun continues as if it were urgent.
+    pub fn pop_burst(&self, max_bytes: usize, may_fragment: bool) -> Burst {
         let (state, mut burst) = (&mut *self.state.lock(), Burst::default());
-        loop {
-            burst.byte_count += state.control.pop(max_bytes - burst.byte_count, &mut burst.control);
-            let credit_bytes = if state.bulk_messages.is_empty() { usize::MAX } else { state.payload_credit_bytes };
-            let payload_bytes = state.payload.pop(credit_bytes.min(max_bytes - burst.byte_count), &mut burst.payload);
-            state.payload_credit_bytes = state.payload_credit_bytes.saturating_sub(payload_bytes);
-            burst.byte_count += payload_bytes;
-            let Some(message) = state.bulk_messages.pop_front_if(|_| burst.byte_count < max_bytes) else { break };
-            state.bulk_bytes -= message.len();
-            state.payload_credit_bytes = message.len();
-            state.control.push_message(message);
-        }
+        let [urgent, bulk, payload] =
+            [state.control.byte_count, state.bulk_bytes, state.payload.byte_count].map(|bytes| bytes as f64);
+        let allowed = LaneBytes { urgent, bulk, payload }.divide_bytes(max_bytes as f64);
+        state.frame_bulk(allowed.bulk as usize, may_fragment, &mut burst);
+        burst.byte_count = state.control.pop(max_bytes, &mut burst.control);
+        burst.byte_count += state.payload.pop(max_bytes - burst.byte_count, &mut burst.payload);
         if state.payload.byte_count <= state.read_ahead_bytes {
             self.drained.notify_one();
         }
@@ -169,21 +217,36 @@ impl Outbox {
 mod tests {
     use super::*;
 
+    /// Returns the control bytes, the payload bytes and `completes_headers` of a burst of 16 bytes.
+    fn pop_streams(outbox: &Outbox, may_fragment: bool) -> (Vec<u8>, String, bool) {
+        let burst = outbox.pop_burst(16, may_fragment);
+        (burst.control.concat(), String::from_utf8(burst.payload.concat()).unwrap(), burst.completes_headers)
+    }
+
     #[test]
-    fn urgent_messages_overtake_bulk_ones_which_alternate_with_payload() {
+    fn urgent_message_interrupts_a_bulk_one_which_shares_each_burst_with_payload() {
         let outbox = Outbox::new(0);
-        let pop_streams = || {
-            let burst = outbox.pop_burst(10);
-            [burst.control.concat(), burst.payload.concat()].map(|bytes| String::from_utf8(bytes).unwrap())
-        };
-        outbox.push_message("AAAAAAAA".into(), true);
-        outbox.push_message("BB".into(), true);
-        assert_eq!(pop_streams(), ["\0\0\0\x08AAAAAA", ""]);
-        outbox.push_payload(["0123456789abcdef".into()]);
-        assert_eq!(outbox.push_message("U".into(), false), 9);
-        assert_eq!(pop_streams(), ["AA\0\0\0\x01U", "012"]);
-        assert_eq!(pop_streams(), ["\0\0\0\x02B", "34567"]);
-        assert_eq!(pop_streams(), ["B", "89abcdef"]);
+        outbox.push_headers("ABCDEFGH".into());
+        outbox.push_payload(["0123456789abcdefgh".into()]);
+        assert_eq!(pop_streams(&outbox, true), (b"\x80\0\0\x04ABCD".into(), "01234567".into(), false));
+        outbox.push_message("UU".into(), false).unwrap();
+        assert_eq!(pop_streams(&outbox, true), (b"\0\0\0\x02UU\x80\0\0\x01E".into(), "89abc".into(), false));
+        assert_eq!(pop_streams(&outbox, true), (b"\x40\0\0\x03FGH".into(), "defgh".into(), true));
         assert!(outbox.is_empty());
+    }
+
+    #[test]
+    fn previous_release_gets_whole_messages() {
+        let outbox = Outbox::new(0);
+        outbox.push_headers("ABCDEFGHIJKLMN".into());
+        outbox.push_payload(["0123".into()]);
+        assert_eq!(pop_streams(&outbox, false), (b"\0\0\0\x0eABCDEFGHIJKL".into(), "".into(), true));
+        assert_eq!(pop_streams(&outbox, false), (b"MN".into(), "0123".into(), false));
+    }
+
+    #[test]
+    fn unread_control_messages_are_bounded() {
+        let (outbox, record) = (Outbox::new(0), Bytes::from(vec![0; 1 << 20]));
+        assert_eq!((0..300).position(|_| outbox.push_message(record.clone(), true).is_err()), Some(256));
     }
 }

@@ -13,8 +13,9 @@ use cairn_model::item::CHUNK_BYTES;
 use cairn_model::message::MAX_MESSAGE_BYTES;
 use cairn_store::{ReceptionWriter, StoreError, StoredPayload};
 use tokio::io::AsyncReadExt;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
+use super::outbox::{FRAGMENT_FLAG, LAST_FRAGMENT_FLAG};
 use super::profile::{LinkProfile, TIMER_RESOLUTION};
 use super::reassembly::{OrderedStream, ReceiveWindow};
 use super::{CHUNK_FOLLOWS, Link, TRANSFER_ABORTED};
@@ -28,7 +29,7 @@ const BLOCK_DURATION_S: f64 = 0.02;
 const MAX_BLOCK_BYTES: usize = 512 << 10;
 /// What the smallest message counts against a link's limit of bytes that wait for the driver.
 const MIN_MESSAGE_COST_BYTES: usize = 16 << 10;
-/// A robot's message of at least this size is probably a demand, for which the driver makes a plan.
+/// A robot's bulk message of at least this size is probably a demand, for which the driver makes a plan.
 const MIN_DEMAND_BYTES: usize = 1024;
 
 /// Returns when the connection has closed. A protocol error closes it.
@@ -47,27 +48,72 @@ pub async fn receive_streams(link: &Arc<Link>, handle: &NodeHandle) {
     });
 }
 
-async fn receive_messages(link: &Arc<Link>, handle: &NodeHandle, mut stream: OrderedStream) -> Result<Infallible> {
-    let queue_limit = Arc::new(Semaphore::new(MAX_MESSAGE_BYTES));
+/// A control message, with its part of the link's limit of bytes that wait for the driver.
+struct ReceivedMessage {
+    bytes: Vec<u8>,
+    _permit: OwnedSemaphorePermit,
+}
+
+/// Urgent messages overtake the bulk ones that wait for the node's `planning_limit`.
+async fn receive_messages(link: &Arc<Link>, handle: &NodeHandle, stream: OrderedStream) -> Result<Infallible> {
     let is_robot = handle.get_snapshot().fleet.get_role(link.peer) == Some(Role::Robot);
+    let (bulk_sender, mut bulk_messages) = mpsc::unbounded_channel::<ReceivedMessage>();
+    let submit_bulk_messages = async {
+        while let Some(message) = bulk_messages.recv().await {
+            let planning_permit = match is_robot && message.bytes.len() >= MIN_DEMAND_BYTES {
+                true => link.planning_limit.clone().acquire_owned().await.ok(),
+                false => None,
+            };
+            submit_message(link, handle, message, planning_permit);
+        }
+    };
+    tokio::join!(read_messages(link, handle, stream, bulk_sender), submit_bulk_messages).0
+}
+
+/// Submits the urgent messages to the driver, and reassembles the others for `bulk_sender`.
+async fn read_messages(
+    link: &Arc<Link>,
+    handle: &NodeHandle,
+    mut stream: OrderedStream,
+    bulk_sender: mpsc::UnboundedSender<ReceivedMessage>,
+) -> Result<Infallible> {
+    let queue_limit = Arc::new(Semaphore::new(MAX_MESSAGE_BYTES));
+    let (mut urgent_buffer, mut bulk_buffer) = (Vec::new(), Vec::new());
     loop {
-        let length = stream.read_u32().await? as usize;
+        let prefix = stream.read_u32().await?;
+        let flags = prefix & (FRAGMENT_FLAG | LAST_FRAGMENT_FLAG);
+        let buffer = if flags == 0 { &mut urgent_buffer } else { &mut bulk_buffer };
+        let (start, length) = (buffer.len(), buffer.len() + (prefix - flags) as usize);
         ensure!(length <= MAX_MESSAGE_BYTES, "message length {length} exceeds the limit of {MAX_MESSAGE_BYTES} bytes");
+        buffer.resize(length, 0);
+        stream.read_exact(&mut buffer[start..]).await?;
+        if flags == FRAGMENT_FLAG {
+            continue;
+        }
         let permit = queue_limit.clone().acquire_many_owned(length.max(MIN_MESSAGE_COST_BYTES) as u32).await?;
-        let mut bytes = vec![0; length];
-        stream.read_exact(&mut bytes).await?;
-        let planning_permit = match is_robot && length >= MIN_DEMAND_BYTES {
-            true => Some(link.planning_limit.clone().acquire_owned().await?),
-            false => None,
-        };
-        let link = link.clone();
-        handle.reporter.submit_command(move |driver| {
-            if driver.is_current(&link) {
-                driver.handle_event(Event::Message { peer: link.peer, bytes: bytes.into() });
-            }
-            drop((permit, planning_permit));
-        });
+        let message = ReceivedMessage { bytes: std::mem::take(buffer), _permit: permit };
+        if flags == 0 {
+            submit_message(link, handle, message, None);
+        } else {
+            bulk_sender.send(message)?;
+        }
     }
+}
+
+fn submit_message(
+    link: &Arc<Link>,
+    handle: &NodeHandle,
+    mut message: ReceivedMessage,
+    planning_permit: Option<OwnedSemaphorePermit>,
+) {
+    // A record keeps the allocation of its message.
+    let (link, bytes) = (link.clone(), std::mem::take(&mut message.bytes).into_boxed_slice().into());
+    handle.reporter.submit_command(move |driver| {
+        if driver.is_current(&link) {
+            driver.handle_event(Event::Message { peer: link.peer, bytes });
+        }
+        drop((message, planning_permit));
+    });
 }
 
 async fn receive_payloads(link: &Link, handle: &NodeHandle, window: Arc<ReceiveWindow>) -> Result<Infallible> {

@@ -6,20 +6,22 @@ use std::time::Instant;
 
 use anyhow::Result;
 use bytes::Bytes;
-use cairn_core::driver::Transfer;
+use cairn_core::driver::{Event, Transfer};
 use cairn_store::{PayloadReader, Store, StoreError};
 
 use super::congestion::RateController;
 use super::outbox::Burst;
 use super::pacer::Pacer;
 use super::profile::{LinkProfile, TIMER_RESOLUTION};
+use super::tls::accepts_fragments;
 use super::{CHUNK_FOLLOWS, Link, TRANSFER_ABORTED};
 use crate::handle::NodeHandle;
 
 const MAX_READ_AHEAD_BYTES: usize = 2 << 20;
 
-pub async fn write_bursts(link: &Link) -> Result<Infallible> {
-    let Link { connection, outbox, profile, .. } = link;
+pub async fn write_bursts(link: &Arc<Link>, handle: &NodeHandle) -> Result<Infallible> {
+    let Link { connection, outbox, profile, .. } = &**link;
+    let may_fragment = accepts_fragments(connection);
     let (mut control, mut payload) = (connection.open_uni().await?, connection.open_uni().await?);
     control.set_priority(1)?;
     let controller = RateController::restart_for(connection, *profile);
@@ -34,7 +36,7 @@ pub async fn write_bursts(link: &Link) -> Result<Infallible> {
         let delay = pacer.compute_delay(now, connection.stats());
         // A delay that is too short to sleep stays in the pacer as debt.
         let mut burst = if delay < TIMER_RESOLUTION && !pacer.is_stalled() {
-            outbox.pop_burst(pacer.get_burst_bytes())
+            outbox.pop_burst(pacer.get_burst_bytes(), may_fragment)
         } else if pacer.is_control_overdue(now) {
             outbox.pop_urgent_burst(pacer.get_burst_bytes())
         } else {
@@ -48,6 +50,14 @@ pub async fn write_bursts(link: &Link) -> Result<Infallible> {
         control.write_all_chunks(&mut burst.control).await?;
         payload.write_all_chunks(&mut burst.payload).await?;
         pacer.record_write(now, burst.byte_count);
+        if burst.completes_headers {
+            let link = link.clone();
+            handle.reporter.submit_command(move |driver| {
+                if driver.is_current(&link) {
+                    driver.handle_event(Event::HeadersSent { peer: link.peer });
+                }
+            });
+        }
     }
 }
 
@@ -129,14 +139,14 @@ impl TransferReader {
 
     /// Returns what precedes the next chunk on the stream, and the chunk.
     fn read_chunk(&mut self, store: &Store) -> Result<[Bytes; 2], StoreError> {
-        let Transfer { item, range, class, .. } = &self.transfer;
+        let Transfer { item, range, priority, .. } = &self.transfer;
         let read_next = |payload: &mut PayloadReader| payload.read_chunk()?.ok_or(StoreError::NotHeld(item.alias));
         if let Some(payload) = &mut self.payload {
             return Ok([Bytes::from_static(&[CHUNK_FOLLOWS]), read_next(payload)?]);
         }
         let mut payload = store.open_payload(item.alias, range.clone())?;
         let chunk = read_next(&mut payload)?;
-        let frame = self.payload.insert(payload).to_frame(*class);
+        let frame = self.payload.insert(payload).to_frame(priority.class);
         Ok([frame.encode(), chunk])
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use cairn_model::fleet::NodeId;
-use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use quinn::crypto::rustls::{HandshakeData, QuicClientConfig, QuicServerConfig};
 use quinn::rustls::client::Resumption;
 use quinn::rustls::crypto::CryptoProvider;
 use quinn::rustls::crypto::ring::kx_group::X25519;
@@ -17,8 +17,10 @@ use ring::hmac;
 
 use crate::fleet::{Credentials, Keyring};
 
+/// The first version in which a bulk message may be sent in fragments.
+const FRAGMENTING_VERSION: &[u8] = b"cairn/2";
 /// The versions of the link protocol, most preferred first. A handshake without a common one fails.
-const PROTOCOL_VERSIONS: [&[u8]; 1] = [b"cairn/1"];
+const PROTOCOL_VERSIONS: [&[u8]; 2] = [FRAGMENTING_VERSION, b"cairn/1"];
 
 /// Checks certificates at 2030-01-01, so that no clock can fail a handshake. The manifest revokes certificates.
 #[derive(Debug)]
@@ -78,4 +80,10 @@ pub fn authenticate_connection(connection: &quinn::Connection, keyring: &Keyring
     let identity = connection.peer_identity();
     let chain = identity.as_ref().and_then(|identity| identity.downcast_ref::<Vec<CertificateDer<'static>>>());
     keyring.authenticate_peer(chain.and_then(|chain| chain.first()).context("the peer presented no certificate")?)
+}
+
+/// Returns whether the peer of an established `connection` reassembles fragments. Release 0.2.0 does not.
+pub fn accepts_fragments(connection: &quinn::Connection) -> bool {
+    let handshake = connection.handshake_data().and_then(|data| data.downcast::<HandshakeData>().ok());
+    handshake.is_some_and(|handshake| handshake.protocol.as_deref() == Some(FRAGMENTING_VERSION))
 }

@@ -7,6 +7,7 @@ use cairn_model::alias::{Alias, StreamId};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::item::ByteRange;
 use cairn_model::storage::StorageClass;
+use cairn_model::transfer::Priority;
 use cairn_node::event_log::{LoggedEvent, NodeEvent};
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -98,8 +99,7 @@ impl<'a> FleetIndex<'a> {
 
     /// Returns the receiver and the transfer if `line` is the departure of one of the scenario's observations.
     fn parse_transfer(&self, sender: NodeId, line: &LoggedEvent) -> Option<(NodeId, SentTransfer)> {
-        let NodeEvent::TransferPolled { peer, id_prefix, ref range, class, score, ranked_at, eligible_at, .. } =
-            line.event
+        let NodeEvent::TransferPolled { peer, id_prefix, ref range, priority, ranked_at, eligible_at, .. } = line.event
         else {
             return None;
         };
@@ -108,7 +108,7 @@ impl<'a> FleetIndex<'a> {
             (self.find_contact(sender, peer, time_s)?, self.catalog.find_by_prefix(id_prefix)?);
         let to_seconds = |time| convert_node_time(time, line.node_time, time_s);
         let (ranked_s, eligible_s) = (to_seconds(ranked_at), eligible_at.map(to_seconds));
-        let departure = Departure { contact, observation, time_s, class, score, ranked_s, eligible_s };
+        let departure = Departure { contact, observation, time_s, priority, ranked_s, eligible_s };
         Some((peer, SentTransfer { sender, range: range.clone(), departure }))
     }
 }
@@ -239,7 +239,8 @@ impl<'a> NodeReplay<'a> {
 
     /// The receiver may read bytes after the link has closed, but the emulator delivered them before.
     fn build_arrival(&self, transfer: &SentTransfer, period_s: [f64; 2]) -> Arrival {
-        let (Departure { contact, observation, class, score, .. }, sender) = (transfer.departure, transfer.sender);
+        let (Departure { contact, observation, priority: Priority { class, score, .. }, .. }, sender) =
+            (transfer.departure, transfer.sender);
         let contact = self.index.find_contact(self.node, sender, period_s[1]).unwrap_or(contact);
         let row = &self.index.scenario.contacts[contact as usize];
         let [start_s, end_s] = period_s.map(|time_s| time_s.clamp(row.start_s, row.end_s));

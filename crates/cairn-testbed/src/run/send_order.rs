@@ -2,7 +2,7 @@
 
 use cairn_core::driver::Transfer;
 use cairn_model::Timestamp;
-use cairn_model::transfer::TransferClass;
+use cairn_model::transfer::Priority;
 
 use super::Overtaking;
 
@@ -12,8 +12,7 @@ pub struct Departure {
     pub contact: u32,
     pub observation: u32,
     pub time_s: f64,
-    pub class: TransferClass,
-    pub score: f32,
+    pub priority: Priority,
     /// See [`Transfer::ranked_at`].
     pub ranked_s: f64,
     /// See [`Transfer::eligible_at`].
@@ -25,7 +24,7 @@ impl Departure {
     pub fn new(contact: u32, observation: u32, time_s: f64, node_time: Timestamp, transfer: &Transfer) -> Self {
         let to_seconds = |time| convert_node_time(time, node_time, time_s);
         let (ranked_s, eligible_s) = (to_seconds(transfer.ranked_at), transfer.eligible_at.map(to_seconds));
-        Self { contact, observation, time_s, class: transfer.class, score: transfer.score, ranked_s, eligible_s }
+        Self { contact, observation, time_s, priority: transfer.priority, ranked_s, eligible_s }
     }
 }
 
@@ -66,8 +65,7 @@ impl SendOrder {
                 self.first_eligible.push((departure.time_s, departure));
             }
         }
-        let outranks = |other: &Departure| (departure.class, -departure.score) < (other.class, -other.score);
-        while self.lowest.pop_if(|earlier| !outranks(earlier)).is_some() {}
+        while self.lowest.pop_if(|earlier| earlier.priority >= departure.priority).is_some() {}
         if let Some(lower) = self.lowest.last() {
             let duration_s = lower.time_s - departure.ranked_s;
             if duration_s > self.worst_overtaking.map_or(0.0, |worst| worst.duration_s) {

@@ -2,7 +2,9 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use cairn_core::driver::Transfer;
+use cairn_core::lanes::LaneBytes;
 use cairn_model::fleet::NodeId;
 use cairn_model::item::CHUNK_BYTES;
 use cairn_model::plan::compute_packets_per_ack;
@@ -24,6 +26,29 @@ const KEEP_ALIVES_PER_IDLE_TIMEOUT: f64 = 2.5;
 const ROUNDING_S: f64 = 1e-6;
 /// A batch's last transfer is delivered with the earlier ones if it takes less than this.
 const MAX_BATCH_TAIL_S: f64 = 0.5;
+/// Bulk messages that leave within this time of the first are delivered together, which saves events.
+const BULK_BATCH_S: f64 = 0.05;
+
+/// Consecutive control messages of one lane. They share packets, and arrive together.
+#[derive(Default)]
+pub struct MessageBatch {
+    pub messages: Vec<Bytes>,
+    /// With each message's length prefix.
+    pub stream_bytes: usize,
+    /// Whether the sender's node waits for [`cairn_core::driver::Event::HeadersSent`].
+    pub has_headers: bool,
+}
+
+/// Bulk messages whose last byte left at `sent_s`.
+pub struct SentMessages {
+    pub batch: MessageBatch,
+    pub sent_s: f64,
+}
+
+struct QueuedMessages {
+    batch: MessageBatch,
+    unsent_wire_bytes: f64,
+}
 
 /// A transfer, or the prefix of one, that has crossed the link.
 #[derive(Debug)]
@@ -50,13 +75,16 @@ pub struct Transmitter<'a> {
     air_time_share: f64,
     /// The time up to which the fields below are current.
     advanced_s: f64,
-    /// Unsent wire bytes of control messages and ACKs, which precede all payload.
-    priority_bytes: f64,
-    /// When the latest control message has left, and when it arrives.
-    control_sent_s: f64,
+    /// Unsent wire bytes. ACKs count as urgent.
+    waiting: LaneBytes,
+    /// When the latest urgent message has left.
+    urgent_sent_s: f64,
+    /// When the latest control message arrives. Both lanes of messages share one ordered stream.
     control_arrival_s: f64,
+    bulk_queue: VecDeque<QueuedMessages>,
     queue: VecDeque<QueuedTransfer>,
-    /// Complete transfers, for the owner to take.
+    /// Complete bulk messages and transfers, for the owner to take.
+    pub sent_bulk: Vec<SentMessages>,
     pub sent: Vec<SentTransfer>,
     pub wire_bytes: f64,
     pub first_payload_s: Option<f64>,
@@ -73,10 +101,12 @@ impl<'a> Transmitter<'a> {
             published_rate: rate_bps / 8.0,
             air_time_share: if connection.contact.is_half_duplex { 0.5 } else { 1.0 },
             advanced_s: connection.open_s,
-            priority_bytes: 0.0,
-            control_sent_s: 0.0,
+            waiting: LaneBytes::default(),
+            urgent_sent_s: 0.0,
             control_arrival_s: 0.0,
+            bulk_queue: VecDeque::new(),
             queue: VecDeque::new(),
+            sent_bulk: Vec::new(),
             sent: Vec::new(),
             wire_bytes: HANDSHAKE_BYTES,
             first_payload_s: None,
@@ -105,39 +135,84 @@ impl<'a> Transmitter<'a> {
         let (connection, from_s, rate) = (self.connection, self.advanced_s, self.get_rate());
         let get_time_s = |used_bytes: f64| connection.compute_finish_s(from_s, used_bytes / rate).min(now_s);
         let budget_bytes = connection.compute_air_time_s(from_s..now_s) * rate;
-        let mut used_bytes = self.priority_bytes.min(budget_bytes);
-        self.priority_bytes -= used_bytes;
-        while used_bytes < budget_bytes
+        let waiting = self.waiting;
+        let allowed = waiting.divide_bytes(budget_bytes);
+        let mut bulk_bytes = 0.0;
+        while allowed.bulk > 0.0
+            && let Some(head) = self.bulk_queue.pop_front()
+        {
+            bulk_bytes += head.unsent_wire_bytes;
+            if bulk_bytes > allowed.bulk && allowed.bulk < waiting.bulk {
+                self.bulk_queue.push_front(QueuedMessages { unsent_wire_bytes: bulk_bytes - allowed.bulk, ..head });
+                break;
+            }
+            let sent_s = get_time_s(waiting.compute_bytes_until_bulk(bulk_bytes));
+            self.sent_bulk.push(SentMessages { batch: head.batch, sent_s });
+        }
+        let mut payload_bytes = 0.0;
+        let mut previous_sent_s = None;
+        while allowed.payload > 0.0
             && let Some(mut head) = self.queue.pop_front()
         {
-            let start_s = *head.start_s.get_or_insert_with(|| get_time_s(used_bytes));
+            let start_s = head.start_s.or(previous_sent_s).unwrap_or_else(|| get_time_s(waiting.urgent));
             self.first_payload_s.get_or_insert(start_s);
-            used_bytes += head.unsent_wire_bytes;
-            if used_bytes <= budget_bytes {
-                let end_s = get_time_s(used_bytes) + connection.get_delay_s();
-                self.sent.push(SentTransfer { transfer: head.transfer, start_s, end_s });
-            } else {
-                self.queue.push_front(QueuedTransfer { unsent_wire_bytes: used_bytes - budget_bytes, ..head });
-                used_bytes = budget_bytes;
+            payload_bytes += head.unsent_wire_bytes;
+            if payload_bytes > allowed.payload && allowed.payload < waiting.payload {
+                (head.start_s, head.unsent_wire_bytes) = (Some(start_s), payload_bytes - allowed.payload);
+                self.queue.push_front(head);
+                break;
             }
+            let sent_s = *previous_sent_s.insert(get_time_s(waiting.compute_bytes_until_payload(payload_bytes)));
+            self.sent.push(SentTransfer { transfer: head.transfer, start_s, end_s: sent_s + connection.get_delay_s() });
         }
+        // An empty lane is set to zero, so that rounding errors do not accumulate.
+        self.waiting = LaneBytes {
+            urgent: waiting.urgent - allowed.urgent,
+            bulk: if self.bulk_queue.is_empty() { 0.0 } else { waiting.bulk - allowed.bulk },
+            payload: if self.queue.is_empty() { 0.0 } else { waiting.payload - allowed.payload },
+        };
+        let used_bytes = allowed.sum_bytes().min(budget_bytes);
         let idle_s = (budget_bytes - used_bytes) / rate;
         let keep_alive_count = (KEEP_ALIVES_PER_IDLE_TIMEOUT * idle_s / get_idle_timeout_s(&connection.contact)) as u32;
         self.wire_bytes += (used_bytes + f64::from(keep_alive_count) * ACK_BYTES).min(budget_bytes);
         self.advanced_s = now_s;
     }
 
-    /// Sends control messages ahead of all payload. Returns when they arrive: never, if the link is cut first.
-    pub fn send_control(&mut self, now_s: f64, stream_bytes: usize, random: &mut impl rand::Rng) -> f64 {
+    /// Sends messages ahead of all others. Returns when they have left: never, if the link is cut first.
+    pub fn send_urgent(&mut self, now_s: f64, stream_bytes: usize) -> f64 {
         self.advance_to(now_s);
-        let stream_bytes = stream_bytes as f64;
-        let packet_count = (stream_bytes / PACKET_DATA_BYTES).ceil();
-        let wire_bytes = (stream_bytes + packet_count * PACKET_OVERHEAD_BYTES) / self.get_delivery_probability();
-        self.priority_bytes += wire_bytes;
-        self.control_sent_s =
-            self.connection.compute_finish_s(self.control_sent_s.max(now_s), wire_bytes / self.get_rate());
+        let wire_bytes = self.compute_message_wire_bytes(stream_bytes);
+        self.waiting.urgent += wire_bytes;
+        self.urgent_sent_s =
+            self.connection.compute_finish_s(self.urgent_sent_s.max(now_s), wire_bytes / self.get_rate());
+        self.urgent_sent_s
+    }
+
+    /// Returns whether bulk messages of `stream_bytes` would leave so soon that they can be sent as urgent ones, which
+    /// need no timer.
+    pub fn is_bulk_negligible(&self, now_s: f64, stream_bytes: usize) -> bool {
+        let air_time_s = self.compute_message_wire_bytes(stream_bytes) / self.get_rate();
+        self.bulk_queue.is_empty()
+            && self.sent_bulk.is_empty()
+            && self.connection.compute_finish_s(self.urgent_sent_s.max(now_s), air_time_s) < now_s + BULK_BATCH_S
+    }
+
+    pub fn send_bulk(&mut self, now_s: f64, batch: MessageBatch) {
+        self.advance_to(now_s);
+        let unsent_wire_bytes = self.compute_message_wire_bytes(batch.stream_bytes);
+        self.waiting.bulk += unsent_wire_bytes;
+        self.bulk_queue.push_back(QueuedMessages { batch, unsent_wire_bytes });
+    }
+
+    fn compute_message_wire_bytes(&self, stream_bytes: usize) -> f64 {
+        let packet_count = (stream_bytes as f64 / PACKET_DATA_BYTES).ceil();
+        (stream_bytes as f64 + packet_count * PACKET_OVERHEAD_BYTES) / self.get_delivery_probability()
+    }
+
+    /// Returns when messages that left at `sent_s` arrive, after the retransmission of their lost packets.
+    pub fn draw_arrival_s(&mut self, mut sent_s: f64, stream_bytes: usize, random: &mut impl rand::Rng) -> f64 {
         let delay_s = self.connection.get_delay_s();
-        let (mut sent_s, mut unsent_count) = (self.control_sent_s, packet_count as i32);
+        let mut unsent_count = (stream_bytes as f64 / PACKET_DATA_BYTES).ceil() as i32;
         while sent_s <= self.connection.cut_s && !random.random_bool(self.get_delivery_probability().powi(unsent_count))
         {
             sent_s += 3.0 * delay_s + MAX_ACK_DELAY_S;
@@ -151,6 +226,7 @@ impl<'a> Transmitter<'a> {
     pub fn send_transfer(&mut self, now_s: f64, transfer: Transfer, frame_bytes: usize) {
         self.advance_to(now_s);
         let unsent_wire_bytes = (frame_bytes + transfer.range.len()) as f64 / self.get_efficiency();
+        self.waiting.payload += unsent_wire_bytes;
         self.queue.push_back(QueuedTransfer { transfer, start_s: None, unsent_wire_bytes });
     }
 
@@ -162,15 +238,25 @@ impl<'a> Transmitter<'a> {
         let timer_count = duration_s / (MAX_ACK_DELAY_S + duration_s / packet_count);
         let loss_count = packet_count * f64::from(self.connection.contact.loss);
         let ack_bytes = ((packet_count / self.packets_per_ack).max(timer_count).max(1.0) + loss_count) * ACK_BYTES;
-        self.priority_bytes += ack_bytes.min(MAX_ACK_BACKLOG_S * self.get_rate() - self.priority_bytes).max(0.0);
+        self.waiting.urgent += ack_bytes.min(MAX_ACK_BACKLOG_S * self.get_rate() - self.waiting.urgent).max(0.0);
     }
 
     /// Returns when the queued transfers are complete, leaving out a long last one unless it is the only one.
     pub fn compute_batch_end_s(&self) -> f64 {
         let Some(last) = self.queue.back() else { return f64::INFINITY };
         let has_long_tail = self.queue.len() > 1 && last.unsent_wire_bytes > MAX_BATCH_TAIL_S * self.get_rate();
-        let batch = self.queue.range(..self.queue.len() - usize::from(has_long_tail));
-        let wire_bytes = self.priority_bytes + batch.map(|queued| queued.unsent_wire_bytes).sum::<f64>();
+        let payload_bytes = self.waiting.payload - if has_long_tail { last.unsent_wire_bytes } else { 0.0 };
+        self.compute_sent_s(self.waiting.compute_bytes_until_payload(payload_bytes))
+    }
+
+    /// Returns when the next bulk messages are complete.
+    pub fn compute_bulk_end_s(&self) -> f64 {
+        let Some(first) = self.bulk_queue.front() else { return f64::INFINITY };
+        let bulk_bytes = first.unsent_wire_bytes.max(self.waiting.bulk.min(BULK_BATCH_S * self.get_rate()));
+        self.compute_sent_s(self.waiting.compute_bytes_until_bulk(bulk_bytes))
+    }
+
+    fn compute_sent_s(&self, wire_bytes: f64) -> f64 {
         self.connection.compute_finish_s(self.advanced_s, wire_bytes / self.get_rate()) + ROUNDING_S
     }
 

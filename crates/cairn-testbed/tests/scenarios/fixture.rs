@@ -4,7 +4,7 @@ use std::fs;
 
 use cairn_model::fleet::NodeId;
 use cairn_model::storage::StorageClass;
-use cairn_model::transfer::TransferClass;
+use cairn_model::transfer::{Priority, TransferClass};
 use cairn_testbed::run::{Answer, Arrival, Departure, History, NodeRecorder, PutStatus, Report, Run, RunSettings};
 use cairn_testbed::scenario::Scenario;
 use tempfile::TempDir;
@@ -201,8 +201,7 @@ pub fn create_departure(time_s: f64, contact: u32, observation: u32) -> Departur
         contact,
         observation,
         time_s,
-        class: TransferClass::Archive,
-        score: 1e-6,
+        priority: Priority::new(TransferClass::Archive, 1e-6),
         ranked_s: time_s,
         eligible_s: Some(time_s),
     }

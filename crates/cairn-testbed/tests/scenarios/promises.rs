@@ -1,7 +1,7 @@
 //! Each validator against a broken history, and against the nearest history that is not broken.
 
 use cairn_model::storage::StorageClass;
-use cairn_model::transfer::TransferClass;
+use cairn_model::transfer::{Priority, TransferClass};
 use cairn_testbed::check::{FINAL_LOSS_RULE, Promise, RESIDUAL_DEADLINE_RULE, check_run, check_run_within_capacity};
 use cairn_testbed::run::{Departure, Mismatch, MismatchKind, PutStatus, Run, Time};
 
@@ -212,8 +212,7 @@ fn item_may_be_overtaken_only_for_a_round_trip() {
             [(first, 110.0, 100.0), ((Archive, 99.0), 115.0, 115.0), (second, 120.0, ranked_s)]
         {
             builder.get_recorder(SCOUT).record_departure(Departure {
-                class,
-                score,
+                priority: Priority::new(class, score),
                 ranked_s,
                 ..create_departure(time_s, SCOUT_RELAY, 0)
             });

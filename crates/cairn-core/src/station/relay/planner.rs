@@ -91,16 +91,6 @@ impl Relay {
         self.links.get(&peer)?.compute_score(item, peer)
     }
 
-    /// Drops the unoffered deliveries of `link` that the last plan selected. Queued as a delivery, an item would not be
-    /// queued in the higher class that its deadline needs.
-    pub fn remove_deliveries(&self, link: &mut Link) {
-        if let Some(state) = self.links.get(&link.peer()).filter(|state| state.is_relaying) {
-            link.queue_mut().remove_unoffered(|transfer| {
-                transfer.class == TransferClass::Delivery && state.find_urgency(transfer.item.alias).is_some()
-            });
-        }
-    }
-
     /// Selects what the satellite `peer` brings to the remote `stations` sooner than the booked carriers, and drops the
     /// link's unoffered transfers that no longer agree with that.
     pub fn plan_link(&mut self, services: &mut Services, peer: NodeId, stations: &[NodeId]) -> RelayLoad {
@@ -136,11 +126,10 @@ impl Relay {
         }
         let link = &mut services.links[peer];
         let required = state.restart_loading();
-        let spare =
-            unreplicated.difference(&link.peer_state().holdings).difference(&required).select_first(MAX_SPARE_COUNT);
-        link.queue_mut().remove_unoffered(|transfer| match transfer.class {
+        let spare = unreplicated.difference(link.holdings()).difference(&required).select_first(MAX_SPARE_COUNT);
+        link.scheduler_mut().withdraw(services.context.now, |transfer| match transfer.priority.class {
             TransferClass::Spare => !spare.contains(transfer.item.alias),
-            _ => state.find_rank(&transfer.item) != Some(transfer.score as Urgency),
+            _ => state.find_rank(&transfer.item) != Some(transfer.priority.score as Urgency),
         });
         self.links.insert(peer, state);
         RelayLoad { required, spare }

@@ -1,7 +1,6 @@
 use cairn_model::alias::AliasSet;
 use cairn_model::fleet::Role;
 use cairn_model::message::Message;
-use cairn_model::record::RecordKind;
 use cairn_model::record_body::{Demand, EncodedTarget, Forecast, encode_region};
 use prost::Message as _;
 
@@ -24,8 +23,7 @@ fn arrival_in_a_demanded_tile_is_offered_unless_the_robot_sent_it_or_has_gone() 
     for (sender, is_linked, expected_count) in [(STATION, true, 1), (SECOND_ROBOT, true, 0), (STATION, false, 0)] {
         let mut deliveries = Deliveries::default();
         let mut link = Link::new(&context, SECOND_ROBOT, Role::Robot);
-        deliveries.set_demand(&context, SECOND_ROBOT, &sign_record(RecordKind::DEMAND, 0, SECOND_ROBOT, 1, &demand));
-        deliveries.plan_link(&context, &TileIndex::default(), &mut link);
+        deliveries.set_demand(&context, SECOND_ROBOT, demand.clone());
         if !is_linked {
             deliveries.remove_robot(SECOND_ROBOT);
         }

@@ -1,13 +1,13 @@
 use cairn_model::alias::AliasSet;
 use cairn_model::fleet::Role;
-use cairn_model::storage::StorageClass;
 use cairn_model::value::KindSet;
 
-use super::{create_context, create_inventory};
+use super::create_context;
+use crate::delivery::named::NamedPayloads;
 use crate::driver::{Intent, RequestError};
 use crate::intents::Intents;
 use crate::link::connection::Link;
-use crate::named_payloads::NamedPayloads;
+use crate::link::table::LinkTable;
 use crate::tests::harness::*;
 
 fn create_intent(name: &str) -> Intent {
@@ -35,14 +35,14 @@ fn restored_intent_equals_the_declared_one_until_it_expires() {
 }
 
 #[test]
-fn named_payload_is_queued_once_if_it_is_here_and_the_peer_lacks_it() {
+fn named_payload_is_queued_once_when_it_is_here() {
     let context = create_context(SATELLITE);
-    let inventory = create_inventory(&context, 3, &[(SIZE_BYTES, StorageClass::Cache); 3]);
-    let mut link = Link::new(&context, SECOND_ROBOT, Role::Robot);
-    link.peer_state_mut().holdings.insert(create_alias(1));
+    let mut links = LinkTable::default();
+    links.insert(Link::new(&context, SECOND_ROBOT, Role::Robot));
     let mut named = NamedPayloads::default();
-    named.set_named(SECOND_ROBOT, &[0, 1, 7].map(create_alias).into_iter().collect());
-    (0..2).for_each(|_| named.enqueue_named(&context, &inventory, &mut link));
+    named.set_named(SECOND_ROBOT, &[0, 7].map(create_alias).into_iter().collect());
+    [0, 2, 0].into_iter().for_each(|sequence| named.submit_item(&context, &mut links, &create_item(sequence)));
+    let link = &links[SECOND_ROBOT];
     assert_eq!(
         (link.queue().collect_aliases(), link.queue().count_waiting()),
         (AliasSet::from_iter([create_alias(0)]), 1)

@@ -1,14 +1,13 @@
-use bytes::Bytes;
 use cairn_model::Timestamp;
 use cairn_model::fleet::Role;
 use cairn_model::message::{Message, Reply, Verdict};
-use cairn_model::transfer::TransferClass;
+use cairn_model::transfer::{Priority, TransferClass};
 
 use super::create_context;
-use crate::driver::{Action, Transfer};
+use crate::driver::Action;
+use crate::link::candidate::TransferCandidate;
 use crate::link::connection::Link;
 use crate::link::exchange::{AnnouncementCause, RecordExchange};
-use crate::link::outbox::Outbox;
 use crate::link::receiver::Receiver;
 use crate::tests::harness::*;
 
@@ -20,25 +19,40 @@ pub fn flush_messages(link: &mut Link, now: Timestamp) -> Vec<Message> {
     actions.into_iter().filter_map(parse_action).collect()
 }
 
-#[test]
-fn transfer_leaves_only_after_its_offer_is_granted() {
-    let mut link = Link::new(&create_context(ROBOT), SATELLITE, Role::Satellite);
-    link.enqueue_transfer(Transfer::new(&create_item(0), TransferClass::Archive, 0.0, START, None));
-    assert!(flush_messages(&mut link, START) == [Message::Offer(create_offer(0))]);
-    let mut transfers = Vec::new();
-    link.poll_transfers(START, u64::MAX, 0, |_| true, &mut transfers);
-    assert!(transfers.is_empty());
-    link.queue_mut().apply_reply(&Reply { verdicts: vec![Verdict::Granted.into()], ..Reply::default() }).unwrap();
-    link.poll_transfers(START, u64::MAX, 0, |_| true, &mut transfers);
-    assert!(transfers.len() == 1 && link.awaits_acknowledgement());
+fn create_candidate(sequence: u32, class: TransferClass) -> TransferCandidate {
+    TransferCandidate::new(&create_item(sequence), Priority::new(class, 0.0))
 }
 
 #[test]
-fn bulk_messages_take_half_of_the_rate() {
-    let mut outbox = Outbox::new(0);
-    (0..100).for_each(|_| outbox.push_bulk(Bytes::from(vec![0; 1000])));
-    let counts = [0, 1000, 1000, 2000].map(|now| outbox.drain_bulk(now, 10.0, 30_000).count());
-    assert_eq!((counts, outbox.bulk_bytes()), ([1, 5, 0, 5], 89_000));
+fn transfer_leaves_only_after_its_offer_is_granted() {
+    let mut link = Link::new(&create_context(ROBOT), SATELLITE, Role::Satellite);
+    link.scheduler_mut().submit([create_candidate(0, TransferClass::Archive)], START, None);
+    assert!(flush_messages(&mut link, START) == [Message::Offer(create_offer(0))]);
+    let mut transfers = Vec::new();
+    link.scheduler_mut().poll_transfers(START, u64::MAX, 0, |_| true, &mut transfers);
+    assert!(transfers.is_empty());
+    link.scheduler_mut().apply_reply(&Reply { verdicts: vec![Verdict::Granted.into()], ..Reply::default() }).unwrap();
+    link.scheduler_mut().poll_transfers(START, u64::MAX, 0, |_| true, &mut transfers);
+    assert_eq!(transfers.len(), 1);
+}
+
+#[test]
+fn payload_that_the_peer_holds_is_offered_only_in_a_class_that_protects_it() {
+    let mut link = Link::new(&create_context(ROBOT), SATELLITE, Role::Satellite);
+    let classes = [TransferClass::Requested, TransferClass::Archive, TransferClass::Delivery, TransferClass::Spare];
+    link.scheduler_mut().submit(classes.map(|class| create_candidate(0, class)), START, None);
+    link.scheduler_mut().record_held(create_alias(0));
+    assert!(flush_messages(&mut link, START) == [Message::Offer(create_offer(0))]);
+}
+
+#[test]
+fn reranking_changes_or_withdraws_unoffered_transfers() {
+    let mut link = Link::new(&create_context(ROBOT), SATELLITE, Role::Satellite);
+    link.scheduler_mut().submit([0, 1].map(|sequence| create_candidate(sequence, TransferClass::Spare)), START, None);
+    let priority = Priority::new(TransferClass::Archive, 0.0);
+    link.scheduler_mut().rerank(START, |transfer| (transfer.item.alias == create_alias(1)).then_some(priority));
+    assert_eq!(link.queue().get_waiting_class_bytes(TransferClass::Spare), 0);
+    assert!(flush_messages(&mut link, START) == [Message::Offer(create_offer(1))]);
 }
 
 #[test]

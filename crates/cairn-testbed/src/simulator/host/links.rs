@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use cairn_core::driver::{Event, Transfer};
+use cairn_core::driver::{Event, MIN_AIR_TIME_SHARE, Transfer};
 use cairn_core::inspection::decode_forecast;
 use cairn_model::alias::AliasSet;
 use cairn_model::fleet::{NodeId, Role};
@@ -11,6 +11,7 @@ use cairn_model::item::Item;
 use cairn_model::message::MAX_MESSAGE_BYTES;
 use cairn_model::observation::{DEFAULT_MEDIA_TYPE, get_header_bytes};
 use cairn_model::storage::StorageClass;
+use cairn_model::transfer::Priority;
 
 use super::disk::DiskOperation;
 use super::{Host, Transmission};
@@ -19,23 +20,21 @@ use crate::simulator::Defect;
 use crate::simulator::catalog::get_observation_index;
 use crate::simulator::connection::{Connection, get_idle_timeout_s};
 use crate::simulator::scheduler::compute_delivery_s;
-use crate::simulator::transmitter::{SentTransfer, Transmitter};
+use crate::simulator::transmitter::{MessageBatch, SentMessages, SentTransfer, Transmitter};
 
 /// The air time that one call of `poll_transfers` fills.
 const CREDIT_S: f64 = 1.0;
 /// The delay before a link is polled again after an empty result, so that virtual time always advances.
 const REPOLL_DELAY_S: f64 = 0.01;
-const MIN_AIR_TIME_SHARE: f64 = 0.02;
 const MESSAGE_PREFIX_BYTES: usize = 4;
 /// Bounds how long a message waits for the later ones of its batch.
 const MAX_MESSAGE_BATCH_BYTES: usize = 8192;
 
-/// Consecutive messages to one peer. They share packets, and arrive together.
-pub struct MessageBatch {
+/// The latest messages of one `poll_actions`, which a later one to the same peer and lane may still join.
+pub struct PendingMessages {
     receiver: NodeId,
-    messages: Vec<Bytes>,
-    /// With each message's length prefix.
-    stream_bytes: usize,
+    is_bulk: bool,
+    batch: MessageBatch,
 }
 
 pub enum LinkInput {
@@ -47,6 +46,7 @@ pub enum LinkInput {
     PeerShare(f64),
     /// The host's own timers.
     BatchEnded,
+    HeadersSent,
     IdleTimeout,
 }
 
@@ -101,12 +101,14 @@ impl<'a> Host<'a> {
         let Some(Link { transmitter, .. }) = self.find_link(connection) else { return };
         let interrupted = transmitter.cut_link();
         let sent = std::mem::take(&mut transmitter.sent);
+        let sent_bulk = std::mem::take(&mut transmitter.sent_bulk);
         let (wire_bytes, first_payload_s) = (transmitter.wire_bytes, transmitter.first_payload_s);
         self.recorder.record_wire_bytes(connection.contact_index, self.id, wire_bytes as u64);
         if let Some(time_s) = first_payload_s {
             self.recorder.record_first_payload(connection.contact_index, self.id, time_s);
         }
         self.deliver_transfers(connection, sent);
+        sent_bulk.into_iter().for_each(|messages| self.deliver_messages(connection, messages));
         let timeout_s = self.now_s + connection.get_delay_s() + get_idle_timeout_s(&connection.contact);
         self.link_inputs.push(timeout_s, (connection, LinkInput::IdleTimeout));
         if let Some(prefix) = interrupted {
@@ -129,7 +131,7 @@ impl<'a> Host<'a> {
                     link.transmitter.send_acks(now_s, stream_bytes, duration_s);
                 }
                 for sent in batch {
-                    self.write_transfer(connection, sent.transfer.class.get_storage_class(self.role), sent);
+                    self.write_transfer(connection, sent.transfer.priority.class.get_storage_class(self.role), sent);
                 }
             }
             (LinkInput::InterruptedTransfer(prefix), _) => {
@@ -154,6 +156,7 @@ impl<'a> Host<'a> {
                     self.service_link(peer)?;
                 }
             }
+            (LinkInput::HeadersSent, Some(_)) => self.pass_event(Event::HeadersSent { peer }),
             (LinkInput::IdleTimeout, Some(_)) => {
                 self.links.remove(&peer);
                 self.pass_event(Event::LinkClosed { peer });
@@ -162,12 +165,21 @@ impl<'a> Host<'a> {
         Ok(())
     }
 
-    pub(super) fn send_message(&mut self, peer: NodeId, bytes: Bytes) -> Result<()> {
-        self.send_padded_message(peer, bytes, 0)
+    /// Sends the message of an [`cairn_core::driver::Action::SendHeaders`].
+    pub(super) fn send_padded_message(&mut self, peer: NodeId, bytes: Bytes, padding_bytes: usize) -> Result<()> {
+        self.send_message(peer, bytes, true, padding_bytes)?;
+        self.pending_messages.iter_mut().for_each(|pending| pending.batch.has_headers = true);
+        Ok(())
     }
 
     /// Sends `bytes`, and charges the link for `padding_bytes` more.
-    pub(super) fn send_padded_message(&mut self, peer: NodeId, bytes: Bytes, padding_bytes: usize) -> Result<()> {
+    pub(super) fn send_message(
+        &mut self,
+        peer: NodeId,
+        bytes: Bytes,
+        is_bulk: bool,
+        padding_bytes: usize,
+    ) -> Result<()> {
         let message_bytes = bytes.len() + padding_bytes;
         ensure!(message_bytes <= MAX_MESSAGE_BYTES, "a message of {message_bytes} bytes exceeds {MAX_MESSAGE_BYTES}");
         if self.role == Role::Robot
@@ -176,37 +188,52 @@ impl<'a> Host<'a> {
             self.recorder.record_forecast(self.environment.scenario, self.now_s, &targets);
         }
         let stream_bytes = MESSAGE_PREFIX_BYTES + message_bytes;
-        match &mut self.message_batch {
-            Some(batch) if batch.receiver == peer && batch.stream_bytes + stream_bytes <= MAX_MESSAGE_BATCH_BYTES => {
-                batch.messages.push(bytes);
-                batch.stream_bytes += stream_bytes;
-            }
-            _ => {
-                self.flush_messages();
-                self.message_batch = Some(MessageBatch { receiver: peer, messages: vec![bytes], stream_bytes });
-            }
+        let can_join = |pending: &PendingMessages| {
+            (pending.receiver, pending.is_bulk) == (peer, is_bulk)
+                && pending.batch.stream_bytes + stream_bytes <= MAX_MESSAGE_BATCH_BYTES
+        };
+        if !self.pending_messages.as_ref().is_some_and(can_join) {
+            self.flush_messages();
         }
+        let empty = PendingMessages { receiver: peer, is_bulk, batch: MessageBatch::default() };
+        let batch = &mut self.pending_messages.get_or_insert(empty).batch;
+        batch.messages.push(bytes);
+        batch.stream_bytes += stream_bytes;
         Ok(())
     }
 
     pub(super) fn flush_messages(&mut self) {
-        if let Some(batch) = self.message_batch.take()
-            && let Some(Link { transmitter, .. }) = self.links.get_mut(&batch.receiver)
-            && self.now_s < transmitter.connection.cut_s
-        {
-            let connection = transmitter.connection;
-            let arrival_s = transmitter.send_control(self.now_s, batch.stream_bytes, &mut self.random);
-            let traffic = &mut self.summary.traffic[self.environment.scenario.get_role(batch.receiver) as usize];
-            traffic.message_count += batch.messages.len() as u64;
-            traffic.control_bytes += batch.stream_bytes as u64;
-            self.transmit_input(connection, arrival_s, LinkInput::Messages(batch));
+        let Some(PendingMessages { receiver, is_bulk, batch }) = self.pending_messages.take() else { return };
+        let now_s = self.now_s;
+        let link = self.links.get_mut(&receiver).filter(|link| now_s < link.transmitter.connection.cut_s);
+        let Some(Link { transmitter, .. }) = link else { return };
+        let connection = transmitter.connection;
+        let traffic = &mut self.summary.traffic[self.environment.scenario.get_role(receiver) as usize];
+        traffic.message_count += batch.messages.len() as u64;
+        traffic.control_bytes += batch.stream_bytes as u64;
+        if is_bulk && !transmitter.is_bulk_negligible(now_s, batch.stream_bytes) {
+            transmitter.send_bulk(now_s, batch);
+            self.set_link_timer(receiver);
+        } else {
+            let sent_s = transmitter.send_urgent(now_s, batch.stream_bytes);
+            self.deliver_messages(connection, SentMessages { batch, sent_s });
         }
+    }
+
+    fn deliver_messages(&mut self, connection: &'a Connection, SentMessages { batch, sent_s }: SentMessages) {
+        let peer = connection.contact.get_peer(self.id);
+        let Some(Link { transmitter, .. }) = self.links.get_mut(&peer) else { return };
+        let arrival_s = transmitter.draw_arrival_s(sent_s, batch.stream_bytes, &mut self.random);
+        if batch.has_headers {
+            self.link_inputs.push(sent_s.max(self.now_s), (connection, LinkInput::HeadersSent));
+        }
+        self.transmit_input(connection, arrival_s, LinkInput::Messages(batch));
     }
 
     pub(super) fn resume_transfers(&mut self, peer: NodeId) -> Result<()> {
         let Some(link) = self.find_working_link(peer) else { return Ok(()) };
         link.has_transfers = true;
-        if link.timer_s.is_some() { Ok(()) } else { self.service_link(peer) }
+        if link.transmitter.has_payload() { Ok(()) } else { self.service_link(peer) }
     }
 
     pub(super) fn set_air_time_share(&mut self, peer: NodeId, share: f64) -> Result<()> {
@@ -222,29 +249,37 @@ impl<'a> Host<'a> {
         self.service_link(peer)
     }
 
-    /// Delivers the completed transfers, refills an empty queue, and sets the link's timer.
+    /// Delivers the completed transfers and bulk messages, refills an empty queue, and sets the link's timer.
     fn service_link(&mut self, peer: NodeId) -> Result<()> {
         let now_s = self.now_s;
         let Some(Link { transmitter, .. }) = self.find_working_link(peer) else { return Ok(()) };
         transmitter.advance_to(now_s);
         let (connection, sent) = (transmitter.connection, std::mem::take(&mut transmitter.sent));
+        let sent_bulk = std::mem::take(&mut transmitter.sent_bulk);
         self.deliver_transfers(connection, sent);
-        while let Some(link) = self.links.get_mut(&peer) {
-            link.timer_s = None;
-            let timer_s = match (link.transmitter.has_payload(), link.has_transfers) {
-                (true, _) => link.transmitter.compute_batch_end_s(),
-                (false, false) => break,
-                (false, true) if now_s < link.next_poll_s => link.next_poll_s,
-                (false, true) => {
-                    self.poll_transfers(peer)?;
-                    continue;
-                }
-            };
-            link.timer_s = Some(timer_s);
-            self.link_inputs.push(timer_s, (connection, LinkInput::BatchEnded));
-            break;
+        sent_bulk.into_iter().for_each(|messages| self.deliver_messages(connection, messages));
+        let Some(link) = self.links.get_mut(&peer) else { return Ok(()) };
+        link.timer_s = None;
+        if !link.transmitter.has_payload() && link.has_transfers && link.next_poll_s <= now_s {
+            self.poll_transfers(peer)?;
         }
+        self.set_link_timer(peer);
         Ok(())
+    }
+
+    /// Moves the link's timer forward to when it next needs [`Self::service_link`].
+    fn set_link_timer(&mut self, peer: NodeId) {
+        let Some(link) = self.links.get_mut(&peer) else { return };
+        let transmitter = &link.transmitter;
+        let payload_s = match !transmitter.has_payload() && link.has_transfers {
+            true => link.next_poll_s.max(self.now_s),
+            false => transmitter.compute_batch_end_s(),
+        };
+        let timer_s = payload_s.min(transmitter.compute_bulk_end_s());
+        if timer_s < link.timer_s.unwrap_or(f64::INFINITY) {
+            link.timer_s = Some(timer_s);
+            self.link_inputs.push(timer_s, (transmitter.connection, LinkInput::BatchEnded));
+        }
     }
 
     fn poll_transfers(&mut self, peer: NodeId) -> Result<()> {
@@ -287,7 +322,8 @@ impl<'a> Host<'a> {
     }
 
     fn write_transfer(&mut self, connection: &Connection, storage_class: StorageClass, sent: SentTransfer) {
-        let SentTransfer { transfer: Transfer { item, range, class, score, .. }, start_s, end_s } = sent;
+        let SentTransfer { transfer: Transfer { item, range, priority, .. }, start_s, end_s } = sent;
+        let Priority { class, score, .. } = priority;
         if self.find_link(connection).is_some_and(|link| link.discarded.contains(item.alias)) {
             return;
         }

@@ -27,7 +27,7 @@ use rustc_hash::FxHashMap;
 
 use self::disk::DiskOperation;
 use self::faults::FaultState;
-use self::links::{Link, LinkInput, MessageBatch};
+use self::links::{Link, LinkInput, PendingMessages};
 pub use self::operator_view::OperatorView;
 use super::connection::Connection;
 use super::queue::TimeQueue;
@@ -81,7 +81,7 @@ pub struct Host<'a> {
     planned_events: TimeQueue<PlannedEvent<'a>>,
     links: FxHashMap<NodeId, Link<'a>>,
     link_opened_s: f64,
-    message_batch: Option<MessageBatch>,
+    pending_messages: Option<PendingMessages>,
     link_inputs: TimeQueue<(&'a Connection, LinkInput)>,
     store: SimulatedStore<'a>,
     disk_operations: TimeQueue<DiskOperation>,
@@ -121,7 +121,7 @@ pub fn create_hosts<'a>(
         planned_events: planned_events.into(),
         links: FxHashMap::default(),
         link_opened_s: 0.0,
-        message_batch: None,
+        pending_messages: None,
         link_inputs: TimeQueue::new(),
         store: environment.create_store(id),
         disk_operations: TimeQueue::new(),
@@ -249,7 +249,7 @@ impl<'a> Host<'a> {
 
     fn perform_action(&mut self, action: Action) -> Result<()> {
         match action {
-            Action::Send { peer, bytes, .. } => self.send_message(peer, bytes)?,
+            Action::Send { peer, bytes, is_bulk } => self.send_message(peer, bytes, is_bulk, 0)?,
             Action::SendHeaders { peer, aliases, message } => self.send_headers(peer, aliases, message)?,
             Action::WriteHeaders { id, write } => self.start_header_write(id, write),
             Action::TransfersReady { peer } => self.resume_transfers(peer)?,

@@ -1,0 +1,123 @@
+//! The producers of deliveries: pure functions from a demand to the candidates for one link.
+//!
+//! A robot's own demand and a neighbour's are the same type, and ask for payloads in three ways:
+//!
+//! | Part of the demand | Candidates | Priority |
+//! | --- | --- | --- |
+//! | Named aliases | Exactly those | An immediate deadline |
+//! | Forecast | What improves on the robot's holdings | Marginal gain per byte |
+//! | Declared and occupied areas | Their other distinct payloads | A small share of their own value per byte |
+
+use std::sync::Arc;
+
+use cairn_model::alias::Alias;
+use cairn_model::fleet::Fleet;
+use cairn_model::item::Item;
+use cairn_model::record_body::Demand;
+use cairn_model::transfer::{Deadline, Priority, TransferClass};
+use rustc_hash::FxHashSet;
+
+use crate::context::Context;
+use crate::link::candidate::TransferCandidate;
+use crate::planner::demand::RobotDemand;
+use crate::planner::index::TileIndex;
+use crate::planner::requests::RequestedPayloads;
+use crate::planner::score::{compute_own_value, to_score};
+use crate::planner::selection::{HeldItems, SelectionBuilder};
+
+/// A plan exceeds its pass by this fraction, so that the pass can end with items that fit. No item counts for more than
+/// the same fraction, because the receiver may decline it.
+const SURPLUS_DIVISOR: u64 = 8;
+
+/// A [`Demand`] with its parts decoded.
+pub struct DecodedDemand {
+    pub encoded: Demand,
+    pub forecast: RobotDemand,
+    pub request: RequestedPayloads,
+}
+
+impl DecodedDemand {
+    pub fn new(encoded: Demand, fleet: &Fleet) -> Self {
+        let request = RequestedPayloads::decode(encoded.payload_request.clone());
+        Self { forecast: RobotDemand::new(&encoded, fleet), request, encoded }
+    }
+}
+
+/// The state that the producers read.
+#[derive(Clone, Copy)]
+pub struct DeliveryView<'a> {
+    pub context: &'a Context,
+    /// Everything that the node holds.
+    pub index: &'a TileIndex,
+    /// The part of `index` to select from. `None` for all of it.
+    pub arrivals: Option<&'a TileIndex>,
+    /// Whether the peer holds a payload, or gets it ahead of any delivery.
+    pub is_held: &'a dyn Fn(Alias) -> bool,
+    /// What the rest of the pass can carry.
+    pub pass_bytes: u64,
+}
+
+fn create_delivery(item: &Arc<Item>, score: f32) -> TransferCandidate {
+    TransferCandidate::new(item, Priority::new(TransferClass::Delivery, score))
+}
+
+pub fn create_named_candidate(context: &Context, item: &Arc<Item>) -> TransferCandidate {
+    let score = to_score(compute_own_value(&context.config, item, context.now), item.size_bytes);
+    TransferCandidate::new(item, Priority { class: TransferClass::Delivery, deadline: Deadline::Immediate, score })
+}
+
+impl DeliveryView<'_> {
+    /// Returns what adds most to the holdings in the forecast of `demand`, `elapsed_s` after it was written. Best first.
+    pub fn rank_by_forecast(&self, demand: &DecodedDemand, elapsed_s: f32) -> Vec<TransferCandidate> {
+        let Self { context, index, arrivals, .. } = *self;
+        let DecodedDemand { encoded, forecast, .. } = demand;
+        let mut builder =
+            SelectionBuilder::for_receiver(&context.config, context.now, arrivals.unwrap_or(index), u64::MAX);
+        let held = HeldItems { index: arrivals.and(Some(index)), contains: self.is_held };
+        for tile in arrivals.map_or_else(|| forecast.iter_tiles().collect(), TileIndex::list_tiles) {
+            let weights = forecast.iter_weights(tile, elapsed_s);
+            builder.add_tile(tile, &held, |need| forecast.describe_need(need, tile, weights));
+        }
+        let selected = builder
+            .build()
+            .take_while(|selected| selected.score > encoded.min_score)
+            .filter(|selected| selected.score > encoded.min_predicted_score || !forecast.is_speculative(selected.item));
+        self.limit_to_pass(selected.map(|selected| create_delivery(selected.item, selected.score))).collect()
+    }
+
+    /// Appends to `plan` the distinct payloads of the requested areas that it leaves out as redundant. Each request has
+    /// the `min_score` of its demand. The scores are low, so these payloads leave only where nothing better waits.
+    pub fn append_redundant<'r>(
+        &self,
+        plan: &mut Vec<TransferCandidate>,
+        requests: impl IntoIterator<Item = (&'r RequestedPayloads, f32)>,
+    ) {
+        let Context { config, now, .. } = self.context;
+        let mut ranked = Vec::new();
+        for (request, min_score) in requests {
+            let items = request.rank_distinct(config, self.arrivals.unwrap_or(self.index), self.is_held, *now);
+            ranked.extend(items.into_iter().take_while(|requested| requested.score > min_score));
+        }
+        if ranked.is_empty() {
+            return;
+        }
+        ranked.sort_by(|left, right| right.score.total_cmp(&left.score));
+        let mut planned: FxHashSet<_> = plan.iter().map(|candidate| candidate.item.alias).collect();
+        let unplanned = ranked.into_iter().filter(|requested| planned.insert(requested.item.alias));
+        plan.extend(self.limit_to_pass(unplanned.map(|requested| create_delivery(requested.item, requested.score))));
+    }
+
+    /// Returns the prefix of `ranked` that fills the pass. An item larger than the pass goes in ranges.
+    fn limit_to_pass(
+        &self,
+        ranked: impl Iterator<Item = TransferCandidate>,
+    ) -> impl Iterator<Item = TransferCandidate> {
+        let plan_bytes = self.pass_bytes + self.pass_bytes / SURPLUS_DIVISOR;
+        let mut total_bytes = 0;
+        ranked.take_while(move |candidate| {
+            let has_space = total_bytes <= plan_bytes;
+            total_bytes += u64::from(candidate.item.size_bytes).min(plan_bytes / SURPLUS_DIVISOR + 1);
+            has_space
+        })
+    }
+}

@@ -1,0 +1,298 @@
+//! The one owner of what a link sends: its queue of transfers, its control messages, and what the peer is known to hold.
+//!
+//! Producers return [`TransferCandidate`]s and never edit the queue. [`LinkScheduler::flush`] builds offers after a whole
+//! batch of events, so the batch causes one offer, not one for each event. The driver divides the link's bytes between
+//! messages and payloads by [`crate::lanes`].
+
+use bytes::Bytes;
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::message::{Message, Offer, ProtocolError, Reply};
+use cairn_model::transfer::{Priority, TransferClass};
+
+use super::budget::LinkBudget;
+use super::candidate::TransferCandidate;
+use super::plan_timer::PlanTimer;
+use super::queue::SendQueue;
+use crate::contacts::get_link_bytes;
+use crate::context::Context;
+use crate::driver::{Action, MIN_AIR_TIME_SHARE, Transfer};
+use crate::timer::Timer;
+
+/// A grant keeps other transfers of its item away for this long, so a stalled sender cannot block the item.
+pub const GRANT_EXCLUSION_MS: i64 = 180_000;
+/// Unused grants are reviewed this often, and cancelled at their second review, before their exclusion ends.
+const GRANT_REVIEW_MS: i64 = GRANT_EXCLUSION_MS / 3;
+/// Declined transfers are offered again this often, so that two retries fit in the 20 s of promise 4.
+pub const OFFER_RETRY_MS: i64 = 8000;
+/// One message of headers takes about this much of the link's expected rate, so that a newer header waits no longer.
+const HEADER_MESSAGE_MS: f64 = 250.0;
+/// Bounds the memory, and the one index transaction, that a message of headers causes at each end.
+const MAX_HEADER_MESSAGE_BYTES: usize = 256 << 10;
+
+pub struct LinkScheduler {
+    peer: NodeId,
+    budget: LinkBudget,
+    queue: SendQueue,
+    /// What the peer has stated that it holds, has sent, or has been sent. Empty between stations.
+    holdings: AliasSet,
+    /// The free space that a satellite has stated, less what it has been sent since.
+    free_bytes: u64,
+    /// The [`Action::Send`]s since the last flush.
+    messages: Vec<Action>,
+    message_bytes: u64,
+    plan_timer: PlanTimer,
+    /// Whether the driver waits for [`Action::TransfersReady`].
+    is_driver_waiting: bool,
+    /// Whether the driver has yet to report [`crate::driver::Event::HeadersSent`].
+    has_unsent_headers: bool,
+    /// When the driver polled the first transfer.
+    first_sent_at: Option<Timestamp>,
+    uses_tail_range: bool,
+    retry_timer: Timer,
+    grant_timer: Timer,
+}
+
+impl LinkScheduler {
+    pub fn new(context: &Context, peer: NodeId) -> Self {
+        Self {
+            peer,
+            budget: LinkBudget::new(&context.config, peer, context.now),
+            queue: SendQueue::default(),
+            holdings: AliasSet::new(),
+            free_bytes: 0,
+            messages: Vec::new(),
+            message_bytes: 0,
+            plan_timer: PlanTimer::default(),
+            is_driver_waiting: true,
+            has_unsent_headers: false,
+            first_sent_at: None,
+            uses_tail_range: context.tuning().use_tail_ranges && context.role == Role::Robot,
+            retry_timer: Timer::started_at(context.now),
+            grant_timer: Timer::started_at(context.now),
+        }
+    }
+
+    pub fn budget(&self) -> &LinkBudget {
+        &self.budget
+    }
+
+    pub fn queue(&self) -> &SendQueue {
+        &self.queue
+    }
+
+    pub fn holdings(&self) -> &AliasSet {
+        &self.holdings
+    }
+
+    pub fn free_bytes(&self) -> u64 {
+        self.free_bytes
+    }
+
+    pub fn first_sent_at(&self) -> Option<Timestamp> {
+        self.first_sent_at
+    }
+
+    /// Queues `candidates`. A payload may be queued in several classes: the highest leaves first, and a copy that only
+    /// its bytes justify is dropped once the peer has them. See [`Transfer::eligible_at`].
+    pub fn submit(
+        &mut self,
+        candidates: impl IntoIterator<Item = TransferCandidate>,
+        now: Timestamp,
+        eligible_at: Option<Timestamp>,
+    ) {
+        for TransferCandidate { item, range, priority } in candidates {
+            self.queue.push(Transfer { item, range, priority, ranked_at: now, eligible_at });
+        }
+    }
+
+    /// Gives each unoffered transfer the result of `compute_priority`, and withdraws those for which it is `None`.
+    pub fn rerank(&mut self, now: Timestamp, compute_priority: impl Fn(&Transfer) -> Option<Priority>) {
+        self.queue.rerank(now, compute_priority);
+    }
+
+    /// Withdraws the unoffered transfers for which `is_withdrawn` holds.
+    pub fn withdraw(&mut self, now: Timestamp, is_withdrawn: impl Fn(&Transfer) -> bool) {
+        self.rerank(now, |transfer| (!is_withdrawn(transfer)).then_some(transfer.priority));
+    }
+
+    /// Moves the copies for neighbours that score at most `price` to the spare class.
+    pub fn apply_request_price(&mut self, price: f32, now: Timestamp) {
+        self.queue.demote_requested(price, now);
+    }
+
+    pub fn has_plan(&self) -> bool {
+        self.plan_timer.has_plan()
+    }
+
+    pub fn invalidate_plan(&mut self, now: Timestamp) {
+        self.plan_timer.invalidate_plan(now);
+    }
+
+    /// Sets how long the present plan stays while the link is busy.
+    pub fn set_plan_period(&mut self, period_ms: i64) {
+        self.plan_timer.set_busy_period(period_ms);
+    }
+
+    pub fn is_plan_due(&self, now: Timestamp) -> bool {
+        self.plan_timer.is_due(now, self.first_sent_at.is_none())
+    }
+
+    /// Withdraws the unoffered deliveries of the last plan. Returns [`Transfer::eligible_at`] for those of the next.
+    pub fn start_plan(&mut self, now: Timestamp) -> Option<Timestamp> {
+        // The remaining ranges of a split item stay, because the new plan counts the item as sent.
+        self.withdraw(now, |transfer| transfer.priority.class == TransferClass::Delivery && transfer.is_whole());
+        self.plan_timer.start_plan(now)
+    }
+
+    pub fn record_held(&mut self, alias: Alias) {
+        self.holdings.insert(alias);
+    }
+
+    /// Notes one part of a satellite's inventory.
+    pub fn record_inventory(&mut self, aliases: &AliasSet, free_bytes: u64) {
+        self.holdings.insert_all(aliases);
+        self.free_bytes = free_bytes;
+    }
+
+    pub fn record_unstored(&mut self, aliases: &AliasSet) {
+        self.holdings.remove_all(aliases);
+    }
+
+    /// Forgets the peer's holdings, which on a long link its evictions have made wrong.
+    pub fn clear_holdings(&mut self) {
+        self.holdings = AliasSet::new();
+    }
+
+    /// Withdraws a payload that this node has lost. A transfer counts as sent before its read fails, so the peer may not
+    /// have it after all, and the plan may have left out others as redundant beside it.
+    pub fn record_lost_payload(&mut self, alias: Alias, now: Timestamp) {
+        self.queue.cancel_grant(alias);
+        self.holdings.remove(alias);
+        self.first_sent_at = None;
+        self.invalidate_plan(now);
+    }
+
+    /// Offers `transfer`, which the driver could not read, again at the next retry.
+    pub fn retry_transfer(&mut self, transfer: Transfer) {
+        self.holdings.remove(transfer.item.alias);
+        self.queue.defer_failed(transfer);
+    }
+
+    /// Applies the reply to the oldest offer, and returns the transfers whose bytes the peer already holds.
+    pub fn apply_reply(&mut self, reply: &Reply) -> Result<Vec<Transfer>, ProtocolError> {
+        self.queue.apply_reply(reply)
+    }
+
+    pub fn send_message(&mut self, bytes: Bytes, is_bulk: bool) {
+        self.message_bytes += bytes.len() as u64;
+        self.messages.push(Action::Send { peer: self.peer, bytes, is_bulk });
+    }
+
+    /// Returns the size limit of the next message of headers, or `None` until the last one has left.
+    pub fn get_header_limit_bytes(&self) -> Option<usize> {
+        let limit_bytes = (self.budget.get_rate() * HEADER_MESSAGE_MS) as usize;
+        (!self.has_unsent_headers).then_some(limit_bytes.clamp(1, MAX_HEADER_MESSAGE_BYTES))
+    }
+
+    pub fn set_unsent_headers(&mut self, has_unsent_headers: bool) {
+        self.has_unsent_headers = has_unsent_headers;
+    }
+
+    /// Appends the next granted transfers for which `is_needed` holds, until their sizes reach `credit_bytes`.
+    /// `unsent_bytes` is what the driver has polled and not yet put on the wire.
+    pub fn poll_transfers(
+        &mut self,
+        now: Timestamp,
+        credit_bytes: u64,
+        unsent_bytes: u64,
+        is_needed: impl Fn(&Transfer) -> bool,
+        transfers: &mut Vec<Transfer>,
+    ) {
+        let remaining_bytes = self.budget.get_remaining_bytes(now).saturating_sub(unsent_bytes);
+        let mut link_bytes = 0;
+        let mut payload_bytes = 0;
+        while payload_bytes < credit_bytes
+            && let Some(transfer) = self.queue.pop_granted(now, remaining_bytes - link_bytes, &is_needed)
+        {
+            link_bytes += get_link_bytes(transfer.range.end - transfer.range.start);
+            payload_bytes += transfer.range.len() as u64;
+            transfers.push(transfer);
+        }
+        if self.budget.raise_rate(now, unsent_bytes, link_bytes) {
+            // The plan was made for a slower link, and will soon run out.
+            self.invalidate_plan(now);
+            self.set_plan_period(0);
+        }
+        self.budget.record_poll(now, unsent_bytes, link_bytes, self.queue.has_grants());
+        self.free_bytes = self.free_bytes.saturating_sub(link_bytes);
+        self.first_sent_at = self.first_sent_at.or((link_bytes > 0).then_some(now));
+        self.is_driver_waiting |= link_bytes == 0;
+    }
+
+    /// Sets this direction's share of a half-duplex link, and returns the action that tells the driver.
+    pub fn set_air_time_share(&mut self, now: Timestamp, share: f64) -> Option<Action> {
+        let share = share.clamp(MIN_AIR_TIME_SHARE, 1.0 - MIN_AIR_TIME_SHARE);
+        if !self.budget.is_half_duplex() || share == self.budget.air_time_share() {
+            return None;
+        }
+        self.budget.set_air_time_share(share);
+        self.queue.retry_overflow(now);
+        Some(Action::SetAirTimeShare { peer: self.peer, share })
+    }
+
+    pub fn handle_tick(&mut self, context: &Context) {
+        if self.budget.is_outdated(&context.config, self.peer, context.now) {
+            self.reset_budget(context);
+        }
+        if self.retry_timer.poll(context.now, OFFER_RETRY_MS) {
+            self.queue.retry_deferred(context.now);
+        }
+        if self.grant_timer.poll(context.now, GRANT_REVIEW_MS) {
+            self.queue.return_stale_grants();
+        }
+    }
+
+    /// Reads the link's rate and end from the contact plan again.
+    pub fn reset_budget(&mut self, context: &Context) {
+        let previous = std::mem::replace(&mut self.budget, LinkBudget::new(&context.config, self.peer, context.now));
+        if previous.is_half_duplex() && self.budget.is_half_duplex() {
+            self.budget.set_air_time_share(previous.air_time_share());
+        }
+        self.queue.retry_overflow(context.now);
+        self.invalidate_plan(context.now);
+    }
+
+    fn build_offer(&mut self, now: Timestamp) -> Option<Offer> {
+        if self.queue.count_waiting() == 0 {
+            return None;
+        }
+        let limits = self.budget.get_limits(now);
+        let offer = self.queue.build_offer(limits, &self.holdings);
+        if offer.is_some() || !self.uses_tail_range {
+            return offer;
+        }
+        self.queue.push_tail_range(now, self.budget.get_unused_bytes(now));
+        self.queue.build_offer(limits, &self.holdings)
+    }
+
+    /// Appends this link's pending actions, and returns the control bytes among them.
+    pub fn flush(&mut self, now: Timestamp, actions: &mut Vec<Action>) -> u64 {
+        let earlier_count = self.messages.len();
+        if let Some(cancelled) = self.queue.take_cancelled() {
+            self.send_message(Message::Cancel(cancelled.to_encoded()).into_bytes(), false);
+        }
+        while let Some(offer) = self.build_offer(now) {
+            self.send_message(Message::Offer(offer).into_bytes(), false);
+        }
+        // This direction's payloads wait for its offers, so those precede the other messages.
+        self.messages.rotate_left(earlier_count);
+        actions.append(&mut self.messages);
+        if self.is_driver_waiting && self.queue.can_send(now) {
+            self.is_driver_waiting = false;
+            actions.push(Action::TransfersReady { peer: self.peer });
+        }
+        std::mem::take(&mut self.message_bytes)
+    }
+}
