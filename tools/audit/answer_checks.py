@@ -2,9 +2,8 @@
 
 import math
 from collections import defaultdict
-from dataclasses import replace
 from datetime import datetime
-from itertools import combinations, pairwise
+from itertools import pairwise
 
 from .checks import Verdicts
 from .history import History
@@ -26,7 +25,7 @@ from .scenario import (
 )
 
 CLOCK_TOLERANCE_S = 120
-"""Clocks that differ by up to this much count as agreeing."""
+"""A capture time that is further ahead of a node's clock is in the future."""
 SKEW_DELAY_S = SPEED
 """The launcher steps a node's clock within this time of the fault's start or end."""
 BUDGET_TOLERANCE = 1.02
@@ -40,8 +39,8 @@ def is_distinct_in_area(header: Json, area: str) -> bool:
     return bool(header["kind"] == DISTINCT_KIND and 0 < header["lon"] - AREA_WEST_EDGES[area] < AREA_DEGREES)
 
 
-def list_surveys(history: History) -> list[Exchange]:
-    surveys = history.record.select_exchanges("survey")
+def list_surveys(history: History, operation: str = "survey") -> list[Exchange]:
+    surveys = history.record.select_exchanges(operation)
     return [survey for survey in surveys if survey.status == 200 and history.is_upgraded(survey)]
 
 
@@ -93,11 +92,13 @@ def compute_undetected_lead_s(history: History, station: str, survey: Exchange) 
 def check_complete_through(history: History) -> Verdicts:
     """An answer lists each distinct observation that `complete_station` had listed by `complete_through`."""
     listing_times_s = index_listing_times(history)
-    for survey in list_surveys(history):
+    for survey in list_surveys(history) + list_surveys(history, "survey_since"):
         coverage = survey.response["coverage"][DISTINCT_KIND]
         if (station := coverage["complete_station"]) is None:
             continue
         since_s, through_s = parse_time_s(coverage["complete_since"]), parse_time_s(coverage["complete_through"])
+        if survey.operation == "survey_since":
+            since_s = max(since_s, 0)
         lead_s = compute_undetected_lead_s(history, station, survey)
         is_ahead = through_s - lead_s > survey.end_s + SKEW_DELAY_S
         held_s = min(through_s - (0 if station == survey.node else lead_s), survey.start_s) - SKEW_DELAY_S
@@ -107,7 +108,7 @@ def check_complete_through(history: History) -> Verdicts:
             for observation_id, times_s in listing_times_s[station].items()
             if observation_id not in listed_ids
             and is_distinct_in_area(header := history.puts[observation_id].request, survey.subject)
-            and min(parse_time_s(header["captured_at"]), history.puts[observation_id].start_s) > since_s
+            and parse_time_s(header["captured_at"]) > since_s
             and any(
                 time_s < held_s and not history.list_losses(station, observation_id, time_s - CYCLE_S, survey.end_s)
                 for time_s in times_s
@@ -176,49 +177,20 @@ def check_watches(history: History) -> Verdicts:
             yield not missed_ids, (node, area, watch.start_s, missed_ids)
 
 
-def list_shared_skews(history: History) -> list[Fault]:
-    """Returns the periods in which two clocks were wrong by the same amount, so that they could be a majority."""
-    skews = [fault for fault in history.record.faults if fault.kind == "clock_skew"]
-    return [
-        replace(first, start_s=max(first.start_s, second.start_s), end_s=min(first.end_s, second.end_s))
-        for first, second in combinations(skews, 2)
-        if first.value == second.value
-        and abs(first.value or 0) > CLOCK_TOLERANCE_S
-        and max(first.start_s, second.start_s) < min(first.end_s, second.end_s)
-    ]
-
-
 def check_ages(history: History) -> Verdicts:
-    """On a node whose clock is right, ages count from the capture, or from the put if the capture time is later.
-
-    Only the origin's own wrong clock can move that time, back by its error or on to the first arrival elsewhere, or
-    two clocks that are equally wrong.
-    """
-    shared_skews, bounds_s = list_shared_skews(history), {}
-    for observation_id, put in history.puts.items():
-        captured_s, skews_s = parse_time_s(put.request["captured_at"]), list_skews_s(history, put.node, 0, put.end_s)
-        lag_s = sum(min(0, skew_s) for skew_s in list_skews_s(history, put.node, put.start_s, put.end_s))
-        earliest_s = min(
-            [min(captured_s, put.start_s) + lag_s]
-            + [
-                skew.start_s + (skew.value or 0) - CYCLE_S
-                for skew in shared_skews
-                if put.start_s < skew.end_s + CYCLE_S
-            ]
-        )
-        latest_s = captured_s if any(skew_s > 0 for skew_s in skews_s) else min(captured_s, put.end_s)
-        bounds_s[observation_id] = (earliest_s, latest_s)
+    """Whatever any clock reads, an age is `answered_at` less the signed `captured_at`. Future captures have none."""
     for survey in list_surveys(history):
-        ids = [key for key in survey.response["ids"] if history.puts[key].request["kind"] == DISTINCT_KIND]
-        is_outvoted = any(skew.start_s < survey.end_s < skew.end_s + CYCLE_S for skew in shared_skews)
-        if ids and not is_outvoted and not list_skews_s(history, survey.node, survey.start_s - CYCLE_S, survey.end_s):
-            coverage = survey.response["coverage"][DISTINCT_KIND]
-            for name, select in (("newest_age_s", max), ("oldest_age_s", min)):
-                earliest_s, latest_s = (select(bounds_s[key][side] for key in ids) for side in (0, 1))
-                lowest_s = max(0, survey.start_s - latest_s - CLOCK_TOLERANCE_S)
-                highest_s = survey.end_s - earliest_s + CLOCK_TOLERANCE_S
-                evidence = (survey.node, survey.start_s, survey.subject, name, coverage[name], lowest_s, highest_s)
-                yield lowest_s <= coverage[name] <= highest_s, evidence
+        answered_s, coverage = parse_time_s(survey.response["answered_at"]), survey.response["coverage"][DISTINCT_KIND]
+        headers = [history.puts[key].request for key in survey.response["ids"]]
+        ages_s = [answered_s - parse_time_s(item["captured_at"]) for item in headers if item["kind"] == DISTINCT_KIND]
+        ages_s = [max(0, age_s) for age_s in ages_s if round(age_s, 3) >= -CLOCK_TOLERANCE_S]
+        for name, select in (("newest_age_s", min), ("oldest_age_s", max)):
+            actual_s, expected_s = coverage[name], select(ages_s, default=None)
+            if actual_s is None or expected_s is None:
+                is_exact = actual_s == expected_s
+            else:
+                is_exact = math.isclose(actual_s, expected_s, abs_tol=0.01)
+            yield is_exact, (survey.node, survey.start_s, survey.subject, name, actual_s, expected_s)
 
 
 def check_partial_listings(history: History) -> Verdicts:

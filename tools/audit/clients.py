@@ -23,8 +23,10 @@ from .scenario import END_S, LOAD_END_S, NODES, ROBOTS, SATELLITES, SPEED, START
 REQUEST_TIMEOUT_REAL_S = 6
 PUT_PARAMETERS = ("kind", "lat", "lon", "captured_at", "radius_m", "importance")
 HEADER_FIELDS = (*PUT_PARAMETERS, "id", "source", "size_bytes", "payload_hash")
-ID_OPERATIONS = ("survey", "watch", "list_partial")
+ID_OPERATIONS = ("survey", "survey_since", "watch", "list_partial")
 """Their responses are large, so the record keeps only the ids."""
+CAPTURE_ERRORS_S = {0: 86400, 50: 600, 100: -30 * 86400}
+"""The errors of the capture times of three in 150 puts."""
 
 
 def describe_payload(payload: bytes) -> Json:
@@ -117,7 +119,7 @@ class Clients:
             header = describe_payload(payload) | {
                 "source": robot,
                 "kind": random.choice(list(scenario.KINDS)),
-                "captured_at": format_time(time_s + (86400 if index % 150 == 0 else 0)),
+                "captured_at": format_time(time_s + CAPTURE_ERRORS_S.get(index % 150, 0)),
                 "lat": round(scenario.AREA_SOUTH_EDGE + random.random() * scenario.AREA_DEGREES, 7),
                 "lon": round(
                     random.choice(list(scenario.AREA_WEST_EDGES.values())) + random.random() * scenario.AREA_DEGREES, 7
@@ -195,6 +197,9 @@ class Clients:
                     request = {"area": area, "cursor": cursors[area], "timeout_s": 0}
                     self.send_request(node, "watch", "POST /v1/watch", area, request)
                 cursors[area] = answer.response["cursor"]
+            if node in ROBOTS:
+                request = {"area": area, "select": "all", "since": format_time(0)}
+                self.send_request(node, "survey_since", "POST /v1/query", area, request)
 
     def list_partially(self, station: str, _: Random) -> None:
         for _time_s in self.iterate_until(END_S, 20):

@@ -76,6 +76,10 @@ def draw_faults(random: Random) -> list[Fault]:
         add_fault("link_slow", random.choice(nodes), random.uniform(0.5, 8.5), 0.3, 0.2)
         for offset_s in (random.choice((90, 3600, 400 * 86400)), -random.choice((90, 3600, 400 * 86400))):
             add_fault("clock_skew", random.choice(nodes), random.uniform(0.5, 7.5), random.uniform(0.5, 1.5), offset_s)
+    # A constellation has one source of time, so all of a robot's peers can be wrong by the same amount.
+    start_cycles, offset_s = random.uniform(0.5, 7.5), random.choice((600, -3600, -30 * 86400))
+    for satellite in SATELLITES:
+        add_fault("clock_skew", satellite, start_cycles, 1, offset_s)
     return sorted(faults, key=lambda fault: fault.start_s)
 
 

@@ -39,7 +39,7 @@ pub fn list_wrong_answers(scenario: &Scenario, simulation: &Simulation) -> Vec<F
             findings.extend(observation.map(|index| Finding { rule, example: describe(index) }));
         };
         add_finding("answer lists what is not on the disk", entry.iter_listed().find(|index| !intact.contains(*index)));
-        let is_retracted = |index: &u32| entry.is_retracted(*index) && entry.has_true_time(*index);
+        let is_retracted = |index: &u32| entry.is_retracted(*index);
         add_finding("answer lists a retracted observation", entry.iter_listed().find(is_retracted));
         if !entry.has_wrong_clock(visit.robot, entry.time_s) {
             add_finding("answer omits a better observation on the disk", entry.find_better(intact, MIN_LISTED_SHARE));
@@ -72,12 +72,6 @@ impl Entry<'_> {
 
     fn has_wrong_clock(&self, node: NodeId, time_s: f64) -> bool {
         self.has_fault(node, time_s, |kind| matches!(kind, FaultKind::ClockSkew { .. }))
-    }
-
-    /// Returns whether the origin's clock was right at the capture. No other clock may change an observation's age.
-    fn has_true_time(&self, index: u32) -> bool {
-        let observation = &self.scenario.observations[index as usize];
-        !self.has_wrong_clock(observation.robot, observation.time_s)
     }
 
     fn is_retracted(&self, index: u32) -> bool {
@@ -115,7 +109,7 @@ impl Entry<'_> {
                 *best_share = self.compute_value_share(index).max(*best_share);
             }
         }
-        candidates.iter().filter(|index| self.has_true_time(*index) && !self.is_retracted(*index)).find(|index| {
+        candidates.iter().filter(|index| !self.is_retracted(*index)).find(|index| {
             let required_share = min_share * self.compute_value_share(*index);
             self.list_slots(*index).iter().any(|slot| best_shares.get(slot).is_none_or(|share| *share < required_share))
         })
