@@ -1,4 +1,4 @@
-# Whose clock may change an observation's age
+# No clock changes an observation's age
 
 ## Problem
 
@@ -10,7 +10,7 @@ and capture time. That caught an origin whose clock ran ahead, with two faults:
 
 Two nodes cannot tell "you are ahead" from "I am behind". A third opinion is needed.
 
-## Options
+## First design: a vote among peers (051559b, removed)
 
 | Option | Result |
 | --- | --- |
@@ -18,25 +18,29 @@ Two nodes cannot tell "you are ahead" from "I am behind". A third opinion is nee
 | Each node stamps locally, and nothing travels. | A robot that receives a future-dated note a week later takes it for new. |
 | Trust a clock if the plan has this contact now. | Schedules repeat, so an error of whole periods passes, and a long contact proves nothing. |
 | A stamp is provisional until a second node agrees. | The first node has to rank the observation meanwhile, and an item's time is fixed once it is indexed. |
-| Chosen: both ends of a link state their clocks, and only a time that a majority of the last 16 peers confirms is stamped. | One message of about 12 bytes per pass and direction. |
+| Built: both ends of a link state their clocks, and only a time that a majority of the last 16 peers confirms is stamped. | One message of about 12 bytes per pass and direction. |
 
-Votes assume independent errors, but clocks that lose power all reset to one date, and the fault search found two such peers
-outvoting a right clock. A reading before 2025 therefore has no vote, and stamps no put.
+The vote needed four further mechanisms: no vote for clocks before 2025, votes discarded at every step, a plausible time stamped
+with itself for the sake of older relays, and a durable list of corrections on the origin, provisional until peers confirmed it.
+It still failed, in four ways:
 
-A plausible capture time is stamped with itself, so that a later relay of 75d6e7e leaves it alone.
+- A station 30 days slow, with one robot as its only peer, stamped correct hazards as a month old, for good.
+- A retraction by period compared the stamp, which no API shows, and so missed a robot that was 10 minutes fast.
+- A robot that restarted in 1970 dated its whole store back, and answered a query with `since` with nothing.
+- Corrections outlasted the wrong clock (search seeds 2121, 20475, 20486 and 706776).
 
-The votes are offsets from the node's own clock, and a step discards them. Shifting them by the size of the step would keep
-them, but measuring that needs a monotonic clock, which stops during a suspend: the node would wake convinced, by 16
-votes, that it is hours earlier, and would stamp accordingly. Without votes a node stamps nothing, and the next one does.
+The wrong guess was that errors are independent. A robot's peers are one constellation with one source of time.
 
-## On the origin
+## Chosen: only the signed time
 
-A put that is ahead of the node's clock is stamped at once. If the node's own clock was ahead, nothing looks wrong until it
-is corrected. Rewriting the stored envelopes was rejected: it would change synced records in place. The node keeps a list of
-aliases with the time by which it already held them, and applies it in queries, in its planner and to outgoing frames.
+Nothing derived from a clock is stored or sent with an observation. "In the future" is evaluated at each query, so correcting a
+clock corrects every answer. The cost is that a capture dated a year ahead looks new a year later; only a retraction removes that.
 
-A clock that steps back may itself be the wrong one. The list is therefore provisional, and affects only queries, until
-peers confirm the time.
+| Question | Options | Choice |
+| --- | --- | --- |
+| The value of a future capture in an answer | Age 0 lets a wrong clock fill any `limit`. Value 0 drops the newest hazards of a robot that is 10 minutes fast. | Its lead counts as its age, up to one half-life. A node in 1970 then ranks by importance, and lists everything. |
+| Its rank in the planner, whose index drops dominated candidates | Rebuilding the index when a capture time arrives would make a station reload 5 million candidates every few minutes while one robot is fast. | The index ranks it as four half-lives old, keeps it in a queue by capture time, and inserts it again when it is due. Only a step back of the node's own clock rebuilds the index. |
+| Index rows that hold a stamp | A migration would rewrite every row of a station. | The row's key already has the capture time, and the reader takes it from there. |
 
 ## Positions
 
