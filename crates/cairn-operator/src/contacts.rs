@@ -70,6 +70,22 @@ pub struct ContactRow {
 }
 
 impl ContactRow {
+    /// Returns a full-duplex link without delay or loss. The caller sets its nodes and its period.
+    pub(crate) fn from_rates(rate_ab_mbps: f64, rate_ba_mbps: f64) -> Self {
+        Self {
+            start_s: 0.0,
+            end_s: 0.0,
+            node_a: NodeId(0),
+            node_b: NodeId(0),
+            rate_ab_bps: (rate_ab_mbps * 1e6).round() as u64,
+            rate_ba_bps: (rate_ba_mbps * 1e6).round() as u64,
+            is_half_duplex: false,
+            delay_ms: 0.0,
+            loss: 0.0,
+            is_published: true,
+        }
+    }
+
     pub fn get_peer(&self, node: NodeId) -> NodeId {
         self.to_contact(0).get_peer(node)
     }
@@ -116,10 +132,14 @@ pub fn add_seconds(origin: Timestamp, time_s: f64) -> Timestamp {
 /// Returns a scenario's contacts. They must be sorted, because a scenario identifies contacts by row index.
 pub fn read_contacts(path: &Path, node_names: &NameIndex<'_>) -> Result<Vec<ContactRow>> {
     let mut previous_start_s = f64::NEG_INFINITY;
-    read_rows(path, node_names, |start, end| {
-        require_sorted(start, &mut previous_start_s)?;
-        Ok([parse_offset(start)?, parse_time(end)?])
-    })
+    read_rows(
+        path,
+        |names| parse_known_nodes(node_names, names),
+        |start, end| {
+            require_sorted(start, &mut previous_start_s)?;
+            Ok([parse_offset(start)?, parse_time(end)?])
+        },
+    )
 }
 
 /// How to read the times of a plan.
@@ -133,10 +153,9 @@ pub struct TimeBase {
 
 impl TimeBase {
     /// Returns Unix time in seconds.
-    fn parse_field(self, field: Field<'_>) -> table::Result<f64> {
+    pub(crate) fn parse_field(self, field: Field<'_>) -> table::Result<f64> {
         let text = field.text();
-        let is_date = text.trim_start_matches('-').matches(['-', '/']).count() == 2;
-        if !text.contains(':') && !is_date {
+        if is_offset(field) {
             let offset_s = parse_offset(field)?;
             let start_at = self.start_at.ok_or_else(|| field.reject("is in seconds, so the plan needs --start"))?;
             return Ok(start_at as f64 / 1000.0 + offset_s);
@@ -152,17 +171,29 @@ impl TimeBase {
     }
 }
 
+/// Returns whether a time is written in seconds, and not as a date.
+pub(crate) fn is_offset(field: Field<'_>) -> bool {
+    !field.text().contains(':') && field.text().trim_start_matches('-').matches(['-', '/']).count() != 2
+}
+
 /// Returns the published contacts of an operator's plan, in file order.
 pub fn read_plan(path: &Path, node_names: &NameIndex<'_>, time_base: TimeBase) -> Result<Vec<Contact>> {
-    let rows =
-        read_rows(path, node_names, |start, end| Ok([time_base.parse_field(start)?, time_base.parse_field(end)?]))?;
+    let rows = read_rows(
+        path,
+        |names| parse_known_nodes(node_names, names),
+        |start, end| Ok([time_base.parse_field(start)?, time_base.parse_field(end)?]),
+    )?;
     Ok(rows.iter().filter(|row| row.is_published).map(|row| row.to_contact(0)).collect())
 }
 
+fn parse_known_nodes(node_names: &NameIndex<'_>, [name_a, name_b]: [Field<'_>; 2]) -> table::Result<[NodeId; 2]> {
+    Ok([node_names.parse_node(name_a)?, node_names.parse_node(name_b)?])
+}
+
 /// `parse_period` returns a row's start and end in seconds.
-fn read_rows(
+pub(crate) fn read_rows(
     path: &Path,
-    node_names: &NameIndex<'_>,
+    mut parse_nodes: impl FnMut([Field<'_>; 2]) -> table::Result<[NodeId; 2]>,
     mut parse_period: impl FnMut(Field<'_>, Field<'_>) -> table::Result<[f64; 2]>,
 ) -> Result<Vec<ContactRow>> {
     check_column_names(path, ACCEPTED_COLUMNS, &COLUMN_SYNONYMS)?;
@@ -172,7 +203,7 @@ fn read_rows(
         let [start, end, name_a, name_b, rate_ab, rate_ba, duplex, delay, loss, published] = fields;
         let [start_s, end_s] = parse_period(start, end)?;
         end.require(end_s > start_s, format_args!("is not after start_s {}", start.text()))?;
-        let (node_a, node_b) = (node_names.parse_node(name_a)?, node_names.parse_node(name_b)?);
+        let [node_a, node_b] = parse_nodes([name_a, name_b])?;
         name_b.require(node_a != node_b, "equals node_a")?;
         let periods = periods_by_pair.entry((node_a.min(node_b), node_a.max(node_b))).or_default();
         let index = periods.partition_point(|(_, other_end_s, _)| *other_end_s <= start_s);

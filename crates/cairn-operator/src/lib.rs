@@ -1,7 +1,8 @@
-//! The operator's tools: the directory that signs manifests and plans, the files that operators write, contact
-//! prediction from orbits, and the import and assessment of plans. Nothing here runs on a node, or uses the testbed.
+//! The operator's tools: the directory that signs manifests and plans, the files that operators write, visibility
+//! from orbits, and the choice, import and assessment of plans. Nothing here runs on a node, or uses the testbed.
 
 pub mod areas;
+pub mod choice;
 pub mod contacts;
 pub mod kinds;
 pub mod nodes;

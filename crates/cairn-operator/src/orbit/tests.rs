@@ -3,7 +3,7 @@ use geo::Point;
 
 use super::visibility::{Observer, compute_windows};
 use super::*;
-use crate::contacts::ContactRow;
+use crate::sites::Site;
 
 /// 2027-01-01T00:00:00Z.
 const EPOCH: i64 = 1_798_761_600_000;
@@ -118,122 +118,6 @@ fn tle_spellings_and_omm_give_the_same_orbit() {
 }
 
 const DAY_S: f64 = 86_400.0;
-const ROBOT_COUNT: usize = 40;
-const FIRST_SATELLITE: NodeId = NodeId(43);
-
-/// Forty robots and three stations.
-fn build_sites() -> Vec<Site> {
-    (0..FIRST_SATELLITE.0)
-        .map(|index| Site { node: NodeId(index), location: Point::new(f64::from(index), 78.0) })
-        .collect()
-}
-
-/// Predicts one day from `start_s`. `previous` and the result count from [`EPOCH`].
-fn revise_plan(sites: &[Site], options: &LinkOptions, start_s: f64, previous: &[ContactRow]) -> Vec<ContactRow> {
-    let shift_rows = |rows: &[ContactRow], offset_s: f64| -> Vec<_> {
-        rows.iter()
-            .map(|row| ContactRow { start_s: row.start_s + offset_s, end_s: row.end_s + offset_s, ..*row })
-            .collect()
-    };
-    let orbits = build_walker_star(48, EPOCH).unwrap();
-    let node_names: Vec<_> = (0..sites.len() + orbits.len()).map(|index| index.to_string()).collect();
-    let continuity = Continuity { node_names: &node_names, previous: &shift_rows(previous, -start_s) };
-    let (sites, start_at) = (sites.split_at(ROBOT_COUNT).into(), EPOCH + start_s as i64 * 1000);
-    shift_rows(
-        &revise_contacts(&orbits, FIRST_SATELLITE, sites, start_at, DAY_S, options, &continuity).unwrap(),
-        start_s,
-    )
-}
-
-#[test]
-fn schedule_reaches_and_respects_antenna_and_channel_limits() {
-    let mut sites = build_sites();
-    let options = LinkOptions {
-        robot_channels: 3,
-        station_antennas: 2,
-        feeder_channels: 2,
-        backbone_mbps: 0.0,
-        ..LinkOptions::default()
-    };
-    let orbits = build_walker_star(48, EPOCH).unwrap();
-    let predicted =
-        predict_contacts(&orbits, FIRST_SATELLITE, sites.split_at(ROBOT_COUNT).into(), EPOCH, 20_000.0, &options)
-            .unwrap();
-    for site in sites.iter_mut().step_by(3) {
-        site.location += Point::new(0.0, -3.0);
-    }
-    let revised = revise_plan(&sites, &options, 5000.0, &predicted);
-    for contacts in [predicted, revised] {
-        let count_peak = |is_robot: bool, get_key: fn(&ContactRow) -> [u16; 2]| {
-            let selected = || contacts.iter().filter(move |contact| (contact.node_a.0 < 40) == is_robot);
-            let count_open = |contact: &ContactRow| {
-                let peers = selected().filter(|other| get_key(other) == get_key(contact));
-                peers.filter(|other| (other.start_s..other.end_s).contains(&contact.start_s)).count()
-            };
-            selected().map(count_open).max().unwrap()
-        };
-        for (is_robot, expected) in [(true, [1, 3, 1]), (false, [2, 2, 1])] {
-            let per_site = count_peak(is_robot, |contact| [contact.node_a.0, 0]);
-            let per_satellite = count_peak(is_robot, |contact| [0, contact.node_b.0]);
-            let per_pair = count_peak(is_robot, |contact| [contact.node_a.0, contact.node_b.0]);
-            assert_eq!([per_site, per_satellite, per_pair], expected);
-        }
-    }
-}
-
-#[test]
-fn moving_a_robot_changes_only_its_own_contacts_and_keeps_those_that_work() {
-    let (mut sites, options) = (build_sites(), LinkOptions::default());
-    let original = revise_plan(&sites, &options, 0.0, &[]);
-    assert_eq!(revise_plan(&sites, &options, 0.0, &original).iter().filter(|row| !original.contains(row)).count(), 0);
-    let select_rows = |rows: &[ContactRow], is_moved: bool| {
-        let mut rows: Vec<_> = rows.iter().copied().filter(|row| row.has_node(NodeId(7)) == is_moved).collect();
-        rows.sort_by_key(|row| (row.node_a, row.node_b, row.start_s as u64));
-        rows
-    };
-    // By 55 km, by 550 km, and to the other pole.
-    for (latitude, min_overlap_share) in [(77.5, 0.95), (73.0, 0.6), (-78.0, 0.0)] {
-        sites[7].location.set_y(latitude);
-        assert_eq!(select_rows(&revise_plan(&sites, &options, 0.0, &[]), false), select_rows(&original, false));
-        let revised = revise_plan(&sites, &options, 0.0, &original);
-        assert_eq!(select_rows(&revised, false), select_rows(&original, false));
-
-        let (before, after) = (select_rows(&original, true), select_rows(&revised, true));
-        let is_kept = |row: &&ContactRow| {
-            after
-                .iter()
-                .any(|other| other.node_b == row.node_b && other.start_s < row.end_s && row.start_s < other.end_s)
-        };
-        let overlap_share = before.iter().filter(is_kept).count() as f64 / before.len() as f64;
-        let duty_cycle = after.iter().map(|row| row.end_s - row.start_s).sum::<f64>() / DAY_S;
-        assert!(overlap_share >= min_overlap_share && duty_cycle > 0.21, "{latitude}: {overlap_share}, {duty_cycle}");
-        let observers = [Observer::new(sites[7].location, options.robot_mask_deg)];
-        let windows =
-            compute_windows(&build_walker_star(48, EPOCH).unwrap(), &observers, EPOCH, DAY_S).unwrap().remove(0);
-        for row in &after {
-            let mut own =
-                windows.iter().filter(|window| window.satellite_index == usize::from(row.node_b.0 - FIRST_SATELLITE.0));
-            assert!(
-                own.any(|window| window.start_s - 5.0 <= row.start_s && row.end_s <= window.end_s + 5.0),
-                "{row:?}"
-            );
-        }
-    }
-}
-
-#[test]
-fn later_plan_continues_the_previous_one_without_a_gap() {
-    let (sites, options) = (build_sites(), LinkOptions::default());
-    let previous = revise_plan(&sites, &options, 0.0, &[]);
-    let next = revise_plan(&sites, &options, DAY_S / 2.0, &previous);
-    assert!(previous.iter().filter(|row| row.start_s >= DAY_S / 2.0).all(|row| next.contains(row)));
-    for robot in (0..ROBOT_COUNT as u16).map(NodeId) {
-        let own: Vec<_> = next.iter().filter(|row| row.has_node(robot)).collect();
-        let duty_cycle = own.iter().map(|row| row.end_s - row.start_s).sum::<f64>() / DAY_S;
-        assert!((0.2..0.24).contains(&duty_cycle), "{robot:?}: {duty_cycle}");
-        assert!(own.is_sorted_by(|left, right| (options.slew_s..=options.max_gap_s).contains(&(right.start_s - left.end_s))));
-    }
-}
 
 #[test]
 fn satellite_has_no_contact_after_its_reentry_and_delay_follows_the_orbit() {
@@ -245,13 +129,13 @@ fn satellite_has_no_contact_after_its_reentry_and_delay_follows_the_orbit() {
         [format_omm(1, 15.95, 87.0, 0.04), format_omm(2, 14.34, 87.0, 1e-4), format_omm(3, 1.002_737_9, 0.01, 0.0)];
     let orbits = parse_orbits(&serde_json::json!(elements).to_string()).unwrap();
     let sites = [Site { node: NodeId(0), location: Point::new(-100.0, 60.0) }];
-    let options = LinkOptions { station_antennas: 3, ..LinkOptions::default() };
+    let options = LinkOptions::default();
     for start_days in [0, 11, 60] {
         let start_at = EPOCH + start_days * 86_400_000;
         let reentries: Vec<_> =
             orbits.iter().map(|orbit| orbit.find_reentry(start_at..start_at + 8 * 86_400_000).is_some()).collect();
         assert_eq!(reentries, [true, false, false]);
-        let contacts = predict_contacts(&orbits, NodeId(1), [&[], &sites], start_at, 8.0 * DAY_S, &options).unwrap();
+        let contacts = predict_windows(&orbits, NodeId(1), [&[], &sites], start_at, 8.0 * DAY_S, &options).unwrap();
         let delays_ms: std::collections::BTreeSet<_> =
             contacts.iter().map(|row| (row.node_b.0, row.delay_ms as u32)).collect();
         assert_eq!(Vec::from_iter(delays_ms), [(2, 8), (3, 136)]);

@@ -3,6 +3,7 @@
 mod captures;
 mod disruptions;
 mod encounters;
+mod grants;
 mod kinds;
 mod options;
 mod routes;
@@ -14,8 +15,10 @@ use anyhow::{Result, ensure};
 use cairn_model::Timestamp;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::grid::Resolution;
+use cairn_operator::choice::{Problem, choose_plan};
 use cairn_operator::kinds::read_value_model;
-use cairn_operator::orbit::{Orbit, Site, build_walker_star, predict_contacts, read_orbits};
+use cairn_operator::orbit::{Orbit, build_walker_star, predict_windows, read_orbits};
+use cairn_operator::sites::Site;
 use geo::Point;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -109,8 +112,11 @@ pub fn generate_scenario(options: &GenerateOptions) -> Result<Scenario> {
         |route: &Route| Site { node: route.robot, location: route.interpolate_location(duration_s / 2.0) };
     let robots: Vec<Site> = routes.iter().map(locate_robot).collect();
     let stations = locate_stations(options.robots + orbits.len(), options.stations);
+    let windows =
+        predict_windows(&orbits, first_satellite, [&robots, &stations], start_at, duration_s, &options.links)?;
+    let problem = Problem::new([&robots, &stations], &windows, 0.0..duration_s, options.links.limits);
     let mut contacts =
-        predict_contacts(&orbits, first_satellite, [&robots, &stations], start_at, duration_s, &options.links)?;
+        if options.choose_passes { choose_plan(&problem)?.contacts } else { grants::grant_contacts(&problem) };
     contacts.extend(encounters::generate_encounters(&routes, options));
     contacts.sort_by(|left, right| left.start_s.total_cmp(&right.start_s));
 

@@ -118,6 +118,9 @@ pub struct GenerateOptions {
     #[arg(long, help_heading = "Disruptions", default_value_t = 0)]
     pub lost_satellites: usize,
 
+    /// Choose the passes as `cairn plan choose` does. Otherwise a provider grants them, without regard to recall
+    #[arg(long, help_heading = "Links")]
+    pub choose_passes: bool,
     #[command(flatten)]
     pub links: LinkOptions,
 }

@@ -1,5 +1,7 @@
-//! `cairn plan`: predicting, importing and publishing contact plans.
+//! `cairn plan`: predicting, choosing, importing and publishing contact plans.
 
+mod choice;
+mod choose;
 mod predict;
 mod publish;
 mod show;
@@ -11,6 +13,7 @@ use cairn_operator::contacts::write_contacts;
 use cairn_operator::plan::{ImportOptions, import_plan};
 use jiff::Timestamp;
 
+use self::choose::{ChooseArguments, choose_from_windows};
 use self::predict::{PredictArguments, predict_plan};
 use self::publish::{PublishArguments, publish_plan};
 use self::show::{ShowArguments, show_plan};
@@ -18,8 +21,10 @@ use crate::output::print_line;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Compute contacts from orbits and ground sites
+    /// Choose contacts from orbits and ground sites
     Predict(PredictArguments),
+    /// Choose contacts from visibility windows, such as a provider's list of bookable passes
+    Choose(ChooseArguments),
     /// Convert an ION or HDTN contact plan
     Import {
         file: PathBuf,
@@ -38,6 +43,7 @@ pub enum Command {
 pub fn run_command(command: Command) -> Result<()> {
     match command {
         Command::Predict(arguments) => predict_plan(arguments),
+        Command::Choose(arguments) => choose_from_windows(arguments),
         Command::Import { file, output, options } => {
             let plan = import_plan(&file, &options)?;
             write_contacts(&output, &plan.contacts, |node| &plan.node_names[node.index()])?;

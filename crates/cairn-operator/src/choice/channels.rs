@@ -1,0 +1,60 @@
+//! How many robots each satellite serves over time.
+
+use super::windows::Window;
+
+/// A contact occupies a channel for every slot that it touches.
+const SLOT_S: i32 = 10;
+
+pub(super) struct ChannelLoads {
+    /// By satellite and slot.
+    counts: Vec<Vec<u16>>,
+    /// By satellite: the sum of its contacts' durations.
+    air_time_s: Vec<f64>,
+    channel_count: usize,
+}
+
+fn get_slots(window: &Window) -> std::ops::Range<usize> {
+    (window.start_s / SLOT_S) as usize..((window.end_s - 1) / SLOT_S + 1) as usize
+}
+
+impl ChannelLoads {
+    pub fn new(satellite_count: usize, duration_s: i32, channel_count: usize) -> Self {
+        let counts = (0..satellite_count).map(|_| vec![0; (duration_s / SLOT_S + 1) as usize]).collect();
+        Self { counts, air_time_s: vec![0.0; satellite_count], channel_count }
+    }
+
+    pub fn add_contact(&mut self, contact: &Window) {
+        self.counts[contact.satellite][get_slots(contact)].iter_mut().for_each(|count| *count += 1);
+        self.air_time_s[contact.satellite] += f64::from(contact.get_duration_s());
+    }
+
+    pub fn remove_contact(&mut self, contact: &Window) {
+        self.counts[contact.satellite][get_slots(contact)].iter_mut().for_each(|count| *count -= 1);
+        self.air_time_s[contact.satellite] -= f64::from(contact.get_duration_s());
+    }
+
+    pub fn get_air_times_s(&self) -> &[f64] {
+        &self.air_time_s
+    }
+
+    /// Returns the most robots that the satellite of `window` serves at once during it.
+    pub fn count_peak(&self, window: &Window) -> usize {
+        self.counts[window.satellite][get_slots(window)].iter().copied().max().map_or(0, usize::from)
+    }
+
+    /// Returns the longest part of `window` with `robot_count` free channels, if it lasts `min_duration_s`.
+    pub fn find_free_part(&self, window: &Window, robot_count: usize, min_duration_s: i32) -> Option<Window> {
+        let max_count = self.channel_count.checked_sub(robot_count)?;
+        if self.count_peak(window) <= max_count {
+            return Some(*window);
+        }
+        let slots = get_slots(window);
+        let mut next_s = slots.start as i32 * SLOT_S;
+        let runs = self.counts[window.satellite][slots].split(|count| usize::from(*count) > max_count).map(|run| {
+            let (start_s, end_s) = (next_s, next_s + run.len() as i32 * SLOT_S);
+            next_s = end_s + SLOT_S;
+            Window { start_s: start_s.max(window.start_s), end_s: end_s.min(window.end_s), ..*window }
+        });
+        runs.max_by_key(Window::get_duration_s).filter(|part| part.get_duration_s() >= min_duration_s)
+    }
+}

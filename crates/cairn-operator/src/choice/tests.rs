@@ -1,0 +1,290 @@
+use std::collections::BTreeMap;
+
+use geo::Point;
+use rand::{RngExt, SeedableRng};
+
+use super::*;
+use crate::orbit::{LinkOptions, build_walker_star, predict_windows};
+
+/// 2027-01-01T00:00:00Z.
+const EPOCH: i64 = 1_798_761_600_000;
+const HOUR_S: f64 = 3600.0;
+const DAY_S: f64 = 86_400.0;
+const FIRST_STATION: u16 = 50;
+const FIRST_SATELLITE: NodeId = NodeId(60);
+const DISTRICT_SIZE: u16 = 10;
+
+struct Survey {
+    robots: Vec<Site>,
+    stations: Vec<Site>,
+    satellite_count: usize,
+    lost_satellites: Vec<NodeId>,
+    limits: Limits,
+}
+
+/// Districts are 1,100 km apart.
+fn locate_district(index: u16) -> Point {
+    Point::new(30.0 * f64::from(index), 70.0)
+}
+
+impl Survey {
+    /// Two districts of ten robots, and three stations.
+    fn new() -> Self {
+        let locate_robot =
+            |index| locate_district(index / DISTRICT_SIZE) + Point::new(0.0, 0.1 * f64::from(index % DISTRICT_SIZE));
+        let stations = [(15.0, 78.0), (-133.0, 68.0), (2.0, -72.0)].into_iter().zip(FIRST_STATION..);
+        Self {
+            robots: (0..2 * DISTRICT_SIZE)
+                .map(|index| Site { node: NodeId(index), location: locate_robot(index) })
+                .collect(),
+            stations: stations
+                .map(|(location, index)| Site { node: NodeId(index), location: location.into() })
+                .collect(),
+            satellite_count: 60,
+            lost_satellites: Vec::new(),
+            limits: LinkOptions::default().limits,
+        }
+    }
+
+    /// Chooses a plan and checks all its limits. Times count from [`EPOCH`].
+    fn choose_checked(&self, period_s: Range<f64>, previous: &[ContactRow]) -> Choice {
+        let (orbits, sites) =
+            (build_walker_star(self.satellite_count, EPOCH).unwrap(), [&self.robots[..], &self.stations]);
+        let options = LinkOptions { backbone_mbps: 0.0, ..LinkOptions::default() };
+        let mut windows = predict_windows(&orbits, FIRST_SATELLITE, sites, EPOCH, period_s.end, &options).unwrap();
+        windows.retain(|row| !self.lost_satellites.contains(&row.node_b));
+        let problem = Problem { previous, ..Problem::new(sites, &windows, period_s, self.limits) };
+        let choice = choose_plan(&problem).unwrap();
+        check_limits(&problem, &choice);
+        choice
+    }
+}
+
+fn list_rows(rows: &[ContactRow], node: u16) -> Vec<ContactRow> {
+    rows.iter().copied().filter(|row| row.has_node(NodeId(node))).collect()
+}
+
+fn sum_air_time_s(rows: &[ContactRow], period_s: Range<f64>) -> f64 {
+    rows.iter().map(|row| (row.end_s.min(period_s.end) - row.start_s.max(period_s.start)).max(0.0)).sum()
+}
+
+/// Returns the share of the air time of `rows` in which one of `others` has the same satellite.
+fn compute_shared_share(rows: &[ContactRow], others: &[ContactRow]) -> f64 {
+    let shared_s: f64 =
+        rows.iter().map(|row| sum_air_time_s(&list_rows(others, row.node_b.0), row.start_s..row.end_s)).sum();
+    shared_s / sum_air_time_s(rows, 0.0..f64::MAX)
+}
+
+fn check_limits(problem: &Problem<'_>, choice: &Choice) {
+    let (limits, Range { start: first_s, end: last_s }) = (problem.limits, problem.period_s.clone());
+    // By resource and its capacity: the times at which its use changes.
+    let mut changes: BTreeMap<_, Vec<(i64, i64)>> = BTreeMap::new();
+    for row in &choice.contacts {
+        let (antenna_count, channel_count, is_robot) = match row.node_a.0 < FIRST_STATION {
+            true => (1, limits.robot_channels, true),
+            false => (limits.station_antennas, limits.feeder_channels, false),
+        };
+        for (resource, end_s) in [
+            (([row.node_a; 2], is_robot, antenna_count), row.end_s + limits.slew_s),
+            (([row.node_b; 2], is_robot, channel_count), row.end_s),
+            (([row.node_a, row.node_b], is_robot, 1), row.end_s),
+        ] {
+            changes.entry(resource).or_default().extend([(row.start_s as i64, 1), (end_s as i64, -1)]);
+        }
+    }
+    for (resource, mut changes) in changes {
+        changes.sort_unstable();
+        let peak =
+            changes.iter().fold((0, 0), |(count, peak), (_, change)| (count + change, peak.max(count + change))).1;
+        assert!(peak <= resource.2 as i64, "{resource:?}: {peak}, {limits:?}");
+    }
+    for site in problem.robots.iter().chain(problem.stations) {
+        let (rows, windows) = (list_rows(&choice.contacts, site.node.0), list_rows(problem.windows, site.node.0));
+        for row in &rows {
+            let contains_row = |window: &ContactRow| {
+                window.node_b == row.node_b && window.start_s <= row.start_s && row.end_s <= window.end_s
+            };
+            assert!(
+                windows.iter().any(contains_row)
+                    && row.end_s - row.start_s >= limits.min_contact_s
+                    && row.start_s >= first_s,
+                "{row:?}"
+            );
+        }
+        if site.node.0 >= FIRST_STATION {
+            continue;
+        }
+        assert!(sum_air_time_s(&rows, first_s..last_s) <= limits.robot_duty_cycle * (last_s - first_s));
+        let bursts = rows.iter().map(|row| (row.start_s..row.start_s + 6.0 * HOUR_S, 1.35));
+        for (period_s, factor) in bursts.chain([(first_s.midpoint(last_s)..last_s, 1.08)]) {
+            let max_s = (factor * limits.robot_duty_cycle * (period_s.end - period_s.start)).max(limits.min_contact_s);
+            assert!(sum_air_time_s(&rows, period_s.clone()) <= max_s, "{site:?}: {period_s:?}, {limits:?}");
+        }
+        let ends_s = std::iter::once(first_s).chain(rows.iter().map(|row| row.end_s));
+        let has_long_gap = ends_s.zip(rows.iter().map(|row| row.start_s).chain([last_s])).any(|(end_s, start_s)| {
+            let mut usable = windows
+                .iter()
+                .map(|window| window.start_s.max(first_s)..window.end_s)
+                .filter(|period_s| period_s.end - period_s.start >= limits.min_contact_s);
+            start_s - end_s > limits.max_gap_s && usable.any(|period_s| (end_s..start_s).contains(&period_s.start))
+        });
+        assert_eq!(has_long_gap, choice.long_gaps.iter().any(|gap| gap.robot == site.node));
+    }
+}
+
+#[test]
+fn random_plans_and_their_revisions_keep_every_limit() {
+    for seed in 0..24 {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        let mut survey = Survey { satellite_count: [2, 12, 30, 60][seed as usize % 4], ..Survey::new() };
+        survey.limits = Limits {
+            robot_duty_cycle: [0.1, 0.222, 0.222, 0.5, 1.0][random.random_range(0..5)],
+            robot_channels: [4, 12, 180][seed as usize % 3],
+            feeder_channels: random.random_range(1..3),
+            station_antennas: random.random_range(1..3),
+            slew_s: [0.0, 60.0][random.random_range(0..2)],
+            ..survey.limits
+        };
+        let duration_s = f64::from(random.random_range(2..20)) * HOUR_S;
+        let first = survey.choose_checked(0.0..duration_s, &[]);
+        for robot in survey.robots.iter_mut().step_by(3) {
+            robot.location += Point::new(0.0, random.random_range(-4.0..4.0));
+        }
+        let revised = survey.choose_checked(4000.0..duration_s + 4000.0, &first.contacts);
+        let has_spare_channels = survey.limits.robot_channels >= survey.robots.len();
+        assert!(
+            !has_spare_channels || first.long_gaps.len() + revised.long_gaps.len() == 0,
+            "seed {seed}: {duration_s} s, {:?}",
+            survey.limits
+        );
+    }
+}
+
+#[test]
+fn neighbors_share_the_passes_of_few_satellites_and_use_their_air_time() {
+    let survey = Survey::new();
+    let choice = survey.choose_checked(0.0..DAY_S, &[]);
+    assert_eq!((choice.groups.len(), choice.long_gaps.len()), (2, 0));
+    for group in &choice.groups {
+        let leader_rows = list_rows(&choice.contacts, group.robots[0].0);
+        for robot in &group.robots {
+            let rows = list_rows(&choice.contacts, robot.0);
+            assert_eq!(robot.0 / DISTRICT_SIZE, group.robots[0].0 / DISTRICT_SIZE);
+            assert!(
+                compute_shared_share(&rows, &leader_rows) > 0.9 && sum_air_time_s(&rows, 0.0..DAY_S) > 0.219 * DAY_S
+            );
+        }
+        assert!(group.main_satellite_count <= 13 && group.surviving_share > 0.55, "{group:?}");
+        assert!((600.0..3600.0).contains(&group.save_latency_s.unwrap()), "{group:?}");
+    }
+    // Stations prefer the satellites that serve robots, and neglect none.
+    let mut feeder_times_s = [Vec::new(), Vec::new()];
+    for satellite in FIRST_SATELLITE.0..FIRST_SATELLITE.0 + 60 {
+        let (robot_rows, feeders): (Vec<_>, Vec<_>) =
+            list_rows(&choice.contacts, satellite).into_iter().partition(|row| row.node_a.0 < FIRST_STATION);
+        assert!(!feeders.is_empty(), "satellite {satellite}");
+        feeder_times_s[usize::from(!robot_rows.is_empty())].push(sum_air_time_s(&feeders, 0.0..DAY_S));
+    }
+    let [idle_s, busy_s] = feeder_times_s.map(|times_s| times_s.iter().sum::<f64>() / times_s.len() as f64);
+    assert!(busy_s > 3.0 * idle_s, "{busy_s}, {idle_s}");
+}
+
+#[test]
+fn scarce_channels_lower_the_duty_cycle_of_all_robots_alike() {
+    let mut survey = Survey::new();
+    survey.limits.robot_channels = 1;
+    let choice = survey.choose_checked(0.0..6.0 * HOUR_S, &[]);
+    assert!((0.07..0.2).contains(&choice.duty_cycle), "{}", choice.duty_cycle);
+    assert!(choice.groups.iter().all(|group| group.min_duty_cycle > 0.7 * choice.duty_cycle), "{:?}", choice.groups);
+}
+
+#[test]
+fn moving_a_robot_changes_only_its_own_contacts_and_keeps_those_that_work() {
+    let mut survey = Survey::new();
+    let original = survey.choose_checked(0.0..DAY_S, &[]).contacts;
+    assert!(survey.choose_checked(0.0..DAY_S, &original).contacts == original);
+    let list_others =
+        |rows: &[ContactRow]| -> Vec<_> { rows.iter().copied().filter(|row| !row.has_node(NodeId(7))).collect() };
+    // By 55 km, by 550 km, and to the other pole.
+    for (latitude, min_kept_share) in [(70.2, 0.95), (65.7, 0.6), (-78.0, 0.0)] {
+        survey.robots[7].location.set_y(latitude);
+        let revised = survey.choose_checked(0.0..DAY_S, &original).contacts;
+        assert!(list_others(&revised) == list_others(&original), "{latitude}");
+        let kept_share = compute_shared_share(&list_rows(&original, 7), &list_rows(&revised, 7));
+        let duty_cycle = sum_air_time_s(&list_rows(&revised, 7), 0.0..DAY_S) / DAY_S;
+        assert!(kept_share >= min_kept_share && duty_cycle > 0.21, "{latitude}: {kept_share}, {duty_cycle}");
+    }
+}
+
+#[test]
+fn robots_that_arrive_join_the_group_and_still_link_on_the_old_plan() {
+    let mut survey = Survey::new();
+    // Districts 450 km apart see mostly the same passes. The channels keep them in two groups.
+    survey.limits.robot_channels = 14;
+    survey.robots[10..].iter_mut().for_each(|robot| robot.location -= Point::new(18.0, 0.0));
+    let original = survey.choose_checked(0.0..DAY_S, &[]).contacts;
+    survey.robots[7].location = survey.robots[15].location;
+    survey.robots.push(Site { node: NodeId(20), location: survey.robots[12].location });
+    survey.robots.remove(4);
+    let revised = survey.choose_checked(0.0..DAY_S, &original).contacts;
+
+    assert!(original.iter().all(|row| [4, 7].contains(&row.node_a.0) || revised.contains(row)));
+    assert!(compute_shared_share(&list_rows(&revised, 20), &list_rows(&revised, 12)) > 0.9);
+    let (early, late): (Vec<_>, Vec<_>) =
+        list_rows(&revised, 7).into_iter().partition(|row| row.start_s < 6.0 * HOUR_S);
+    assert!(compute_shared_share(&early, &list_rows(&original, 7)) > 0.6);
+    assert!(compute_shared_share(&late, &list_rows(&revised, 15)) > 0.8);
+    for start_s in [6.0, 12.0, 18.0].map(|hours| hours * HOUR_S) {
+        let rows: Vec<_> =
+            late.iter().copied().filter(|row| (start_s..start_s + 6.0 * HOUR_S).contains(&row.start_s)).collect();
+        assert!(compute_shared_share(&rows, &list_rows(&original, 7)) > 0.03, "{start_s}");
+    }
+}
+
+#[test]
+fn revision_replaces_the_passes_of_lost_satellites() {
+    let mut survey = Survey::new();
+    let original = survey.choose_checked(0.0..DAY_S, &[]).contacts;
+    survey.lost_satellites = list_rows(&original, 0).iter().map(|row| row.node_b).take(4).collect();
+    let revised = survey.choose_checked(0.0..DAY_S, &original);
+    let surviving: Vec<_> = original.iter().filter(|row| !survey.lost_satellites.contains(&row.node_b)).collect();
+    let kept_count = surviving.iter().filter(|row| revised.contacts.contains(row)).count();
+    assert!(kept_count * 100 >= surviving.len() * 98, "{kept_count} of {}", surviving.len());
+    assert!(revised.long_gaps.is_empty());
+    assert!(
+        revised.groups.iter().all(|group| group.min_duty_cycle > 0.215 && group.shared_share > 0.9),
+        "{:?}",
+        revised.groups
+    );
+}
+
+#[test]
+fn later_plan_continues_the_previous_one_on_the_same_satellites() {
+    let survey = Survey::new();
+    let previous = survey.choose_checked(0.0..DAY_S, &[]).contacts;
+    let next = survey.choose_checked(0.5 * DAY_S..1.5 * DAY_S, &previous);
+    assert!(previous.iter().filter(|row| row.start_s >= 0.5 * DAY_S).all(|row| next.contacts.contains(row)));
+    assert!(next.long_gaps.is_empty());
+    assert!(
+        next.groups.iter().all(|group| group.min_duty_cycle > 0.215 && group.main_satellite_count <= 13),
+        "{:?}",
+        next.groups
+    );
+}
+
+#[test]
+fn satellite_that_is_always_visible_gets_even_robot_contacts_and_one_feeder_contact() {
+    let survey = Survey::new();
+    let build_window = |node| ContactRow {
+        end_s: DAY_S,
+        node_a: NodeId(node),
+        node_b: FIRST_SATELLITE,
+        ..ContactRow::from_rates(2.0, 2.0)
+    };
+    let windows = [0, 1, FIRST_STATION].map(build_window);
+    let problem = Problem::new([&survey.robots[..2], &survey.stations[..1]], &windows, 0.0..DAY_S, survey.limits);
+    let choice = choose_plan(&problem).unwrap();
+    check_limits(&problem, &choice);
+    assert!(choice.long_gaps.is_empty() && choice.groups[0].min_duty_cycle > 0.219, "{:?}", choice.groups);
+    assert_eq!(list_rows(&choice.contacts, FIRST_STATION), [windows[2]]);
+}
