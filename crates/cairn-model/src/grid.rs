@@ -174,13 +174,6 @@ impl CellMask {
         selected
     }
 
-    /// Returns the entries of `values` for these cells, in order of offset.
-    pub fn gather_values(&self, values: &[u8; TILE_CELL_COUNT]) -> Vec<u8> {
-        let mut gathered = Vec::with_capacity(self.count_cells());
-        self.iter().for_each(|offset| gathered.push(values[usize::from(offset)]));
-        gathered
-    }
-
     pub fn iter(&self) -> impl Iterator<Item = u16> + use<> {
         let words = self.0.into_iter().zip((0..).step_by(64));
         words.flat_map(|(word, base): (u64, u16)| iter_bits(word).map(move |bit| base + bit as u16))
@@ -217,7 +210,8 @@ fn pack_flags(flags: [u8; 8]) -> u8 {
 }
 
 /// Returns the indexes of the bits that are set in `word`, in ascending order.
-pub(crate) fn iter_bits(word: u64) -> impl Iterator<Item = usize> {
+#[inline]
+pub fn iter_bits(word: u64) -> impl Iterator<Item = usize> {
     std::iter::successors(Some(word), |rest| Some(rest & rest.wrapping_sub(1)))
         .take_while(|rest| *rest != 0)
         .map(|rest| rest.trailing_zeros() as usize)

@@ -15,19 +15,19 @@ pub struct LeaseRenewal {
     pub lease_s: u32,
 }
 
-/// What a satellite is expected to deliver, or has delivered.
+/// What a satellite is expected to deliver, or has delivered. Tags 3 and 4 are reserved.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct Booking {
     #[prost(uint32, tag = "1")]
     pub carrier: u32,
     #[prost(message, repeated, tag = "2")]
     pub deliveries: Vec<BookedDelivery>,
-    /// An [`EncodedAliasSet`] of all that the carrier held at the start of its contact with the author.
-    #[prost(bytes = "bytes", optional, tag = "3")]
-    pub inventory: Option<Bytes>,
-    /// The same for what the author has loaded onto it since, or plans to.
-    #[prost(bytes = "bytes", optional, tag = "4")]
-    pub load: Option<Bytes>,
+    /// An [`EncodedAliasSet`] of what the carrier holds, or is about to, beyond what the author knew.
+    #[prost(bytes = "bytes", tag = "5")]
+    pub added: Bytes,
+    /// The same for what it no longer holds.
+    #[prost(bytes = "bytes", tag = "6")]
+    pub removed: Bytes,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -89,15 +89,6 @@ pub struct Demand {
     pub choice_weights: Vec<f32>,
 }
 
-impl Demand {
-    /// Returns the targets of the forecast, without the cost of decoding its holdings.
-    pub fn decode_targets(&self) -> Vec<EncodedTarget> {
-        #[derive(prost::Message)]
-        struct Targets(#[prost(message, repeated, tag = "1")] Vec<EncodedTarget>);
-        <Targets as prost::Message>::decode(self.forecast.clone()).unwrap_or_default().0
-    }
-}
-
 /// Payloads that a node asks for whatever they add. In a [`Demand`], it asks for deliveries. As the body of a station's
 /// record, it asks robots to upload them first.
 #[derive(Clone, PartialEq, prost::Message)]
@@ -155,13 +146,13 @@ pub struct AreaActivity {
     pub tiles: Vec<EncodedTile>,
 }
 
-/// The regions that a robot may enter, and what it holds of them.
+/// The regions that a robot may enter, and what it holds of them. Tag 2 is reserved.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct Forecast {
     #[prost(message, repeated, tag = "1")]
     pub targets: Vec<EncodedTarget>,
-    #[prost(message, repeated, tag = "2")]
-    pub holdings: Vec<HeldLevels>,
+    #[prost(message, required, tag = "3")]
+    pub holdings: EncodedHoldings,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -172,6 +163,7 @@ pub struct EncodedTarget {
     /// Expected time from [`Demand::issued_at`] to the entry.
     #[prost(uint32, tag = "2")]
     pub delay_s: u32,
+    /// If this is empty, the target is the named area with the index `area`.
     #[prost(message, repeated, tag = "3")]
     pub tiles: Vec<EncodedTile>,
     /// The index of a named area, or the key of a learned one, which has the highest bit set.
@@ -188,15 +180,17 @@ pub struct EncodedTarget {
     pub is_predicted: bool,
 }
 
-/// The best level held of one kind in each cell of `cells`, in order of offset.
+/// The best level that a robot holds in each cell, by tile and kind. The planner's `holdings` module has the layout.
 #[derive(Clone, PartialEq, prost::Message)]
-pub struct HeldLevels {
-    #[prost(message, required, tag = "1")]
-    pub cells: EncodedTile,
-    #[prost(uint32, tag = "2")]
-    pub kind: u32,
+pub struct EncodedHoldings {
+    /// Ascending.
+    #[prost(fixed64, repeated, tag = "1")]
+    pub tiles: Vec<u64>,
+    /// By tile: the end of its block in `blocks`.
+    #[prost(uint32, repeated, tag = "2")]
+    pub block_ends: Vec<u32>,
     #[prost(bytes = "bytes", tag = "3")]
-    pub levels: Bytes,
+    pub blocks: Bytes,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -231,6 +225,10 @@ impl EncodedTile {
         }
         (Tile(self.tile), mask)
     }
+}
+
+pub fn decode_region(tiles: &[EncodedTile]) -> Region {
+    Region { tiles: tiles.iter().map(EncodedTile::to_mask).collect() }
 }
 
 pub fn encode_region(region: &Region) -> Vec<EncodedTile> {

@@ -1,16 +1,18 @@
 //! A robot's forecast: writing it from targets and holdings, and reading it into a selection.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use cairn_model::Timestamp;
 use cairn_model::fleet::Fleet;
 use cairn_model::grid::{CellMask, Region, TILE_CELL_COUNT, Tile};
 use cairn_model::item::Item;
-use cairn_model::record_body::{Demand, EncodedTarget, EncodedTile, Forecast, HeldLevels};
+use cairn_model::record_body::{Demand, EncodedTarget, Forecast, decode_region, encode_region};
 use cairn_model::value::KindSet;
 use prost::Message;
+use smallvec::SmallVec;
 
+use super::holdings::{Holdings, TileLevels, encode_block, encode_holdings, raise_levels};
 use super::index::TileIndex;
 use super::level::{LevelScale, get_level_values};
 use super::need::TileNeed;
@@ -19,6 +21,11 @@ use super::timing::{EntryTiming, PASS_RESUPPLY_S};
 /// Bounds the planning work and memory that one robot can cause: 20,000 km² at resolution 10.
 pub const MAX_TILE_COUNT: usize = 4096;
 pub const MAX_FORECAST_BYTES: usize = 512 * 1024;
+/// A predicted area of up to this many tiles is sent as its index. The receiver then computes its cells, which for a
+/// whole watershed would take 25 ms at the start of a pass.
+const MAX_INDEXED_TILE_COUNT: usize = 32;
+/// A tile's id and the end of its block, in [`cairn_model::record_body::EncodedHoldings`].
+const BLOCK_OVERHEAD_BYTES: usize = 11;
 
 /// A region that a robot may enter.
 #[derive(Clone)]
@@ -48,12 +55,82 @@ impl Target {
         self.get_region(fleet).into_iter().flat_map(|region| &region.tiles)
     }
 
-    pub fn add_weights(&self, fleet: &Fleet, weight: f32, weights: &mut TileWeights) {
-        self.iter_tiles(fleet).for_each(|(tile, mask)| weights.entry(*tile).or_default().push((*mask, weight)));
+    /// A declared target always has its cells, because the receiver's manifest may number the areas differently.
+    pub fn encode(&self, fleet: &Fleet) -> EncodedTarget {
+        let is_named = self.is_predicted && self.region.is_none();
+        let region = self.get_region(fleet).filter(|region| !is_named || region.tiles.len() > MAX_INDEXED_TILE_COUNT);
+        EncodedTarget {
+            probability: self.timing.probability,
+            delay_s: self.timing.delay_s as u32,
+            later_rate_per_hour: self.timing.later_rate_per_hour,
+            later_delay_s: self.timing.later_delay_s as u32,
+            is_predicted: self.is_predicted,
+            tiles: region.map_or_else(Vec::new, |region| encode_region(region)),
+            area: self.area,
+        }
+    }
+
+    /// Returns `None` if a number of `encoded` is out of range.
+    pub fn decode(encoded: &EncodedTarget) -> Option<Self> {
+        Some(Self {
+            area: encoded.area,
+            region: (!encoded.tiles.is_empty()).then(|| Arc::new(decode_region(&encoded.tiles))),
+            kinds: KindSet::ALL,
+            timing: EntryTiming::parse(encoded)?,
+            is_predicted: encoded.is_predicted,
+        })
     }
 }
 
-/// Encodes the weightiest `targets` that fit in `budget_bytes`, and always the first, with the levels held in them.
+/// Returns the first `max_count` tiles of `targets`, as targets that each have at least one.
+pub fn limit_tiles(
+    targets: impl Iterator<Item = Target>,
+    fleet: &Fleet,
+    max_count: usize,
+) -> impl Iterator<Item = (Target, Arc<Region>)> {
+    let mut remaining_count = max_count;
+    targets.filter_map(move |mut target| {
+        let mut region = (remaining_count > 0).then(|| target.get_region(fleet))??.clone();
+        if region.tiles.len() > remaining_count {
+            let tiles = region.tiles.iter().take(remaining_count).map(|(tile, mask)| (*tile, *mask)).collect();
+            region = Arc::new(Region { tiles });
+            target.region = Some(region.clone());
+        }
+        remaining_count -= region.tiles.len();
+        (!region.tiles.is_empty()).then_some((target, region))
+    })
+}
+
+/// What a forecast says of one tile.
+#[derive(Clone, Default)]
+struct TileDescription {
+    /// The cells of each target, with the kinds that it needs.
+    needs: SmallVec<[(CellMask, KindSet); 1]>,
+    block: Vec<u8>,
+}
+
+impl TileDescription {
+    fn count_bytes(&self) -> usize {
+        if self.block.is_empty() { 0 } else { BLOCK_OVERHEAD_BYTES + self.block.len() }
+    }
+
+    /// An encoded target has no kinds. Instead, a cell counts as holding the highest level of each kind that is not needed.
+    fn encode_levels(&mut self, levels_by_kind: &mut [TileLevels]) {
+        let cells = self.needs.iter().fold(CellMask::default(), |cells, (mask, _)| cells | *mask);
+        for (kind_index, levels) in levels_by_kind.iter_mut().enumerate() {
+            let needs = self.needs.iter().filter(|(_, kinds)| kinds.contains_index(kind_index));
+            let needed = needs.fold(CellMask::default(), |needed, (mask, _)| needed | *mask);
+            if needed != cells {
+                let excluded = cells.iter().filter(|offset| !needed.contains(*offset));
+                excluded.for_each(|offset| levels[usize::from(offset)] = u8::MAX);
+            }
+        }
+        self.block = encode_block(levels_by_kind, &cells);
+    }
+}
+
+/// Encodes the first `targets` that fit in `budget_bytes`, with the levels held in them. The first target may exceed the
+/// budget, and is cut off at [`MAX_FORECAST_BYTES`].
 pub fn build_forecast(
     targets: &[Target],
     index: &TileIndex,
@@ -62,191 +139,128 @@ pub fn build_forecast(
     now: Timestamp,
 ) -> Forecast {
     let scale = LevelScale::new(fleet, now);
-    let mut forecast = Forecast::default();
+    let mut levels_by_kind = vec![[0; TILE_CELL_COUNT]; fleet.model.kinds.len()];
+    let mut descriptions: BTreeMap<Tile, TileDescription> = BTreeMap::new();
+    let mut encoded_targets = Vec::new();
     let mut total_bytes = 0;
-    let mut described: BTreeMap<Tile, CellMask> = BTreeMap::new();
-    for target in targets {
-        let mut encoded = EncodedTarget {
-            probability: target.timing.probability,
-            delay_s: target.timing.delay_s as u32,
-            later_rate_per_hour: target.timing.later_rate_per_hour,
-            later_delay_s: target.timing.later_delay_s as u32,
-            is_predicted: target.is_predicted,
-            tiles: Vec::new(),
-            area: target.area,
-        };
-        let mut holdings = Vec::new();
-        for (tile, mask) in target.iter_tiles(fleet).take(MAX_TILE_COUNT) {
-            let known = described.entry(*tile).or_default();
-            let new_cells = CellMask(std::array::from_fn(|word| mask.0[word] & !known.0[word]));
-            *known = CellMask(std::array::from_fn(|word| mask.0[word] | known.0[word]));
-            let cells = EncodedTile::new(*tile, mask);
-            let levels = encode_levels(*tile, &new_cells, index, fleet, &scale);
-            total_bytes += cells.encoded_len() + levels.iter().map(Message::encoded_len).sum::<usize>();
+    for (target, region) in limit_tiles(targets.iter().cloned(), fleet, MAX_TILE_COUNT) {
+        let mut encoded = target.encode(fleet);
+        let tiles = std::mem::take(&mut encoded.tiles);
+        total_bytes += prost::encoding::message::encoded_len(1, &encoded);
+        let mut changes = Vec::new();
+        for (tile, mask) in &region.tiles {
+            let mut description = descriptions.get(tile).cloned().unwrap_or_default();
+            total_bytes -= description.count_bytes();
+            description.needs.push((*mask, target.kinds));
+            levels_by_kind.as_flattened_mut().fill(0);
+            raise_levels(&mut levels_by_kind, *tile, index, &scale);
+            description.encode_levels(&mut levels_by_kind);
+            total_bytes += description.count_bytes();
+            total_bytes += tiles.get(changes.len()).map_or(0, |cells| prost::encoding::message::encoded_len(3, cells));
             if total_bytes > MAX_FORECAST_BYTES {
                 break;
             }
-            encoded.tiles.push(cells);
-            holdings.extend(levels);
+            changes.push((*tile, description));
         }
-        if total_bytes > budget_bytes && !forecast.targets.is_empty() {
+        if total_bytes > budget_bytes.min(MAX_FORECAST_BYTES) && !encoded_targets.is_empty() {
             break;
         }
-        forecast.targets.push(encoded);
-        forecast.holdings.append(&mut holdings);
+        encoded.tiles = tiles.into_iter().take(changes.len()).collect();
+        encoded_targets.push(encoded);
+        descriptions.extend(changes);
     }
-    forecast
+    let blocks = descriptions.into_iter().map(|(tile, description)| (tile, description.block));
+    Forecast { targets: encoded_targets, holdings: encode_holdings(blocks) }
 }
 
-/// Returns the value of everything that `index` has in a region.
-pub fn compute_region_value(
-    tiles: impl Iterator<Item = (Tile, CellMask)>,
-    index: &TileIndex,
-    fleet: &Fleet,
-    now: Timestamp,
-) -> f32 {
+/// Returns the value of everything that `index` has in `region`.
+pub fn compute_region_value(region: &Region, index: &TileIndex, fleet: &Fleet, now: Timestamp) -> f32 {
     let scale = LevelScale::new(fleet, now);
     let values = get_level_values();
-    tiles
-        .flat_map(|(tile, mask)| encode_levels(tile, &mask, index, fleet, &scale))
-        .map(|held| {
-            fleet.model.kinds[held.kind as usize].weight as f32
-                * held.levels.iter().map(|level| values[usize::from(*level)]).sum::<f32>()
-        })
-        .sum()
-}
-
-fn encode_levels(tile: Tile, mask: &CellMask, index: &TileIndex, fleet: &Fleet, scale: &LevelScale) -> Vec<HeldLevels> {
-    if index.get_candidates(tile).is_empty() {
-        return Vec::new();
-    }
-    let mut levels_by_kind = vec![[0; TILE_CELL_COUNT]; fleet.model.kinds.len()];
-    raise_levels(&mut levels_by_kind, tile, index, scale);
-    encode_held_levels(&levels_by_kind, tile, mask)
-}
-
-/// Raises each cell of `tile` to the level of the best item that `index` has there.
-pub fn raise_levels(levels_by_kind: &mut [[u8; TILE_CELL_COUNT]], tile: Tile, index: &TileIndex, scale: &LevelScale) {
-    for candidate in index.get_candidates(tile) {
-        let levels = &mut levels_by_kind[candidate.kind_index()];
-        let level = scale.to_level(candidate.kind_index(), candidate.key);
-        for &offset in candidate.get_offsets(tile).iter() {
-            levels[usize::from(offset)] = level.max(levels[usize::from(offset)]);
+    let mut value = 0.0;
+    for (tile, mask) in &region.tiles {
+        let mut levels_by_kind = vec![[0; TILE_CELL_COUNT]; fleet.model.kinds.len()];
+        raise_levels(&mut levels_by_kind, *tile, index, &scale);
+        for (kind, levels) in fleet.model.kinds.iter().zip(&levels_by_kind) {
+            let held = mask.select_nonzero(levels).iter().map(|offset| levels[usize::from(offset)]);
+            value += kind.weight as f32 * held.map(|level| values[usize::from(level)]).sum::<f32>();
         }
     }
+    value
 }
 
-/// Encodes the levels of the cells of `mask` that are not zero.
-pub fn encode_held_levels(levels_by_kind: &[[u8; TILE_CELL_COUNT]], tile: Tile, mask: &CellMask) -> Vec<HeldLevels> {
-    (0..)
-        .zip(levels_by_kind)
-        .map(|(kind, levels)| (kind, mask.select_nonzero(levels), levels))
-        .filter(|(_, cells, _)| *cells != CellMask::default())
-        .map(|(kind, cells, levels)| HeldLevels {
-            cells: EncodedTile::new(tile, &cells),
-            kind,
-            levels: cells.gather_values(levels).into(),
-        })
-        .collect()
-}
-
-/// The masks and weights of the demand in each tile.
-pub type TileWeights = BTreeMap<Tile, Vec<(CellMask, f32)>>;
-
-/// A robot's forecast, ordered by tile.
+/// A robot's forecast, as its receiver reads it.
 #[derive(Default)]
 pub struct RobotDemand {
-    /// By target.
-    timings: Vec<EntryTiming>,
-    predicted_flags: Vec<bool>,
-    /// Each with the index of its target.
-    tiles: Vec<(Tile, usize, CellMask)>,
-    holdings: Vec<HeldLevels>,
-    scale: LevelScale,
+    /// Each with its cells.
+    targets: Vec<(Target, Arc<Region>)>,
+    /// Each tile of each target, with the target's index, by tile. Placement does not need it.
+    tiles: OnceLock<Vec<(Tile, usize)>>,
+    holdings: Holdings,
 }
 
 impl RobotDemand {
     pub fn new(demand: &Demand, fleet: &Fleet) -> Self {
-        let Forecast { targets, mut holdings } = Forecast::decode(demand.forecast.clone()).unwrap_or_default();
-        holdings.retain(|held| (held.kind as usize) < fleet.model.kinds.len());
-        holdings.sort_by_cached_key(|held| held.cells.get_tile());
-        Self { holdings, scale: LevelScale::new(fleet, demand.issued_at), ..Self::from_targets(targets) }
+        let Forecast { targets, holdings } = Forecast::decode(demand.forecast.clone()).unwrap_or_default();
+        Self {
+            targets: limit_tiles(targets.iter().filter_map(Target::decode), fleet, MAX_TILE_COUNT).collect(),
+            tiles: OnceLock::new(),
+            holdings: Holdings::new(holdings, LevelScale::new(fleet, demand.issued_at)),
+        }
     }
 
-    /// Returns the demand of a robot that holds nothing.
-    pub fn from_targets(mut targets: Vec<EncodedTarget>) -> Self {
-        targets.retain(|target| EntryTiming::parse(target).is_some());
-        let tiles = targets.iter().enumerate().flat_map(|(index, target)| {
-            target.tiles.iter().map(EncodedTile::to_mask).map(move |(tile, mask)| (tile, index, mask))
-        });
-        let mut tiles: Vec<_> = tiles.take(MAX_TILE_COUNT).collect();
-        tiles.sort_by_key(|(tile, ..)| *tile);
-        let timings = targets.iter().filter_map(EntryTiming::parse).collect();
-        let predicted_flags = targets.iter().map(|target| target.is_predicted).collect();
-        Self { timings, predicted_flags, tiles, ..Self::default() }
+    /// Returns each target with its cells.
+    pub fn targets(&self) -> &[(Target, Arc<Region>)] {
+        &self.targets
+    }
+
+    pub fn holdings(&self) -> &Holdings {
+        &self.holdings
+    }
+
+    fn get_tiles(&self) -> &[(Tile, usize)] {
+        self.tiles.get_or_init(|| {
+            let mut tiles = Vec::new();
+            for (index, (_, region)) in self.targets.iter().enumerate() {
+                tiles.extend(region.tiles.keys().map(|tile| (*tile, index)));
+            }
+            tiles.sort_unstable();
+            tiles
+        })
     }
 
     pub fn iter_tiles(&self) -> impl Iterator<Item = Tile> {
-        self.tiles.chunk_by(|left, right| left.0 == right.0).map(|entries| entries[0].0)
+        self.get_tiles().chunk_by(|left, right| left.0 == right.0).map(|entries| entries[0].0)
     }
 
-    pub fn get_timings(&self) -> &[EntryTiming] {
-        &self.timings
-    }
-
-    pub fn is_predicted(&self, target_index: usize) -> bool {
-        self.predicted_flags[target_index]
-    }
-
-    /// Returns the cells of each target in each tile, with the index of the target.
-    pub fn iter_masks(&self) -> impl Iterator<Item = (Tile, usize, &CellMask)> {
-        self.tiles.iter().map(|(tile, target_index, mask)| (*tile, *target_index, mask))
-    }
-
-    fn iter_tile_masks(&self, tile: Tile) -> impl Iterator<Item = (usize, &CellMask)> {
-        let entries = self.tiles[self.tiles.partition_point(|entry| entry.0 < tile)..].iter();
-        entries.take_while(move |entry| entry.0 == tile).map(|(_, target_index, mask)| (*target_index, mask))
+    fn iter_tile_targets(&self, tile: Tile) -> impl Iterator<Item = &(Target, Arc<Region>)> {
+        let tiles = self.get_tiles();
+        let entries = tiles[tiles.partition_point(|entry| entry.0 < tile)..].iter();
+        entries.take_while(move |entry| entry.0 == tile).map(|(_, index)| &self.targets[*index])
     }
 
     pub fn contains_tile(&self, tile: Tile) -> bool {
-        self.iter_tile_masks(tile).next().is_some()
+        self.iter_tile_targets(tile).next().is_some()
     }
 
     /// Returns whether every target that `item` may cover is only predicted.
     pub fn is_speculative(&self, item: &Item) -> bool {
-        let mut masks = item.cells.iter_tiles().flat_map(|(tile, _)| self.iter_tile_masks(tile));
-        masks.all(|(target_index, _)| self.is_predicted(target_index))
+        let mut targets = item.cells.iter_tiles().flat_map(|(tile, _)| self.iter_tile_targets(tile));
+        targets.all(|(target, _)| target.is_predicted)
     }
 
     /// Returns the cells of each target in `tile`, with its weight for a delivery `elapsed_s` after the forecast.
     pub fn iter_weights(&self, tile: Tile, elapsed_s: f32) -> impl Iterator<Item = (CellMask, f32)> {
-        self.iter_tile_masks(tile)
-            .map(move |(index, mask)| (*mask, self.timings[index].compute_weight(elapsed_s, PASS_RESUPPLY_S)))
-    }
-
-    fn iter_holdings(&self, tile: Tile) -> impl Iterator<Item = &HeldLevels> {
-        let rest = &self.holdings[self.holdings.partition_point(|held| held.cells.get_tile() < tile)..];
-        rest.iter().take_while(move |held| held.cells.get_tile() == tile)
-    }
-
-    /// Writes into `levels`, on `scale`, what the robot holds of one kind in `tile`.
-    pub fn read_levels(&self, tile: Tile, kind_index: usize, scale: &LevelScale, levels: &mut [u8; TILE_CELL_COUNT]) {
-        for held in self.iter_holdings(tile).filter(|held| held.kind as usize == kind_index) {
-            let mut held_levels = held.levels.iter();
-            held.cells.to_mask().1.iter().for_each(|offset| {
-                let key = held_levels.next().map(|level| self.scale.to_key(kind_index, *level));
-                levels[usize::from(offset)] = key.map_or(0, |key| scale.to_level(kind_index, key));
-            });
-        }
+        self.iter_tile_targets(tile).map(move |(target, region)| {
+            (region.tiles[&tile], target.timing.compute_weight(elapsed_s, PASS_RESUPPLY_S))
+        })
     }
 
     /// Adds `weights`, and the levels that the robot holds in `tile`, to `need`.
     pub fn describe_need(&self, need: &mut TileNeed, tile: Tile, weights: impl Iterator<Item = (CellMask, f32)>) {
         weights.for_each(|(mask, weight)| need.add_demand(&mask, weight));
         if need.has_demand {
-            for held in self.iter_holdings(tile) {
-                need.add_held_levels(held.kind as usize, &held.cells.to_mask().1, &held.levels, &self.scale);
-            }
+            self.holdings.raise_levels(&mut need.levels, tile, &need.scale);
         }
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! Predicted targets may be left out. Declared ones come first, and may exceed the usual size of a forecast. If they
 //! exceed the hard limit too, each large one is cut to a window of its tiles, and the windows move on every two cycles:
-//! long enough for a station to stage a window's observations and for a satellite to deliver them.
+//! long enough for a station to stage a window's observations and for a satellite to deliver them. The weightiest
+//! target is cut only if it needs over a quarter of the limit, so that later intents never crowd out the next one.
 
 use std::sync::Arc;
 
@@ -14,9 +15,10 @@ use prost::Message as _;
 
 use super::demand::{MAX_FORECAST_BYTES, MAX_TILE_COUNT, Target, build_forecast};
 use super::index::TileIndex;
-use super::kind_filter::exclude_kinds;
 
 const WINDOW_CYCLES: i64 = 2;
+/// The weightiest target gets an equal share of the limits, and at least this fraction.
+const MAX_FIRST_DIVISOR: usize = 4;
 
 #[derive(Clone, Copy)]
 pub struct ForecastLimits {
@@ -34,44 +36,46 @@ pub fn fit_forecast(
     limits: ForecastLimits,
     now: Timestamp,
 ) -> Forecast {
-    let encode_targets = |targets: &[Target], budget_bytes| {
-        let mut forecast = build_forecast(targets, index, fleet, budget_bytes, now);
-        let included_bytes = forecast.encoded_len();
-        exclude_kinds(&mut forecast, targets, fleet);
-        (forecast, included_bytes)
-    };
-    let is_acceptable = |forecast: &Forecast, required: &[Target]| {
-        forecast.encoded_len() <= limits.max_bytes.min(MAX_FORECAST_BYTES) && is_complete(forecast, required, fleet)
-    };
-    let (forecast, _) = encode_targets(targets, limits.usual_bytes);
-    let last_declared = targets.iter().rposition(|target| !target.is_predicted);
-    if last_declared.is_none_or(|last_index| is_acceptable(&forecast, &targets[..=last_index])) {
+    let max_bytes = limits.max_bytes.min(MAX_FORECAST_BYTES);
+    let encode_targets = |targets: &[Target], budget_bytes| build_forecast(targets, index, fleet, budget_bytes, now);
+    let forecast = encode_targets(targets, limits.usual_bytes);
+    if forecast.encoded_len() <= max_bytes && is_complete(&forecast, targets, fleet) {
         return forecast;
     }
-    let iter_declared = || targets.iter().filter(|target| !target.is_predicted);
-    let mut window_tile_count = MAX_TILE_COUNT;
-    loop {
-        let mut fitted: Vec<_> =
-            iter_declared().map(|target| cut_window(target, fleet, window_tile_count, now)).collect();
-        let (declared, included_bytes) = encode_targets(&fitted, MAX_FORECAST_BYTES);
-        if window_tile_count == 1 || is_acceptable(&declared, &fitted) {
-            fitted.extend(targets.iter().filter(|target| target.is_predicted).cloned());
-            return encode_targets(&fitted, (included_bytes + limits.usual_bytes / 2).min(MAX_FORECAST_BYTES)).0;
+    // Appends `added` with the largest windows at which everything fits, and returns the size of the forecast.
+    let add_windows = |fitted: &mut Vec<Target>, added: &[&Target], mut tile_count: usize, max_bytes: usize| {
+        let first_index = fitted.len();
+        loop {
+            fitted.extend(added.iter().map(|target| cut_window(target, fleet, tile_count, now)));
+            let forecast = encode_targets(fitted, max_bytes);
+            if tile_count == 1 || (forecast.encoded_len() <= max_bytes && is_complete(&forecast, fitted, fleet)) {
+                return forecast.encoded_len();
+            }
+            let largest_count = fitted.drain(first_index..).map(|target| count_tiles(&target, fleet)).max();
+            tile_count = (largest_count.unwrap_or(0) / 2).max(1);
         }
-        let largest_tile_count = fitted.iter().map(|target| count_tiles(target, fleet)).max().unwrap_or(0);
-        window_tile_count = (largest_tile_count / 2).max(1);
-    }
+    };
+    let mut ordered = Vec::from_iter(targets);
+    ordered.sort_by_key(|target| target.is_predicted);
+    let Some((first, others)) = ordered.split_first() else { return forecast };
+    let (declared, predicted) = others.split_at(others.partition_point(|target| !target.is_predicted));
+    let divisor = MAX_FIRST_DIVISOR.min(1 + declared.len());
+    let mut fitted = Vec::new();
+    add_windows(&mut fitted, &[first], MAX_TILE_COUNT / divisor, max_bytes / divisor);
+    let required_bytes = add_windows(&mut fitted, declared, MAX_TILE_COUNT, max_bytes);
+    fitted.extend(predicted.iter().copied().cloned());
+    encode_targets(&fitted, (required_bytes + limits.usual_bytes / 2).min(max_bytes))
 }
 
 fn count_tiles(target: &Target, fleet: &Fleet) -> usize {
     target.get_region(fleet).map_or(0, |region| region.tiles.len())
 }
 
-/// Returns whether `forecast` starts with all tiles of all `targets`, and a receiver reads that many.
+/// Returns whether `forecast` has every tile of the declared ones among `targets`.
 fn is_complete(forecast: &Forecast, targets: &[Target], fleet: &Fleet) -> bool {
-    let expected_count: usize = targets.iter().map(|target| count_tiles(target, fleet)).sum();
-    let encoded_count: usize = forecast.targets.iter().take(targets.len()).map(|target| target.tiles.len()).sum();
-    encoded_count == expected_count && encoded_count <= MAX_TILE_COUNT
+    let expected = targets.iter().filter(|target| !target.is_predicted).map(|target| count_tiles(target, fleet));
+    let encoded = forecast.targets.iter().filter(|target| !target.is_predicted).map(|target| target.tiles.len());
+    encoded.sum::<usize>() == expected.sum::<usize>()
 }
 
 /// Returns `target` with at most `tile_count` of its tiles. Successive windows cover all of them.

@@ -20,9 +20,10 @@ pub fn get_level_values() -> &'static [f32; 256] {
     &LEVEL_VALUES
 }
 
-/// Returns the time-invariant key `log2(importance) + time / half_life`, in steps.
-pub fn compute_key(fleet: &Fleet, kind: &Kind, importance: f32, time: Timestamp) -> i32 {
-    let half_lives = time.saturating_sub(fleet.created_at) as f64 / 1000.0 / kind.half_life_s;
+/// Returns the time-invariant key `log2(importance) + time / half_life`, in steps. Time counts from `origin`, which is
+/// [`Fleet::created_at`].
+pub fn compute_key(origin: Timestamp, kind: &Kind, importance: f32, time: Timestamp) -> i32 {
+    let half_lives = time.saturating_sub(origin) as f64 / 1000.0 / kind.half_life_s;
     ((f64::from(importance.log2()) + half_lives) * STEPS_PER_HALF_LIFE).floor() as i32
 }
 
@@ -34,14 +35,15 @@ pub struct LevelScale {
 
 impl LevelScale {
     pub fn new(fleet: &Fleet, now: Timestamp) -> Self {
-        Self { top_keys: fleet.model.kinds.iter().map(|kind| compute_key(fleet, kind, 1.0, now)).collect() }
+        Self { top_keys: fleet.model.kinds.iter().map(|kind| compute_key(fleet.created_at, kind, 1.0, now)).collect() }
     }
 
     pub fn to_level(&self, kind_index: usize, key: i32) -> u8 {
         (i64::from(key) - i64::from(self.top_keys[kind_index]) + 255).clamp(1, 255) as u8
     }
 
-    pub fn to_key(&self, kind_index: usize, level: u8) -> i32 {
-        self.top_keys[kind_index].saturating_sub(255 - i32::from(level))
+    /// Returns by how many levels a value of one kind is lower on `other`, or `None` if a scale lacks the kind.
+    pub fn count_steps_to(&self, other: &Self, kind_index: usize) -> Option<i32> {
+        Some(other.top_keys.get(kind_index)?.saturating_sub(*self.top_keys.get(kind_index)?).clamp(-255, 255))
     }
 }

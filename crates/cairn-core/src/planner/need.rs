@@ -40,17 +40,6 @@ impl TileNeed {
         }
     }
 
-    /// Notes that the receiver holds `levels`, on `scale`, in the cells of `mask`. Call it only if `has_demand`.
-    pub fn add_held_levels(&mut self, kind_index: usize, mask: &CellMask, levels: &[u8], scale: &LevelScale) {
-        let Some(own_levels) = self.levels.get_mut(kind_index) else { return };
-        let mut levels = levels.iter();
-        mask.iter().for_each(|offset| {
-            let level =
-                levels.next().map_or(0, |level| self.scale.to_level(kind_index, scale.to_key(kind_index, *level)));
-            own_levels[usize::from(offset)] = level.max(own_levels[usize::from(offset)]);
-        });
-    }
-
     /// Notes that the receiver holds or will get `candidate`, if that matters and `is_held` returns true.
     pub fn add_held_item(&mut self, tile: Tile, candidate: &Candidate, is_held: impl FnOnce() -> bool) {
         let level = self.scale.to_level(candidate.kind_index(), candidate.key);

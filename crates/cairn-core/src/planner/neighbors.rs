@@ -4,18 +4,16 @@
 //! demand to its weightiest targets, counts its own cache as delivered, and sends the result to the neighbours. They
 //! upload what it still lacks, and the satellite passes that on in the same pass. No station takes part.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use cairn_model::Timestamp;
 use cairn_model::fleet::Fleet;
-use cairn_model::grid::{CellMask, TILE_CELL_COUNT, Tile};
-use cairn_model::record_body::{Demand, EncodedTarget, EncodedTile, Forecast};
+use cairn_model::grid::{Region, TILE_CELL_COUNT, Tile};
+use cairn_model::record_body::{Demand, Forecast};
 use prost::Message as _;
 
-use super::demand::{RobotDemand, encode_held_levels, raise_levels};
+use super::demand::{RobotDemand, limit_tiles};
+use super::holdings::{encode_block, encode_holdings, raise_levels};
 use super::index::TileIndex;
 use super::level::LevelScale;
-use super::timing::{EntryTiming, PASS_RESUPPLY_S};
 
 /// Further targets gain nothing measurable: see journal/neighbor-copies.md.
 const MAX_TARGET_COUNT: usize = 4;
@@ -26,7 +24,7 @@ pub const MAX_NEIGHBOR_COUNT: usize = 8;
 
 /// What one robot lacks beyond the cache of the satellite above it.
 pub struct UnmetDemand {
-    tiles: BTreeSet<Tile>,
+    tiles: Vec<Tile>,
     demand: Demand,
 }
 
@@ -39,37 +37,29 @@ impl UnmetDemand {
         fleet: &Fleet,
         now: Timestamp,
     ) -> Option<Self> {
-        let mut targets = demand.decode_targets();
-        let get_weight = |target: &EncodedTarget| {
-            EntryTiming::parse(target).map_or(0.0, |timing| timing.compute_weight(0.0, PASS_RESUPPLY_S))
-        };
-        targets.sort_by(|left, right| get_weight(right).total_cmp(&get_weight(left)));
-        targets.truncate(MAX_TARGET_COUNT);
-        let mut masks = BTreeMap::<Tile, CellMask>::new();
-        let mut remaining_count = MAX_TILE_COUNT;
-        for target in &mut targets {
-            target.tiles.truncate(remaining_count);
-            remaining_count -= target.tiles.len();
-            for (tile, mask) in target.tiles.iter().map(EncodedTile::to_mask) {
-                masks.entry(tile).or_default().0.iter_mut().zip(mask.0).for_each(|(word, other)| *word |= other);
-            }
+        let mut weightiest = Vec::from_iter(forecast.targets().iter().map(|(target, _)| target));
+        weightiest.sort_by(|left, right| right.compute_weight().total_cmp(&left.compute_weight()));
+        let mut targets = Vec::new();
+        let mut cells = Region::default();
+        for (target, region) in
+            limit_tiles(weightiest.into_iter().take(MAX_TARGET_COUNT).cloned(), fleet, MAX_TILE_COUNT)
+        {
+            targets.push(target.encode(fleet));
+            cells.insert_all(&region);
         }
-        if masks.is_empty() || !demand.min_score.is_finite() {
+        if targets.is_empty() || !demand.min_score.is_finite() {
             return None;
         }
         let scale = LevelScale::new(fleet, now);
-        let mut holdings = Vec::new();
-        for (&tile, mask) in &masks {
+        let holdings = encode_holdings(cells.tiles.iter().map(|(&tile, mask)| {
             let mut levels_by_kind = vec![[0; TILE_CELL_COUNT]; fleet.model.kinds.len()];
-            for (kind_index, levels) in levels_by_kind.iter_mut().enumerate() {
-                forecast.read_levels(tile, kind_index, &scale, levels);
-            }
+            forecast.holdings().raise_levels(&mut levels_by_kind, tile, &scale);
             raise_levels(&mut levels_by_kind, tile, cache, &scale);
-            holdings.extend(encode_held_levels(&levels_by_kind, tile, mask));
-        }
+            (tile, encode_block(&levels_by_kind, mask))
+        }));
         let forecast = Forecast { targets, holdings }.encode_to_vec().into();
         let demand = Demand { issued_at: now, min_score: demand.min_score, forecast, ..Demand::default() };
-        Some(Self { tiles: masks.into_keys().collect(), demand })
+        Some(Self { tiles: cells.tiles.into_keys().collect(), demand })
     }
 
     pub fn get_demand(&self) -> &Demand {

@@ -1,12 +1,17 @@
 //! What each held item is worth keeping: its gain over the items that are better per byte, under the known demand.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use cairn_model::alias::{Alias, AliasSet};
-use cairn_model::grid::{CellMask, Position, Tile};
+use cairn_model::fleet::Fleet;
+use cairn_model::grid::{CellMask, Position, Region, Tile};
 use cairn_model::item::Item;
-use cairn_model::record_body::Demand;
+use cairn_model::record_body::{Demand, Forecast};
+use prost::Message as _;
 use rustc_hash::FxHashMap;
 
-use super::demand::{RobotDemand, TileWeights};
+use super::demand::Target;
 use super::index::{TileIndex, iter_tiles};
 use super::need::TileNeed;
 use super::selection::{HeldItems, SelectionBuilder};
@@ -18,6 +23,9 @@ const UNFORECAST_WEIGHT: f32 = 0.0001;
 const JOB_TILE_COUNT: usize = 16;
 
 pub type Gains = FxHashMap<Alias, f32>;
+
+/// The masks and weights of the demand in each tile.
+type TileWeights = FxHashMap<Tile, Vec<(CellMask, f32)>>;
 
 /// Adds the rest of the fleet's demand for `tile`, which is near `position`: `weight` inside named areas, and the
 /// background share elsewhere.
@@ -35,27 +43,48 @@ pub fn add_prior_demand(context: &Context, need: &mut TileNeed, tile: Tile, posi
 
 /// The demand under which a node values what it holds.
 pub struct KnownDemand {
-    weights: TileWeights,
+    /// The weight of each named area, by index.
+    areas: BTreeMap<u32, f32>,
+    regions: Vec<(Arc<Region>, f32)>,
     /// Whether ground that no forecast names counts for more inside named areas.
     prefers_named_areas: bool,
 }
 
 impl KnownDemand {
     /// Returns a robot's own demand.
-    pub fn for_robot(weights: TileWeights) -> Self {
-        Self { weights, prefers_named_areas: true }
+    pub fn for_robot(targets: Vec<Target>) -> Self {
+        Self { prefers_named_areas: true, ..Self::from_targets(targets.into_iter()) }
     }
 
     /// Returns the sum of the robots' `demands`.
     pub fn for_fleet<'a>(demands: impl Iterator<Item = &'a Demand>) -> Self {
-        let mut weights = TileWeights::new();
-        for demand in demands {
-            let forecast = RobotDemand::from_targets(demand.decode_targets());
-            for tile in forecast.iter_tiles() {
-                weights.entry(tile).or_default().extend(forecast.iter_weights(tile, 0.0));
+        let targets = demands.flat_map(|demand| Forecast::decode(demand.forecast.clone()).unwrap_or_default().targets);
+        Self::from_targets(targets.filter_map(|target| Target::decode(&target)))
+    }
+
+    fn from_targets(targets: impl Iterator<Item = Target>) -> Self {
+        let mut demand = Self { areas: BTreeMap::new(), regions: Vec::new(), prefers_named_areas: false };
+        for target in targets {
+            let weight = target.compute_weight();
+            match (target.region, target.area) {
+                (Some(region), _) => demand.regions.push((region, weight)),
+                (None, Some(index)) => *demand.areas.entry(index).or_default() += weight,
+                (None, None) => {}
             }
         }
-        Self { weights, prefers_named_areas: false }
+        demand
+    }
+
+    fn collect_tile_weights(&self, fleet: &Fleet) -> TileWeights {
+        let areas = self
+            .areas
+            .iter()
+            .filter_map(|(index, weight)| Some((fleet.areas.get(*index as usize)?.get_region(), *weight)));
+        let mut weights = TileWeights::default();
+        for (region, weight) in areas.chain(self.regions.iter().map(|(region, weight)| (region, *weight))) {
+            region.tiles.iter().for_each(|(tile, mask)| weights.entry(*tile).or_default().push((*mask, weight)));
+        }
+        weights
     }
 
     /// Returns the gains of the items in every tile that has a member of `cache`. An item that is absent adds nothing.
@@ -70,7 +99,8 @@ impl KnownDemand {
     }
 
     fn compute_gains(&self, context: &Context, index: &TileIndex, tiles: &[Tile]) -> Gains {
-        let parts = context.map_chunks(tiles, JOB_TILE_COUNT, |tiles| self.list_gains(context, index, tiles));
+        let weights = self.collect_tile_weights(context.fleet());
+        let parts = context.map_chunks(tiles, JOB_TILE_COUNT, |tiles| self.list_gains(context, index, &weights, tiles));
         let mut gains = Gains::default();
         gains.reserve(parts.iter().map(Vec::len).sum());
         parts.into_iter().flatten().for_each(|(alias, gain)| *gains.entry(alias).or_default() += gain);
@@ -78,7 +108,13 @@ impl KnownDemand {
     }
 
     /// An item that spans tiles has an entry for each.
-    fn list_gains(&self, context: &Context, index: &TileIndex, tiles: &[Tile]) -> Vec<(Alias, f32)> {
+    fn list_gains(
+        &self,
+        context: &Context,
+        index: &TileIndex,
+        weights: &TileWeights,
+        tiles: &[Tile],
+    ) -> Vec<(Alias, f32)> {
         let mut gains = Vec::new();
         for &tile in tiles {
             let mut builder = SelectionBuilder::for_receiver(&context.config, context.now, index, u64::MAX);
@@ -89,7 +125,7 @@ impl KnownDemand {
                 } else {
                     need.add_demand(&CellMask::FULL, UNFORECAST_WEIGHT);
                 }
-                self.weights.get(&tile).into_iter().flatten().for_each(|(mask, weight)| need.add_demand(mask, *weight));
+                weights.get(&tile).into_iter().flatten().for_each(|(mask, weight)| need.add_demand(mask, *weight));
             });
             gains.extend(builder.build().map(|selected| (selected.alias, selected.gain)));
         }

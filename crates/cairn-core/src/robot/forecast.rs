@@ -8,7 +8,7 @@ use super::requests::{build_header_interest, encode_payload_request, list_occupi
 use crate::context::Context;
 use crate::driver::{Intent, Leg};
 use crate::intents::Intents;
-use crate::planner::demand::{Target, TileWeights};
+use crate::planner::demand::Target;
 use crate::planner::fitting::{ForecastLimits, fit_forecast};
 use crate::planner::retention::KnownDemand;
 use crate::planner::score::get_reference_score;
@@ -91,12 +91,7 @@ fn discount_by_value(context: &Context, activity: &Activity, target: &mut Target
 
 /// Returns the demand under which this robot values its cache.
 pub fn collect_own_demand(services: &Services, intents: &Intents) -> KnownDemand {
-    let context = &services.context;
-    let mut weights = TileWeights::new();
-    for target in list_targets(services, intents, Downloads::Ample) {
-        target.add_weights(context.fleet(), target.compute_weight(), &mut weights);
-    }
-    KnownDemand::for_robot(weights)
+    KnownDemand::for_robot(list_targets(services, intents, Downloads::Ample))
 }
 
 /// Returns the demand to send to `peer`, and makes the exchange of headers follow it. The caller adds `min_score` and `open_streams`.

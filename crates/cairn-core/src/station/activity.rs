@@ -1,14 +1,15 @@
 //! What the stations tell each robot about the areas near it, learned from the fleet's demands and observations.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use cairn_model::Timestamp;
 use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::grid::Region;
-use cairn_model::record_body::{Activity, AreaActivity, Demand, EncodedTile, encode_region};
+use cairn_model::record_body::{Activity, AreaActivity, Demand, encode_region};
 
 use crate::planner::catalog::{AreaCatalog, is_learned_key};
-use crate::planner::demand::compute_region_value;
+use crate::planner::demand::{RobotDemand, compute_region_value};
 use crate::planner::prediction::{CANDIDATE_COUNT, average_weights};
 use crate::planner::strategy::get_strategy;
 use crate::services::Services;
@@ -53,19 +54,19 @@ impl ActivityPublisher {
         let mut regions = BTreeMap::new();
         for (_, demand) in &demands {
             demand.visited_areas.iter().for_each(|key| areas.entry(*key).or_default().visit_count += 1);
-            for target in demand.decode_targets() {
-                regions.extend(target.area.filter(|key| !regions.contains_key(key)).map(|key| (key, target.tiles)));
+            for (target, region) in RobotDemand::new(demand, context.fleet()).targets() {
+                if let Some(key) = target.area {
+                    regions.entry(key).or_insert_with(|| region.clone());
+                }
             }
         }
-        for (key, tiles) in regions.iter().filter(|(key, _)| is_learned_key(**key)) {
+        for (key, region) in regions.iter().filter(|(key, _)| is_learned_key(**key)) {
             if !self.catalog.refresh_area(*key, context.now) {
-                let region = Region { tiles: tiles.iter().map(EncodedTile::to_mask).collect() };
-                self.catalog.learn_reported_area(context.fleet(), *key, region, context.now);
+                self.catalog.learn_reported_area(context.fleet(), *key, Region::clone(region), context.now);
             }
         }
-        let compute_value = |(key, tiles): &(u32, Vec<EncodedTile>)| {
-            let masks = tiles.iter().map(EncodedTile::to_mask);
-            (*key, compute_region_value(masks, services.inventory.index(), context.fleet(), context.now))
+        let compute_value = |(key, region): &(u32, Arc<Region>)| {
+            (*key, compute_region_value(region, services.inventory.index(), context.fleet(), context.now))
         };
         let regions = Vec::from_iter(regions);
         let values =

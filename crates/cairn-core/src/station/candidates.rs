@@ -106,7 +106,7 @@ impl CandidateLoader {
         let may_have_value = |item: &Item| {
             let mut kinds = fleet.model.kinds.iter().enumerate();
             kinds.any(|(kind_index, kind)| {
-                scale.to_level(kind_index, compute_key(fleet, kind, 1.0, item.captured_at)) > 1
+                scale.to_level(kind_index, compute_key(fleet.created_at, kind, 1.0, item.captured_at)) > 1
             })
         };
         let mut valuable_streams = FxHashSet::default();

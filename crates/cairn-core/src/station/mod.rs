@@ -90,7 +90,8 @@ fn get_booking_subject(link: &Link) -> u64 {
 }
 
 /// Only stations on a terrestrial link hear of a report in time.
-fn publish_report(services: &mut Services, report: &HolderReport) {
+fn publish_report(services: &mut Services, report: Option<HolderReport>) {
+    let Some(report) = report else { return };
     let body = report.booking.encode_to_vec();
     if services.links.iter_peers(Role::Station).next().is_some() && body.len() <= MAX_REPORT_BYTES {
         services.publish_record(RecordKind::BOOKING, report.subject, &body);
@@ -130,7 +131,7 @@ impl Station {
     fn apply_booking(&mut self, services: &Services, record: &Record) {
         if is_holder_report(record.key) {
             let booking = Booking::decode(record.body()).unwrap_or_default();
-            return self.placement.apply_report(&booking, record.version as Timestamp, services.context.now);
+            return self.placement.apply_report(&booking, services.context.now);
         }
         self.bookings.insert(record);
         self.relay.apply_booking(&services.context, record);
@@ -174,10 +175,6 @@ impl Station {
     fn place_load(&mut self, services: &mut Services, load: Load) -> Vec<TransferCandidate> {
         let satellite = load.satellite;
         let now = services.context.now;
-        if load.eligible_at.is_none() {
-            let report = self.placement.report_inventory(satellite, services.links[satellite].holdings(), now);
-            publish_report(services, &report);
-        }
         let horizon =
             if has_live_remote_station(services, &self.backbone) { Horizon::NextStation } else { Horizon::NextSweep };
         let Services { context, inventory, records, links, .. } = services;
@@ -186,7 +183,7 @@ impl Station {
         if let Some(period_ms) = plan.period_ms {
             links[satellite].scheduler_mut().set_plan_period(period_ms);
         }
-        publish_report(services, &self.placement.report_load(satellite, &plan.holdings, now));
+        publish_report(services, self.placement.report_holdings(satellite, plan.holdings, now));
         plan.candidates
     }
 
@@ -218,8 +215,8 @@ impl Station {
         }
         let is_placing = get_strategy(services.context.config.policy).get_staging() == Staging::Placed;
         if is_placing && link.peer_role() == Role::Satellite && link.has_sent_payload() {
-            let report = self.placement.report_load(link.peer(), link.holdings(), services.context.now);
-            publish_report(services, &report);
+            let report = self.placement.report_holdings(link.peer(), link.holdings().clone(), services.context.now);
+            publish_report(services, report);
         }
         self.relay.remove_link(link.peer());
         self.loader.remove_link(link.peer());

@@ -15,24 +15,26 @@ use crate::link::candidate::TransferCandidate;
 use crate::link::connection::Link;
 use crate::planner::bookings::decode_aliases;
 use crate::planner::index::TileIndex;
-use crate::planner::placement::{Holders, LayerCache, LoadRequest, ScoredItem, list_passes, select_load};
+use crate::planner::placement::{Holders, HoldingsChange, LoadPlanner, LoadRequest, ScoredItem, list_passes};
 use crate::records::table::RecordTable;
 use crate::staging::Load;
 
 /// Set in the subject of a booking that reports a satellite's holdings.
 const REPORT_SUBJECT_BIT: u64 = 1 << 49;
+/// Reports take turns among this many subjects, so a station that is cut off for a few contacts still gets all of them.
+const REPORT_SUBJECT_COUNT: u64 = 32;
 
 /// The plan for a distant sweep stays until the volume that it covers has been sent.
 const DISTANT_PLAN_MS: i64 = 900_000;
 /// A satellite this near to its first robot relays fresh demands, so its plan stays only for `staging_replan_s`.
 const IMMINENT_MS: i64 = 240_000;
 
-/// Returns whether `key` is that of a [`HolderReport`]. Those are large and soon outdated, so no satellite carries them.
+/// Returns whether `key` is that of a [`HolderReport`]. Those are soon outdated, so no satellite carries them.
 pub fn is_holder_report(key: RecordKey) -> bool {
     key.kind == RecordKind::BOOKING && key.subject & REPORT_SUBJECT_BIT != 0
 }
 
-/// A booking to publish, which tells the other stations what a satellite holds.
+/// A booking to publish, which tells the other stations how a satellite's holdings have changed.
 pub struct HolderReport {
     pub subject: u64,
     pub booking: Booking,
@@ -67,45 +69,39 @@ pub struct PlacementView<'a> {
 #[derive(Default)]
 pub struct Placement {
     holders: Holders,
-    layers: LayerCache,
+    planner: LoadPlanner,
+    report_count: u64,
 }
 
-fn encode_aliases(aliases: &AliasSet) -> Option<Bytes> {
-    Some(aliases.to_encoded().encode_to_vec().into())
+fn encode_aliases(aliases: &AliasSet) -> Bytes {
+    aliases.to_encoded().encode_to_vec().into()
 }
 
 impl Placement {
-    /// Records the `inventory` that `satellite` has just stated.
-    pub fn report_inventory(&mut self, satellite: NodeId, inventory: &AliasSet, now: Timestamp) -> HolderReport {
-        self.holders.record_inventory(satellite, now, inventory.clone());
-        let booking =
-            Booking { carrier: satellite.0.into(), inventory: encode_aliases(inventory), ..Booking::default() };
-        HolderReport { subject: REPORT_SUBJECT_BIT | u64::from(satellite.0) << 32, booking }
-    }
-
     /// Records that `satellite` holds `holdings`, or will at the end of its contact with this station.
-    pub fn report_load(&mut self, satellite: NodeId, holdings: &AliasSet, now: Timestamp) -> HolderReport {
-        let load = self.holders.subtract_inventory(satellite, holdings);
-        self.holders.record_load(satellite, now, &load);
-        let booking = Booking { carrier: satellite.0.into(), load: encode_aliases(&load), ..Booking::default() };
-        HolderReport { subject: REPORT_SUBJECT_BIT | u64::from(satellite.0) << 32 | 1, booking }
+    pub fn report_holdings(&mut self, satellite: NodeId, holdings: AliasSet, now: Timestamp) -> Option<HolderReport> {
+        let HoldingsChange { added, removed } = self.holders.record_holdings(satellite, holdings, now);
+        if added.is_empty() && removed.is_empty() {
+            return None;
+        }
+        self.report_count += 1;
+        let (added, removed) = (encode_aliases(&added), encode_aliases(&removed));
+        let booking = Booking { carrier: satellite.0.into(), added, removed, ..Booking::default() };
+        Some(HolderReport { subject: REPORT_SUBJECT_BIT | (self.report_count % REPORT_SUBJECT_COUNT), booking })
     }
 
-    /// Applies another station's report, which it wrote at `written_at` by its own clock.
-    pub fn apply_report(&mut self, booking: &Booking, written_at: Timestamp, now: Timestamp) {
-        let satellite = NodeId(booking.carrier as u16);
-        let reported_at = written_at.min(now);
-        if let Some(inventory) = &booking.inventory {
-            self.holders.record_inventory(satellite, reported_at, decode_aliases(inventory));
-        }
-        if let Some(load) = &booking.load {
-            self.holders.record_load(satellite, reported_at, &decode_aliases(load));
-        }
+    pub fn apply_report(&mut self, booking: &Booking, now: Timestamp) {
+        let change =
+            HoldingsChange { added: decode_aliases(&booking.added), removed: decode_aliases(&booking.removed) };
+        self.holders.apply_change(NodeId(booking.carrier as u16), &change, now);
     }
 
     pub fn plan_link(&mut self, view: &PlacementView<'_>, link: &Link, load: Load) -> PlacementPlan {
         let PlacementView { context, index, records, horizon } = *view;
-        let Load { satellite, mut carried, mut budget_bytes, .. } = load;
+        let Load { satellite, mut carried, mut budget_bytes, eligible_at } = load;
+        if eligible_at.is_none() {
+            self.planner.start_contact(satellite);
+        }
         let passes = list_passes(&context.config, satellite, context.now);
         let horizon_end_at = context.now + compute_staging_horizon_ms(context, satellite);
         let mut plan = PlacementPlan::default();
@@ -123,7 +119,7 @@ impl Placement {
         let passes: Vec<_> =
             passes.into_iter().filter_map(|pass| Some((pass, records.get_demand(pass.robot)?))).collect();
         let request = LoadRequest { satellite, passes: &passes, carried: &carried, budget_bytes };
-        let selected = select_load(context, index, &self.holders, &mut self.layers, &request);
+        let selected = self.planner.select_load(context, index, &self.holders, &request);
         tracing::debug!(
             satellite = satellite.0,
             pass_count = passes.len(),
@@ -150,11 +146,11 @@ impl Placement {
     /// Forgets the satellites that have not been reported, and the tiles that have not been demanded, since `time`.
     pub fn remove_before(&mut self, time: Timestamp) {
         self.holders.remove_before(time);
-        self.layers.remove_before(time);
+        self.planner.remove_before(time);
     }
 
     /// Drops what was derived from the candidates, whose values a new manifest may have changed.
     pub fn clear_layers(&mut self) {
-        self.layers = LayerCache::default();
+        self.planner = LoadPlanner::default();
     }
 }

@@ -17,7 +17,7 @@ use crate::context::Context;
 use crate::planner::demand::{RobotDemand, Target, build_forecast};
 use crate::planner::index::TileIndex;
 use crate::planner::neighbors::UnmetDemand;
-use crate::planner::placement::{Holders, LayerCache, LoadRequest, list_passes, select_load};
+use crate::planner::placement::{Holders, LoadPlanner, LoadRequest, list_passes};
 use crate::planner::selection::{HeldItems, SelectionBuilder};
 use crate::planner::timing::EntryTiming;
 
@@ -68,12 +68,13 @@ fn create_demand(context: &Context, items: &[Arc<Item>], held: &[Arc<Item>]) -> 
 struct Station {
     context: Context,
     holders: Holders,
-    cache: LayerCache,
+    /// `None` if each plan is the first of its contact.
+    planner: Option<LoadPlanner>,
 }
 
 impl Station {
     fn new(contacts: &[(NodeId, NodeId, f64)]) -> Self {
-        Self { context: create_context(contacts), holders: Holders::default(), cache: LayerCache::default() }
+        Self { context: create_context(contacts), holders: Holders::default(), planner: None }
     }
 
     /// Returns the sequence numbers that it loads onto [`SATELLITE`], whose robots all have `demand`.
@@ -88,7 +89,12 @@ impl Station {
             list_passes(&self.context.config, SATELLITE, START).into_iter().map(|pass| (pass, demand)).collect();
         let request = LoadRequest { satellite: SATELLITE, passes: &passes, carried, budget_bytes };
         let index = TileIndex::from_items(items, self.context.fleet());
-        let load = select_load(&self.context, &index, &self.holders, &mut self.cache, &request);
+        let load = self.planner.as_mut().unwrap_or(&mut LoadPlanner::default()).select_load(
+            &self.context,
+            &index,
+            &self.holders,
+            &request,
+        );
         load.iter().map(|scored| scored.item.alias.sequence).collect()
     }
 }
@@ -102,6 +108,21 @@ fn load_for_a_pass_hours_ahead_omits_what_the_robot_or_the_satellite_has() {
     assert_eq!(station.select_sequences(&items, &demand, &AliasSet::new(), 1 << 30), [0, 1, 2]);
     let demand = create_demand(&station.context, &items, &items[..1]);
     assert_eq!(station.select_sequences(&items, &demand, &AliasSet::from_iter([items[2].alias]), 1 << 30), [1]);
+}
+
+#[test]
+fn later_plans_of_a_contact_follow_new_observations_demands_and_transfers() {
+    let mut station = Station { planner: Some(LoadPlanner::default()), ..Station::new(&[(SATELLITE, RECEIVER, 10.0)]) };
+    let items = create_scans(&[(0.0, 0.0, 0.4, 100), (150.0, 0.0, 0.3, 100), (9000.0, 0.0, 0.2, 100)]);
+    let demand = create_demand(&station.context, &items, &[]);
+    assert_eq!(station.select_sequences(&items[..1], &demand, &AliasSet::new(), 1 << 30), [0]);
+    assert_eq!(station.select_sequences(&items, &demand, &AliasSet::new(), 1 << 30), [0, 1, 2]);
+    let carried = AliasSet::from_iter([items[2].alias]);
+    assert_eq!(station.select_sequences(&items, &demand, &carried, 1 << 30), [0, 1]);
+    let demand = Demand { issued_at: START + 1, ..create_demand(&station.context, &items, &items[..1]) };
+    assert_eq!(station.select_sequences(&items, &demand, &carried, 1 << 30), [1]);
+    let withdrawn = Demand { issued_at: START + 2, ..Demand::default() };
+    assert_eq!(station.select_sequences(&items, &withdrawn, &carried, 1 << 30), [0_u32; 0]);
 }
 
 #[test]
@@ -128,7 +149,7 @@ fn another_holder_lowers_a_score_only_if_it_passes_before_the_entry() {
     for (other_pass_hours, expected) in [(5.0, [1, 2, 0]), (10.2, [1, 2, 0]), (20.0, [0, 1, 2])] {
         let mut station = Station::new(&[(SATELLITE, RECEIVER, 10.0), (OTHER_SATELLITE, RECEIVER, other_pass_hours)]);
         let demand = create_demand(&station.context, &items, &[]);
-        station.holders.record_inventory(OTHER_SATELLITE, START, AliasSet::from_iter([items[0].alias]));
+        station.holders.record_holdings(OTHER_SATELLITE, AliasSet::from_iter([items[0].alias]), START);
         assert_eq!(
             station.select_sequences(&items, &demand, &AliasSet::new(), 1 << 30),
             expected,
@@ -198,30 +219,28 @@ fn neighbor_is_asked_only_for_what_robot_and_satellite_both_lack() {
 proptest! {
     #![proptest_config(ProptestConfig { cases: 64, rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
-    /// Each report is a satellite, a time, whether it is an inventory, and the bits of its sequence numbers.
+    /// Each contact is a station, a satellite, and the bits of every third sequence number that the satellite holds.
+    /// Station 2 misses all reports, and then meets each satellite itself.
     #[test]
-    fn holders_match_the_latest_reports(reports in prop::collection::vec((0..3_u16, 0..20_i64, any::<bool>(), any::<u32>()), 1..30)) {
-        let mut holders = Holders::default();
-        // By satellite: the time of its latest report, its inventory and its load.
-        let mut expected: [Option<(i64, u32, u32)>; 3] = [None; 3];
-        for (satellite, time, is_inventory, bits) in reports {
-            let aliases: AliasSet = (0..32).filter(|sequence| bits >> sequence & 1 == 1).map(create_alias).collect();
-            let state = &mut expected[usize::from(satellite)];
-            let is_current = state.is_none_or(|(reported_at, ..)| reported_at <= time);
-            if is_inventory {
-                holders.record_inventory(NodeId(satellite), time, aliases);
-                *state = if is_current { Some((time, bits, 0)) } else { *state };
-            } else {
-                holders.record_load(NodeId(satellite), time, &aliases);
-                *state = state.map(|old| if is_current { (time, old.1, bits) } else { old });
-            }
+    fn holders_match_the_latest_contacts(contacts in prop::collection::vec((0..2_usize, 62..66_u16, any::<u32>()), 1..30)) {
+        let to_aliases = |bits: u32| AliasSet::from_iter((0..32).filter(|bit| bits >> bit & 1 == 1).map(|bit| create_alias(3 * bit)));
+        let mut stations: [Holders; 3] = Default::default();
+        for satellite in (0..66).map(NodeId) {
+            stations.iter_mut().for_each(|holders| _ = holders.record_holdings(satellite, to_aliases(0xFF), 0));
         }
-        holders.remove_before(10);
-        for sequence in 0..32 {
-            let holds_item = |satellite: &u16| {
-                expected[usize::from(*satellite)].is_some_and(|(time, inventory, load)| time >= 10 && (inventory | load) >> sequence & 1 == 1)
-            };
-            prop_assert_eq!(Vec::from_iter(holders.iter_holders(create_alias(sequence))), Vec::from_iter((0..3).filter(holds_item).map(NodeId)));
+        let mut expected = std::collections::BTreeMap::new();
+        for (station, satellite, bits) in contacts {
+            let change = stations[station].record_holdings(NodeId(satellite), to_aliases(bits), 1);
+            stations[1 - station].apply_change(NodeId(satellite), &change, 1);
+            expected.insert(NodeId(satellite), to_aliases(bits));
+        }
+        expected.iter().for_each(|(satellite, held)| _ = stations[2].record_holdings(*satellite, held.clone(), 1));
+        for mut holders in stations {
+            holders.remove_before(1);
+            for alias in (0..96).map(create_alias) {
+                let satellites = expected.iter().filter(|(_, held)| held.contains(alias)).map(|(satellite, _)| *satellite);
+                prop_assert_eq!(Vec::from_iter(holders.iter_holders(alias)), Vec::from_iter(satellites));
+            }
         }
     }
 }

@@ -151,7 +151,7 @@ fn collect_forecast_tiles(robot: &Harness) -> BTreeSet<Tile> {
     let messages = robot.sent.iter().map(|message| message.clone().into_bytes());
     let targets = messages.filter_map(|bytes| decode_forecast(ROBOT, &bytes)).next_back().unwrap();
     // A receiver reads no more than these.
-    targets.iter().flat_map(|(region, _)| region.tiles.keys()).take(MAX_TILE_COUNT).copied().collect()
+    targets.iter().flat_map(|target| &target.tiles).take(MAX_TILE_COUNT).map(|cells| cells.get_tile()).collect()
 }
 
 #[test]

@@ -9,6 +9,7 @@ use std::ops::Range;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::grid::Region;
 use cairn_model::item::ByteRange;
+use cairn_model::record_body::{EncodedTarget, decode_region};
 use cairn_model::storage::StorageClass;
 use cairn_model::transfer::TransferClass;
 use roaring::RoaringBitmap;
@@ -264,15 +265,20 @@ impl NodeRecorder {
 
     /// Records the region and probability of each target of a forecast that this robot published, in time order.
     /// Optional: without it, only a declared intent counts as predicted demand.
-    pub fn record_forecast(&mut self, scenario: &Scenario, time_s: f64, targets: &[(Region, f32)]) {
-        let total_probability = targets.iter().map(|(_, probability)| probability).sum::<f32>().max(f32::MIN_POSITIVE);
+    pub fn record_forecast(&mut self, scenario: &Scenario, time_s: f64, targets: &[EncodedTarget]) {
+        let total_probability = targets.iter().map(|target| target.probability).sum::<f32>().max(f32::MIN_POSITIVE);
         for (visit, shares) in &mut self.forecasts {
             let visit = &scenario.visits[*visit as usize];
             if visit.entry_s >= Some(time_s.max(scenario.settings.warmup_s)) {
                 let area = scenario.areas[visit.area].get_region();
                 let half_count = area.count_cells() / 2;
-                let covering = targets.iter().filter(|(region, _)| count_shared_cells(area, region) > half_count);
-                let probability: f32 = covering.map(|(_, probability)| probability).sum();
+                let covering = targets.iter().filter(|target| {
+                    match target.area.and_then(|index| scenario.areas.get(index as usize)) {
+                        Some(named) => count_shared_cells(area, named.get_region()) > half_count,
+                        None => count_shared_cells(area, &decode_region(&target.tiles)) > half_count,
+                    }
+                });
+                let probability: f32 = covering.map(|target| target.probability).sum();
                 shares.push((Time::from_seconds(time_s), probability / total_probability));
             }
         }

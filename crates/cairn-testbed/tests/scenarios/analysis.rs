@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use cairn_model::fleet::NodeId;
 use cairn_model::grid::{Position, Region};
+use cairn_model::record_body::{EncodedTarget, encode_region};
 use cairn_model::storage::{get_allocated_bytes, get_capacity_bytes};
 use cairn_testbed::run::{Analysis, Cause, PutStatus, RecallAnalysis, Report, Run};
 use cairn_testbed::scenario::{Observation, Scenario};
@@ -52,6 +53,11 @@ fn check_cause(edits: &[Edit<'_>], probability: f32, copies: &[(NodeId, Range<f6
     }
     let area = Region::clone(builder.scenario.areas[0].get_region());
     let targets = [(area, probability), (Region::default(), 1.0 - probability)];
+    let targets = targets.map(|(region, probability)| EncodedTarget {
+        probability,
+        tiles: encode_region(&region),
+        ..EncodedTarget::default()
+    });
     builder.history.get_recorder(ROVER).record_forecast(&builder.scenario, 250.0, &targets);
     assert_missed(builder.finish_with_answer(&[0]), &[(expected, 1.0 / 6.0)]);
 }

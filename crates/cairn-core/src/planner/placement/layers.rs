@@ -6,13 +6,18 @@
 
 use std::ops::Range;
 
+use cairn_model::Timestamp;
 use cairn_model::alias::Alias;
 use cairn_model::grid::{TILE_CELL_COUNT, Tile};
 use cairn_model::priority_queue::PriorityQueue;
+use rustc_hash::FxHashMap;
 
-use crate::planner::index::Candidate;
+use crate::context::Context;
+use crate::planner::index::{Candidate, TileIndex};
 use crate::planner::level::get_level_values;
 use crate::planner::score::to_score;
+
+const JOB_TILE_COUNT: usize = 16;
 
 /// A cell that a layer raises.
 #[derive(Clone, Copy)]
@@ -61,6 +66,7 @@ impl TileLayers {
         for members in sorted.chunk_by(|left, right| left.kind_index() == right.kind_index()) {
             layers.add_kind(tile, members);
         }
+        layers.cells.shrink_to_fit();
         layers
     }
 
@@ -113,6 +119,48 @@ impl TileLayers {
             }
             layers.push(Layer { candidate: candidate.clone(), relative_score, cells: start..self.cells.len() as u32 });
         }
+        layers.shrink_to_fit();
         self.kinds.push(KindLayers { kind_index: members[0].kind_index(), top_key, layers });
+    }
+}
+
+struct CachedLayers {
+    built_at: Timestamp,
+    used_at: Timestamp,
+    layers: TileLayers,
+}
+
+/// The layers of the tiles that robots have demanded.
+#[derive(Default)]
+pub struct LayerCache(FxHashMap<Tile, CachedLayers>);
+
+impl LayerCache {
+    pub fn remove_before(&mut self, time: Timestamp) {
+        self.0.retain(|_, cached| cached.used_at >= time);
+    }
+
+    /// `tile` must have been refreshed.
+    pub fn get_layers(&self, tile: Tile) -> &TileLayers {
+        &self.0[&tile].layers
+    }
+
+    /// Builds the layers of `tiles` that are missing or outdated. Each tile has the age, in milliseconds, below which
+    /// its outdated layers stay.
+    pub fn refresh_tiles(&mut self, context: &Context, tiles: impl Iterator<Item = (Tile, u64)>, index: &TileIndex) {
+        let now = context.now;
+        let is_due = |(tile, delay_ms): &(Tile, u64)| {
+            let Some(cached) = self.0.get_mut(tile) else { return true };
+            cached.used_at = now;
+            now.abs_diff(cached.built_at) >= *delay_ms
+                && cached.layers.version != TileVersion::new(index.get_candidates(*tile))
+        };
+        let due_tiles: Vec<_> = tiles.filter(is_due).map(|(tile, _)| tile).collect();
+        let build_layers = |tile: &Tile| {
+            let layers = TileLayers::new(*tile, index.get_candidates(*tile));
+            (*tile, CachedLayers { built_at: now, used_at: now, layers })
+        };
+        let built =
+            context.map_chunks(&due_tiles, JOB_TILE_COUNT, |tiles| Vec::from_iter(tiles.iter().map(build_layers)));
+        self.0.extend(built.into_iter().flatten());
     }
 }

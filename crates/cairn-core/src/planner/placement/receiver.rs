@@ -29,9 +29,9 @@ pub struct Pass {
 }
 
 pub struct Receiver {
-    robot: NodeId,
+    pub robot: NodeId,
     /// By the robot's clock.
-    issued_at: Timestamp,
+    pub issued_at: Timestamp,
     pub demand: RobotDemand,
     /// By target: the expected entries that a delivery in this pass serves, if no other satellite holds the item.
     pub target_weights: Vec<f32>,
@@ -61,8 +61,11 @@ impl Receiver {
         let pass_s = to_seconds(pass.start_at);
         let forecast = RobotDemand::new(demand, &config.fleet);
         let validity = (-pass_s / FORECAST_LIFETIME_S).exp();
-        let target_weights =
-            forecast.get_timings().iter().map(|timing| validity * timing.compute_weight(pass_s, RESUPPLY_S)).collect();
+        let target_weights = forecast
+            .targets()
+            .iter()
+            .map(|(target, _)| validity * target.timing.compute_weight(pass_s, RESUPPLY_S))
+            .collect();
         let wait_s = (pass.start_at - now) as f64 / 1000.0;
         let kind_weights = config.fleet.model.kinds.iter().map(|kind| kind.compute_value(1.0, wait_s) as f32).collect();
         let mut receiver = Self {
@@ -112,7 +115,7 @@ impl Receiver {
             later &= later - 1;
         }
         // A later holder serves only the entries after its own pass.
-        let timing = &self.demand.get_timings()[target_index];
+        let timing = &self.demand.targets()[target_index].0.timing;
         let later_share = timing.compute_weight_after(self.pass_s, first_pass_s, RESUPPLY_S)
             / timing.compute_weight(self.pass_s, RESUPPLY_S);
         share * (1.0 - success * later_share.min(1.0))

@@ -1,0 +1,157 @@
+//! One item as a candidate in one tile, and lists of candidates that shrink while nothing reads them.
+
+use std::borrow::Cow;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, StreamId};
+use cairn_model::fleet::Fleet;
+use cairn_model::grid::Tile;
+use cairn_model::item::Item;
+use cairn_model::value::ValueModel;
+use smallvec::SmallVec;
+
+use crate::planner::level::compute_key;
+use crate::planner::score::compute_priority;
+
+const INLINE_CELL_COUNT: usize = 9;
+const SPANS_TILES: u8 = 0x80;
+const IS_CORRECTION: u8 = 0x80;
+const COUNT_MASK: u8 = 0x7F;
+
+/// The members of a [`Fleet`] from which a candidate is derived.
+#[derive(Clone, Copy)]
+pub(super) struct Scoring<'a> {
+    pub created_at: Timestamp,
+    pub model: &'a ValueModel,
+}
+
+impl Scoring<'_> {
+    fn create_candidate(self, item: &Arc<Item>, tile: Tile) -> Candidate {
+        Candidate::new(item.clone(), tile, self, item.captured_at)
+    }
+}
+
+/// An item in one tile, with what scoring needs inline, so that a scan of a tile reads contiguous memory.
+#[derive(Clone)]
+pub struct Candidate {
+    pub item: Arc<Item>,
+    stream: StreamId,
+    sequence: u32,
+    pub key: i32,
+    pub size_bytes: u32,
+    /// The factor by which the item's gain counts: see [`compute_priority`].
+    pub priority: f32,
+    /// The kind's index, plus [`IS_CORRECTION`] if the item supersedes others.
+    pub(super) kind: u8,
+    /// The item's cells in this tile, up to [`COUNT_MASK`], plus [`SPANS_TILES`] if it has cells in others too.
+    offset_count: u8,
+    offsets: [u16; INLINE_CELL_COUNT],
+}
+
+impl Candidate {
+    /// The kind of `item` is one of `scoring`. It ranks as if it had been captured at `ranked_at`.
+    pub(super) fn new(item: Arc<Item>, tile: Tile, scoring: Scoring<'_>, ranked_at: Timestamp) -> Self {
+        let kind_index = item.kind.expect("only items of known kinds are candidates").0;
+        let kind = &scoring.model.kinds[usize::from(kind_index)];
+        let (all_offsets, mut offsets) = (compute_offsets(&item, tile), [0; INLINE_CELL_COUNT]);
+        offsets.iter_mut().zip(&all_offsets).for_each(|(target, offset)| *target = *offset);
+        let span_flag = if all_offsets.len() < item.cells.len() { SPANS_TILES } else { 0 };
+        Self {
+            stream: item.alias.stream,
+            sequence: item.alias.sequence,
+            key: compute_key(scoring.created_at, kind, item.importance, ranked_at),
+            size_bytes: item.size_bytes,
+            priority: compute_priority(scoring.model, kind, item.importance),
+            kind: kind_index | if item.is_correction { IS_CORRECTION } else { 0 },
+            offset_count: all_offsets.len().min(COUNT_MASK.into()) as u8 | span_flag,
+            offsets,
+            item,
+        }
+    }
+
+    pub fn alias(&self) -> Alias {
+        Alias { stream: self.stream, sequence: self.sequence }
+    }
+
+    pub fn kind_index(&self) -> usize {
+        usize::from(self.kind & !IS_CORRECTION)
+    }
+
+    /// As [`cairn_model::value::ValueModel::get_gain_rule`], without reading the item.
+    pub fn is_distinct(&self, fleet: &Fleet) -> bool {
+        self.kind & IS_CORRECTION != 0 || fleet.model.kinds[self.kind_index()].is_distinct
+    }
+
+    pub fn spans_tiles(&self) -> bool {
+        self.offset_count & SPANS_TILES != 0
+    }
+
+    /// Returns the offsets of the item's cells in `tile`, which is the candidate's tile.
+    #[inline]
+    pub fn get_offsets(&self, tile: Tile) -> Cow<'_, [u16]> {
+        let inline = self.offsets.get(..usize::from(self.offset_count & COUNT_MASK));
+        inline.map_or_else(|| compute_offsets(&self.item, tile).into_vec().into(), Cow::Borrowed)
+    }
+}
+
+fn compute_offsets(item: &Item, tile: Tile) -> SmallVec<[u16; 16]> {
+    item.cells.get_mask(tile).iter().collect()
+}
+
+/// Candidates of one tile. Most ground is not in any forecast, so a list can be *collapsed* to its items, which take a
+/// sixth of the memory. Any use expands it again, to the same candidates.
+#[derive(Default)]
+pub(super) struct CandidateList {
+    /// Valid while `expanded` is unset.
+    items: Vec<Arc<Item>>,
+    expanded: OnceLock<Vec<Candidate>>,
+    /// Since the last [`Self::collapse_if_unused`].
+    is_used: AtomicBool,
+}
+
+impl CandidateList {
+    pub fn len(&self) -> usize {
+        self.expanded.get().map_or(self.items.len(), Vec::len)
+    }
+
+    pub fn expand(&self, tile: Tile, scoring: Scoring<'_>) -> &[Candidate] {
+        self.is_used.store(true, Ordering::Relaxed);
+        self.expanded.get_or_init(|| self.items.iter().map(|item| scoring.create_candidate(item, tile)).collect())
+    }
+
+    pub fn expand_mut(&mut self, tile: Tile, scoring: Scoring<'_>) -> &mut Vec<Candidate> {
+        self.expand(tile, scoring);
+        self.items = Vec::new();
+        self.expanded.get_mut().expect("the list has just been expanded")
+    }
+
+    /// Every candidate must rank by its capture time.
+    pub fn collapse_if_unused(&mut self) {
+        if std::mem::take(self.is_used.get_mut()) {
+            self.items = Vec::new();
+        } else if let Some(mut candidates) = self.expanded.take() {
+            self.items = candidates.drain(..).map(|candidate| candidate.item).collect();
+        }
+    }
+
+    /// It leaves a collapsed list collapsed, and returns how many candidates it has removed.
+    pub fn retain(
+        &mut self,
+        tile: Tile,
+        scoring: Scoring<'_>,
+        mut is_retained: impl FnMut(&Candidate) -> bool,
+    ) -> usize {
+        let previous_length = self.len();
+        if let Some(candidates) = self.expanded.get_mut() {
+            self.items = Vec::new();
+            candidates.retain(is_retained);
+            candidates.shrink_to(2 * candidates.len());
+        } else {
+            self.items.retain(|item| is_retained(&scoring.create_candidate(item, tile)));
+            self.items.shrink_to(2 * self.items.len());
+        }
+        previous_length - self.len()
+    }
+}

@@ -1,0 +1,66 @@
+//! The best scores so far, and the price below which a link's budget has no room.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::collections::hash_map::Entry;
+
+use cairn_model::alias::Alias;
+use rustc_hash::FxHashMap;
+
+use super::ScoredItem;
+use crate::contacts::get_link_bytes;
+use crate::planner::index::Candidate;
+
+#[derive(Default)]
+pub struct Auction {
+    budget_bytes: u64,
+    price: f32,
+    items: FxHashMap<Alias, ScoredItem>,
+    /// The bits of each winner's first score and its link bytes, lowest first.
+    winners: BinaryHeap<Reverse<(u32, u64)>>,
+    winner_bytes: u64,
+}
+
+impl Auction {
+    pub fn new(budget_bytes: u64) -> Self {
+        Self { budget_bytes, ..Self::default() }
+    }
+
+    pub fn price(&self) -> f32 {
+        self.price
+    }
+
+    /// `scores` are those of one tile. An observation that spans tiles scores the sum.
+    pub fn add_scores(&mut self, scores: &[(f32, Candidate)]) {
+        for (score, candidate) in scores {
+            if *score > self.price || candidate.spans_tiles() {
+                self.add_score(*score, candidate);
+            }
+        }
+    }
+
+    fn add_score(&mut self, score: f32, candidate: &Candidate) {
+        match self.items.entry(candidate.alias()) {
+            Entry::Occupied(mut entry) => return entry.get_mut().score += score,
+            Entry::Vacant(entry) => entry.insert(ScoredItem { score, item: candidate.item.clone() }),
+        };
+        // The satellite may decline any item, so none may take the whole budget.
+        let link_bytes = get_link_bytes(candidate.size_bytes).min(self.budget_bytes / 8 + 1);
+        self.winners.push(Reverse((score.to_bits(), link_bytes)));
+        self.winner_bytes += link_bytes;
+        while let Some(&Reverse((score_bits, link_bytes))) = self.winners.peek()
+            && self.winner_bytes - link_bytes > self.budget_bytes
+        {
+            self.winners.pop();
+            self.winner_bytes -= link_bytes;
+            self.price = self.price.max(f32::from_bits(score_bits));
+        }
+    }
+
+    /// Returns them by descending score.
+    pub fn into_winners(self) -> Vec<ScoredItem> {
+        let mut winners: Vec<_> = self.items.into_iter().filter(|(_, scored)| scored.score > self.price).collect();
+        winners.sort_unstable_by_key(|(alias, scored)| (Reverse(scored.score.to_bits()), *alias));
+        winners.into_iter().map(|(_, scored)| scored).collect()
+    }
+}
