@@ -53,6 +53,10 @@ pub struct Intent {
     pub kinds: KindSet,
     /// Payloads that are needed before any other, wherever they are.
     pub named: AliasSet,
+    /// The chance of the entry, above 0 and at most 1. `None` means [`crate::tuning::Tuning::intent_probability`].
+    pub probability: Option<f32>,
+    /// The longer before `expected_at` this is, the less exact that time is taken to be.
+    pub declared_at: Timestamp,
     pub expected_at: Timestamp,
     /// For a route with times: the parts of `region`, each with its own time in place of `expected_at`. Otherwise empty.
     pub legs: Vec<Leg>,
@@ -69,6 +73,22 @@ pub struct Leg {
 }
 
 impl Intent {
+    /// Returns an intent for all kinds in `region`, declared at `expected_at`, that does not expire.
+    pub fn new(name: String, region: Arc<Region>, expected_at: Timestamp) -> Self {
+        Self {
+            name,
+            region,
+            kinds: KindSet::ALL,
+            named: AliasSet::new(),
+            probability: None,
+            declared_at: expected_at,
+            expected_at,
+            legs: Vec::new(),
+            expires_at: None,
+            document: Bytes::new(),
+        }
+    }
+
     /// Returns `legs`, or else the whole region as one leg. An intent that only names payloads has none.
     pub fn list_legs(&self) -> Vec<Leg> {
         if self.legs.is_empty() && !self.region.tiles.is_empty() {

@@ -96,6 +96,8 @@ impl Intents {
         let encode_leg = |leg: &Leg| StoredLeg { tiles: encode_region(&leg.region), expected_at: leg.expected_at };
         let stored = StoredIntent {
             tiles: encode_region(&intent.region),
+            probability: intent.probability,
+            declared_at: Some(intent.declared_at),
             expected_at: intent.expected_at,
             legs: intent.legs.iter().map(encode_leg).collect(),
             expires_at: intent.expires_at,
@@ -116,6 +118,8 @@ impl Intents {
             region: decode_region(&stored.tiles),
             kinds: stored.kinds.map_or(KindSet::ALL, KindSet),
             named: stored.named.unwrap_or_default().to_set().unwrap_or_default(),
+            probability: stored.probability,
+            declared_at: stored.declared_at.unwrap_or(stored.expected_at),
             expected_at: stored.expected_at,
             legs: stored.legs.iter().map(decode_leg).collect(),
             expires_at: stored.expires_at,

@@ -252,6 +252,11 @@ pub struct StoredIntent {
     pub named: Option<EncodedAliasSet>,
     #[prost(message, repeated, tag = "10")]
     pub legs: Vec<StoredLeg>,
+    #[prost(float, optional, tag = "11")]
+    pub probability: Option<f32>,
+    /// Releases before 0.3.0 did not store it.
+    #[prost(int64, optional, tag = "12")]
+    pub declared_at: Option<Timestamp>,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

@@ -260,6 +260,7 @@ class Client:
         route: models.Route | None = None,
         kinds: Sequence[str] | None = None,
         ids: Sequence[str] | None = None,
+        probability: float | None = None,
         expires_at: datetime | None = None,
         timeout_s: float | None = None,
     ) -> models.Intent:
@@ -267,6 +268,7 @@ class Client:
 
         `kinds` limits the payloads that are fetched for it. The payloads of `ids`, from an answer's `pending`, are
         fetched before any other, and need no area. On a station, robots upload what the intent names first.
+        `probability` is the chance of the entry, above 0 and at most 1; the default is 0.9.
         """
         body = _encode_fields(
             area=area,
@@ -274,6 +276,7 @@ class Client:
             route=route,
             kinds=kinds,
             ids=ids,
+            probability=probability,
             expected_at=expected_at,
             expires_at=expires_at,
         )

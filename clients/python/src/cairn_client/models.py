@@ -183,6 +183,7 @@ class Intent(BaseModel):
     route: Route | None = None
     kinds: list[str] | None = None
     ids: list[str] | None = None
+    probability: float | None = None
     expected_at: datetime
     expires_at: datetime | None = None
 

@@ -29,6 +29,11 @@ pub struct Intent {
     /// Up to 256 observations from an answer's `pending`, whose payloads are fetched before any other.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ids: Option<Vec<String>>,
+    /// The chance that the robot enters the ground: above 0, and at most 1. The default is 0.9. Alternatives are separate
+    /// intents, each with its own probability.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(exclusive_minimum = 0, maximum = 1)]
+    pub probability: Option<f64>,
     pub expected_at: Timestamp,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub expires_at: Option<Timestamp>,

@@ -89,6 +89,8 @@ fn full_robot_declines_what_it_evicted_until_its_intents_change() {
             name: name.into(),
             region,
             expected_at: START,
+            probability: None,
+            declared_at: START,
             legs: Vec::new(),
             expires_at: None,
             document,

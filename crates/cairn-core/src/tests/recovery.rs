@@ -120,6 +120,8 @@ fn create_intent(name: &str, expected_at: i64) -> Intent {
         expected_at,
         kinds: KindSet::ALL,
         named: AliasSet::default(),
+        probability: None,
+        declared_at: START,
         legs: Vec::new(),
         expires_at: None,
         document: Default::default(),

@@ -26,6 +26,8 @@ fn each_leg_is_a_target_with_its_own_delay_also_after_a_restart() {
         kinds: KindSet::ALL,
         named: Default::default(),
         expected_at: START,
+        probability: None,
+        declared_at: START,
         legs: vec![build_leg(cells[0], 600), build_leg(cells[1], 7200)],
         expires_at: None,
         document: Bytes::new(),

@@ -43,6 +43,9 @@ pub async fn put_intent(
         let reason = format!("it is before expected_at {}", intent.expected_at);
         return Err(ApiError::for_field("expires_at", expires_at, reason));
     }
+    if let Some(probability) = intent.probability.filter(|probability| !(*probability > 0.0 && *probability <= 1.0)) {
+        return Err(ApiError::for_field("probability", probability, "expected a number above 0 and at most 1"));
+    }
     let fleet = api.node.get_snapshot().fleet.clone();
     let kinds = parse_kinds(&fleet, intent.kinds.as_deref())?.map_or(KindSet::ALL, KindSet::from_iter);
     let (request, ids) = (intent.clone(), intent.ids.clone());
@@ -53,6 +56,8 @@ pub async fn put_intent(
         legs: ground.legs,
         kinds,
         named: api.node.run_on_store(move |store| resolve_ids(store, ids.as_deref())).await??,
+        probability: intent.probability.map(|probability| probability as f32),
+        declared_at: api.node.now(),
         expected_at: intent.expected_at.as_millisecond(),
         expires_at: intent.expires_at.map(jiff::Timestamp::as_millisecond),
         document: serde_json::to_vec(&intent).expect("an intent is valid JSON").into(),

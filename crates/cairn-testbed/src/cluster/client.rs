@@ -117,6 +117,7 @@ impl RobotClient {
         let row = &scenario.visits[visit as usize];
         let notice = row.notice.with_context(|| format!("visit {visit} has no declared_s"))?;
         let intent = Intent::for_area(&scenario.areas[row.area].name, to_api_time(scenario, notice.expected_s)?);
+        let intent = Intent { probability: notice.probability, ..intent };
         self.await_reply("intent", self.get_node().get_client().put_intent(&name, &intent)).await;
         Ok(())
     }

@@ -113,7 +113,7 @@ fn get_area_index(robot: u16, cycle: u16) -> usize {
 /// One entry in four comes without notice.
 fn build_visit(robot: u16, cycle: u16) -> Visit {
     let entry_s = f64::from(cycle) * CYCLE_S;
-    let notice = Notice { declared_s: entry_s - 0.9 * CYCLE_S, expected_s: entry_s };
+    let notice = Notice { declared_s: entry_s - 0.9 * CYCLE_S, expected_s: entry_s, probability: None };
     let notice = ((robot + cycle) % 4 != 3).then_some(notice);
     Visit { robot: NodeId(robot), area: get_area_index(robot, cycle), notice, entry_s: Some(entry_s) }
 }

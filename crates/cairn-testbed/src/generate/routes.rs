@@ -222,6 +222,7 @@ impl RouteBuilder<'_> {
         Notice {
             declared_s: round_to_decimals(entry_s - notice_s, 1),
             expected_s: round_to_decimals(entry_s + error_s, 1),
+            probability: None,
         }
     }
 }

@@ -28,7 +28,7 @@ pub const MAX_OBSERVATION_COUNT: usize = 1 << 28;
 
 const OBSERVATION_COLUMNS: [&str; 8] =
     ["time_s", "robot", "kind", "lat", "lon", "radius_m", "importance", "size_bytes"];
-const VISIT_COLUMNS: [&str; 5] = ["robot", "area", "declared_s", "expected_s", "entry_s"];
+const VISIT_COLUMNS: [&str; 6] = ["robot", "area", "declared_s", "expected_s", "entry_s", "probability?"];
 const FAULT_COLUMNS: [&str; 6] = ["start_s", "end_s", "fault", "node", "peer", "value"];
 
 #[derive(Clone, Debug)]
@@ -71,6 +71,8 @@ pub struct Visit {
 pub struct Notice {
     pub declared_s: f64,
     pub expected_s: f64,
+    /// Passed on with the intent.
+    pub probability: Option<f64>,
 }
 
 impl Scenario {

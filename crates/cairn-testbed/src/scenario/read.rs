@@ -80,15 +80,17 @@ impl WorkloadReader<'_> {
 
     fn read_visits(&self, path: &Path, areas: &[Area]) -> table::Result<Vec<Visit>> {
         let area_names = NameIndex::new("areas.geojson", areas.iter().map(|area| area.name.as_str()));
-        read_table(path, VISIT_COLUMNS, |[robot, area, declared, expected, entry]| {
+        read_table(path, VISIT_COLUMNS, |[robot, area, declared, expected, entry, chance]| {
             let (robot, area) = (self.parse_robot(robot)?, area_names.parse_index(area)?);
             let entry_s = entry.parse_optional(parse_time)?;
+            let probability = chance.parse_optional(|field| field.parse_number_in(0.0..=1.0))?;
+            chance.require(probability != Some(0.0), "is not positive")?;
             let notice = match (declared.parse_optional(parse_time)?, expected.parse_optional(parse_time)?) {
                 (Some(declared_s), Some(expected_s)) => {
                     let withdrawal_s = entry_s.unwrap_or(expected_s);
                     let reason = format_args!("is after the intent's withdrawal at {withdrawal_s}");
                     declared.require(declared_s <= withdrawal_s, reason)?;
-                    Some(Notice { declared_s, expected_s })
+                    Some(Notice { declared_s, expected_s, probability })
                 }
                 (Some(_), None) => return Err(expected.reject("is empty, but declared_s is not")),
                 (None, Some(_)) => return Err(declared.reject("is empty, but expected_s is not")),

@@ -54,6 +54,7 @@ impl Scenario {
             row.add_text(self.get_name(visit.robot)).add_text(&self.areas[visit.area].name);
             row.add_optional(visit.notice.map(|notice| notice.declared_s));
             row.add_optional(visit.notice.map(|notice| notice.expected_s)).add_optional(visit.entry_s);
+            row.add_optional(visit.notice.and_then(|notice| notice.probability));
         })
     }
 

@@ -203,7 +203,8 @@ impl Builder {
         scenario.observations.sort_by(|left, right| left.time_s.total_cmp(&right.time_s));
         for area in 0..scenario.areas.len() {
             let entry_s = random.random_range(1.0..*active_s);
-            let notice = Notice { declared_s: random.random_range(0.0..entry_s), expected_s: entry_s };
+            let notice =
+                Notice { declared_s: random.random_range(0.0..entry_s), expected_s: entry_s, probability: None };
             let notice = random.random_bool(0.7).then_some(notice);
             scenario.visits.push(Visit { robot, area, notice, entry_s: Some(entry_s) });
         }

@@ -136,7 +136,7 @@ impl<R: Rng> Injector<'_, R> {
             self.scenario.visits.push(Visit {
                 robot: if self.random.random_bool(0.5) { robots[0] } else { robot },
                 area: self.random.random_range(0..self.scenario.areas.len()),
-                notice: Some(Notice { declared_s: start_s, expected_s }),
+                notice: Some(Notice { declared_s: start_s, expected_s, probability: None }),
                 entry_s: self.random.random_bool(0.3).then_some(expected_s),
             });
         }
@@ -150,7 +150,7 @@ impl<R: Rng> Injector<'_, R> {
         let entry_s = settings.duration_s - 1.0;
         for robot in self.scenario.iter_role(Role::Robot).collect::<Vec<_>>() {
             let area = self.random.random_range(0..self.scenario.areas.len());
-            let notice = Some(Notice { declared_s, expected_s: entry_s });
+            let notice = Some(Notice { declared_s, expected_s: entry_s, probability: None });
             self.scenario.visits.push(Visit { robot, area, notice, entry_s: Some(entry_s) });
         }
     }

@@ -182,6 +182,8 @@ pub async fn declare_intent(handle: &NodeHandle) {
         name: "next".into(),
         region,
         expected_at: START + 3_600_000,
+        probability: None,
+        declared_at: START,
         legs: Vec::new(),
         expires_at: None,
         document: Bytes::new(),

@@ -43,7 +43,7 @@ pub fn build_scenario(observation_count: u32, size_bytes: u32) -> Scenario {
             contacts.push(build_contact(start_s..start_s + 100.0, peer, SATELLITE, rate_bps));
         }
     }
-    let notice = Some(Notice { declared_s: 500.0, expected_s: 880.0 });
+    let notice = Some(Notice { declared_s: 500.0, expected_s: 880.0, probability: None });
     Scenario {
         settings: Settings {
             name: "chain".into(),

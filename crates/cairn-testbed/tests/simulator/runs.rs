@@ -124,7 +124,7 @@ fn visits_expand_into_intents_and_queries() {
     let build_visit = |notice: Option<(f64, f64)>, entry_s| Visit {
         robot: SCOUT,
         area: 0,
-        notice: notice.map(|(declared_s, expected_s)| Notice { declared_s, expected_s }),
+        notice: notice.map(|(declared_s, expected_s)| Notice { declared_s, expected_s, probability: None }),
         entry_s,
     };
     scenario.visits = vec![

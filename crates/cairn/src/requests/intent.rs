@@ -33,6 +33,9 @@ enum Action {
         /// Fetch these pending observations before any other, separated by commas
         #[arg(long, value_delimiter = ',', required_unless_present = "ground")]
         ids: Option<Vec<String>>,
+        /// The chance that the robot enters: above 0, and at most 1 [default: 0.9]
+        #[arg(long, requires = "ground", value_parser = parse_probability)]
+        probability: Option<f64>,
         /// When the robot expects to enter: RFC 3339, or a duration from now such as 90m
         #[arg(long, value_name = "TIME")]
         expected_at: TimeArgument,
@@ -46,14 +49,27 @@ enum Action {
     Delete { name: String },
 }
 
+/// JSON would turn `nan` and `inf` into null, which means the default.
+fn parse_probability(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|number: &f64| number.is_finite()).ok_or("expected a number above 0 and at most 1")
+}
+
 pub fn run_command(Arguments { action, output, connection }: Arguments) -> Result<()> {
     let scope = if matches!(action, Action::List) { Scope::Read } else { Scope::Write };
     connection.run_requests(scope, async |client| match action {
-        Action::Set { name, target, kinds, ids, expected_at, expires_at } => {
+        Action::Set { name, target, kinds, ids, probability, expected_at, expires_at } => {
             let (geometry, expected_at) = (target.read_geometry()?, expected_at.resolve_timestamp(client).await?);
             let route = target.read_route(client).await?;
-            let mut intent =
-                Intent { area: target.area, geometry, route, kinds, ids, expected_at, ..Intent::default() };
+            let mut intent = Intent {
+                area: target.area,
+                geometry,
+                route,
+                kinds,
+                ids,
+                probability,
+                expected_at,
+                ..Intent::default()
+            };
             if let Some(expires_at) = expires_at {
                 intent.expires_at = Some(expires_at.resolve_timestamp(client).await?);
             }
@@ -79,7 +95,8 @@ fn format_intents(intents: &[Intent]) -> String {
         let kinds = intent.kinds.map_or("all".into(), |kinds| kinds.join(","));
         let id_count = intent.ids.map_or(0, |ids| ids.len()).to_string();
         let name = intent.name.unwrap_or_default();
-        [name, area, format_time(intent.expected_at), format_time(intent.expires_at), kinds, id_count]
+        let probability = intent.probability.map_or("-".into(), |probability| probability.to_string());
+        [name, area, format_time(intent.expected_at), format_time(intent.expires_at), kinds, id_count, probability]
     });
-    format_table(["NAME", "AREA", "EXPECTED", "EXPIRES", "KINDS", "IDS"], rows)
+    format_table(["NAME", "AREA", "EXPECTED", "EXPIRES", "KINDS", "IDS", "PROBABILITY"], rows)
 }

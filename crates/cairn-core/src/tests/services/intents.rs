@@ -17,6 +17,8 @@ fn create_intent(name: &str) -> Intent {
         kinds: KindSet(0b10),
         named: AliasSet::from_iter([create_alias(3)]),
         expected_at: START,
+        probability: None,
+        declared_at: START,
         legs: Vec::new(),
         expires_at: Some(START + 1),
         document: "{}".into(),

@@ -1,11 +1,9 @@
 //! The requests of a robot's client.
 
 use anyhow::{Context, Result};
-use bytes::Bytes;
 use cairn_core::driver::{Event, Intent, RequestId};
-use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::alias::Alias;
 use cairn_model::ranking::{Query, rank_items};
-use cairn_model::value::KindSet;
 
 use super::Host;
 use super::disk::DiskOperation;
@@ -31,16 +29,12 @@ impl Host<'_> {
             }
             ClientRequest::DeclareIntent { visit } => {
                 let row = &scenario.visits[visit as usize];
-                let expected_s = row.notice.expect("only a visit with notice declares an intent").expected_s;
+                let notice = row.notice.expect("only a visit with notice declares an intent");
+                let region = scenario.areas[row.area].get_region().clone();
                 let intent = Intent {
-                    name: format_intent_name(visit),
-                    region: scenario.areas[row.area].get_region().clone(),
-                    kinds: KindSet::ALL,
-                    named: AliasSet::new(),
-                    expected_at: scenario.settings.to_timestamp(expected_s),
-                    legs: Vec::new(),
-                    expires_at: None,
-                    document: Bytes::new(),
+                    probability: notice.probability.map(|probability| probability as f32),
+                    declared_at: scenario.settings.to_timestamp(notice.declared_s),
+                    ..Intent::new(format_intent_name(visit), region, scenario.settings.to_timestamp(notice.expected_s))
                 };
                 self.pass_event(Event::IntentDeclared { request: FIRST_INTENT_REQUEST + 2 * u64::from(visit), intent });
             }
