@@ -22,11 +22,12 @@ pub struct PeerClocks {
     /// Oldest first, and one per peer.
     readings: VecDeque<PeerReading>,
     comparison: Option<ClockComparison>,
+    has_unpolled_step: bool,
 }
 
 impl PeerClocks {
     pub fn new(now: Timestamp) -> Self {
-        Self { read_at: now, readings: VecDeque::new(), comparison: None }
+        Self { read_at: now, readings: VecDeque::new(), comparison: None, has_unpolled_step: false }
     }
 
     /// Returns `None` if no peer has stated its clock since the start or the latest step.
@@ -39,9 +40,14 @@ impl PeerClocks {
     pub fn advance_to(&mut self, now: Timestamp) -> bool {
         let is_step = has_stepped(std::mem::replace(&mut self.read_at, now), now);
         if is_step {
-            *self = Self::new(now);
+            *self = Self { has_unpolled_step: true, ..Self::new(now) };
         }
         is_step
+    }
+
+    /// Returns whether the clock has stepped since the last call.
+    pub fn poll_step(&mut self) -> bool {
+        std::mem::take(&mut self.has_unpolled_step)
     }
 
     pub fn record_reading(&mut self, peer: NodeId, peer_time: Timestamp) {

@@ -15,6 +15,9 @@ use crate::planner::strategy::compute_archive_score;
 
 /// Bounds the spare copies that one plan of a link adds. See journal/relay.md.
 pub const MAX_SPARE_COUNT: u64 = 1024;
+/// A station relays a partial payload as a spare copy once it has not grown for this many cycles. Its origin may be
+/// destroyed, and on a satellite it takes the space of the whole payload.
+const ABANDONED_PARTIAL_CYCLES: i64 = 4;
 
 /// Returns a candidate for the whole of `item`, with its archive score.
 pub fn create_archive_candidate(context: &Context, item: &Arc<Item>, class: TransferClass) -> TransferCandidate {
@@ -35,7 +38,9 @@ pub fn list_partials(
     }
     let queued = link.queue().collect_aliases();
     for partial in inventory.partials().values().filter(|partial| !queued.contains(partial.item.alias)) {
+        let is_abandoned = !context.is_within_cycles(partial.written_at, ABANDONED_PARTIAL_CYCLES);
         let class = match link.peer_role() {
+            Role::Satellite if context.role == Role::Station && is_abandoned => TransferClass::Spare,
             _ if context.role == Role::Station || inventory.custody().contains(partial.item.alias) => class,
             Role::Station => TransferClass::Replication,
             _ => continue,

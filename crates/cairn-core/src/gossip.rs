@@ -101,9 +101,14 @@ pub fn request_records(
         let is_claim = RecordSpec::for_kind(key.kind).is_custody_claim;
         // Any other version of an own claim may come from a disk that this station has lost.
         let is_own_claim = is_claim && key.author == context.id() && version != Some(entry.version);
-        let needs_check = is_own_claim && (key.kind == RecordKind::INCARNATIONS || audit.checks_own_receipts);
+        let needs_check = if key.kind == RecordKind::INCARNATIONS {
+            // A lower version may be the later record, from a slow clock.
+            records.iter_versions(key).all(|held| held.version != entry.version)
+        } else {
+            is_own_claim && audit.checks_own_receipts
+        };
         if needs_check || (version < Some(entry.version) && !records.has_expired(context, key, entry.version)) {
-            if is_claim && audit.awaits_claims {
+            if (is_claim || key.kind == RecordKind::OPERATOR) && audit.awaits_claims {
                 link.exchange_mut().await_record(key);
             }
             entries.push(RecordVersion::new(key, 0));
@@ -117,10 +122,19 @@ pub fn request_records(
     }
 }
 
+/// Requests again the records whose authors the previous manifest lacked. The peer announces a version only once.
+pub fn request_rejected_records(link: &mut Link) {
+    let keys = link.exchange_mut().await_rejected();
+    for keys in keys.chunks(ANNOUNCEMENT_ENTRY_COUNT) {
+        let entries = keys.iter().map(|key| RecordVersion::new(*key, 0)).collect();
+        link.send_urgent(Message::Request(RecordList { entries, is_last: false }));
+    }
+}
+
 pub fn send_requested_records(records: &RecordTable, link: &mut Link, requested: &RecordList) {
     let keys: BTreeSet<_> = requested.entries.iter().take(ANNOUNCEMENT_ENTRY_COUNT).map(RecordVersion::key).collect();
-    for received in keys.into_iter().filter_map(|key| records.get(key)) {
-        link.send_bulk(Message::Record(received.record.as_bytes().clone()).into_bytes());
+    for record in keys.into_iter().flat_map(|key| records.iter_versions(key)) {
+        link.send_bulk(Message::Record(record.as_bytes().clone()).into_bytes());
     }
 }
 

@@ -1,6 +1,6 @@
 //! Where this node is and has been, from reported positions and from its captures.
 
-use cairn_model::fix::{Fix, check_fix};
+use cairn_model::fix::{Fix, check_fix, compute_distance_m};
 use cairn_model::grid::Position;
 use cairn_model::record_body::StoredPosition;
 use prost::Message as _;
@@ -9,9 +9,14 @@ use crate::context::Context;
 use crate::inventory::Inventory;
 use crate::planner::prediction::Predictor;
 
+/// A move by this distance makes a forecast outdated at once.
+const RELOCATION_DISTANCE_M: f64 = 2000.0;
+
 #[derive(Default)]
 pub struct Location {
     predictor: Predictor,
+    /// The position at which [`Self::poll_relocation`] last returned true.
+    relocated_to: Option<Position>,
 }
 
 impl Location {
@@ -44,6 +49,18 @@ impl Location {
 
     pub fn get_position(&self) -> Option<Position> {
         self.get_latest_fix().map(|fix| fix.position)
+    }
+
+    /// Returns true after the first position, and after each further [`RELOCATION_DISTANCE_M`].
+    pub fn poll_relocation(&mut self) -> bool {
+        let Some(position) = self.get_position() else { return false };
+        let is_relocated = (self.relocated_to).is_none_or(|previous| {
+            previous != position && compute_distance_m(previous, position) >= RELOCATION_DISTANCE_M
+        });
+        if is_relocated {
+            self.relocated_to = Some(position);
+        }
+        is_relocated
     }
 
     /// Takes a position that the robot's software has reported as its present one.

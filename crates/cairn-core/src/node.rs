@@ -140,6 +140,7 @@ impl Node {
             Event::PlanChanged { plan } => {
                 services.context.config.plan = plan;
                 services.links.iter_mut().for_each(|link| link.scheduler_mut().reset_budget(&services.context));
+                fleet::refresh_open_links(services, role);
             }
         }
     }
@@ -262,6 +263,7 @@ impl Node {
             self.role.run_maintenance(services);
         }
         services.inventory.repair_index(services.context.fleet());
+        Self::follow_clock_and_position(services, &mut *self.role);
         self.role.handle_tick(services);
         headers::handle_tick(services);
         if !services.links.is_empty() {
@@ -269,6 +271,13 @@ impl Node {
         }
         offers::resume_offers(&mut self.services, &mut *self.role);
         links::refresh_links(&mut self.services, &mut *self.role);
+    }
+
+    fn follow_clock_and_position(services: &mut Services, role: &mut dyn RoleHandler) {
+        let (has_stepped, is_relocated) = (services.clock.poll_step(), services.location.poll_relocation());
+        if (has_stepped || is_relocated) && !services.links.is_empty() {
+            fleet::refresh_open_links(services, role);
+        }
     }
 
     fn resume_messages(&mut self) {
@@ -288,6 +297,7 @@ impl Node {
 
     fn open_link(&mut self, peer: NodeId) {
         self.close_link(peer);
+        Self::follow_clock_and_position(&mut self.services, &mut *self.role);
         let context = &self.services.context;
         let Some(peer_role) = context.fleet().get_role(peer).filter(|_| peer != context.id()) else {
             return self.reject_link(peer, format!("node index {} is not an active peer in the manifest", peer.0));

@@ -37,6 +37,8 @@ pub enum EntryKey {
     Archive,
     /// When a robot or satellite heard of each station's last loss.
     StationLosses,
+    /// The incarnations records that conflict with the highest versions.
+    Conflicts,
 }
 
 impl EntryKey {
@@ -59,6 +61,7 @@ impl EntryKey {
             Self::Delivered => b"d".to_vec(),
             Self::Archive => b"a".to_vec(),
             Self::StationLosses => b"w".to_vec(),
+            Self::Conflicts => b"C".to_vec(),
         }
         .into()
     }
@@ -82,6 +85,7 @@ impl EntryKey {
             b'd' => Self::Delivered,
             b'a' => Self::Archive,
             b'w' => Self::StationLosses,
+            b'C' => Self::Conflicts,
             _ => return None,
         })
     }

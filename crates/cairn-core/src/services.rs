@@ -213,8 +213,12 @@ impl Services {
         if key.kind == RecordKind::OPERATOR && spec::is_addressed_to(key, self.context.id(), self.context.role) {
             self.actions.push(Action::ApplyOperatorRecord(record.clone()));
         }
-        self.ledger.insert_record(record);
+        let had_conflicts = self.records.iter_conflicts().next().is_some();
         self.records.insert_record(&self.context, record.clone(), sender_role);
+        self.ledger.insert_record(record, &self.records);
+        if key.kind == RecordKind::INCARNATIONS && (had_conflicts || self.records.iter_conflicts().next().is_some()) {
+            self.persistence.write_entry(EntryKey::Conflicts);
+        }
     }
 
     /// Authenticates a record that `peer` has sent on an open link, and accepts it if it is new.
@@ -230,7 +234,7 @@ impl Services {
             // The author has lost its disk or its clock. It republishes above the version that it gets back.
             link.send_bulk(Message::Record(newer.as_bytes().clone()).into_bytes());
         }
-        let is_newer = current.is_none_or(|current| current.version < record.version);
+        let is_newer = self.records.is_new(&record);
         let is_own = key.author == self.context.id();
         let is_peer_demand = key.kind == RecordKind::DEMAND && key.author == peer;
         if !(is_newer || is_own || is_peer_demand) || self.records.has_expired(&self.context, key, record.version) {
@@ -239,6 +243,9 @@ impl Services {
         if !spec::is_authentic(&self.context, &record) {
             tracing::debug!(?key, peer = peer.0, "rejecting a record with a wrong author or signature");
             self.counters.rejected_record_count += 1;
+            if key.author != NodeId::OPERATOR && key.author.index() >= self.context.fleet().nodes.len() {
+                link.exchange_mut().record_rejected(key);
+            }
             return None;
         }
         if is_own {
@@ -261,8 +268,8 @@ impl Services {
         let key = record.key;
         let current_body = self.records.get(key).map(|received| received.record.body());
         if is_newer {
-            self.ledger.insert_record(&record);
             self.records.insert_unannounced(&self.context, record.clone(), None);
+            self.ledger.insert_record(&record, &self.records);
         }
         if RecordSpec::for_kind(key.kind).is_custody_claim {
             return Some(RecordChange::OwnClaimReceived { record, is_newer });

@@ -40,6 +40,8 @@ pub struct Counters {
 pub struct Status {
     /// A station that has not yet compared state with a peer, or lacks data that it lost or had no space for.
     pub is_catching_up: bool,
+    /// The stations with which a recovering station has yet to compare state.
+    pub awaited_stations: Vec<NodeId>,
     /// The observations that a station knows to exist, and lacks.
     pub missing_count: u64,
     /// The streams of which the node holds a payload, apart from those that a station has retired.

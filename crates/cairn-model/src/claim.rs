@@ -1,15 +1,18 @@
 //! A station's signed claims about what it holds: receipts, incarnations and its archive summary.
 //!
 //! A station signs receipts in numbered *rounds*, under an *incarnation*: a random number that is new at every start and
-//! every detected loss. Its newest [`Incarnations`] record decides which of its receipts count.
+//! every detected loss. Its latest [`Incarnations`] record, by [`Ancestry`], decides which of its receipts count.
 //!
 //! The first release reads only `valid` and `revoked`, and counts every receipt of a valid incarnation. Later releases
 //! read `history`, which is more exact. Stations write both, because a fleet mixes releases.
+
+mod ancestry;
 
 use std::collections::BTreeSet;
 
 use roaring::RoaringBitmap;
 
+pub use self::ancestry::Ancestry;
 use crate::alias::{EncodedAliasSet, EncodedStream, StreamId};
 
 /// Everything of one stream that a station has verified and synced. The subject is the stream.
@@ -67,6 +70,9 @@ pub struct DiskHistory {
     /// corruption than fits.
     #[prost(fixed64, tag = "3")]
     pub loss_id: u64,
+    /// Empty from a release before 0.3.0.
+    #[prost(message, required, tag = "4")]
+    pub ancestry: Ancestry,
 }
 
 #[derive(Clone, Copy, PartialEq, prost::Message)]
@@ -136,9 +142,12 @@ pub struct ArchiveSummary {
     /// One for each other station whose incarnations record it has.
     #[prost(message, repeated, tag = "2")]
     pub peers: Vec<PeerSummary>,
-    /// The author has lost data and has not compared state with a station since, so it may not know of everything.
+    /// The author has lost data and has not compared state with the others since, so it may not know of everything.
     #[prost(bool, tag = "3")]
     pub is_uncompared: bool,
+    /// The author holds at least this many observations. A reader that knows of fewer still lacks some of its receipts.
+    #[prost(uint64, tag = "4")]
+    pub min_item_count: u64,
 }
 
 /// What the author of an [`ArchiveSummary`] knows of another station.

@@ -33,6 +33,10 @@ pub fn check_position(position: Position) -> Result<(), FixError> {
     if position.lat_e7 == 0 && position.lon_e7 == 0 { Err(FixError::NullPosition) } else { Ok(()) }
 }
 
+pub fn compute_distance_m(from: Position, to: Position) -> f64 {
+    Haversine.distance(Point::new(from.lon(), from.lat()), Point::new(to.lon(), to.lat()))
+}
+
 /// Checks that `fix`, whose time is at most `now`, may replace `latest`.
 pub fn check_fix(fix: Fix, latest: Option<Fix>, now: Timestamp) -> Result<(), FixError> {
     check_position(fix.position)?;
@@ -44,8 +48,7 @@ pub fn check_fix(fix: Fix, latest: Option<Fix>, now: Timestamp) -> Result<(), Fi
     if elapsed_ms < 0 {
         return Err(FixError::Outdated { age_ms: elapsed_ms.saturating_neg() });
     }
-    let to_point = |position: Position| Point::new(position.lon(), position.lat());
-    let distance_m = Haversine.distance(to_point(latest.position), to_point(fix.position));
+    let distance_m = compute_distance_m(latest.position, fix.position);
     if distance_m > MAX_UNCHECKED_DISTANCE_M.max(MAX_SPEED_M_PER_S * elapsed_ms as f64 / 1000.0) {
         return Err(FixError::TooFar { distance_m });
     }

@@ -14,6 +14,7 @@ use cairn_model::storage::Transaction;
 use cairn_store::StoreError;
 use tokio::sync::oneshot;
 
+use crate::area_intents::list_moved_intents;
 use crate::event_log::NodeEvent;
 use crate::fleet::{Assembler, Changes};
 use crate::handle::{NodeHandle, Pass, Refusal, Snapshot};
@@ -65,6 +66,7 @@ impl Driver {
             next_request: 0,
         };
         driver.perform_actions();
+        driver.update_area_intents();
         driver
     }
 
@@ -329,12 +331,20 @@ impl Driver {
             self.handle.store.set_fleet(fleet.clone());
             self.update_snapshot(|snapshot, _| (snapshot.fleet, snapshot.manifest_number) = (fleet.clone(), number));
             self.handle_event(Event::FleetChanged { fleet });
+            self.update_area_intents();
         }
         if let Some(plan) = plan {
             let number = self.assembler.get_plan_number();
             tracing::info!(plan_number = number, "applied plan pages");
             self.update_snapshot(|snapshot, _| (snapshot.plan, snapshot.plan_number) = (plan.clone(), number));
             self.handle_event(Event::PlanChanged { plan });
+        }
+    }
+
+    /// Declares again each intent whose area the manifest has redrawn. No client awaits the results.
+    fn update_area_intents(&mut self) {
+        for intent in list_moved_intents(self.node.list_intents(), &self.handle.get_snapshot().fleet) {
+            self.handle_event(Event::IntentDeclared { request: RequestId::MAX, intent });
         }
     }
 

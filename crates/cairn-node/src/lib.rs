@@ -8,6 +8,7 @@ pub mod event_log;
 pub mod fleet;
 
 mod archive;
+mod area_intents;
 mod capacity;
 mod catch_up;
 mod clock;

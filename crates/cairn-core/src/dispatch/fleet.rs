@@ -9,6 +9,7 @@ use cairn_model::item::Item;
 use super::headers::apply_model;
 use super::links::plan_links;
 use crate::driver::Action;
+use crate::gossip::request_rejected_records;
 use crate::location::Location;
 use crate::role::RoleHandler;
 use crate::services::Services;
@@ -23,6 +24,10 @@ pub fn apply_fleet(services: &mut Services, role: &mut dyn RoleHandler, previous
     if !has_same_areas {
         services.location =
             Location::restore(&services.context, &services.inventory, services.location.get_latest_fix());
+        let Services { context, location, .. } = services;
+        for intent in role.list_intents(context.now) {
+            location.predictor_mut().record_intent(&fleet, &intent.region, context.now);
+        }
     }
     if previous.model != fleet.model {
         apply_model(services, role.get_archive().is_some_and(|archive| archive.count_retired_items() > 0));
@@ -32,9 +37,16 @@ pub fn apply_fleet(services: &mut Services, role: &mut dyn RoleHandler, previous
         services.inventory.rebuild_index(&fleet);
         revalue_items(services, role);
     } else {
-        role.handle_fleet_change(services, false);
-        services.links.iter_mut().for_each(|link| link.invalidate_plan(services.context.now));
+        refresh_open_links(services, role);
     }
+    services.links.iter_mut().for_each(request_rejected_records);
+}
+
+/// Derives the demands and plans of the open links again, after a change of the manifest, the contact plan, the clock
+/// or the robot's position.
+pub fn refresh_open_links(services: &mut Services, role: &mut dyn RoleHandler) {
+    role.handle_fleet_change(services, false);
+    services.links.iter_mut().for_each(|link| link.invalidate_plan(services.context.now));
 }
 
 /// Replaces the rankings and plans that were made before the inventory rebuilt its index.

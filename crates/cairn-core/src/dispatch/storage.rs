@@ -15,6 +15,7 @@ use crate::driver::{Action, RequestError};
 use crate::inventory::{CorruptPayload, StoredRange};
 use crate::location::Location;
 use crate::persistence::EntryKey;
+use crate::records::table::RecordTable;
 use crate::role::{InventoryChange, RoleHandler};
 use crate::services::Services;
 
@@ -135,6 +136,7 @@ pub fn resume_deletions(services: &mut Services, aliases: &AliasSet) {
 fn encode_entry(services: &Services, role: &dyn RoleHandler, key: &EntryKey) -> Option<Bytes> {
     match key {
         EntryKey::Record(key) => Some(services.records.get(*key)?.record.as_bytes().clone()),
+        EntryKey::Conflicts => services.records.encode_conflicts(),
         EntryKey::Position => services.location.encode_entry().map(Bytes::from),
         _ => role.encode_entry(services, key).map(Bytes::from),
     }
@@ -159,6 +161,9 @@ pub fn restore_entries(services: &mut Services, entries: Vec<(Bytes, Bytes)>) ->
                 if let Ok(record) = Record::parse(value) {
                     services.insert_record(&record, None);
                 }
+            }
+            Some(EntryKey::Conflicts) => {
+                RecordTable::decode_conflicts(value).for_each(|record| services.insert_record(&record, None))
             }
             Some(EntryKey::Position) => position = Location::decode_entry(&value),
             Some(key) => role_entries.push((key, value)),

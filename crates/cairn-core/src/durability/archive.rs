@@ -67,7 +67,7 @@ impl ArchiveView<'_> {
 
     /// Returns the sequences of `stream` for which a receipt of `station` counts.
     fn count_receipt(&self, stream: StreamId, station: NodeId) -> Option<RoaringBitmap> {
-        self.ledger.get_incarnations(station)?.count_receipt(stream, &self.find_receipt(stream, station)?)
+        Some(self.ledger.iter_receipts(stream, |author| author == station).next()?.1)
     }
 
     /// Returns the other active stations that are known to have run, each with its newest incarnations record.
@@ -104,6 +104,9 @@ struct StoredArchive {
     retired_item_count: u64,
     #[prost(bytes = "bytes", tag = "4")]
     restoration: Bytes,
+    /// See [`Completeness::has_unknown_loss`]. Releases before 0.3.0 did not write it.
+    #[prost(bool, optional, tag = "5")]
+    has_unknown_loss: Option<bool>,
 }
 
 /// What a station's store has of the archive at a start, apart from the inventory and the records.
@@ -124,6 +127,8 @@ pub struct Archive {
     changes: Vec<ArchiveChange>,
     /// Payloads found corrupt since the last [`Self::poll_changes`], which announces them together.
     unannounced_losses: AliasSet,
+    /// Held payloads that the store has indexed from packs, and not yet read back.
+    unverified: AliasSet,
     /// Revived streams whose receipts have not yet been compared with the inventory.
     unchecked_streams: Vec<StreamId>,
     /// The read of retired streams in progress.
@@ -156,10 +161,11 @@ impl Archive {
             issuer: ReceiptIssuer::default(),
             streams: StreamTable::new(live_streams.iter().copied(), restored.retired_item_count, view.context.now),
             restoration: Restoration::decode(stored.restoration),
-            completeness: Completeness::new(is_recovering),
+            completeness: Completeness::new(is_recovering, stored.has_unknown_loss.unwrap_or(is_recovering)),
             entropy,
             changes: Vec::new(),
             unannounced_losses: AliasSet::new(),
+            unverified: AliasSet::new(),
             unchecked_streams: live_streams,
             lookup: None,
             is_lookup_failing: false,
@@ -220,6 +226,7 @@ impl Archive {
         self.streams.record_lost(alias, now);
         self.issuer.mark_outdated(alias.stream);
         self.unannounced_losses.insert(alias);
+        self.unverified.remove(alias);
     }
 
     /// Notes a payload that the station has refused for lack of space.
@@ -259,7 +266,7 @@ impl Archive {
     }
 
     /// Compares a receipt, incarnations record or summary in this station's name with its present disk. `is_newer`:
-    /// its version is above that of the station's own, which it has replaced in the records.
+    /// the station's own record does not replace it, so it has entered the records.
     pub fn handle_own_record(&mut self, view: &ArchiveView, record: &Record, is_newer: bool) {
         let nonce = self.entropy.generate_nonce();
         let mut has_new_incarnation = false;
@@ -333,6 +340,8 @@ impl Archive {
                 self.restart_signing(view);
             }
         }
+        let own_key = RecordKey { kind: RecordKind::INCARNATIONS, subject: 0, author: view.context.id() };
+        self.incarnations.add_ancestors(view.records.iter_versions(own_key));
         if let Some(record) = self.incarnations.take_changed_record() {
             self.changes.push(ArchiveChange::Publish { kind: RecordKind::INCARNATIONS, body: record.encode_to_vec() });
             self.needs_summary_review = true;
@@ -363,6 +372,7 @@ impl Archive {
             is_recovering: self.completeness.is_recovering(),
             retired_item_count,
             restoration: self.restoration.encode(),
+            has_unknown_loss: Some(self.completeness.has_unknown_loss()),
         };
         transaction.entries.push((EntryKey::Archive.to_bytes(), Some(stored.encode_to_vec().into())));
     }
@@ -402,7 +412,13 @@ impl Archive {
         self.issuer.restart_signing(streams, view.context.now, view.context.cycle_ms());
     }
 
-    /// Signs what is held of each changed stream. The inventory has only payloads that are verified and synced.
+    /// Returns the held sequences of `stream`, less the unverified ones that no earlier receipt of this station counts.
+    fn collect_signable(&self, view: &ArchiveView, stream: StreamId) -> RoaringBitmap {
+        let Some(unverified) = self.unverified.get_stream(stream) else { return view.get_held(stream) };
+        view.get_held(stream) - (unverified - view.count_receipt(stream, view.context.id()).unwrap_or_default())
+    }
+
+    /// Signs each changed stream. The inventory has only payloads that are synced.
     fn sign_round(&mut self, view: &ArchiveView, rank: SignerRank) {
         let streams = self.issuer.take_due_streams(view.context.now, rank, |stream| self.streams.is_live(stream));
         if streams.is_empty() {
@@ -411,7 +427,11 @@ impl Archive {
         let SigningRound { incarnation, round } = self.incarnations.start_round();
         let mut receipts = Vec::with_capacity(streams.len());
         for stream in streams {
-            let receipt = Receipt { incarnation, round, sequences: encode_sequences(stream, &view.get_held(stream)) };
+            let receipt = Receipt {
+                incarnation,
+                round,
+                sequences: encode_sequences(stream, &self.collect_signable(view, stream)),
+            };
             let key = RecordKey { kind: RecordKind::RECEIPT, subject: stream.0, author: view.context.id() };
             let signed = view.records.sign_next_version(view.context, &mut self.entropy, key, &receipt.encode_to_vec());
             receipts.push(signed.expect("encode_sequences keeps a receipt within the size limit"));

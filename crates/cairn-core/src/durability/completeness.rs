@@ -4,11 +4,14 @@
 //!
 //! - It has not compared state with a peer since its start, so it may have been rolled back.
 //! - It is *recovering*: it has a new disk, has lost data, or has refused data for lack of space. That state survives
-//!   restarts. It ends when the station has compared state with another station, and holds what was missing then.
+//!   restarts. It ends when the station has compared state with the other stations, and holds what was missing
+//!   then. After a wipe or a rollback it needs every unrevoked station of the manifest, because any one of them may be
+//!   the only other holder of what it had signed for. Otherwise one station that has lost nothing is enough.
 //! - Another station is restoring retired streams to it.
 //!
 //! Ordinary replication lag is none of these.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 use cairn_model::Timestamp;
@@ -23,17 +26,13 @@ use crate::timer::has_elapsed;
 pub struct Exchange {
     /// The peer, if it is a station.
     pub linked_station: Option<NodeId>,
-    /// Whether the plan has a contact with another station now.
-    pub has_planned_station_link: bool,
-    /// Whether the station should still wait for that contact before it signs.
+    /// Whether the station should still wait for a planned link to another station before it signs.
     pub is_awaiting_station: bool,
 }
 
-/// What this station has heard from another that has run at some time.
+/// What this station has heard from another unrevoked station of the manifest.
 pub struct StationReport {
     pub station: NodeId,
-    /// Whether it runs the first release, which publishes no summary.
-    pub is_first_release: bool,
     pub summary: Option<ArchiveSummary>,
 }
 
@@ -42,7 +41,8 @@ pub struct Completeness {
     has_compared_with_peer: bool,
     is_recovering: bool,
     needs_station_comparison: bool,
-    /// The stations whose receipts this one has fetched since `needs_station_comparison` was set.
+    has_unknown_loss: bool,
+    /// The stations whose receipts this one has fetched since its start.
     compared_stations: BTreeSet<NodeId>,
     /// What the station must hold for its recovery to end.
     unrecovered: AliasSet,
@@ -54,9 +54,19 @@ pub struct Completeness {
 }
 
 impl Completeness {
-    /// `is_recovering` is the value on the disk, and true if the disk has none.
-    pub fn new(is_recovering: bool) -> Self {
-        Self { is_recovering, needs_station_comparison: is_recovering, ..Self::default() }
+    /// The arguments are the values on the disk, and true if the disk has none.
+    pub fn new(is_recovering: bool, has_unknown_loss: bool) -> Self {
+        Self { is_recovering, needs_station_comparison: is_recovering, has_unknown_loss, ..Self::default() }
+    }
+
+    /// Returns whether the station may have lost payloads that it cannot list, and has not asked every station since.
+    pub fn has_unknown_loss(&self) -> bool {
+        self.has_unknown_loss
+    }
+
+    /// Returns whether a comparison with `station` would advance the recovery.
+    pub fn awaits_station(&self, station: NodeId) -> bool {
+        self.needs_station_comparison && !self.compared_stations.contains(&station)
     }
 
     pub fn has_compared_with_peer(&self) -> bool {
@@ -100,6 +110,7 @@ impl Completeness {
     pub fn record_unknown_loss(&mut self) {
         self.is_recovering = true;
         self.needs_station_comparison = true;
+        self.has_unknown_loss = true;
     }
 
     pub fn record_stored(&mut self, alias: Alias) {
@@ -110,33 +121,37 @@ impl Completeness {
         self.has_compared_with_peer = true;
     }
 
-    /// Notes that a peer has sent every receipt that it announced.
+    /// Notes that a peer has sent every receipt that it announced. `count_known` returns the number of observations that
+    /// this station holds or knows to be missing.
     ///
-    /// Returns whether that completes the comparison with a station. The caller then passes what the other stations'
-    /// receipts list, and this one lacks, to [`Self::record_missing`].
+    /// Returns whether that completes the comparison with the stations. The caller then passes what their receipts
+    /// list, and this one lacks, to [`Self::record_missing`].
     pub fn record_exchange(
         &mut self,
         exchange: Exchange,
         reports: &[StationReport],
         own: OwnDisk,
-        is_only_station: bool,
+        count_known: impl FnOnce() -> u64,
     ) -> bool {
-        // A satellite gets a summary only behind all of its author's receipts. One that names this disk is also recent.
-        let relayed = reports.iter().filter(|report| own.is_named_by(report)).map(|report| report.station);
-        self.compared_stations.extend(relayed.chain(exchange.linked_station));
+        self.compared_stations.extend(exchange.linked_station);
+        let known_count = LazyCell::new(count_known);
+        for report in reports {
+            // A summary that names this start is recent. It normally travels behind its author's receipts, but a relay
+            // that has just started can forward it before it has those.
+            if !self.compared_stations.contains(&report.station)
+                && own.is_named_by(report)
+                && report.summary.as_ref().is_some_and(|summary| summary.min_item_count <= *known_count)
+            {
+                self.compared_stations.insert(report.station);
+            }
+        }
         let is_compared = |report: &StationReport| self.compared_stations.contains(&report.station);
-        let is_informed = |report: &StationReport| {
-            report.is_first_release || report.summary.as_ref().is_some_and(|summary| !summary.is_uncompared)
-        };
-        // In a new fleet, or after several wipes, no station is informed. Together they still know all that remains.
-        let is_complete = is_only_station
-            || reports.iter().any(|report| is_compared(report) && is_informed(report))
-            || (!reports.is_empty() && reports.iter().all(is_compared))
-            || (!reports.is_empty()
-                && !exchange.has_planned_station_link
-                && reports.iter().all(|it| it.is_first_release));
+        let is_informed = |report: &StationReport| report.summary.as_ref().is_some_and(|it| !it.is_uncompared);
+        let is_complete = reports.iter().all(is_compared)
+            || (!self.has_unknown_loss && reports.iter().any(|report| is_compared(report) && is_informed(report)));
         let has_completed = is_complete && self.needs_station_comparison;
         self.needs_station_comparison &= !is_complete;
+        self.has_unknown_loss &= !is_complete;
         has_completed
     }
 

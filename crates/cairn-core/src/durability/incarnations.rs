@@ -1,10 +1,11 @@
 //! A station's own incarnations record (invariant I2). [`cairn_model::claim`] defines how others read it.
 //!
-//! The record stays below 4 KB through any number of restarts and losses. Leaving an incarnation out of it voids that
+//! The record stays below 5 KB through any number of restarts and losses. Leaving an incarnation out of it voids that
 //! incarnation's receipts, which is always safe: their holders ask for new ones.
 
 use cairn_model::alias::{Alias, AliasSet, StreamId};
-use cairn_model::claim::{DiskHistory, EarlierIncarnation, Incarnations, Receipt, SigningRound};
+use cairn_model::claim::{Ancestry, DiskHistory, EarlierIncarnation, Incarnations, Receipt, SigningRound};
+use cairn_model::record::Record;
 use prost::Message as _;
 use roaring::RoaringBitmap;
 
@@ -41,6 +42,7 @@ impl IncarnationLog {
                 .collect(),
             ..DiskHistory::default()
         });
+        history.ancestry.assign_disk_id(nonce);
         if is_new_disk {
             history.loss_id = nonce;
         }
@@ -69,6 +71,13 @@ impl IncarnationLog {
         self.round += 1;
         self.needs_publication |= self.has_unpublished_repairs && self.lost.is_empty();
         self.get_round()
+    }
+
+    /// Names `records`, which are in this station's name, so that the next record replaces them.
+    pub fn add_ancestors<'a>(&mut self, records: impl Iterator<Item = &'a Record>) {
+        for record in records.filter(|_| self.needs_publication) {
+            get_history(&mut self.record).ancestry.add_record(record.version, &Ancestry::from_record(record));
+        }
     }
 
     /// Returns the record if it has changed since the last call.
@@ -316,7 +325,8 @@ mod tests {
 
     #[test]
     fn oversized_record_of_the_first_release_shrinks_and_keeps_its_latest_receipts() {
-        let stored = Incarnations { valid: (0..900).collect(), revoked: (1000..131_000).collect(), history: None };
+        let stored =
+            Incarnations { valid: (0..900).collect(), revoked: (1000..131_000).collect(), ..Incarnations::default() };
         let mut log = IncarnationLog::start(Some(stored), None, 999);
         assert!(log.take_changed_record().unwrap().encoded_len() < 4000);
         let receipt = Receipt { incarnation: 899, round: 0, sequences: EncodedStream::new(STREAM, &[4].into()) };

@@ -1,7 +1,7 @@
 //! What the receipts known to this node prove.
 //!
 //! A receipt is valid while its author is a station of the manifest, and the author's newest incarnations record counts
-//! it. No later record undoes a revocation. Only valid receipts count here.
+//! it, as does every record that conflicts with that one. No later record undoes a revocation. Only valid receipts count here.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,6 +14,8 @@ use prost::Message;
 use roaring::{MultiOps, RoaringBitmap};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
+
+use crate::records::table::RecordTable;
 
 /// The payloads whose storage class no longer agrees with the receipts.
 #[derive(Default)]
@@ -79,6 +81,8 @@ pub struct ReceiptLedger {
     stations: BTreeSet<NodeId>,
     /// The newest record of each station, with the revocations of its predecessors.
     incarnations: BTreeMap<NodeId, Incarnations>,
+    /// The records that conflict with those in `incarnations`.
+    conflicts: Vec<(NodeId, Incarnations)>,
     /// The encoded [`Receipt`]s of each stream, by ascending author.
     bodies: FxHashMap<StreamId, Vec<(NodeId, Bytes)>>,
     /// Computed on demand: a station receives far more receipts than it reads.
@@ -92,8 +96,8 @@ impl ReceiptLedger {
         self.summaries.clear();
     }
 
-    /// Applies the newest version of a receipt or an incarnations record, and ignores other kinds.
-    pub fn insert_record(&mut self, record: &Record) {
+    /// Applies a receipt or an incarnations record that has just entered `records`, and ignores other kinds.
+    pub fn insert_record(&mut self, record: &Record, records: &RecordTable) {
         let author = record.key.author;
         if record.key.kind == RecordKind::RECEIPT {
             let stream = StreamId(record.key.subject);
@@ -108,7 +112,11 @@ impl ReceiptLedger {
                 summary.changed_stations.push(author);
             }
         } else if record.key.kind == RecordKind::INCARNATIONS {
-            let mut incarnations = Incarnations::decode(record.body()).unwrap_or_default();
+            let mut versions =
+                records.iter_versions(record.key).map(|it| Incarnations::decode(it.body()).unwrap_or_default());
+            let mut incarnations = versions.next().expect("the table has the record, or a higher version");
+            self.conflicts.retain(|(station, _)| *station != author);
+            self.conflicts.extend(versions.map(|conflict| (author, conflict)));
             if let Some(previous) = self.incarnations.get(&author) {
                 incarnations.inherit_revocations(previous);
             }
@@ -132,7 +140,11 @@ impl ReceiptLedger {
     /// Returns the sequences of a receipt, unless it is malformed or not valid.
     fn decode_receipt(&self, stream: StreamId, author: NodeId, body: &[u8]) -> Option<RoaringBitmap> {
         let incarnations = self.incarnations.get(&author).filter(|_| self.stations.contains(&author))?;
-        incarnations.count_receipt(stream, &Receipt::decode(body).ok()?)
+        let receipt = Receipt::decode(body).ok()?;
+        let mut conflicts = self.conflicts.iter().filter(|(station, _)| *station == author);
+        conflicts.try_fold(incarnations.count_receipt(stream, &receipt)?, |counted, (_, conflict)| {
+            Some(counted & conflict.count_receipt(stream, &receipt)?)
+        })
     }
 
     pub fn get_incarnations(&self, station: NodeId) -> Option<&Incarnations> {

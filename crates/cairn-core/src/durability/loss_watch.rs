@@ -34,8 +34,6 @@ pub struct LossWatch {
     records: BTreeMap<NodeId, Incarnations>,
     /// When this node last heard that a station had lost payloads which its record does not name.
     heard_at: BTreeMap<NodeId, Timestamp>,
-    /// When it last heard that a station of the first release had restarted.
-    first_release_restarted_at: Option<Timestamp>,
 }
 
 /// The known losses of the active stations at one time.
@@ -77,9 +75,6 @@ impl LossWatch {
             self.heard_at.extend(has_earlier_loss.then_some((station, now)));
             return has_earlier_loss;
         };
-        if new.history.is_none() {
-            self.first_release_restarted_at = Some(now);
-        }
         let has_unnamed_loss = match (&previous.history, &new.history) {
             (Some(previous), Some(new)) => previous.loss_id != new.loss_id,
             _ => previous.get_current().is_some_and(|incarnation| !new.valid.contains(&incarnation)),
@@ -93,12 +88,6 @@ impl LossWatch {
     /// Returns whether news of an unnamed loss has arrived within `cycle_count` cycles.
     pub fn has_loss_within(&self, context: &Context, cycle_count: i64) -> bool {
         self.heard_at.values().any(|time| context.is_within_cycles(*time, cycle_count))
-    }
-
-    /// Returns whether a station of the first release has restarted lately. It finds out about a rollback only from
-    /// its own later receipts.
-    pub fn has_first_release_restart(&self, context: &Context) -> bool {
-        self.first_release_restarted_at.is_some_and(|time| context.is_within_cycles(time, RECOVERY_CYCLES / 2))
     }
 
     pub fn compute_exposure(&self, context: &Context) -> Exposure {

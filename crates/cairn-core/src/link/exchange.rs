@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use cairn_model::Timestamp;
 use cairn_model::message::{ProtocolError, RecordVersion};
-use cairn_model::record::RecordKey;
+use cairn_model::record::{RecordKey, RecordKind};
 use rustc_hash::FxHashMap;
 
 use crate::timer::Timer;
@@ -32,6 +32,8 @@ pub struct RecordExchange {
     timer: Timer,
     /// The receipts and incarnations that this station has requested in order to compare state.
     awaited: BTreeSet<RecordKey>,
+    /// The records that the peer has sent, and whose authors are not in the manifest.
+    rejected: BTreeSet<RecordKey>,
     has_complete_announcement: bool,
 }
 
@@ -64,9 +66,12 @@ impl RecordExchange {
         })
     }
 
-    /// Notes a version that either end has announced, and returns whether it is above every earlier one.
+    /// Notes a version that either end has announced, and returns whether the other end may lack it. The versions of
+    /// incarnations records do not show which is the later one.
     pub fn record_announced(&mut self, entry: &RecordVersion) -> bool {
-        let is_new = self.known_versions.get(&entry.key()).is_none_or(|version| *version < entry.version);
+        let is_new = self.known_versions.get(&entry.key()).is_none_or(|version| {
+            *version < entry.version || (entry.key().kind == RecordKind::INCARNATIONS && *version != entry.version)
+        });
         if is_new {
             self.known_versions.insert(entry.key(), entry.version);
         }
@@ -80,6 +85,16 @@ impl RecordExchange {
 
     pub fn await_record(&mut self, key: RecordKey) {
         self.awaited.insert(key);
+    }
+
+    pub fn record_rejected(&mut self, key: RecordKey) {
+        self.rejected.insert(key);
+    }
+
+    /// Returns the keys of [`Self::record_rejected`], which the caller requests again.
+    pub fn await_rejected(&mut self) -> Vec<RecordKey> {
+        self.awaited.extend(&self.rejected);
+        std::mem::take(&mut self.rejected).into_iter().collect()
     }
 
     pub fn stop_awaiting(&mut self, key: RecordKey) {
@@ -96,7 +111,7 @@ impl RecordExchange {
     }
 
     pub fn check_limits(&self) -> Result<(), ProtocolError> {
-        let record_count = self.known_versions.len().max(self.awaited.len());
+        let record_count = self.known_versions.len().max(self.awaited.len()).max(self.rejected.len());
         ProtocolError::check_limit("announced_record_count", record_count, MAX_ANNOUNCED_COUNT)
     }
 }

@@ -7,8 +7,10 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::OnceLock;
 
+use bytes::Bytes;
 use cairn_model::Timestamp;
 use cairn_model::alias::{AliasSet, StreamId};
+use cairn_model::claim::Ancestry;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::record::{MAX_RECORD_BYTES, Record, RecordKey, RecordKind};
 use cairn_model::record_body::{Activity, Demand};
@@ -24,6 +26,8 @@ const RETENTION_CYCLES: i64 = 24;
 /// A robot keeps the receipts of this many of its streams of which it holds nothing. It may download one of their
 /// observations again, and without receipts would take custody of it until it has asked for them.
 const MAX_UNHELD_OWN_STREAM_COUNT: usize = 64;
+/// Bounds the conflicting incarnations records of one station.
+const MAX_CONFLICT_COUNT: usize = 8;
 
 enum DecodedBody {
     Demand(Demand),
@@ -56,11 +60,20 @@ pub struct RecordTooLarge {
     size_bytes: usize,
 }
 
+#[derive(Clone, PartialEq, prost::Message)]
+struct StoredConflicts {
+    #[prost(bytes = "bytes", repeated, tag = "1")]
+    records: Vec<Bytes>,
+}
+
 #[derive(Default)]
 pub struct RecordTable {
     records: FxHashMap<RecordKey, ReceivedRecord>,
     /// The keys of `records`, for scans in order.
     keys: BTreeSet<RecordKey>,
+    /// The incarnations records that conflict with a higher version in `records`, in the order of their arrival. See
+    /// [`cairn_model::claim::Ancestry`].
+    conflicts: Vec<ReceivedRecord>,
     /// The last version of each [`Lifetime::WhileRenewed`] record that has expired: at most one per node.
     expired_versions: FxHashMap<RecordKey, u64>,
     /// Counts the new versions.
@@ -74,7 +87,44 @@ pub fn get_robot_subjects(robot: NodeId) -> RangeInclusive<u64> {
     StreamId::new(robot, 0).0..=StreamId::new(robot, u64::MAX).0
 }
 
+/// Returns whether `record` makes `other`, which has the same key, unnecessary.
+fn replaces_record(record: &Record, other: &Record) -> bool {
+    if record.key.kind != RecordKind::INCARNATIONS || record.version <= other.version {
+        return record.version >= other.version;
+    }
+    Ancestry::from_record(record).replaces_record(other.version, &Ancestry::from_record(other))
+}
+
 impl RecordTable {
+    /// Returns the highest version of `key`, and then those that conflict with it.
+    pub fn iter_versions(&self, key: RecordKey) -> impl Iterator<Item = &Record> {
+        let conflicts = self.iter_conflicts().filter(move |record| record.key == key);
+        self.get(key).map(|received| &received.record).into_iter().chain(conflicts)
+    }
+
+    pub fn iter_conflicts(&self) -> impl Iterator<Item = &Record> {
+        self.conflicts.iter().map(|received| &received.record)
+    }
+
+    /// Returns whether no record in the table equals or replaces `record`.
+    pub fn is_new(&self, record: &Record) -> bool {
+        !self.iter_versions(record.key).any(|held| replaces_record(held, record))
+    }
+
+    /// Returns the value of [`crate::persistence::EntryKey::Conflicts`].
+    pub fn encode_conflicts(&self) -> Option<Bytes> {
+        let records: Vec<_> = self.iter_conflicts().map(|record| record.as_bytes().clone()).collect();
+        (!records.is_empty()).then(|| StoredConflicts { records }.encode_to_vec().into())
+    }
+
+    pub fn decode_conflicts(value: Bytes) -> impl Iterator<Item = Record> {
+        StoredConflicts::decode(value)
+            .unwrap_or_default()
+            .records
+            .into_iter()
+            .filter_map(|bytes| Record::parse(bytes).ok())
+    }
+
     pub fn get(&self, key: RecordKey) -> Option<&ReceivedRecord> {
         self.records.get(&key)
     }
@@ -117,7 +167,7 @@ impl RecordTable {
 
     /// Returns the records in no particular order.
     pub fn iter(&self) -> impl Iterator<Item = &ReceivedRecord> {
-        self.records.values()
+        self.records.values().chain(&self.conflicts)
     }
 
     pub fn iter_subjects(&self, kind: RecordKind, subjects: RangeInclusive<u64>) -> impl Iterator<Item = &Record> {
@@ -128,6 +178,7 @@ impl RecordTable {
 
     pub fn iter_kind(&self, kind: RecordKind) -> impl Iterator<Item = &Record> {
         self.iter_subjects(kind, 0..=u64::MAX)
+            .chain(self.iter_conflicts().filter(move |record| record.key.kind == kind))
     }
 
     /// Returns a number that changes whenever there may be something new to announce to a peer of `peer_role`.
@@ -168,9 +219,32 @@ impl RecordTable {
     pub fn insert_unannounced(&mut self, context: &Context, record: Record, sender_role: Option<Role>) {
         let key = record.key;
         let received = ReceivedRecord { record, received_at: context.now, sender_role, body: OnceLock::new() };
-        if self.records.insert(key, received).is_none() {
+        let Some(highest) = self.records.get_mut(&key) else {
+            self.records.insert(key, received);
             self.keys.insert(key);
+            return;
+        };
+        let lower = if received.record.version >= highest.record.version {
+            std::mem::replace(highest, received)
+        } else {
+            received
+        };
+        if key.kind == RecordKind::INCARNATIONS {
+            self.update_conflicts(lower);
         }
+    }
+
+    /// Keeps `added`, which is not the highest version of its key, and the earlier conflicts, unless they are replaced.
+    fn update_conflicts(&mut self, added: ReceivedRecord) {
+        let key = added.record.key;
+        let is_new = self.is_new(&added.record);
+        let mut conflicts: Vec<_> = self.conflicts.extract_if(.., |held| held.record.key == key).collect();
+        conflicts.retain(|held| !replaces_record(&self.records[&key].record, &held.record));
+        if is_new {
+            conflicts.retain(|held| !replaces_record(&added.record, &held.record));
+            conflicts.push(added);
+        }
+        self.conflicts.extend(conflicts.drain(conflicts.len().saturating_sub(MAX_CONFLICT_COUNT)..));
     }
 
     /// Notes that a peer still spreads the record.

@@ -103,18 +103,10 @@ impl RobotCustody {
     }
 
     /// Returns whether the robot hands a receipt of `stream` from `station` back towards that station.
-    pub fn returns_receipt(
-        &self,
-        context: &Context,
-        inventory: &Inventory,
-        ledger: &ReceiptLedger,
-        stream: StreamId,
-        station: NodeId,
-    ) -> bool {
+    pub fn returns_receipt(inventory: &Inventory, ledger: &ReceiptLedger, stream: StreamId, station: NodeId) -> bool {
         // A receipt that a rollback has voided hides the valid ones of lower version, until the station signs above it.
         let is_void = || ledger.iter_receipts(stream, |author| author == station).next().is_none();
-        self.losses.has_first_release_restart(context)
-            || (inventory.custody().get_stream(stream).is_some() && is_void())
+        inventory.custody().get_stream(stream).is_some() && is_void()
     }
 
     /// Returns the members of `held` that came from others, and that no station seems to hold any more.

@@ -553,11 +553,11 @@ impl RoleHandler for Robot {
     }
 
     fn list_records(&self, services: &mut Services, peer: NodeId) -> Vec<RecordVersion> {
-        let Services { context, inventory, ledger, .. } = &*services;
+        let Services { inventory, ledger, .. } = &*services;
         list_versions(&services.records, |received| match received.record.key {
             key if key.kind == RecordKind::RECEIPT => {
                 key.author == peer
-                    || self.custody.returns_receipt(context, inventory, ledger, StreamId(key.subject), key.author)
+                    || RobotCustody::returns_receipt(inventory, ledger, StreamId(key.subject), key.author)
             }
             key => FLEET_KINDS.contains(&key.kind) || key.author == services.context.id(),
         })

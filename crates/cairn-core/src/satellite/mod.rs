@@ -341,7 +341,11 @@ impl RoleHandler for Satellite {
         if let Message::Missing(aliases) = message
             && link.peer_role() == Role::Station
         {
-            self.carrier.enqueue_missing(&services.context, &services.inventory, link, &aliases.to_set()?);
+            let missing = aliases.to_set()?;
+            // These may be the last copies, so the station's own offers must not evict them before they are sent.
+            let unsent = missing.intersection(services.inventory.held()).difference(link.holdings());
+            unsent.iter().for_each(|alias| self.carrier.add_undelivered(alias));
+            self.carrier.enqueue_missing(&services.context, &services.inventory, link, &missing);
         }
         Ok(())
     }

@@ -40,10 +40,13 @@ pub fn check_comparison(archive: &mut Archive, services: &Services, peer: NodeId
     if !archive.needs_comparison() || !link.exchange().is_complete() || link.receiver().has_deferred_messages() {
         return;
     }
+    // A wiped station starts from the manifest of its enrolment. The one that it has just received may add stations.
+    if services.actions.iter().any(|action| matches!(action, Action::ApplyOperatorRecord(_))) {
+        return;
+    }
     let has_planned_station_link = iter_coming_contacts(context, context.id(), Role::Station, 0).next().is_some();
     let exchange = Exchange {
         linked_station: link.is_backbone().then_some(peer),
-        has_planned_station_link,
         is_awaiting_station: has_planned_station_link
             && !has_elapsed(context.now, context.started_at, STATION_PEER_TIMEOUT_MS),
     };

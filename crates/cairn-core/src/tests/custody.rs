@@ -251,7 +251,9 @@ fn station_catches_up_for_as_long_as_a_valid_receipt_lists_missing_data() {
     station.open_link(SATELLITE);
     station.pass_record(SATELLITE, &sign_incarnations(SECOND_STATION, 1, &[1], &[]));
     station.pass_record(SATELLITE, &sign_receipt(SECOND_STATION, 1, &[0]));
-    station.finish_comparison(SATELLITE);
+    station.open_link(SECOND_STATION);
+    station.finish_comparison(SECOND_STATION);
+    station.pass_event(Event::LinkClosed { peer: SECOND_STATION });
     (0..40).for_each(|_| station.advance_clock(CYCLE_MS / 2));
     assert!(station.node.is_catching_up());
 
@@ -297,14 +299,15 @@ fn station_revokes_its_incarnation_on_any_sign_of_loss() {
 }
 
 #[test]
-fn clean_restarts_revoke_nothing_and_take_no_space() {
+fn clean_restarts_revoke_nothing_and_take_bounded_space() {
     let mut station = create_station();
     let count_bytes = |station: &Harness| station.entries.values().map(|value| value.len()).sum::<usize>();
-    station.restart_node();
+    (0..70).for_each(|_| station.restart_node());
     let initial_bytes = count_bytes(&station);
     (0..300).for_each(|_| station.restart_node());
     assert!(read_incarnations(&station).revoked.is_empty());
     assert_eq!(count_bytes(&station), initial_bytes);
+    assert!(initial_bytes < 1024, "{initial_bytes} bytes");
 }
 
 #[test]

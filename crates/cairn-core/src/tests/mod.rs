@@ -1,6 +1,7 @@
 //! Unit and property tests. The simulator's tests cover whole fleets.
 
 mod backlog;
+mod combined_faults;
 mod custody;
 mod encodings;
 mod eviction;

@@ -25,6 +25,7 @@ use crate::inventory::{Inventory, StoredRange};
 use crate::link::budget::LinkBudget;
 use crate::link::queue::{LinkLimits, SendQueue};
 use crate::planner::track::LocalFrame;
+use crate::records::table::RecordTable;
 
 const LIMITS: LinkLimits = LinkLimits {
     window_bytes: 300_000,
@@ -141,9 +142,13 @@ proptest! {
         let (mut fleet, mut ledger, mut latest) = (create_fleet(), ReceiptLedger::default(), BTreeMap::new());
         Arc::make_mut(&mut fleet).nodes = vec![fleet.nodes[STATION.index()].clone(); 6];
         ledger.set_stations(&fleet);
-        (0..6).for_each(|station| ledger.insert_record(&sign_incarnations(NodeId(station), 1, &[1], &[])));
+        let (context, mut records) = (crate::context::Context::new(create_config(STATION, fleet), START), RecordTable::default());
+        for record in (0..6).map(|station| sign_incarnations(NodeId(station), 1, &[1], &[])) {
+            records.insert_record(&context, record.clone(), None);
+            ledger.insert_record(&record, &records);
+        }
         for (station, sequences, is_read) in receipts {
-            ledger.insert_record(&sign_receipt(NodeId(station), 1, &Vec::from_iter(sequences.clone())));
+            ledger.insert_record(&sign_receipt(NodeId(station), 1, &Vec::from_iter(sequences.clone())), &records);
             latest.insert(station, sequences);
             if is_read {
                 let summary = ledger.get_summary(create_alias(0).stream);

@@ -55,10 +55,16 @@ pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
     let clock_error_s = snapshot.clock_comparison.map_or(0, |comparison| comparison.difference_ms / 1000);
     let clock_warning =
         format!("the clock differs by {clock_error_s:+} s from those of most of this node's recent peers");
+    let awaited_names: Vec<_> = status.awaited_stations.iter().map(|station| get_node_name(fleet, *station)).collect();
+    let comparison_warning = format!(
+        "this station has yet to compare state with {}; revoke a station that will not return",
+        awaited_names.join(", ")
+    );
     let conditions = [
         (clock_error_s != 0, clock_warning.as_str()),
         (member.is_revoked, "this node is revoked"),
         (status.is_catching_up, "this station is catching up, and may lack observations; see missing_count"),
+        (!awaited_names.is_empty(), comparison_warning.as_str()),
         (status.is_full, "storage is full, and new data is refused"),
         (!status.lost.is_empty(), "the only known copy of an unsaved observation was corrupt; see lost"),
         (now < fleet.created_at, "the clock is earlier than the creation of the fleet"),

@@ -1,10 +1,10 @@
 //! What must hold once faults and captures have long ended. It is read from the disks, not from the nodes' claims.
 
-use cairn_model::fleet::Role;
+use cairn_model::fleet::{NodeId, Role};
 use roaring::{MultiOps, RoaringBitmap};
 
 use super::Finding;
-use crate::scenario::Scenario;
+use crate::scenario::{FaultKind, Scenario};
 use crate::simulator::Simulation;
 
 /// Returns a finding for each node that has not converged. Nodes that are dead for good are left out.
@@ -34,7 +34,12 @@ pub fn list_divergences(scenario: &Scenario, simulation: &Simulation) -> Vec<Fin
         let Some(status) = summary.status.as_ref().filter(|_| scenario.get_role(node) == Role::Station) else {
             continue;
         };
-        if status.is_catching_up {
+        // A station that is dead for good, and not revoked, may be the only holder of what a wiped one has lost.
+        let is_revoked =
+            |node| scenario.faults.iter().any(|fault| (fault.node, fault.kind) == (node, FaultKind::Revoke));
+        let is_dead = |station: &NodeId| simulation.nodes[station.index()].status.is_none() && !is_revoked(*station);
+        let awaits_only_dead = !status.awaited_stations.is_empty() && status.awaited_stations.iter().all(is_dead);
+        if status.is_catching_up && !awaits_only_dead {
             divergences.push(Finding { rule: "still catching up", example: name.to_owned() });
         }
         if status.item_count != summary.intact.len() {

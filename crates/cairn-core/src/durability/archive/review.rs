@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use cairn_model::alias::{AliasSet, StreamId};
-use cairn_model::claim::{ArchiveSummary, Incarnations, PeerSummary};
+use cairn_model::claim::{ArchiveSummary, PeerSummary};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::record::RecordKind;
 use cairn_model::storage::RetiredStream;
@@ -38,13 +38,17 @@ impl ArchiveView<'_> {
     }
 
     fn list_reports(&self) -> Vec<StationReport> {
-        let to_report = |(station, record): (NodeId, &Incarnations)| StationReport {
+        let to_report = |station| StationReport {
             station,
-            is_first_release: record.history.is_none(),
             summary: (self.records.get_singleton(RecordKind::ARCHIVE, station))
                 .and_then(|received| ArchiveSummary::decode(received.record.body()).ok()),
         };
-        self.iter_peer_stations().map(to_report).collect()
+        self.iter_other_stations().map(to_report).collect()
+    }
+
+    /// Returns the other unrevoked stations of the manifest, whether or not they are known to have run.
+    fn iter_other_stations(&self) -> impl Iterator<Item = NodeId> {
+        self.context.fleet().iter_role(Role::Station).filter(|station| *station != self.context.id())
     }
 }
 
@@ -60,11 +64,18 @@ impl Archive {
             self.completeness.record_peer_comparison();
         }
         let own = OwnDisk { station: view.context.id(), record: self.incarnations.get_record() };
-        let is_only_station = view.context.fleet().iter_role(Role::Station).all(|station| station == view.context.id());
-        if self.completeness.record_exchange(exchange, &view.list_reports(), own, is_only_station) {
+        let (retired_count, restoring_count) =
+            (self.streams.count_retired_items(), self.completeness.get_restoring_item_count());
+        let count_known = || view.held.len() + view.collect_missing().len() + retired_count.max(restoring_count);
+        if self.completeness.record_exchange(exchange, &view.list_reports(), own, count_known) {
             self.completeness.record_missing(&view.collect_missing());
             self.needs_summary_review = true;
         }
+    }
+
+    /// Returns the stations with which this one has yet to compare state for its recovery.
+    pub fn list_awaited_stations(&self, view: &ArchiveView) -> Vec<NodeId> {
+        view.iter_other_stations().filter(|station| self.completeness.awaits_station(*station)).collect()
     }
 
     /// Returns the number of observations that this station knows to exist, and lacks.
@@ -100,6 +111,7 @@ impl Archive {
             retired_item_count: self.streams.count_retired_items() + self.restoration.count_unreceipted(),
             peers: self.summarize_peers(view),
             is_uncompared: self.completeness.needs_station_comparison(),
+            min_item_count: view.held.len() + self.streams.count_retired_items(),
         };
         // The rounds advance with every receipt, but matter only as of the latest retirement.
         let is_same_peer = |(left, right): (&PeerSummary, &PeerSummary)| {
@@ -109,6 +121,7 @@ impl Archive {
         let is_published = self.published_summary.as_ref().is_some_and(|published| {
             (published.retired_item_count, published.is_uncompared, published.peers.len())
                 == (summary.retired_item_count, summary.is_uncompared, summary.peers.len())
+                && published.min_item_count <= summary.min_item_count
                 && published.peers.iter().zip(&summary.peers).all(is_same_peer)
         });
         if !is_published {

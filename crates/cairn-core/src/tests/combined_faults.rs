@@ -1,0 +1,146 @@
+//! Two faults at once: a lost disk with a wrong clock, a second lost disk, a restart or an old manifest.
+
+use std::sync::Arc;
+
+use cairn_model::alias::AliasSet;
+use cairn_model::fleet::{Member, NodeId, Role};
+
+use super::harness::*;
+use crate::driver::Event;
+
+const THIRD_STATION: NodeId = NodeId(5);
+const HOUR_MS: i64 = 3_600_000;
+
+/// Links two nodes for a few seconds. They exchange messages, and no payloads.
+fn run_contact(left: &mut Harness, right: &mut Harness) {
+    let (left_id, right_id) = (left.config.id, right.config.id);
+    left.open_link(right_id);
+    right.open_link(left_id);
+    for _ in 0..30 {
+        std::mem::take(&mut left.sent).into_iter().for_each(|message| right.pass_message(left_id, message));
+        std::mem::take(&mut right.sent).into_iter().for_each(|message| left.pass_message(right_id, message));
+        left.advance_clock(1000);
+        right.advance_clock(1000);
+    }
+    left.pass_event(Event::LinkClosed { peer: right_id });
+    right.pass_event(Event::LinkClosed { peer: left_id });
+}
+
+fn wipe_disk(station: &mut Harness) {
+    station.entries.clear();
+    station.held = AliasSet::new();
+    station.restart_node();
+}
+
+/// Carries the records of `source` to `target` on a satellite that knows nothing else, and brings none back.
+fn relay_records(source: &mut Harness, target: &mut Harness) {
+    let mut satellite = Harness::new(SATELLITE);
+    run_contact(source, &mut satellite);
+    satellite.restart_node();
+    run_contact(&mut satellite, target);
+}
+
+#[test]
+fn origin_takes_custody_again_after_a_lost_disk_whatever_the_stations_clock_reads() {
+    // The offsets of the station's clock before and after the loss.
+    for (before_ms, after_ms) in [(0, -HOUR_MS), (0, -START), (365 * 24 * HOUR_MS, 0), (0, HOUR_MS)] {
+        for is_wipe in [true, false] {
+            let case = format!("before_ms {before_ms}, after_ms {after_ms}, is_wipe {is_wipe}");
+            let [mut robot, mut station, mut other] = [ROBOT, STATION, SECOND_STATION].map(Harness::new);
+            run_contact(&mut station, &mut other);
+            let backup = station.entries.clone();
+            station.now += before_ms + 60_000;
+            station.restart_node();
+            [&mut robot, &mut station, &mut other].into_iter().for_each(|node| node.store_in_custody(0));
+            run_contact(&mut station, &mut other);
+            run_contact(&mut robot, &mut station);
+            assert_eq!(robot.list_custody(), [0; 0], "{case}");
+
+            station.entries = if is_wipe { Default::default() } else { backup };
+            (station.held, station.now) = (AliasSet::new(), START + after_ms);
+            station.restart_node();
+            relay_records(&mut station, &mut robot);
+            assert_eq!(robot.list_custody(), [0], "{case}");
+            robot.restart_node();
+            run_contact(&mut robot, &mut other);
+            assert_eq!(robot.list_custody(), [0], "after a restart and the old record; {case}");
+
+            relay_records(&mut robot, &mut station);
+            station.store_in_custody(0);
+            run_contact(&mut robot, &mut station);
+            assert_eq!(robot.list_custody(), [0; 0], "after the repair; {case}");
+        }
+    }
+}
+
+#[test]
+fn record_from_before_hundreds_of_restarts_voids_no_receipt() {
+    let [mut robot, mut satellite, mut station, mut other] =
+        [ROBOT, SATELLITE, STATION, SECOND_STATION].map(Harness::new);
+    run_contact(&mut station, &mut satellite);
+    (0..300).for_each(|_| station.restart_node());
+    [&mut robot, &mut station, &mut other].into_iter().for_each(|node| node.store_in_custody(0));
+    run_contact(&mut station, &mut other);
+    run_contact(&mut robot, &mut station);
+    run_contact(&mut robot, &mut satellite);
+    assert_eq!(robot.list_custody(), [0; 0]);
+}
+
+fn create_three_stations() -> [Harness; 3] {
+    [STATION, SECOND_STATION, THIRD_STATION].map(|id| {
+        let mut station = Harness::new(STATION);
+        let mut fleet = station.config.fleet.clone();
+        Arc::make_mut(&mut fleet).nodes.push(Member {
+            name: "station-2".into(),
+            role: Role::Station,
+            is_revoked: false,
+        });
+        station.config = create_config(id, fleet);
+        wipe_disk(&mut station);
+        station
+    })
+}
+
+#[test]
+fn wiped_station_catches_up_until_it_has_compared_with_every_station() {
+    // The third station has lost its disk too, or has never heard of the observation.
+    for is_third_wiped in [true, false] {
+        let [mut holder, mut wiped, mut third] = create_three_stations();
+        run_contact(&mut holder, &mut third);
+        run_contact(&mut wiped, &mut third);
+        assert!(!third.node.is_catching_up());
+        [&mut holder, &mut wiped].into_iter().for_each(|station| station.store_in_custody(0));
+        run_contact(&mut holder, &mut wiped);
+        wipe_disk(&mut wiped);
+        if is_third_wiped {
+            wipe_disk(&mut third);
+        }
+        for _ in 0..2 {
+            run_contact(&mut wiped, &mut third);
+            let status = wiped.node.get_status();
+            assert_eq!((status.is_catching_up, status.awaited_stations), (true, vec![STATION]));
+            [&mut wiped, &mut third].into_iter().for_each(Harness::restart_node);
+        }
+        run_contact(&mut wiped, &mut third);
+        run_contact(&mut wiped, &mut holder);
+        assert!(wiped.node.is_catching_up());
+        wiped.store_in_custody(0);
+        assert!(!wiped.node.is_catching_up());
+    }
+}
+
+#[test]
+fn station_that_restarts_with_a_known_loss_needs_only_one_other_station() {
+    let [mut station, mut second, mut third] = create_three_stations();
+    [&mut station, &mut second].into_iter().for_each(|station| station.store_in_custody(0));
+    run_contact(&mut second, &mut third);
+    run_contact(&mut station, &mut third);
+    run_contact(&mut station, &mut second);
+    station.held = AliasSet::new();
+    station.pass_event(Event::Corrupted { alias: create_alias(0), size_bytes: SIZE_BYTES });
+    station.restart_node();
+    run_contact(&mut station, &mut second);
+    assert!(station.node.is_catching_up());
+    station.store_in_custody(0);
+    assert!(!station.node.is_catching_up());
+}
