@@ -161,6 +161,13 @@ pub enum Event {
         alias: Alias,
         size_bytes: u32,
     },
+    /// A station's store has indexed `aliases` from packs without reading them, or has now read and verified them. The
+    /// station signs no first receipt for an unverified payload. After a start, the driver reports the unverified ones
+    /// before any link or tick.
+    VerificationChanged {
+        aliases: AliasSet,
+        is_verified: bool,
+    },
     /// Payloads may now use this many bytes, because the file system has less room than the quota, or has regained it.
     CapacityChanged {
         capacity_bytes: u64,

@@ -108,6 +108,10 @@ impl Node {
             Event::Corrupted { alias, size_bytes } => storage::handle_corruption(services, role, alias, size_bytes),
             Event::TransferFailed { peer, transfer } => links::retry_transfer(services, role, peer, transfer),
             Event::CapacityChanged { capacity_bytes } => storage::change_capacity(services, role, capacity_bytes),
+            Event::VerificationChanged { aliases, is_verified } => role.handle_inventory_change(
+                services,
+                InventoryChange::VerificationChanged { aliases: &aliases, is_verified },
+            ),
             Event::Committed { is_durable } => storage::finish_commit(services, role, is_durable),
             Event::DeletionsDeferred { aliases } => services.persistence.defer_deletions(&aliases),
             Event::DeletionsDue { aliases } => storage::resume_deletions(services, &aliases),

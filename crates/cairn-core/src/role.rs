@@ -82,6 +82,11 @@ pub enum InventoryChange<'a> {
         is_durable: bool,
     },
     CapacityChanged,
+    /// See [`crate::driver::Event::VerificationChanged`].
+    VerificationChanged {
+        aliases: &'a AliasSet,
+        is_verified: bool,
+    },
     /// The result of [`crate::driver::Action::Load`].
     Loaded(&'a [Arc<Item>]),
     /// The result of [`crate::driver::Action::LoadRetired`].

@@ -229,6 +229,17 @@ impl Archive {
         self.unverified.remove(alias);
     }
 
+    /// See [`crate::driver::Event::VerificationChanged`].
+    pub fn set_verified(&mut self, aliases: &AliasSet, is_verified: bool) {
+        if is_verified {
+            self.unverified.remove_all(aliases);
+            let streams = aliases.iter_streams().map(|(stream, _)| stream);
+            streams.filter(|stream| self.streams.is_live(*stream)).for_each(|stream| self.issuer.mark_outdated(stream));
+        } else {
+            self.unverified.insert_all(aliases);
+        }
+    }
+
     /// Notes a payload that the station has refused for lack of space.
     pub fn record_refused(&mut self, alias: Alias) {
         self.completeness.record_missing(&AliasSet::from_iter([alias]));

@@ -448,7 +448,9 @@ impl RoleHandler for Robot {
                 self.evict_excess(services);
                 self.answer_puts(services);
             }
-            InventoryChange::Loaded(_) | InventoryChange::RetiredLoaded { .. } => {}
+            InventoryChange::Loaded(_)
+            | InventoryChange::RetiredLoaded { .. }
+            | InventoryChange::VerificationChanged { .. } => {}
         }
     }
 

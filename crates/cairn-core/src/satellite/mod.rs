@@ -365,7 +365,10 @@ impl RoleHandler for Satellite {
             }
             InventoryChange::Corrupted(corrupt) => self.forget_payloads(&AliasSet::from_iter([corrupt.alias])),
             InventoryChange::CapacityChanged => self.next_headroom_check_bytes = 0,
-            InventoryChange::Committed { .. } | InventoryChange::Loaded(_) | InventoryChange::RetiredLoaded { .. } => {}
+            InventoryChange::Committed { .. }
+            | InventoryChange::Loaded(_)
+            | InventoryChange::RetiredLoaded { .. }
+            | InventoryChange::VerificationChanged { .. } => {}
         }
     }
 

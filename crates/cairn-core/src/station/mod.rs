@@ -448,6 +448,9 @@ impl RoleHandler for Station {
                 self.archive.finish_commit(is_durable, services.context.now);
                 self.apply_archive_changes(services);
             }
+            InventoryChange::VerificationChanged { aliases, is_verified } => {
+                self.archive.set_verified(aliases, is_verified)
+            }
             InventoryChange::CapacityChanged => {}
         }
     }

@@ -1,9 +1,11 @@
-//! Two faults at once: a lost disk with a wrong clock, a second lost disk, a restart or an old manifest.
+//! Two faults at once: a lost disk with a wrong clock, a second lost disk or a restart.
 
 use std::sync::Arc;
 
 use cairn_model::alias::AliasSet;
+use cairn_model::claim::Receipt;
 use cairn_model::fleet::{Member, NodeId, Role};
+use cairn_model::record::RecordKind;
 
 use super::harness::*;
 use crate::driver::Event;
@@ -143,4 +145,23 @@ fn station_that_restarts_with_a_known_loss_needs_only_one_other_station() {
     assert!(station.node.is_catching_up());
     station.store_in_custody(0);
     assert!(!station.node.is_catching_up());
+}
+
+#[test]
+fn station_signs_for_an_unverified_payload_only_if_it_had_before() {
+    let [mut station, mut other] = [STATION, SECOND_STATION].map(Harness::new);
+    let mut list_receipted = |station: &mut Harness| {
+        run_contact(station, &mut other);
+        Vec::from_iter(station.find_own_record::<Receipt>(RecordKind::RECEIPT).unwrap().sequences.to_bitmap().unwrap())
+    };
+    station.store_in_custody(0);
+    assert_eq!(list_receipted(&mut station), [0]);
+    station.held.insert(create_alias(1));
+    station.restart_node();
+    let aliases = station.held.clone();
+    station.pass_event(Event::VerificationChanged { aliases: aliases.clone(), is_verified: false });
+    station.store_in_custody(2);
+    assert_eq!(list_receipted(&mut station), [0, 2]);
+    station.pass_event(Event::VerificationChanged { aliases, is_verified: true });
+    assert_eq!(list_receipted(&mut station), [0, 1, 2]);
 }

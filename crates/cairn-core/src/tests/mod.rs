@@ -3,6 +3,7 @@
 mod backlog;
 mod combined_faults;
 mod custody;
+mod derived_state;
 mod encodings;
 mod eviction;
 #[path = "../../tests/formats/fixtures.rs"]

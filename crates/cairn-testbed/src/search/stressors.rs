@@ -34,6 +34,10 @@ pub enum Stressor {
     ManifestChanges,
     /// Robots declare and withdraw many intents
     IntentChanges,
+    /// Stations lose data during another fault: a wrong clock, corruption, a full disk, or another station's loss
+    CombinedFaults,
+    /// The clocks of all nodes of one role are wrong by the same amount
+    SharedClocks,
 }
 
 /// Adds up to [`MAX_STRESSOR_COUNT`] of `stressors`, which start before `until_s`.
@@ -65,6 +69,8 @@ pub fn add_stressors(scenario: &mut Scenario, stressors: &[Stressor], until_s: f
             }),
             Stressor::ManifestChanges => injector.add_manifest_changes(),
             Stressor::IntentChanges => injector.add_intents(),
+            Stressor::CombinedFaults => injector.add_combined_faults(),
+            Stressor::SharedClocks => injector.add_shared_clock_error(),
         }
     }
     injector.add_final_visits();
@@ -96,6 +102,44 @@ impl<R: Rng> Injector<'_, R> {
     fn generate_fault(&mut self, role: Role, kind: FaultKind) -> Fault {
         let Site { node, start_s, .. } = choose_site(self.scenario, role, self.until_s, self.random);
         Fault { start_s, end_s: Some(start_s + choose_duration_s(self.scenario, self.random)), node, kind }
+    }
+
+    fn add_combined_faults(&mut self) {
+        for _ in 0..self.random.random_range(1..=3) {
+            let age_s = choose_duration_s(self.scenario, self.random).ceil();
+            let payload_count = self.random.random_range(1..=40);
+            let losses = [FaultKind::Wipe, FaultKind::Rollback { age_s }, FaultKind::LostFiles { payload_count }];
+            let kind = losses[self.random.random_range(0..losses.len())];
+            let loss = self.generate_fault(Role::Station, kind);
+            let skew = FaultKind::ClockSkew { offset_s: choose_offset_s(&[2.0 * HOUR_S, 50.0 * YEAR_S], self.random) };
+            // The second fault lasts through the station's restart, and ends as early as any other fault.
+            let latest_end_s = self.until_s + 3.0 * self.scenario.settings.cycle_s;
+            let during = Fault { end_s: loss.end_s.map(|end_s| latest_end_s.min(end_s + age_s)), ..loss };
+            let before = Fault { start_s: (loss.start_s - age_s).max(0.0), end_s: Some(loss.start_s + 0.1), ..loss };
+            let second_faults = match self.random.random_range(0..6) {
+                0 | 1 => vec![Fault { kind: skew, ..during }],
+                // The restart signs a record under the wrong clock.
+                2 => vec![
+                    Fault { kind: skew, ..before },
+                    Fault { kind: FaultKind::Kill, end_s: Some(before.start_s + 0.1), ..before },
+                ],
+                3 => vec![Fault { kind: FaultKind::Corrupt { payload_count }, ..before }],
+                4 => vec![Fault { kind: FaultKind::DiskFull { free_bytes: 0 }, ..during }],
+                _ => vec![Fault {
+                    node: choose_site(self.scenario, Role::Station, self.until_s, self.random).node,
+                    ..loss
+                }],
+            };
+            self.scenario.faults.extend(second_faults.into_iter().chain([loss]));
+        }
+    }
+
+    fn add_shared_clock_error(&mut self) {
+        let offset_s = choose_offset_s(&[HOUR_S, 48.0 * HOUR_S, 50.0 * YEAR_S], self.random);
+        let role = choose_role(self.random);
+        let fault = self.generate_fault(role, FaultKind::ClockSkew { offset_s });
+        let faults: Vec<_> = self.scenario.iter_role(role).map(|node| Fault { node, ..fault }).collect();
+        self.scenario.faults.extend(faults);
     }
 
     fn add_restarts(&mut self) {
