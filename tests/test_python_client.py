@@ -84,6 +84,12 @@ def test_an_empty_answer_reports_no_coverage(robot: Client) -> None:
     assert {kind: coverage.covered_share for kind, coverage in answer.coverage.items()} == dict.fromkeys(KINDS, 0)
 
 
+def test_an_intent_keeps_its_probability(robot: Client) -> None:
+    robot.put_intent("evening", area="alder", probability=0.35, expected_at=START + timedelta(hours=12))
+    assert robot.get_intent("evening").probability == 0.35
+    robot.delete_intent("evening")
+
+
 @pytest.mark.parametrize("name", ["leg/1?x=#ü %", ".."])
 def test_an_intent_name_stays_one_path_segment(robot: Client, name: str) -> None:
     intent = robot.put_intent(name, geometry=build_box(10, 60, 10.01, 60.01), expected_at=START + timedelta(hours=1))

@@ -43,16 +43,21 @@ pub fn fit_forecast(
         return forecast;
     }
     // Appends `added` with the largest windows at which everything fits, and returns the size of the forecast.
-    let add_windows = |fitted: &mut Vec<Target>, added: &[&Target], mut tile_count: usize, max_bytes: usize| {
+    let add_windows = |fitted: &mut Vec<Target>, added: &[&Target], divisor: usize| {
+        let max_bytes = max_bytes / divisor;
+        let mut tile_count = usize::MAX;
         let first_index = fitted.len();
         loop {
             fitted.extend(added.iter().map(|target| cut_window(target, fleet, tile_count, now)));
-            let forecast = encode_targets(fitted, max_bytes);
-            if tile_count == 1 || (forecast.encoded_len() <= max_bytes && is_complete(&forecast, fitted, fleet)) {
-                return forecast.encoded_len();
+            let total_count: usize = fitted.iter().map(|target| count_tiles(target, fleet)).sum();
+            if tile_count == 1 || total_count <= MAX_TILE_COUNT / divisor {
+                let forecast = encode_targets(fitted, max_bytes);
+                if tile_count == 1 || (forecast.encoded_len() <= max_bytes && is_complete(&forecast, fitted, fleet)) {
+                    return forecast.encoded_len();
+                }
             }
             let largest_count = fitted.drain(first_index..).map(|target| count_tiles(&target, fleet)).max();
-            tile_count = (largest_count.unwrap_or(0) / 2).max(1);
+            tile_count = largest_count.unwrap_or(0).div_ceil(2).max(1);
         }
     };
     let mut ordered = Vec::from_iter(targets);
@@ -61,8 +66,8 @@ pub fn fit_forecast(
     let (declared, predicted) = others.split_at(others.partition_point(|target| !target.is_predicted));
     let divisor = MAX_FIRST_DIVISOR.min(1 + declared.len());
     let mut fitted = Vec::new();
-    add_windows(&mut fitted, &[first], MAX_TILE_COUNT / divisor, max_bytes / divisor);
-    let required_bytes = add_windows(&mut fitted, declared, MAX_TILE_COUNT, max_bytes);
+    add_windows(&mut fitted, &[first], divisor);
+    let required_bytes = add_windows(&mut fitted, declared, 1);
     fitted.extend(predicted.iter().copied().cloned());
     encode_targets(&fitted, (required_bytes + limits.usual_bytes / 2).min(max_bytes))
 }

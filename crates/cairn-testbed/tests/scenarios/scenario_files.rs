@@ -22,6 +22,23 @@ fn scenario_survives_a_round_trip() {
 }
 
 #[test]
+fn probability_of_a_visit_is_optional_and_checked() {
+    let load_with = |text: &str| {
+        load_scenario(&[
+            ("visits.csv", "entry_s", "entry_s,probability"),
+            ("visits.csv", ",1000", &format!(",1000,{text}")),
+        ])
+    };
+    let directory = tempfile::tempdir().unwrap();
+    for (text, expected) in [("0.25", Some(0.25)), ("", None)] {
+        load_with(text).unwrap().write(directory.path()).unwrap();
+        assert_eq!(Scenario::load(directory.path()).unwrap().visits[0].notice.unwrap().probability, expected);
+    }
+    assert_error(load_with("0"), "visits.csv, line 2: probability \"0\" is not positive");
+    assert_error(load_with("80"), "visits.csv, line 2: probability \"80\" is outside 0 to 1");
+}
+
+#[test]
 fn scenario_converts_to_core_types() {
     let scenario = load_scenario(&[("scenario.toml", "'2030-06-01T12:00:00Z'", "1970-01-01T02:00:00+01:00")]).unwrap();
     let fleet = scenario.to_fleet();

@@ -88,6 +88,8 @@ async fn invalid_json_members_are_named() {
         (intent, json!({"area": "valley", "expected_at": time, "expires_at": "2039-01-01T00:00:00Z"}), "expires_at"),
         (intent, json!({"area": "valley", "expected_at": time, "name": "b"}), "name"),
         (intent, json!({"area": "valley", "expected_at": time, "kinds": ["hoel"]}), "kinds"),
+        (intent, json!({"area": "valley", "expected_at": time, "probability": 0}), "probability"),
+        (intent, json!({"area": "valley", "expected_at": time, "probability": 80}), "probability"),
         (intent, json!({"expected_at": time}), "area"),
         (intent, json!({"expected_at": time, "ids": []}), "ids"),
         (intent, json!({"expected_at": time, "ids": ["12"]}), "ids"),

@@ -70,6 +70,10 @@ fn intents_are_set_listed_and_deleted() {
     assert!(run_cairn(&node, "intent set next --expected-at 90m").unwrap_err().contains("--ids"));
     let filtered = run_for_json(&node, "intent set next --area valley --kinds scan --expected-at 90m");
     assert_eq!(filtered["kinds"], serde_json::json!(["scan"]));
+    run_cairn(&node, "intent set next --area valley --probability 0.35 --expected-at 9h").unwrap();
+    assert_eq!(run_for_json(&node, "intent list")["intents"][0]["probability"], 0.35);
+    let invalid = run_cairn(&node, "intent set next --area valley --probability nan --expected-at 9h").unwrap_err();
+    assert!(invalid.contains("above 0 and at most 1"), "{invalid}");
     run_cairn(&node, "intent delete next").unwrap();
     assert!(run_cairn(&node, "intent delete next").unwrap_err().contains("does not exist"));
 }
