@@ -23,3 +23,15 @@ state derived from an input was not derived again when the input changed, or a f
 
 A window lasts two cycles, so that a station can load a satellite for it and the satellite can deliver. The limit counts the
 bytes that exclude unwanted kinds, one per cell and kind: for a large intent they alone exceed the size of a record.
+
+## Changes that did not reach open links (051559b)
+
+| Change | What stayed stale | Now |
+| --- | --- | --- |
+| A redrawn area | An intent kept the cells of its declaration, also through restarts. | The daemon declares it again. |
+| A first position, a move of 2 km, a clock step, a new plan | The demand and the plans of open links | One function, `refresh_open_links` |
+| An added node | Its records, rejected before the manifest arrived, were not announced again on that link. | They are requested again. |
+
+Search seed 703248 has manifest changes on eight nodes, and looked like one more such case. It was not. Robots had been wiped in mid-upload,
+and the stations relayed the ranges for ever, as replication. Each took the space of its whole payload on the only satellite that met
+two robots, and every offer renewed its protection, so no delivery fitted. A range that has not grown for four cycles is now a spare copy.

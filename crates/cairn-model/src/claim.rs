@@ -73,6 +73,9 @@ pub struct DiskHistory {
     /// Empty from a release before 0.3.0.
     #[prost(message, required, tag = "4")]
     pub ancestry: Ancestry,
+    /// The station has been catching up since `loss_id` last changed.
+    #[prost(bool, tag = "5")]
+    pub is_recovering: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, prost::Message)]

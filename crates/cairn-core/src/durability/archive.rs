@@ -285,7 +285,9 @@ impl Archive {
             has_new_incarnation =
                 self.incarnations.check_record(&Incarnations::decode(record.body()).unwrap_or_default(), nonce);
             if is_newer {
-                self.incarnations.request_publication();
+                // This disk does not know the record, so it may lack what was signed under it.
+                self.incarnations.record_unknown_ancestor(nonce);
+                self.completeness.record_unknown_loss();
             }
         } else if record.key.kind == RecordKind::ARCHIVE && is_newer {
             self.published_summary = None;
@@ -350,6 +352,9 @@ impl Archive {
             if self.incarnations.record_loss(&losses, self.entropy.generate_nonce()) {
                 self.restart_signing(view);
             }
+        }
+        if !self.completeness.is_catching_up() {
+            self.incarnations.finish_recovery();
         }
         let own_key = RecordKey { kind: RecordKind::INCARNATIONS, subject: 0, author: view.context.id() };
         self.incarnations.add_ancestors(view.records.iter_versions(own_key));

@@ -44,7 +44,7 @@ impl IncarnationLog {
         });
         history.ancestry.assign_disk_id(nonce);
         if is_new_disk {
-            history.loss_id = nonce;
+            start_recovery(history, nonce);
         }
         let lost = history.lost.to_set().unwrap_or_default();
         let mut log = Self {
@@ -90,9 +90,15 @@ impl IncarnationLog {
         Some(&self.record)
     }
 
-    /// Makes [`Self::take_changed_record`] return the record again, to be signed above a version from another disk.
-    pub fn request_publication(&mut self) {
+    /// Notes a record in this station's name that its own does not replace: one from before a wipe or a rollback.
+    pub fn record_unknown_ancestor(&mut self, nonce: u64) {
+        self.announce_rollback(nonce);
         self.needs_publication = true;
+    }
+
+    /// Notes that the station is not catching up.
+    pub fn finish_recovery(&mut self) {
+        self.needs_publication |= std::mem::take(&mut get_history(&mut self.record).is_recovering);
     }
 
     /// Notes that the station holds `alias`, so that earlier receipts for it are true again.
@@ -175,7 +181,7 @@ impl IncarnationLog {
 
     fn announce_rollback(&mut self, nonce: u64) {
         if !std::mem::replace(&mut self.has_new_loss_id, true) {
-            get_history(&mut self.record).loss_id = nonce;
+            start_recovery(get_history(&mut self.record), nonce);
             self.needs_publication = true;
         }
     }
@@ -184,7 +190,7 @@ impl IncarnationLog {
         let history = get_history(&mut self.record);
         history.earlier.iter_mut().for_each(|earlier| earlier.is_revoked = true);
         history.lost = Default::default();
-        history.loss_id = nonce;
+        start_recovery(history, nonce);
         self.lost = AliasSet::new();
         self.has_new_loss_id = true;
         self.needs_publication = true;
@@ -224,6 +230,11 @@ impl IncarnationLog {
 
 fn get_history(record: &mut Incarnations) -> &mut DiskHistory {
     record.history.get_or_insert_default()
+}
+
+fn start_recovery(history: &mut DiskHistory, loss_id: u64) {
+    history.loss_id = loss_id;
+    history.is_recovering = true;
 }
 
 fn keep_latest<T>(list: &mut Vec<T>) {

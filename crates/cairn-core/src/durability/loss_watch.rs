@@ -17,7 +17,7 @@ use prost::Message as _;
 use crate::context::Context;
 use crate::records::table::RecordTable;
 
-/// A station is presumed to have recovered this many cycles after the news of its loss.
+/// A station is presumed to have recovered this many cycles after the news of its loss, unless its record says otherwise.
 pub const RECOVERY_CYCLES: i64 = 16;
 /// An observation of this age has reached every station, so it survives while any station has lost nothing.
 const REPLICATION_CYCLES: i64 = 8;
@@ -95,7 +95,13 @@ impl LossWatch {
         let mut exposure = Exposure { station_count: 0, unnamed_count: 0, named: Vec::new(), replicated_before };
         for station in context.fleet().iter_role(Role::Station) {
             exposure.station_count += 1;
-            if self.heard_at.get(&station).is_some_and(|time| context.is_within_cycles(*time, RECOVERY_CYCLES)) {
+            let history = self.records.get(&station).and_then(|record| record.history.as_ref());
+            let is_recovering = history.is_some_and(|history| history.is_recovering);
+            if self
+                .heard_at
+                .get(&station)
+                .is_some_and(|time| is_recovering || context.is_within_cycles(*time, RECOVERY_CYCLES))
+            {
                 exposure.unnamed_count += 1;
             } else {
                 exposure.named.extend(self.records.get(&station).map(decode_lost).filter(|lost| !lost.is_empty()));

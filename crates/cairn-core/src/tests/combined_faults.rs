@@ -6,6 +6,7 @@ use cairn_model::alias::AliasSet;
 use cairn_model::claim::Receipt;
 use cairn_model::fleet::{Member, NodeId, Role};
 use cairn_model::record::RecordKind;
+use cairn_model::storage::StorageClass;
 
 use super::harness::*;
 use crate::driver::Event;
@@ -88,6 +89,20 @@ fn record_from_before_hundreds_of_restarts_voids_no_receipt() {
     assert_eq!(robot.list_custody(), [0; 0]);
 }
 
+#[test]
+fn cached_copy_enters_custody_after_two_wipes_although_the_clock_stepped_between_them() {
+    let mut robot = Harness::new(SECOND_ROBOT);
+    let mut stations = [STATION, SECOND_STATION].map(Harness::new);
+    stations.iter_mut().for_each(|station| run_contact(station, &mut robot));
+    robot.store_range(0, 0..SIZE_BYTES, StorageClass::Cache, Some(SATELLITE));
+    for (station, expected) in stations.iter_mut().zip([&[][..], &[0]]) {
+        robot.now += 365 * 24 * HOUR_MS;
+        wipe_disk(station);
+        run_contact(station, &mut robot);
+        assert_eq!(robot.list_custody(), expected);
+    }
+}
+
 fn create_three_stations() -> [Harness; 3] {
     [STATION, SECOND_STATION, THIRD_STATION].map(|id| {
         let mut station = Harness::new(STATION);
@@ -129,6 +144,22 @@ fn wiped_station_catches_up_until_it_has_compared_with_every_station() {
         wiped.store_in_custody(0);
         assert!(!wiped.node.is_catching_up());
     }
+}
+
+#[test]
+fn restored_station_catches_up_once_it_hears_of_a_start_that_its_disk_lacks() {
+    let [mut station, mut other, mut satellite] = [STATION, SECOND_STATION, SATELLITE].map(Harness::new);
+    run_contact(&mut station, &mut other);
+    let backup = station.entries.clone();
+    station.restart_node();
+    run_contact(&mut station, &mut satellite);
+    assert!(!station.node.is_catching_up());
+    station.entries = backup;
+    station.restart_node();
+    run_contact(&mut station, &mut satellite);
+    assert!(station.node.is_catching_up());
+    run_contact(&mut station, &mut other);
+    assert!(!station.node.is_catching_up());
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The operator's commands, on real processes.
 
+mod areas;
 mod choice;
 mod files;
 mod footprints;

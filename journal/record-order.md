@@ -1,0 +1,48 @@
+# Ordering a station's records without a clock
+
+## Problem
+
+In 051559b the highest version of an incarnations record won, and a version is a time. A wiped station that restarted an hour slow
+signed a lower version. An origin that had heard it kept the old record, counted a void receipt, and deleted its copy. A clock that
+had been ahead before the wipe, and a rollback with either error, did the same.
+
+After a wipe, nothing but a clock relates the old record to the new one. No total order can be right.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| A counter on the disk | A wipe resets it, and a rollback repeats it. |
+| The last record to arrive wins. | Two relays with different records never converge. |
+| One record key per disk | A rollback keeps the disk's id. Nodes of 051559b ignore the subject, and would apply the records in order of arrival. |
+| The station publishes nothing until it has compared with every station. | Its revocation would then wait for the slowest station. |
+| Chosen: a record names those that it replaces. Others conflict, and a receipt counts only if all of them count it. | Nodes fetch lower versions too, about 150 bytes per stale peer. The versions stay times, for 051559b. |
+
+The list must be bounded. Treating every record beyond it as a conflict is safe, but a robot that wakes after a winter would then
+void the receipts of all stations for a cycle, and full robots would refuse captures. A record therefore lists the last 64 of its
+disk, and replaces all lower versions of that disk. Missing a rollback now takes a backup older than 64 records and a clock set back
+as far. A wipe is never missed.
+
+A relay of 051559b carries only the highest version. A conflict that only a robot behind such relays holds lasts until it meets a
+newer node.
+
+## Other uses of clocks in custody
+
+- A cache holder forgot a station's loss 16 cycles after hearing of it, so one clock step between two wipes left the last copy
+  evictable. The record now says whether the station is still recovering.
+- A receipt's version only decides which receipt a node keeps. A void one that hides a valid one delays a release, and causes none.
+
+## Which stations a wiped one waits for
+
+Two wiped stations compared with each other, knew of no third that had run, and listed an empty archive as whole. Counting the
+manifest's stations only when no *informed* station is reachable would fix that case alone: an informed station that was cut off
+can be just as ignorant of what the wiped one had signed. A wiped or rolled-back station therefore waits for every unrevoked
+station. The price is that one dead station keeps a wiped one, or a new fleet, catching up until it is revoked; the status names it.
+A station that knows exactly what it has lost still needs only one peer.
+
+Three more members of that kind were found by reading:
+
+- A relay that has just started can forward a station's summary before its receipts. The summary now has a count that the reader must reach.
+- A wiped station starts from the manifest of its enrolment. It now waits for the announced manifest pages, and requests again the
+  records of authors that it had not known.
+- A restored station ignored an own record of a start that its disk lacked, unless it also received a receipt of that start.
