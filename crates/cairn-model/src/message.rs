@@ -43,7 +43,7 @@ impl ProtocolError {
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Container {
-    #[prost(oneof = "Message", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 21, 30, 31, 40, 50")]
+    #[prost(oneof = "Message", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 21, 30, 31, 40, 50, 75")]
     message: Option<Message>,
 }
 
@@ -86,6 +86,9 @@ pub enum Message {
     /// From a satellite: what another robot under it lacks, beyond the satellite's cache.
     #[prost(message, tag = "40")]
     NeighborDemand(Demand),
+    /// From a robot, as a link opens: the first targets of the demand record that follows as a bulk message.
+    #[prost(message, tag = "75")]
+    OpeningDemand(Demand),
     #[prost(message, tag = "50")]
     RelayNeed(RelayNeed),
     #[prost(message, tag = "21")]

@@ -220,6 +220,13 @@ fn route_message(
                 plan_link(services, role, peer);
             }
         }
+        // This is not yet the link's plan, so the wait for the whole demand never postpones `eligible_at`.
+        Message::OpeningDemand(demand) if link.peer_role() == Role::Robot && !link.scheduler().has_plan() => {
+            let Services { context, inventory, deliveries, .. } = services;
+            deliveries.set_demand(context, peer, demand);
+            let candidates = deliveries.build_plan(context, inventory.index(), link);
+            link.scheduler_mut().submit(candidates, context.now, None);
+        }
         Message::Offer(offer) => {
             link.receiver_mut().push_offer(offer)?;
             answer_offers(services, role, peer);

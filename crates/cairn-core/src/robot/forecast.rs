@@ -16,11 +16,14 @@ use crate::planner::strategy::{DemandScope, get_strategy};
 use crate::planner::timing::EntryTiming;
 use crate::services::Services;
 
-/// A forecast delays the first download, so it is limited to this much link time and this size.
-const FORECAST_BUDGET_MS: f64 = 4000.0;
+/// The size of the opening forecast, which with the first offer fits in a link's first two packets.
+const OPENING_FORECAST_BYTES: usize = 1024;
+/// Deliveries for the other targets wait for the whole forecast, so it is limited to this much link time and this size.
+/// Beside uploads, on a link at 0.3 of its published rate, it then arrives within the 20 s of promise 4.
+const FORECAST_BUDGET_MS: f64 = 2500.0;
 const FORECAST_BUDGET_BYTES: f64 = 163_840.0;
-/// Declared targets may take this much link time, which leaves half of the 20 s within which a download must start.
-const MAX_FORECAST_MS: f64 = 10_000.0;
+/// Declared targets may take this much link time, which beside uploads is half of those 20 s.
+const MAX_FORECAST_MS: f64 = 5000.0;
 /// The `prefetch` baseline asks for this many of the nearest areas.
 const NEAREST_AREA_COUNT: usize = 16;
 /// See [`crate::planner::prediction::Predictor::predict_targets`]. Waiting is worth more where downloads are scarce.
@@ -41,6 +44,7 @@ pub enum Downloads {
 pub fn list_targets(services: &Services, intents: &Intents, downloads: Downloads) -> Vec<Target> {
     let context = &services.context;
     let fleet = context.fleet();
+    let scope = get_strategy(context.config.policy).get_demand_scope();
     let predictor = services.location.predictor();
     let to_target = |intent: &Intent, leg: Leg| Target {
         area: predictor.get_catalog().find_key(fleet, &leg.region),
@@ -57,8 +61,9 @@ pub fn list_targets(services: &Services, intents: &Intents, downloads: Downloads
     for intent in intents.iter_current(context.now) {
         targets.extend(intent.list_legs().into_iter().map(|leg| to_target(intent, leg)));
     }
-    match get_strategy(context.config.policy).get_demand_scope() {
-        DemandScope::Nothing | DemandScope::Intents => {}
+    match scope {
+        DemandScope::Nothing => targets.clear(),
+        DemandScope::Intents => {}
         DemandScope::Nearest => {
             let mut nearest = predictor.list_nearest_targets(fleet, NEAREST_AREA_COUNT);
             nearest.retain(|target| targets.iter().all(|declared| declared.area != target.area));
@@ -95,20 +100,16 @@ pub fn collect_own_demand(services: &Services, intents: &Intents) -> KnownDemand
 }
 
 /// Returns the demand to send to `peer`, and makes the exchange of headers follow it. The caller adds `min_score` and `open_streams`.
-pub fn build_demand(services: &mut Services, intents: &Intents, peer: NodeId, downloads: Downloads) -> Demand {
+pub fn build_demand(services: &mut Services, intents: &Intents, peer: NodeId, targets: &[Target]) -> Demand {
     let context = &services.context;
     let predictor = services.location.predictor();
-    let targets = match get_strategy(context.config.policy).get_demand_scope() {
-        DemandScope::Nothing => Vec::new(),
-        _ => list_targets(services, intents, downloads),
-    };
     let rate = services.links[peer].budget().get_published_rate();
     let limits = ForecastLimits {
         usual_bytes: (rate * FORECAST_BUDGET_MS).min(FORECAST_BUDGET_BYTES) as usize,
         max_bytes: (rate * MAX_FORECAST_MS) as usize,
     };
-    let forecast = fit_forecast(&targets, services.inventory.index(), context.fleet(), limits, context.now);
-    services.headers.set_interest(build_header_interest(services, intents, &targets));
+    let forecast = fit_forecast(targets, services.inventory.index(), context.fleet(), limits, context.now);
+    services.headers.set_interest(build_header_interest(services, intents, targets));
     Demand {
         payload_request: encode_payload_request(services, intents),
         history_tiles: services.headers.list_missing_history().into_iter().map(|tile| tile.0).collect(),
@@ -121,4 +122,21 @@ pub fn build_demand(services: &mut Services, intents: &Intents, peer: NodeId, do
         forecast: forecast.encode_to_vec().into(),
         ..Demand::default()
     }
+}
+
+/// Returns `demand` with only its weightiest targets, from which a peer can start to send. `None` if it is that short.
+pub fn build_opening_demand(services: &Services, targets: &[Target], demand: &Demand) -> Option<Demand> {
+    if demand.encoded_len() <= OPENING_FORECAST_BYTES {
+        return None;
+    }
+    let &Demand { issued_at, min_score, min_predicted_score, .. } = demand;
+    let limits = ForecastLimits { usual_bytes: OPENING_FORECAST_BYTES, max_bytes: OPENING_FORECAST_BYTES };
+    let forecast = fit_forecast(targets, services.inventory.index(), services.context.fleet(), limits, issued_at);
+    Some(Demand {
+        issued_at,
+        min_score,
+        min_predicted_score,
+        forecast: forecast.encode_to_vec().into(),
+        ..Demand::default()
+    })
 }

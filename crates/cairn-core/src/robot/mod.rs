@@ -33,7 +33,7 @@ use self::cache::RobotCache;
 use self::custody::RobotCustody;
 use self::download_budget::DownloadBudget;
 use self::downloads::{DownloadMeter, Reception};
-use self::forecast::{Downloads, build_demand, collect_own_demand, list_targets};
+use self::forecast::{Downloads, build_demand, build_opening_demand, collect_own_demand, list_targets};
 use self::leases::Leases;
 use self::puts::{AliasAllocator, cancel_downloads};
 use self::uploads::UploadView;
@@ -64,11 +64,15 @@ const MAX_NEIGHBOR_DEMAND_COUNT: usize = 32;
 struct Pass {
     started_at: Timestamp,
     neighbor_demand_count: usize,
+    /// When the last demand was queued, and how long it should take to leave.
+    last_demand: Option<(Timestamp, i64)>,
+    /// Whether a newer demand waits for that, so that many changes of the intents cause one more demand.
+    is_demand_outdated: bool,
 }
 
 impl Pass {
     fn new(started_at: Timestamp) -> Self {
-        Self { started_at, neighbor_demand_count: 0 }
+        Self { started_at, neighbor_demand_count: 0, last_demand: None, is_demand_outdated: false }
     }
 }
 
@@ -174,25 +178,40 @@ impl Robot {
         }
     }
 
-    fn send_demand(&self, services: &mut Services, peer: NodeId) {
+    fn send_demand(&mut self, services: &mut Services, peer: NodeId) {
         let context = &services.context;
+        let Some(pass) = self.passes.get_mut(&peer) else { return };
+        pass.is_demand_outdated =
+            pass.last_demand.is_some_and(|(queued_at, air_time_ms)| !has_elapsed(context.now, queued_at, air_time_ms));
+        if pass.is_demand_outdated {
+            return;
+        }
         let is_scarce = self.download_budget.get_limit().is_some() || services.links[peer].budget().is_half_duplex();
         let downloads = if is_scarce { Downloads::Scarce } else { Downloads::Ample };
         let price = self.download_budget.compute_price(context.tuning().typical_size_bytes, context.now)
             * get_reference_score(&context.config);
+        let targets = list_targets(services, &self.intents, downloads);
         let demand = Demand {
             min_score: self.cache.get_admission_score(context, &services.inventory, &self.intents).max(price),
             open_streams: self.custody.list_open_streams(context, &services.inventory),
-            ..build_demand(services, &self.intents, peer, downloads)
+            ..build_demand(services, &self.intents, peer, &targets)
         };
+        if pass.last_demand.is_none()
+            && let Some(opening) = build_opening_demand(services, &targets, &demand)
+        {
+            services.links[peer].send_urgent(Message::OpeningDemand(opening));
+        }
+        // The bulk lane has at least half of the link.
+        let air_time_ms = 2.0 * demand.encoded_len() as f64 / services.links[peer].budget().get_published_rate();
+        pass.last_demand = Some((services.context.now, air_time_ms as i64));
         if let Some(record) = services.publish_record(RecordKind::DEMAND, 0, &demand.encode_to_vec()) {
             let link = &mut services.links[peer];
             link.exchange_mut().record_sent(record.key, record.version);
-            link.send_urgent(Message::Record(record.as_bytes().clone()));
+            link.send_bulk(Message::Record(record.as_bytes().clone()).into_bytes());
         }
     }
 
-    fn send_demands(&self, services: &mut Services) {
+    fn send_demands(&mut self, services: &mut Services) {
         services.links.list_peers().into_iter().for_each(|peer| self.send_demand(services, peer));
     }
 
@@ -204,6 +223,8 @@ impl Robot {
             self.download_meter.start_pass(peer);
             services.links[peer].scheduler_mut().clear_holdings();
             self.plan_uploads(services, peer, Some(now));
+            self.send_demand(services, peer);
+        } else if self.passes.get(&peer).is_some_and(|pass| pass.is_demand_outdated) {
             self.send_demand(services, peer);
         }
         self.divide_air_time(services, peer);
