@@ -7,6 +7,7 @@
 mod centres;
 pub mod cover;
 mod distance;
+mod figures;
 mod quadtree;
 mod raster;
 
@@ -14,7 +15,7 @@ use geo::{Coord, Intersects, Line, LineString, Polygon, Rect};
 
 pub use self::distance::{METRES_PER_DEGREE, compute_distance_m};
 use self::distance::{Neighbourhood, find_nearest_point};
-pub use self::quadtree::Figures;
+pub use self::figures::Figures;
 pub use self::raster::{Rasterizer, get_max_cell_radius_m, get_max_tile_radius_m};
 
 /// Shapes this close count as intersecting, because stored coordinates are rounded to about 1 cm.

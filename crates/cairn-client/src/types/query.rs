@@ -154,6 +154,7 @@ pub struct RankedHeader {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct KindCoverage {
     /// No observation of this kind makes another redundant, and its headers travel ahead of its payloads.
+    #[serde(default)]
     pub distinct: bool,
     /// The length that `features` would have without the limits.
     pub observation_count: usize,

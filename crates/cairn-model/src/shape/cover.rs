@@ -6,16 +6,23 @@ use rustc_hash::FxHashSet;
 
 use super::Shape;
 use super::distance::METRES_PER_DEGREE;
-use super::quadtree::{Figures, Quadtree, Settings, Square};
+use super::figures::Figures;
+use super::quadtree::{Quadtree, Settings, Square};
 
 /// Footprints and ground are widened by more than half the diagonal of a leaf, so that even a point contains the centre
 /// of one. A footprint that adds a disc of ground 2 m wide is always found.
 const VISIBILITY: Settings = Settings { leaf_size_m: 0.5, ground_margin_m: 0.5, footprint_margin_m: 0.5 };
 /// Bounds the cost of a footprint, whatever its size. One that needs more squares counts as visible, which is safe.
 const MAX_SQUARE_COUNT: u16 = 1024;
+/// So does one that needs squares below this share of its size. That ends the search at once for wide footprints whose
+/// boundaries almost coincide.
+const MIN_SQUARE_SHARE: f64 = 1.0 / 512.0;
 /// A share is measured at one random point in each of about this many equal squares of the ground. Its standard error
 /// is then at most `0.5 / sqrt(SAMPLE_COUNT)`, which is 0.008.
 const SAMPLE_COUNT: f64 = 4096.0;
+/// A leaf has this many rows and columns of points, which are faster to test together than to subdivide for.
+const LEAF_ROW_COUNT: usize = 4;
+const LEAF_POINT_COUNT: usize = LEAF_ROW_COUNT * LEAF_ROW_COUNT;
 /// Bounds the squares along the ground's boundary. It leaves fewer samples only on ground that is over 250,000 times as
 /// long as it is wide.
 const MAX_BOUNDARY_SQUARE_COUNT: f64 = 32_768.0;
@@ -28,38 +35,47 @@ pub struct StackedFootprint {
     pub is_visible: bool,
 }
 
+/// The work that a footprint may still cause. It counts as visible once `square_count` is 0.
+#[derive(Clone, Copy, Default)]
+struct Budget {
+    square_count: u16,
+    min_level: u8,
+}
+
 /// Sets `is_visible` for each of `footprints` that covers some of the ground that no earlier one covers. The result for
 /// one footprint depends only on those that overlap it, and one that is already visible costs least.
 pub fn mark_visible(figures: &Figures, footprints: &mut [StackedFootprint]) {
     if footprints.iter().all(|footprint| footprint.is_visible) {
         return;
     }
-    // By figure: the squares that it may still take part in, or 0 once it is visible.
-    let mut budgets = vec![0; figures.len()];
+    let mut budgets = vec![Budget::default(); figures.len()];
     for footprint in footprints.iter().filter(|footprint| !footprint.is_visible) {
-        budgets[footprint.figure_index as usize] = MAX_SQUARE_COUNT;
+        let min_leaf_count = figures.compute_size_m(footprint.figure_index) * MIN_SQUARE_SHARE / VISIBILITY.leaf_size_m;
+        let min_level = (min_leaf_count as u32).max(1).ilog2() as u8;
+        budgets[footprint.figure_index as usize] = Budget { square_count: MAX_SQUARE_COUNT, min_level };
     }
     // Subdivision would follow the whole common boundary of two identical footprints.
     let mut identities = FxHashSet::with_capacity_and_hasher(footprints.len(), Default::default());
     let indexes = footprints.iter().map(|footprint| footprint.figure_index);
     let unique = indexes.filter(|index| identities.insert(figures.get_identity(*index)));
     Quadtree::visit_squares(figures, unique, VISIBILITY, |tree, square| {
-        if tree.iter_footprints(square).all(|index| budgets[index as usize] == 0) {
+        if tree.iter_footprints(square).all(|index| budgets[index as usize].square_count == 0) {
             return false;
         }
-        if let Some(index) = tree.find_footprint(square, square.centre)
-            && tree.is_on_ground(square, square.centre)
+        if let Some(index) = tree.find_central_footprint(square)
+            && tree.test_ground(square, &[square.centre]) == [true]
         {
-            budgets[index as usize] = 0;
+            budgets[index as usize].square_count = 0;
         }
         tree.iter_footprints(square).fold(false, |has_undecided, index| {
             let budget = &mut budgets[index as usize];
-            *budget = budget.saturating_sub(1);
-            has_undecided || *budget > 0
+            let is_too_small = square.level < budget.min_level.into();
+            budget.square_count = if is_too_small { 0 } else { budget.square_count.saturating_sub(1) };
+            has_undecided || budget.square_count > 0
         })
     });
     for footprint in footprints {
-        footprint.is_visible = budgets[footprint.figure_index as usize] == 0;
+        footprint.is_visible = budgets[footprint.figure_index as usize].square_count == 0;
     }
 }
 
@@ -108,33 +124,44 @@ impl GroundSample {
 
     /// Returns the area of the ground in `footprints`, or of all of it.
     fn measure_area_m2(&self, figures: &Figures, footprints: Option<&[u32]>) -> f64 {
-        let settings =
-            Settings { leaf_size_m: self.spacing_m, ground_margin_m: self.ground_margin_m, footprint_margin_m: 0.0 };
+        let settings = Settings {
+            leaf_size_m: LEAF_ROW_COUNT as f64 * self.spacing_m,
+            ground_margin_m: self.ground_margin_m,
+            footprint_margin_m: 0.0,
+        };
         let mut area_m2 = 0.0;
         Quadtree::visit_squares(figures, footprints.unwrap_or_default().iter().copied(), settings, |tree, square| {
             let is_covered = footprints.is_none() || square.is_covered();
-            let is_counted = if !is_covered && !square.has_footprints() {
-                false
+            let point_count = if !is_covered && !square.has_footprints() {
+                0
             } else if is_covered && square.is_inside_ground() {
-                true
+                LEAF_POINT_COUNT
             } else if square.level == 0 {
-                let point = draw_point(square);
-                (is_covered || tree.find_footprint(square, point).is_some()) && tree.is_on_ground(square, point)
+                let points = draw_points(square);
+                let results = std::iter::zip(tree.test_ground(square, &points), tree.test_footprints(square, &points));
+                results.filter(|(is_on_ground, is_in_footprint)| is_on_ground & (is_covered | is_in_footprint)).count()
             } else {
                 return true;
             };
-            area_m2 += f64::from(u8::from(is_counted)) * square.get_area_m2();
+            area_m2 += point_count as f64 / LEAF_POINT_COUNT as f64 * square.get_area_m2();
             false
         });
         area_m2
     }
 }
 
-/// Returns a pseudo-random point of `square`. Its centre would misjudge evenly spaced strips.
-fn draw_point(square: &Square) -> Coord {
+/// Returns a pseudo-random point in each of the equal parts of `leaf`. Their centres would misjudge evenly spaced strips.
+fn draw_points(leaf: &Square) -> [Coord; LEAF_POINT_COUNT] {
     const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
     let mix_bits = |bits: u64| (bits ^ bits >> 32).wrapping_mul(MULTIPLIER);
-    let x_bits = mix_bits(mix_bits(mix_bits(square.centre.x.to_bits()) ^ square.centre.y.to_bits()));
-    let [x, y] = [x_bits, mix_bits(x_bits)].map(|bits| bits.cast_signed() as f64 / i64::MAX as f64);
-    square.centre + Coord { x: x * square.half_size.x, y: y * square.half_size.y }
+    let mut bits = mix_bits(mix_bits(leaf.centre.x.to_bits()) ^ leaf.centre.y.to_bits());
+    std::array::from_fn(|index| {
+        // From -1 to 1.
+        let [x, y] = [index % LEAF_ROW_COUNT, index / LEAF_ROW_COUNT].map(|part_index| {
+            bits = mix_bits(bits);
+            let fraction = f64::from((bits >> 32) as u32) / f64::from(u32::MAX);
+            (part_index as f64 + fraction) * 2.0 / LEAF_ROW_COUNT as f64 - 1.0
+        });
+        leaf.centre + Coord { x: x * leaf.half_size.x, y: y * leaf.half_size.y }
+    })
 }

@@ -3,142 +3,16 @@
 //! This is Warnock's algorithm for visible surfaces. A square keeps the figures in their given order, up to the first
 //! that covers all of it, and of each figure only the edges near it. Nothing is stored beyond the current path.
 
-use std::ops::Range;
-
 use geo::{Coord, Line};
 
-use super::distance::{METRES_PER_DEGREE, find_nearest_point};
-use super::{Shape, compute_inverse_slope, is_crossed_by_ray, shift_longitude};
+use super::distance::find_nearest_point;
+use super::figures::{Figure, Figures, UNITS_PER_METRE, compute_x_scale};
+use super::{compute_inverse_slope, is_crossed_by_ray};
 
-/// Coordinates are in 1e-7 degrees, as in headers, and distances in 1e-7 degrees of latitude.
-const UNITS_PER_DEGREE: f64 = 1e7;
-const UNITS_PER_METRE: f64 = UNITS_PER_DEGREE / METRES_PER_DEGREE;
-/// Separates the rings of a figure.
-const PATH_END: [i32; 2] = [i32::MIN; 2];
 /// Allows for the change of the map's scale within one square.
 const SCALE_MARGIN: f64 = 1.05;
 /// The root square starts this many leaves south-west of the ground, so that no centre lies exactly on an edge.
 const ROOT_OFFSET: Coord = Coord { x: std::f64::consts::FRAC_1_PI, y: std::f64::consts::LN_2 };
-
-/// Returns the length of a unit of longitude at latitude `y`, in units of latitude.
-fn compute_x_scale(y: f64) -> f64 {
-    (y / UNITS_PER_DEGREE).to_radians().cos().max(1e-6)
-}
-
-/// A disc, a line with a width, or one polygon.
-#[derive(Clone, Debug)]
-struct Figure {
-    /// In [`Figures::vertices`]. A disc has one.
-    vertex_range: Range<u32>,
-    reach: f32,
-    /// At the first vertex.
-    x_scale: f32,
-    is_filled: bool,
-}
-
-/// A compact list of figures: first the parts of the ground, then any footprints.
-#[derive(Clone, Debug)]
-pub struct Figures {
-    /// Longitudes count from here, so that the ground never crosses their discontinuity.
-    origin_longitude: f64,
-    ground_count: u32,
-    figures: Vec<Figure>,
-    vertices: Vec<[i32; 2]>,
-}
-
-impl Figures {
-    pub fn new(ground: &Shape) -> Self {
-        let origin_longitude = ground.parts.first().map_or(0.0, |part| part.bounds.center().x);
-        let mut figures = Self { origin_longitude, ground_count: 0, figures: Vec::new(), vertices: Vec::new() };
-        figures.add_shape(ground);
-        Self { ground_count: figures.figures.len() as u32, ..figures }
-    }
-
-    /// Returns the index of the disc's figure.
-    pub fn add_disc(&mut self, centre: Coord, radius_m: f64) -> u32 {
-        let start = self.vertices.len();
-        self.vertices.push(self.convert_point(centre, centre.x));
-        self.finish_figure(start, radius_m, false);
-        self.figures.len() as u32 - 1
-    }
-
-    /// Adds one figure for each part of `shape`, and returns the index of the first.
-    pub fn add_shape(&mut self, shape: &Shape) -> u32 {
-        let first_index = self.figures.len() as u32;
-        for part in &shape.parts {
-            let start = self.vertices.len();
-            let longitude = part.bounds.center().x;
-            let mut previous_end = None;
-            for edge in &part.edges {
-                if previous_end != Some(edge.start) {
-                    self.vertices.extend(previous_end.map(|_| PATH_END));
-                    self.vertices.push(self.convert_point(edge.start, longitude));
-                }
-                self.vertices.push(self.convert_point(edge.end, longitude));
-                previous_end = Some(edge.end);
-            }
-            self.finish_figure(start, shape.reach_m, part.is_filled);
-        }
-        first_index
-    }
-
-    /// All points of the figure at `figure_longitude` are shifted by the same multiple of 360 degrees.
-    fn convert_point(&self, point: Coord, figure_longitude: f64) -> [i32; 2] {
-        let x = point.x - shift_longitude(self.origin_longitude, figure_longitude);
-        [x, point.y].map(|degrees| (degrees * UNITS_PER_DEGREE) as i32)
-    }
-
-    fn finish_figure(&mut self, start: usize, reach_m: f64, is_filled: bool) {
-        self.figures.push(Figure {
-            vertex_range: start as u32..self.vertices.len() as u32,
-            reach: (reach_m * UNITS_PER_METRE) as f32,
-            x_scale: compute_x_scale(self.vertices[start][1].into()) as f32,
-            is_filled,
-        });
-    }
-
-    pub(super) fn len(&self) -> usize {
-        self.figures.len()
-    }
-
-    /// Returns a value that is equal for figures of the same vertices and width.
-    pub(super) fn get_identity(&self, index: u32) -> impl Eq + std::hash::Hash + '_ {
-        let Figure { vertex_range, reach, is_filled, .. } = &self.figures[index as usize];
-        (&self.vertices[vertex_range.start as usize..vertex_range.end as usize], reach.to_bits(), *is_filled)
-    }
-
-    fn get_vertex(&self, index: u32) -> Coord {
-        self.vertices[index as usize].map(f64::from).into()
-    }
-
-    /// An edge has the index of its first vertex.
-    fn get_edge(&self, index: u32) -> Line {
-        Line::new(self.get_vertex(index), self.get_vertex(index + 1))
-    }
-
-    fn iter_edge_indexes(&self, figure: &Figure) -> impl Iterator<Item = u32> {
-        let is_edge = |index: &u32| !self.vertices[*index as usize..][..2].contains(&PATH_END);
-        (figure.vertex_range.start..figure.vertex_range.end - 1).filter(is_edge)
-    }
-
-    /// Returns the south-west and north-east corners of the ground, widened by `margin`.
-    fn compute_ground_bounds(&self, margin: f64) -> [Coord; 2] {
-        let mut min = Coord { x: f64::INFINITY, y: f64::INFINITY };
-        let mut max = -min;
-        for figure in &self.figures[..self.ground_count as usize] {
-            let indexes = figure.vertex_range.clone().filter(|index| self.vertices[*index as usize] != PATH_END);
-            let vertices = indexes.map(|index| self.get_vertex(index));
-            let y_reach = f64::from(figure.reach) + margin;
-            let polar_y = vertices.clone().fold(0.0, |polar_y, vertex| vertex.y.abs().max(polar_y));
-            let x_reach = y_reach / compute_x_scale(polar_y + y_reach);
-            for vertex in vertices {
-                min = Coord { x: min.x.min(vertex.x - x_reach), y: min.y.min(vertex.y - y_reach) };
-                max = Coord { x: max.x.max(vertex.x + x_reach), y: max.y.max(vertex.y + y_reach) };
-            }
-        }
-        [min, max]
-    }
-}
 
 /// The part of a figure in one square.
 #[derive(Clone, Copy)]
@@ -150,6 +24,28 @@ struct Clip {
     /// The figure's rings enclose the centre of the square.
     encloses_centre: bool,
     covers_square: bool,
+    /// A copy of the figure if it is a disc, as most are.
+    disc: Option<Disc>,
+}
+
+#[derive(Clone, Copy)]
+struct Disc {
+    centre: [i32; 2],
+    x_scale: f32,
+    radius: f32,
+}
+
+impl Disc {
+    /// Returns whether the point at `offset` from the centre is inside, by the haversine formula for small angles.
+    /// `x_scale` is that at the point.
+    #[inline]
+    fn contains_offset(self, offset: Coord, x_scale: f64) -> bool {
+        offset.x * offset.x * f64::from(self.x_scale) * x_scale + offset.y * offset.y <= f64::from(self.radius).powi(2)
+    }
+
+    fn get_offset(self, point: Coord) -> Coord {
+        Coord { x: (point.x - f64::from(self.centre[0])).abs(), y: (point.y - f64::from(self.centre[1])).abs() }
+    }
 }
 
 /// The figures that overlap one square: a range of [`Quadtree::clips`].
@@ -253,6 +149,11 @@ impl<'a> Quadtree<'a> {
                 edge_end: self.edge_indexes.len() as u32,
                 encloses_centre: figure.is_filled && crossings.count() % 2 == 1,
                 covers_square: false,
+                disc: (figure.vertex_range.len() == 1).then(|| Disc {
+                    centre: self.figures.vertices[figure.vertex_range.start as usize],
+                    x_scale: figure.x_scale,
+                    radius: figure.reach + margin as f32,
+                }),
             });
         }
         Layer { start, end: self.clips.len(), margin, is_covered: false }
@@ -288,27 +189,20 @@ impl<'a> Quadtree<'a> {
         let start = self.clips.len();
         let half_size = square.half_size * SCALE_MARGIN;
         for index in layer.start..layer.end {
-            let parent_clip = self.clips[index];
-            let figure = &self.figures.figures[parent_clip.figure_index as usize];
-            let reach = f64::from(figure.reach) + layer.margin;
-            let clip = if parent_clip.covers_square {
-                parent_clip
-            } else if figure.vertex_range.len() == 1 {
-                let offset = self.figures.get_vertex(figure.vertex_range.start) - square.centre;
-                let offset = Coord { x: offset.x.abs(), y: offset.y.abs() };
+            let mut clip = self.clips[index];
+            let mut overlaps_square = true;
+            if let Some(disc) = clip.disc {
+                let offset = disc.get_offset(square.centre);
                 let nearest = Coord { x: (offset.x - half_size.x).max(0.0), y: (offset.y - half_size.y).max(0.0) };
-                if !is_in_disc(figure, reach, nearest, square.x_scale) {
-                    continue;
-                }
-                Clip { covers_square: is_in_disc(figure, reach, offset + half_size, square.x_scale), ..parent_clip }
-            } else {
-                let clip = self.clip_edges(parent_clip, reach, parent_centre, square);
-                if clip.edge_start == clip.edge_end && !clip.covers_square {
-                    continue;
-                }
-                clip
-            };
+                overlaps_square = disc.contains_offset(nearest, square.x_scale);
+                clip.covers_square = disc.contains_offset(offset + half_size, square.x_scale);
+            } else if !clip.covers_square {
+                clip = self.clip_edges(clip, layer.margin, parent_centre, square);
+                overlaps_square = clip.covers_square || clip.edge_end > clip.edge_start;
+            }
+            // A branch on `overlaps_square` would be mispredicted for every third figure.
             self.clips.push(clip);
+            self.clips.truncate(self.clips.len() - usize::from(!overlaps_square));
             if clip.covers_square {
                 return Layer { start, end: self.clips.len(), is_covered: true, ..layer };
             }
@@ -316,10 +210,11 @@ impl<'a> Quadtree<'a> {
         Layer { start, end: self.clips.len(), is_covered: false, ..layer }
     }
 
-    fn clip_edges(&mut self, parent: Clip, reach: f64, parent_centre: Coord, square: &Square) -> Clip {
+    fn clip_edges(&mut self, parent: Clip, margin: f64, parent_centre: Coord, square: &Square) -> Clip {
         let Coord { x: half_width, y: half_height } = square.half_size * SCALE_MARGIN;
         let radius = ((half_width * square.x_scale).powi(2) + half_height.powi(2)).sqrt();
-        let is_filled = self.figures.figures[parent.figure_index as usize].is_filled;
+        let Figure { is_filled, reach, .. } = self.figures.figures[parent.figure_index as usize];
+        let reach = f64::from(reach) + margin;
         let edge_start = self.edge_indexes.len() as u32;
         let mut clip = Clip { edge_start, edge_end: edge_start, ..parent };
         for index in parent.edge_start..parent.edge_end {
@@ -340,47 +235,61 @@ impl<'a> Quadtree<'a> {
         Clip { covers_square: clip.encloses_centre && clip.edge_end == edge_start, ..clip }
     }
 
-    /// Returns the first figure of `layer` that contains `point`, which lies in `square`.
-    fn find_figure(&self, layer: Layer, square: &Square, point: Coord) -> Option<u32> {
-        let contains_point = |clip: &&Clip| {
-            let figure = &self.figures.figures[clip.figure_index as usize];
-            let reach = f64::from(figure.reach) + layer.margin;
-            if figure.vertex_range.len() == 1 {
-                let offset = self.figures.get_vertex(figure.vertex_range.start) - point;
-                return is_in_disc(figure, reach, offset, square.x_scale);
+    /// `point` must lie in `square`, and `clip` must be one of its own.
+    #[inline]
+    fn contains_point(&self, clip: &Clip, margin: f64, square: &Square, point: Coord) -> bool {
+        if let Some(disc) = clip.disc {
+            return clip.covers_square | disc.contains_offset(disc.get_offset(point), square.x_scale);
+        }
+        let figure = &self.figures.figures[clip.figure_index as usize];
+        let reach = f64::from(figure.reach) + margin;
+        let indexes = &self.edge_indexes[clip.edge_start as usize..clip.edge_end as usize];
+        let mut edges = indexes.iter().map(|index| self.figures.get_edge(*index));
+        let crossings = edges.clone().filter(|edge| is_crossed(*edge, Line::new(square.centre, point)));
+        let is_near = |edge| find_nearest_point(edge, point, square.x_scale).squared_degrees <= reach * reach;
+        clip.covers_square
+            || (figure.is_filled && clip.encloses_centre != (crossings.count() % 2 == 1))
+            || (reach > 0.0 && edges.any(is_near))
+    }
+
+    fn test_points<const N: usize>(&self, layer: Layer, square: &Square, points: &[Coord; N]) -> [bool; N] {
+        let mut results = [layer.is_covered; N];
+        for clip in self.clips[layer.start..layer.end].iter().take_while(|_| !layer.is_covered) {
+            let pairs = results.iter_mut().zip(points);
+            match clip.disc {
+                Some(disc) => pairs.for_each(|(result, point)| {
+                    *result |= disc.contains_offset(disc.get_offset(*point), square.x_scale)
+                }),
+                None => pairs.for_each(|(result, point)| {
+                    *result = *result || self.contains_point(clip, layer.margin, square, *point)
+                }),
             }
-            let indexes = &self.edge_indexes[clip.edge_start as usize..clip.edge_end as usize];
-            let mut edges = indexes.iter().map(|index| self.figures.get_edge(*index));
-            let crossings = edges.clone().filter(|edge| is_crossed(*edge, Line::new(square.centre, point)));
-            let is_near = |edge| find_nearest_point(edge, point, square.x_scale).squared_degrees <= reach * reach;
-            (figure.is_filled && clip.encloses_centre != (crossings.count() % 2 == 1))
-                || (reach > 0.0 && edges.any(is_near))
-        };
-        let mut clips = self.clips[layer.start..layer.end].iter();
-        clips.find(|clip| clip.covers_square || contains_point(clip)).map(|clip| clip.figure_index)
+        }
+        results
     }
 
-    /// `point` must lie in `square`.
-    pub fn is_on_ground(&self, square: &Square, point: Coord) -> bool {
-        square.ground.is_covered || self.find_figure(square.ground, square, point).is_some()
+    /// Returns which of `points`, which must lie in `square`, are on the ground.
+    pub fn test_ground<const N: usize>(&self, square: &Square, points: &[Coord; N]) -> [bool; N] {
+        self.test_points(square.ground, square, points)
     }
 
-    /// Returns the first footprint that contains `point`, which must lie in `square`.
-    pub fn find_footprint(&self, square: &Square, point: Coord) -> Option<u32> {
-        self.find_figure(square.footprints, square, point)
+    /// Returns which of `points`, which must lie in `square`, are in a footprint.
+    pub fn test_footprints<const N: usize>(&self, square: &Square, points: &[Coord; N]) -> [bool; N] {
+        self.test_points(square.footprints, square, points)
+    }
+
+    /// Returns the first footprint that contains the centre of `square`.
+    pub fn find_central_footprint(&self, square: &Square) -> Option<u32> {
+        let Layer { start, end, margin, .. } = square.footprints;
+        let clip =
+            self.clips[start..end].iter().find(|clip| self.contains_point(clip, margin, square, square.centre))?;
+        Some(clip.figure_index)
     }
 
     /// Returns the footprints that may overlap `square`, up to the first that covers it.
     pub fn iter_footprints(&self, square: &Square) -> impl Iterator<Item = u32> {
         self.clips[square.footprints.start..square.footprints.end].iter().map(|clip| clip.figure_index)
     }
-}
-
-/// Returns whether the point at `offset` from the centre of `disc` is within `reach`, by the haversine formula for small
-/// angles. `x_scale` is that at the point.
-#[inline]
-fn is_in_disc(disc: &Figure, reach: f64, offset: Coord, x_scale: f64) -> bool {
-    offset.x * offset.x * f64::from(disc.x_scale) * x_scale + offset.y * offset.y <= reach * reach
 }
 
 /// Returns whether `segment` crosses `edge`. A vertex on the segment counts for exactly one of its edges if they cross it.

@@ -1,0 +1,41 @@
+# Watches that equal a new query
+
+## The problem
+
+A watch listed the rows whose arrival number exceeded its cursor. Three things followed:
+
+- A retraction, its undoing, an eviction, or a correction from outside the area changed the answer without an arrival
+  there. A map built from watches kept retracted hazards, and never showed restored ones.
+- The spatial index is clustered by capture time, so "arrived after" read the valley's whole history for each arrival.
+- Watches ran within the limit on running queries, and computed their route's cells for every request.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Keep each client's last answer, and compare it with a new one | Not built. It is exact, but each arrival costs a whole query, and 64 watches of 100,000 entries need 200 MB for their ids. |
+| Report a superset: arrivals and removals, as with `select: all` | Not built. When a better scan is retracted, an older one enters the default answer without any event of its own. |
+| A table of deletions in the index | Not built. It needs a migration, and writes to the disk just when eviction is trying to free it. |
+| **Rank a closed subset twice**, as at the cursor and as now | Chosen |
+
+The subset starts from what arrived, was deleted, or changed its retraction. It adds chains of corrections, and two rings of
+overlapping scans: the first can enter or leave the answer, and the second decides whether it does. A scan of the second ring
+may be ranked wrongly, because its own neighbours are missing, but it is equally wrong both times, so it never shows as a change.
+The rules of membership thus stay in one place, the ranking.
+
+Deletions and earlier manifests are kept in memory and bounded. A cursor that they do not reach gets the whole answer with
+`reset`. That also covers a restart, where a crash can undo an unsynced arrival or eviction; the manual had listed this as a limit.
+
+A random test of puts, corrections, retractions and their undoing checks that each reported id did change, and that
+the result equals a new query, for four queries.
+
+## A client that has gone away
+
+The server allows half-closed connections, so it never read during a request, and a dead client's watch held one of 64
+places for up to 50 s. Forbidding half-closed connections would have cancelled puts from `nc` and similar clients. The socket
+wrapper now peeks for the end of input, and a waiting watch then returns early, which is harmless to a client that still reads.
+
+## Not covered
+
+A capture time that stops being in the future changes the answer without a commit. The watched view then keeps entries
+that a new query would hide, which is the safe direction.
