@@ -1,11 +1,16 @@
 # Prometheus alert rules for a fleet. Scrape every station in a job named `cairn`; docs/monitoring.md shows how.
 #
-# Each station reports on the whole fleet, so the rules take the best news of each node: one cut-off station does not
-# make 400 robots look silent.
+# Each station reports on the whole fleet, so the rules take each node's newest report: a cut-off station neither
+# makes 400 robots look silent, nor hides one that has filled since.
 
 groups:
   - name: cairn
     rules:
+      - record: cairn:outdated_report
+        expr: >
+          cairn_fleet_report_age_seconds > on (node) group_left
+          min by (node) (cairn_fleet_report_age_seconds and cairn_fleet_capacity_bytes)
+
       - alert: CairnNodeSilent
         expr: min by (node, role) (cairn_fleet_report_age_seconds) > 3 * 3600
         for: 5m
@@ -23,7 +28,9 @@ groups:
           summary: "Observations are waiting, and none has reached two stations for 2 hours."
 
       - alert: CairnDiskFilling
-        expr: max by (node, role) (cairn_fleet_free_bytes / cairn_fleet_capacity_bytes) < 0.2
+        expr: >
+          max by (node, role) (cairn_fleet_free_bytes / cairn_fleet_capacity_bytes
+          unless on (instance, node) cairn:outdated_report) < 0.2
         for: 30m
         labels: { severity: critical }
         annotations:
@@ -38,15 +45,20 @@ groups:
 
       - alert: CairnRolloutStalled
         expr: >
-          max by (node, role) (cairn_fleet_manifest_number) < scalar(max(cairn_manifest_number))
-          or max by (node, role) (cairn_fleet_plan_number) < scalar(max(cairn_plan_number))
+          max by (node, role) (cairn_fleet_manifest_number unless on (instance, node) cairn:outdated_report)
+          < scalar(max(cairn_manifest_number))
+          or max by (node, role) (cairn_fleet_plan_number unless on (instance, node) cairn:outdated_report)
+          < scalar(max(cairn_plan_number))
         for: 3h
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.node }} has lacked the newest manifest or plan for 3 hours."
 
       - alert: CairnPlanExpiring
-        expr: min(max by (node) (cairn_fleet_plan_remaining_seconds)) < 48 * 3600 or min(cairn_plan_number) == 0
+        expr: >
+          min(max by (node) (cairn_fleet_plan_remaining_seconds
+          unless on (instance) cairn_plan_number < scalar(max(cairn_plan_number))))
+          < 48 * 3600 or min(cairn_plan_number) == 0
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -60,17 +72,43 @@ groups:
           summary: "Some station has lacked saved observations for over two contact cycles."
 
       - alert: CairnObservationsLost
-        expr: max by (node, role) (cairn_fleet_lost_observations) > 0
+        expr: max by (node, role) (cairn_fleet_lost_observations unless on (instance, node) cairn:outdated_report) > 0
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.node }} has lost the only copy of unsaved observations to corruption."
 
       - alert: CairnClockWrong
-        expr: min by (node, role) (abs(cairn_fleet_clock_error_seconds)) > 120
+        expr: min by (node, role) (abs(cairn_fleet_clock_error_seconds) unless on (instance, node) cairn:outdated_report) > 120
         for: 30m
         labels: { severity: warning }
         annotations:
           summary: "The clock of {{ $labels.node }} differs from its peers' by over 2 minutes."
+
+      - alert: CairnArchiveFailing
+        expr: cairn_archive_failing == 1
+        for: 15m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot use all of its object store. Its receipts count until you declare a loss."
+
+      - alert: CairnArchiveUnverified
+        expr: cairn_archive_check_age_seconds > cairn_archive_scrub_period_seconds
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has not verified every pack within its scrub period."
+
+      - alert: CairnPayloadsDamaged
+        expr: increase(cairn_quarantined_total[1d]) > 0 or cairn_quarantined_total > 0 unless cairn_quarantined_total offset 1d
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has found damaged or missing payloads. Check its disk and its bucket's lifecycle rules."
+
+      - alert: CairnCertificateExpiring
+        expr: cairn_certificate_remaining_seconds < 21 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The API certificate of {{ $labels.instance }} expires within 21 days."
 
       - alert: CairnStationDown
         expr: up{job="cairn"} == 0

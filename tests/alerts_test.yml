@@ -54,3 +54,45 @@ tests:
           - { labels: '{alertname="CairnObservationsLost"}', value: 1 }
           - { labels: '{alertname="CairnRolloutStalled"}', value: 1 }
           - { labels: '{alertname="CairnStationDown"}', value: 1 }
+
+  - name: a cut-off station's old report and plan hide nothing
+    interval: 5m
+    input_series:
+      - { series: 'cairn_plan_number{instance="north"}', values: 8x48 }
+      - { series: 'cairn_plan_number{instance="south"}', values: 7x48 }
+      - { series: 'cairn_fleet_report_age_seconds{instance="north",node="rover",role="robot"}', values: 600x48 }
+      - { series: 'cairn_fleet_report_age_seconds{instance="south",node="rover",role="robot"}', values: 900+300x48 }
+      - { series: 'cairn_fleet_capacity_bytes{instance="north",node="rover",role="robot"}', values: 100x48 }
+      - { series: 'cairn_fleet_capacity_bytes{instance="south",node="rover",role="robot"}', values: 100x48 }
+      - { series: 'cairn_fleet_free_bytes{instance="north",node="rover",role="robot"}', values: 1x48 }
+      - { series: 'cairn_fleet_free_bytes{instance="south",node="rover",role="robot"}', values: 90x48 }
+      - { series: 'cairn_fleet_clock_error_seconds{instance="north",node="rover",role="robot"}', values: 600x48 }
+      - { series: 'cairn_fleet_clock_error_seconds{instance="south",node="rover",role="robot"}', values: 0x48 }
+      - { series: 'cairn_fleet_lost_observations{instance="north",node="rover",role="robot"}', values: 0x48 }
+      - { series: 'cairn_fleet_lost_observations{instance="south",node="rover",role="robot"}', values: 1x48 }
+      - { series: 'cairn_fleet_plan_remaining_seconds{instance="north",node="rover",role="robot"}', values: 9000x48 }
+      - { series: 'cairn_fleet_plan_remaining_seconds{instance="south",node="rover",role="robot"}', values: 900000x48 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4h
+        exp_samples:
+          - { labels: '{alertname="CairnClockWrong"}', value: 1 }
+          - { labels: '{alertname="CairnDiskFilling"}', value: 1 }
+          - { labels: '{alertname="CairnPlanExpiring"}', value: 1 }
+
+  - name: a failing archive, a late scrub, damage and an old certificate each raise their alert
+    interval: 5m
+    input_series:
+      - { series: 'cairn_archive_failing{instance="north"}', values: 1x48 }
+      - { series: 'cairn_archive_check_age_seconds{instance="north"}', values: 9000x48 }
+      - { series: 'cairn_archive_scrub_period_seconds{instance="north"}', values: 8000x48 }
+      - { series: 'cairn_quarantined_total{instance="north"}', values: 0x24 5x23 }
+      - { series: 'cairn_certificate_remaining_seconds{instance="north"}', values: 86400x48 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4h
+        exp_samples:
+          - { labels: '{alertname="CairnArchiveFailing"}', value: 1 }
+          - { labels: '{alertname="CairnArchiveUnverified"}', value: 1 }
+          - { labels: '{alertname="CairnCertificateExpiring"}', value: 1 }
+          - { labels: '{alertname="CairnPayloadsDamaged"}', value: 1 }
