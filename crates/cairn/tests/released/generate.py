@@ -1,7 +1,8 @@
 """Writes the fixture of one release: `generate.py BINARY OUTPUT_DIRECTORY`.
 
 It runs five nodes of that release on loopback, and leaves the operator's directory and every bundle, with receipts,
-intents, custody, cache and a partial payload for each role. `expected.json` has each node's answers after a restart.
+intents, custody, cache and a partial payload for each role. The station "south" has its payloads in an archive,
+in uploaded and in adopted packs. `expected.json` has each node's answers after a restart.
 """
 
 import datetime
@@ -31,8 +32,8 @@ VALLEY = {
 }
 
 
-def format_now() -> str:
-    return datetime.datetime.now(datetime.UTC).isoformat(timespec="milliseconds")
+def format_now(offset_s: float = 0) -> str:
+    return datetime.datetime.fromtimestamp(time.time() + offset_s, datetime.UTC).isoformat(timespec="milliseconds")
 
 
 def wait_until(condition: Callable[[], object]) -> None:
@@ -70,17 +71,14 @@ class Node:
     def get_status(self) -> dict[str, Any]:
         return self.send_request("GET", "/v1/status")
 
-    def put_observation(self, kind: str, lat: float, size_bytes: int) -> None:
+    def put_observation(self, kind: str, lat: float, size_bytes: int, **fields: str) -> str:
         parameters = {"kind": kind, "lat": lat, "lon": -150, "radius_m": 300, "captured_at": format_now()}
         payload = (f"{kind} at {lat}\n".encode() * size_bytes)[:size_bytes]
-        self.send_request("POST", "/v1/observations?" + urllib.parse.urlencode(parameters), payload)
+        path = "/v1/observations?" + urllib.parse.urlencode(parameters | fields)
+        return str(self.send_request("POST", path, payload)["id"])
 
     def describe_state(self) -> dict[str, Any]:
-        # A restarted station refuses listings until it has compared state with a peer.
-        if self.get_status()["catching_up"]:
-            features = self.send_request("POST", "/v1/query", b'{"area": "valley", "select": "all"}')["features"]
-        else:
-            features = self.send_request("GET", "/v1/observations")["features"]
+        features = self.send_request("GET", "/v1/observations?partial=true")["features"]
         return {
             "observations": [self.send_request("GET", f"/v1/observations/{feature['id']}") for feature in features],
             "storage": self.get_status()["storage"],
@@ -104,6 +102,10 @@ def create_fleet(binary: Path, directory: Path) -> None:
         ["plan", "publish", "contacts.csv", "--start", format_now(), "--offline"],
     ):
         subprocess.run([binary, *arguments], cwd=directory, check=True)
+    shutil.copy(directory / "fleet/bundles/south/manifest.records", directory / "first-manifest.records")
+    (directory / "fleet/bundles/south/archive").mkdir()
+    with (directory / "fleet/bundles/south/node.toml").open("a") as config:
+        config.write('\n[archive]\nlocation = "archive"\nlocal_share = 0.0\npack_delay_s = 1\n')
 
 
 def interrupt_transfer(sender: Node, receiver: Node) -> None:
@@ -134,27 +136,43 @@ def write_fixture(binary: Path, directory: Path) -> None:
     intent = {"area": "valley", "expected_at": format_now(), "expires_at": "2100-01-01T00:00:00Z"}
     robot.send_request("PUT", "/v1/intents/next-leg", json.dumps(intent).encode())
     for index, kind in enumerate(["thaw_hole", "terrain_scan", "passability_note"]):
-        robot.put_observation(kind, 68.01 + index / 100, 3000)
+        last_id = robot.put_observation(kind, 68.01 + index / 100, 3000)
         other.put_observation(kind, 68.05 + index / 100, 70_000 if index == 1 else 900)
     wait_until(lambda: all(node.get_status()["backlog"]["count"] == 0 for node in (robot, other)))
     wait_until(lambda: robot.get_status()["observation_count"] == 6)
+    wait_until(lambda: south.get_status()["archive"]["packed_count"] == 6)
+    south.stop_process(signal.SIGTERM)
+    subprocess.run([binary, "repair", south.bundle, "--rebuild-index"], check=True)
+    south.start_process()
+
+    robot.put_observation("passability_note", 68.03, 500, supersedes=last_id)
+    # Relays stamp this capture in the future, which hides it from the retraction below.
+    robot.put_observation("unknown_kind", 68.035, 500, captured_at=format_now(3600))
+    wait_until(lambda: south.get_status()["archive"]["packed_count"] == 8)
+    wait_until(lambda: robot.get_status()["backlog"]["count"] == 0)
+    for arguments in (
+        ["retract", "--source", "robot", "--since", format_now(1800), "--until", format_now(7200)],
+        ["publish", "--url", south.url, "--token", south.token],
+    ):
+        subprocess.run([binary, "fleet", *arguments], cwd=directory, check=True)
 
     north.stop_process(signal.SIGTERM)
+    south.stop_process(signal.SIGTERM)
     other.put_observation("thaw_hole", 68.08, LARGE_PAYLOAD_BYTES)
-    wait_until(lambda: satellite.get_status()["observation_count"] == 7)
+    wait_until(lambda: satellite.get_status()["backlog"]["bytes"] >= LARGE_PAYLOAD_BYTES)
     interrupt_transfer(satellite, robot)
     robot.put_observation("thaw_hole", 68.04, 2000)
     robot.put_observation("unknown_kind", 68.045, 100_000)
     robot.stop_process(signal.SIGKILL)
 
+    other.stop_process(signal.SIGTERM)
     north.start_process()
     satellite.start_process()
     interrupt_transfer(satellite, north)
-    wait_until(lambda: not north.get_status()["catching_up"])
     north.stop_process(signal.SIGKILL)
-    south.stop_process(signal.SIGTERM)
 
     satellite.start_process()
+    other.start_process()
     other.put_observation("terrain_scan", 68.09, LARGE_PAYLOAD_BYTES)
     interrupt_transfer(other, satellite)
     satellite.stop_process(signal.SIGTERM)
