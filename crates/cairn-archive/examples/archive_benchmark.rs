@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use cairn_archive::{Archive, ArchiveSettings, Bucket, Location, Owner, list_packs};
 use cairn_model::transfer::TransferClass;
-use cairn_store::{Planning, Store};
+use cairn_store::Store;
 use clap::Parser;
 use rand::prelude::*;
 use support::*;
@@ -34,9 +34,16 @@ struct Arguments {
 
 fn connect_archive(store: &Store, location: &Location) -> Archive {
     let owner = Owner { node: "benchmark".into(), fleet: "benchmark".into() };
-    let settings = ArchiveSettings { owner, local_share: 0.0, pack_delay: Duration::ZERO, scrub_bytes_per_day: 0 };
+    let settings = ArchiveSettings {
+        owner,
+        local_share: 0.0,
+        pack_delay: Duration::ZERO,
+        scrub_bytes_per_day: 0,
+        scrub_period: Duration::ZERO,
+        binding_directories: Vec::new(),
+    };
     let archive = Archive::new(store.clone(), Bucket::open(location.clone()).unwrap(), settings);
-    archive.connect().unwrap();
+    archive.connect_at_start().unwrap();
     archive
 }
 
@@ -93,7 +100,7 @@ fn main() {
     let archive = connect_archive(&store, &location);
     fill_store(&store, &arguments);
     let started_at = Instant::now();
-    while archive.upload_packs(true).unwrap() == Planning::Advanced {}
+    while archive.plan_packs(true).and_then(|_| archive.upload_packs()).unwrap() {}
     archive.release_packs().unwrap();
     let (duration_s, total_bytes) =
         (started_at.elapsed().as_secs_f64(), arguments.count as usize * arguments.size_bytes as usize);

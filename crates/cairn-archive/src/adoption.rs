@@ -4,28 +4,33 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use cairn_store::{PackEntry, Store, StoredPack, scan_pack};
 
 use crate::bucket::{Bucket, BucketError};
-use crate::objects::{ListedPack, format_index_name, list_packs, read_pack};
+use crate::objects::{ListedPack, format_index_name, list_packs};
 use crate::pack_index::decode_index;
+use crate::reader::BucketReader;
 
 const READER_THREAD_COUNT: usize = 16;
 /// The packs of one transaction have at least this many entries, so that they share its sync and its pages.
 const MIN_BATCH_ENTRY_COUNT: usize = 50_000;
 const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Returns the number of packs that were unknown. The newest are adopted first, so that a pack which replaced a damaged
-/// one takes precedence. After an error or a crash, a repeat continues with the remaining ones.
-pub fn adopt_packs(bucket: &Bucket, store: &Store) -> Result<usize> {
-    let mut packs = Vec::new();
+/// Adopts the newest packs first, so that one which replaced a damaged pack takes precedence. It skips those that cannot
+/// be read while the location works, and then fails with one's error. A repeat continues with the remaining packs.
+pub fn adopt_packs(reader: &BucketReader, store: &Store) -> Result<()> {
+    let (bucket, mut packs, mut skip_cause) = (&reader.bucket, Vec::new(), None);
     for pack in list_packs(bucket)? {
         if pack.size_bytes.is_some() && store.find_pack_by_hash(&pack.hash)?.is_none() {
             packs.push(pack);
         }
     }
-    let prepare_pack = |pack| read_entries(bucket, pack).map(|(stored, entries)| store.prepare_pack(stored, entries));
+    let prepare_pack = |pack: &ListedPack| {
+        let (stored, entries) =
+            read_entries(bucket, pack).with_context(|| format!("cannot index {}", pack.get_name()))?;
+        anyhow::Ok(store.prepare_pack(stored, entries))
+    };
     thread::scope(|scope| {
         let spawn_reader = |first_index| {
             let (sender, receiver) = mpsc::sync_channel(0);
@@ -37,9 +42,16 @@ pub fn adopt_packs(bucket: &Bucket, store: &Store) -> Result<usize> {
         let (mut batch, mut entry_count, started_at) = (Vec::new(), 0, Instant::now());
         let mut logged_at = started_at;
         for (done_count, receiver) in (1..=packs.len()).zip(receivers.iter().cycle()) {
-            let pack = receiver.recv()??;
-            entry_count += pack.count_entries();
-            batch.push(pack);
+            match receiver.recv()? {
+                Ok(pack) => {
+                    entry_count += pack.count_entries();
+                    batch.push(pack);
+                }
+                Err(error) => {
+                    reader.confirm_location()?;
+                    skip_cause = Some(error);
+                }
+            }
             if entry_count >= MIN_BATCH_ENTRY_COUNT || done_count == packs.len() {
                 store.adopt_packs(std::mem::take(&mut batch))?;
                 entry_count = 0;
@@ -51,7 +63,7 @@ pub fn adopt_packs(bucket: &Bucket, store: &Store) -> Result<usize> {
                 tracing::info!(remaining_count, remaining_s, "indexing the packs of the archive");
             }
         }
-        Ok(packs.len())
+        skip_cause.map_or(Ok(()), Err)
     })
 }
 
@@ -69,10 +81,10 @@ fn read_entries(bucket: &Bucket, pack: &ListedPack) -> Result<(StoredPack, Vec<P
                 });
                 return Ok((StoredPack { hash: pack.hash, index_hash: *index_hash, size_bytes }, entries));
             }
-            Ok(_) | Err(BucketError::NotFound(_)) => tracing::warn!(name, "the index of a pack is damaged"),
-            Err(error) => return Err(error.into()),
+            Err(error @ BucketError::Unavailable(_)) => return Err(error.into()),
+            _ => tracing::warn!(name, "the index of a pack is damaged or unreadable"),
         }
     }
     let stored = StoredPack { hash: pack.hash, index_hash: [0; 32].into(), size_bytes };
-    Ok((stored, scan_pack(&read_pack(bucket, &pack.hash)?).entries))
+    Ok((stored, scan_pack(&bucket.read_object(&pack.get_name())?).entries))
 }

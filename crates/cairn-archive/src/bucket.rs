@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -27,11 +28,40 @@ pub enum BucketError {
     NotFound(String),
     #[error("{0}")]
     AlreadyExists(String),
-    /// The server answered, and would answer a repeat in the same way: a wrong key, permission or region.
+    /// The server would answer a repeat in the same way: a wrong key, permission, region or storage class.
     #[error("{0}")]
     Refused(String),
+    /// A condition of the whole server that says nothing of the object: a rate limit, a quota or a wrong clock.
     #[error("{0}")]
-    Unreachable(String),
+    Unavailable(String),
+    /// An I/O error, a server error, a broken connection or a timeout. The cause may be the object or the server.
+    #[error("{0}")]
+    Failed(String),
+}
+
+/// `object_store` has no type for a response's status or code, or for a local error's cause, so its texts decide.
+const UNAVAILABILITY_TEXTS: [&str; 12] = [
+    "status code: 408",
+    "status code: 429",
+    "status code: 503",
+    "status code: 507",
+    "RequestTimeout",
+    "RequestTimeTooSkewed",
+    "QuotaExceeded",
+    "Disk quota exceeded",
+    "No space left",
+    "Too many open files",
+    "Cannot allocate memory",
+    "invalid peer certificate",
+];
+const REFUSAL_TEXTS: [&str; 5] =
+    ["status code: 4", "status code: 501", "redirect", "Permission denied", "Read-only file system"];
+/// How `link` fails on exFAT, and on many SMB and FUSE mounts.
+const NO_HARD_LINK_TEXTS: [&str; 3] =
+    ["Operation not permitted", "Operation not supported", "Function not implemented"];
+
+fn contains_any(text: &str, parts: &[&str]) -> bool {
+    parts.iter().any(|part| text.contains(part))
 }
 
 type Result<T> = std::result::Result<T, BucketError>;
@@ -42,6 +72,8 @@ pub struct Bucket {
     /// `None` only while it is dropped.
     runtime: Option<Runtime>,
     cancellation: CancellationToken,
+    /// A directory's conditional write is a hard link, and one has failed.
+    lacks_hard_links: AtomicBool,
 }
 
 impl Drop for Bucket {
@@ -64,7 +96,13 @@ impl Bucket {
     pub fn with_object_store(location: Location, objects: Arc<dyn ObjectStore>) -> anyhow::Result<Self> {
         let mut builder = Builder::new_multi_thread();
         let runtime = builder.worker_threads(WORKER_THREAD_COUNT).thread_name("cairn-bucket").enable_all().build()?;
-        Ok(Self { location, objects, runtime: Some(runtime), cancellation: CancellationToken::new() })
+        Ok(Self {
+            location,
+            objects,
+            runtime: Some(runtime),
+            cancellation: CancellationToken::new(),
+            lacks_hard_links: false.into(),
+        })
     }
 
     pub fn get_location(&self) -> &Location {
@@ -76,17 +114,21 @@ impl Bucket {
         self.cancellation.cancel();
     }
 
+    pub fn is_cancelled(&self) -> bool {
+        self.cancellation.is_cancelled()
+    }
+
     fn classify_error(&self, error: &Error) -> BucketError {
         let text = self.location.redact_text(error.to_string());
-        // object_store has no type for the status of other responses, or for a local permission error.
-        let is_transient = ["status code: 408", "status code: 429"].iter().any(|status| text.contains(status));
-        let is_refusal = ["status code: 4", "redirect", "Permission denied"].iter().any(|cause| text.contains(cause));
         match error {
             Error::NotFound { .. } => BucketError::NotFound(text),
+            _ if contains_any(&text, &UNAVAILABILITY_TEXTS) => BucketError::Unavailable(text),
             Error::AlreadyExists { .. } => BucketError::AlreadyExists(text),
             Error::PermissionDenied { .. } | Error::Unauthenticated { .. } => BucketError::Refused(text),
-            _ if is_refusal && !is_transient => BucketError::Refused(text),
-            _ => BucketError::Unreachable(text),
+            _ if contains_any(&text, &REFUSAL_TEXTS) || contains_any(&text, &NO_HARD_LINK_TEXTS) => {
+                BucketError::Refused(text)
+            }
+            _ => BucketError::Failed(text),
         }
     }
 
@@ -96,16 +138,32 @@ impl Bucket {
         let limited = async { self.cancellation.run_until_cancelled(tokio::time::timeout(duration, request)).await };
         match self.runtime.as_ref().expect("the bucket is not being dropped").block_on(limited) {
             Some(Ok(result)) => result.map_err(|error| self.classify_error(&error)),
-            Some(Err(_)) => Err(BucketError::Unreachable(format!("a request took longer than {duration:?}"))),
-            None => Err(BucketError::Unreachable("the node is stopping".into())),
+            Some(Err(_)) => Err(BucketError::Failed(format!("a request took longer than {duration:?}"))),
+            None => Err(BucketError::Unavailable("the node is stopping".into())),
         }
     }
 
     /// Returns once the object is durable. One request suffices: S3 takes 5 GB, and a pack is below 2.2 GB.
     pub fn create_object(&self, name: &str, bytes: Bytes) -> Result<()> {
         let path = Path::from(name);
-        self.run_request(bytes.len() as u64, self.objects.put_opts(&path, bytes.into(), PutMode::Create.into()))
-            .map(drop)
+        let put_object = |mode: PutMode| {
+            self.run_request(bytes.len() as u64, self.objects.put_opts(&path, bytes.clone().into(), mode.into()))
+                .map(drop)
+        };
+        if !self.lacks_hard_links.load(Ordering::Relaxed) {
+            let is_directory = matches!(self.location, Location::Directory(_));
+            match put_object(PutMode::Create) {
+                Err(BucketError::Refused(text)) if is_directory && contains_any(&text, &NO_HARD_LINK_TEXTS) => {}
+                result => return result,
+            }
+            self.lacks_hard_links.store(true, Ordering::Relaxed);
+        }
+        // A rename is not conditional. Only the claim has two possible writers, and each upload reads it again.
+        match self.read_size(name) {
+            Ok(_) => Err(BucketError::AlreadyExists(format!("{name} already exists"))),
+            Err(BucketError::NotFound(_)) => put_object(PutMode::Overwrite),
+            Err(error) => Err(error),
+        }
     }
 
     pub fn read_size(&self, name: &str) -> Result<u64> {
@@ -129,7 +187,7 @@ impl Bucket {
         if let object_store::GetResultPayload::File(file, _) = response.payload {
             // The stream of a local file has parts of only 8 KiB.
             let result = hasher.update_reader(file).map(|hasher| hasher.finalize());
-            return result.map_err(|error| BucketError::Unreachable(format!("cannot read {name}: {error}")));
+            return result.map_err(|error| BucketError::Failed(format!("cannot read {name}: {error}")));
         }
         let hash_part = |part: Bytes| {
             hasher.update(&part);

@@ -1,15 +1,18 @@
 //! The object `cairn-archive.json`, by which one station owns a whole bucket or directory.
 //!
 //! Two stations in one location would be one copy with two receipts. The claim also tells an unmounted directory or a
-//! wrong bucket from an archive that has lost objects: a pack counts as missing only while the claim is readable.
+//! wrong bucket from an archive that has lost objects: a pack counts as missing only while the claim is readable. If
+//! the claim itself is missing or unreadable, a pack that the index lists takes that role.
 
 use cairn_store::{ArchiveBinding, Store, StoreError};
 use serde::{Deserialize, Serialize};
 
 use crate::bucket::{Bucket, BucketError};
 use crate::location::Location;
-use crate::objects::{PACK_DIRECTORY, format_pack_name};
+use crate::objects::{PACK_DIRECTORY, format_pack_name, parse_pack_name};
 
+/// Bounds the requests of one search for a readable pack.
+const MAX_TRIED_PACK_COUNT: usize = 16;
 const CLAIM_OBJECT: &str = "cairn-archive.json";
 const ARCHIVE_FORMAT: u32 = 1;
 
@@ -30,7 +33,7 @@ struct Claim {
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClaimError {
-    /// The station's settings are wrong, so it must not start.
+    /// The station's settings are wrong. It must not start, unless the location has worked before.
     #[error("{0}")]
     Misconfigured(String),
     /// The station carries on, and tries again.
@@ -43,7 +46,7 @@ pub enum ClaimError {
 impl From<BucketError> for ClaimError {
     fn from(error: BucketError) -> Self {
         match error {
-            BucketError::Unreachable(cause) => Self::Outage(cause),
+            BucketError::Unavailable(cause) | BucketError::Failed(cause) => Self::Outage(cause),
             BucketError::NotFound(cause) => Self::Misconfigured(format!("the bucket does not exist: {cause}")),
             error => Self::Misconfigured(format!("check the credentials, their permissions and the region: {error}")),
         }
@@ -61,56 +64,119 @@ fn read_claim(bucket: &Bucket) -> Result<Option<Claim>, ClaimError> {
     }
 }
 
-/// Succeeds only if the location is reachable now, and has the claim with `claim_id`.
-pub fn confirm_claim(bucket: &Bucket, claim_id: &str) -> Result<(), ClaimError> {
-    match read_claim(bucket)? {
-        Some(claim) if claim.id == claim_id => Ok(()),
-        Some(claim) => Err(ClaimError::Outage(format!("{CLAIM_OBJECT} is now that of node {:?}", claim.owner.node))),
-        None => Err(ClaimError::Outage(format!("{CLAIM_OBJECT} is missing; check that the location is mounted"))),
+/// How to recognize a location that has been found to be this station's.
+#[derive(Clone, Debug)]
+pub struct Connection {
+    pub claim_id: String,
+    /// Set while the claim can be neither read nor restored.
+    pub substitute: Option<ClaimSubstitute>,
+}
+
+#[derive(Clone, Debug)]
+pub struct ClaimSubstitute {
+    /// A readable pack that the index lists.
+    pack_name: String,
+    pub claim_error: String,
+}
+
+impl Connection {
+    pub fn confirm_location(&self, bucket: &Bucket) -> Result<(), ClaimError> {
+        if let Some(substitute) = &self.substitute {
+            return Ok(bucket.read_range(&substitute.pack_name, 0..1).map(drop)?);
+        }
+        match read_claim(bucket)? {
+            Some(claim) if claim.id == self.claim_id => Ok(()),
+            Some(claim) => {
+                Err(ClaimError::Outage(format!("{CLAIM_OBJECT} is now that of node {:?}", claim.owner.node)))
+            }
+            None => Err(describe_missing_claim()),
+        }
     }
 }
 
-/// Claims the location, or checks that it is `owner`'s and has the store's packs. Also checks the permissions to read,
-/// list and write. Returns the claim's id.
-pub fn connect_location(bucket: &Bucket, store: &Store, owner: &Owner) -> Result<String, ClaimError> {
-    let (state, location) = (store.read_archive_state()?, bucket.get_location().to_string());
-    let is_same_location = state.binding.as_ref().is_some_and(|binding| binding.location == location);
-    // A store whose payloads are all local can move to an empty location.
-    let required_id =
-        state.binding.as_ref().filter(|_| is_same_location || state.packed_count > 0).map(|binding| &binding.claim_id);
-    let claim = match (read_claim(bucket)?, required_id) {
-        (Some(claim), _) => claim,
-        (None, None) => {
-            check_unclaimed(bucket)?;
-            Claim { format: ARCHIVE_FORMAT, owner: owner.clone(), id: format!("{:032x}", rand::random::<u128>()) }
-        }
-        (None, Some(id)) if has_first_pack(bucket, store)? => {
-            Claim { format: ARCHIVE_FORMAT, owner: owner.clone(), id: id.clone() }
-        }
-        (None, Some(_)) if is_same_location => {
-            return Err(ClaimError::Outage(format!(
-                "{CLAIM_OBJECT} is missing; check that the location exists and is mounted"
-            )));
-        }
-        (None, Some(_)) => return Err(describe_wrong_archive(&state.binding)),
-    };
-    check_claim(&claim, owner)?;
-    if required_id.is_some_and(|id| *id != claim.id) {
-        return Err(describe_wrong_archive(&state.binding));
-    }
-    // The write is conditional, so of two stations that claim at once, only one reads its own claim back.
+fn describe_missing_claim() -> ClaimError {
+    ClaimError::Outage(format!("{CLAIM_OBJECT} is missing; check that the location exists and is mounted"))
+}
+
+/// Creates the claim unless there is one, and checks that the location then has this one. Of two stations that claim
+/// at once, only one reads its own claim back.
+fn write_claim(bucket: &Bucket, owner: &Owner, claim_id: &str) -> Result<Connection, ClaimError> {
+    let claim = Claim { format: ARCHIVE_FORMAT, owner: owner.clone(), id: claim_id.into() };
     match bucket.create_object(CLAIM_OBJECT, serde_json::to_vec(&claim).expect("a claim is valid JSON").into()) {
         Ok(()) | Err(BucketError::AlreadyExists(_)) => {}
+        Err(BucketError::Refused(cause) | BucketError::Failed(cause))
+            if matches!(bucket.get_location(), Location::Directory(_)) =>
+        {
+            return Err(ClaimError::Misconfigured(format!("the directory is not writable: {cause}")));
+        }
         Err(error) => return Err(error.into()),
     }
-    confirm_claim(bucket, &claim.id)?;
-    bucket.visit_objects(&format!("{PACK_DIRECTORY}/00"), |_| false)?;
-    let binding = ArchiveBinding { location, claim_id: claim.id.clone() };
-    if state.binding.as_ref() != Some(&binding) {
-        store.set_archive_synchronized(false)?;
-        store.bind_archive(binding)?;
+    read_claim(bucket)?.map_or(Ok(()), |stored| check_claim(&stored, owner))?;
+    let connection = Connection { claim_id: claim.id, substitute: None };
+    connection.confirm_location(bucket).map(|()| connection)
+}
+
+/// Claims the location, or checks that it is `owner`'s and is the archive of `binding`, the station's previous one. At
+/// a new location, it also checks the permissions to list and write.
+pub fn connect_location(
+    bucket: &Bucket,
+    store: &Store,
+    owner: &Owner,
+    binding: Option<&ArchiveBinding>,
+) -> Result<Connection, ClaimError> {
+    let state = store.read_archive_state()?;
+    let is_known = binding.is_some_and(|binding| binding.location == bucket.get_location().to_string());
+    // A store whose payloads are all local can move to an empty location.
+    let expected_id =
+        binding.filter(|_| is_known || state.packed_count > 0).and_then(|binding| binding.claim_id.as_deref());
+    let connection = match (read_claim(bucket), expected_id) {
+        (Ok(Some(claim)), _) => {
+            check_claim(&claim, owner)?;
+            // This lets a station that has claimed an empty mount point change to the archive once that is mounted.
+            let is_all_local = state.is_synchronized && state.packed_count == 0;
+            if expected_id.is_some_and(|id| id != claim.id) && !is_all_local {
+                return Err(describe_wrong_archive(binding));
+            }
+            if is_known {
+                Connection { claim_id: claim.id, substitute: None }
+            } else {
+                write_claim(bucket, owner, &claim.id)?
+            }
+        }
+        (Ok(None), None) => {
+            check_unclaimed(bucket, is_known)?;
+            write_claim(bucket, owner, &format!("{:032x}", rand::random::<u128>()))?
+        }
+        (Ok(None), Some(id)) => match find_listed_pack(bucket, store)? {
+            Some(pack_name) => {
+                write_claim(bucket, owner, id).unwrap_or_else(|error| substitute_claim(id, pack_name, &error))
+            }
+            None if !is_known => return Err(describe_wrong_archive(binding)),
+            // An index without packs can lose none, but an empty directory may be a mount point.
+            None if store.find_pack_after(0)?.is_none()
+                && (matches!(bucket.get_location(), Location::S3 { .. }) || has_packs(bucket)?) =>
+            {
+                write_claim(bucket, owner, id)?
+            }
+            None => return Err(describe_missing_claim()),
+        },
+        (Err(error), Some(id)) if is_known => match find_listed_pack(bucket, store) {
+            Ok(Some(pack_name)) => substitute_claim(id, pack_name, &error),
+            _ => return Err(error),
+        },
+        (Err(error), _) => return Err(error),
+    };
+    if !is_known {
+        bucket.visit_objects(&format!("{PACK_DIRECTORY}/00"), |_| false)?;
     }
-    Ok(claim.id)
+    Ok(connection)
+}
+
+fn substitute_claim(claim_id: &str, pack_name: String, error: &ClaimError) -> Connection {
+    Connection {
+        claim_id: claim_id.into(),
+        substitute: Some(ClaimSubstitute { pack_name, claim_error: error.to_string() }),
+    }
 }
 
 fn check_claim(claim: &Claim, owner: &Owner) -> Result<(), ClaimError> {
@@ -126,43 +192,48 @@ fn check_claim(claim: &Claim, owner: &Owner) -> Result<(), ClaimError> {
     Err(ClaimError::Misconfigured(reason))
 }
 
-fn describe_wrong_archive(binding: &Option<ArchiveBinding>) -> ClaimError {
-    let location = binding.as_ref().map_or("", |binding| &binding.location);
+fn describe_wrong_archive(binding: Option<&ArchiveBinding>) -> ClaimError {
+    let location = binding.map_or("", |binding| &binding.location);
     ClaimError::Misconfigured(format!(
         "it is not the archive that this station had at {location}, or a whole copy of it"
     ))
 }
 
-/// Returns whether the oldest pack that the store lists is there, which shows that only the claim was deleted.
-fn has_first_pack(bucket: &Bucket, store: &Store) -> Result<bool, ClaimError> {
-    let Some(pack) = store.find_pack_after(0)? else { return Ok(false) };
-    match bucket.read_size(&format_pack_name(&pack.stored.hash)) {
-        Err(BucketError::NotFound(_)) => Ok(false),
-        result => Ok(result.map(|_| true)?),
-    }
+/// Returns the name of a readable pack that the store lists. No other station has a pack of that name.
+fn find_listed_pack(bucket: &Bucket, store: &Store) -> Result<Option<String>, ClaimError> {
+    // Lifecycle rules delete or archive the oldest objects first.
+    let mut hashes = Vec::from_iter(store.find_last_pack()?.map(|pack| pack.stored.hash));
+    bucket.visit_objects(PACK_DIRECTORY, |object| {
+        let hash = parse_pack_name(object.location.as_ref());
+        hashes.extend(hash.filter(|hash| matches!(store.find_pack_by_hash(hash), Ok(Some(_)))));
+        hashes.len() < MAX_TRIED_PACK_COUNT
+    })?;
+    Ok(hashes.iter().map(format_pack_name).find(|name| bucket.read_range(name, 0..1).is_ok()))
 }
 
-fn check_unclaimed(bucket: &Bucket) -> Result<(), ClaimError> {
-    if let Location::Directory(path) = bucket.get_location() {
-        if !path.is_dir() {
-            return Err(ClaimError::Misconfigured("it is not an existing directory".into()));
-        }
-        if let Some(ancestor) = path.ancestors().find(|ancestor| ancestor.join(CLAIM_OBJECT).exists()) {
-            return Err(ClaimError::Misconfigured(format!("it is inside the archive {}", ancestor.display())));
-        }
-    }
+fn has_packs(bucket: &Bucket) -> Result<bool, ClaimError> {
     let mut has_packs = false;
     let result = bucket.visit_objects(PACK_DIRECTORY, |_| {
         has_packs = true;
         false
     });
     match result {
-        Err(BucketError::Refused(cause)) if cause.contains("NoSuchBucket") => {
-            return Err(BucketError::NotFound(cause).into());
-        }
-        result => result?,
+        Err(BucketError::Refused(cause)) if cause.contains("NoSuchBucket") => Err(BucketError::NotFound(cause).into()),
+        result => Ok(result.map(|()| has_packs)?),
     }
-    if has_packs {
+}
+
+/// `is_known`: the station has used this location before, so packs in it are its own.
+fn check_unclaimed(bucket: &Bucket, is_known: bool) -> Result<(), ClaimError> {
+    if let Location::Directory(path) = bucket.get_location() {
+        let Some(path) = path.canonicalize().ok().filter(|path| path.is_dir()) else {
+            return Err(ClaimError::Misconfigured("it is not an existing directory".into()));
+        };
+        if let Some(ancestor) = path.ancestors().skip(1).find(|ancestor| ancestor.join(CLAIM_OBJECT).exists()) {
+            return Err(ClaimError::Misconfigured(format!("it is inside the archive {}", ancestor.display())));
+        }
+    }
+    if !is_known && has_packs(bucket)? {
         let reason = format!("it holds packs but no {CLAIM_OBJECT}; use an empty location, and `cairn import` these");
         return Err(ClaimError::Misconfigured(reason));
     }

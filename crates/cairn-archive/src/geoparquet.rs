@@ -8,6 +8,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use cairn_model::envelope::Envelope;
 use cairn_model::footprint::Outline;
+use cairn_model::geometry::split_rings_at_antimeridian;
 use cairn_model::grid::Position;
 use parquet::basic::Compression;
 use parquet::data_type::{BoolType, ByteArray, ByteArrayType, DataType, DoubleType, Int64Type};
@@ -39,6 +40,8 @@ const WKB_LITTLE_ENDIAN: u8 = 1;
 const WKB_POINT: u32 = 1;
 const WKB_LINE_STRING: u32 = 2;
 const WKB_POLYGON: u32 = 3;
+const WKB_MULTI_LINE_STRING: u32 = 5;
+const WKB_MULTI_POLYGON: u32 = 6;
 
 /// A vertex is longitude and latitude.
 pub enum FootprintGeometry {
@@ -131,20 +134,51 @@ fn encode_point(row: &ObservationRow) -> ByteArray {
     [begin_wkb(WKB_POINT), row.lon.to_le_bytes().into(), row.lat.to_le_bytes().into()].concat().into()
 }
 
+/// Returns the parts of a line between its crossings of the antimeridian.
+fn split_line_at_antimeridian(vertices: &[[f64; 2]]) -> Vec<Vec<[f64; 2]>> {
+    let (mut parts, mut part) = (Vec::new(), Vec::<[f64; 2]>::new());
+    for &[lon, lat] in vertices {
+        if let Some(&[previous_lon, previous_lat]) = part.last()
+            && (lon - previous_lon).abs() > 180.0
+        {
+            let edge_lon = 180f64.copysign(previous_lon);
+            let span = lon + 2.0 * edge_lon - previous_lon;
+            let fraction = if span == 0.0 { 0.0 } else { (edge_lon - previous_lon) / span };
+            let edge_lat = previous_lat + fraction * (lat - previous_lat);
+            part.push([edge_lon, edge_lat]);
+            parts.push(std::mem::replace(&mut part, vec![[-edge_lon, edge_lat]]));
+        }
+        part.push([lon, lat]);
+    }
+    parts.push(part);
+    parts
+}
+
+/// Readers draw straight edges in degrees, so a footprint across the antimeridian is cut there.
 fn encode_footprint(footprint: &FootprintGeometry) -> ByteArray {
-    match footprint {
+    let encode_line = |vertices: &Vec<[f64; 2]>| {
+        let mut wkb = begin_wkb(WKB_LINE_STRING);
+        append_path(&mut wkb, vertices);
+        wkb
+    };
+    let encode_polygon = |rings: &Vec<Vec<[f64; 2]>>| {
+        let mut wkb = begin_wkb(WKB_POLYGON);
+        wkb.extend((rings.len() as u32).to_le_bytes());
+        rings.iter().for_each(|ring| append_path(&mut wkb, ring));
+        wkb
+    };
+    let (collection_type, mut parts): (_, Vec<_>) = match footprint {
         FootprintGeometry::LineString(vertices) => {
-            let mut wkb = begin_wkb(WKB_LINE_STRING);
-            append_path(&mut wkb, vertices);
-            wkb.into()
+            (WKB_MULTI_LINE_STRING, split_line_at_antimeridian(vertices).iter().map(encode_line).collect())
         }
         FootprintGeometry::Polygon(rings) => {
-            let mut wkb = begin_wkb(WKB_POLYGON);
-            wkb.extend((rings.len() as u32).to_le_bytes());
-            rings.iter().for_each(|ring| append_path(&mut wkb, ring));
-            wkb.into()
+            (WKB_MULTI_POLYGON, split_rings_at_antimeridian(rings).iter().map(encode_polygon).collect())
         }
+    };
+    if parts.len() != 1 {
+        parts.insert(0, [begin_wkb(collection_type), (parts.len() as u32).to_le_bytes().into()].concat());
     }
+    parts.concat().into()
 }
 
 fn build_columns(rows: &[ObservationRow]) -> Vec<Column> {
@@ -193,7 +227,7 @@ impl<W: Write + Send> GeoParquetWriter<W> {
             "primary_column": "geometry",
             "columns": {
                 "geometry": {"encoding": "WKB", "geometry_types": ["Point"]},
-                "footprint": {"encoding": "WKB", "geometry_types": ["LineString", "Polygon"]},
+                "footprint": {"encoding": "WKB", "geometry_types": ["LineString", "Polygon", "MultiLineString", "MultiPolygon"]},
             },
         });
         let properties = WriterProperties::builder()
@@ -216,6 +250,10 @@ impl<W: Write + Send> GeoParquetWriter<W> {
             }
         }
         Ok(group.close().map(drop)?)
+    }
+
+    pub(crate) fn add_metadata(&mut self, key: &str, value: String) {
+        self.0.append_key_value_metadata(KeyValue::new(key.into(), value));
     }
 
     /// The caller may take what has been written so far.

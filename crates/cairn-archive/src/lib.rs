@@ -6,18 +6,25 @@
 
 mod adoption;
 mod archive;
+mod binding;
 mod bucket;
 mod claim;
 pub mod geoparquet;
 mod location;
+mod manifests;
 mod objects;
 mod pack_index;
 mod reader;
 mod scrub;
 mod tiering;
+mod verification;
+mod worker;
 
-pub use archive::{Archive, ArchiveSettings, ArchiveStatus, ArchiveWorker};
+pub use archive::{Archive, ArchiveSettings};
 pub use bucket::{Bucket, BucketError};
 pub use claim::Owner;
 pub use location::{Credentials, Location};
+pub use manifests::{ManifestFile, read_newest_manifest};
 pub use objects::{ListedPack, list_packs, read_pack};
+pub use verification::{PackReport, check_packs};
+pub use worker::{ArchiveControl, ArchiveWorker, NodeCallbacks};

@@ -2,12 +2,12 @@
 
 use std::env;
 use std::fmt;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, Checksum};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{BackoffConfig, ClientOptions, ObjectStore, RetryConfig};
@@ -71,6 +71,21 @@ fn parse_endpoint(text: &str) -> Result<Url> {
     Ok(url)
 }
 
+/// Returns an absolute path without `..`. It keeps the symbolic links after the last `..`, so that the result does not
+/// depend on what is mounted.
+fn normalize_path(path: &Path) -> Result<PathBuf> {
+    let mut normalized = PathBuf::new();
+    for component in std::path::absolute(path)?.components() {
+        if component == Component::ParentDir {
+            normalized = normalized.canonicalize().unwrap_or(normalized);
+            normalized.pop();
+        } else {
+            normalized.push(component);
+        }
+    }
+    Ok(normalized)
+}
+
 impl Location {
     /// Parses `s3://BUCKET`, or a directory relative to `base_directory`. Credentials come only from the variables
     /// `AWS_ACCESS_KEY_ID`, `AWS_SECRET_ACCESS_KEY` and `AWS_SESSION_TOKEN`: no metadata service is ever asked.
@@ -79,9 +94,7 @@ impl Location {
         let Some((scheme, rest)) = text.split_once("://") else {
             ensure!(!text.is_empty(), "the location is empty");
             ensure!(endpoint.is_none() && region.is_none(), "an endpoint or a region needs an s3:// location");
-            // Resolving `..` needs the directory, which an outage may hide.
-            let path = base_directory.join(text);
-            return Ok(Self::Directory(path.canonicalize().or_else(|_| std::path::absolute(&path))?));
+            return Ok(Self::Directory(normalize_path(&base_directory.join(text))?));
         };
         ensure!(
             scheme.eq_ignore_ascii_case("s3"),
@@ -126,8 +139,8 @@ impl Location {
                     .with_secret_access_key(&credentials.secret_access_key)
                     .with_client_options(options.with_allow_http(is_plain_http))
                     .with_retry(retry)
-                    // Every object is read back and compared with its BLAKE3 hash, so a SHA-256 would add only time.
-                    .with_unsigned_payload(true);
+                    // A bucket with Object Lock refuses a write without a checksum.
+                    .with_checksum_algorithm(Checksum::SHA256);
                 if let Some(url) = endpoint {
                     builder = builder.with_endpoint(url.as_str().trim_end_matches('/'));
                 }

@@ -15,6 +15,12 @@ pub fn format_pack_name(hash: &Hash) -> String {
     format!("{PACK_DIRECTORY}/{}/{hash}.pack", &hash.to_hex()[..2])
 }
 
+/// The inverse of [`format_pack_name`].
+pub fn parse_pack_name(name: &str) -> Option<Hash> {
+    let hash = Hash::from_hex(name.strip_suffix(".pack")?.rsplit('/').next()?).ok()?;
+    (name == format_pack_name(&hash)).then_some(hash)
+}
+
 pub fn format_index_name(pack_hash: &Hash, index_hash: &Hash) -> String {
     format!("{PACK_DIRECTORY}/{}/{pack_hash}.{index_hash}.parquet", &pack_hash.to_hex()[..2])
 }

@@ -9,7 +9,7 @@ use parquet::column::reader::get_typed_column_reader;
 use parquet::data_type::{ByteArrayType, DataType, Int64Type};
 use parquet::file::reader::{FileReader, RowGroupReader, SerializedFileReader};
 
-use crate::bucket::Bucket;
+use crate::bucket::{Bucket, BucketError};
 use crate::geoparquet::{Column, GeoParquetWriter, ObservationRow};
 use crate::objects::{create_and_verify, format_index_name, format_pack_name};
 
@@ -19,7 +19,8 @@ const PACK_SCHEMA: &str = "
     optional int64 record_offset;
     optional binary envelope;";
 
-fn encode_index(pack_hash: &Hash, entries: &[PackEntry]) -> Result<Bytes> {
+/// A `salt` changes only the file's hash.
+fn encode_index(pack_hash: &Hash, entries: &[PackEntry], salt: Option<u64>) -> Result<Bytes> {
     let rows: Vec<_> = entries.iter().map(|entry| ObservationRow::from(&entry.envelope)).collect();
     let pack_name = format_pack_name(pack_hash);
     let columns = vec![
@@ -30,14 +31,26 @@ fn encode_index(pack_hash: &Hash, entries: &[PackEntry]) -> Result<Bytes> {
     ];
     let mut writer = GeoParquetWriter::new(Vec::new(), PACK_SCHEMA)?;
     writer.write_row_group(&rows, columns)?;
+    if let Some(salt) = salt {
+        writer.add_metadata("salt", salt.to_string());
+    }
     Ok(writer.finish()?.into())
 }
 
 /// Writes the index of a pack that has been verified, and returns its hash; `None` if it does not read back the same.
 pub fn upload_index(bucket: &Bucket, pack_hash: &Hash, entries: &[PackEntry]) -> Result<Option<Hash>> {
-    let bytes = encode_index(pack_hash, entries)?;
-    let hash = blake3::hash(&bytes);
-    Ok(create_and_verify(bucket, &format_index_name(pack_hash, &hash), bytes, &hash)?.then_some(hash))
+    // No object is replaced, so a damaged index keeps the first name.
+    for salt in [None, Some(rand::random())] {
+        let bytes = encode_index(pack_hash, entries, salt)?;
+        let hash = blake3::hash(&bytes);
+        match create_and_verify(bucket, &format_index_name(pack_hash, &hash), bytes, &hash) {
+            Ok(true) => return Ok(Some(hash)),
+            Ok(false) => {}
+            Err(BucketError::Failed(_)) if salt.is_none() => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(None)
 }
 
 fn read_column<T: DataType>(group: &dyn RowGroupReader, name: &str) -> Result<Vec<T::T>> {

@@ -2,7 +2,6 @@
 
 use std::collections::HashSet;
 use std::ops::Range;
-use std::sync::OnceLock;
 
 use blake3::Hash;
 use bytes::Bytes;
@@ -10,28 +9,35 @@ use cairn_store::{PackReader, StoredPack};
 use parking_lot::Mutex;
 
 use crate::bucket::{Bucket, BucketError};
-use crate::claim::{ClaimError, confirm_claim};
+use crate::claim::{ClaimError, Connection};
 use crate::objects::format_pack_name;
+
+/// During an outage every read fails, and a few suspects suffice to report that.
+const MAX_SUSPECT_COUNT: usize = 64;
 
 /// It holds no store, so that the store can hold it.
 pub struct BucketReader {
     pub bucket: Bucket,
-    /// Set once the location has been connected.
-    pub claim_id: OnceLock<String>,
+    connection: Mutex<Option<Connection>>,
     suspects: Mutex<HashSet<Hash>>,
 }
 
 impl BucketReader {
     pub fn new(bucket: Bucket) -> Self {
-        Self { bucket, claim_id: OnceLock::new(), suspects: Mutex::default() }
+        Self { bucket, connection: Mutex::default(), suspects: Mutex::default() }
     }
 
-    pub fn confirm_claim(&self) -> Result<(), ClaimError> {
-        let claim_id = self.claim_id.get().ok_or_else(|| ClaimError::Outage("it is not connected yet".into()))?;
-        confirm_claim(&self.bucket, claim_id)
+    pub fn set_connection(&self, connection: Connection) {
+        *self.connection.lock() = Some(connection);
     }
 
-    /// Returns the packs that reads have found missing or truncated since the last call.
+    /// Succeeds only if the location is readable now, and is this station's archive.
+    pub fn confirm_location(&self) -> Result<(), ClaimError> {
+        let connection = self.connection.lock().clone();
+        connection.ok_or_else(|| ClaimError::Outage("it is not connected yet".into()))?.confirm_location(&self.bucket)
+    }
+
+    /// Returns the packs of which a read has failed since the last call.
     pub fn take_suspects(&self) -> HashSet<Hash> {
         std::mem::take(&mut self.suspects.lock())
     }
@@ -43,7 +49,7 @@ impl BucketReader {
             Err(error) => matches!(error, BucketError::NotFound(_)),
         };
         // The location may be mounted or unmounted between any two requests.
-        is_absent() && self.confirm_claim().is_ok() && is_absent() && self.confirm_claim().is_ok()
+        is_absent() && self.confirm_location().is_ok() && is_absent() && self.confirm_location().is_ok()
     }
 }
 
@@ -55,10 +61,11 @@ impl PackReader for BucketReader {
             Ok(bytes) => format!("{name} gave only {} bytes of {range:?}", bytes.len()),
             Err(error) => error.to_string(),
         };
-        if !self.is_range_lost(&name, range.end) {
-            return Err(cause);
+        let mut suspects = self.suspects.lock();
+        if suspects.len() < MAX_SUSPECT_COUNT {
+            suspects.insert(pack.hash);
         }
-        self.suspects.lock().insert(pack.hash);
-        Ok(Bytes::new())
+        drop(suspects);
+        if self.is_range_lost(&name, range.end) { Ok(Bytes::new()) } else { Err(cause) }
     }
 }

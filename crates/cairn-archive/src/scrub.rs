@@ -1,75 +1,96 @@
-//! Checking uploaded packs. A missing or altered pack is corruption, but only while the claim is readable.
+//! Choosing the packs to check.
+//!
+//! 1. At full speed: those that are due, and those whose scrub period is about to end.
+//! 2. At `scrub_bytes_per_day`: the least recently verified.
+//! 3. One a second, in turn: a **probe** that the pack and its index exist, which reads no bytes.
+
+use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use cairn_store::{IndexedPack, scan_pack};
+use cairn_model::Timestamp;
 
 use crate::archive::Archive;
-use crate::bucket::BucketError;
-use crate::objects::{format_index_name, format_pack_name, read_pack};
-use crate::pack_index::upload_index;
+use crate::objects::{format_index_name, format_pack_name};
+use crate::verification::{MAX_RETRY_DELAY_MS, PackCondition, read_clock_ms};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum CheckDepth {
-    /// The pack has its length, and its index exists. This takes two requests, and reads no bytes.
-    Presence,
-    /// Also, the pack has its hash.
-    Content,
+const CHECK_THREAD_COUNT: u32 = 4;
+/// A pack is verified after this share of the period, which leaves the rest for outages and bursts.
+const PERIOD_SHARE: f64 = 0.9;
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// Expiry rules delete the oldest pack first, so it gets one probe in this many.
+const OLDEST_PROBE_INTERVAL: u32 = 60;
+/// Between two cycles of the scrub or of the probes, so that a small archive is not read over and over.
+const CYCLE_PAUSE: Duration = Duration::from_secs(1800);
+const DAY: Duration = Duration::from_secs(86_400);
+
+/// When the paced work is next due.
+pub struct ScrubSchedule {
+    started_at: Timestamp,
+    scrub_at: Instant,
+    probe_at: Instant,
+    probed_number: u32,
+}
+
+impl ScrubSchedule {
+    pub fn new() -> Self {
+        Self { started_at: read_clock_ms(), scrub_at: Instant::now(), probe_at: Instant::now(), probed_number: 0 }
+    }
 }
 
 impl Archive {
-    /// Returns whether the pack is intact, and writes its index again if that is missing. If the pack is damaged, the
-    /// store packs the payloads that are still local again, and quarantines those of the others that are affected.
-    pub(crate) fn check_pack(&self, pack: &IndexedPack, depth: CheckDepth) -> Result<bool> {
-        let (bucket, stored) = (&self.reader.bucket, &pack.stored);
-        let find_size = |name: String| match bucket.read_size(&name) {
-            Err(BucketError::NotFound(_)) => Ok(None),
-            result => result.map(Some),
-        };
-        let name = format_pack_name(&stored.hash);
-        if find_size(name.clone())? == Some(stored.size_bytes)
-            && find_size(format_index_name(&stored.hash, &stored.index_hash))?.is_some()
-            && (depth == CheckDepth::Presence || bucket.hash_object(&name)? == stored.hash)
-        {
-            return Ok(true);
-        }
-        self.reader.confirm_claim()?;
-        let bytes = read_pack(bucket, &stored.hash)?;
-        self.reader.confirm_claim()?;
-        if blake3::hash(&bytes) == stored.hash
-            && let Some(index_hash) = upload_index(bucket, &stored.hash, &scan_pack(&bytes).entries)?
-        {
-            tracing::warn!(name, "wrote the index of a pack again");
-            self.store.set_pack_index(pack.number, index_hash)?;
-            return Ok(true);
-        }
-        let removed_count = self.store.handle_damaged_pack(pack.number, bytes)?;
-        tracing::error!(name, removed_count, "a pack is missing or altered");
-        Ok(false)
-    }
-
-    /// Reads and verifies the next pack, and returns its size; `None` at the end of a cycle. The position is durable.
-    pub fn scrub_next_pack(&self) -> Result<Option<u64>> {
-        let pack = self.store.find_pack_after(self.store.read_archive_state()?.scrub_cursor)?;
-        if let Some(pack) = &pack {
-            self.check_pack(pack, CheckDepth::Content)?;
-        }
-        self.store.set_pack_scrub_cursor(pack.map_or(0, |pack| pack.number))?;
-        Ok(pack.map(|pack| pack.stored.size_bytes))
-    }
-
-    /// Checks that the first pack after `number` is present, and returns its number; `None` if there is none.
-    pub fn probe_pack_after(&self, number: u32) -> Result<Option<u32>> {
-        let Some(pack) = self.store.find_pack_after(number)? else { return Ok(None) };
-        self.check_pack(&pack, CheckDepth::Presence).map(|_| Some(pack.number))
-    }
-
-    /// Checks the whole of each pack that a read has found missing or truncated.
-    pub fn check_suspect_packs(&self) -> Result<()> {
-        for hash in self.reader.take_suspects() {
-            if let Some(pack) = self.store.find_pack_by_hash(&hash)? {
-                self.check_pack(&pack, CheckDepth::Content)?;
+    /// Returns whether more work can start at once.
+    pub(crate) fn run_scrub_step(&self, schedule: &mut ScrubSchedule) -> Result<bool> {
+        let has_progress = self.check_due_packs()?;
+        let budget_bytes = self.settings.scrub_bytes_per_day;
+        if Instant::now() >= schedule.scrub_at && budget_bytes > 0 {
+            let min_recent_at = (read_clock_ms() - CYCLE_PAUSE.as_millis() as i64).max(schedule.started_at);
+            for pack in self.store.list_outdated_packs(min_recent_at..=Timestamp::MAX, 1)? {
+                let started_at = Instant::now();
+                self.check_pack(&pack)?;
+                schedule.scrub_at = started_at + DAY.mul_f64(pack.stored.size_bytes as f64 / budget_bytes as f64);
             }
         }
-        Ok(())
+        if Instant::now() >= schedule.probe_at {
+            if schedule.probed_number % OLDEST_PROBE_INTERVAL == OLDEST_PROBE_INTERVAL - 1 {
+                self.probe_packs_after(0)?;
+            }
+            let number = self.probe_packs_after(schedule.probed_number)?;
+            schedule.probed_number = number.unwrap_or(0);
+            schedule.probe_at = Instant::now() + if number.is_some() { PROBE_INTERVAL } else { CYCLE_PAUSE };
+        }
+        Ok(has_progress)
+    }
+
+    /// Checks a few of the packs that must not wait, in parallel. Returns whether any of them could be read.
+    pub fn check_due_packs(&self) -> Result<bool> {
+        let now = read_clock_ms();
+        self.reader.take_suspects().into_iter().try_for_each(|hash| self.store.request_check(hash, now))?;
+        // Only a wrong clock can have set a time after the end of these ranges.
+        let mut packs = self.store.list_due_packs(now + 1..=now + 2 * MAX_RETRY_DELAY_MS, CHECK_THREAD_COUNT)?;
+        let max_age_ms = self.settings.scrub_period.mul_f64(PERIOD_SHARE).as_millis() as i64;
+        let recent = now - max_age_ms..=now + DAY.as_millis() as i64;
+        packs.extend(self.store.list_outdated_packs(recent, CHECK_THREAD_COUNT - packs.len() as u32)?);
+        thread::scope(|scope| {
+            let threads: Vec<_> = packs.iter().map(|pack| scope.spawn(|| self.check_pack(pack))).collect();
+            threads.into_iter().try_fold(false, |has_progress, thread| {
+                let condition = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+                Ok(has_progress || condition != PackCondition::Unreadable)
+            })
+        })
+    }
+
+    /// Probes the packs after `number` until one is not damaged, and returns its number; `None` if there is none.
+    pub fn probe_packs_after(&self, mut number: u32) -> Result<Option<u32>> {
+        while let Some(pack) = self.store.find_pack_after(number)? {
+            let (bucket, stored) = (&self.reader.bucket, &pack.stored);
+            number = pack.number;
+            let is_present = bucket.read_size(&format_pack_name(&stored.hash)) == Ok(stored.size_bytes)
+                && bucket.read_size(&format_index_name(&stored.hash, &stored.index_hash)).is_ok();
+            if is_present || pack.failure_count > 0 || self.check_pack(&pack)? != PackCondition::Damaged {
+                return Ok(Some(number));
+            }
+        }
+        Ok(None)
     }
 }

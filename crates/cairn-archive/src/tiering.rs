@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use crate::archive::Archive;
 use crate::objects::{create_and_verify, format_pack_name};
 use crate::pack_index::upload_index;
-use crate::scrub::CheckDepth;
+use crate::verification::PackCondition;
 
 /// Each upload holds its pack in memory. Several at once overlap the reading, writing and verifying.
 const UPLOAD_THREAD_COUNT: usize = 4;
@@ -19,21 +19,26 @@ const MAX_PACK_TARGET_BYTES: u64 = 64 << 20;
 const MIN_PACKS_PER_CAPACITY: u64 = 16;
 
 impl Archive {
-    /// Plans and uploads a batch of packs. `accepts_small` also packs a remainder that fills no pack. Returns
-    /// [`Planning::Advanced`] if another call may do more.
-    pub fn upload_packs(&self, accepts_small: bool) -> Result<Planning> {
+    /// Plans a batch of packs. `accepts_small` also plans a remainder that fills no pack.
+    pub fn plan_packs(&self, accepts_small: bool) -> Result<Planning> {
         let capacity_bytes = self.store.measure_capacity().capacity_bytes;
         let target_bytes = (capacity_bytes / MIN_PACKS_PER_CAPACITY).clamp(1, MAX_PACK_TARGET_BYTES);
         let mut planning = Planning::Advanced;
-        let mut plans = self.store.list_pack_plans(MAX_PLANS_PER_STEP)?;
-        while plans.len() < MAX_PLANS_PER_STEP as usize && planning == Planning::Advanced {
+        while planning == Planning::Advanced
+            && self.store.list_pack_plans(MAX_PLANS_PER_STEP)?.len() < MAX_PLANS_PER_STEP as usize
+        {
             planning = self.store.plan_pack(target_bytes, accepts_small)?;
-            plans = self.store.list_pack_plans(MAX_PLANS_PER_STEP)?;
         }
-        self.upload_in_parallel(&plans)?;
-        Ok(if plans.is_empty() { planning } else { Planning::Advanced })
+        Ok(planning)
     }
 
+    /// Uploads the planned packs, and returns whether there were any.
+    pub fn upload_packs(&self) -> Result<bool> {
+        let plans = self.store.list_pack_plans(MAX_PLANS_PER_STEP)?;
+        self.upload_in_parallel(&plans).map(|()| !plans.is_empty())
+    }
+
+    /// A thread stops at its first error, so that an outage costs few attempts, and one refused object blocks no other.
     fn upload_in_parallel(&self, plans: &[PackPlan]) -> Result<()> {
         let queue = Mutex::new(plans.iter());
         let upload_queued = || {
@@ -52,7 +57,7 @@ impl Archive {
     /// The index is written after the pack is verified, so that an index always describes a pack that was once intact.
     fn upload_pack(&self, plan: &PackPlan) -> Result<()> {
         // An unmounted directory would otherwise take the pack, on the disk below its mount point.
-        self.reader.confirm_claim()?;
+        self.reader.confirm_location()?;
         let built = self.store.build_pack(plan)?;
         if built.entries.is_empty() {
             return Ok(self.store.delete_pack_plan(plan)?);
@@ -74,13 +79,16 @@ impl Archive {
     /// Frees the local copies of the oldest packs while payloads use more than their share of the local capacity.
     pub fn release_packs(&self) -> Result<()> {
         let Some(_guard) = self.release_lock.try_lock() else { return Ok(()) };
+        let mut number = 0;
         loop {
             let capacity = self.store.measure_capacity();
             if capacity.used_bytes as f64 <= self.settings.local_share * capacity.capacity_bytes as f64 {
                 return Ok(());
             }
-            let Some(pack) = self.store.find_releasable_pack()? else { return Ok(()) };
-            if self.check_pack(&pack, if pack.is_adopted { CheckDepth::Content } else { CheckDepth::Presence })? {
+            let Some(pack) = self.store.find_releasable_pack_after(number)? else { return Ok(()) };
+            number = pack.number;
+            // The scrub retries a pack that could not be read.
+            if pack.failure_count == 0 && self.check_pack(&pack)? == PackCondition::Intact {
                 self.store.release_pack(pack.number)?;
             }
         }

@@ -190,6 +190,16 @@ impl Client {
         Ok(self.transport.send_request(request, Some(frame_and_payload.into())).await?.0 == StatusCode::CREATED)
     }
 
+    /// Makes a station verify all its packs; its status shows the progress. Needs the scope `admin`.
+    pub async fn verify_archive(&self) -> Result<(), Error> {
+        self.send_request(self.build_request(Method::POST, &["admin", "archive", "verify"])).await.map(drop)
+    }
+
+    /// Makes a station treat the packs that it cannot read as lost. Needs the scope `admin`.
+    pub async fn declare_archive_lost(&self) -> Result<(), Error> {
+        self.send_request(self.build_request(Method::POST, &["admin", "archive", "declare-lost"])).await.map(drop)
+    }
+
     fn build_request(&self, method: Method, path_segments: &[&str]) -> RequestBuilder {
         let mut url = self.base_url.clone();
         url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().push("v1").extend(path_segments);

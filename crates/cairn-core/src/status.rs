@@ -110,6 +110,12 @@ pub struct DriverReport {
     /// See [`ClockComparison::get_error_ms`].
     #[prost(sint64, optional, tag = "4")]
     pub clock_error_ms: Option<i64>,
+    /// The bytes that the inventory counts as used and as capacity, and that are only in the station's object store.
+    #[prost(uint64, tag = "5")]
+    pub remote_bytes: u64,
+    /// The local bytes that the station can free, because it also has them there.
+    #[prost(uint64, tag = "6")]
+    pub releasable_bytes: u64,
 }
 
 /// The last health record of another node.

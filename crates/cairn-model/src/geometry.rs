@@ -280,6 +280,17 @@ fn check_size(polygons: &MultiPolygon, resolution: Resolution) -> Result<(), Geo
     Ok(())
 }
 
+/// Returns the polygon of the closed `rings`, or its parts on each side of the antimeridian. A vertex is a longitude and
+/// a latitude.
+pub fn split_rings_at_antimeridian(rings: &[Vec<[f64; 2]>]) -> Vec<Vec<Vec<[f64; 2]>>> {
+    let mut paths = rings.iter().cloned().map(LineString::from);
+    let Some(exterior) = paths.next().filter(crosses_antimeridian) else { return vec![rings.to_vec()] };
+    let polygon =
+        Polygon::new(exterior, paths.collect()).map_coords(|Coord { x, y }| Coord { x: x.rem_euclid(360.0), y });
+    let convert_ring = |ring: &LineString| ring.coords().map(|vertex| [vertex.x, vertex.y]).collect();
+    cut_at_antimeridian(polygon).iter().map(|part| iter_rings(part).map(convert_ring).collect()).collect()
+}
+
 fn cut_at_antimeridian(polygon: Polygon) -> Vec<Polygon> {
     if polygon.exterior().coords().all(|vertex| vertex.x <= 180.0) {
         return vec![polygon];

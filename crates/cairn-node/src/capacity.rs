@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cairn_core::driver::Event;
-use cairn_model::storage::get_capacity_bytes;
+use cairn_model::storage::{INDEX_FOOTPRINT_BYTES, get_capacity_bytes};
 use cairn_store::{Capacity, Store};
 use parking_lot::Mutex;
 
@@ -18,19 +18,33 @@ const IGNORED_CHANGE_DIVISOR: u64 = 16;
 /// The status warns once less than this part of the capacity is free, if the file system is the limit.
 const WARNING_DIVISOR: u64 = 10;
 
+/// See [`cairn_core::status::DriverReport`].
+#[derive(Clone, Copy, Default)]
+pub(crate) struct TieredBytes {
+    pub remote_bytes: u64,
+    pub releasable_bytes: u64,
+}
+
 /// The capacity that the state machine has.
-pub(crate) struct ReportedCapacity(Mutex<u64>);
+pub(crate) struct ReportedCapacity {
+    capacity_bytes: Mutex<u64>,
+    tiered_bytes: Mutex<TieredBytes>,
+}
 
 impl ReportedCapacity {
     pub fn new(storage_bytes: u64) -> Self {
-        Self(Mutex::new(get_capacity_bytes(storage_bytes)))
+        Self { capacity_bytes: Mutex::new(get_capacity_bytes(storage_bytes)), tiered_bytes: Mutex::default() }
+    }
+
+    pub fn get_tiered_bytes(&self) -> TieredBytes {
+        *self.tiered_bytes.lock()
     }
 }
 
 impl NodeHandle {
     /// Measures the capacity, and reports it ahead of any later request if it has changed.
     pub(crate) fn update_capacity(&self) -> Capacity {
-        let mut reported_bytes = self.reported_capacity.0.lock();
+        let mut reported_bytes = self.reported_capacity.capacity_bytes.lock();
         let capacity = self.store.measure_capacity();
         // The state machine counts packed payloads as held.
         let capacity_bytes = capacity.capacity_bytes + capacity.packed_bytes;
@@ -39,6 +53,14 @@ impl NodeHandle {
         if capacity_bytes.abs_diff(*reported_bytes) > ignored_bytes {
             *reported_bytes = capacity_bytes;
             self.reporter.report_event(Event::CapacityChanged { capacity_bytes });
+        }
+        if let Some(archive) = &self.archive {
+            // Tiering frees only what exceeds the local share, and only while it can verify the packs.
+            let local_share = if archive.get_error().is_none() { archive.get_local_share() } else { 0.0 };
+            *self.reported_capacity.tiered_bytes.lock() = TieredBytes {
+                remote_bytes: capacity.packed_bytes.saturating_sub(capacity.packed_count * INDEX_FOOTPRINT_BYTES),
+                releasable_bytes: capacity.used_bytes.min((local_share * capacity.capacity_bytes as f64) as u64),
+            };
         }
         capacity
     }

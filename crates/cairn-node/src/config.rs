@@ -56,6 +56,9 @@ pub struct Config {
     /// The file that [`Config::load`] has read. The API reads its tokens again from there.
     #[serde(skip)]
     pub path: Option<PathBuf>,
+    /// What [`Config::load`] has ignored in the file.
+    #[serde(skip)]
+    pub warnings: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -176,6 +179,7 @@ impl Config {
             tuning: Tuning::default(),
             emulation: None,
             path: None,
+            warnings: Vec::new(),
         }
     }
 
@@ -202,7 +206,13 @@ impl Config {
     }
 
     fn parse(text: &str) -> Result<Self> {
-        let config: Self = toml::from_str(text)?;
+        let mut document = DeTable::parse(text)?;
+        let warnings = remove_unknown_tuning_keys(document.get_mut());
+        let config = Self::deserialize(toml::Deserializer::from(document)).map_err(|mut error| {
+            error.set_input(Some(text));
+            error
+        })?;
+        let config = Self { warnings, ..config };
         if let Err(error) = config.validate() {
             let document = DeValue::Table(DeTable::parse(text)?.into_inner());
             let span = error.field.split('.').try_fold((&document, 0), |(table, _), key| {
@@ -219,6 +229,9 @@ impl Config {
         let Self { storage_bytes, max_payload_bytes, api: ApiConfig { listen, tokens, tls }, .. } = self;
         if let Some(archive) = self.archive.as_ref().filter(|archive| !(0.0..=0.9).contains(&archive.local_share)) {
             return reject("archive.local_share", format!("{} is not from 0 to 0.9", archive.local_share));
+        }
+        if self.archive.as_ref().is_some_and(|archive| archive.scrub_period_s == 0) {
+            return reject("archive.scrub_period_s", "0 is not positive".into());
         }
         if *storage_bytes < MIN_STORAGE_BYTES {
             return reject("storage_bytes", format!("{storage_bytes} is below the minimum of {MIN_STORAGE_BYTES}"));
@@ -260,6 +273,19 @@ impl Config {
         }
         Ok(())
     }
+}
+
+/// Releases add and remove these keys, and none affects custody, so an unknown one must not stop a node in the field.
+/// Returns a warning for each.
+fn remove_unknown_tuning_keys(document: &mut DeTable) -> Vec<String> {
+    let Some(DeValue::Table(tuning)) = document.get_mut("tuning").map(|value| value.get_mut()) else {
+        return Vec::new();
+    };
+    let known = serde_json::to_value(Tuning::default()).expect("every field has a JSON form");
+    let unknown_keys: Vec<_> =
+        tuning.keys().map(|key| key.get_ref().to_string()).filter(|key| known.get(key).is_none()).collect();
+    unknown_keys.iter().for_each(|key| drop(tuning.remove(key.as_str())));
+    unknown_keys.iter().map(|key| format!("[tuning] has the unknown key {key:?}, which is ignored")).collect()
 }
 
 fn get_default_max_payload_bytes() -> u32 {
@@ -310,6 +336,15 @@ tokens = [{ secret = "0123456789abcdef", scope = "write" }]
         assert_eq!(config.api.find_token(Scope::Admin), None);
         assert!(!format!("{config:?}").contains("0123456789abcdef"));
         assert_eq!(Config::parse(&format!("\u{feff}{}", MINIMAL.replace('\n', "\r\n"))).unwrap(), config);
+    }
+
+    #[test]
+    fn each_unknown_tuning_key_is_a_warning() {
+        let text =
+            format!("{MINIMAL}[tuning]\ntransition_weight = 3.0\ntypical_size_bytes = 5\nuse_second_copies = true\n");
+        let config = Config::parse(&text).unwrap();
+        assert_eq!((config.tuning.typical_size_bytes, config.warnings.len()), (5.0, 2));
+        assert!(config.warnings[0].contains("transition_weight") && config.warnings[1].contains("use_second_copies"));
     }
 
     #[test]

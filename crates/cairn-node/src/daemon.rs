@@ -23,6 +23,7 @@ use crate::clock::Clock;
 use crate::driver::Driver;
 use crate::event_log::{EventLog, NodeEvent};
 use crate::fleet::Bundle;
+use crate::fleet::pages::decode_record_file;
 use crate::handle::{NodeHandle, Reporter, Snapshot};
 use crate::link::{LinkManager, LinkSettings, TlsConfigs, bind_sockets};
 use crate::put::MAX_READ_AHEAD_PUT_COUNT;
@@ -42,7 +43,7 @@ pub struct Daemon {
 impl Daemon {
     /// Returns once the store has recovered and the node takes requests.
     pub fn start(bundle: Bundle) -> Result<Self> {
-        let Bundle { config, id, credentials, keyring, assembler, manifest_records } = bundle;
+        let Bundle { config, id, credentials, keyring, mut assembler, manifest_records } = bundle;
         let (fleet, plan) = (assembler.get_fleet(), assembler.get_plan());
         let role = fleet.nodes[id.index()].role;
         let fleet_hash = blake3::hash(&credentials.ca_certificate);
@@ -55,22 +56,6 @@ impl Daemon {
         };
         let (commands, command_receiver) = mpsc::channel();
         let reporter = Reporter { commands, clock: clock.clone(), event_log: Arc::new(event_log) };
-
-        let restart_request = Arc::new(Notify::new());
-        let mut store_config = StoreConfig::new(&config.data_directory, id, fleet.clone(), config.storage_bytes);
-        store_config.listener = Arc::new(build_store_listener(reporter.clone(), restart_request.clone()));
-        let commits = watch::Sender::new(());
-        let commit_sender = commits.clone();
-        store_config.commit_listener = Arc::new(move || commit_sender.send_replace(()));
-        let restart_sender = restart_request.clone();
-        let archive_context =
-            ArchiveContext { fleet_hash, request_restart: Box::new(move || restart_sender.notify_one()) };
-        let OpenedStore { store, restored, archive_health, archive_worker } =
-            open_store(&config, &store_config, archive_context)?;
-        let listen = config.link.listen;
-        let sockets = bind_sockets(listen).with_context(|| format!("cannot bind link.listen {listen}"))?;
-        let link_address = sockets[0].local_addr()?;
-        reporter.log_events([NodeEvent::Started]);
 
         let snapshot = Arc::new(ArcSwap::from_pointee(Snapshot {
             fleet: fleet.clone(),
@@ -86,6 +71,25 @@ impl Daemon {
             last_refusal: None,
             last_closed_at: None,
         }));
+        let restart_request = Arc::new(Notify::new());
+        let mut store_config = StoreConfig::new(&config.data_directory, id, fleet.clone(), config.storage_bytes);
+        store_config.listener = Arc::new(build_store_listener(reporter.clone(), restart_request.clone()));
+        let commits = watch::Sender::new(());
+        let commit_sender = commits.clone();
+        store_config.commit_listener = Arc::new(move || commit_sender.send_replace(()));
+        let restart_sender = restart_request.clone();
+        let archive_context = ArchiveContext {
+            fleet_hash,
+            snapshot: snapshot.clone(),
+            request_restart: Box::new(move || restart_sender.notify_one()),
+        };
+        let OpenedStore { store, restored, archive, archive_worker, archived_manifest } =
+            open_store(&config, &store_config, archive_context)?;
+        let listen = config.link.listen;
+        let sockets = bind_sockets(listen).with_context(|| format!("cannot bind link.listen {listen}"))?;
+        let link_address = sockets[0].local_addr()?;
+        reporter.log_events([NodeEvent::Started]);
+
         let payload_scale = config.emulation.as_ref().map_or(1.0, |emulation| emulation.payload_scale);
         let mut tuning = config.tuning;
         tuning.typical_size_bytes *= payload_scale;
@@ -105,7 +109,17 @@ impl Daemon {
             speed: clock.speed(),
             payload_scale,
         };
-        let node = Node::new(node_config, restored, clock.now());
+        let mut node = Node::new(node_config, restored, clock.now());
+        if let Some(bytes) = archived_manifest {
+            // The state machine keeps only the newest version of each page, and the assembler also superseded ones.
+            let result = decode_record_file(bytes, &*keyring).and_then(|records: Vec<_>| {
+                records.iter().try_for_each(|record| assembler.apply_record(record)).map(|()| records)
+            });
+            match result {
+                Ok(records) => node.handle_event(clock.now(), Event::OperatorRecordsPublished { request: 0, records }),
+                Err(error) => tracing::error!("starting without the archived manifest: {error:#}"),
+            }
+        }
         let read_ahead_permits = Arc::new(Semaphore::new(MAX_READ_AHEAD_PUT_COUNT));
         let handle = NodeHandle {
             id,
@@ -115,7 +129,7 @@ impl Daemon {
             keyring,
             pins: Arc::default(),
             commits,
-            archive_health,
+            archive,
             catch_up_history: Arc::default(),
             reported_capacity: Arc::new(ReportedCapacity::new(config.storage_bytes)),
             uploads: Arc::default(),
@@ -196,6 +210,9 @@ fn build_store_listener(reporter: Reporter, restart_request: Arc<Notify>) -> imp
             tracing::error!(%alias, size_bytes, "quarantined a corrupt payload");
             reporter.log_events([NodeEvent::Quarantined { alias }]);
             reporter.report_event(Event::Corrupted { alias, size_bytes });
+        }
+        Notice::VerificationChanged { aliases, is_verified } => {
+            reporter.report_event(Event::VerificationChanged { aliases, is_verified });
         }
         Notice::IndexDamaged => restart_request.notify_one(),
     }

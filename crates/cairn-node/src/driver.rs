@@ -15,6 +15,7 @@ use cairn_store::StoreError;
 use tokio::sync::oneshot;
 
 use crate::area_intents::list_moved_intents;
+use crate::capacity::TieredBytes;
 use crate::event_log::NodeEvent;
 use crate::fleet::{Assembler, Changes};
 use crate::handle::{NodeHandle, Pass, Refusal, Snapshot};
@@ -95,7 +96,10 @@ impl Driver {
     pub fn update_driver_report(&mut self) {
         let snapshot = self.handle.snapshot.load();
         let now = self.handle.now();
+        let TieredBytes { remote_bytes, releasable_bytes } = self.handle.reported_capacity.get_tiered_bytes();
         self.node.set_driver_report(DriverReport {
+            remote_bytes,
+            releasable_bytes,
             manifest_number: snapshot.manifest_number,
             plan_number: snapshot.plan_number,
             missed_pass_count: self.missed_passes.update_count(now, &snapshot.plan, &snapshot.recent_passes),

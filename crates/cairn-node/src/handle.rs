@@ -20,7 +20,7 @@ use cairn_store::{ReceptionWriter, Store, StoreError};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot, watch};
 
-use crate::archive::HealthReader;
+use crate::archive::ArchiveHandle;
 use crate::capacity::ReportedCapacity;
 use crate::catch_up::CatchUpHistory;
 use crate::clock::Clock;
@@ -166,7 +166,7 @@ pub struct NodeHandle {
     pub(crate) keyring: Arc<Keyring>,
     pub(crate) pins: Arc<Pins>,
     pub(crate) commits: watch::Sender<()>,
-    pub(crate) archive_health: Option<HealthReader>,
+    pub(crate) archive: Option<Arc<dyn ArchiveHandle>>,
     pub(crate) catch_up_history: Arc<Mutex<CatchUpHistory>>,
     pub(crate) reported_capacity: Arc<ReportedCapacity>,
     pub(crate) uploads: Arc<Uploads>,

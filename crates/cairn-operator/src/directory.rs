@@ -63,8 +63,7 @@ pub struct Operator {
 impl Operator {
     pub fn create(directory: &Path, settings: FleetSettings) -> Result<Self> {
         let manifest = Manifest::new(settings)?;
-        let is_fleet = [OPERATOR_KEY_FILE, MANIFEST_FILE].iter().any(|name| directory.join(name).exists());
-        ensure!(!is_fleet, "{} already holds a fleet", directory.display());
+        ensure!(!Self::exists(directory), "{} already holds a fleet", directory.display());
         std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
         replace_file(&directory.join(OPERATOR_KEY_FILE), encode_key(&generate_key())?.as_bytes())?;
         let mut operator = Self::lock_directory(directory)?;
@@ -74,7 +73,7 @@ impl Operator {
     }
 
     pub fn exists(directory: &Path) -> bool {
-        directory.join(OPERATOR_KEY_FILE).exists()
+        [OPERATOR_KEY_FILE, MANIFEST_FILE].iter().any(|name| directory.join(name).exists())
     }
 
     /// Waits while another process has the directory open.
@@ -88,6 +87,11 @@ impl Operator {
 
     fn lock_directory(directory: &Path) -> Result<Self> {
         let key_path = directory.join(OPERATOR_KEY_FILE);
+        ensure!(
+            key_path.exists() || !directory.join(MANIFEST_FILE).exists(),
+            "{} is missing; restore it from a backup, because no other key can sign for this fleet",
+            key_path.display()
+        );
         ensure!(key_path.exists(), "{} does not exist; `cairn fleet init` creates it", key_path.display());
         let lock = acquire_lock(&directory.join(LOCK_FILE))?;
         let key = read_key(&key_path)?;

@@ -23,6 +23,7 @@ pub struct Capacity {
     pub used_bytes: u64,
     /// The footprint of the payloads that are only in packs. It counts in neither of the above.
     pub packed_bytes: u64,
+    pub packed_count: u64,
     /// The file system, and not `storage_bytes`, sets `capacity_bytes`.
     pub is_limited_by_file_system: bool,
 }
@@ -133,6 +134,7 @@ impl CapacityMeter {
             capacity_bytes,
             used_bytes,
             packed_bytes: self.packed_bytes.load(Ordering::Relaxed),
+            packed_count: self.packed_count.load(Ordering::Relaxed),
             is_limited_by_file_system,
         }
     }

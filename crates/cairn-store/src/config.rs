@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use cairn_model::alias::Alias;
+use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::{Fleet, NodeId};
 use cairn_model::storage::{StorageProfile, get_capacity_bytes};
 
@@ -64,11 +64,13 @@ impl StoreConfig {
     }
 }
 
-/// Damage that the store found while it was open.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// What the store found out about its content while it was open.
+#[derive(Clone, Debug, PartialEq)]
 pub enum Notice {
     /// A payload, whole or partial, failed verification. The store no longer holds it.
     Corrupted { alias: Alias, size_bytes: u32 },
+    /// The payloads were indexed from a pack without being read, or that pack has now been verified.
+    VerificationChanged { aliases: AliasSet, is_verified: bool },
     /// Every write fails from now on. The driver restarts the node, and opening the store rebuilds the index.
     IndexDamaged,
 }

@@ -72,6 +72,11 @@ pub fn measure_file_system(directory: &Path) -> Option<FileSystemSpace> {
     Some(FileSystemSpace { total_bytes, available_bytes: status.f_bavail.saturating_mul(status.f_frsize) })
 }
 
+/// Returns the bytes that a start releases if the disk is full.
+pub fn measure_reserved_bytes(directory: &Path) -> u64 {
+    directory.join(RESERVED_SPACE_FILE).metadata().map_or(0, |metadata| metadata.blocks() * 512)
+}
+
 /// Returns whether a start may need the reserved space.
 pub fn is_nearly_full(directory: &Path) -> bool {
     measure_file_system(directory).is_some_and(|space| space.available_bytes < 2 * MAX_RESERVED_SPACE_BYTES)

@@ -22,6 +22,7 @@ mod header_table;
 mod headers;
 mod identity;
 mod index;
+mod index_view;
 mod inspection;
 mod listing;
 mod lookup;
@@ -53,15 +54,16 @@ pub use extraction::{ExtractedRecord, Extraction};
 pub use headers::{HeaderArena, HeaderKey};
 pub use index::corrections::StoredCorrection;
 pub use index::tiles::Holding;
+pub use index_view::{IndexView, ListedPayload, MigrationSpace};
 pub use inspection::{InspectedPayload, Inspector};
 pub use listing::{ListingFilter, ListingPage};
 pub use packs::{
-    ArchiveBinding, ArchiveState, BuiltPack, IndexedPack, PackEntry, PackPlan, PackReader, PackScan, Planning,
-    PreparedPack, StoredPack, scan_pack,
+    ArchiveBinding, ArchiveState, BuiltPack, CheckSummary, IndexedPack, PackEntry, PackPlan, PackReader, PackScan,
+    Planning, PreparedPack, StoredPack, scan_pack,
 };
 pub use payload::PayloadReader;
 pub use quarantine::QuarantineSummary;
-pub use repair::{RepairReport, check_directory, repair_directory};
+pub use repair::{RepairReport, check_directory, repair_directory, visit_indexed_packs};
 pub use scrub::{DamageReport, ScrubReport};
 pub use store::Store;
 pub use writer::{PutWriter, ReceptionWriter, StoredPayload};

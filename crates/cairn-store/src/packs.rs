@@ -5,11 +5,13 @@
 //!
 //! 1. [`Store::plan_pack`] fixes the pack's payloads, so that a repeated upload gives the same object.
 //! 2. The caller uploads [`Store::build_pack`], reads it back, and calls [`Store::record_upload`].
-//! 3. When local space is needed, [`Store::release_pack`] points the rows to the pack and frees their local records.
+//! 3. When local space is needed, the caller verifies the pack again. [`Store::release_pack`] then points the rows to
+//!    the pack and frees their local records.
 //!
 //! A row's address then is [`FIRST_PACKED_ADDRESS`], plus the pack's number times 2^32, plus the offset in the pack.
 
 mod adoption;
+mod checks;
 mod format;
 mod release;
 mod upload;
@@ -18,12 +20,16 @@ use std::ops::Range;
 use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
-use rusqlite::{Connection, OptionalExtension, Params};
+use parking_lot::Mutex;
+use rusqlite::{Connection, Params};
 
 pub use self::adoption::PreparedPack;
+pub use self::checks::{CheckSummary, record_packed_removal};
 pub use self::format::{PackEntry, PackScan, scan_pack};
+pub use self::release::count_damaged_payloads;
 pub use self::upload::{BuiltPack, PackPlan, Planning};
 use crate::change::{Change, Group};
+use crate::config::Notice;
 use crate::error::{Result, StoreError};
 use crate::payload_store::PayloadStore;
 use crate::store::Store;
@@ -52,16 +58,16 @@ pub struct StoredPack {
 pub struct IndexedPack {
     pub number: u32,
     pub stored: StoredPack,
-    /// It was found in the object store, and this index has no record of it being read back.
-    pub is_adopted: bool,
+    /// The consecutive checks that could not read it.
+    pub failure_count: u32,
 }
 
 /// The object store that a store has been connected to.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct ArchiveBinding {
     pub location: String,
-    /// The random id in the object store's claim, which a copy of its objects keeps.
-    pub claim_id: String,
+    /// The random id in the object store's claim, which a copy of its objects keeps. `None` after a declared loss.
+    pub claim_id: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -72,8 +78,6 @@ pub struct ArchiveState {
     /// The payloads whose only copy is in a pack.
     pub packed_count: u64,
     pub packed_footprint_bytes: u64,
-    /// The number of the last pack that the scrub has read.
-    pub scrub_cursor: u32,
 }
 
 fn get_pack_addresses(number: u32) -> Range<u64> {
@@ -97,15 +101,14 @@ fn get_address_parameters(number: u32) -> [i64; 2] {
 }
 
 pub fn read_archive_state(connection: &Connection) -> Result<ArchiveState> {
-    let sql = "SELECT location, claim_id, is_synchronized, packed_count, packed_footprint_bytes, scrub_cursor FROM archive_state";
+    let sql = "SELECT location, claim_id, is_synchronized, packed_count, packed_footprint_bytes FROM archive_state";
     Ok(connection.prepare_cached(sql)?.query_row([], |row| {
-        let binding = row.get::<_, Option<String>>(0)?.zip(row.get(1)?);
+        let (location, claim_id): (Option<String>, _) = (row.get(0)?, row.get(1)?);
         Ok(ArchiveState {
-            binding: binding.map(|(location, claim_id)| ArchiveBinding { location, claim_id }),
+            binding: location.map(|location| ArchiveBinding { location, claim_id }),
             is_synchronized: row.get(2)?,
             packed_count: row.get::<_, i64>(3)?.cast_unsigned(),
             packed_footprint_bytes: row.get::<_, i64>(4)?.cast_unsigned(),
-            scrub_cursor: row.get(5)?,
         })
     })?)
 }
@@ -118,18 +121,31 @@ pub fn add_packed_totals(connection: &Connection, count: i64, footprint_bytes: i
     Ok(())
 }
 
-/// Returns the first uploaded pack that the SQL `condition` selects.
-fn find_pack(connection: &Connection, condition: &str, parameters: impl Params) -> Result<Option<IndexedPack>> {
+/// Returns the uploaded packs that the SQL `clauses` select; they start with a condition.
+fn select_packs(connection: &Connection, clauses: &str, parameters: impl Params) -> Result<Vec<IndexedPack>> {
     let sql = format!(
-        "SELECT number, hash, index_hash, size_bytes, salt IS NULL FROM packs WHERE hash NOT NULL AND {condition}
-         ORDER BY number LIMIT 1"
+        "SELECT number, hash, index_hash, size_bytes, failure_count FROM packs WHERE +hash NOT NULL AND {clauses}"
     );
-    let decode_row = |row: &rusqlite::Row| {
-        let (number, hash, index_hash, size_bytes, is_adopted): (_, [u8; 32], [u8; 32], u32, _) = row.try_into()?;
-        let stored = StoredPack { hash: hash.into(), index_hash: index_hash.into(), size_bytes: size_bytes.into() };
-        Ok(IndexedPack { number, stored, is_adopted })
-    };
-    Ok(connection.prepare_cached(&sql)?.query_row(parameters, decode_row).optional()?)
+    connection.prepare_cached(&sql)?.query_and_then(parameters, decode_pack)?.collect()
+}
+
+fn decode_pack(row: &rusqlite::Row) -> Result<IndexedPack> {
+    let (number, hash, index_hash, size_bytes, failure_count): (_, [u8; 32], [u8; 32], u32, _) = row.try_into()?;
+    let stored = StoredPack { hash: hash.into(), index_hash: index_hash.into(), size_bytes: size_bytes.into() };
+    Ok(IndexedPack { number, stored, failure_count })
+}
+
+fn find_pack(connection: &Connection, condition: &str, parameters: impl Params) -> Result<Option<IndexedPack>> {
+    Ok(select_packs(connection, &format!("{condition} ORDER BY number LIMIT 1"), parameters)?.pop())
+}
+
+/// Passes every uploaded pack to `visit`. It also works on the index of an earlier release.
+pub fn visit_packs(connection: &Connection, mut visit: impl FnMut(IndexedPack) -> Result<()>) -> Result<()> {
+    if !connection.table_exists(None, "packs")? {
+        return Ok(());
+    }
+    let sql = "SELECT number, hash, index_hash, size_bytes, 0 FROM packs WHERE +hash NOT NULL";
+    connection.prepare(sql)?.query_and_then([], decode_pack)?.try_for_each(|pack| visit(pack?))
 }
 
 /// One pack, addressed by offset.
@@ -159,6 +175,10 @@ impl Store {
         self.read_index(|connection| find_pack(connection, "number > ?", [number]))
     }
 
+    pub fn find_last_pack(&self) -> Result<Option<IndexedPack>> {
+        self.read_index(|connection| Ok(select_packs(connection, "true ORDER BY number DESC LIMIT 1", [])?.pop()))
+    }
+
     pub fn find_pack_by_hash(&self, hash: &blake3::Hash) -> Result<Option<IndexedPack>> {
         self.read_index(|connection| find_pack(connection, "hash = ?", [hash.as_bytes()]))
     }
@@ -172,10 +192,6 @@ impl Store {
 
     pub fn set_archive_synchronized(&self, is_synchronized: bool) -> Result<()> {
         self.execute_statement("UPDATE archive_state SET is_synchronized = ?", [is_synchronized])
-    }
-
-    pub fn set_pack_scrub_cursor(&self, number: u32) -> Result<()> {
-        self.execute_statement("UPDATE archive_state SET scrub_cursor = ?", [number])
     }
 
     /// Records that the index of a pack was written again.
@@ -200,8 +216,24 @@ impl Store {
 
     /// Returns once `change` is durable. It may run more than once, in transactions of which only the last commits.
     fn change_packs(&self, change: impl Fn(&mut Group) -> Result<()> + Send + 'static) -> Result<()> {
-        let (sender, receiver) = mpsc::channel();
-        self.submit_change(Change::Packs(Box::new(change)), move |result| drop(sender.send(result.map(drop))));
+        self.change_packs_and_notify(move |group| change(group).map(|()| None))
+    }
+
+    /// Also passes the notice of the committed run to the listener, ahead of the callback of any later write.
+    fn change_packs_and_notify(
+        &self,
+        change: impl Fn(&mut Group) -> Result<Option<Notice>> + Send + 'static,
+    ) -> Result<()> {
+        let (listener, (sender, receiver)) = (self.volume().listener.clone(), mpsc::channel());
+        let notice = Arc::new(Mutex::new(None));
+        let committed_notice = notice.clone();
+        let apply_change = move |group: &mut Group| change(group).map(|output| *notice.lock() = output);
+        self.submit_change(Change::Packs(Box::new(apply_change)), move |result| {
+            if let Some(notice) = committed_notice.lock().take().filter(|_| result.is_ok()) {
+                listener(notice);
+            }
+            let _ = sender.send(result.map(drop));
+        });
         receiver.recv().unwrap_or_else(|_| Err(std::io::Error::other("the store's thread has panicked").into()))
     }
 }

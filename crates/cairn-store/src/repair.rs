@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use bytes::Bytes;
 use cairn_model::storage::LostPayload;
 use parking_lot::Mutex;
 use rusqlite::Connection;
@@ -15,7 +16,7 @@ use crate::index::consistency::check_consistency;
 use crate::index::damage::read_losses;
 use crate::index::file::IndexFile;
 use crate::index::row::visit_rows;
-use crate::packs::FIRST_PACKED_ADDRESS;
+use crate::packs::{FIRST_PACKED_ADDRESS, StoredPack, count_damaged_payloads, visit_packs};
 use crate::record::Records;
 use crate::recovery::{Thoroughness, is_rebuild_unfinished, recover_store};
 use crate::scrub::DamageReport;
@@ -81,6 +82,25 @@ pub fn check_directory(config: &StoreConfig) -> Result<RepairReport> {
     Ok(report)
 }
 
+/// Counts the payloads that the index lists in one pack, and that are not intact in the given bytes of it.
+pub type DamageCounter<'a> = &'a dyn Fn(Bytes) -> Result<u64>;
+
+/// Passes each pack in a stopped station's index to `visit`, and changes nothing.
+pub fn visit_indexed_packs(
+    config: &StoreConfig,
+    mut visit: impl FnMut(&StoredPack, DamageCounter) -> Result<()>,
+) -> Result<()> {
+    let _lock = DirectoryLock::acquire(&config.directory)?;
+    let index_file = IndexFile::detect_format(&config.directory);
+    if index_file.is_empty() {
+        return Ok(());
+    }
+    let connection = index_file.open_reader()?;
+    visit_packs(&connection, |pack| {
+        visit(&pack.stored, &|bytes| count_damaged_payloads(&connection, pack.number, bytes))
+    })
+}
+
 fn describe_corrected_pages(page_count: u64) -> Option<String> {
     (page_count > 0).then(|| format!("{page_count} page(s) of the index have one wrong bit"))
 }
@@ -117,8 +137,9 @@ pub fn repair_directory(config: &StoreConfig, forces_rebuild: bool) -> Result<Re
         problems.push(format!("{} indexed payload(s) had no intact record", recovered.missing_count));
     }
     let store = Store::start_thread(&config, recovered.committer, recovered.index_file)?;
-    // The object store may have packs that an index from a backup lacks.
+    // The object store may have packs that an index from a backup lacks, and damage that it does not know of.
     store.set_archive_synchronized(false)?;
+    store.request_all_checks()?;
     store.volume().scrub_cursor.store(0, Ordering::Relaxed);
     let verified_count = store.scrub_payloads(u64::MAX)?.verified_count;
     problems.extend(corrupt_aliases.lock().iter().map(|alias| format!("the payload of alias {alias} was corrupt")));

@@ -11,6 +11,7 @@ mod connection;
 mod demo;
 mod fleet;
 mod node;
+mod node_check;
 mod output;
 mod plan;
 mod repair;
@@ -83,6 +84,8 @@ enum Command {
     Export(requests::export::Arguments),
     /// Send a station the observations in another station's packs, or in a recovered data directory
     Import(requests::import::Arguments),
+    /// Verify a running station's packs, or declare an outage of them a loss
+    Archive(requests::archive::Arguments),
 }
 
 fn main() -> ExitCode {
@@ -113,6 +116,7 @@ fn main() -> ExitCode {
         Command::Status(arguments) => requests::status::run_command(arguments),
         Command::Export(arguments) => requests::export::run_command(arguments),
         Command::Import(arguments) => requests::import::run_command(arguments),
+        Command::Archive(arguments) => requests::archive::run_command(arguments),
         Command::Explain(arguments) => requests::explain::run_command(arguments),
     };
     if let Err(error) = result {

@@ -4,6 +4,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use cairn_node::config::Config;
 use cairn_node::fleet::Bundle;
 use cairn_store::{RepairReport, StoreConfig, check_directory, repair_directory};
 
@@ -14,6 +15,9 @@ pub struct Arguments {
     /// Only report damage, and exit with status 1 if there is any
     #[arg(long)]
     check: bool,
+    /// With --check, do not read the packs of the station's archive
+    #[arg(long, requires = "check")]
+    skip_packs: bool,
     /// Rebuild the index from the records even if it passes every check
     #[arg(long, conflicts_with = "check")]
     rebuild_index: bool,
@@ -37,9 +41,28 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         repair_directory(&store_config, arguments.rebuild_index)?
     };
     print_report(&report);
-    let problem_count = report.problems.len();
+    let mut problem_count = report.problems.len();
+    if config.archive.is_some() && !arguments.check {
+        println!("The station verifies its packs after its next start.");
+    } else if config.archive.is_some() && !arguments.skip_packs {
+        problem_count += check_packs(&config, &store_config)?;
+    }
     ensure!(!arguments.check || problem_count == 0, "found {problem_count} problem(s); run again without --check");
     Ok(())
+}
+
+/// Returns the number of problems.
+#[cfg(feature = "archive")]
+fn check_packs(config: &Config, store_config: &StoreConfig) -> Result<usize> {
+    let report = cairn_archive::check_packs(&config.open_bucket()?, store_config)?;
+    report.problems.iter().for_each(|problem| println!("found: {problem}"));
+    println!("{} pack(s) are intact.", report.intact_count);
+    Ok(report.problems.len())
+}
+
+#[cfg(not(feature = "archive"))]
+fn check_packs(_: &Config, _: &StoreConfig) -> Result<usize> {
+    anyhow::bail!("this executable was built without the Cargo feature `archive`; pass --skip-packs")
 }
 
 fn print_report(report: &RepairReport) {

@@ -222,6 +222,9 @@ class Archive(BaseModel):
     packed_bytes: int
     local_bytes: int
     local_capacity_bytes: int
+    oldest_check_age_s: float | None = None
+    scrub_period_s: int = 0
+    pending_check_count: int = 0
 
 
 class Status(BaseModel):

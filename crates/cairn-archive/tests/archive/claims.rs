@@ -3,16 +3,20 @@
 use std::fs;
 use std::path::Path;
 
-use cairn_archive::{Archive, Bucket, Location};
+use cairn_archive::{Archive, ArchiveSettings, Bucket, Location};
 
 use crate::fixture::*;
 use crate::support::*;
 
 fn connect_directory(disk: &Disk, path: &Path, node: &str) -> anyhow::Result<Station> {
+    connect_with_settings(disk, path, create_settings(node))
+}
+
+fn connect_with_settings(disk: &Disk, path: &Path, settings: ArchiveSettings) -> anyhow::Result<Station> {
     let (store, restored) = disk.restore_store();
     let location = Location::parse(path.to_str().unwrap(), Path::new(""), None, None)?;
-    let archive = Archive::new(store.clone(), Bucket::open(location)?, create_settings(node));
-    archive.connect_at_start().map(|()| Station { archive, store, restored })
+    let archive = Archive::new(store.clone(), Bucket::open(location)?, settings);
+    archive.connect_at_start().map(|_| Station { archive, store, restored })
 }
 
 #[test]
@@ -43,8 +47,28 @@ fn a_station_refuses_every_directory_but_its_own_or_a_copy_of_it() {
     fs::create_dir(&copy).unwrap();
     let station = connect_directory(&disk, &copy, "north").unwrap();
     station.receive_samples([3]);
-    station.archive.upload_packs(true).unwrap_err();
+    station.upload_packs(true).unwrap_err();
     assert_eq!((fs::read_dir(&copy).unwrap().count(), station.restored.held.len()), (0, 3));
+}
+
+#[test]
+fn a_new_disk_finds_its_archive_in_any_order_of_mounting() {
+    for has_writable_bundle in [true, false] {
+        let (root, old_disk, disk) = (tempfile::tempdir().unwrap(), Disk::new(STATION), Disk::new(STATION));
+        let [mount_point, volume] = ["archive", "volume"].map(|name| root.path().join(name));
+        let binding_directories = Vec::from_iter(has_writable_bundle.then(|| root.path().into()));
+        let settings = ArchiveSettings { binding_directories, ..create_settings("north") };
+        let start_station = |disk| connect_with_settings(disk, &mount_point, settings.clone()).unwrap();
+        fs::create_dir(&mount_point).unwrap();
+        start_station(&old_disk).pack_separately(0..2);
+        fs::rename(&mount_point, &volume).unwrap();
+        fs::create_dir(&mount_point).unwrap();
+        drop(start_station(&disk));
+        assert_eq!(fs::read_dir(&mount_point).unwrap().count(), usize::from(!has_writable_bundle));
+        fs::remove_dir_all(&mount_point).unwrap();
+        fs::rename(&volume, &mount_point).unwrap();
+        start_station(&disk).check_samples(0..2);
+    }
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! An object store in memory whose requests can fail.
 
+use std::collections::HashMap;
 use std::fmt;
 use std::sync::Arc;
 
@@ -28,11 +29,20 @@ pub enum Fault {
 pub struct FaultyObjects {
     pub inner: Arc<InMemory>,
     draw_fault: Mutex<Box<dyn FnMut() -> Fault + Send>>,
+    /// The text of the error with which every read of an object fails.
+    pub read_errors: Mutex<HashMap<Path, &'static str>>,
+    /// The same for every write.
+    pub write_error: Mutex<Option<&'static str>>,
 }
 
 impl FaultyObjects {
     pub fn new(inner: Arc<InMemory>) -> Arc<Self> {
-        Arc::new(Self { inner, draw_fault: Mutex::new(Box::new(|| Fault::None)) })
+        Arc::new(Self {
+            inner,
+            draw_fault: Mutex::new(Box::new(|| Fault::None)),
+            read_errors: Mutex::default(),
+            write_error: Mutex::default(),
+        })
     }
 
     /// `draw_fault` is called once per request.
@@ -65,6 +75,9 @@ impl fmt::Display for FaultyObjects {
 impl ObjectStore for FaultyObjects {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
         assert_eq!(options.mode, PutMode::Create, "an object must never be overwritten");
+        if let Some(text) = *self.write_error.lock() {
+            return Err(Error::Generic { store: "test", source: text.into() });
+        }
         match self.draw_fault() {
             Fault::WriteAltered if path.as_ref().starts_with("packs") => {
                 self.inner.put_opts(path, "other".into(), options).await
@@ -76,6 +89,9 @@ impl ObjectStore for FaultyObjects {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        if let Some(text) = self.read_errors.lock().get(path) {
+            return Err(Error::Generic { store: "test", source: (*text).into() });
+        }
         match self.draw_fault() {
             Fault::None | Fault::WriteAltered => self.inner.get_opts(path, options).await,
             Fault::Unmounted => InMemory::new().get_opts(path, options).await,

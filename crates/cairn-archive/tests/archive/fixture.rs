@@ -7,7 +7,7 @@ use bytes::Bytes;
 use cairn_archive::{Archive, ArchiveSettings, Bucket, Location, Owner};
 use cairn_model::observation::Metadata;
 use cairn_model::storage::RestoredState;
-use cairn_store::{Planning, Store};
+use cairn_store::{Notice, Planning, Store};
 use futures_util::{FutureExt, StreamExt};
 use object_store::memory::InMemory;
 use object_store::path::Path;
@@ -21,7 +21,14 @@ pub const STORAGE_BYTES: u64 = 4 << 20;
 /// Frees every local copy as soon as it is in a pack.
 pub fn create_settings(node: &str) -> ArchiveSettings {
     let owner = Owner { node: node.into(), fleet: "fleet".into() };
-    ArchiveSettings { owner, local_share: 0.0, pack_delay: Duration::ZERO, scrub_bytes_per_day: 0 }
+    ArchiveSettings {
+        owner,
+        local_share: 0.0,
+        pack_delay: Duration::ZERO,
+        scrub_bytes_per_day: 0,
+        scrub_period: Duration::from_secs(86_400),
+        binding_directories: Vec::new(),
+    }
 }
 
 /// Samples have one to three chunks, and every third has an envelope that is too long for a local row.
@@ -57,10 +64,43 @@ impl Station {
     pub fn open(disk: &Disk, objects: &Arc<FaultyObjects>) -> Self {
         loop {
             let station = Self::open_unconnected(disk, objects, create_settings("station"));
-            if !station.archive.connect().unwrap() {
+            let was_synchronized = station.store.read_archive_state().unwrap().is_synchronized;
+            station.connect_archive().unwrap();
+            if was_synchronized {
                 return station;
             }
         }
+    }
+
+    pub fn connect_archive(&self) -> anyhow::Result<()> {
+        self.archive.connect_location()?;
+        self.archive.synchronize_index()
+    }
+
+    /// Returns [`Planning::Advanced`] if another call may do more.
+    pub fn upload_packs(&self, accepts_small: bool) -> anyhow::Result<Planning> {
+        let planning = self.archive.plan_packs(accepts_small)?;
+        Ok(if self.archive.upload_packs()? { Planning::Advanced } else { planning })
+    }
+
+    /// Checks every pack once.
+    pub fn verify_packs(&self) -> anyhow::Result<()> {
+        self.store.request_all_checks()?;
+        while !self.store.list_due_packs(1..=i64::MAX, 1)?.is_empty() {
+            self.archive.check_due_packs()?;
+        }
+        Ok(())
+    }
+
+    /// Puts each sample in a pack of its own, and returns the names of those.
+    pub fn pack_separately(&self, sequences: impl IntoIterator<Item = u32>) -> Vec<Path> {
+        let pack_sample = |sequence| {
+            self.receive_samples([sequence]);
+            self.pack_everything();
+            let hash = self.store.find_last_pack().unwrap().unwrap().stored.hash.to_hex();
+            format!("packs/{}/{hash}.pack", &hash[..2]).into()
+        };
+        sequences.into_iter().map(pack_sample).collect()
     }
 
     pub fn receive_samples(&self, sequences: impl IntoIterator<Item = u32>) {
@@ -68,13 +108,25 @@ impl Station {
     }
 
     pub fn pack_everything(&self) {
-        while self.archive.upload_packs(true).unwrap() == Planning::Advanced {}
+        while self.upload_packs(true).unwrap() == Planning::Advanced {}
         self.archive.release_packs().unwrap();
     }
 
     pub fn check_samples(&self, sequences: impl IntoIterator<Item = u32>) {
         sequences.into_iter().for_each(|sequence| check_sample(&self.store, &create_sample(sequence)).unwrap());
     }
+}
+
+/// Returns the sorted sequences that the store has quarantined since the last call.
+pub fn list_corrupted(disk: &Disk) -> Vec<u32> {
+    let get_sequence = |notice| match notice {
+        Notice::Corrupted { alias, .. } => Some(alias.sequence),
+        Notice::VerificationChanged { .. } => None,
+        Notice::IndexDamaged => panic!("the index is damaged"),
+    };
+    let mut sequences: Vec<_> = disk.notices.try_iter().filter_map(get_sequence).collect();
+    sequences.sort_unstable();
+    sequences
 }
 
 /// Returns the sorted names that end in `suffix`.

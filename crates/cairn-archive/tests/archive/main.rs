@@ -4,6 +4,7 @@ mod claims;
 mod damage;
 mod faulty_objects;
 mod fixture;
+mod outages;
 mod search;
 #[path = "../../../cairn-store/tests/store/support.rs"]
 mod support;

@@ -25,15 +25,15 @@ fn run_trial(seed: u64) {
     let (mut acknowledged, mut has_lost_object) = (BTreeSet::new(), false);
     for sequence in 0..STEP_COUNT as u32 {
         // As in the worker, no step runs until the archive is connected.
-        let is_connected = station.archive.connect().is_ok();
+        let is_connected = station.connect_archive().is_ok();
         match rng.random_range(0..20) {
             0..8 => {
                 station.receive_samples([sequence]);
                 acknowledged.insert(sequence);
             }
-            8..12 if is_connected => drop(station.archive.upload_packs(rng.random())),
+            8..12 if is_connected => drop(station.upload_packs(rng.random())),
             12 if is_connected => drop(station.archive.release_packs()),
-            13 if is_connected => drop(station.archive.scrub_next_pack()),
+            13 if is_connected => drop(station.verify_packs()),
             14 => {
                 let result = acknowledged
                     .iter()
@@ -74,9 +74,7 @@ fn run_trial(seed: u64) {
     objects.set_faults(|| Fault::None);
     drop(station);
     let station = Station::open(&disk, &objects);
-    for _ in 0..2 {
-        while station.archive.scrub_next_pack().unwrap().is_some() {}
-    }
+    station.verify_packs().unwrap();
     let corrupted_count = disk.notices.try_iter().filter(|notice| matches!(notice, Notice::Corrupted { .. })).count();
     assert!(has_lost_object || corrupted_count == 0, "seed {seed}: an outage removed a payload");
     // Whatever the store still lists must be readable. The rest comes from a peer.
@@ -87,7 +85,7 @@ fn run_trial(seed: u64) {
         }
     }
     // An altered write may have taken the name of a planned pack.
-    while station.archive.upload_packs(true).is_err() {}
+    while station.upload_packs(true).is_err() {}
     station.pack_everything();
     assert_eq!(station.store.get_used_bytes(), 0, "seed {seed}");
     assert_eq!(station.store.read_archive_state().unwrap().packed_count, acknowledged.len() as u64, "seed {seed}");

@@ -17,7 +17,7 @@ fn a_station_archives_several_times_its_disk_and_serves_all_of_it() {
     let (disk, objects) = (Disk::with_quota(STATION, STORAGE_BYTES), create_objects());
     let station =
         Station::open_unconnected(&disk, &objects, ArchiveSettings { local_share: 0.5, ..create_settings("station") });
-    station.archive.connect().unwrap();
+    station.connect_archive().unwrap();
     for batch in 0..20 {
         station.receive_samples(batch * 10..batch * 10 + 10);
         station.pack_everything();
@@ -74,8 +74,8 @@ fn an_outage_removes_nothing_and_stops_neither_a_start_nor_listings_nor_ingest()
         for sequence in [6, 7] {
             station.receive_samples([sequence]);
             assert!(matches!(check_sample(&station.store, &create_sample(3)), Err(StoreError::ArchiveUnavailable(_))));
-            station.archive.upload_packs(true).unwrap_err();
-            station.archive.scrub_next_pack().unwrap_err();
+            station.upload_packs(true).unwrap_err();
+            station.verify_packs().unwrap_err();
             let page = station.store.list_observations(&ListingFilter::default(), 0, 99).unwrap();
             assert_eq!(page.envelopes.len() as u32, sequence + 1);
             drop(station);
@@ -83,7 +83,7 @@ fn an_outage_removes_nothing_and_stops_neither_a_start_nor_listings_nor_ingest()
             station.archive.connect_at_start().unwrap();
         }
         objects.set_faults(|| Fault::None);
-        station.archive.connect().unwrap();
+        station.connect_archive().unwrap();
         station.pack_everything();
         station.check_samples(0..8);
         assert_eq!((disk.notices.try_iter().count(), station.store.get_used_bytes()), (0, 0));
@@ -112,7 +112,7 @@ fn a_new_disk_indexes_the_packs_without_reading_them() {
     let station = Station::open(&disk, &objects);
     assert_eq!((&station.restored.held, &station.restored.custody), (&create_set(0..20), &create_set(0..20)));
     station.check_samples(0..20);
-    assert_eq!(station.archive.upload_packs(true).unwrap(), Planning::NothingToPack);
+    assert_eq!(station.upload_packs(true).unwrap(), Planning::NothingToPack);
 }
 
 #[test]
@@ -120,7 +120,7 @@ fn an_index_rebuild_uploads_nothing_twice() {
     let (disk, objects) = (Disk::new(STATION), create_objects());
     let station =
         Station::open_unconnected(&disk, &objects, ArchiveSettings { local_share: 0.9, ..create_settings("station") });
-    station.archive.connect().unwrap();
+    station.connect_archive().unwrap();
     station.receive_samples(0..9);
     station.pack_everything();
     drop(station);
@@ -147,7 +147,7 @@ fn a_power_loss_before_any_local_step_of_tiering_loses_nothing_and_duplicates_no
     station.receive_samples([0, 1]);
     images.try_iter().zip(object_images.try_iter()).for_each(drop);
     station.pack_everything();
-    station.store.set_pack_scrub_cursor(0).unwrap();
+    station.store.set_archive_synchronized(true).unwrap();
     let check_image = |((step, image), object_image): ((_, Disk), object_store::memory::InMemory)| {
         let objects = FaultyObjects::new(object_image.into());
         let station = Station::open(&image, &objects);

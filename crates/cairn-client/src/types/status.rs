@@ -82,13 +82,21 @@ pub struct Storage {
 pub struct Archive {
     /// The bucket or directory.
     pub location: String,
-    /// Why the last step of uploading or checking packs failed; null if it succeeded.
+    /// Why connecting, uploading or reading a pack fails; null if nothing does.
     pub error: Option<String>,
     /// The payloads that are only in packs.
     pub packed_count: u64,
     pub packed_bytes: u64,
     pub local_bytes: u64,
     pub local_capacity_bytes: u64,
+    /// The time since the least recently verified pack was read; null without a verified pack.
+    pub oldest_check_age_s: Option<f64>,
+    /// The scrub keeps `oldest_check_age_s` below this.
+    #[serde(default)]
+    pub scrub_period_s: u64,
+    /// The packs to be verified ahead of the scrub: after a rebuild, a failed read or an operator's request.
+    #[serde(default)]
+    pub pending_check_count: u64,
 }
 
 /// Payloads removed since the start, by reason.

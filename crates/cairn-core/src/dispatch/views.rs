@@ -44,18 +44,20 @@ pub fn build_status(services: &Services, role: &dyn RoleHandler) -> Status {
 
 pub fn build_health(services: &Services, role: &dyn RoleHandler, driver_report: Option<DriverReport>) -> Health {
     let Services { context, inventory, .. } = services;
+    // A report describes the node's own disk.
+    let DriverReport { remote_bytes, releasable_bytes, .. } = driver_report.unwrap_or_default();
     Health {
         reported_at: context.now,
         item_count: count_items(services, role),
         backlog_count: inventory.backlog().item_count,
         backlog_bytes: inventory.backlog().payload_bytes,
-        used_bytes: inventory.get_used_bytes(),
-        capacity_bytes: inventory.capacity_bytes(),
+        used_bytes: inventory.get_used_bytes().saturating_sub(remote_bytes),
+        capacity_bytes: inventory.capacity_bytes().saturating_sub(remote_bytes),
         position: services.location.get_position(),
         header_format: Some(EXTENDED_HEADER_FORMAT.into()),
         lost_count: role.list_lost(services).len() as u64,
         plan_expires_at: context.config.plan.find_coverage_end(context.fleet(), context.id(), context.now),
-        cache_bytes: Some(inventory.get_cache_bytes()),
+        cache_bytes: Some(inventory.get_cache_bytes() + releasable_bytes),
         driver_report,
     }
 }

@@ -51,6 +51,10 @@ pub async fn get_metrics(api: Api) -> ApiResult<impl IntoResponse> {
     let snapshot = api.node.get_snapshot();
     let cycle_s = snapshot.fleet.cycle_ms as f64 / 1000.0;
     registry.register("cycle_seconds", "One contact cycle", ConstGauge::new(cycle_s));
+    if let Some(expires_at) = api.certificate_expires_at {
+        let gauge = ConstGauge::new(expires_at.duration_since(jiff::Timestamp::now()).as_secs());
+        registry.register("certificate_remaining_seconds", "Time until api.tls.certificate expires", gauge);
+    }
     if status.role == Role::Station {
         let progress = api.node.inspect_node(Node::compute_archive_progress).await?;
         register_archive(&mut registry, progress, &mut api.replication_lag.lock(), api.node.now());
@@ -112,7 +116,22 @@ fn register_status(registry: &mut Registry, status: &Status) {
         ("payload_sent_bytes", "Payload bytes sent", counters.payload_bytes_sent),
         ("payload_received_bytes", "Payload bytes received", counters.payload_bytes_received),
     ];
-    for (name, help, value) in gauges {
+    let archive_gauges = status.archive.iter().flat_map(|archive| {
+        [
+            (
+                "archive_check_age_seconds",
+                "Age of the oldest verification of a pack",
+                archive.oldest_check_age_s.unwrap_or(0.0) as u64,
+            ),
+            ("archive_scrub_period_seconds", "The period within which every pack is verified", archive.scrub_period_s),
+            (
+                "archive_pending_checks",
+                "Packs that wait for a verification ahead of the scrub",
+                archive.pending_check_count,
+            ),
+        ]
+    });
+    for (name, help, value) in gauges.into_iter().chain(archive_gauges) {
         registry.register(name, help, ConstGauge::new(value as f64));
     }
     for (name, help, value) in totals {

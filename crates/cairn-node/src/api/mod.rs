@@ -29,6 +29,7 @@ mod metrics;
 mod observations;
 mod openapi;
 mod operator_warnings;
+mod packs;
 mod preconditions;
 mod problem;
 mod put_warnings;
@@ -39,6 +40,7 @@ mod server;
 mod stac;
 mod status;
 mod target;
+mod tls;
 mod tokens;
 mod watch;
 
@@ -53,6 +55,7 @@ use utoipa_axum::routes;
 use self::problem::ApiError;
 pub(crate) use self::server::MAX_CONNECTION_COUNT;
 pub use self::server::Server;
+pub use self::tls::{ApiCertificate, describe_expiry};
 use crate::NodeHandle;
 use crate::config::Config;
 
@@ -60,6 +63,8 @@ struct Context {
     node: NodeHandle,
     max_payload_bytes: u32,
     uses_tls: bool,
+    certificate_expires_at: Option<jiff::Timestamp>,
+    config_warnings: Vec<String>,
     limits: concurrency::Limits,
     query_threads: query_threads::QueryThreads,
     rules_history: answer_cursor::RulesHistory,
@@ -90,6 +95,8 @@ fn collect_routes() -> OpenApiRouter<Arc<Context>> {
         .routes(routes!(fleet::list_areas))
         .routes(routes!(fleet::list_records, fleet::publish_records))
         .routes(routes!(import::import_observation))
+        .routes(routes!(packs::verify_archive))
+        .routes(routes!(packs::declare_archive_lost))
         .routes(routes!(dashboard::get_schedule))
         .routes(routes!(dashboard::get_coverage))
         .routes(routes!(stac::catalog::get_catalog))
@@ -104,11 +111,13 @@ fn collect_routes() -> OpenApiRouter<Arc<Context>> {
         .routes(routes!(openapi::get_document))
 }
 
-fn build_router(node: NodeHandle, config: &Config) -> Router {
+fn build_router(node: NodeHandle, config: &Config, certificate_expires_at: Option<jiff::Timestamp>) -> Router {
     let context = Arc::new(Context {
         node,
         max_payload_bytes: config.max_payload_bytes,
         uses_tls: config.api.tls.is_some(),
+        certificate_expires_at,
+        config_warnings: config.warnings.clone(),
         limits: concurrency::Limits::default(),
         query_threads: query_threads::QueryThreads::default(),
         rules_history: Default::default(),

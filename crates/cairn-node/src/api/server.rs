@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use axum::Router;
 use axum::http::{Request, StatusCode};
 use futures_util::TryFutureExt;
@@ -15,8 +15,6 @@ use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
 use rustix::process::Resource::Nofile;
 use rustix::process::{Rlimit, getrlimit, setrlimit};
-use rustls_pki_types::pem::PemObject;
-use rustls_pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, timeout};
@@ -25,8 +23,9 @@ use tokio_util::either::Either;
 
 use super::connections::ConnectionTable;
 use super::metering::{MeteredStream, meter_response};
+use super::tls::ApiCertificate;
 use crate::NodeHandle;
-use crate::config::{Config, TlsFiles};
+use crate::config::Config;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Also closes idle connections. It exceeds the 90 s for which common clients pool them, so that the client closes first.
@@ -65,9 +64,14 @@ fn compute_max_connection_count() -> usize {
 impl Server {
     pub fn new(node: NodeHandle, config: &Config) -> Result<Self> {
         let temporary_file_bytes = TEMPORARY_FILE_LIMIT_BYTES.max(2 * u64::from(config.max_payload_bytes));
+        let certificate = config.api.tls.as_ref().map(ApiCertificate::load).transpose()?;
         Ok(Self {
-            tls: config.api.tls.as_ref().map(load_tls_acceptor).transpose()?,
-            router: super::build_router(node, config),
+            router: super::build_router(
+                node,
+                config,
+                certificate.as_ref().and_then(|certificate| certificate.expires_at),
+            ),
+            tls: certificate.map(|certificate| certificate.acceptor),
             table: ConnectionTable::new(MEMORY_LIMIT_BYTES, temporary_file_bytes),
             max_connection_count: compute_max_connection_count(),
         })
@@ -144,20 +148,4 @@ async fn serve_connection(
         .half_close(true)
         .serve_connection(TokioIo::new(stream), service);
     Ok(watcher.watch(serving).await?)
-}
-
-fn load_tls_acceptor(TlsFiles { certificate, key }: &TlsFiles) -> Result<TlsAcceptor> {
-    let chain = CertificateDer::pem_file_iter(certificate)
-        .and_then(Iterator::collect)
-        .with_context(|| format!("cannot read api.tls.certificate {}", certificate.display()))?;
-    let key =
-        PrivateKeyDer::from_pem_file(key).with_context(|| format!("cannot read api.tls.key {}", key.display()))?;
-    #[allow(deprecated, reason = "the project uses ring, which lacks post-quantum key exchange")]
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
-    let config = rustls::ServerConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()?
-        .with_no_client_auth()
-        .with_single_cert(chain, key)
-        .context("api.tls.certificate and api.tls.key are not a valid pair")?;
-    Ok(Arc::new(config).into())
 }

@@ -1,14 +1,16 @@
 //! The node's own status.
 
 use axum::Json;
-use cairn_client::{Archive, Backlog, Counters, Pass, Removals, Status, Storage};
+use cairn_client::{Backlog, Counters, Pass, Removals, Status, Storage};
 use cairn_model::Timestamp;
-use cairn_store::StoreError;
+use cairn_store::{Store, StoreError};
 
 use super::Api;
 use super::convert::{compute_age_s, convert_position, convert_role, convert_time, get_node_name, list_node_names};
 use super::operator_warnings::list_operator_warnings;
+use super::packs::describe_archive;
 use super::problem::ApiResult;
+use super::tls::describe_expiry;
 use crate::capacity::describe_shortage;
 
 const LISTED_PASS_COUNT: usize = 10;
@@ -17,20 +19,11 @@ const LISTED_PASS_COUNT: usize = 10;
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, description = "Current", body = Status)))]
 pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
     let node = api.node.clone();
-    let (capacity, damage, archive_state) = api
-        .node
-        .run_on_store(move |store| {
-            Ok::<_, StoreError>((node.update_capacity(), store.read_damage_report()?, store.read_archive_state()?))
-        })
-        .await??;
-    let archive = api.node.archive_health.as_ref().map(|read_health| read_health()).map(|health| Archive {
-        location: health.location,
-        error: health.error,
-        packed_count: archive_state.packed_count,
-        packed_bytes: capacity.packed_bytes,
-        local_bytes: capacity.used_bytes,
-        local_capacity_bytes: capacity.capacity_bytes,
-    });
+    let read_store = move |store: &Store| {
+        let capacity = node.update_capacity();
+        Ok::<_, StoreError>((capacity, store.read_damage_report()?, describe_archive(&node, &capacity)?))
+    };
+    let (capacity, damage, archive) = api.node.run_on_store(read_store).await??;
     let archive_warning = archive
         .as_ref()
         .and_then(|archive| archive.error.as_ref())
@@ -127,6 +120,8 @@ pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
             .map(|(_, warning)| warning.into())
             .chain(list_operator_warnings(&snapshot, id, now))
             .chain(api.tokens.get_warning())
+            .chain(api.config_warnings.iter().cloned())
+            .chain(api.certificate_expires_at.and_then(describe_expiry))
             .chain(damage.list_warnings())
             .chain(describe_shortage(&capacity))
             .chain(archive_warning)

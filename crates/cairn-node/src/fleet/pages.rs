@@ -132,7 +132,8 @@ pub fn read_record_file<T: FromIterator<Record>>(path: &Path, signer: &dyn Signe
     decode_record_file(content.into(), signer).with_context(|| path.display().to_string())
 }
 
-fn decode_record_file<T: FromIterator<Record>>(mut content: Bytes, signer: &dyn Signer) -> Result<T> {
+/// Returns the encoded records of a file of [`encode_record_file`], without verifying them.
+pub fn split_record_file(mut content: Bytes) -> Result<Vec<Bytes>> {
     let checksum = content.split_off(content.len().saturating_sub(blake3::OUT_LEN));
     ensure!(blake3::hash(&content) == checksum[..], "checksum mismatch: the file is truncated or corrupt");
     let magic = [FileVersion::One, FileVersion::Two]
@@ -140,12 +141,17 @@ fn decode_record_file<T: FromIterator<Record>>(mut content: Bytes, signer: &dyn 
         .into_iter()
         .find(|magic| content.starts_with(magic))
         .context("the file is not a record file of version 1 or 2; a later release of cairn may have written it")?;
+    Ok(RecordFile::decode(content.slice(magic.len()..))?.records)
+}
+
+/// Verifies every signature.
+pub fn decode_record_file<T: FromIterator<Record>>(content: Bytes, signer: &dyn Signer) -> Result<T> {
     let parse_record = |(index, bytes)| {
         let record = Record::parse(bytes)?;
         ensure!(record.verify(signer), "record {index} is not signed by this fleet's operator");
         Ok(record)
     };
-    RecordFile::decode(content.slice(magic.len()..))?.records.into_iter().enumerate().map(parse_record).collect()
+    split_record_file(content)?.into_iter().enumerate().map(parse_record).collect()
 }
 
 pub fn encode_record_file<'a>(version: FileVersion, records: impl Iterator<Item = &'a Record>) -> Vec<u8> {

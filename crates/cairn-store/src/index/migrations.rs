@@ -36,6 +36,7 @@ const MIGRATIONS: &[Migration] = &[
     // The spatial rows of release 0.1.0 had no checksum of any kind.
     Migration { sql: include_str!("migrations/damage.sql"), backfill: Some(Backfill::SpatialRows) },
     Migration { sql: include_str!("migrations/packs.sql"), backfill: None },
+    Migration { sql: include_str!("migrations/pack_checks.sql"), backfill: None },
 ];
 
 /// Refuses an index that a newer release has migrated further.

@@ -23,7 +23,7 @@ use super::vfs::reserve_trailers;
 use crate::config::{DurableStep, FaultInjector, StoreConfig};
 use crate::directory::is_nearly_full;
 use crate::error::{Result, StoreError};
-use crate::packs::{FIRST_PACKED_ADDRESS, add_packed_totals};
+use crate::packs::{FIRST_PACKED_ADDRESS, add_packed_totals, record_packed_removal};
 use crate::record::{Location, Records};
 
 /// A longer envelope would overflow the index's share of the footprint, and is read from its record.
@@ -183,7 +183,7 @@ pub fn locate_bit(alias: Alias) -> (i64, u32, i64) {
     (alias.stream.0 as i64, alias.sequence / 64, 1 << (alias.sequence % 64))
 }
 
-fn split_into_words(aliases: &AliasSet) -> impl Iterator<Item = (i64, u32, i64)> + use<> {
+pub fn split_into_words(aliases: &AliasSet) -> impl Iterator<Item = (i64, u32, i64)> + use<> {
     let mut words = BTreeMap::<_, i64>::new();
     for (stream, word, bit) in aliases.iter().map(locate_bit) {
         *words.entry((stream, word)).or_default() |= bit;
@@ -275,6 +275,7 @@ impl IndexChange<'_> {
         self.remove_row(row)?;
         if row.is_packed() {
             add_packed_totals(self.connection, -1, -get_allocated_bytes(row.location.size_bytes).cast_signed())?;
+            record_packed_removal(self.connection, &row.location)?;
         } else if self.profile.is_archive {
             self.execute("DELETE FROM packed_copies WHERE arrival = ?", [row.arrival])?;
         }

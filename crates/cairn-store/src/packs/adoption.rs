@@ -5,8 +5,10 @@ use cairn_model::envelope::Envelope;
 use cairn_model::item::Item;
 use cairn_model::storage::{StorageClass, get_allocated_bytes};
 
+use super::checks::mark_unverified;
 use super::{PackEntry, StoredPack, add_packed_totals, get_pack_addresses};
 use crate::change::Group;
+use crate::config::Notice;
 use crate::error::Result;
 use crate::index::row::{PayloadRow, find_row};
 use crate::store::Store;
@@ -35,20 +37,26 @@ impl Store {
     /// Lists the payloads of packs of this node's own archive without reading them, in one transaction. A known pack is
     /// skipped. Where an alias is in several packs, the first counts. The state machine learns of them at the next opening.
     pub fn adopt_packs(&self, packs: Vec<PreparedPack>) -> Result<()> {
-        self.change_packs(move |group| {
-            packs.iter().try_for_each(|pack| insert_pack(group, &pack.stored, &pack.entries))
+        self.change_packs_and_notify(move |group| {
+            let mut aliases = AliasSet::new();
+            for pack in &packs {
+                aliases.insert_all(&insert_pack(group, &pack.stored, &pack.entries)?);
+            }
+            mark_unverified(group.index.connection, &aliases)?;
+            Ok((!aliases.is_empty()).then_some(Notice::VerificationChanged { aliases, is_verified: false }))
         })
     }
 }
 
-fn insert_pack(group: &mut Group, stored: &StoredPack, entries: &[(Item, PackEntry)]) -> Result<()> {
+/// Returns the payloads that the index lacked.
+fn insert_pack(group: &mut Group, stored: &StoredPack, entries: &[(Item, PackEntry)]) -> Result<AliasSet> {
     let (connection, fleet) = (group.index.connection, group.volume.get_fleet());
-    let sql = "INSERT OR IGNORE INTO packs (hash, index_hash, size_bytes) VALUES (?, ?, ?)";
+    let sql = "INSERT OR IGNORE INTO packs (hash, index_hash, size_bytes, due_at) VALUES (?, ?, ?, 0)";
     if connection
         .execute(sql, (stored.hash.as_bytes(), stored.index_hash.as_bytes(), stored.size_bytes.cast_signed()))?
         == 0
     {
-        return Ok(());
+        return Ok(AliasSet::new());
     }
     let first_address = get_pack_addresses(connection.last_insert_rowid() as u32).start;
     let mut insert_copy = connection.prepare_cached("INSERT OR IGNORE INTO packed_copies VALUES (?, ?)")?;
@@ -68,7 +76,8 @@ fn insert_pack(group: &mut Group, stored: &StoredPack, entries: &[(Item, PackEnt
         }
     }
     group.index.set_class(&aliases, StorageClass::Custody)?;
-    add_packed_totals(connection, aliases.len().cast_signed(), footprint_bytes.cast_signed())
+    add_packed_totals(connection, aliases.len().cast_signed(), footprint_bytes.cast_signed())?;
+    Ok(aliases)
 }
 
 /// A payload that was fetched again may have an envelope of another length, and its row then cannot describe this record.

@@ -1,11 +1,14 @@
 //! Freeing the local copies of a pack's payloads, and dealing with a pack that turns out to be damaged.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use cairn_model::chunk::get_chunk_indexes;
 use cairn_model::storage::get_allocated_bytes;
+use rusqlite::Connection;
 
 use super::upload::insert_plan;
-use super::{IndexedPack, add_packed_totals, find_pack, get_address_parameters, get_pack_number};
+use super::{IndexedPack, add_packed_totals, find_pack, get_address_parameters, get_pack_number, get_pack_offset};
 use crate::change::{Effect, Group};
 use crate::error::{Result, StoreError};
 use crate::index::row::{PayloadRow, select_rows};
@@ -13,25 +16,65 @@ use crate::payload_store::{LoadedBytes, PayloadStore};
 use crate::record::Location;
 use crate::store::Store;
 
+struct DamagedPack<F>(F);
+
+impl<F: Fn(Range<u64>) -> Result<Bytes, String>> PayloadStore for DamagedPack<F> {
+    fn read_bytes(&self, addresses: Range<u64>) -> Result<Bytes> {
+        self.0(addresses).map_err(StoreError::ArchiveUnavailable)
+    }
+}
+
+fn is_record_intact(pack: &impl PayloadStore, location: &Location) -> Result<bool> {
+    match pack.verify_record(location, get_chunk_indexes(&(0..location.size_bytes))) {
+        Err(StoreError::Corrupt(_)) => Ok(false),
+        result => result.map(|_| true),
+    }
+}
+
+/// Returns how many of the payloads that the index lists in pack `number` are not intact in its `bytes`.
+pub fn count_damaged_payloads(connection: &Connection, number: u32, bytes: Bytes) -> Result<u64> {
+    let (pack, mut damaged_count) = (LoadedBytes { start_address: 0, bytes }, 0);
+    let mut statement = connection.prepare_cached(
+        "SELECT address, arrival FROM packed_copies WHERE address >= ?1 AND address < ?2
+         UNION ALL SELECT address, arrival FROM payloads WHERE address >= ?1 AND address < ?2",
+    )?;
+    for copy in statement.query_map(get_address_parameters(number), |row| row.try_into())? {
+        let (address, arrival): (i64, i64) = copy?;
+        for row in select_rows(connection, "WHERE arrival = ?", [arrival])? {
+            let location = Location { address: get_pack_offset(address.cast_unsigned()), ..row.location };
+            damaged_count += u64::from(!is_record_intact(&pack, &location)?);
+        }
+    }
+    Ok(damaged_count)
+}
+
 impl Store {
-    /// Returns the oldest pack whose payloads still have local copies.
-    pub fn find_releasable_pack(&self) -> Result<Option<IndexedPack>> {
+    /// Returns the first pack after `number` whose payloads still have local copies.
+    pub fn find_releasable_pack_after(&self, number: u32) -> Result<Option<IndexedPack>> {
         self.read_index(|connection| {
-            let mut statement = connection.prepare_cached("SELECT min(address) FROM packed_copies")?;
-            let Some(address) = statement.query_row([], |row| row.get::<_, Option<i64>>(0))? else { return Ok(None) };
+            let mut statement =
+                connection.prepare_cached("SELECT min(address) FROM packed_copies WHERE address >= ?")?;
+            let [_, end_address] = get_address_parameters(number);
+            let Some(address) = statement.query_row([end_address], |row| row.get::<_, Option<i64>>(0))? else {
+                return Ok(None);
+            };
             find_pack(connection, "number = ?", [get_pack_number(address.cast_unsigned())])
         })
     }
 
-    /// Makes the pack the only copy of its payloads. The caller has just confirmed that it and its index exist.
+    /// Makes the pack the only copy of its payloads. The caller has just verified it and its index.
     pub fn release_pack(&self, number: u32) -> Result<()> {
         self.change_packs(move |group| move_rows_to_pack(group, number))
     }
 
-    /// Takes the bytes that the object store has for a pack that does not match its hash; they are empty if it is
-    /// missing. Payloads that are still local get a new pack, and the others are quarantined unless their own records
-    /// are intact. Returns the number of quarantined payloads.
-    pub fn handle_damaged_pack(&self, number: u32, bytes: Bytes) -> Result<u64> {
+    /// For a pack that is missing, altered or unreadable. Payloads that are still local get a new pack, and the others
+    /// are quarantined unless their own records are intact. `read_range` has the contract of
+    /// [`super::PackReader::read_range`]. Returns the number of quarantined payloads.
+    pub fn handle_damaged_pack(
+        &self,
+        number: u32,
+        read_range: impl Fn(Range<u64>) -> Result<Bytes, String>,
+    ) -> Result<u64> {
         let parameters = get_address_parameters(number);
         self.change_packs(move |group| {
             let connection = group.index.connection;
@@ -43,13 +86,14 @@ impl Store {
                 .execute("DELETE FROM packed_copies WHERE address >= ? AND address < ?", parameters)
                 .map(drop)?)
         })?;
-        let pack = LoadedBytes { start_address: 0, bytes };
         let rows =
             self.read_index(|connection| select_rows(connection, "WHERE address >= ? AND address < ?", parameters))?;
-        let is_damaged = |row: &&PayloadRow| {
-            pack.verify_record(&row.get_record_location(), get_chunk_indexes(&(0..row.location.size_bytes))).is_err()
-        };
-        let removals: Vec<_> = rows.iter().filter(is_damaged).map(|row| self.start_quarantine(row)).collect();
+        let (pack, mut removals) = (DamagedPack(read_range), Vec::new());
+        for row in &rows {
+            if !is_record_intact(&pack, &row.get_record_location())? {
+                removals.push(self.start_quarantine(row));
+            }
+        }
         let removed_count = Self::wait_for_removals(removals)?;
         let sql = "DELETE FROM packs WHERE number = ? AND NOT EXISTS (SELECT 1 FROM payloads WHERE address >= ? AND address < ?)";
         self.execute_statement(sql, (number, parameters[0], parameters[1]))?;

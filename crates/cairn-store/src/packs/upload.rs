@@ -159,7 +159,8 @@ impl Store {
             let parameters =
                 (stored.hash.as_bytes(), stored.index_hash.as_bytes(), stored.size_bytes.cast_signed(), number);
             connection.execute(
-                "UPDATE OR IGNORE packs SET hash = ?, index_hash = ?, size_bytes = ? WHERE number = ?",
+                "UPDATE OR IGNORE packs SET hash = ?, index_hash = ?, size_bytes = ?, verified_at = 1000 * unixepoch()
+                 WHERE number = ?",
                 parameters,
             )?;
             if connection.execute("DELETE FROM packs WHERE number = ? AND hash IS NULL", [number])? > 0 {

@@ -6,13 +6,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use cairn_client::{Client, Role};
+use cairn_model::alias::AliasSet;
 use cairn_model::chunk::ChunkHashes;
 use cairn_model::envelope::Envelope;
 use cairn_model::frame::Frame;
 use cairn_model::transfer::TransferClass;
 use cairn_node::config::{Config, Scope};
 use cairn_node::fleet::CONFIG_FILE;
-use cairn_store::{ExtractedRecord, Extraction, scan_pack};
+use cairn_store::{ExtractedRecord, Extraction, IndexView, ListedPayload, scan_pack};
 use futures_util::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tokio::sync::mpsc;
@@ -37,8 +38,16 @@ pub struct Arguments {
 
 /// What the thread that reads the sources finds.
 enum Finding {
-    Observation { envelope: Box<Envelope>, payload: Bytes },
+    Observation {
+        envelope: Box<Envelope>,
+        payload: Bytes,
+    },
     Damage(String),
+    /// The signed pages of an archive's manifest.
+    #[cfg_attr(not(feature = "archive"), expect(dead_code))]
+    Manifest(Vec<Bytes>),
+    /// A data directory's index lists it, and its segments lack it.
+    Absent(ListedPayload),
 }
 
 type FindingSender = mpsc::Sender<Finding>;
@@ -47,6 +56,8 @@ enum Outcome {
     Imported,
     AlreadyHeld,
     Skipped(String),
+    OnlyInArchive,
+    ManifestOffered,
 }
 
 #[derive(Default)]
@@ -54,24 +65,43 @@ struct Summary {
     imported_count: u64,
     held_count: u64,
     problem_count: u64,
+    only_in_archive_count: u64,
 }
 
 pub fn run_command(arguments: Arguments) -> Result<()> {
     let sources = arguments.sources.iter().map(|text| Source::parse(text)).collect::<Result<Vec<_>>>()?;
-    let (sender, receiver) = mpsc::channel(1);
-    let reader = std::thread::spawn(move || sources.into_iter().try_for_each(|source| source.read_findings(&sender)));
     let mut summary = Summary::default();
     let result = arguments.connection.run_requests(Scope::Admin, async |client| {
         let status = client.get_status().await?;
         ensure!(status.role == Role::Station, "node {:?} is not a station", status.node);
-        run_until_signal(import_findings(client, receiver, &mut summary)).await?.context("interrupted")
+        run_until_signal(import_sources(client, sources, &mut summary)).await?.context("interrupted")
     });
-    let Summary { imported_count, held_count, problem_count } = summary;
+    let Summary { imported_count, held_count, problem_count, only_in_archive_count } = summary;
     println!("Imported {imported_count} observations; the station already held {held_count}.");
     result?;
-    reader.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
-    ensure!(problem_count == 0, "{problem_count} damaged or refused item(s) were skipped");
+    if only_in_archive_count > 0 {
+        eprintln!(
+            "skipped: {only_in_archive_count} observation(s) are only in the source station's packs; also import the \
+             location in its [archive]"
+        );
+    }
+    let skipped_count = problem_count + only_in_archive_count;
+    ensure!(skipped_count == 0, "{skipped_count} damaged, missing or refused item(s) were skipped");
     Ok(())
+}
+
+async fn import_sources(client: &Client, sources: Vec<Source>, summary: &mut Summary) -> Result<()> {
+    let read_observations = move |sender: &FindingSender| {
+        let mut extracted = AliasSet::new();
+        sources.iter().try_for_each(|source| source.read_observations(&mut extracted, sender))?;
+        Ok((sources, extracted))
+    };
+    let (sources, extracted) = import_findings(client, summary, read_observations).await?;
+    // Only now, because one source may have supplied what another lacks.
+    let read_absent_payloads = move |sender: &FindingSender| {
+        sources.iter().try_for_each(|source| source.read_absent_payloads(&extracted, sender))
+    };
+    import_findings(client, summary, read_absent_payloads).await
 }
 
 enum Source {
@@ -102,17 +132,46 @@ impl Source {
         bail!("{text} is an archive, and this executable was built without the Cargo feature `archive`");
     }
 
-    fn read_findings(self, sender: &FindingSender) -> Result<()> {
+    /// Adds the aliases that it finds in a data directory to `extracted`.
+    fn read_observations(&self, extracted: &mut AliasSet, sender: &FindingSender) -> Result<()> {
         match self {
-            Self::DataDirectory(directory) => {
-                read_data_directory(&directory, sender).with_context(|| format!("cannot read {}", directory.display()))
+            Self::DataDirectory(directory) => read_data_directory(directory, extracted, sender)
+                .with_context(|| format!("cannot read {}", directory.display())),
+            Self::PackFile(path) => {
+                let pack = Bytes::from(read_file(path)?);
+                let hash = path.file_stem().and_then(|stem| blake3::Hash::from_hex(stem.as_encoded_bytes()).ok());
+                send_pack(
+                    &path.display().to_string(),
+                    &pack,
+                    hash.is_none_or(|hash| hash == blake3::hash(&pack)),
+                    sender,
+                )
             }
-            Self::PackFile(path) => send_pack(&path.display().to_string(), &read_file(&path)?.into(), true, sender),
             #[cfg(feature = "archive")]
             Self::Archive(location) => {
                 read_archive(location.clone(), sender).with_context(|| format!("cannot read {location}"))
             }
         }
+    }
+
+    /// Sends what a data directory's index lists beyond `extracted`.
+    fn read_absent_payloads(&self, extracted: &AliasSet, sender: &FindingSender) -> Result<()> {
+        let Self::DataDirectory(directory) = self else { return Ok(()) };
+        let result = IndexView::open(directory).and_then(|index| {
+            let Some(index) = index else {
+                eprintln!("warning: {} has no index, so missing observations go unnoticed", directory.display());
+                return Ok(());
+            };
+            index.visit_payloads(|payload| {
+                if !extracted.contains(payload.alias) {
+                    let _ = send_finding(sender, Finding::Absent(payload));
+                }
+            })
+        });
+        result.or_else(|error| {
+            let damage = format!("the index of {} may list more observations: {error}", directory.display());
+            send_finding(sender, Finding::Damage(damage))
+        })
     }
 }
 
@@ -120,9 +179,10 @@ fn send_finding(sender: &FindingSender, finding: Finding) -> Result<()> {
     sender.blocking_send(finding).ok().context("the import has stopped")
 }
 
-fn read_data_directory(directory: &Path, sender: &FindingSender) -> Result<()> {
+fn read_data_directory(directory: &Path, extracted: &mut AliasSet, sender: &FindingSender) -> Result<()> {
     let mut extraction = Extraction::open(directory)?;
     while let Some(ExtractedRecord { envelope, payload }) = extraction.read_record()? {
+        extracted.insert(envelope.alias());
         let finding = match payload {
             Some(payload) => Finding::Observation { envelope: envelope.into(), payload },
             None => {
@@ -153,11 +213,14 @@ fn read_archive(location: cairn_archive::Location, sender: &FindingSender) -> Re
     let bucket = cairn_archive::Bucket::open(location)?;
     let packs = cairn_archive::list_packs(&bucket)?;
     ensure!(!packs.is_empty(), "it holds no packs");
+    if let Some(manifest) = cairn_archive::read_newest_manifest(&bucket)? {
+        send_finding(sender, Finding::Manifest(cairn_node::fleet::pages::split_record_file(manifest.bytes)?))?;
+    }
     for pack in packs.iter().rev() {
         match cairn_archive::read_pack(&bucket, &pack.hash) {
             Ok(bytes) => send_pack(&pack.get_name(), &bytes, blake3::hash(&bytes) == pack.hash, sender)?,
-            // A bad sector under one pack must not cost the others.
-            Err(error) if bucket.read_size(&pack.get_name()).is_ok() => {
+            // One denied or unreadable pack must not cost the others.
+            Err(error) if bucket.visit_objects("packs/00", |_| false).is_ok() => {
                 send_finding(sender, Finding::Damage(format!("{} is unreadable: {error}", pack.get_name())))?;
             }
             Err(error) => return Err(error.into()),
@@ -166,12 +229,32 @@ fn read_archive(location: cairn_archive::Location, sender: &FindingSender) -> Re
     Ok(())
 }
 
-async fn import_findings(client: &Client, mut receiver: mpsc::Receiver<Finding>, summary: &mut Summary) -> Result<()> {
+/// Runs `read_findings` on a thread, and returns its result once all its findings are handled.
+async fn import_findings<T: Send + 'static>(
+    client: &Client,
+    summary: &mut Summary,
+    read_findings: impl FnOnce(&FindingSender) -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let (sender, mut receiver) = mpsc::channel(1);
+    let reader = std::thread::spawn(move || read_findings(&sender));
     let style = ProgressStyle::with_template("{spinner} {human_pos} observations in {elapsed}")?;
     let bar = ProgressBar::new_spinner().with_style(style).with_finish(ProgressFinish::AndClear);
     let import_finding = async |finding| match finding {
         Finding::Observation { envelope, payload } => import_observation(client, *envelope, payload).await,
         Finding::Damage(problem) => Ok(Outcome::Skipped(problem)),
+        Finding::Manifest(records) => match client.publish_records(records).await {
+            // Status 409: the station's manifest is newer.
+            Err(error) if error.get_status() != Some(409) => Ok(Outcome::Skipped(format!("the manifest: {error}"))),
+            _ => Ok(Outcome::ManifestOffered),
+        },
+        Finding::Absent(ListedPayload { id: Some(id), .. }) if is_held(client, &id.to_string()).await? => {
+            Ok(Outcome::AlreadyHeld)
+        }
+        Finding::Absent(ListedPayload { is_packed: true, .. }) => Ok(Outcome::OnlyInArchive),
+        Finding::Absent(ListedPayload { id, id_prefix, .. }) => {
+            let id = id.map_or_else(|| format!("{id_prefix:016x}"), |id| id.to_string());
+            Ok(Outcome::Skipped(format!("id {id} is in the source's index, but not in its segments")))
+        }
     };
     let findings = stream::poll_fn(|context| receiver.poll_recv(context));
     let mut outcomes = std::pin::pin!(findings.map(&import_finding).buffer_unordered(CONCURRENT_REQUEST_COUNT));
@@ -180,21 +263,28 @@ async fn import_findings(client: &Client, mut receiver: mpsc::Receiver<Finding>,
         match outcome? {
             Outcome::Imported => summary.imported_count += 1,
             Outcome::AlreadyHeld => summary.held_count += 1,
+            Outcome::OnlyInArchive => summary.only_in_archive_count += 1,
+            Outcome::ManifestOffered => {}
             Outcome::Skipped(problem) => {
                 summary.problem_count += 1;
                 bar.suspend(|| eprintln!("skipped: {problem}"));
             }
         }
     }
-    Ok(())
+    reader.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+async fn is_held(client: &Client, id: &str) -> Result<bool> {
+    match client.get_observation(id).await {
+        Err(error) if error.get_status() == Some(404) => Ok(false),
+        result => Ok(result.map(|_| true)?),
+    }
 }
 
 async fn import_observation(client: &Client, envelope: Envelope, payload: Bytes) -> Result<Outcome> {
     let id = envelope.id().to_string();
-    match client.get_observation(&id).await {
-        Ok(_) => return Ok(Outcome::AlreadyHeld),
-        Err(error) if error.get_status() == Some(404) => {}
-        Err(error) => return Err(error.into()),
+    if is_held(client, &id).await? {
+        return Ok(Outcome::AlreadyHeld);
     }
     let (range, hashes) = (0..payload.len() as u32, ChunkHashes::for_payload(&payload));
     let frame = Frame { envelope, range, class: TransferClass::Replication, hashes };

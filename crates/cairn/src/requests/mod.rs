@@ -1,5 +1,6 @@
 //! The subcommands that send requests to a running node.
 
+pub mod archive;
 mod arguments;
 pub mod explain;
 pub mod export;

@@ -66,8 +66,15 @@ fn format_status(status: &Status) -> String {
             [archive.packed_bytes, archive.local_bytes, archive.local_capacity_bytes].map(format_bytes);
         ("archive", format!("{packed} only in {}; {local} local, of {capacity}", archive.location))
     });
+    let checks = status.archive.as_ref().map(|archive| {
+        (
+            "pack checks",
+            format!("oldest {}, {} pending", format_age(archive.oldest_check_age_s), archive.pending_check_count),
+        )
+    });
     let warnings = status.warnings.iter().map(|warning| ("WARNING", warning.clone()));
-    let mut sections = vec![format_fields(fields.into_iter().chain(catch_up).chain(archive).chain(warnings))];
+    let mut sections =
+        vec![format_fields(fields.into_iter().chain(catch_up).chain(archive).chain(checks).chain(warnings))];
     sections.extend(format_passes("RECENT PASS", &status.recent_passes));
     sections.extend(format_passes("COMING PASS", &status.coming_passes));
     sections.join("\n\n")

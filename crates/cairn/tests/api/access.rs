@@ -1,7 +1,10 @@
 //! Tokens, scopes and TLS.
 
+use std::time::{Duration, SystemTime};
+
 use cairn_client::{Client, ClientOptions, Error};
 use cairn_model::fleet::Role;
+use cairn_node::api::{ApiCertificate, describe_expiry};
 use cairn_node::config::{Scope, TlsFiles};
 use serde_json::Value;
 
@@ -16,7 +19,7 @@ async fn every_documented_operation_requires_its_scope() {
     for (path, operations) in paths {
         for method in operations.as_object().unwrap().keys().map(|method| method.to_uppercase()) {
             let required = match (method.as_str(), path.as_str()) {
-                (_, "/v1/admin/records" | "/v1/admin/observations") => Scope::Admin,
+                (_, path) if path.starts_with("/v1/admin/") => Scope::Admin,
                 ("GET", _) | (_, "/v1/query" | "/v1/watch" | "/stac/search") => Scope::Read,
                 _ => Scope::Write,
             };
@@ -49,4 +52,18 @@ async fn tls_listener_needs_a_client_that_trusts_it() {
     assert!(matches!(get_status("http", own.cert.pem()).await, Err(Error::Transport(_))));
     assert!(matches!(get_status("https", other.cert.pem()).await, Err(Error::Transport(_))));
     assert_eq!(get_status("https", own.cert.pem()).await.unwrap().node, "local");
+}
+
+#[test]
+fn a_certificate_warns_three_weeks_before_it_expires() {
+    let (directory, key) = (tempfile::tempdir().unwrap(), rcgen::KeyPair::generate().unwrap());
+    let files = TlsFiles { certificate: directory.path().join("api.crt"), key: directory.path().join("api.key") };
+    std::fs::write(&files.key, key.serialize_pem()).unwrap();
+    for (day_count, expects_warning) in [(20, true), (22, false)] {
+        let mut parameters = rcgen::CertificateParams::new(["127.0.0.1".into()]).unwrap();
+        parameters.not_after = (SystemTime::now() + Duration::from_secs(day_count * 86_400)).into();
+        std::fs::write(&files.certificate, parameters.self_signed(&key).unwrap().pem()).unwrap();
+        let expires_at = ApiCertificate::load(&files).unwrap().expires_at.unwrap();
+        assert_eq!(describe_expiry(expires_at).is_some(), expects_warning);
+    }
 }

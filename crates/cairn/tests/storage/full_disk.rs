@@ -15,7 +15,10 @@ struct SmallDisk {
 
 impl SmallDisk {
     fn mount(directory: &Path) -> Option<Self> {
-        let bundle = copy_released_bundle("robot", directory);
+        Self::mount_bundle(copy_released_bundle("robot", directory))
+    }
+
+    fn mount_bundle(bundle: PathBuf) -> Option<Self> {
         edit_config(&bundle, |config| config["storage_bytes"] = 1_000_000_000.into());
         let script = "mkfs.ext4 -q -m 0 -b 1024 -d data disk.img 24M >&2 && mount -o loop disk.img data \
 && fallocate -l 250000 data/ballast && echo && exec cat";
@@ -29,10 +32,14 @@ impl SmallDisk {
         is_mounted.then_some(disk)
     }
 
-    fn start_node(&self) -> NodeProcess {
+    fn build_command(&self) -> Command {
         let mut command = Command::new("nsenter");
         command.args(["--mount", "--target", &self.holder.id().to_string(), BINARY]);
-        NodeProcess::start_with(&self.bundle, command)
+        command
+    }
+
+    fn start_node(&self) -> NodeProcess {
+        NodeProcess::start_with(&self.bundle, self.build_command())
     }
 
     fn get_filler_path(&self) -> String {
@@ -87,4 +94,55 @@ async fn puts_evict_all_cache_before_the_file_system_refuses_them() {
     }
     let status = client.get_status().await.unwrap();
     assert!(put_bytes > 16 << 20 && status.full && status.storage.cache_bytes < 25_000, "{put_bytes}: {status:?}");
+}
+
+#[tokio::test]
+async fn an_upgrade_changes_nothing_until_it_can_finish() {
+    let directory = tempfile::tempdir().unwrap();
+    let Some(disk) = SmallDisk::mount(directory.path()) else { return };
+    let get_path = |name| Path::new(&disk.get_filler_path()).with_file_name(name);
+    let read_formats = || {
+        let index = fs::read(get_path("index.sqlite")).unwrap();
+        // The header has the length of the page trailers, and the schema's version.
+        (fs::read(get_path("store.json")).unwrap(), index[20], index[60..64].to_vec())
+    };
+    let released_formats = read_formats();
+    for free_bytes in (0..1 << 20).step_by(16 << 10) {
+        File::create(get_path("ballast")).unwrap();
+        disk.fill_disk();
+        let filler = File::options().write(true).open(disk.get_filler_path()).unwrap();
+        filler.set_len(filler.metadata().unwrap().len() - free_bytes).and_then(|()| filler.sync_all()).unwrap();
+        let mut command = disk.build_command();
+        let output =
+            command.args(["node", "--exit-on-stdin-close"]).arg(&disk.bundle).stdin(Stdio::null()).output().unwrap();
+        if output.status.success() {
+            assert!(free_bytes > 0);
+            let status = disk.start_node().build_client().get_status().await.unwrap();
+            return assert!(status.backlog.count == 2 && status.lost.is_empty(), "{status:?}");
+        }
+        assert_eq!(read_formats(), released_formats, "with {free_bytes} free bytes: {output:?}");
+    }
+    panic!("the upgrade never finished");
+}
+
+#[tokio::test]
+async fn an_upgrade_evicts_cache_to_make_room() {
+    let directory = tempfile::tempdir().unwrap();
+    let bundle = copy_released_bundle("other", directory.path());
+    // Its two large payloads become cache.
+    let index = rusqlite::Connection::open(bundle.join("data/index.sqlite")).unwrap();
+    index.execute("UPDATE alias_words SET custody = 0", []).unwrap();
+    drop(index);
+    let Some(disk) = SmallDisk::mount_bundle(bundle) else { return };
+    let ballast =
+        File::options().write(true).open(Path::new(&disk.get_filler_path()).with_file_name("ballast")).unwrap();
+    ballast.set_len(48 << 10).and_then(|()| ballast.sync_all()).unwrap();
+    disk.fill_disk();
+    let node = disk.start_node();
+    let client = node.build_client();
+    let query = serde_json::from_str(r#"{"area": "valley", "select": "all"}"#).unwrap();
+    for feature in client.query_area(&query).await.unwrap().features {
+        client.get_payload(&feature.properties.header).await.unwrap();
+    }
+    assert!((1..8).contains(&client.get_status().await.unwrap().observation_count));
 }

@@ -3,6 +3,8 @@
 mod clients;
 mod downloads;
 mod full_disk;
+mod import;
 mod released;
 mod repair;
 mod support;
+mod upgrade;

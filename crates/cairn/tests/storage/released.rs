@@ -1,4 +1,4 @@
-//! The bundles and data directories that release 75d6e7e wrote open whole.
+//! The bundles and data directories that each release wrote open whole.
 
 use std::fs;
 
@@ -19,11 +19,17 @@ struct ExpectedState {
 }
 
 async fn check_released_node(name: &str, expected_partial_count: usize) {
-    let expected = fs::read(get_release_directory("75d6e7e").join("expected.json")).unwrap();
+    for release in RELEASES {
+        check_node(release, name, expected_partial_count).await;
+    }
+}
+
+async fn check_node(release: &str, name: &str, expected_partial_count: usize) {
+    let expected = fs::read(get_release_directory(release).join("expected.json")).unwrap();
     let expected = serde_json::from_slice::<Value>(&expected).unwrap()[name].take();
     let expected: ExpectedState = serde_json::from_value(expected).unwrap();
     let directory = tempfile::tempdir().unwrap();
-    let bundle = copy_released_bundle(name, directory.path());
+    let bundle = copy_bundle(release, name, directory.path());
     // The first start migrates the directory, and the second opens the result after a kill.
     for _ in 0..2 {
         let node = NodeProcess::start(&bundle);
@@ -45,7 +51,9 @@ async fn check_released_node(name: &str, expected_partial_count: usize) {
             assert_eq!(is_saved(&actual), is_saved(observation), "{}", actual.header.id);
             client.get_payload(&actual.header).await.unwrap();
             let is_listed = listed.iter().any(|feature| feature.id == actual.header.id);
-            assert!(is_listed || actual.header.kind == "unknown_kind", "{}", actual.header.id);
+            let is_superseded =
+                listed.iter().any(|feature| feature.properties.header.supersedes.contains(&actual.header.id));
+            assert!(is_listed || is_superseded || actual.header.kind == "unknown_kind", "{}", actual.header.id);
         }
     }
     let log = fs::read_to_string(bundle.join("node.log")).unwrap();

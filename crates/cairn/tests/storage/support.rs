@@ -83,9 +83,16 @@ pub fn get_release_directory(release: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/released").join(release)
 }
 
-/// Copies the bundle of `node` from release 75d6e7e into `directory`, and gives its link a free port.
+pub const RELEASES: [&str; 2] = ["75d6e7e", "051559b"];
+
+/// As [`copy_bundle`], for the first release.
 pub fn copy_released_bundle(node: &str, directory: &Path) -> PathBuf {
-    let source = get_release_directory("75d6e7e").join("fleet/bundles").join(node);
+    copy_bundle(RELEASES[0], node, directory)
+}
+
+/// Copies the bundle of `node` into `directory`, and gives its link a free port.
+pub fn copy_bundle(release: &str, node: &str, directory: &Path) -> PathBuf {
+    let source = get_release_directory(release).join("fleet/bundles").join(node);
     assert!(Command::new("cp").arg("-r").args([&source, directory]).status().unwrap().success());
     let bundle = directory.join(node);
     edit_config(&bundle, |config| config["link"]["listen"] = "127.0.0.1:0".into());
@@ -110,4 +117,10 @@ pub fn start_robot(directory: &Path, storage_bytes: i64, command: Command) -> No
 pub async fn put_payload(client: &Client, payload: Vec<u8>) -> Result<String, cairn_client::Error> {
     let parameters = PutParameters::new("terrain_scan", 68.05, -150.0, Timestamp::now());
     Ok(client.put_observation(&parameters, "application/octet-stream", payload).await?.id)
+}
+
+/// Returns whether `cairn SUBCOMMAND BUNDLE OPTIONS` succeeded, and all its output.
+pub fn run_on_bundle(subcommand: &str, bundle: &Path, options: &[&str]) -> (bool, String) {
+    let output = Command::new(BINARY).arg(subcommand).arg(bundle).args(options).output().unwrap();
+    (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
 }

@@ -1,0 +1,61 @@
+//! Copies of the signed manifest, as `manifests/NUMBER.HASH.COPY.records`.
+//!
+//! A station that is rebuilt from its archive alone needs them to apply retractions and revocations. `COPY` is 0 unless
+//! an earlier copy is damaged.
+
+use anyhow::{Result, bail};
+use blake3::Hash;
+use bytes::Bytes;
+
+use crate::bucket::{Bucket, BucketError};
+use crate::objects::create_and_verify;
+
+const MANIFEST_DIRECTORY: &str = "manifests";
+const MAX_COPY_COUNT: usize = 8;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ManifestFile {
+    pub number: u64,
+    /// In the format of a bundle's `manifest.records`. The reader checks the signatures.
+    pub bytes: Bytes,
+}
+
+/// Makes sure that the archive has an intact copy of `manifest`.
+pub fn upload_manifest(bucket: &Bucket, manifest: &ManifestFile) -> Result<()> {
+    let hash = blake3::hash(&manifest.bytes);
+    for copy_index in 0..MAX_COPY_COUNT {
+        let name = format!("{MANIFEST_DIRECTORY}/{}.{hash}.{copy_index}.records", manifest.number);
+        let is_intact = match bucket.hash_object(&name) {
+            Err(BucketError::NotFound(_)) => create_and_verify(bucket, &name, manifest.bytes.clone(), &hash)?,
+            Err(error) if bucket.read_size(&name).is_err() => return Err(error.into()),
+            result => result == Ok(hash),
+        };
+        if is_intact {
+            return Ok(());
+        }
+    }
+    bail!("{MANIFEST_DIRECTORY}/ has {MAX_COPY_COUNT} unreadable copies of manifest {}; delete them", manifest.number)
+}
+
+/// Returns the intact manifest with the highest number.
+pub fn read_newest_manifest(bucket: &Bucket) -> Result<Option<ManifestFile>, BucketError> {
+    let mut candidates = Vec::new();
+    bucket.visit_objects(MANIFEST_DIRECTORY, |object| {
+        let parts: Vec<_> = object.location.filename().unwrap_or_default().split('.').collect();
+        if let [number, hash, _, "records"] = parts[..]
+            && let (Ok(number), Ok(hash)) = (number.parse::<u64>(), Hash::from_hex(hash))
+        {
+            candidates.push((number, hash, object));
+        }
+        true
+    })?;
+    // The pages of one manifest can arrive apart, so several files can have its number.
+    candidates.sort_by_key(|(number, _, object)| std::cmp::Reverse((*number, object.last_modified)));
+    Ok(candidates.iter().take(MAX_COPY_COUNT).find_map(|(number, hash, object)| {
+        let bytes = bucket.read_object(object.location.as_ref()).ok().filter(|bytes| blake3::hash(bytes) == *hash);
+        if bytes.is_none() {
+            tracing::warn!(name = %object.location, "an archived manifest is damaged or unreadable");
+        }
+        Some(ManifestFile { number: *number, bytes: bytes? })
+    }))
+}

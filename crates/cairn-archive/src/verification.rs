@@ -1,0 +1,176 @@
+//! Verifying one pack and its index, and telling a loss from an outage.
+//!
+//! | The pack, while the location is confirmed | Result |
+//! | --- | --- |
+//! | Is missing or altered | Loss of the affected payloads |
+//! | Fails to read for half a minute, while another pack can be read | Loss of the unreadable payloads |
+//! | Is refused: authorization, clock, quota or storage class | An outage of this pack, which is retried for ever |
+
+use std::ops::Range;
+use std::time::UNIX_EPOCH;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use cairn_model::Timestamp;
+use cairn_store::{IndexedPack, StoreConfig, StoreError, StoredPack, scan_pack, visit_indexed_packs};
+
+use crate::archive::Archive;
+use crate::bucket::{Bucket, BucketError};
+use crate::objects::{format_index_name, format_pack_name, read_pack};
+use crate::pack_index::upload_index;
+
+/// The delay doubles with each failed check.
+const FIRST_RETRY_DELAY_MS: i64 = 1000;
+pub const MAX_RETRY_DELAY_MS: i64 = 600_000;
+/// The retries of this many failed checks take 31 s. If the next check fails too, the pack counts as damaged.
+const MAX_FAILURE_COUNT: u32 = 5;
+const MAX_SAMPLED_PACK_COUNT: u32 = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PackCondition {
+    Intact,
+    /// The store has quarantined the affected payloads, and planned a new pack for those that are still local.
+    Damaged,
+    /// A retry is scheduled.
+    Unreadable,
+}
+
+pub fn read_clock_ms() -> Timestamp {
+    UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as Timestamp)
+}
+
+/// A missing object does not have the hash.
+fn has_hash(bucket: &Bucket, name: &str, hash: &blake3::Hash) -> Result<bool, BucketError> {
+    match bucket.hash_object(name) {
+        Err(BucketError::NotFound(_)) => Ok(false),
+        result => Ok(result? == *hash),
+    }
+}
+
+fn is_index_intact(bucket: &Bucket, pack: &StoredPack) -> Result<bool, BucketError> {
+    has_hash(bucket, &format_index_name(&pack.hash, &pack.index_hash), &pack.index_hash)
+}
+
+impl Archive {
+    /// Reads the pack and its index, writes a damaged index again, and records the result. It fails only if the
+    /// location or the local disk does.
+    pub(crate) fn check_pack(&self, pack: &IndexedPack) -> Result<PackCondition> {
+        let result = self.verify_objects(pack).or_else(|error| {
+            let is_persistent =
+                matches!(error.downcast_ref(), Some(BucketError::Failed(_))) && pack.failure_count >= MAX_FAILURE_COUNT;
+            if !is_persistent || self.reader.confirm_location().is_err() || !self.can_read_other_pack(pack.number)? {
+                return Err(error);
+            }
+            self.remove_damaged_payloads(pack, |range| self.salvage_range(&pack.stored, range))
+        });
+        match result {
+            Ok(condition) => Ok(self.store.record_verification(pack.number, read_clock_ms()).map(|()| condition)?),
+            Err(error) => {
+                self.reader.confirm_location()?;
+                let error = format!("{}: {error:#}", format_pack_name(&pack.stored.hash));
+                let delay_ms = (FIRST_RETRY_DELAY_MS << pack.failure_count.min(16)).min(MAX_RETRY_DELAY_MS);
+                self.store.record_failed_check(pack.number, error, read_clock_ms() + delay_ms)?;
+                Ok(PackCondition::Unreadable)
+            }
+        }
+    }
+
+    fn verify_objects(&self, pack: &IndexedPack) -> Result<PackCondition> {
+        let (bucket, stored) = (&self.reader.bucket, &pack.stored);
+        let name = format_pack_name(&stored.hash);
+        // Only an error of the pack itself may count as damage, so those of its index lose their type.
+        let describe_index_error = |error: &dyn std::fmt::Display| anyhow::anyhow!("its index: {error}");
+        if has_hash(bucket, &name, &stored.hash)? {
+            match is_index_intact(bucket, stored) {
+                Ok(true) => return Ok(PackCondition::Intact),
+                Ok(false) => {}
+                Err(BucketError::Failed(_) | BucketError::Refused(_)) if pack.failure_count > 0 => {}
+                Err(error) => return Err(describe_index_error(&error)),
+            }
+        }
+        // The location may be mounted or unmounted between any two requests.
+        self.reader.confirm_location()?;
+        let bytes = read_pack(bucket, &stored.hash)?;
+        self.reader.confirm_location()?;
+        if blake3::hash(&bytes) != stored.hash {
+            let clamp = |offset: u64| bytes.len().min(offset as usize);
+            return self.remove_damaged_payloads(pack, |range| Ok(bytes.slice(clamp(range.start)..clamp(range.end))));
+        }
+        let index_hash = upload_index(bucket, &stored.hash, &scan_pack(&bytes).entries)
+            .map_err(|error| describe_index_error(&error))?;
+        self.store.set_pack_index(pack.number, index_hash.context("its new index read back with other bytes")?)?;
+        tracing::warn!(name, previous_hash = %stored.index_hash, "replaced the missing or damaged index of a pack");
+        Ok(PackCondition::Intact)
+    }
+
+    fn remove_damaged_payloads(
+        &self,
+        pack: &IndexedPack,
+        read_range: impl Fn(Range<u64>) -> Result<Bytes, String>,
+    ) -> Result<PackCondition> {
+        let removed_count = self.store.handle_damaged_pack(pack.number, read_range)?;
+        let name = format_pack_name(&pack.stored.hash);
+        tracing::error!(name, removed_count, "a pack is missing, altered or unreadable");
+        Ok(PackCondition::Damaged)
+    }
+
+    /// Returns no bytes if the range fails twice while the location works.
+    fn salvage_range(&self, pack: &StoredPack, range: Range<u64>) -> Result<Bytes, String> {
+        for _ in 0..2 {
+            match self.reader.bucket.read_range(&format_pack_name(&pack.hash), range.clone()) {
+                Err(BucketError::Failed(_)) => self.reader.confirm_location().map_err(|error| error.to_string())?,
+                result => return result.map_err(|error| error.to_string()),
+            }
+        }
+        Ok(Bytes::new())
+    }
+
+    /// Returns whether a whole pack other than `number` can be read, or there is no other. A cache or a network can
+    /// pass the small claim while every pack fails.
+    fn can_read_other_pack(&self, number: u32) -> Result<bool> {
+        let last_number = self.store.find_last_pack()?.map_or(1, |pack| pack.number);
+        let random_numbers = (2..MAX_SAMPLED_PACK_COUNT).map(|_| rand::random_range(0..last_number));
+        let mut has_other_pack = false;
+        for previous_number in [last_number - 1, 0].into_iter().chain(random_numbers) {
+            if let Some(other) = self.store.find_pack_after(previous_number)?.filter(|other| other.number != number) {
+                if self.reader.bucket.hash_object(&format_pack_name(&other.stored.hash)).is_ok() {
+                    return Ok(true);
+                }
+                has_other_pack = true;
+            }
+        }
+        Ok(!has_other_pack)
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct PackReport {
+    pub intact_count: u64,
+    /// One sentence per pack that is not intact.
+    pub problems: Vec<String>,
+}
+
+/// Reads every pack and index of a stopped station, and changes nothing.
+pub fn check_packs(bucket: &Bucket, config: &StoreConfig) -> Result<PackReport, StoreError> {
+    let mut report = PackReport::default();
+    if let Err(error) = bucket.visit_objects("packs/00", |_| false) {
+        report.problems.push(format!("archive {} cannot be read: {error}", bucket.get_location()));
+        return Ok(report);
+    }
+    visit_indexed_packs(config, |pack, count_damaged_payloads| {
+        let problem = match read_pack(bucket, &pack.hash) {
+            Err(error) => Some(format!("is unreadable: {error}")),
+            Ok(bytes) if blake3::hash(&bytes) == pack.hash => {
+                (is_index_intact(bucket, pack) != Ok(true)).then(|| "has no intact index".into())
+            }
+            // Damage that the station has already repaired from a peer stays in the pack.
+            Ok(bytes) => Some(count_damaged_payloads(bytes)?)
+                .filter(|damaged_count| *damaged_count > 0)
+                .map(|damaged_count| format!("is missing or altered, which affects {damaged_count} payload(s)")),
+        };
+        report.intact_count += u64::from(problem.is_none());
+        report.problems.extend(problem.map(|problem| format!("{} {problem}", format_pack_name(&pack.hash))));
+        Ok(())
+    })?;
+    Ok(report)
+}

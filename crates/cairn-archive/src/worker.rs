@@ -1,0 +1,254 @@
+//! The archive's two threads. One connects, uploads and frees local copies, and the other verifies packs.
+//!
+//! Each task keeps its own error, so that the failure of one neither stops nor hides another.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow};
+use cairn_store::Planning;
+use parking_lot::Mutex;
+
+use crate::archive::{Archive, ArchiveSettings};
+use crate::manifests::ManifestFile;
+use crate::scrub::ScrubSchedule;
+
+const STEP_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
+/// An idle station notices an outage within this time.
+const CONNECTION_INTERVAL: Duration = Duration::from_secs(10);
+/// Each attempt lists the whole archive.
+const MAX_ADOPTION_RETRY_DELAY: Duration = Duration::from_secs(3600);
+/// How often the archived copy of an unchanged manifest is verified.
+const MANIFEST_INTERVAL: Duration = Duration::from_secs(1800);
+
+pub struct NodeCallbacks {
+    /// Called after packs were indexed while the node runs.
+    pub request_restart: Box<dyn Fn() + Send>,
+    /// Returns the manifest in force, if it may have changed since the last call.
+    pub poll_manifest: Box<dyn FnMut() -> Option<ManifestFile> + Send>,
+}
+
+/// In the order in which their errors explain the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Task {
+    Connection,
+    Claim,
+    LossDeclaration,
+    Adoption,
+    Upload,
+    Release,
+    Manifest,
+    Scrub,
+}
+
+/// What a node's API shares with the threads. No call waits for the object store, and no text contains credentials.
+pub struct ArchiveControl {
+    settings: ArchiveSettings,
+    location: String,
+    errors: Mutex<BTreeMap<Task, String>>,
+    is_loss_declared: AtomicBool,
+}
+
+impl ArchiveControl {
+    pub fn get_settings(&self) -> &ArchiveSettings {
+        &self.settings
+    }
+
+    pub fn get_location(&self) -> &str {
+        &self.location
+    }
+
+    /// Returns the error of a task whose last attempt failed. The store has those of single packs.
+    pub fn get_error(&self) -> Option<String> {
+        self.errors.lock().values().next().cloned()
+    }
+
+    /// Schedules [`Archive::declare_loss`].
+    pub fn declare_loss(&self) {
+        self.is_loss_declared.store(true, Ordering::Relaxed);
+    }
+}
+
+/// When one task runs next: after `interval`, or after a failure with an exponential backoff.
+struct TaskTimer {
+    task: Task,
+    interval: Duration,
+    max_retry_delay: Duration,
+    retry_delay: Duration,
+    due_at: Instant,
+}
+
+impl TaskTimer {
+    fn new(task: Task, interval: Duration, max_retry_delay: Duration) -> Self {
+        Self { task, interval, max_retry_delay, retry_delay: Duration::ZERO, due_at: Instant::now() }
+    }
+
+    fn is_failing(&self) -> bool {
+        !self.retry_delay.is_zero()
+    }
+}
+
+struct Shared {
+    archive: Archive,
+    control: Arc<ArchiveControl>,
+}
+
+impl Shared {
+    fn is_stopping(&self) -> bool {
+        self.archive.reader.bucket.is_cancelled()
+    }
+
+    fn record_result<T>(&self, task: Task, result: Result<T>) -> Option<T> {
+        let (mut errors, location) = (self.control.errors.lock(), &self.control.location);
+        match &result {
+            Ok(_) if errors.remove(&task).is_some() => tracing::info!(location, ?task, "the archive works again"),
+            Err(error) if !self.is_stopping() && errors.insert(task, format!("{error:#}")).is_none() => {
+                tracing::warn!(location, ?task, error = format!("{error:#}"), "the archive has failed; retrying")
+            }
+            _ => {}
+        }
+        result.ok()
+    }
+
+    /// Returns `None` if the task is not due, or fails.
+    fn run_if_due<T>(&self, timer: &mut TaskTimer, run: impl FnOnce(&Archive) -> Result<T>) -> Option<T> {
+        if Instant::now() < timer.due_at {
+            return None;
+        }
+        let output = self.record_result(timer.task, run(&self.archive));
+        timer.retry_delay = match output {
+            Some(_) => Duration::ZERO,
+            None => (2 * timer.retry_delay).clamp(STEP_INTERVAL, timer.max_retry_delay),
+        };
+        timer.due_at = Instant::now() + if timer.is_failing() { timer.retry_delay } else { timer.interval };
+        output
+    }
+}
+
+/// The state of the thread that writes to the object store.
+struct Uploader {
+    callbacks: NodeCallbacks,
+    connection_timer: TaskTimer,
+    adoption_timer: TaskTimer,
+    manifest_timer: TaskTimer,
+    upload_timer: TaskTimer,
+    release_timer: TaskTimer,
+    manifest: Option<ManifestFile>,
+    /// When a remainder that fills no pack was first seen.
+    remainder_seen_at: Option<Instant>,
+}
+
+impl Uploader {
+    fn new(callbacks: NodeCallbacks) -> Self {
+        Self {
+            callbacks,
+            connection_timer: TaskTimer::new(Task::Connection, CONNECTION_INTERVAL, MAX_RETRY_DELAY),
+            adoption_timer: TaskTimer::new(Task::Adoption, Duration::ZERO, MAX_ADOPTION_RETRY_DELAY),
+            manifest_timer: TaskTimer::new(Task::Manifest, MANIFEST_INTERVAL, MAX_RETRY_DELAY),
+            upload_timer: TaskTimer::new(Task::Upload, Duration::ZERO, MAX_RETRY_DELAY),
+            release_timer: TaskTimer::new(Task::Release, Duration::ZERO, MAX_RETRY_DELAY),
+            manifest: None,
+            remainder_seen_at: None,
+        }
+    }
+
+    /// Returns whether more work can start at once.
+    fn run_step(&mut self, shared: &Shared) -> bool {
+        if shared.control.is_loss_declared.swap(false, Ordering::Relaxed) {
+            shared.record_result(Task::LossDeclaration, shared.archive.declare_loss());
+            self.connection_timer.due_at = Instant::now();
+        }
+        if let Some(claim_error) = shared.run_if_due(&mut self.connection_timer, Archive::connect_location) {
+            shared.record_result(Task::Claim, claim_error.map_or(Ok(()), |error| Err(anyhow!(error))));
+        }
+        if self.connection_timer.is_failing() {
+            self.adoption_timer.due_at = Instant::now();
+            return false;
+        }
+        shared.run_if_due(&mut self.adoption_timer, |archive| synchronize_index(archive, &self.callbacks));
+        if let Some(manifest) = (self.callbacks.poll_manifest)().filter(|new| self.manifest.as_ref() != Some(new)) {
+            self.manifest = Some(manifest);
+            self.manifest_timer.due_at = Instant::now();
+        }
+        if let Some(manifest) = &self.manifest {
+            shared.run_if_due(&mut self.manifest_timer, |archive| archive.upload_manifest(manifest));
+        }
+        let has_progress = shared.run_if_due(&mut self.upload_timer, |archive| {
+            let is_overdue = self.remainder_seen_at.is_some_and(|time| time.elapsed() >= archive.settings.pack_delay);
+            let planning = archive.plan_packs(is_overdue)?;
+            let has_remainder = planning == Planning::TooFewBytes;
+            self.remainder_seen_at = has_remainder.then(|| self.remainder_seen_at.unwrap_or_else(Instant::now));
+            Ok(archive.upload_packs()? || planning == Planning::Advanced)
+        });
+        shared.run_if_due(&mut self.release_timer, Archive::release_packs);
+        has_progress == Some(true)
+    }
+}
+
+/// Restarts the node if that indexes packs, also if it then fails.
+fn synchronize_index(archive: &Archive, callbacks: &NodeCallbacks) -> Result<()> {
+    let find_last_number = || archive.store.find_last_pack().map(|pack| pack.map(|pack| pack.number));
+    let previous_number = find_last_number()?;
+    let result = archive.synchronize_index();
+    if find_last_number()? > previous_number {
+        (callbacks.request_restart)();
+    }
+    result
+}
+
+/// Dropping it cancels all requests to the object store, and waits for the threads.
+pub struct ArchiveWorker {
+    shared: Arc<Shared>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl ArchiveWorker {
+    pub fn spawn(archive: Archive, callbacks: NodeCallbacks) -> Result<Self> {
+        let control = Arc::new(ArchiveControl {
+            settings: archive.settings.clone(),
+            location: archive.format_location(),
+            errors: Mutex::default(),
+            is_loss_declared: false.into(),
+        });
+        let mut worker = Self { shared: Arc::new(Shared { archive, control }), threads: Vec::new() };
+        let mut uploader = Uploader::new(callbacks);
+        worker.spawn_thread("cairn-archive", move |shared| uploader.run_step(shared))?;
+        let (mut timer, mut schedule) =
+            (TaskTimer::new(Task::Scrub, Duration::ZERO, MAX_RETRY_DELAY), ScrubSchedule::new());
+        worker.spawn_thread("cairn-scrub", move |shared| {
+            shared.run_if_due(&mut timer, |archive| archive.run_scrub_step(&mut schedule)) == Some(true)
+        })?;
+        Ok(worker)
+    }
+
+    /// `run_step` returns whether to call it again without a pause.
+    fn spawn_thread(&mut self, name: &str, mut run_step: impl FnMut(&Shared) -> bool + Send + 'static) -> Result<()> {
+        let shared = self.shared.clone();
+        let run_steps = move || {
+            while !shared.is_stopping() {
+                if !run_step(&shared) {
+                    thread::park_timeout(STEP_INTERVAL);
+                }
+            }
+        };
+        self.threads.push(thread::Builder::new().name(name.into()).spawn(run_steps)?);
+        Ok(())
+    }
+
+    pub fn get_control(&self) -> Arc<ArchiveControl> {
+        self.shared.control.clone()
+    }
+}
+
+impl Drop for ArchiveWorker {
+    fn drop(&mut self) {
+        self.shared.archive.reader.bucket.cancel_requests();
+        self.threads.iter().for_each(|thread| thread.thread().unpark());
+        // The panic hook has already reported a panic.
+        self.threads.drain(..).for_each(|thread| drop(thread.join()));
+    }
+}

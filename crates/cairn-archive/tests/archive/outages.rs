@@ -1,0 +1,134 @@
+//! Objects that cannot be read or written, and which of those failures are losses.
+
+use cairn_archive::{ArchiveSettings, ManifestFile};
+use object_store::path::Path;
+
+use crate::faulty_objects::Fault;
+use crate::fixture::*;
+use crate::support::*;
+
+const CLAIM: &str = "cairn-archive.json";
+const IO_ERROR: &str = "Input/output error (os error 5)";
+const REFUSALS: [&str; 6] = [
+    "status code: 403 Forbidden: AccessDenied",
+    "status code: 403 Forbidden: InvalidObjectState",
+    "status code: 403 Forbidden: RequestTimeTooSkewed",
+    "status code: 400 Bad Request: RequestTimeout",
+    "status code: 400 Bad Request: XMinioAdminBucketQuotaExceeded",
+    "status code: 503 Service Unavailable: SlowDown",
+];
+
+#[test]
+fn an_expiry_rule_that_deletes_the_claim_and_the_oldest_packs_is_a_loss() {
+    for write_error in [None, Some(REFUSALS[4])] {
+        let (disk, objects) = (Disk::new(STATION), create_objects());
+        let station = Station::open(&disk, &objects);
+        let names = station.pack_separately(0..4);
+        names[..3].iter().chain([&CLAIM.into()]).for_each(|name| delete_object(&objects.inner, name));
+        *objects.write_error.lock() = write_error;
+        assert_eq!(station.archive.connect_location().unwrap().is_some(), write_error.is_some());
+        station.archive.probe_packs_after(0).unwrap();
+        assert_eq!(list_corrupted(&disk), [0, 1, 2]);
+    }
+}
+
+#[test]
+fn a_pack_that_stays_unreadable_is_lost_and_a_refused_one_only_by_declaration() {
+    for error in [IO_ERROR].into_iter().chain(REFUSALS) {
+        let (disk, objects) = (Disk::new(STATION), create_objects());
+        let station = Station::open(&disk, &objects);
+        let names = station.pack_separately(0..3);
+        objects.read_errors.lock().insert(names[0].clone(), error);
+        delete_object(&objects.inner, &names[1]);
+        station.verify_packs().unwrap();
+        assert_eq!((list_corrupted(&disk), station.store.summarize_checks().unwrap().failing_count), (vec![1], 1));
+        (0..6).for_each(|_| station.verify_packs().unwrap());
+        if error != IO_ERROR {
+            assert!(list_corrupted(&disk).is_empty(), "{error}");
+            station.archive.declare_loss().unwrap();
+        }
+        assert_eq!(
+            (list_corrupted(&disk), station.store.summarize_checks().unwrap().error),
+            (vec![0], None),
+            "{error}"
+        );
+        station.check_samples([2]);
+    }
+}
+
+#[test]
+fn packs_that_are_all_unreadable_are_an_outage() {
+    let (disk, objects) = (Disk::new(STATION), create_objects());
+    let station = Station::open(&disk, &objects);
+    let names = station.pack_separately(0..3);
+    objects.read_errors.lock().extend(names.into_iter().map(|name| (name, IO_ERROR)));
+    (0..8).for_each(|_| station.verify_packs().unwrap());
+    objects.read_errors.lock().clear();
+    station.verify_packs().unwrap();
+    assert_eq!((list_corrupted(&disk), station.store.summarize_checks().unwrap().error), (vec![], None));
+}
+
+#[test]
+fn a_location_that_returns_after_its_loss_was_declared_is_indexed_again() {
+    let (disk, objects) = (Disk::new(STATION), create_objects());
+    let station = Station::open(&disk, &objects);
+    station.pack_separately(0..2);
+    objects.set_faults(|| Fault::RequestLost);
+    assert_eq!((station.archive.declare_loss().unwrap(), list_corrupted(&disk)), (2, vec![0, 1]));
+    objects.set_faults(|| Fault::None);
+    station.connect_archive().unwrap();
+    station.check_samples(0..2);
+}
+
+#[test]
+fn a_location_that_has_worked_prevents_no_start_even_on_a_new_disk() {
+    let (disk, objects, bundle) = (Disk::new(STATION), create_objects(), tempfile::tempdir().unwrap());
+    let settings = ArchiveSettings { binding_directories: vec![bundle.path().into()], ..create_settings("station") };
+    let start_station =
+        |disk: &Disk| Station::open_unconnected(disk, &objects, settings.clone()).archive.connect_at_start();
+    *objects.write_error.lock() = Some(REFUSALS[0]);
+    start_station(&disk).unwrap_err();
+    *objects.write_error.lock() = None;
+    start_station(&disk).unwrap();
+    for error in REFUSALS {
+        *objects.write_error.lock() = Some(error);
+        objects.read_errors.lock().insert(CLAIM.into(), error);
+        start_station(&disk).unwrap();
+        start_station(&Disk::new(STATION)).unwrap();
+    }
+}
+
+#[test]
+fn refused_objects_block_neither_the_adoption_nor_the_upload_of_others() {
+    let (old_disk, disk, objects) = (Disk::new(STATION), Disk::new(STATION), create_objects());
+    let station = Station::open(&old_disk, &objects);
+    station.pack_separately([0]);
+    let oldest_names = [list_names(&objects.inner, ".pack"), list_names(&objects.inner, ".parquet")].concat();
+    station.pack_separately(1..3);
+    objects.read_errors.lock().extend(oldest_names.into_iter().map(|name| (name, REFUSALS[1])));
+    let station = Station::open_unconnected(&disk, &objects, create_settings("station"));
+    station.connect_archive().unwrap_err();
+    objects.read_errors.lock().insert(CLAIM.into(), REFUSALS[1]);
+    assert!(station.archive.connect_location().unwrap().is_some());
+    station.pack_separately([3]);
+    station.check_samples(1..4);
+    assert_eq!(station.store.get_used_bytes(), 0);
+    objects.read_errors.lock().clear();
+    station.connect_archive().unwrap();
+    station.check_samples([0]);
+}
+
+#[test]
+fn a_start_gets_the_newest_intact_manifest() {
+    let (disk, objects) = (Disk::new(STATION), create_objects());
+    let archive = Station::open(&disk, &objects).archive;
+    let [old, new] = [9, 10].map(|number| ManifestFile { number, bytes: number.to_string().into() });
+    archive.upload_manifest(&new).unwrap();
+    let name: Path = list_names(&objects.inner, ".records").remove(0);
+    archive.upload_manifest(&old).unwrap();
+    assert_eq!(archive.connect_at_start().unwrap().as_ref(), Some(&new));
+    edit_object(&objects.inner, &name, |bytes| bytes[0] ^= 1);
+    assert_eq!(archive.connect_at_start().unwrap(), Some(old));
+    archive.upload_manifest(&new).unwrap();
+    assert_eq!(archive.connect_at_start().unwrap(), Some(new));
+}

@@ -1,0 +1,108 @@
+//! Connects a starting station to its object store.
+
+use std::path::PathBuf;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use arc_swap::ArcSwap;
+use cairn_archive::{
+    Archive, ArchiveControl, ArchiveSettings, ArchiveWorker, Bucket, Location, ManifestFile, NodeCallbacks, Owner,
+};
+use cairn_store::{Notice, Store, StoreConfig};
+
+use super::{ArchiveConfig, ArchiveContext, ArchiveHandle, OpenedStore};
+use crate::Snapshot;
+use crate::config::Config;
+use crate::fleet::pages::{FileVersion, encode_record_file};
+
+impl ArchiveHandle for ArchiveControl {
+    fn get_location(&self) -> &str {
+        self.get_location()
+    }
+
+    fn get_error(&self) -> Option<String> {
+        self.get_error()
+    }
+
+    fn get_local_share(&self) -> f64 {
+        self.get_settings().local_share
+    }
+
+    fn get_scrub_period(&self) -> Duration {
+        self.get_settings().scrub_period
+    }
+
+    fn declare_loss(&self) {
+        self.declare_loss();
+    }
+}
+
+impl Config {
+    fn get_bundle_directory(&self) -> Option<PathBuf> {
+        self.path.as_ref().map(|path| path.with_file_name(""))
+    }
+
+    /// Makes no request.
+    pub fn open_bucket(&self) -> Result<Bucket> {
+        let ArchiveConfig { location, endpoint, region, .. } = self.archive.as_ref().context("[archive] is not set")?;
+        let base_directory = self.get_bundle_directory().unwrap_or_default();
+        let location = Location::parse(location, &base_directory, endpoint.as_deref(), region.as_deref());
+        location.and_then(Bucket::open).context("[archive] is invalid")
+    }
+}
+
+pub fn open_with_archive(
+    config: &Config,
+    archive_config: &ArchiveConfig,
+    store_config: &StoreConfig,
+    context: ArchiveContext,
+) -> Result<OpenedStore> {
+    let settings = ArchiveSettings {
+        owner: Owner { node: config.name.clone(), fleet: context.fleet_hash.to_string() },
+        binding_directories: [config.data_directory.clone()].into_iter().chain(config.get_bundle_directory()).collect(),
+        local_share: archive_config.local_share,
+        pack_delay: Duration::from_secs(archive_config.pack_delay_s.into()),
+        scrub_period: Duration::from_secs(archive_config.scrub_period_s.into()),
+        scrub_bytes_per_day: archive_config.scrub_bytes_per_day,
+    };
+    let open_store = || {
+        let (store, restored) = Store::open(store_config)?;
+        let archive = Archive::new(store.clone(), config.open_bucket()?, settings.clone());
+        anyhow::Ok((store, restored, archive))
+    };
+    let (mut store, mut restored, mut archive) = open_store()?;
+    let initial_count = store.read_archive_state()?.packed_count;
+    // The archive's requests block on a runtime of their own, which the caller's thread may forbid.
+    let result = std::thread::scope(|scope| scope.spawn(|| archive.connect_at_start()).join());
+    let manifest = result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+    if store.read_archive_state()?.packed_count != initial_count {
+        drop((archive, store));
+        (store, restored, archive) = open_store()?;
+    }
+    let aliases = store.read_unverified_aliases()?;
+    (store_config.listener)(Notice::VerificationChanged { aliases, is_verified: false });
+    let poll_manifest = Box::new(build_manifest_poller(context.snapshot));
+    let worker =
+        ArchiveWorker::spawn(archive, NodeCallbacks { request_restart: context.request_restart, poll_manifest })?;
+    Ok(OpenedStore {
+        store,
+        restored,
+        archive: Some(worker.get_control()),
+        archive_worker: Some(Box::new(worker)),
+        archived_manifest: manifest.map(|manifest| manifest.bytes),
+    })
+}
+
+fn build_manifest_poller(snapshot: Arc<ArcSwap<Snapshot>>) -> impl FnMut() -> Option<ManifestFile> {
+    let mut polled_pages = Weak::new();
+    move || {
+        let pages = snapshot.load().operator_pages.clone();
+        if std::mem::replace(&mut polled_pages, Arc::downgrade(&pages)).ptr_eq(&polled_pages) {
+            return None;
+        }
+        let records = pages.get_superseded_pages().iter().chain(pages.get_manifest_pages().iter());
+        let bytes = encode_record_file(FileVersion::One, records).into();
+        Some(ManifestFile { number: pages.get_manifest_pages().get_number(), bytes })
+    }
+}

@@ -1,0 +1,127 @@
+//! Reading the index of any release from outside its node, which may be running. It takes no lock of the directory, and
+//! creates or changes no file, so it also works on a read-only mount and as another user.
+
+use std::path::Path;
+
+use bytes::Bytes;
+use cairn_model::alias::{Alias, StreamId};
+use cairn_model::envelope::Envelope;
+use cairn_model::fleet::NodeId;
+use cairn_model::observation::ObservationId;
+use rusqlite::{Connection, OpenFlags};
+
+use crate::config::StoreConfig;
+use crate::directory::{check_owner, measure_reserved_bytes};
+use crate::error::Result;
+use crate::identity::Identity;
+use crate::index::migrations::needs_upgrade;
+use crate::index::read::read_entries;
+use crate::index::row::visit_rows;
+use crate::index::{INDEX_FILE, LOG_FILE, SHARED_MEMORY_FILE};
+use crate::packs::{ArchiveState, read_archive_state};
+use crate::record::Records;
+use crate::upgrade::{estimate_required_bytes, list_evictable_records, measure_available_bytes, sum_payload_bytes};
+
+pub struct IndexView {
+    connection: Connection,
+    records: Records,
+}
+
+/// What migrating the index needs, and what the disk can give.
+#[derive(Clone, Copy, Debug)]
+pub struct MigrationSpace {
+    /// An upper bound.
+    pub required_bytes: u64,
+    pub available_bytes: u64,
+    pub cache_bytes: u64,
+}
+
+/// A whole payload that the index lists.
+pub struct ListedPayload {
+    pub alias: Alias,
+    pub id_prefix: u64,
+    /// `None` if only its record has the header.
+    pub id: Option<ObservationId>,
+    /// Its only copy is in the station's archive.
+    pub is_packed: bool,
+}
+
+impl IndexView {
+    /// Returns `None` if the directory has no index.
+    pub fn open(directory: &Path) -> Result<Option<Self>> {
+        let has_file = |name| directory.join(name).metadata().is_ok_and(|metadata| metadata.len() > 0);
+        if !has_file(INDEX_FILE) {
+            return Ok(None);
+        }
+        // By default, even a reader creates or updates the log's shared memory.
+        let is_shared = has_file(SHARED_MEMORY_FILE) && directory.join(LOG_FILE).exists();
+        let parameter = match (is_shared, has_file(LOG_FILE)) {
+            (true, _) => "readonly_shm=1",
+            (false, true) => "vfs=unix-none",
+            (false, false) => "immutable=1",
+        };
+        let path_bytes = std::path::absolute(directory.join(INDEX_FILE))?.into_os_string().into_encoded_bytes();
+        let escaped_path: String = path_bytes.iter().map(|byte| format!("%{byte:02x}")).collect();
+        let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
+        let connection = Connection::open_with_flags(format!("file:{escaped_path}?{parameter}"), flags)?;
+        if !is_shared {
+            connection.pragma_update(None, "locking_mode", "EXCLUSIVE")?;
+        }
+        Ok(Some(Self { connection, records: Records::open_for_lookup(directory) }))
+    }
+
+    /// As [`Self::open`], but it refuses a directory that a start of the node in `config` would refuse.
+    pub fn open_own(config: &StoreConfig) -> Result<Option<Self>> {
+        check_owner(config, &Identity::read(&config.directory)?)?;
+        Self::open(&config.directory)
+    }
+
+    /// Returns `None` if the index has this release's schema, and fails if it has a later one's.
+    pub fn estimate_migration(&self, config: &StoreConfig) -> Result<Option<MigrationSpace>> {
+        if !needs_upgrade(&self.connection, config)? {
+            return Ok(None);
+        }
+        let directory = &config.directory;
+        Ok(Some(MigrationSpace {
+            required_bytes: estimate_required_bytes(&self.connection)?,
+            available_bytes: measure_available_bytes(directory).saturating_add(measure_reserved_bytes(directory)),
+            cache_bytes: sum_payload_bytes(&list_evictable_records(&self.connection, config)?),
+        }))
+    }
+
+    pub fn read_archive_state(&self) -> Result<ArchiveState> {
+        let has_archive = self.connection.table_exists(None, "archive_state")?;
+        if has_archive { read_archive_state(&self.connection) } else { Ok(ArchiveState::default()) }
+    }
+
+    pub fn read_entries(&self) -> Result<Vec<(Bytes, Bytes)>> {
+        read_entries(&self.connection)
+    }
+
+    pub fn visit_payloads(&self, mut visit: impl FnMut(ListedPayload)) -> Result<()> {
+        visit_rows(&self.connection, "WHERE chunks IS NULL", [], |row| {
+            let id = row.inline_envelope.clone().and_then(|bytes| Some(Envelope::parse(bytes).ok()?.id()));
+            visit(ListedPayload {
+                alias: row.location.alias,
+                id_prefix: row.id_prefix,
+                id,
+                is_packed: row.is_packed(),
+            });
+        })
+    }
+
+    /// Passes the readable envelopes of `source` to `visit`: those of payloads, and then those of headers.
+    pub fn visit_envelopes(&self, source: NodeId, mut visit: impl FnMut(Envelope)) -> Result<()> {
+        let streams = [0, u64::MAX >> 16].map(|suffix| StreamId::new(source, suffix).0.cast_signed());
+        visit_rows(&self.connection, "WHERE stream BETWEEN ? AND ?", streams, |row| {
+            row.read_envelope(&self.records).into_iter().for_each(&mut visit);
+        })?;
+        if self.connection.table_exists(None, "headers")? {
+            let mut statement = self.connection.prepare("SELECT envelope FROM headers WHERE stream BETWEEN ? AND ?")?;
+            for bytes in statement.query_map(streams, |row| row.get::<_, Vec<u8>>(0))? {
+                Envelope::parse(bytes?.into()).into_iter().for_each(&mut visit);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,80 @@
+//! `cairn archive`: an operator's requests about the packs of a running station.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use cairn_client::{Archive, Client, Status};
+use cairn_node::config::Scope;
+use indicatif::ProgressBar;
+
+use crate::connection::Connection;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Read and verify every pack now, and exit with status 1 if any is damaged or unreadable
+    Verify,
+    /// Treat the packs that the station cannot read as lost, so that it fetches their payloads from its peers
+    DeclareLost {
+        /// Without it, the command only shows the outage
+        #[arg(long)]
+        force: bool,
+    },
+}
+
+pub fn run_command(Arguments { command, connection }: Arguments) -> Result<()> {
+    connection.run_requests(Scope::Admin, async |client| match command {
+        Command::Verify => verify_archive(client).await,
+        Command::DeclareLost { force } => declare_loss(client, force).await,
+    })
+}
+
+fn get_archive(status: &Status) -> Result<&Archive> {
+    status.archive.as_ref().with_context(|| format!("node {:?} has no [archive]", status.node))
+}
+
+async fn verify_archive(client: &Client) -> Result<()> {
+    let initial_count = client.get_status().await?.removals.quarantined;
+    client.verify_archive().await?;
+    let bar = ProgressBar::new_spinner();
+    loop {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        let status = client.get_status().await?;
+        let Archive { error, pending_check_count, .. } = get_archive(&status)?;
+        bar.set_message(format!("{pending_check_count} packs remain"));
+        if *pending_check_count == 0 {
+            bar.finish_and_clear();
+            let damaged_count = status.removals.quarantined.saturating_sub(initial_count);
+            ensure!(
+                damaged_count == 0,
+                "{damaged_count} payload(s) were damaged; the station fetches them from its peers"
+            );
+            println!("Every archived payload is intact.");
+            return Ok(());
+        }
+        if let Some(error) = error {
+            bail!("the archive is failing, and the station continues with {pending_check_count} pack(s): {error}");
+        }
+    }
+}
+
+async fn declare_loss(client: &Client, is_forced: bool) -> Result<()> {
+    let status = client.get_status().await?;
+    if let Archive { error: Some(error), packed_count, .. } = get_archive(&status)?
+        && !is_forced
+    {
+        bail!("the archive is failing: {error}\n--force voids the receipts of up to {packed_count} payload(s)");
+    }
+    client.declare_archive_lost().await?;
+    println!("The station is removing the unreadable packs from its index; `cairn status` shows its recovery.");
+    Ok(())
+}

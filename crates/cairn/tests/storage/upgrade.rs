@@ -1,0 +1,50 @@
+//! `cairn node --check`, and the migration of an archive's index.
+
+use std::fs;
+use std::process::Command;
+
+use cairn_node::fleet::Bundle;
+use cairn_store::{Store, StoreConfig};
+
+use crate::support::*;
+
+#[test]
+fn the_check_changes_no_file_and_lists_the_retraction_that_a_stamp_hid() {
+    for release in RELEASES {
+        for name in ["robot", "south"] {
+            let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+            let [bundle, original] =
+                directories.each_ref().map(|directory| copy_bundle(release, name, directory.path()));
+            let (is_success, output) = run_on_bundle("node", &bundle, &["--check"]);
+            assert!(is_success && output.contains("migrates the index"), "{output}");
+            if name == "south" {
+                assert_eq!(output.matches("becomes retracted").count(), usize::from(release == "051559b"), "{output}");
+            }
+            assert!(Command::new("diff").arg("-r").args([&bundle, &original]).status().unwrap().success());
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_unknown_tuning_key_is_a_warning_of_the_status_and_of_a_check_beside_the_node() {
+    let directory = tempfile::tempdir().unwrap();
+    let bundle = copy_released_bundle("robot", directory.path());
+    edit_config(&bundle, |config| config.extend("tuning.use_second_copies = true".parse::<toml::Table>().unwrap()));
+    let node = NodeProcess::start(&bundle);
+    assert!(node.build_client().get_status().await.unwrap().warnings.concat().contains("use_second_copies"));
+    let (is_success, output) = run_on_bundle("node", &bundle, &["--check"]);
+    assert!(is_success && output.contains("use_second_copies") && !output.contains("migrates"), "{output}");
+    drop(node);
+    fs::remove_dir_all(bundle.join("data")).unwrap();
+    assert!(!run_on_bundle("node", &bundle, &["--check"]).0);
+}
+
+#[test]
+fn the_packs_that_the_previous_release_adopted_unread_become_unverified() {
+    let directory = tempfile::tempdir().unwrap();
+    let Bundle { config, id, assembler, .. } =
+        Bundle::load(&copy_bundle("051559b", "south", directory.path())).unwrap();
+    let (store, _) =
+        Store::open(&StoreConfig::new(config.data_directory, id, assembler.get_fleet(), config.storage_bytes)).unwrap();
+    assert_eq!((store.read_unverified_aliases().unwrap().len(), store.measure_capacity().packed_count), (6, 8));
+}
