@@ -68,8 +68,7 @@ fn restore_headers(context: &Context, restored: &mut RestoredState) -> HeaderExc
     let quota = HeaderQuota::new(context.role, context.config.storage_bytes);
     let settings = HeaderSettings { node: context.id(), role: context.role, cycle_ms: context.cycle_ms(), quota };
     let archived = if context.role == Role::Station { &restored.held } else { &AliasSet::new() };
-    let mut headers =
-        HeaderExchange::new(settings, &context.fleet().model, std::mem::take(&mut restored.headers), archived);
+    let mut headers = HeaderExchange::new(settings, context.fleet(), std::mem::take(&mut restored.headers), archived);
     restored.items.iter().for_each(|item| headers.add_payload(item, PayloadSource::Other, context.now));
     if restored.retired_item_count > 0 {
         headers.record_unlisted_payloads(context.now);

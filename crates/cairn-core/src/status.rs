@@ -90,6 +90,9 @@ pub struct Health {
     /// The newest header format that the node reads. The first release, which reads only 1, leaves it out.
     #[prost(uint32, optional, tag = "20")]
     pub header_format: Option<u32>,
+    /// The index of the source that uses most of the node's full table of headers.
+    #[prost(uint32, optional, tag = "65")]
+    pub crowding_source: Option<u32>,
     /// This and `driver_report` are `None` from the first release.
     #[prost(uint64, optional, tag = "10")]
     pub cache_bytes: Option<u64>,

@@ -41,6 +41,8 @@ pub struct Tuning {
     pub use_headers: bool,
     /// A robot requests the headers within this distance of its position, besides those of its forecast.
     pub header_radius_m: f64,
+    /// It also requests the headers of this many of its likeliest areas.
+    pub header_area_count: usize,
     /// The largest share of a pass's uplink in which a robot relays other robots' headers.
     pub header_relay_share: f64,
 }
@@ -63,6 +65,7 @@ impl Default for Tuning {
             occupied_demand: 0.02,
             use_headers: true,
             header_radius_m: 40_000.0,
+            header_area_count: 48,
             header_relay_share: 0.008,
         }
     }

@@ -282,7 +282,11 @@ pub struct EncodedStream {
 
 impl EncodedStream {
     pub fn new(stream: StreamId, sequences: &RoaringBitmap) -> Self {
-        let runs = list_runs(sequences);
+        Self::from_runs(stream, &list_runs(sequences))
+    }
+
+    /// `runs` are ascending and not empty.
+    pub fn from_runs(stream: StreamId, runs: &[Range<u32>]) -> Self {
         let (mut words, mut word_count, mut previous_end) = (vec![0; 2 * runs.len()], 0, 0);
         for run in runs {
             let length = run.end - run.start;
@@ -296,6 +300,10 @@ impl EncodedStream {
     }
 
     pub fn to_bitmap(&self) -> Result<RoaringBitmap, AliasSetError> {
+        Ok(build_bitmap(&self.to_runs()?))
+    }
+
+    pub fn to_runs(&self) -> Result<Vec<Range<u32>>, AliasSetError> {
         let (mut runs, mut end, mut index) = (Vec::with_capacity(self.runs.len()), 0, 0);
         while let Some(word) = self.runs.get(index) {
             let (start, has_length) = (end + u64::from(word >> 1), word & 1 == 1);
@@ -307,6 +315,6 @@ impl EncodedStream {
             }
             runs.extend((start < end).then_some(start as u32..end as u32));
         }
-        Ok(build_bitmap(&runs))
+        Ok(runs)
     }
 }

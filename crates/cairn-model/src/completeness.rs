@@ -1,17 +1,20 @@
 //! How complete a robot's headers of an area are.
 //!
 //! After each complete exchange of headers, a robot stores a [`CompletenessMark`] with them. A query reads the marks
-//! in the same snapshot as the headers, and [`find_completeness`] turns them into `complete_since` and
+//! in the same snapshot as the headers, and [`AreaMarks`] turns them into `complete_since` and
 //! `complete_through`.
 
 use crate::Timestamp;
-use crate::fleet::NodeId;
+use crate::fleet::{Fleet, NodeId};
 use crate::grid::Tile;
-use crate::value::KindId;
-use crate::zone::Zone;
+use crate::value::{KindId, KindSet};
+use crate::zone::list_zones_of_tiles;
 
 /// The value of `since` when age excludes no header: 0001-01-01T00:00:00Z, before which no capture time is valid.
 pub const UNLIMITED_SINCE: Timestamp = -62_135_596_800_000;
+/// A statement that reaches back as far as a query is preferred to one that does not, if it is at most this many cycles
+/// older. Not every satellite carries the history of a robot's areas.
+const MAX_HISTORY_LAG_CYCLES: i64 = 1;
 
 /// The robot holds every header in `zones`, of the kinds in `kinds`, that `station` held at `through`.
 #[derive(Clone, PartialEq, prost::Message)]
@@ -28,6 +31,12 @@ pub struct CompletenessMark {
     /// Sorted. For headers that touch one of these tiles, [`KindSince::since`] does not apply.
     #[prost(fixed64, repeated, tag = "5")]
     pub history_tiles: Vec<u64>,
+    /// A [`KindSet`] of those `kinds` of which the robot may hold summaries in place of headers.
+    #[prost(uint64, tag = "6")]
+    pub summary_kinds: u64,
+    /// See [`crate::header_message::HeaderClaim::valid_from`]. Release 0.2.0 left it out.
+    #[prost(int64, optional, tag = "7")]
+    pub valid_from: Option<Timestamp>,
 }
 
 /// A statement about one kind covers only the headers that were captured after `since`.
@@ -53,26 +62,49 @@ pub struct Completeness {
     pub through: Timestamp,
 }
 
-/// Returns the most recent statement that `marks` support for `kind` in an area.
-///
-/// `tiles` are all the tiles that the area touches, and `zones` is [`crate::zone::list_zones_of_tiles`] of them.
-pub fn find_completeness(
-    marks: &[CompletenessMark],
-    tiles: &[Tile],
-    zones: &[Zone],
-    kind: KindId,
-) -> Option<Completeness> {
-    let evaluate_mark = |mark: &CompletenessMark| {
-        let since = mark.kinds.iter().find(|entry| entry.kind == u32::from(kind.0))?.since;
-        if !zones.iter().all(|zone| mark.zones.binary_search(&zone.0).is_ok()) {
-            return None;
-        }
-        let has_history = tiles.iter().all(|tile| mark.history_tiles.binary_search(&tile.0).is_ok());
-        let since = if has_history { UNLIMITED_SINCE } else { since };
-        Some(Completeness { station: NodeId(mark.station as u16), since, through: mark.through })
-    };
-    if tiles.is_empty() {
-        return None;
+impl Completeness {
+    /// Returns whether a query with `query_since` matches captures that are too old for this statement.
+    pub fn lacks_history(&self, query_since: Option<Timestamp>) -> bool {
+        self.since > UNLIMITED_SINCE && query_since.is_none_or(|query_since| query_since <= self.since)
     }
-    marks.iter().filter_map(evaluate_mark).max_by_key(|found| (found.through, std::cmp::Reverse(found.since)))
+}
+
+/// The marks that cover all of one area.
+pub struct AreaMarks<'a> {
+    fleet: &'a Fleet,
+    /// Each with whether it covers the area's whole history.
+    marks: Vec<(&'a CompletenessMark, bool)>,
+}
+
+impl<'a> AreaMarks<'a> {
+    /// `tiles` are all the tiles that the area touches.
+    pub fn new(marks: &'a CompletenessMarks, tiles: &[Tile], fleet: &'a Fleet) -> Self {
+        let zones = list_zones_of_tiles(tiles, fleet.model.resolution);
+        let covers_area = |mark: &&CompletenessMark| {
+            !tiles.is_empty() && zones.iter().all(|zone| mark.zones.binary_search(&zone.0).is_ok())
+        };
+        let has_history =
+            |mark: &CompletenessMark| tiles.iter().all(|tile| mark.history_tiles.binary_search(&tile.0).is_ok());
+        Self { fleet, marks: marks.marks.iter().filter(covers_area).map(|mark| (mark, has_history(mark))).collect() }
+    }
+
+    /// Returns the best statement for a query with `query_since`. For a kind that is not distinct, it is about summaries.
+    pub fn find_completeness(&self, kind: KindId, query_since: Option<Timestamp>) -> Option<Completeness> {
+        let evaluate_mark = |(mark, has_history): &(&CompletenessMark, bool)| {
+            let since = mark.kinds.iter().find(|entry| entry.kind == u32::from(kind.0))?.since;
+            let since = if *has_history { UNLIMITED_SINCE } else { since };
+            let lacks_headers =
+                self.fleet.model.is_distinct(Some(kind)) && KindSet(mark.summary_kinds).contains(Some(kind));
+            (!lacks_headers).then_some(Completeness {
+                station: NodeId(mark.station as u16),
+                since,
+                through: mark.through,
+            })
+        };
+        self.marks.iter().filter_map(evaluate_mark).max_by_key(|found| {
+            let bonus_ms =
+                if found.lacks_history(query_since) { 0 } else { MAX_HISTORY_LAG_CYCLES * self.fleet.cycle_ms };
+            (found.through.saturating_add(bonus_ms), std::cmp::Reverse(found.since))
+        })
+    }
 }

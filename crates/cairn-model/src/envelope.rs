@@ -18,6 +18,8 @@ const ENVELOPE_FORMAT: u8 = 0xE1;
 /// The format and the alias.
 const SIGNED_PREFIX_BYTES: usize = 13;
 const STAMP_OFFSET: usize = SIGNED_PREFIX_BYTES + SIGNATURE_BYTES;
+/// Stands for the signature of a header that arrived in a [`crate::header_codec::Group`].
+const NO_SIGNATURE: [u8; SIGNATURE_BYTES] = [0; SIGNATURE_BYTES];
 const STAMP_BYTES: usize = size_of::<Timestamp>();
 
 /// Returns the encoded length of an envelope without a stamp.
@@ -38,6 +40,14 @@ pub enum RetractionChange {
     NoLongerRetracted,
 }
 
+fn encode_prefix(alias: Alias) -> [u8; SIGNED_PREFIX_BYTES] {
+    let mut prefix = [ENVELOPE_FORMAT; SIGNED_PREFIX_BYTES];
+    let mut rest = &mut prefix[1..];
+    rest.put_u64(alias.stream.0);
+    rest.put_u32(alias.sequence);
+    prefix
+}
+
 /// A well-formed envelope. One from a peer is trusted only after [`Self::verify`].
 #[derive(Clone, Debug, PartialEq)]
 pub struct Envelope {
@@ -52,14 +62,18 @@ pub struct Envelope {
 impl Envelope {
     pub fn sign(header: &Header, alias: Alias, signer: &dyn Signer) -> Result<Self, FieldError> {
         let header_bytes = header.encode()?;
-        let mut bytes = Vec::with_capacity(get_envelope_bytes(header_bytes.len()));
-        bytes.put_u8(ENVELOPE_FORMAT);
-        bytes.put_u64(alias.stream.0);
-        bytes.put_u32(alias.sequence);
-        bytes.extend(signer.sign(&[&bytes[..], blake3::hash(&header_bytes).as_bytes()].concat()));
-        bytes.put_u8(0);
-        bytes.extend(header_bytes);
-        Self::parse(bytes.into())
+        let signature = signer.sign(&[&encode_prefix(alias)[..], blake3::hash(&header_bytes).as_bytes()].concat());
+        Self::assemble(alias, Some(&signature), &header_bytes)
+    }
+
+    /// Does not check the signature. An envelope without one never passes [`Self::verify`].
+    pub fn assemble(
+        alias: Alias,
+        signature: Option<&[u8; SIGNATURE_BYTES]>,
+        header_bytes: &[u8],
+    ) -> Result<Self, FieldError> {
+        let signature = signature.unwrap_or(&NO_SIGNATURE);
+        Self::parse([&encode_prefix(alias)[..], signature, &[0], header_bytes].concat().into())
     }
 
     /// Parses `bytes` without checking the signature.
@@ -84,6 +98,17 @@ impl Envelope {
     /// Checks that the header's source owns the alias and signed it, and that the radius suits the fleet's cells.
     /// A revoked source passes, because its history is kept.
     pub fn verify(&self, fleet: &Fleet, signer: &dyn Signer) -> Result<(), FieldError> {
+        self.check_fields(fleet)?;
+        let message = [&self.bytes[..SIGNED_PREFIX_BYTES], &self.id.0].concat();
+        if !signer.verify(self.alias.stream.source(), &message, &self.signature) {
+            let reason = format!("is not signed by source {:?}", self.header.metadata.source);
+            return Err(FieldError::new("id", self.id, reason));
+        }
+        Ok(())
+    }
+
+    /// As [`Self::verify`], without the signature.
+    pub fn check_fields(&self, fleet: &Fleet) -> Result<(), FieldError> {
         let (origin, metadata) = (self.alias.stream.source(), &self.header.metadata);
         if fleet.nodes.get(origin.index()).is_none_or(|member| member.name != metadata.source) {
             return Err(FieldError::new(
@@ -93,9 +118,6 @@ impl Envelope {
             ));
         }
         convert_radius(metadata.radius_m(), fleet.model.resolution)?;
-        if !signer.verify(origin, &[&self.bytes[..SIGNED_PREFIX_BYTES], &self.id.0].concat(), &self.signature) {
-            return Err(FieldError::new("id", self.id, format!("is not signed by source {:?}", metadata.source)));
-        }
         Ok(())
     }
 
@@ -140,6 +162,14 @@ impl Envelope {
 
     pub fn header(&self) -> &Header {
         &self.header
+    }
+
+    pub fn get_header_bytes(&self) -> &[u8] {
+        find_header_bytes(&self.bytes).expect("an envelope has a header")
+    }
+
+    pub fn get_signature(&self) -> Option<&[u8; SIGNATURE_BYTES]> {
+        Some(&self.signature).filter(|signature| **signature != NO_SIGNATURE)
     }
 
     pub fn as_bytes(&self) -> &Bytes {

@@ -171,7 +171,7 @@ pub struct Fleet {
     pub model: ValueModel,
     pub areas: Areas,
     pub retractions: Retractions,
-    /// The newest header format that puts may use. A node of the first release closes its link on any above 1.
+    /// The newest header format that every node reads: 2 adds footprints and corrections, and 3 signed groups.
     pub header_format: u8,
 }
 

@@ -9,8 +9,16 @@ use crate::message::Message;
 
 /// The sequence numbers in one [`AliasWord`].
 pub const WORD_BITS: u32 = u64::BITS;
-/// Precedes each envelope in [`HeaderBatch::envelopes`].
-pub const ENVELOPE_PREFIX_BYTES: usize = 2;
+
+/// The format of [`HeaderBatch::content`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
+#[repr(i32)]
+pub enum BatchEncoding {
+    /// Whole envelopes, each after its length as two big-endian bytes. Release 0.2.0 reads only this.
+    Envelopes = 0,
+    /// A [`crate::header_codec::CompactBatch`].
+    Compact = 1,
+}
 
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct HeaderMessage {
@@ -20,6 +28,9 @@ pub struct HeaderMessage {
     /// Bit `i` is set if kind `i` is distinct in the sender's manifest.
     #[prost(uint64, tag = "2")]
     pub distinct_kinds: u64,
+    /// The newest encoding that the sender reads.
+    #[prost(enumeration = "BatchEncoding", tag = "7")]
+    pub newest_encoding: i32,
     #[prost(oneof = "HeaderBody", tags = "3, 4, 5, 6")]
     pub body: Option<HeaderBody>,
 }
@@ -42,14 +53,30 @@ impl HeaderMessage {
         Message::Headers(self).into_bytes()
     }
 
-    /// Returns a batch with `envelopes` filled in, and any other message unchanged.
+    /// Returns the encoding in which a batch needs its content.
+    pub fn get_encoding(&self) -> BatchEncoding {
+        match &self.body {
+            Some(HeaderBody::Batch(batch)) => batch.encoding(),
+            _ => self.newest_encoding(),
+        }
+    }
+
+    /// Returns a batch with its content filled in, and any other message unchanged.
     #[must_use]
-    pub fn with_envelopes(mut self, envelopes: Bytes) -> Self {
+    pub fn with_content(mut self, content: EncodedHeaders) -> Self {
         if let Some(HeaderBody::Batch(batch)) = &mut self.body {
-            batch.envelopes = envelopes;
+            (batch.content, batch.is_partial) = (content.bytes, !content.is_whole);
         }
         self
     }
+}
+
+/// What a driver has read for one batch. The default is the result of a failed read.
+#[derive(Default)]
+pub struct EncodedHeaders {
+    pub bytes: Bytes,
+    /// Whether `bytes` has every header and summary that the state machine asked for.
+    pub is_whole: bool,
 }
 
 /// One part of a request. The fields after `is_last` count only in the last part.
@@ -63,9 +90,10 @@ pub struct HeaderRequest {
     #[prost(bool, tag = "3")]
     pub lists_needed: bool,
     /// A robot's zones of interest, `declared_zones` included. Other nodes list none, and take all zones.
+    /// Only a peer of release 0.2.0 gets them here, and not in `zone_list`.
     #[prost(fixed64, repeated, tag = "4")]
     pub zones: Vec<u64>,
-    /// The zones of a robot's intents and of the area that it is in. They go first, and `max_age_s` of a kind does not apply.
+    /// The zones of a robot's declared, occupied and likeliest areas. They go first, and `max_age_s` does not apply.
     #[prost(fixed64, repeated, tag = "5")]
     pub declared_zones: Vec<u64>,
     /// The age beyond which the requester would not keep a header outside `declared_zones`.
@@ -77,6 +105,56 @@ pub struct HeaderRequest {
     /// The most that a robot with a download budget accepts in answer to this request.
     #[prost(uint64, optional, tag = "8")]
     pub max_bytes: Option<u64>,
+    #[prost(message, optional, tag = "9")]
+    pub zone_list: Option<GridIndexList>,
+    #[prost(message, repeated, tag = "10")]
+    pub source_limits: Vec<SourceLimit>,
+    /// Identifies the retracted periods in the requester's manifest.
+    #[prost(fixed64, tag = "11")]
+    pub retraction_digest: u64,
+}
+
+/// The requester's table is full, and has no space for the blocks of `source` whose latest capture is at or before these
+/// times: outside the declared zones, and inside them.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct SourceLimit {
+    #[prost(uint32, tag = "1")]
+    pub source: u32,
+    #[prost(int64, optional, tag = "2")]
+    pub speculative_until: Option<Timestamp>,
+    #[prost(int64, optional, tag = "3")]
+    pub declared_until: Option<Timestamp>,
+}
+
+/// Ascending zones or tiles, at about one byte each where they are adjacent.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct GridIndexList {
+    /// This many of the lowest bits are set in every index, and are left out.
+    #[prost(uint32, tag = "1")]
+    shift: u32,
+    #[prost(uint64, repeated, tag = "2")]
+    deltas: Vec<u64>,
+}
+
+impl GridIndexList {
+    /// Returns `None` if there are no `indexes`.
+    pub fn new(indexes: impl Iterator<Item = u64>) -> Option<Self> {
+        let mut deltas: Vec<_> = indexes.collect();
+        deltas.sort_unstable();
+        let (shift, mut previous) = (deltas.iter().map(|index| index.trailing_ones()).min()?, 0);
+        for delta in &mut deltas {
+            let code = delta.unbounded_shr(shift);
+            *delta = code - std::mem::replace(&mut previous, code);
+        }
+        Some(Self { shift, deltas })
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = u64> {
+        self.deltas.iter().scan(0_u64, |code, delta| {
+            *code = code.saturating_add(*delta);
+            Some(!(!*code).unbounded_shl(self.shift))
+        })
+    }
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -84,23 +162,35 @@ pub struct HeaderBatch {
     /// Counts from 0 for each request.
     #[prost(uint32, tag = "1")]
     pub index: u32,
-    /// How many envelopes the sender meant to include. One that it could not read is left out.
+    /// How many headers the sender meant to include. One that it could not read is left out.
     #[prost(uint32, tag = "2")]
     pub header_count: u32,
-    /// Aliases whose kinds are not distinct. The receiver lists them in its requests, which keeps the runs there long.
+    /// Aliases that the receiver does not need, and lists in its requests to keep the runs there long. They are older
+    /// than `max_age_s` or, with [`BatchEncoding::Envelopes`], of kinds that are not distinct.
     #[prost(message, repeated, tag = "3")]
-    pub redundant: Vec<AliasWord>,
-    /// Encoded envelopes, each after its length as two big-endian bytes.
+    pub skipped: Vec<AliasWord>,
     #[prost(bytes = "bytes", tag = "4")]
-    pub envelopes: Bytes,
+    pub content: Bytes,
     #[prost(bool, tag = "5")]
     pub needs_acknowledgement: bool,
     /// The id of the sender's own latest request. That request no longer needs these headers, but a later one may.
     #[prost(uint32, tag = "6")]
     pub sender_request_id: u32,
+    #[prost(enumeration = "BatchEncoding", tag = "7")]
+    pub encoding: i32,
+    /// The sender could not read all that it meant to include.
+    #[prost(bool, tag = "8")]
+    pub is_partial: bool,
+    /// By kind: the latest capture time among `skipped`.
+    #[prost(message, repeated, tag = "9")]
+    pub skipped_until: Vec<KindSince>,
+    /// No batch follows until the next request, because of [`HeaderRequest::max_bytes`].
+    #[prost(bool, tag = "10")]
+    pub reaches_max_bytes: bool,
 }
 
 /// With the first `batch_count` batches, the requester has every requested header that `station` held at `through`.
+/// Tag 8 is reserved.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct HeaderClaim {
     #[prost(uint32, tag = "1")]
@@ -122,11 +212,14 @@ pub struct HeaderClaim {
     #[prost(message, repeated, tag = "7")]
     pub declared_kinds: Vec<KindSince>,
     /// The claim covers headers of any age that touch these tiles.
-    #[prost(fixed64, repeated, tag = "8")]
-    pub history_tiles: Vec<u64>,
+    #[prost(message, optional, tag = "10")]
+    pub history_tiles: Option<GridIndexList>,
     /// As `valid_from`, for `history_tiles`.
     #[prost(int64, tag = "9")]
     pub history_valid_from: Timestamp,
+    /// From a robot: the claim covers only these zones.
+    #[prost(message, optional, tag = "11")]
+    pub zones: Option<GridIndexList>,
 }
 
 /// A set of aliases among 64 consecutive ones: bit `i` of `bits` stands for sequence `64 * index + i`.
@@ -155,13 +248,13 @@ impl AliasWord {
     }
 }
 
-/// Appends an encoded envelope to the value of [`HeaderBatch::envelopes`].
+/// Appends an encoded envelope to a batch of [`BatchEncoding::Envelopes`].
 pub fn append_envelope(envelopes: &mut Vec<u8>, envelope: &[u8]) {
     envelopes.put_u16(envelope.len() as u16);
     envelopes.put_slice(envelope);
 }
 
-/// Returns the encoded envelopes in [`HeaderBatch::envelopes`], without a truncated last one.
+/// Returns the encoded envelopes in a batch of [`BatchEncoding::Envelopes`], without a truncated last one.
 pub fn split_envelopes(mut envelopes: Bytes) -> impl Iterator<Item = Bytes> {
     std::iter::from_fn(move || {
         let length = usize::from(envelopes.try_get_u16().ok()?);

@@ -1,59 +1,28 @@
 //! The contract between the state machine and a store's table of headers.
 //!
-//! The table holds signed headers independently of payloads: deleting one never deletes the other. Writes are atomic,
-//! and a crash may lose the latest ones, but never an earlier write while keeping a later one. Results are reported in
-//! the order in which the writes took effect.
+//! The table holds signed headers and summaries independently of payloads: deleting one never deletes the other. Writes
+//! are atomic, and a crash may lose the latest ones, but never an earlier write while keeping a later one. Results are
+//! reported in the order in which the writes took effect.
 
 use bytes::Bytes;
 
 use crate::Timestamp;
-use crate::alias::{Alias, AliasSet};
+use crate::alias::AliasSet;
 use crate::completeness::CompletenessMarks;
-use crate::envelope::Envelope;
-use crate::fleet::{Fleet, NodeId, Role};
+use crate::fleet::{NodeId, Role};
 use crate::grid::Tile;
-use crate::header_message::AliasWord;
+use crate::header_block::{BlockKey, HeaderBlock};
+use crate::header_message::{AliasWord, BatchEncoding};
 use crate::storage::get_capacity_bytes;
-use crate::value::KindId;
-use crate::zone::Zone;
 
-/// The most headers that one [`HeaderWrite::CopyTiles`] copies.
+/// The most headers, and the most summaries, that one [`HeaderWrite::CopyTiles`] copies.
 pub const MAX_TILE_COPY_COUNT: usize = 250_000;
-/// Bounds the memory of the state machine's index of headers, at about 6 bytes per header.
+/// Bounds the memory of the state machine's index of headers, at about 4 bytes per header.
 const MAX_CARRIER_HEADER_BYTES: u64 = 16 << 30;
 /// Headers leave at least this much of the spare capacity to the next payloads.
 const PAYLOAD_MARGIN_BYTES: u64 = 16 << 20;
-/// Holds about 260,000 headers.
+/// Holds about 220,000 headers, and as many summaries.
 const ROBOT_HEADER_BYTES: u64 = 160_000_000;
-
-/// What the state machine knows of one stored header.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct HeaderEntry {
-    pub alias: Alias,
-    pub zone: Zone,
-    /// `None` for a kind that the manifest lacks.
-    pub kind: Option<KindId>,
-    pub captured_at: Timestamp,
-    pub envelope_bytes: u16,
-}
-
-impl HeaderEntry {
-    pub fn from_envelope(envelope: &Envelope, fleet: &Fleet) -> Self {
-        let metadata = &envelope.header().metadata;
-        Self {
-            alias: envelope.alias(),
-            zone: Zone::for_header(metadata.position, metadata.radius_m(), fleet.model.resolution),
-            kind: fleet.model.find_kind(&metadata.kind),
-            captured_at: metadata.captured_at,
-            envelope_bytes: envelope.as_bytes().len() as u16,
-        }
-    }
-}
-
-/// Returns what `header_count` headers, with `envelope_bytes` in all, count against the [`HeaderQuota`].
-pub fn get_header_allocated_bytes(header_count: u64, envelope_bytes: u64) -> u64 {
-    2 * envelope_bytes + 256 * header_count
-}
 
 /// How much of a node's `storage_bytes` its headers may take.
 #[derive(Clone, Copy, Debug)]
@@ -87,32 +56,36 @@ impl HeaderQuota {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum HeaderWrite {
-    /// Verifies and inserts the envelopes of a [`crate::header_message::HeaderBatch`]. Invalid ones are omitted.
-    Receive { sender: NodeId, envelopes: Bytes },
-    /// Inserts the headers of the whole payloads among `aliases` whose kinds are distinct. Those with a
-    /// [`HeaderEntry::captured_at`] before `min_captured_at` are omitted.
+    /// Verifies and inserts the content of a [`crate::header_message::HeaderBatch`].
+    Receive { sender: NodeId, encoding: BatchEncoding, content: Bytes },
+    /// Inserts, for each whole payload among `aliases`, its header if its kind is distinct or it is a correction, and
+    /// else its summary. Those captured before `min_captured_at` are omitted. The node signs its own headers as groups,
+    /// if the fleet reads them.
     CopyPayloads { aliases: AliasSet, min_captured_at: Timestamp },
-    /// Inserts the headers of all whole payloads of distinct kinds that touch `tiles`. Beyond
-    /// [`MAX_TILE_COPY_COUNT`], the oldest are omitted.
+    /// The same for all whole payloads that touch `tiles`. Beyond [`MAX_TILE_COPY_COUNT`], the oldest of the sources
+    /// that have most are omitted.
     CopyTiles { tiles: Vec<Tile> },
-    /// Deletes headers, and replaces the marks and the opaque state.
-    Update { deletions: Vec<AliasWord>, marks: CompletenessMarks, state: Bytes },
+    /// Deletes whole blocks, and replaces the marks and the opaque state.
+    Update { deletions: Vec<BlockKey>, marks: CompletenessMarks, state: Bytes },
 }
 
 /// The result of a successful [`HeaderWrite`].
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct WrittenHeaders {
-    /// The headers that the write inserted, or found in the table.
-    pub entries: Vec<HeaderEntry>,
-    /// After `CopyPayloads`: the payloads whose kinds are not distinct.
-    pub redundant: Vec<Alias>,
-    pub omitted_count: usize,
+    /// All that the table now has of each block that the write touched.
+    pub blocks: Vec<(BlockKey, HeaderBlock)>,
+    /// The headers that the write inserted, or found in the table. Summaries are not listed.
+    pub headers: Vec<AliasWord>,
+    /// After `Receive`: whether some of the content was invalid.
+    pub has_rejections: bool,
+    /// After a copy: the kinds of the omitted payloads, as a [`crate::value::KindSet`].
+    pub omitted_kinds: u64,
 }
 
 /// What the table holds at a start.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct RestoredHeaders {
-    pub entries: Vec<HeaderEntry>,
+    pub blocks: Vec<(BlockKey, HeaderBlock)>,
     pub marks: CompletenessMarks,
     pub state: Bytes,
 }

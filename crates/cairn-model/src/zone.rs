@@ -14,7 +14,7 @@
 
 use h3o::{CellIndex, LatLng};
 
-use crate::grid::{Position, Resolution, Tile};
+use crate::grid::{Coverage, Position, Resolution, Tile};
 
 const MAX_FINE_RESOLUTION: u8 = 6;
 /// A tile is three resolutions above its cells, and a fine zone is at least one above a tile.
@@ -33,11 +33,29 @@ impl Zone {
 
     /// Returns the zone of a header, in a fleet whose cells have `resolution`.
     pub fn for_header(position: Position, extent_m: f64, resolution: Resolution) -> Self {
-        let mut levels = list_levels(resolution).into_iter();
-        match levels.find(|level| extent_m <= MAX_EXTENT_IN_EDGES * level.edge_length_m()) {
-            Some(level) => Self(position.to_lat_lng().to_cell(level).into()),
-            None => Self::GLOBAL,
-        }
+        Self::find_smallest(position, extent_m, &list_levels(resolution))
+    }
+
+    /// Returns the zone of a header that supersedes others. It is never a fine one, so the header also reaches the
+    /// robots near a corrected observation that is some tens of kilometres away.
+    pub fn for_correction(position: Position, extent_m: f64, resolution: Resolution) -> Self {
+        Self::find_smallest(position, extent_m, &list_levels(resolution)[1..])
+    }
+
+    fn find_smallest(position: Position, extent_m: f64, levels: &[Resolution]) -> Self {
+        let level = levels.iter().find(|level| extent_m <= MAX_EXTENT_IN_EDGES * level.edge_length_m());
+        level.map_or(Self::GLOBAL, |level| Self(position.to_lat_lng().to_cell(*level).into()))
+    }
+
+    /// Returns the zone of a summary: the smallest one that has its first tile, and has or borders all its others.
+    pub fn for_cells(cells: &Coverage, resolution: Resolution) -> Self {
+        let find_zone = |level| {
+            let mut ancestors = cells.iter_tiles().filter_map(|(tile, _)| find_ancestor(tile, level));
+            let first = ancestors.next()?;
+            let is_near = |other| other == first || first.is_neighbor_with(other).unwrap_or(false);
+            ancestors.all(is_near).then(|| Self(first.into()))
+        };
+        list_levels(resolution).into_iter().find_map(find_zone).unwrap_or(Self::GLOBAL)
     }
 
     /// Returns the fine zone that contains `tile`, or `None` for an invalid tile.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use cairn_model::alias::AliasSet;
 use cairn_model::chunk::get_chunk_indexes;
 use cairn_model::envelope::Envelope;
+use cairn_model::header_block::{BlockKey, HeaderBlock};
 use cairn_model::item::{ByteRange, CHUNK_BYTES, Item};
 use cairn_model::storage::{LostPayload, StorageClass, Transaction};
 
@@ -41,11 +42,12 @@ pub enum Change {
     Packs(PackChange),
 }
 
-/// What a [`Change::Write`] achieved.
-#[derive(Clone, Copy, Default)]
+/// What a [`Change::Write`] or a [`Change::Headers`] achieved.
+#[derive(Clone, Default)]
 pub struct Outcome {
     pub is_complete: bool,
     pub duplicate_bytes: u32,
+    pub header_blocks: Vec<(BlockKey, HeaderBlock)>,
 }
 
 /// What follows from a change once it is committed.
@@ -78,9 +80,8 @@ impl Group<'_, '_> {
         match change {
             Change::Write(write) => self.apply_write(write),
             Change::Transaction(transaction) => self.apply_transaction(transaction),
-            Change::Headers(change) => {
-                apply_header_change(self.index, change, &self.volume.removals).map(|()| Ok(Outcome::default()))
-            }
+            Change::Headers(change) => apply_header_change(self.index, change, &self.volume.removals)
+                .map(|header_blocks| Ok(Outcome { header_blocks, ..Outcome::default() })),
             Change::Quarantine(row) => self.apply_quarantine(row),
             Change::Packs(change) => change(self).map(|()| Ok(Outcome::default())),
         }
@@ -94,7 +95,7 @@ impl Group<'_, '_> {
         }
         let outcome = match (&previous, &write.extent) {
             (Some(row), _) if row.is_whole() => {
-                Outcome { is_complete: true, duplicate_bytes: write.range.len() as u32 }
+                Outcome { is_complete: true, duplicate_bytes: write.range.len() as u32, ..Outcome::default() }
             }
             (_, None) => return Ok(Err(StoreError::NotHeld(alias))),
             (_, Some(extent)) => self.insert_range(write, extent, previous.as_ref())?,
@@ -145,7 +146,7 @@ impl Group<'_, '_> {
         let (address, fleet) = (extent.location.address, self.volume.get_fleet());
         self.index.insert_row(&write.envelope, &write.item, address, (!is_whole).then_some(chunks), &fleet.model)?;
         self.effects.push(Effect::Indexed { extent: extent.clone(), is_whole });
-        Ok(Outcome { is_complete: is_whole, duplicate_bytes })
+        Ok(Outcome { is_complete: is_whole, duplicate_bytes, ..Outcome::default() })
     }
 
     fn apply_transaction(&mut self, transaction: &Transaction) -> ChangeResult {

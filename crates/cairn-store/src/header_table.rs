@@ -1,65 +1,157 @@
-//! The real side of [`cairn_model::header_storage`]: writes to the table of headers, and reads for a peer.
+//! The real side of [`cairn_model::header_storage`]: writes to the table of headers, and lookups in it.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::completeness::CompletenessMarks;
 use cairn_model::envelope::Envelope;
-use cairn_model::fleet::Fleet;
+use cairn_model::fleet::{Fleet, NodeId};
 use cairn_model::grid::{CellMask, Region, Tile};
-use cairn_model::header_message::{AliasWord, append_envelope, split_envelopes};
-use cairn_model::header_storage::{HeaderEntry, HeaderWrite, MAX_TILE_COPY_COUNT, WrittenHeaders};
-use cairn_model::observation::{FieldError, ObservationId};
+use cairn_model::header_block::{BlockKey, HeaderEntry};
+use cairn_model::header_codec::{CompactBatch, GROUPED_HEADER_FORMAT, Group, Summary};
+use cairn_model::header_message::{AliasWord, BatchEncoding, split_envelopes};
+use cairn_model::header_storage::{HeaderWrite, MAX_TILE_COPY_COUNT, WrittenHeaders};
+use cairn_model::item::Item;
+use cairn_model::observation::ObservationId;
+use cairn_model::record::Signer;
+use cairn_model::zone::list_zones_of_tiles;
+use prost::Message as _;
 
 use crate::change::Change;
 use crate::error::Result;
-use crate::index::headers::{
-    HeaderChange, HeaderRows, find_envelopes_by_prefix, find_header_envelope, read_completeness,
-};
+use crate::index::corrections::find_corrections;
+use crate::index::header_blocks::{BlockInsertion, visit_zone_summaries};
+use crate::index::headers::{HeaderChange, HeaderRows, find_envelopes_by_prefix, read_completeness};
 use crate::store::Store;
 
-type VerifyEnvelope<'a> = dyn Fn(&Envelope) -> Result<(), FieldError> + 'a;
-
-/// Collects the headers of one write.
+/// Collects the headers and summaries of one write.
 struct Insertion<'a> {
-    fleet: &'a Fleet,
+    fleet: &'a Arc<Fleet>,
+    signer: &'a dyn Signer,
     rows: Vec<HeaderRows>,
+    blocks: BTreeMap<BlockKey, BlockInsertion>,
     result: WrittenHeaders,
 }
 
+fn collect_bits(aliases: impl Iterator<Item = Alias>) -> u64 {
+    aliases.fold(0, |bits, alias| bits | AliasWord::from_alias(alias).bits)
+}
+
 impl Insertion<'_> {
-    fn add_header(&mut self, envelope: &Envelope, min_captured_at: Timestamp) {
-        let entry = HeaderEntry::from_envelope(envelope, self.fleet);
-        if entry.captured_at < min_captured_at {
-            self.result.omitted_count += 1;
-            return;
-        }
-        self.result.entries.push(entry);
-        self.rows.push(HeaderRows::new(entry, envelope, self.fleet));
+    /// Notes an error as a rejection.
+    fn check_result<T>(&mut self, result: Result<T, impl std::fmt::Display>) -> Option<T> {
+        self.result.has_rejections |= result.is_err();
+        result.inspect_err(|error| tracing::debug!(%error, "cannot accept a header")).ok()
     }
 
-    fn add_payload_header(&mut self, envelope: &Envelope, min_captured_at: Timestamp) {
-        let model = &self.fleet.model;
-        if model.is_distinct(model.find_kind(&envelope.header().metadata.kind)) {
-            self.add_header(envelope, min_captured_at);
-        } else {
-            self.result.redundant.push(envelope.alias());
+    fn add_header(&mut self, envelope: &Envelope) {
+        let entry = HeaderEntry::from_envelope(envelope, self.fleet).ok_or("its kind is not in the manifest");
+        if let Some(entry) = self.check_result(entry) {
+            self.blocks.entry(BlockKey::from_alias(entry.alias)).or_default().headers.push(entry);
+            self.rows.push(HeaderRows::new(entry, envelope, self.fleet));
         }
+    }
+
+    fn add_summary(&mut self, summary: Summary) {
+        let entry = HeaderEntry::from_summary(&summary, self.fleet.model.resolution);
+        self.blocks.entry(BlockKey::from_alias(entry.alias)).or_default().summaries.push((entry, summary));
+    }
+
+    fn add_group(&mut self, key: BlockKey, group: Group, bits: u64) {
+        if bits != 0 {
+            self.blocks.entry(key).or_default().groups.push((bits, group));
+        }
+    }
+
+    fn receive_envelopes(&mut self, content: Bytes) {
+        for bytes in split_envelopes(content) {
+            let verify_envelope = |envelope: Envelope| envelope.verify(self.fleet, self.signer).map(|()| envelope);
+            let verified = Envelope::parse(bytes).and_then(verify_envelope);
+            self.check_result(verified).inspect(|envelope| self.add_header(envelope));
+        }
+    }
+
+    fn receive_compact_batch(&mut self, content: Bytes) {
+        let (fleet, signer) = (self.fleet, self.signer);
+        for block in self.check_result(CompactBatch::decode(content)).unwrap_or_default().blocks {
+            let Some(key) = self.check_result(block.get_key()) else { continue };
+            for group in block.groups {
+                let envelopes = self.check_result(group.verify_headers(key, fleet, signer)).unwrap_or_default();
+                envelopes.iter().for_each(|envelope| self.add_header(envelope));
+                self.add_group(key, group, collect_bits(envelopes.iter().map(Envelope::alias)));
+            }
+            for part in &block.signed_parts {
+                let envelopes = self.check_result(part.verify_headers(key, fleet, signer)).unwrap_or_default();
+                envelopes.iter().for_each(|envelope| self.add_header(envelope));
+            }
+            for part in &block.summary_parts {
+                let summaries: Option<Vec<_>> =
+                    self.check_result(part.decode_summaries(key, fleet).and_then(Iterator::collect));
+                summaries.into_iter().flatten().for_each(|summary| self.add_summary(summary));
+            }
+        }
+    }
+
+    /// Adds the header or the summary of each of `envelopes`, which are in order of alias. Those of `own_node` are signed.
+    fn copy_payloads(&mut self, envelopes: &[Option<Envelope>], min_captured_at: Timestamp, own_node: NodeId) {
+        let (fleet, mut own) = (self.fleet, Vec::new());
+        for envelope in envelopes.iter().flatten() {
+            let metadata = &envelope.header().metadata;
+            let Some(kind) = fleet.model.find_kind(&metadata.kind) else { continue };
+            if metadata.captured_at < min_captured_at {
+                self.result.omitted_kinds |= 1 << kind.0;
+            } else if fleet.model.is_distinct(Some(kind)) || !metadata.supersedes.is_empty() {
+                self.add_header(envelope);
+                own.extend((envelope.alias().stream.source() == own_node).then_some(envelope));
+            } else if let Some(summary) = Summary::from_item(&envelope.to_item(fleet)) {
+                self.add_summary(summary);
+            }
+        }
+        let get_key = |envelope: &Envelope| BlockKey::from_alias(envelope.alias());
+        // A single header travels with the signature that it has.
+        for members in own.chunk_by(|left, right| get_key(left) == get_key(right)) {
+            if members.len() > 1 && fleet.header_format >= GROUPED_HEADER_FORMAT {
+                let (key, bits) = (get_key(members[0]), collect_bits(members.iter().map(|member| member.alias())));
+                self.add_group(key, Group::sign(key, members, fleet, self.signer), bits);
+            }
+        }
+    }
+
+    fn into_change(mut self) -> (HeaderChange, WrittenHeaders) {
+        for (key, block) in self.blocks.iter().filter(|(_, block)| !block.headers.is_empty()) {
+            self.result.headers.push(key.to_word(collect_bits(block.headers.iter().map(|entry| entry.alias))));
+        }
+        (HeaderChange::Insert { headers: self.rows, blocks: self.blocks, fleet: self.fleet.clone() }, self.result)
     }
 }
 
+/// Keeps [`MAX_TILE_COPY_COUNT`] of `items`, taking the newest of each source in turn. Returns the others.
+fn split_excess(items: &mut Vec<Item>) -> Vec<Item> {
+    items.sort_unstable_by_key(|item| std::cmp::Reverse(item.captured_at));
+    let mut counts: BTreeMap<NodeId, usize> = BTreeMap::new();
+    items.sort_by_cached_key(|item| {
+        *counts.entry(item.alias.stream.source()).and_modify(|count| *count += 1).or_default()
+    });
+    items.split_off(items.len().min(MAX_TILE_COPY_COUNT))
+}
+
 impl Store {
-    /// Reads and verifies on the calling thread. `callback` runs once, when `write` has taken effect or has failed as a
-    /// whole.
+    /// Reads, verifies and signs as `node` on the calling thread. `callback` runs once, when `write` has taken effect or
+    /// has failed as a whole.
     pub fn write_headers(
         &self,
         write: HeaderWrite,
-        verify_envelope: &VerifyEnvelope,
+        node: NodeId,
+        signer: &dyn Signer,
         callback: impl FnOnce(Result<WrittenHeaders>) + Send + 'static,
     ) {
-        match self.prepare_header_change(write, verify_envelope) {
-            Ok((change, written)) => {
-                self.submit_change(Change::Headers(change), |result| callback(result.map(|_| written)))
-            }
+        match self.prepare_header_change(write, node, signer) {
+            Ok((change, written)) => self.submit_change(Change::Headers(change), move |result| {
+                callback(result.map(|outcome| WrittenHeaders { blocks: outcome.header_blocks, ..written }))
+            }),
             Err(error) => callback(Err(error)),
         }
     }
@@ -67,62 +159,69 @@ impl Store {
     fn prepare_header_change(
         &self,
         write: HeaderWrite,
-        verify_envelope: &VerifyEnvelope,
+        node: NodeId,
+        signer: &dyn Signer,
     ) -> Result<(HeaderChange, WrittenHeaders)> {
         let fleet = self.volume().get_fleet();
-        let mut insertion = Insertion { fleet: &fleet, rows: Vec::new(), result: WrittenHeaders::default() };
+        let (rows, blocks, result) = Default::default();
+        let mut insertion = Insertion { fleet: &fleet, signer, rows, blocks, result };
         match write {
-            HeaderWrite::Receive { sender, envelopes } => {
-                for bytes in split_envelopes(envelopes) {
-                    match Envelope::parse(bytes).and_then(|envelope| verify_envelope(&envelope).map(|()| envelope)) {
-                        Ok(envelope) => insertion.add_header(&envelope, Timestamp::MIN),
-                        Err(error) => {
-                            tracing::debug!(peer = sender.0, %error, "cannot accept a header");
-                            insertion.result.omitted_count += 1;
-                        }
-                    }
-                }
+            HeaderWrite::Receive { encoding: BatchEncoding::Compact, content, .. } => {
+                insertion.receive_compact_batch(content)
+            }
+            HeaderWrite::Receive { encoding: BatchEncoding::Envelopes, content, .. } => {
+                insertion.receive_envelopes(content)
             }
             HeaderWrite::CopyPayloads { aliases, min_captured_at } => {
-                for envelope in self.read_envelopes(aliases.iter())?.into_iter().flatten() {
-                    insertion.add_payload_header(&envelope, min_captured_at);
-                }
+                insertion.copy_payloads(&self.read_envelopes(aliases.iter())?, min_captured_at, node);
             }
             HeaderWrite::CopyTiles { tiles } => {
-                let mut aliases = self.list_distinct_payloads(&tiles, &fleet)?;
-                insertion.result.omitted_count = aliases.len().saturating_sub(MAX_TILE_COPY_COUNT);
-                aliases.truncate(MAX_TILE_COPY_COUNT);
-                aliases.sort_unstable();
-                for envelope in self.read_envelopes(aliases)?.into_iter().flatten() {
-                    insertion.add_payload_header(&envelope, Timestamp::MIN);
-                }
+                let aliases = self.collect_history(&tiles, &fleet, &mut insertion.result)?;
+                insertion.copy_payloads(&self.read_envelopes(aliases.iter())?, Timestamp::MIN, node);
             }
             HeaderWrite::Update { deletions, marks, state } => {
                 return Ok((HeaderChange::Update { deletions, marks, state }, WrittenHeaders::default()));
             }
         }
-        Ok((HeaderChange::Insert(insertion.rows), insertion.result))
+        Ok(insertion.into_change())
     }
 
-    /// Returns the whole payloads of distinct kinds in `tiles`, newest first.
-    fn list_distinct_payloads(&self, tiles: &[Tile], fleet: &Fleet) -> Result<Vec<Alias>> {
+    /// Returns the whole payloads in `tiles` that lie in no retracted period, and the corrections of those.
+    fn collect_history(&self, tiles: &[Tile], fleet: &Fleet, result: &mut WrittenHeaders) -> Result<AliasSet> {
         let region = Region { tiles: tiles.iter().map(|tile| (*tile, CellMask::FULL)).collect() };
-        let mut items = self.find_items(&region, |item| fleet.model.is_distinct(item.kind))?;
-        items.sort_unstable_by_key(|item| std::cmp::Reverse(item.captured_at));
-        Ok(items.into_iter().map(|item| item.alias).collect())
+        let is_retracted = |item: &Item| {
+            let mut periods = fleet.retractions.periods.iter();
+            periods.any(|(source, period)| *source == item.alias.stream.source() && period.contains(&item.captured_at))
+        };
+        let items = self.find_items(&region, |item| !is_retracted(item))?.into_iter();
+        let (mut headers, mut summaries) =
+            items.partition(|item| item.is_correction || fleet.model.is_distinct(item.kind));
+        split_excess(&mut headers)
+            .iter()
+            .filter_map(|item| item.kind)
+            .for_each(|kind| result.omitted_kinds |= 1 << kind.0);
+        // This many newer summaries leave the rest no value.
+        split_excess(&mut summaries);
+        let mut aliases: AliasSet = headers.iter().chain(&summaries).map(|item| item.alias).collect();
+        let id_prefixes = headers.iter().chain(&summaries).map(|item| item.id_prefix);
+        for correction in self.read_index(|connection| find_corrections(connection, id_prefixes, &fleet.retractions))? {
+            aliases.insert_all(&self.find_aliases(correction.successor)?);
+        }
+        Ok(aliases)
     }
 
-    /// Returns the value of [`cairn_model::header_message::HeaderBatch::envelopes`] for those of `aliases` that the
-    /// table has.
-    pub fn read_header_envelopes(&self, aliases: &[AliasWord]) -> Result<Vec<u8>> {
-        self.read_index(|connection| {
-            let (snapshot, mut envelopes) = (connection.unchecked_transaction()?, Vec::new());
-            for alias in aliases.iter().flat_map(|word| word.iter()) {
-                if let Some(envelope) = find_header_envelope(&snapshot, alias)? {
-                    append_envelope(&mut envelopes, &envelope);
-                }
+    /// Passes each summary that covers a cell of `region` to `visit`.
+    pub fn visit_summaries(&self, region: &Region, mut visit: impl FnMut(Summary)) -> Result<()> {
+        let fleet = self.volume().get_fleet();
+        let zones = list_zones_of_tiles(&Vec::from_iter(region.tiles.keys().copied()), fleet.model.resolution);
+        let mut visit_match = |summary: Summary| {
+            if summary.cells.overlaps(region) {
+                visit(summary);
             }
-            Ok(envelopes)
+        };
+        self.read_index(|connection| {
+            let snapshot = connection.unchecked_transaction()?;
+            zones.iter().try_for_each(|zone| visit_zone_summaries(&snapshot, *zone, &fleet, &mut visit_match))
         })
     }
 

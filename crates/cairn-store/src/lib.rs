@@ -18,6 +18,7 @@ mod config;
 mod directory;
 mod error;
 mod extraction;
+mod header_batch;
 mod header_table;
 mod headers;
 mod identity;

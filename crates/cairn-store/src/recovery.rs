@@ -352,7 +352,7 @@ impl<'a> Recovery<'a> {
             held_allocated_bytes: self.index.state.footprint_bytes,
             entries: read_entries(connection)?,
             lost: read_losses(connection)?,
-            headers: read_restored_headers(connection, &self.config.fleet.model)?,
+            headers: read_restored_headers(connection)?,
             ..RestoredState::default()
         };
         for (row, envelope) in partials {

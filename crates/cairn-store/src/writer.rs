@@ -106,7 +106,7 @@ impl RangeWriter {
             FinishedWrite { extent, envelope, item: item.clone(), range: range.clone(), class, failed_sync_count };
         store.submit_change(Change::Write(Box::new(write)), move |result| {
             callback(result.map(|outcome| {
-                let Outcome { is_complete, duplicate_bytes } = outcome;
+                let Outcome { is_complete, duplicate_bytes, .. } = outcome;
                 StoredPayload { id, item, range, is_complete, class, duplicate_bytes }
             }));
         });

@@ -171,6 +171,29 @@ pub struct KindCoverage {
     pub complete_since: Option<Timestamp>,
     pub complete_through: Option<Timestamp>,
     pub complete_station: Option<String>,
+    /// The kind is distinct, and older observations may be absent: `complete_since` is null, or does not reach back as
+    /// far as the query does.
+    #[serde(default)]
+    pub lacks_history: bool,
+    #[serde(default)]
+    pub known: KnownAmount,
+}
+
+/// What the fleet is known to have of the queried ground and one kind, the payloads on board included.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct KnownAmount {
+    /// Redundant observations count too.
+    pub observation_count: usize,
+    pub size_bytes: u64,
+    pub covered_cell_count: usize,
+    /// The sum over the cells of the largest value there.
+    pub value: f64,
+    pub on_board_bytes: u64,
+    pub on_board_value: f64,
+    /// These figures count all that was captured after `since`, and that a station held at `as_of`. Both are null if
+    /// the node cannot say so: the fleet may then have any amount more.
+    pub since: Option<Timestamp>,
+    pub as_of: Option<Timestamp>,
 }
 
 /// A GeoJSON FeatureCollection of what the node holds of an area, most useful first.
@@ -183,6 +206,9 @@ pub struct Answer {
     pub cell_count: usize,
     /// By kind, including kinds without any observation.
     pub coverage: BTreeMap<String, KindCoverage>,
+    /// The estimated share on board, from 0 to 1, of the value that other robots have added to this node's own
+    /// observations. `limit` and `max_bytes` do not affect it. Null if the node cannot tell.
+    pub estimated_recall: Option<f64>,
     /// `limit` or `max_bytes` excluded something.
     pub truncated: bool,
     /// The node is a station that may not yet hold all that it should.

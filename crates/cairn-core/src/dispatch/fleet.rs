@@ -6,7 +6,7 @@ use std::sync::Arc;
 use cairn_model::fleet::{Fleet, Role};
 use cairn_model::item::Item;
 
-use super::headers::apply_model;
+use super::headers::apply_manifest;
 use super::links::plan_links;
 use crate::driver::Action;
 use crate::gossip::request_rejected_records;
@@ -29,8 +29,8 @@ pub fn apply_fleet(services: &mut Services, role: &mut dyn RoleHandler, previous
             location.predictor_mut().record_intent(&fleet, &intent.region, context.now);
         }
     }
+    apply_manifest(services, role.get_archive().is_some_and(|archive| archive.count_retired_items() > 0));
     if previous.model != fleet.model {
-        apply_model(services, role.get_archive().is_some_and(|archive| archive.count_retired_items() > 0));
         reload_unknown_kinds(services);
     }
     if previous.model != fleet.model || previous.retractions != fleet.retractions {

@@ -17,7 +17,7 @@ pub fn open_link(services: &mut Services, peer: NodeId) {
     if context.tuning().use_headers && get_strategy(context.config.policy).is_speculative() {
         let link = &links[peer];
         let relayed_bytes = link.budget().get_planning_bytes(context.now) as f64 * context.tuning().header_relay_share;
-        headers.open_link(peer, link.peer_role(), relayed_bytes as u64, context.now);
+        headers.open_link(peer, link.peer_role(), relayed_bytes as u64);
     }
 }
 
@@ -33,11 +33,10 @@ pub fn add_payload(services: &mut Services, stored: &StoredRange) {
     services.headers.add_payload(&stored.item, source, context.now);
 }
 
-/// Follows the kinds of a new manifest. A station's `held` omits the payloads of its retired streams.
-pub fn apply_model(services: &mut Services, has_retired_payloads: bool) {
+/// Follows a new manifest. A station's `held` omits the payloads of its retired streams.
+pub fn apply_manifest(services: &mut Services, has_retired_payloads: bool) {
     let Services { context, inventory, headers, .. } = services;
-    headers.set_model(&context.fleet().model, inventory.held());
-    if has_retired_payloads {
+    if headers.set_fleet(context.fleet(), inventory.held()) && has_retired_payloads {
         headers.record_unlisted_payloads(context.now);
     }
 }
@@ -58,13 +57,16 @@ pub fn poll_actions(services: &mut Services, is_catching_up: bool, actions: &mut
     headers.set_spare_bytes(inventory.get_spare_bytes());
     inventory.set_header_bytes(headers.get_excess_bytes());
     headers.set_catching_up(is_catching_up, context.now);
-    let first_index = actions.len();
-    let get_rate =
-        |peer| links[peer].scheduler().get_header_limit_bytes().map_or(0.0, |_| links[peer].budget().get_rate());
-    counters.control_bytes_sent += headers.poll_actions(context.now, get_rate, actions);
-    for action in &actions[first_index..] {
-        if let Action::SendHeaders { peer, .. } = action {
-            links[*peer].scheduler_mut().set_unsent_headers(true);
+    headers.poll_actions(context.now, actions);
+    while let Some(peer) = headers.pop_due_peer() {
+        while let Some(max_bytes) = links[peer].scheduler().get_header_limit_bytes()
+            && let Some((action, size_bytes)) = headers.poll_message(peer, max_bytes, context.now)
+        {
+            if matches!(action, Action::SendHeaders { .. }) {
+                links[peer].scheduler_mut().set_unsent_headers(true);
+            }
+            counters.control_bytes_sent += size_bytes as u64;
+            actions.push(action);
         }
     }
 }
@@ -73,5 +75,6 @@ pub fn poll_actions(services: &mut Services, is_catching_up: bool, actions: &mut
 pub fn resume_link(services: &mut Services, peer: NodeId) {
     if let Some(link) = services.links.get_mut(peer) {
         link.scheduler_mut().set_unsent_headers(false);
+        services.headers.resume_link(peer);
     }
 }

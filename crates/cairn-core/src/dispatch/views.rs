@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use cairn_model::alias::Alias;
 use cairn_model::fleet::NodeId;
+use cairn_model::header_codec::GROUPED_HEADER_FORMAT;
 use cairn_model::item::Item;
-use cairn_model::observation::EXTENDED_HEADER_FORMAT;
 use cairn_model::record::RecordKind;
 use cairn_model::storage::StorageClass;
 use prost::Message as _;
@@ -54,7 +54,8 @@ pub fn build_health(services: &Services, role: &dyn RoleHandler, driver_report: 
         used_bytes: inventory.get_used_bytes().saturating_sub(remote_bytes),
         capacity_bytes: inventory.capacity_bytes().saturating_sub(remote_bytes),
         position: services.location.get_position(),
-        header_format: Some(EXTENDED_HEADER_FORMAT.into()),
+        header_format: Some(GROUPED_HEADER_FORMAT.into()),
+        crowding_source: services.headers.find_crowding_source().map(|source| source.0.into()),
         lost_count: role.list_lost(services).len() as u64,
         plan_expires_at: context.config.plan.find_coverage_end(context.fleet(), context.id(), context.now),
         cache_bytes: Some(inventory.get_cache_bytes() + releasable_bytes),

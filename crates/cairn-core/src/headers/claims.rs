@@ -1,30 +1,80 @@
 //! What a node can truthfully say about the completeness of its headers.
 //!
 //! A station's claim is about its own table. A satellite that has received everything that a station's claim covers
-//! repeats the claim, and a robot turns it into [`CompletenessMark`]s. Whenever a node deletes or omits a header, the
-//! claim's `since` rises to that header's date, so no claim depends on a clock for what it covers.
+//! repeats the claim. A robot turns it into [`CompletenessMark`]s, and repeats it to other robots. Whenever a node
+//! deletes or omits a header, the claim's `since` rises to its capture time, so no claim depends on a clock for what it
+//! covers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_model::Timestamp;
 use cairn_model::completeness::{CompletenessMark, KindSince, UNLIMITED_SINCE};
 use cairn_model::fleet::NodeId;
 use cairn_model::grid::Tile;
-use cairn_model::header_message::HeaderClaim;
-use cairn_model::value::KindId;
+use cairn_model::header_block::HeaderBlock;
+use cairn_model::header_message::{GridIndexList, HeaderClaim};
+use cairn_model::value::{KindSet, MAX_KIND_COUNT};
+use cairn_model::zone::Zone;
 
-use super::index::Segment;
-use super::scope::{Priority, Scope, encode_zones};
+use super::scope::{Priority, Scope, decode_zones, encode_zones};
 
 /// A robot keeps this many marks, so that an area that has left its scope keeps its last statement for some hours.
-const MAX_MARK_COUNT: usize = 8;
+const MAX_MARK_COUNT: usize = 16;
 /// A station's claim ends this long before the present, because the report of a completed write takes time.
 const REPORT_MARGIN_MS: i64 = 2000;
 
-/// Excludes from `kinds` the headers of `kind` that are dated up to `captured_at`. An unknown kind may be any of them.
-pub fn raise_since(kinds: &mut [KindSince], kind: Option<KindId>, captured_at: Timestamp) {
-    for entry in kinds.iter_mut().filter(|entry| kind.is_none_or(|kind| entry.kind == u32::from(kind.0))) {
-        entry.since = entry.since.max(captured_at);
+fn iter_kind_indexes(kinds: KindSet) -> impl Iterator<Item = u32> {
+    (0..MAX_KIND_COUNT as u32 - kinds.0.leading_zeros()).filter(move |index| kinds.contains_index(*index as usize))
+}
+
+/// By kind: the latest capture time among headers that are missing.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Omissions(BTreeMap<u32, Timestamp>);
+
+impl Omissions {
+    pub fn from_encoded(encoded: &[KindSince]) -> Self {
+        let valid = encoded.iter().filter(|entry| (entry.kind as usize) < MAX_KIND_COUNT);
+        Self(valid.map(|entry| (entry.kind, entry.since)).collect())
+    }
+
+    /// Returns the omission of the members `bits` of `block`.
+    fn from_block(block: &HeaderBlock, bits: u64) -> Self {
+        let mut omissions = Self::default();
+        omissions.record_omission(block.collect_kinds(bits), block.latest_at);
+        omissions
+    }
+
+    pub fn to_encoded(&self) -> Vec<KindSince> {
+        self.0.iter().map(|(kind, since)| KindSince { kind: *kind, since: *since }).collect()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn record_omission(&mut self, kinds: KindSet, captured_at: Timestamp) {
+        for kind in iter_kind_indexes(kinds) {
+            let latest_at = self.0.entry(kind).or_insert(UNLIMITED_SINCE + 1);
+            *latest_at = captured_at.max(*latest_at);
+        }
+    }
+
+    pub fn insert_all(&mut self, other: &Self) {
+        other.0.iter().for_each(|(kind, latest_at)| self.record_omission(KindSet(1 << kind), *latest_at));
+    }
+
+    /// Returns whether an omission of one of `kinds` is later than that kind's entry in `limits`.
+    pub fn exceeds_limits(&self, kinds: KindSet, limits: &[Timestamp]) -> bool {
+        self.0
+            .iter()
+            .any(|(kind, time)| kinds.contains_index(*kind as usize) && Some(time) > limits.get(*kind as usize))
+    }
+
+    /// Excludes the omitted headers from the statements `kinds`.
+    pub fn raise_since(&self, kinds: &mut [KindSince]) {
+        for entry in kinds {
+            entry.since = self.0.get(&entry.kind).map_or(entry.since, |latest_at| entry.since.max(*latest_at));
+        }
     }
 }
 
@@ -35,9 +85,7 @@ pub fn reconcile_clocks(mut claim: HeaderClaim, now: Timestamp) -> Option<Header
     let offset_ms = claim.sent_at.checked_sub(now)?;
     let through = claim.through.checked_sub(offset_ms.max(0))?.min(now);
     let earliest_through = through.checked_add(offset_ms.min(0))?;
-    if earliest_through < claim.history_valid_from {
-        claim.history_tiles.clear();
-    }
+    claim.history_tiles.take_if(|_| earliest_through < claim.history_valid_from);
     (earliest_through >= claim.valid_from).then_some(HeaderClaim { through, ..claim })
 }
 
@@ -46,8 +94,10 @@ pub struct StationClaims {
     station: NodeId,
     /// `None` while the station is catching up.
     valid_from: Option<Timestamp>,
-    /// The table lacks no header of a held payload that is dated after this.
-    omitted_until: Timestamp,
+    /// The table has the header of every held payload that was captured later.
+    omissions: Omissions,
+    /// Each omission voids the copies of tiles that are in progress.
+    omission_count: u64,
     /// The table has the header of every held payload that touches these tiles.
     history_tiles: BTreeSet<Tile>,
     /// No header has been deleted since this time, if there are `history_tiles`.
@@ -55,23 +105,26 @@ pub struct StationClaims {
 }
 
 impl StationClaims {
-    pub fn new(station: NodeId, omitted_until: Option<Timestamp>) -> Self {
-        let omitted_until = omitted_until.unwrap_or(UNLIMITED_SINCE);
-        Self { station, valid_from: None, omitted_until, history_tiles: BTreeSet::new(), history_valid_from: 0 }
+    pub fn new(station: NodeId, omissions: Omissions) -> Self {
+        let history_tiles = BTreeSet::new();
+        Self { station, valid_from: None, omissions, omission_count: 0, history_tiles, history_valid_from: 0 }
     }
 
-    /// Returns `None` if the table has the header of every held payload.
-    pub fn omitted_until(&self) -> Option<Timestamp> {
-        Some(self.omitted_until).filter(|time| *time > UNLIMITED_SINCE)
+    pub fn omissions(&self) -> &Omissions {
+        &self.omissions
+    }
+
+    pub fn omission_count(&self) -> u64 {
+        self.omission_count
     }
 
     pub fn set_catching_up(&mut self, is_catching_up: bool, now: Timestamp) {
         self.valid_from = if is_catching_up { None } else { Some(self.valid_from.unwrap_or(now).min(now)) };
     }
 
-    pub fn record_omission(&mut self, captured_at: Timestamp) {
-        self.omitted_until = self.omitted_until.max(captured_at).max(UNLIMITED_SINCE + 1);
-        self.history_tiles.clear();
+    pub fn record_omission(&mut self, kinds: KindSet, captured_at: Timestamp) {
+        self.omissions.record_omission(kinds, captured_at);
+        self.clear_history();
     }
 
     pub fn has_history(&self, tile: Tile) -> bool {
@@ -79,6 +132,7 @@ impl StationClaims {
     }
 
     pub fn clear_history(&mut self) {
+        self.omission_count += 1;
         self.history_tiles.clear();
     }
 
@@ -91,14 +145,11 @@ impl StationClaims {
 
     /// `copied_at` is the last time at which the table reflected every held payload. The claim covers the history of
     /// those `requested_tiles` that have been copied.
-    pub fn build_claim(
-        &self,
-        distinct_kinds: u64,
-        requested_tiles: &[Tile],
-        copied_at: Timestamp,
-    ) -> Option<HeaderClaim> {
+    pub fn build_claim(&self, kinds: KindSet, requested_tiles: &[Tile], copied_at: Timestamp) -> Option<HeaderClaim> {
         let through = copied_at - REPORT_MARGIN_MS;
-        let kinds = (0..u64::BITS).filter(|kind| distinct_kinds >> kind & 1 == 1);
+        let mut kinds: Vec<_> =
+            iter_kind_indexes(kinds).map(|kind| KindSince { kind, since: UNLIMITED_SINCE }).collect();
+        self.omissions.raise_since(&mut kinds);
         // The margin leaves room for the claim's time in transit.
         let has_valid_history = self.history_valid_from <= through - REPORT_MARGIN_MS;
         let history_tiles = requested_tiles.iter().filter(|tile| has_valid_history && self.has_history(**tile));
@@ -106,15 +157,15 @@ impl StationClaims {
             station: self.station.0.into(),
             through,
             valid_from: self.valid_from.filter(|valid_from| *valid_from <= through - REPORT_MARGIN_MS)?,
-            kinds: kinds.map(|kind| KindSince { kind, since: self.omitted_until }).collect(),
-            history_tiles: history_tiles.map(|tile| tile.0).collect(),
+            kinds,
+            history_tiles: GridIndexList::new(history_tiles.map(|tile| tile.0)),
             history_valid_from: self.history_valid_from,
             ..HeaderClaim::default()
         })
     }
 }
 
-/// A robot's marks, oldest first.
+/// A robot's marks, in order of arrival.
 pub struct RobotMarks(Vec<CompletenessMark>);
 
 impl RobotMarks {
@@ -127,26 +178,42 @@ impl RobotMarks {
     }
 
     pub fn has_history(&self, tile: Tile) -> bool {
-        let is_unlimited = |mark: &CompletenessMark| mark.history_tiles.binary_search(&tile.0).is_ok();
-        self.0.iter().any(is_unlimited)
+        self.0.iter().any(|mark| mark.history_tiles.binary_search(&tile.0).is_ok())
     }
 
-    /// Adds what `claim` says about the request that had `scope`.
-    pub fn add_claim(&mut self, claim: HeaderClaim, scope: &Scope) {
-        let HeaderClaim { station, through, kinds, declared_kinds, mut history_tiles, .. } = claim;
-        history_tiles.sort_unstable();
-        if declared_kinds != kinds || !history_tiles.is_empty() {
-            let zones = encode_zones(scope.declared_zones());
-            self.add_mark(CompletenessMark { station, through, kinds: declared_kinds, zones, history_tiles });
+    /// Adds what `claim` says about the request that had `scope`, and that took summaries for `summary_kinds`.
+    pub fn add_claim(&mut self, claim: HeaderClaim, scope: &Scope, summary_kinds: KindSet) {
+        let claimed_zones = claim.zones.is_some().then(|| decode_zones(&claim.zones));
+        let select_zones = |zones: &[Zone]| {
+            let is_claimed =
+                |zone: &&Zone| claimed_zones.as_ref().is_none_or(|claimed| claimed.binary_search(zone).is_ok());
+            zones.iter().filter(is_claimed).map(|zone| zone.0).collect()
+        };
+        let mark = CompletenessMark {
+            station: claim.station,
+            through: claim.through,
+            valid_from: Some(claim.valid_from),
+            summary_kinds: summary_kinds.0,
+            kinds: claim.kinds,
+            zones: select_zones(scope.zones().unwrap_or_default()),
+            history_tiles: Vec::new(),
+        };
+        if claim.declared_kinds != mark.kinds || claim.history_tiles.is_some() {
+            let history_tiles = claim.history_tiles.iter().flat_map(GridIndexList::iter).collect();
+            let zones = select_zones(scope.declared_zones());
+            self.add_mark(CompletenessMark { kinds: claim.declared_kinds, zones, history_tiles, ..mark });
         }
-        let zones = encode_zones(scope.zones().unwrap_or_default());
-        self.add_mark(CompletenessMark { station, through, kinds, zones, history_tiles: Vec::new() });
+        self.add_mark(mark);
     }
 
     fn add_mark(&mut self, added: CompletenessMark) {
         let is_replaced = |mark: &CompletenessMark| {
+            let reaches_back = |entry: &KindSince| {
+                added.kinds.iter().any(|newer| newer.kind == entry.kind && newer.since <= entry.since)
+            };
             mark.through <= added.through
-                && mark.zones == added.zones
+                && mark.kinds.iter().all(reaches_back)
+                && mark.zones.iter().all(|zone| added.zones.binary_search(zone).is_ok())
                 && mark.history_tiles.iter().all(|tile| added.history_tiles.binary_search(tile).is_ok())
         };
         self.0.retain(|mark| !is_replaced(mark));
@@ -156,16 +223,31 @@ impl RobotMarks {
         }
     }
 
-    /// Keeps the marks true without the headers of `deleted`.
-    pub fn record_deletion(&mut self, deleted: &Segment, scope: &Scope) {
-        let is_requested = scope.get_priority(deleted.zone) != Priority::Unrequested;
-        for mark in &mut self.0 {
-            let Ok(index) = mark.zones.binary_search(&deleted.zone.0) else { continue };
-            if is_requested {
-                raise_since(&mut mark.kinds, deleted.kind, deleted.captured_at);
-                mark.history_tiles.clear();
-            } else {
-                mark.zones.remove(index);
+    /// Returns the latest mark as a claim for another robot.
+    pub fn build_claim(&self) -> Option<HeaderClaim> {
+        let usable = self.0.iter().filter(|mark| mark.zones.contains(&Zone::GLOBAL.0));
+        let mark = usable.max_by_key(|mark| (mark.through, mark.zones.len()))?;
+        Some(HeaderClaim {
+            station: mark.station,
+            through: mark.through,
+            valid_from: mark.valid_from?,
+            kinds: mark.kinds.clone(),
+            zones: Some(encode_zones(mark.zones.iter().copied().map(Zone))?),
+            ..HeaderClaim::default()
+        })
+    }
+
+    /// Keeps the marks true without the members of `deleted`.
+    fn record_deletion(&mut self, deleted: &HeaderBlock, scope: &Scope) {
+        for (zone, bits) in &deleted.zone_bits {
+            for mark in &mut self.0 {
+                let Ok(index) = mark.zones.binary_search(&zone.0) else { continue };
+                if scope.get_priority(*zone) == Priority::Unrequested {
+                    mark.zones.remove(index);
+                } else {
+                    Omissions::from_block(deleted, *bits).raise_since(&mut mark.kinds);
+                    mark.history_tiles.clear();
+                }
             }
         }
     }
@@ -180,15 +262,24 @@ pub enum Claims {
 }
 
 impl Claims {
-    pub fn record_deletion(&mut self, deleted: &Segment, scope: &Scope) {
+    pub fn record_deletion(&mut self, deleted: &HeaderBlock, scope: &Scope) {
         match self {
-            Self::Station(claims) => claims.record_omission(deleted.captured_at),
+            Self::Station(claims) => claims.record_omission(deleted.collect_kinds(u64::MAX), deleted.latest_at),
             Self::Satellite(Some(claim)) => {
-                raise_since(&mut claim.kinds, deleted.kind, deleted.captured_at);
-                claim.history_tiles.clear();
+                Omissions::from_block(deleted, u64::MAX).raise_since(&mut claim.kinds);
+                claim.history_tiles = None;
             }
             Self::Satellite(None) => {}
             Self::Robot(marks) => marks.record_deletion(deleted, scope),
+        }
+    }
+
+    /// Withdraws every claim so far, because headers that they left out as retracted count again.
+    pub fn clear(&mut self) {
+        match self {
+            Self::Station(claims) => claims.valid_from = None,
+            Self::Satellite(claim) => *claim = None,
+            Self::Robot(marks) => marks.0.clear(),
         }
     }
 }

@@ -1,274 +1,198 @@
-//! Which headers the store's table has, by alias and by zone.
-//!
-//! The index is kept per *block* of 64 consecutive aliases, about 24 minutes of one robot's captures, so it takes about
-//! 6 bytes per header. A block has one *segment* for each pair of zone and kind among its headers.
+//! Which headers and summaries the store's table has, by alias and by zone. It takes under 2 bytes per observation.
 
-use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 
 use cairn_model::Timestamp;
-use cairn_model::alias::{Alias, AliasSet, StreamId};
+use cairn_model::alias::{Alias, StreamId};
+use cairn_model::fleet::NodeId;
+use cairn_model::header_block::{BlockKey, HeaderBlock};
 use cairn_model::header_message::{AliasWord, WORD_BITS};
-use cairn_model::header_storage::{HeaderEntry, get_header_allocated_bytes};
-use cairn_model::value::KindId;
+use cairn_model::value::KindSet;
 use cairn_model::zone::Zone;
-use roaring::RoaringBitmap;
-use rustc_hash::FxHashMap;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct BlockKey {
-    pub stream: StreamId,
-    pub index: u32,
-}
+use super::runs::AliasRuns;
 
-impl BlockKey {
-    pub fn from_word(word: AliasWord) -> Self {
-        Self { stream: StreamId(word.stream), index: word.index }
-    }
+/// The index by zone lists spans of this many sequence numbers, because a robot stays in one zone for several blocks.
+const SPAN_LENGTH: u32 = 8 * WORD_BITS;
 
-    pub fn to_word(self, bits: u64) -> AliasWord {
-        AliasWord { stream: self.stream.0, index: self.index, bits }
-    }
-
-    /// Returns the members of `aliases` in this block, as bits.
-    pub fn select_bits(self, aliases: &AliasSet) -> u64 {
-        let Some(sequences) = aliases.get_stream(self.stream) else { return 0 };
-        let range = self.index * WORD_BITS..(self.index + 1) * WORD_BITS;
-        if sequences.contains_range(range.clone()) {
-            return u64::MAX;
-        }
-        sequences.range(range).fold(0, |bits, sequence| bits | 1 << (sequence % WORD_BITS))
-    }
-}
-
-/// The headers of one block that share a zone and a kind.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Segment {
-    pub zone: Zone,
-    pub kind: Option<KindId>,
-    /// The latest [`HeaderEntry::captured_at`] among them.
-    pub captured_at: Timestamp,
-    pub bits: u64,
-}
-
-pub struct Block {
-    held_bits: u64,
-    redundant_bits: u64,
-    retained_from: Timestamp,
-    envelope_bytes: u32,
-    segments: Vec<Segment>,
-}
-
-impl Block {
-    const EMPTY: Self = Self {
-        held_bits: 0,
-        redundant_bits: 0,
-        retained_from: Timestamp::MIN,
-        envelope_bytes: 0,
-        segments: Vec::new(),
-    };
-
-    pub fn held_bits(&self) -> u64 {
-        self.held_bits
-    }
-
-    /// Returns the aliases whose kinds are known not to be distinct.
-    pub fn redundant_bits(&self) -> u64 {
-        self.redundant_bits & !self.held_bits
-    }
-
-    /// Returns the time by which the block is ordered for deletion.
-    pub fn retained_from(&self) -> Timestamp {
-        self.retained_from
-    }
-
-    pub fn segments(&self) -> &[Segment] {
-        &self.segments
-    }
-
-    pub fn get_mean_envelope_bytes(&self) -> u32 {
-        self.envelope_bytes.checked_div(self.held_bits.count_ones()).unwrap_or(0)
-    }
-
-    pub fn get_allocated_bytes(&self) -> u64 {
-        get_header_allocated_bytes(self.held_bits.count_ones().into(), self.envelope_bytes.into())
-    }
-}
-
-/// Merges `added` into `segments`.
-fn merge_segment(segments: &mut Vec<Segment>, added: Segment) {
-    match segments.iter_mut().find(|segment| segment.zone == added.zone && segment.kind == added.kind) {
-        Some(segment) => {
-            segment.bits |= added.bits;
-            segment.captured_at = segment.captured_at.max(added.captured_at);
-        }
-        None => segments.push(added),
-    }
+pub struct IndexedBlock {
+    index: u32,
+    pub content: HeaderBlock,
+    /// Aliases that this node lacks, and leaves out of its requests on a peer's advice. That keeps its runs long.
+    pub skipped_bits: u64,
+    /// The time by which the block is ordered for deletion.
+    pub retained_from: Timestamp,
 }
 
 #[derive(Default)]
-pub struct HeaderIndex {
-    blocks: BTreeMap<BlockKey, Block>,
-    /// The blocks that have a segment in each zone.
-    by_zone: FxHashMap<Zone, Vec<BlockKey>>,
+struct StreamBlocks {
+    /// Ascending by index, and not empty.
+    blocks: VecDeque<IndexedBlock>,
     allocated_bytes: u64,
 }
 
+impl StreamBlocks {
+    fn find_position(&self, index: u32) -> Result<usize, usize> {
+        self.blocks.binary_search_by_key(&index, |block| block.index)
+    }
+}
+
+pub struct HeaderIndex {
+    streams: BTreeMap<StreamId, StreamBlocks>,
+    /// The first sequence number of each span that has a member in the zone.
+    spans_by_zone: BTreeSet<(Zone, StreamId, u32)>,
+    /// The aliases that this node does not need: see [`Self::get_sufficient_bits`], and the skipped ones.
+    known: AliasRuns,
+    distinct_kinds: KindSet,
+    allocated_bytes: u64,
+}
+
+fn get_span(key: BlockKey) -> Range<u32> {
+    let start = key.index * WORD_BITS / SPAN_LENGTH * SPAN_LENGTH;
+    start..start + SPAN_LENGTH
+}
+
 impl HeaderIndex {
+    pub fn new(distinct_kinds: KindSet) -> Self {
+        Self {
+            streams: BTreeMap::new(),
+            spans_by_zone: BTreeSet::new(),
+            known: AliasRuns::default(),
+            distinct_kinds,
+            allocated_bytes: 0,
+        }
+    }
+
     pub fn allocated_bytes(&self) -> u64 {
         self.allocated_bytes
     }
 
-    pub fn get_block(&self, key: BlockKey) -> Option<&Block> {
-        self.blocks.get(&key)
+    pub fn known(&self) -> &AliasRuns {
+        &self.known
     }
 
+    pub fn sum_bytes_by_source(&self) -> BTreeMap<NodeId, u64> {
+        let mut sums = BTreeMap::new();
+        self.streams.iter().for_each(|(id, stream)| *sums.entry(id.source()).or_default() += stream.allocated_bytes);
+        sums
+    }
+
+    pub fn get_block(&self, key: BlockKey) -> Option<&IndexedBlock> {
+        let stream = self.streams.get(&key.stream)?;
+        stream.blocks.get(stream.find_position(key.index).ok()?)
+    }
+
+    /// Returns the members of `block`, except the summaries of kinds that have become distinct.
+    pub fn get_sufficient_bits(&self, block: &HeaderBlock) -> u64 {
+        block.get_member_bits() & !(block.summary_bits & block.select_kind_bits(self.distinct_kinds))
+    }
+
+    /// Returns whether the table has the header of `alias`, or a summary where that is sufficient.
     pub fn contains(&self, alias: Alias) -> bool {
-        let word = AliasWord::from_alias(alias);
-        self.get_block(BlockKey::from_word(word)).is_some_and(|block| block.held_bits & word.bits != 0)
+        let block = self.get_block(BlockKey::from_alias(alias));
+        block.is_some_and(|block| self.get_sufficient_bits(&block.content) & AliasWord::from_alias(alias).bits != 0)
     }
 
-    pub fn iter_blocks(&self) -> impl Iterator<Item = (BlockKey, &Block)> {
-        self.blocks.iter().map(|(key, block)| (*key, block))
+    pub fn iter_streams(&self) -> impl Iterator<Item = StreamId> {
+        self.streams.keys().copied()
+    }
+
+    pub fn iter_blocks(&self) -> impl Iterator<Item = (BlockKey, &IndexedBlock)> {
+        self.iter_streams().flat_map(|stream| self.iter_range(stream, 0..u32::MAX))
     }
 
     /// Returns the blocks of `stream` that overlap `sequences`.
-    pub fn iter_stream(
+    pub fn iter_range(
         &self,
         stream: StreamId,
-        sequences: RangeInclusive<u32>,
-    ) -> impl Iterator<Item = (BlockKey, &Block)> {
-        let to_key = |sequence: &u32| BlockKey { stream, index: sequence / WORD_BITS };
-        self.blocks.range(to_key(sequences.start())..=to_key(sequences.end())).map(|(key, block)| (*key, block))
+        sequences: Range<u32>,
+    ) -> impl Iterator<Item = (BlockKey, &IndexedBlock)> {
+        let later = self.streams.get(&stream).into_iter().flat_map(move |own| {
+            own.blocks.range(own.blocks.partition_point(|block| block.index < sequences.start / WORD_BITS)..)
+        });
+        let overlapping = later.take_while(move |block| block.index * WORD_BITS < sequences.end);
+        overlapping.map(move |block| (BlockKey { stream, index: block.index }, block))
     }
 
-    /// Returns the blocks that have a segment in `zone`.
-    pub fn iter_zone(&self, zone: Zone) -> impl Iterator<Item = (BlockKey, &Block)> {
-        self.by_zone.get(&zone).into_iter().flatten().map(|key| (*key, &self.blocks[key]))
+    /// Returns ranges of aliases that contain every member of `zones`, ascending and disjoint.
+    pub fn list_spans(&self, zones: &[Zone]) -> Vec<(StreamId, Range<u32>)> {
+        let iter_zone =
+            |zone: &Zone| self.spans_by_zone.range((*zone, StreamId(0), 0)..(*zone, StreamId(u64::MAX), u32::MAX));
+        let mut starts: Vec<_> = zones.iter().flat_map(iter_zone).map(|(_, stream, start)| (*stream, *start)).collect();
+        starts.sort_unstable();
+        starts.dedup();
+        starts.into_iter().map(|(stream, start)| (stream, start..start + SPAN_LENGTH)).collect()
     }
 
-    /// Inserts `entries`, and returns the new ones as segments. `get_retained_from` maps a header's `captured_at` to the
-    /// time by which it is ordered for deletion.
-    pub fn insert_entries(
-        &mut self,
-        entries: &[HeaderEntry],
-        get_retained_from: impl Fn(Timestamp) -> Timestamp,
-    ) -> Vec<(BlockKey, Segment)> {
-        let get_key = |entry: &HeaderEntry| BlockKey::from_word(AliasWord::from_alias(entry.alias));
-        let mut inserted = Vec::new();
-        let mut new_segments = Vec::new();
-        for entries in entries.chunk_by(|left, right| get_key(left) == get_key(right)) {
-            let key = get_key(&entries[0]);
-            let block = self.blocks.entry(key).or_insert(Block::EMPTY);
-            self.allocated_bytes -= block.get_allocated_bytes();
-            for entry in entries {
-                let bits = AliasWord::from_alias(entry.alias).bits;
-                if block.held_bits & bits == 0 {
-                    block.held_bits |= bits;
-                    block.envelope_bytes += u32::from(entry.envelope_bytes);
-                    let HeaderEntry { zone, kind, captured_at, .. } = *entry;
-                    merge_segment(&mut new_segments, Segment { zone, kind, captured_at, bits });
-                }
+    /// Sets the block `key` to `content`, which has all of its earlier members. Returns the members that are new, or
+    /// whose header has replaced a summary.
+    pub fn insert_block(&mut self, key: BlockKey, content: HeaderBlock, retained_from: Timestamp) -> u64 {
+        let sufficient_bits = self.get_sufficient_bits(&content);
+        let stream = self.streams.entry(key.stream).or_default();
+        let found = stream.find_position(key.index);
+        let previous_bytes = found.map_or(0, |position| stream.blocks[position].content.get_allocated_bytes());
+        let position = found.unwrap_or_else(|position| {
+            if stream.blocks.len() == stream.blocks.capacity() {
+                stream.blocks.reserve_exact(1 + stream.blocks.len() / 8);
             }
-            self.allocated_bytes += block.get_allocated_bytes();
-            for segment in new_segments.drain(..) {
-                if block.segments.iter().all(|existing| existing.zone != segment.zone) {
-                    self.by_zone.entry(segment.zone).or_default().push(key);
-                }
-                block.retained_from = block.retained_from.max(get_retained_from(segment.captured_at));
-                merge_segment(&mut block.segments, segment);
-                inserted.push((key, segment));
-            }
-            block.segments.shrink_to_fit();
-        }
-        inserted
-    }
-
-    pub fn insert_redundant(&mut self, word: AliasWord) {
-        self.blocks.entry(BlockKey::from_word(word)).or_insert(Block::EMPTY).redundant_bits |= word.bits;
-    }
-
-    /// Marks as redundant those of `aliases` that share a block with a header.
-    pub fn restore_redundant(&mut self, aliases: &AliasSet) {
-        for (key, block) in &mut self.blocks {
-            block.redundant_bits = key.select_bits(aliases) & !block.held_bits;
-        }
-    }
-
-    /// Removes the headers in `words`, and the blocks that then have none. Returns the removed headers as segments.
-    pub fn remove_words(&mut self, words: &[AliasWord]) -> Vec<Segment> {
-        let mut removed = Vec::new();
-        for word in words {
-            let key = BlockKey::from_word(*word);
-            let Some(block) = self.blocks.get_mut(&key) else { continue };
-            self.allocated_bytes -= block.get_allocated_bytes();
-            block.envelope_bytes -= block.get_mean_envelope_bytes() * (block.held_bits & word.bits).count_ones();
-            block.redundant_bits &= !block.held_bits;
-            block.held_bits &= !word.bits;
-            for segment in block.segments.iter_mut().filter(|segment| segment.bits & word.bits != 0) {
-                removed.push(Segment { bits: segment.bits & word.bits, ..*segment });
-                segment.bits &= !word.bits;
-            }
-            block.segments.retain(|segment| segment.bits != 0);
-            if block.held_bits == 0 {
-                self.blocks.remove(&key);
-            } else {
-                self.allocated_bytes += block.get_allocated_bytes();
+            let empty =
+                IndexedBlock { index: key.index, content: HeaderBlock::default(), skipped_bits: 0, retained_from };
+            stream.blocks.insert(position, empty);
+            position
+        });
+        stream.allocated_bytes = stream.allocated_bytes + content.get_allocated_bytes() - previous_bytes;
+        self.allocated_bytes = self.allocated_bytes + content.get_allocated_bytes() - previous_bytes;
+        let block = &mut stream.blocks[position];
+        let previous = std::mem::replace(&mut block.content, content);
+        block.retained_from = block.retained_from.max(retained_from);
+        block.skipped_bits &= !block.content.get_member_bits();
+        self.known.set_bits(key, sufficient_bits | block.skipped_bits);
+        for (zone, _) in &block.content.zone_bits {
+            if previous.zone_bits.iter().all(|(previous_zone, _)| previous_zone != zone) {
+                self.spans_by_zone.insert((*zone, key.stream, get_span(key).start));
             }
         }
-        let mut zones: Vec<_> = removed.iter().map(|segment| segment.zone).collect();
-        zones.sort_unstable();
-        zones.dedup();
-        zones.into_iter().for_each(|zone| self.prune_zone(zone));
-        removed
+        (block.content.get_member_bits() & !previous.get_member_bits())
+            | (previous.summary_bits & !block.content.summary_bits)
     }
 
-    fn prune_zone(&mut self, zone: Zone) {
-        let Some(keys) = self.by_zone.get_mut(&zone) else { return };
-        let has_zone = |block: &Block| block.segments.iter().any(|segment| segment.zone == zone);
-        keys.retain(|key| self.blocks.get(key).is_some_and(has_zone));
-        if keys.is_empty() {
-            self.by_zone.remove(&zone);
+    /// Adds to [`IndexedBlock::skipped_bits`], if the index has the block.
+    pub fn insert_skipped(&mut self, word: AliasWord) {
+        let key = BlockKey::from_word(word);
+        let Some(stream) = self.streams.get_mut(&key.stream) else { return };
+        let Ok(position) = stream.find_position(key.index) else { return };
+        let block = &mut stream.blocks[position];
+        block.skipped_bits |= word.bits & !block.content.get_member_bits();
+        self.known.set_bits(key, self.known.select_bits(key) | block.skipped_bits);
+    }
+
+    /// Forgets the skipped aliases, and applies `distinct_kinds`.
+    pub fn reset_known(&mut self, distinct_kinds: KindSet) {
+        self.distinct_kinds = distinct_kinds;
+        self.streams.values_mut().flat_map(|stream| &mut stream.blocks).for_each(|block| block.skipped_bits = 0);
+        let mut known = AliasRuns::default();
+        self.iter_blocks().for_each(|(key, block)| known.set_bits(key, self.get_sufficient_bits(&block.content)));
+        self.known = known;
+    }
+
+    pub fn remove_block(&mut self, key: BlockKey) -> Option<HeaderBlock> {
+        let stream = self.streams.get_mut(&key.stream)?;
+        let removed = stream.blocks.remove(stream.find_position(key.index).ok()?)?.content;
+        stream.allocated_bytes -= removed.get_allocated_bytes();
+        self.allocated_bytes -= removed.get_allocated_bytes();
+        if stream.blocks.is_empty() {
+            self.streams.remove(&key.stream);
+        } else {
+            stream.blocks.shrink_to(2 * stream.blocks.len().next_power_of_two());
         }
-    }
-
-    /// Returns the aliases that this node does not need: the headers that it has, and the redundant aliases.
-    pub fn collect_known(&self) -> AliasSet {
-        collect_known_aliases(self.iter_blocks())
-    }
-
-    /// Returns those of `aliases` that are not in [`Self::collect_known`].
-    pub fn select_unknown(&self, aliases: &AliasSet) -> AliasSet {
-        let blocks =
-            aliases.iter_streams().flat_map(|(stream, sequences)| self.iter_stream(stream, get_span(sequences)));
-        aliases.difference(&collect_known_aliases(blocks))
-    }
-}
-
-/// Returns the range from the first member of `sequences` to the last.
-pub fn get_span(sequences: &RoaringBitmap) -> RangeInclusive<u32> {
-    sequences.min().unwrap_or(0)..=sequences.max().unwrap_or(0)
-}
-
-/// `blocks` are in ascending order.
-fn collect_known_aliases<'a>(blocks: impl Iterator<Item = (BlockKey, &'a Block)>) -> AliasSet {
-    let mut runs: Vec<(StreamId, std::ops::Range<u32>)> = Vec::new();
-    for (key, block) in blocks {
-        let mut bits = block.held_bits | block.redundant_bits;
-        while bits != 0 {
-            let offset = bits.trailing_zeros();
-            let length = (bits >> offset).trailing_ones();
-            let start = key.index * WORD_BITS + offset;
-            match runs.last_mut() {
-                Some((stream, run)) if *stream == key.stream && run.end == start => run.end += length,
-                _ => runs.push((key.stream, start..start + length)),
+        self.known.set_bits(key, 0);
+        for (zone, _) in &removed.zone_bits {
+            let has_zone = |block: &IndexedBlock| block.content.zone_bits.iter().any(|(other, _)| other == zone);
+            if !self.iter_range(key.stream, get_span(key)).any(|(_, block)| has_zone(block)) {
+                self.spans_by_zone.remove(&(*zone, key.stream, get_span(key).start));
             }
-            bits &= u64::MAX.unbounded_shl(offset + length);
         }
+        Some(removed)
     }
-    let mut aliases = AliasSet::new();
-    for runs in runs.chunk_by(|left, right| left.0 == right.0) {
-        aliases.insert_runs(runs[0].0, &Vec::from_iter(runs.iter().map(|(_, run)| run.clone())));
-    }
-    aliases
 }

@@ -1,4 +1,5 @@
-//! Headers of distinct kinds travel ahead of their payloads, on every link. docs/headers.md describes the protocol.
+//! Headers of distinct kinds and of corrections travel ahead of their payloads on every link, and so do *summaries* of
+//! all other observations. Both are called headers below. docs/headers.md describes the protocol.
 //!
 //! Stations and satellites carry every recent header, and a robot those of the ground around it. On each link, a node
 //! *requests* by stating its scope and the aliases that it does not need. The peer answers with *batches* of the rest,
@@ -8,11 +9,16 @@
 //! them for [`Action::WriteHeaders`].
 
 mod claims;
+mod copies;
+mod eviction;
+mod fair_queue;
 mod index;
 mod link;
 mod queue;
 mod receiver;
+mod request;
 mod rules;
+mod runs;
 mod scope;
 mod sender;
 mod table;
@@ -22,36 +28,35 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_model::Timestamp;
-use cairn_model::alias::{AliasSet, AliasSetError, SEQUENCE_LIMIT};
-use cairn_model::fleet::{NodeId, Role};
+use cairn_model::alias::AliasSet;
+use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::grid::Tile;
-use cairn_model::header_message::{AliasWord, HeaderBatch, HeaderBody, HeaderMessage, WORD_BITS};
-use cairn_model::header_storage::{
-    HeaderQuota, HeaderWrite, RestoredHeaders, WrittenHeaders, get_header_allocated_bytes,
-};
+use cairn_model::header_block::get_header_allocated_bytes;
+use cairn_model::header_message::{BatchEncoding, HeaderBatch, HeaderBody, HeaderMessage};
+use cairn_model::header_storage::{HeaderQuota, HeaderWrite, RestoredHeaders, WrittenHeaders};
 use cairn_model::item::Item;
 use cairn_model::message::ProtocolError;
-use cairn_model::value::{KindSet, ValueModel};
+use cairn_model::value::KindSet;
 
-use self::claims::{Claims, reconcile_clocks};
+use self::claims::{Claims, Omissions, reconcile_clocks};
+pub use self::copies::PayloadSource;
 use self::link::{HeaderLink, LinkSettings, RequestMessage};
 use self::rules::HeaderRules;
 pub use self::scope::HeaderInterest;
 use self::scope::Scope;
-pub use self::table::PayloadSource;
 use self::table::{HeaderTable, TableChange};
 use crate::driver::Action;
 use crate::timer::Timer;
 
-/// Headers are retained for at least this many cycles, which is long enough to cross the fleet.
-const MIN_RETENTION_CYCLES: i64 = 8;
 /// After a restart, a station reads the envelopes of the payloads that it stored since the last checkpoint.
 const CHECKPOINT_PERIOD_MS: i64 = 3_600_000;
 const HISTORY_PERIOD_MS: i64 = 3000;
 /// Bounds the memory of the received batches that wait for the store.
 const MAX_UNWRITTEN_BYTES: u64 = 128 << 20;
-/// Bounds a robot's demand, and the tiles that a station copies for one link.
+/// Bounds a robot's demand.
 const MAX_HISTORY_TILE_COUNT: usize = 4096;
+/// Bounds the tiles that a station copies for one link.
+const MAX_LINK_HISTORY_TILE_COUNT: usize = 8 * MAX_HISTORY_TILE_COUNT;
 
 /// What stays fixed for the life of a [`HeaderExchange`].
 #[derive(Clone, Copy)]
@@ -66,8 +71,8 @@ pub struct HeaderSettings {
 struct BatchWrite {
     sender: NodeId,
     request_id: u32,
-    peer_kinds: u64,
-    /// Without its envelopes.
+    peer_kinds: KindSet,
+    /// Without its content.
     batch: HeaderBatch,
     allocated_bytes: u64,
 }
@@ -77,6 +82,8 @@ pub struct HeaderExchange {
     rules: HeaderRules,
     table: HeaderTable,
     interest: Option<HeaderInterest>,
+    /// The tiles of likely areas whose history this robot has received once.
+    received_history: BTreeSet<Tile>,
     links: BTreeMap<NodeId, HeaderLink>,
     /// The links that may have something to send.
     due_peers: BTreeSet<NodeId>,
@@ -86,7 +93,8 @@ pub struct HeaderExchange {
     batch_writes: BTreeMap<u32, BatchWrite>,
     /// The source of request ids and write ids.
     last_id: u32,
-    has_ticked: bool,
+    /// Copies of payloads' headers wait for a tick or a new link, so that one write takes several.
+    is_copy_due: bool,
     checkpoint_timer: Timer,
     history_timer: Timer,
     actions: Vec<Action>,
@@ -94,37 +102,37 @@ pub struct HeaderExchange {
 
 impl HeaderExchange {
     /// `archived` is what a station holds. Other roles pass an empty set, and call [`Self::add_payload`] for each item.
-    pub fn new(settings: HeaderSettings, model: &ValueModel, restored: RestoredHeaders, archived: &AliasSet) -> Self {
-        let rules = HeaderRules::new(model, MIN_RETENTION_CYCLES * settings.cycle_ms);
+    pub fn new(settings: HeaderSettings, fleet: &Fleet, restored: RestoredHeaders, archived: &AliasSet) -> Self {
+        let rules = HeaderRules::new(fleet);
         let capacity_bytes = settings.quota.get_capacity_bytes(u64::MAX);
         Self {
             table: HeaderTable::new(settings.node, settings.role, capacity_bytes, &rules, restored, archived),
             settings,
             rules,
             interest: None,
+            received_history: BTreeSet::new(),
             links: BTreeMap::new(),
             due_peers: BTreeSet::new(),
             station_neighbors: BTreeMap::new(),
             batch_writes: BTreeMap::new(),
             last_id: 0,
-            has_ticked: false,
+            is_copy_due: false,
             checkpoint_timer: Timer::default(),
             history_timer: Timer::default(),
             actions: Vec::new(),
         }
     }
 
-    /// Applies a new manifest. `held` is the node's whole payloads, whose kinds may have become distinct.
-    pub fn set_model(&mut self, model: &ValueModel, held: &AliasSet) {
-        let rules = HeaderRules::new(model, MIN_RETENTION_CYCLES * self.settings.cycle_ms);
-        let has_changed = rules.distinct_kinds() != self.rules.distinct_kinds();
-        self.rules = rules;
-        if has_changed {
-            self.table.reset_kinds(held);
-            self.invalidate_requests();
-            // Their queues may hold aliases that are no longer redundant.
-            self.links.values_mut().for_each(HeaderLink::forget_redundant);
+    /// Applies a new manifest. `held` is the node's whole payloads. Returns whether their headers are copied again,
+    /// because the kinds have changed or a retraction is undone.
+    pub fn set_fleet(&mut self, fleet: &Fleet, held: &AliasSet) -> bool {
+        let previous = std::mem::replace(&mut self.rules, HeaderRules::new(fleet));
+        if previous == self.rules {
+            return false;
         }
+        self.invalidate_requests();
+        self.received_history.clear();
+        self.table.apply_rules(&previous, &self.rules, held)
     }
 
     /// Sets the ground whose headers this robot requests. It requests none before the first call.
@@ -134,32 +142,41 @@ impl HeaderExchange {
             self.table.set_scope(scope);
             self.invalidate_requests();
         }
+        if let Claims::Robot(marks) = self.table.claims() {
+            if self.received_history.len() > MAX_HISTORY_TILE_COUNT {
+                self.received_history.clear();
+            }
+            self.received_history.extend(interest.likely_tiles.iter().filter(|tile| marks.has_history(**tile)));
+        }
         self.interest = Some(interest);
     }
 
-    /// Returns the declared tiles for which this robot has not yet received the headers of every age.
+    /// Returns the tiles for which this robot asks the stations for headers of every age. It asks once for a likely
+    /// area, and continually for declared and occupied ground, so that the claims there keep reaching back.
     pub fn list_missing_history(&self) -> Vec<Tile> {
-        let (Claims::Robot(marks), Some(interest)) = (self.table.claims(), &self.interest) else { return Vec::new() };
-        let missing = interest.declared_tiles.iter().filter(|tile| !marks.has_history(**tile));
-        missing.copied().take(MAX_HISTORY_TILE_COUNT).collect()
+        let Some(interest) = &self.interest else { return Vec::new() };
+        let likely = interest.likely_tiles.iter().filter(|tile| !self.received_history.contains(tile));
+        interest.declared_tiles.iter().chain(likely).copied().take(MAX_HISTORY_TILE_COUNT).collect()
     }
 
     /// Returns the peers for which [`Self::set_history_tiles`] is due: those of a station whose archive has headers
-    /// that its table lacks.
+    /// that are too old for them to get otherwise.
     pub fn poll_history_peers(&mut self, now: Timestamp) -> Vec<NodeId> {
-        if !matches!(self.table.claims(), Claims::Station(claims) if claims.omitted_until().is_some())
-            || !self.history_timer.poll(now, HISTORY_PERIOD_MS)
-        {
+        let Claims::Station(claims) = self.table.claims() else { return Vec::new() };
+        if !self.history_timer.poll(now, HISTORY_PERIOD_MS) {
             return Vec::new();
         }
         let links = self.links.iter().filter(|(_, link)| link.peer_role() != Role::Station && link.has_peer_request());
-        links.map(|(peer, _)| *peer).collect()
+        links
+            .filter(|(_, link)| link.has_omissions() || !claims.omissions().is_empty())
+            .map(|(peer, _)| *peer)
+            .collect()
     }
 
     /// Makes this station send `peer` the archived headers of any age that touch `tiles`.
     pub fn set_history_tiles(&mut self, peer: NodeId, mut tiles: Vec<Tile>) {
         let Some(link) = self.links.get_mut(&peer) else { return };
-        tiles.truncate(MAX_HISTORY_TILE_COUNT);
+        tiles.truncate(MAX_LINK_HISTORY_TILE_COUNT);
         self.table.request_history(&tiles);
         link.set_history_tiles(tiles, self.table.index(), &self.rules);
         self.due_peers.insert(peer);
@@ -167,14 +184,18 @@ impl HeaderExchange {
 
     /// Notes a whole payload that this node has stored.
     pub fn add_payload(&mut self, item: &Item, source: PayloadSource, now: Timestamp) {
-        let is_distinct = KindSet(self.rules.distinct_kinds()).contains(item.kind);
-        // The item may date from before a manifest that has added its kind, so the store decides.
-        if is_distinct || item.kind.is_none() {
-            self.table.add_payload(item, source, &self.rules, now);
-        } else if self.settings.role == Role::Station || item.alias.stream.source() == self.settings.node {
-            // Other nodes hold scattered payloads, whose aliases would only add runs to their requests.
-            self.table.insert_redundant(AliasWord::from_alias(item.alias));
-        }
+        self.table.add_payload(item, source, &self.rules, now);
+    }
+
+    /// Returns the source that uses most of the table, if its headers are being deleted for lack of space and it
+    /// uses at least twice as much as any other.
+    pub fn find_crowding_source(&self) -> Option<NodeId> {
+        self.table.source_limits().first_key_value()?;
+        let mut sums = Vec::from_iter(self.table.index().sum_bytes_by_source());
+        sums.sort_by_key(|(_, used_bytes)| *used_bytes);
+        let (source, used_bytes) = sums.pop().filter(|(source, _)| self.table.source_limits().contains_key(source))?;
+        let is_crowding = sums.last().is_none_or(|(_, next_bytes)| used_bytes >= 2 * next_bytes);
+        is_crowding.then_some(source)
     }
 
     /// Returns the space that the table takes from the payloads' capacity.
@@ -184,7 +205,7 @@ impl HeaderExchange {
 
     /// See [`HeaderQuota::get_capacity_bytes`].
     pub fn set_spare_bytes(&mut self, spare_bytes: u64) {
-        let change = self.table.set_capacity(self.settings.quota.get_capacity_bytes(spare_bytes));
+        let change = self.table.set_capacity(self.settings.quota.get_capacity_bytes(spare_bytes), &self.rules);
         self.apply_change(change, None);
     }
 
@@ -192,22 +213,24 @@ impl HeaderExchange {
         self.table.set_catching_up(is_catching_up, now);
     }
 
-    /// A station with retired streams calls this after [`Self::new`] and [`Self::set_model`], which were not told of them.
+    /// A station with retired streams calls this after [`Self::new`] and [`Self::set_fleet`], which were not told of them.
     pub fn record_unlisted_payloads(&mut self, now: Timestamp) {
-        self.table.record_unlisted_payloads(now);
+        self.table.record_unlisted_payloads(&self.rules, now);
     }
 
     /// `max_relayed_bytes` bounds what a robot sends of other robots' headers to a satellite or station.
-    pub fn open_link(&mut self, peer: NodeId, peer_role: Role, max_relayed_bytes: u64, now: Timestamp) {
+    pub fn open_link(&mut self, peer: NodeId, peer_role: Role, max_relayed_bytes: u64) {
         let HeaderSettings { node, role, cycle_ms, .. } = self.settings;
         let request_period_ms = if role == Role::Station { cycle_ms } else { cycle_ms / 8 };
         let settings = LinkSettings { node, role, peer, peer_role, request_period_ms, max_relayed_bytes };
-        self.links.insert(peer, HeaderLink::new(settings, now));
+        self.links.insert(peer, HeaderLink::new(settings));
+        self.is_copy_due = true;
         self.due_peers.insert(peer);
     }
 
     pub fn close_link(&mut self, peer: NodeId) {
         self.links.remove(&peer);
+        self.due_peers.remove(&peer);
         self.station_neighbors.remove(&peer);
     }
 
@@ -225,9 +248,11 @@ impl HeaderExchange {
 
     /// `held` is the node's whole payloads.
     pub fn handle_tick(&mut self, held: &AliasSet, now: Timestamp) {
-        self.has_ticked = true;
+        // Without a link, a robot lets its own headers accumulate, so that one signature covers more of them.
+        self.is_copy_due |=
+            self.settings.role != Role::Robot || !self.links.is_empty() || !self.table.copies().has_only_few_uploads();
         if self.table.is_idle() && self.checkpoint_timer.poll(now, CHECKPOINT_PERIOD_MS) {
-            self.table.write_checkpoint(held);
+            self.table.write_checkpoint(held, &self.rules);
         }
         if self.settings.role != Role::Robot || self.interest.is_some() {
             let change = self.table.remove_expired(&self.rules, now);
@@ -242,17 +267,18 @@ impl HeaderExchange {
         message: HeaderMessage,
         now: Timestamp,
     ) -> Result<(), ProtocolError> {
-        let HeaderMessage { request_id, distinct_kinds: peer_kinds, body } = message;
+        let (peer_kinds, encoding) = (KindSet(message.distinct_kinds), message.newest_encoding());
+        let HeaderMessage { request_id, body, .. } = message;
         let new_id = self.generate_id();
         let Some(link) = self.links.get_mut(&peer) else { return Ok(()) };
         match body {
             Some(HeaderBody::Request(part)) => {
-                let request = RequestMessage { request_id, peer_kinds, part };
+                let request = RequestMessage { request_id, peer_kinds, encoding, part };
                 link.receive_request(request, new_id, &self.table, &self.rules, now)?;
                 self.due_peers.insert(peer);
             }
-            Some(HeaderBody::Batch(batch)) => self.receive_batch(peer, request_id, peer_kinds, batch, now)?,
-            Some(HeaderBody::Claim(claim)) if link.peer_role() != Role::Robot => {
+            Some(HeaderBody::Batch(batch)) => self.receive_batch(peer, request_id, peer_kinds, batch, now),
+            Some(HeaderBody::Claim(claim)) if encoding == BatchEncoding::Compact => {
                 if let Some(claim) = reconcile_clocks(claim, now) {
                     link.receiver_mut().add_claim(request_id, claim);
                     self.apply_pending_claim(peer);
@@ -271,28 +297,23 @@ impl HeaderExchange {
         &mut self,
         sender: NodeId,
         request_id: u32,
-        peer_kinds: u64,
+        peer_kinds: KindSet,
         mut batch: HeaderBatch,
         now: Timestamp,
-    ) -> Result<(), ProtocolError> {
-        if let Some(word) = batch.redundant.iter().find(|word| word.index >= SEQUENCE_LIMIT / WORD_BITS) {
-            return Err(AliasSetError::SequenceTooLarge(u64::from(word.index) * u64::from(WORD_BITS)).into());
-        }
-        let header_count = batch.header_count;
-        let envelopes = std::mem::take(&mut batch.envelopes);
-        let allocated_bytes = get_header_allocated_bytes(header_count.into(), envelopes.len() as u64);
+    ) {
+        let (encoding, content) = (batch.encoding(), std::mem::take(&mut batch.content));
+        let allocated_bytes = get_header_allocated_bytes(batch.header_count.into(), content.len() as u64);
         let write = BatchWrite { sender, request_id, peer_kinds, batch, allocated_bytes };
         let unwritten_bytes: u64 = self.batch_writes.values().map(|write| write.allocated_bytes).sum();
-        if header_count == 0 {
+        if content.is_empty() {
             self.finish_batch(write, Some(WrittenHeaders::default()), now);
         } else if unwritten_bytes >= self.table.get_free_bytes().min(MAX_UNWRITTEN_BYTES) {
             self.finish_batch(write, None, now);
         } else {
             let id = self.generate_id();
             self.batch_writes.insert(id, write);
-            self.actions.push(Action::WriteHeaders { id, write: HeaderWrite::Receive { sender, envelopes } });
+            self.actions.push(Action::WriteHeaders { id, write: HeaderWrite::Receive { sender, encoding, content } });
         }
-        Ok(())
     }
 
     /// Takes the result of [`Action::WriteHeaders`]: `None` if it failed.
@@ -306,11 +327,19 @@ impl HeaderExchange {
 
     fn finish_batch(&mut self, write: BatchWrite, result: Option<WrittenHeaders>, now: Timestamp) {
         let BatchWrite { sender, request_id, peer_kinds, batch, .. } = write;
-        let is_whole = result.as_ref().is_some_and(|written| written.entries.len() == batch.header_count as usize);
+        let is_whole = result.as_ref().is_some_and(|written| {
+            let header_count: u32 = written.headers.iter().map(|word| word.bits.count_ones()).sum();
+            !batch.is_partial && !written.has_rejections && header_count >= batch.header_count
+        });
         if let Some(written) = result {
-            let change = self.table.insert_entries(&written.entries, &self.rules, now);
-            if peer_kinds == self.rules.distinct_kinds() {
-                batch.redundant.into_iter().for_each(|word| self.table.extend_redundant(word));
+            let change = self.table.insert_blocks(written.blocks, &self.rules, now);
+            let is_current = self.links.get_mut(&sender).is_some_and(|link| link.receiver_mut().is_current(request_id));
+            if is_whole && is_current && peer_kinds == self.rules.distinct_kinds() {
+                let mut skipped_until = Omissions::from_encoded(&batch.skipped_until);
+                if batch.encoding() == BatchEncoding::Envelopes {
+                    skipped_until.record_omission(self.rules.get_summary_kinds(), now);
+                }
+                self.table.insert_skipped(&batch.skipped, &skipped_until, &self.rules, now);
             }
             // The sender may have deleted these headers before its present request. A claim must then cover them.
             if let Some(link) = self.links.get_mut(&sender)
@@ -325,7 +354,9 @@ impl HeaderExchange {
         if batch.needs_acknowledgement {
             self.actions.push(link.build_acknowledgement(request_id, batch.index, &self.rules));
         }
-        if is_whole {
+        if is_whole && batch.reaches_max_bytes {
+            link.receiver_mut().invalidate_request();
+        } else if is_whole {
             link.receiver_mut().record_stored_batch(request_id, batch.index);
             self.apply_pending_claim(sender);
         } else {
@@ -337,13 +368,13 @@ impl HeaderExchange {
         if let Some(link) = self.links.get_mut(&peer)
             && let Some(claim) = link.receiver_mut().take_claim()
         {
-            self.table.accept_claim(claim, link.peer_role());
+            self.table.accept_claim(claim, &link.get_requested_scope(&self.table), link.peer_role(), &self.rules);
         }
     }
 
     /// Passes new headers to the links, except to `sender` and to the stations that get them from elsewhere.
     fn apply_change(&mut self, change: TableChange, sender: Option<NodeId>) {
-        if change.has_deletions {
+        if change.invalidates_requests {
             self.invalidate_requests();
         }
         if change.arrivals.is_empty() {
@@ -370,26 +401,34 @@ impl HeaderExchange {
         }
     }
 
-    /// Appends the pending actions, and returns about how many bytes they send. `get_rate` returns the bytes per
-    /// millisecond that the link to a peer carries.
-    pub fn poll_actions(&mut self, now: Timestamp, get_rate: impl Fn(NodeId) -> f64, actions: &mut Vec<Action>) -> u64 {
+    /// Appends the store's writes, and the acknowledgements of batches.
+    pub fn poll_actions(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
         actions.append(&mut self.actions);
-        let may_copy = std::mem::take(&mut self.has_ticked) || !self.due_peers.is_empty();
-        if let Some((write, change)) = self.table.start_write(&self.rules, may_copy, now) {
+        if let Some((write, change)) = self.table.start_write(&self.rules, self.is_copy_due, now) {
             self.apply_change(change, None);
             actions.push(Action::WriteHeaders { id: self.generate_id(), write });
         }
-        let has_scope = self.settings.role != Role::Robot || self.interest.is_some();
-        let mut sent_bytes = 0;
-        while let Some(peer) = self.due_peers.pop_first() {
-            let request_id = self.generate_id();
-            let Some(link) = self.links.get_mut(&peer) else { continue };
-            if has_scope && link.is_request_due(now) {
-                link.send_request(request_id, &self.table, &self.rules, now);
-            }
-            sent_bytes += link.poll_actions(&self.table, &self.rules, get_rate(peer), now, actions);
+        self.is_copy_due &= self.table.copies().has_waiting();
+    }
+
+    /// Returns a peer for which [`Self::poll_message`] may have got something to send.
+    pub fn pop_due_peer(&mut self) -> Option<NodeId> {
+        self.due_peers.pop_first()
+    }
+
+    /// Makes `peer` due, because its link can take more.
+    pub fn resume_link(&mut self, peer: NodeId) {
+        self.due_peers.insert(peer);
+    }
+
+    /// Returns the next message for `peer`, of about `max_bytes` at most, with its estimated size.
+    pub fn poll_message(&mut self, peer: NodeId, max_bytes: usize, now: Timestamp) -> Option<(Action, usize)> {
+        let request_id = self.generate_id();
+        let link = self.links.get_mut(&peer)?;
+        if (self.settings.role != Role::Robot || self.interest.is_some()) && link.is_request_due(now) {
+            link.send_request(request_id, &self.table, &self.rules, now);
         }
-        sent_bytes
+        link.poll_message(&self.table, &self.rules, max_bytes, now)
     }
 
     fn generate_id(&mut self) -> u32 {

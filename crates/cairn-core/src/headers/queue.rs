@@ -1,113 +1,136 @@
-//! The headers that one request of a peer still lacks.
+//! The headers and summaries that one request of a peer still lacks.
 //!
-//! Invariant: each header in the index and in the request's scope is known to the peer, queued, already sent, or no
-//! newer than the [`Omissions`] say. An empty queue therefore justifies a claim of completeness.
+//! Invariant: each member of the index in the request's scope is known to the peer, queued, already sent, or no newer
+//! than the [`Omissions`] say. An empty queue therefore justifies a claim of completeness.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use cairn_model::Timestamp;
-use cairn_model::alias::AliasSet;
+use cairn_model::alias::{SEQUENCE_LIMIT, StreamId};
 use cairn_model::fleet::NodeId;
-use cairn_model::header_message::{AliasWord, ENVELOPE_PREFIX_BYTES};
-use cairn_model::value::KindId;
+use cairn_model::header_block::{BlockKey, HeaderBlock};
+use cairn_model::header_message::{AliasWord, BatchEncoding};
+use cairn_model::value::{KindId, KindSet};
 use cairn_model::zone::Zone;
 
-use super::index::{Block, BlockKey, HeaderIndex, Segment, get_span};
+use super::claims::Omissions;
+use super::fair_queue::{FairQueue, Weighted};
+use super::index::{HeaderIndex, IndexedBlock};
+use super::runs::AliasRuns;
 use super::scope::{ByPriority, Priority, Scope};
 
-/// The encoded size of an entry in `HeaderBatch::redundant`.
+/// Estimates of encoded sizes: an entry of `HeaderBatch::skipped`, a block's framing with one signature, and what delta
+/// coding saves of a summary and of an envelope.
 const WORD_BYTES: usize = 24;
-
-/// By kind: the latest `captured_at` of a header that the peer lacks and that was too old to send.
-pub type Omissions = BTreeMap<Option<KindId>, Timestamp>;
+const BLOCK_BYTES: usize = 100;
+const SUMMARY_SAVING_BYTES: usize = 12;
+const ENVELOPE_SAVING_BYTES: usize = 125;
+/// A speculative header uses this many times as much of its source's share as a declared one. So declared zones go
+/// first, unless one source floods them.
+const SPECULATIVE_COST: u64 = 64;
 
 /// What a request says of the peer's aliases.
 pub enum PeerAliases {
-    Known(AliasSet),
+    Known(AliasRuns),
     /// Of the headers held when the request arrived, the peer needs only these.
-    Needed(AliasSet),
+    Needed(AliasRuns),
 }
 
-/// Headers that are dated at or before these times are not sent.
+/// Blocks whose latest capture is at or before one of these times are not sent.
 pub struct AgeLimits {
-    /// What the peer would keep.
+    /// What the peer would keep of any source, and of the sources that its full table has trimmed.
     pub by_priority: ByPriority<Timestamp>,
+    pub by_source: BTreeMap<NodeId, ByPriority<Option<Timestamp>>>,
     /// By [`KindId`], for speculative zones. Empty if no such limit applies.
     pub by_kind: Vec<Timestamp>,
 }
 
 impl AgeLimits {
-    fn get_limit(&self, priority: Priority, kind: Option<KindId>) -> Timestamp {
-        if priority == Priority::Declared {
-            return self.by_priority.declared;
-        }
-        let kind_limit = kind.and_then(|kind| self.by_kind.get(usize::from(kind.0)));
-        self.by_priority.speculative.max(kind_limit.copied().unwrap_or(Timestamp::MIN))
+    fn is_declined(&self, priority: Priority, source: NodeId, latest_at: Timestamp) -> bool {
+        let source_limit = self.by_source.get(&source).and_then(|limits| *limits.get(priority)?);
+        Some(latest_at) <= source_limit.max(self.by_priority.get(priority).copied())
+    }
+
+    fn exceeds_max_age(&self, priority: Priority, kind: KindId, latest_at: Timestamp) -> bool {
+        priority == Priority::Speculative && Some(&latest_at) <= self.by_kind.get(usize::from(kind.0))
     }
 }
 
-#[derive(Clone, Copy)]
+/// A decoded request.
+pub struct PeerRequest {
+    pub aliases: PeerAliases,
+    pub scope: Scope,
+    pub limits: AgeLimits,
+    /// The kinds that are distinct in the peer's manifest. It has no use for their summaries.
+    pub distinct_kinds: KindSet,
+    pub encoding: BatchEncoding,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct QueuedWord {
     priority: Priority,
-    captured_at: Timestamp,
+    latest_at: Timestamp,
     key: BlockKey,
-    header_bits: u64,
-    redundant_bits: u64,
+    sent_bits: u64,
+    skipped_bits: u64,
+}
+
+impl Weighted for QueuedWord {
+    fn get_cost(&self) -> u64 {
+        let unit_cost = if self.priority == Priority::Declared { 1 } else { SPECULATIVE_COST };
+        unit_cost * u64::from(1 + self.sent_bits.count_ones())
+    }
 }
 
 /// The content of the next batch.
 #[derive(Default)]
 pub struct BatchContent {
-    pub headers: Vec<AliasWord>,
-    pub redundant: Vec<AliasWord>,
+    /// The headers and the summaries.
+    pub aliases: Vec<AliasWord>,
+    pub header_count: u32,
+    pub skipped: Vec<AliasWord>,
     pub estimated_bytes: usize,
 }
 
-pub struct HeaderQueue {
-    peer_aliases: PeerAliases,
-    scope: Scope,
-    limits: AgeLimits,
-    omissions: ByPriority<Omissions>,
-    /// The last leaves first.
-    words: Vec<QueuedWord>,
+/// What is left for the headers of other sources than `origin`.
+struct RelayLimit {
+    origin: NodeId,
+    remaining_bytes: u64,
 }
 
-/// Returns the bits of `redundant_bits` that connect to `header_bits` through consecutive aliases.
-fn select_adjacent_bits(header_bits: u64, redundant_bits: u64) -> u64 {
-    let mut connected = header_bits;
-    loop {
-        let grown = connected | (connected << 1 | connected >> 1) & redundant_bits;
-        if grown == connected {
-            return connected & redundant_bits;
-        }
-        connected = grown;
-    }
+pub struct HeaderQueue {
+    request: PeerRequest,
+    omissions: ByPriority<Omissions>,
+    /// Covers every alias that a batch lists as skipped for its age.
+    skipped_until: Omissions,
+    relay_limit: Option<RelayLimit>,
+    words: FairQueue<QueuedWord>,
 }
 
 impl HeaderQueue {
-    /// Queues what the peer lacks: declared zones first, and newest first.
-    pub fn new(index: &HeaderIndex, peer_aliases: PeerAliases, scope: Scope, limits: AgeLimits) -> Self {
-        let blocks: Vec<_> = match (&peer_aliases, scope.zones()) {
-            (PeerAliases::Needed(needed), _) => {
-                needed.iter_streams().flat_map(|(stream, set)| index.iter_stream(stream, get_span(set))).collect()
-            }
-            (PeerAliases::Known(_), None) => index.iter_blocks().collect(),
-            (PeerAliases::Known(_), Some(zones)) => {
-                let mut blocks: Vec<_> = zones.iter().flat_map(|zone| index.iter_zone(*zone)).collect();
-                blocks.sort_unstable_by_key(|(key, _)| *key);
-                blocks.dedup_by_key(|(key, _)| *key);
-                blocks
+    /// Queues what the peer lacks. Sources take turns, and each sends its declared zones first, and newest first.
+    pub fn new(index: &HeaderIndex, request: PeerRequest) -> Self {
+        let ranges: Vec<_> = match &request.aliases {
+            PeerAliases::Needed(needed) => needed.iter().collect(),
+            PeerAliases::Known(known) => {
+                let spans = match request.scope.zones() {
+                    Some(zones) => index.list_spans(zones),
+                    None => index.iter_streams().map(|stream| (stream, 0..SEQUENCE_LIMIT)).collect(),
+                };
+                let list_gaps = |(stream, span)| known.iter_gaps(stream, span).map(move |gap| (stream, gap));
+                spans.into_iter().flat_map(list_gaps).collect()
             }
         };
-        let mut queue = Self { peer_aliases, scope, limits, omissions: ByPriority::default(), words: Vec::new() };
-        for (key, block) in blocks {
-            let lacking_bits = match &queue.peer_aliases {
-                PeerAliases::Known(known) => !key.select_bits(known),
-                PeerAliases::Needed(needed) => key.select_bits(needed),
+        let (omissions, skipped_until) = Default::default();
+        let mut queue = Self { request, omissions, skipped_until, relay_limit: None, words: FairQueue::new() };
+        for (key, block) in list_blocks(index, ranges) {
+            let lacking_bits = match &queue.request.aliases {
+                PeerAliases::Known(known) => !known.select_bits(key),
+                PeerAliases::Needed(needed) => needed.select_bits(key),
             };
-            queue.add_segments(key, block, block.segments(), lacking_bits);
+            queue.add_block(key, &block.content, lacking_bits);
         }
-        queue.words.sort_by_key(|word| (word.priority, word.captured_at));
         queue
     }
 
@@ -115,127 +138,156 @@ impl HeaderQueue {
         self.words.is_empty()
     }
 
-    pub fn scope(&self) -> &Scope {
-        &self.scope
+    pub fn request(&self) -> &PeerRequest {
+        &self.request
     }
 
     pub fn omissions(&self) -> &ByPriority<Omissions> {
         &self.omissions
     }
 
-    /// Keeps the headers of `origin`, and of the others the first `max_bytes`. No claim may follow.
-    pub fn limit_relayed_bytes(&mut self, index: &HeaderIndex, origin: NodeId, max_bytes: u64) {
-        let mut total_bytes = 0;
-        self.words.reverse();
-        self.words.retain(|word| {
-            if word.key.stream.source() == origin {
-                return true;
-            }
-            let mean_bytes = index.get_block(word.key).map_or(0, Block::get_mean_envelope_bytes);
-            total_bytes += u64::from(mean_bytes * word.header_bits.count_ones());
-            total_bytes <= max_bytes
-        });
-        self.words.reverse();
+    pub fn skipped_until(&self) -> &Omissions {
+        &self.skipped_until
     }
 
-    /// Queues headers that have entered the index since the request, ahead of the others.
-    pub fn add_arrivals(&mut self, index: &HeaderIndex, arrivals: &[(BlockKey, Segment)]) {
-        for (key, segment) in arrivals {
-            if self.scope.get_priority(segment.zone) != Priority::Unrequested
-                && let Some(block) = index.get_block(*key)
+    /// Sends all headers of `origin`, and of the others about `max_bytes`. No claim may follow.
+    pub fn limit_relayed_bytes(&mut self, origin: NodeId, max_bytes: u64) {
+        self.relay_limit = Some(RelayLimit { origin, remaining_bytes: max_bytes });
+    }
+
+    /// Queues what has entered the index since the request.
+    pub fn add_arrivals(&mut self, index: &HeaderIndex, arrivals: &[Arrival]) {
+        for Arrival { word, zone } in arrivals {
+            let key = BlockKey::from_word(*word);
+            if zone.is_none_or(|zone| self.request.scope.get_priority(zone) != Priority::Unrequested)
+                && let Some(block) = index.get_block(key)
             {
-                self.add_segments(*key, block, &[*segment], self.select_lacking_bits(*key));
+                self.add_block(key, &block.content, word.bits & self.select_unknown_bits(key));
             }
         }
     }
 
-    /// Queues the headers in `zones` that the peer's age limit has excluded, behind the others.
+    /// Queues the members of `zones` that the limits on speculation have excluded.
     pub fn declare_zones(&mut self, index: &HeaderIndex, zones: Vec<Zone>) {
-        let earlier_words = std::mem::take(&mut self.words);
-        for zone in self.scope.declare_zones(zones) {
-            for (key, block) in index.iter_zone(zone) {
-                let is_excluded = |segment: &&Segment| {
-                    segment.zone == zone
-                        && segment.captured_at <= self.limits.get_limit(Priority::Speculative, segment.kind)
-                };
-                let excluded: Vec<_> = block.segments().iter().filter(is_excluded).copied().collect();
-                self.add_segments(key, block, &excluded, self.select_lacking_bits(key));
-            }
+        let zones = self.request.scope.declare_zones(zones);
+        for (key, IndexedBlock { content, .. }) in list_blocks(index, index.list_spans(&zones)) {
+            let limits = &self.request.limits;
+            let is_declined = limits.is_declined(Priority::Speculative, key.stream.source(), content.latest_at);
+            let kinds = content.iter_kinds().map(|(kind, _)| kind);
+            let excluded_kinds = kinds
+                .filter(|kind| is_declined || limits.exceeds_max_age(Priority::Speculative, *kind, content.latest_at));
+            let declared = content.zone_bits.iter().filter(|(zone, _)| zones.binary_search(zone).is_ok());
+            let excluded_bits =
+                declared.fold(0, |union, (_, bits)| union | bits) & content.select_kind_bits(excluded_kinds.collect());
+            self.add_block(key, content, excluded_bits & self.select_unknown_bits(key));
         }
-        self.words.sort_by_key(|word| word.captured_at);
-        self.words.extend(earlier_words);
     }
 
-    pub fn forget_redundant(&mut self) {
-        self.words.iter_mut().for_each(|word| word.redundant_bits = 0);
-    }
-
-    fn select_lacking_bits(&self, key: BlockKey) -> u64 {
-        match &self.peer_aliases {
-            PeerAliases::Known(known) => !key.select_bits(known),
+    fn select_unknown_bits(&self, key: BlockKey) -> u64 {
+        match &self.request.aliases {
+            PeerAliases::Known(known) => !known.select_bits(key),
             PeerAliases::Needed(_) => u64::MAX,
         }
     }
 
-    fn add_segments(&mut self, key: BlockKey, block: &Block, segments: &[Segment], lacking_bits: u64) {
-        if lacking_bits & (block.held_bits() | block.redundant_bits()) == 0 {
-            return;
-        }
-        let mut word = QueuedWord {
-            priority: Priority::Unrequested,
-            captured_at: Timestamp::MIN,
-            key,
-            header_bits: 0,
-            redundant_bits: 0,
+    fn add_block(&mut self, key: BlockKey, block: &HeaderBlock, lacking_bits: u64) {
+        let PeerRequest { scope, limits, distinct_kinds, encoding, .. } = &self.request;
+        let (latest_at, distinct_bits) = (block.latest_at, block.select_kind_bits(*distinct_kinds));
+        // A peer that reads no summaries skips their aliases.
+        let (unusable_bits, mut skipped_bits) = match encoding {
+            BatchEncoding::Compact => (block.summary_bits & distinct_bits, 0),
+            BatchEncoding::Envelopes => (block.summary_bits, block.summary_bits & !distinct_bits),
         };
-        // The headers that the peer will have once `word` is sent.
-        let mut requested_bits = 0;
-        for segment in segments {
-            let priority = self.scope.get_priority(segment.zone);
+        let mut word = QueuedWord { priority: Priority::Speculative, latest_at, key, sent_bits: 0, skipped_bits: 0 };
+        let mut is_requested = false;
+        for (zone, zone_bits) in &block.zone_bits {
+            let priority = scope.get_priority(*zone);
             let Some(omissions) = self.omissions.get_mut(priority) else { continue };
-            if segment.captured_at > self.limits.get_limit(priority, segment.kind) {
-                requested_bits |= segment.bits;
-                word.priority = word.priority.max(priority);
-                word.captured_at = word.captured_at.max(segment.captured_at);
-            } else if segment.bits & lacking_bits != 0 {
-                let omitted_until = omissions.entry(segment.kind).or_insert(segment.captured_at);
-                *omitted_until = segment.captured_at.max(*omitted_until);
+            let is_declined = limits.is_declined(priority, key.stream.source(), latest_at);
+            let (mut is_zone_requested, mut old_bits) = (false, 0);
+            for (kind, kind_bits) in block.iter_kinds() {
+                let (bits, is_too_old) = (zone_bits & kind_bits, limits.exceeds_max_age(priority, kind, latest_at));
+                let requested_bits = if is_declined || is_too_old { 0 } else { bits & !unusable_bits };
+                is_zone_requested |= requested_bits != 0;
+                old_bits |= if is_too_old { bits & lacking_bits } else { 0 };
+                if requested_bits & lacking_bits != 0 {
+                    word.sent_bits |= requested_bits & lacking_bits;
+                    word.priority = word.priority.max(priority);
+                }
+                if bits & !requested_bits & lacking_bits != 0 {
+                    omissions.record_omission(KindSet::from_iter([kind]), latest_at);
+                }
             }
+            // A robot requests skipped aliases again when it declares their zone, which it knows from the other members.
+            if is_zone_requested && scope.zones().is_some() && *encoding == BatchEncoding::Compact {
+                self.skipped_until.record_omission(block.collect_kinds(old_bits), latest_at);
+                skipped_bits |= old_bits;
+            }
+            is_requested |= is_zone_requested;
         }
-        word.header_bits = requested_bits & lacking_bits;
-        word.redundant_bits = select_adjacent_bits(requested_bits, block.redundant_bits()) & lacking_bits;
-        if word.header_bits | word.redundant_bits != 0 {
-            self.words.push(word);
+        // The peer records skipped aliases only in the blocks that it has.
+        word.skipped_bits = if is_requested { skipped_bits & lacking_bits } else { 0 };
+        if word.sent_bits | word.skipped_bits != 0 {
+            self.words.push(key.stream.source(), word);
         }
     }
 
-    /// Removes the next headers, until their size reaches `max_bytes`. Those that have left the index are skipped.
+    /// Removes the next blocks, until their size reaches `max_bytes`. Those that have left the index are dropped.
     pub fn pop_batch(&mut self, index: &HeaderIndex, max_bytes: usize) -> BatchContent {
         let mut content = BatchContent::default();
         while content.estimated_bytes < max_bytes
             && let Some(word) = self.words.pop()
         {
-            let Some(block) = index.get_block(word.key) else { continue };
-            if word.redundant_bits != 0 {
-                content.redundant.push(word.key.to_word(word.redundant_bits));
+            let Some(IndexedBlock { content: block, .. }) = index.get_block(word.key) else { continue };
+            let sent_bits = word.sent_bits & block.get_member_bits();
+            let block_bytes = estimate_wire_bytes(block, sent_bits, self.request.encoding);
+            if let Some(limit) = self.relay_limit.as_mut().filter(|limit| limit.origin != word.key.stream.source()) {
+                let Some(remaining_bytes) = limit.remaining_bytes.checked_sub(block_bytes as u64) else { continue };
+                limit.remaining_bytes = remaining_bytes;
+            }
+            if word.skipped_bits != 0 {
+                content.skipped.push(word.key.to_word(word.skipped_bits));
                 content.estimated_bytes += WORD_BYTES;
             }
-            let header_bytes = block.get_mean_envelope_bytes() as usize + ENVELOPE_PREFIX_BYTES;
-            let max_count = max_bytes.saturating_sub(content.estimated_bytes).div_ceil(header_bytes).max(1);
-            let held_bits = word.header_bits & block.held_bits();
-            // The highest sequences are the newest.
-            let mut sent_bits = held_bits;
-            while sent_bits.count_ones() as usize > max_count {
-                sent_bits &= sent_bits - 1;
-            }
             if sent_bits != 0 {
-                content.headers.push(word.key.to_word(sent_bits));
-                content.estimated_bytes += header_bytes * sent_bits.count_ones() as usize;
-            }
-            if sent_bits != held_bits {
-                self.words.push(QueuedWord { header_bits: held_bits & !sent_bits, redundant_bits: 0, ..word });
+                content.aliases.push(word.key.to_word(sent_bits));
+                content.header_count += (sent_bits & !block.summary_bits).count_ones();
+                content.estimated_bytes += block_bytes;
             }
         }
         content
     }
+}
+
+/// New members of one block.
+#[derive(Clone, Copy)]
+pub struct Arrival {
+    word: AliasWord,
+    /// Their zone, if they have only one. It spares most of a satellite's links a search of the index.
+    zone: Option<Zone>,
+}
+
+impl Arrival {
+    pub fn new(word: AliasWord, block: &HeaderBlock) -> Self {
+        let zone = block.zone_bits.iter().find(|(_, bits)| word.bits & !bits == 0).map(|(zone, _)| *zone);
+        Self { word, zone }
+    }
+}
+
+/// Returns, once each, the blocks that overlap the ascending `ranges`.
+fn list_blocks(index: &HeaderIndex, ranges: Vec<(StreamId, Range<u32>)>) -> Vec<(BlockKey, &IndexedBlock)> {
+    let mut blocks: Vec<_> = ranges.into_iter().flat_map(|(stream, range)| index.iter_range(stream, range)).collect();
+    blocks.dedup_by_key(|(key, _)| *key);
+    blocks
+}
+
+fn estimate_wire_bytes(block: &HeaderBlock, bits: u64, encoding: BatchEncoding) -> usize {
+    let [summary_count, header_count] =
+        [block.summary_bits, block.get_header_bits()].map(|all| all.count_ones() as usize);
+    let mut block_bytes = (block.encoded_bytes as usize).saturating_sub(SUMMARY_SAVING_BYTES * summary_count);
+    if encoding == BatchEncoding::Compact {
+        block_bytes = block_bytes.saturating_sub(ENVELOPE_SAVING_BYTES * header_count);
+    }
+    let sendable_count = header_count + if encoding == BatchEncoding::Compact { summary_count } else { 0 };
+    BLOCK_BYTES + block_bytes * bits.count_ones() as usize / sendable_count.max(1)
 }

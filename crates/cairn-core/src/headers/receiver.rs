@@ -70,7 +70,8 @@ impl HeaderReceiver {
         self.state = RequestState::Outdated;
     }
 
-    fn is_current(&self, request_id: u32) -> bool {
+    /// Returns whether `request_id` is the latest request, and nothing has been lost or deleted since.
+    pub fn is_current(&self, request_id: u32) -> bool {
         self.state == RequestState::Current && self.request_id == request_id
     }
 

@@ -1,28 +1,48 @@
-//! What the manifest's kinds mean for headers.
+//! What the manifest's kinds and retractions mean for headers.
+
+use std::ops::Range;
 
 use cairn_model::Timestamp;
+use cairn_model::fleet::{Fleet, NodeId};
 use cairn_model::grid::Resolution;
-use cairn_model::value::{Kind, ValueModel};
+use cairn_model::value::{Kind, KindId, KindSet};
+
+/// Headers are retained for at least this many cycles, which is long enough to cross the fleet.
+const MIN_RETENTION_CYCLES: i64 = 8;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct HeaderRules {
     resolution: Resolution,
-    distinct_kinds: u64,
+    distinct_kinds: KindSet,
     /// By kind.
     max_ages_ms: Vec<i64>,
+    /// The longest `max_age_s` of a distinct kind.
     retention_ms: i64,
+    retracted_periods: Vec<(NodeId, Range<Timestamp>)>,
+    /// One for each of `retracted_periods`, sorted and without repeats.
+    retraction_hashes: Vec<u64>,
+}
+
+fn hash_period((source, period): &(NodeId, Range<Timestamp>)) -> u64 {
+    let fields = [source.0.into(), period.start, period.end].map(i64::to_be_bytes);
+    u64::from_be_bytes(*blake3::hash(fields.as_flattened()).as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
 impl HeaderRules {
-    /// Headers are retained for the longest `max_age_s` of a distinct kind, and for at least `min_retention_ms`.
-    pub fn new(model: &ValueModel, min_retention_ms: i64) -> Self {
+    pub fn new(fleet: &Fleet) -> Self {
+        let model = &fleet.model;
         let get_max_age_ms = |kind: &Kind| (kind.max_age_s * 1000.0) as i64;
         let distinct_kinds = model.kinds.iter().filter(|kind| kind.is_distinct);
+        let mut retraction_hashes: Vec<_> = fleet.retractions.periods.iter().map(hash_period).collect();
+        retraction_hashes.sort_unstable();
+        retraction_hashes.dedup();
         Self {
             resolution: model.resolution,
-            distinct_kinds: model.get_distinct_kinds().0,
+            distinct_kinds: model.get_distinct_kinds(),
             max_ages_ms: model.kinds.iter().map(get_max_age_ms).collect(),
-            retention_ms: distinct_kinds.map(get_max_age_ms).fold(min_retention_ms, i64::max),
+            retention_ms: distinct_kinds.map(get_max_age_ms).fold(MIN_RETENTION_CYCLES * fleet.cycle_ms, i64::max),
+            retracted_periods: fleet.retractions.periods.clone(),
+            retraction_hashes,
         }
     }
 
@@ -30,9 +50,17 @@ impl HeaderRules {
         self.resolution
     }
 
-    /// Returns a mask in which bit `i` is set if kind `i` is distinct.
-    pub fn distinct_kinds(&self) -> u64 {
+    pub fn distinct_kinds(&self) -> KindSet {
         self.distinct_kinds
+    }
+
+    pub fn get_all_kinds(&self) -> KindSet {
+        (0..self.max_ages_ms.len() as u8).map(KindId).collect()
+    }
+
+    /// Returns the kinds whose observations travel ahead as summaries.
+    pub fn get_summary_kinds(&self) -> KindSet {
+        KindSet(self.get_all_kinds().0 & !self.distinct_kinds.0)
     }
 
     /// Returns the date of the oldest header that stations and satellites carry without being asked for it.
@@ -43,5 +71,20 @@ impl HeaderRules {
     /// Returns, by kind, the date of the oldest header that goes to or from a robot speculatively.
     pub fn list_speculation_starts(&self, now: Timestamp) -> Vec<Timestamp> {
         self.max_ages_ms.iter().map(|max_age_ms| now.saturating_sub(*max_age_ms)).collect()
+    }
+
+    /// Returns whether one retracted period of `source` contains both times.
+    pub fn is_retracted(&self, source: NodeId, earliest_at: Timestamp, latest_at: Timestamp) -> bool {
+        let mut periods = self.retracted_periods.iter().filter(|(node, _)| *node == source);
+        periods.any(|(_, period)| period.contains(&earliest_at) && period.contains(&latest_at))
+    }
+
+    pub fn retraction_hashes(&self) -> &[u64] {
+        &self.retraction_hashes
+    }
+
+    /// Two nodes with the same digest leave out the same retracted headers.
+    pub fn compute_retraction_digest(&self) -> u64 {
+        self.retraction_hashes.iter().fold(0, |digest, hash| digest ^ hash)
     }
 }

@@ -1,6 +1,8 @@
 //! The ground whose headers a node requests.
 
 use cairn_model::grid::{Position, Resolution, Tile};
+use cairn_model::header_block::HeaderBlock;
+use cairn_model::header_message::GridIndexList;
 use cairn_model::zone::{Zone, list_zones_near, list_zones_of_tiles};
 
 /// Where a robot is and may go.
@@ -11,6 +13,8 @@ pub struct HeaderInterest {
     pub radius_m: f64,
     /// The tiles of its intents, and of the areas that it is in.
     pub declared_tiles: Vec<Tile>,
+    /// The tiles of the areas that it is likeliest to enter without notice. They get headers of any age too.
+    pub likely_tiles: Vec<Tile>,
     /// The tiles of the other areas in its forecast.
     pub predicted_tiles: Vec<Tile>,
 }
@@ -31,6 +35,14 @@ pub struct ByPriority<T> {
 }
 
 impl<T> ByPriority<T> {
+    pub fn get(&self, priority: Priority) -> Option<&T> {
+        match priority {
+            Priority::Unrequested => None,
+            Priority::Speculative => Some(&self.speculative),
+            Priority::Declared => Some(&self.declared),
+        }
+    }
+
     pub fn get_mut(&mut self, priority: Priority) -> Option<&mut T> {
         match priority {
             Priority::Unrequested => None,
@@ -47,6 +59,8 @@ pub struct Scope {
     zones: Option<Vec<Zone>>,
     /// Sorted, and a subset of `zones`.
     declared_zones: Vec<Zone>,
+    /// Those of `declared_zones` that are not only likely.
+    required_zones: Vec<Zone>,
 }
 
 fn sort_zones(zones: &mut Vec<Zone>) {
@@ -60,14 +74,21 @@ impl Scope {
         if let Some(position) = interest.position {
             zones.extend(list_zones_near(position, interest.radius_m, resolution));
         }
-        Self::from_zones(zones, list_zones_of_tiles(&interest.declared_tiles, resolution))
+        let required_zones = list_zones_of_tiles(&interest.declared_tiles, resolution);
+        let declared_zones = [&required_zones[..], &list_zones_of_tiles(&interest.likely_tiles, resolution)].concat();
+        Self { required_zones, ..Self::from_zones(zones, declared_zones) }
+    }
+
+    /// Returns the scope of the declared and occupied ground alone.
+    pub fn to_required(&self) -> Self {
+        Self::from_zones(Vec::new(), self.required_zones.clone())
     }
 
     pub fn from_zones(mut zones: Vec<Zone>, mut declared_zones: Vec<Zone>) -> Self {
         zones.extend(&declared_zones);
         sort_zones(&mut zones);
         sort_zones(&mut declared_zones);
-        Self { zones: Some(zones), declared_zones }
+        Self { zones: Some(zones), declared_zones, required_zones: Vec::new() }
     }
 
     pub fn zones(&self) -> Option<&[Zone]> {
@@ -88,6 +109,10 @@ impl Scope {
         }
     }
 
+    pub fn get_block_priority(&self, block: &HeaderBlock) -> Priority {
+        block.zone_bits.iter().map(|(zone, _)| self.get_priority(*zone)).max().unwrap_or(Priority::Unrequested)
+    }
+
     /// Declares those of `zones` that are speculative, and returns them.
     pub fn declare_zones(&mut self, mut zones: Vec<Zone>) -> Vec<Zone> {
         zones.retain(|zone| self.get_priority(*zone) == Priority::Speculative);
@@ -97,6 +122,11 @@ impl Scope {
     }
 }
 
-pub fn encode_zones(zones: &[Zone]) -> Vec<u64> {
-    zones.iter().map(|zone| zone.0).collect()
+/// Every list of zones has [`Zone::GLOBAL`], so it is left out.
+pub fn encode_zones(zones: impl Iterator<Item = Zone>) -> Option<GridIndexList> {
+    GridIndexList::new(zones.filter(|zone| *zone != Zone::GLOBAL).map(|zone| zone.0))
+}
+
+pub fn decode_zones(encoded: &Option<GridIndexList>) -> Vec<Zone> {
+    std::iter::once(Zone::GLOBAL).chain(encoded.iter().flat_map(GridIndexList::iter).map(Zone)).collect()
 }

@@ -1,22 +1,22 @@
 //! One link's outgoing headers: the answer to the peer's latest request.
 
 use cairn_model::Timestamp;
-use cairn_model::completeness::KindSince;
 use cairn_model::grid::Tile;
-use cairn_model::header_message::{HeaderBatch, HeaderClaim};
+use cairn_model::header_message::{BatchEncoding, HeaderBatch, HeaderClaim};
 
-use super::claims::raise_since;
 use super::index::HeaderIndex;
-use super::queue::{BatchContent, HeaderQueue, Omissions};
+use super::queue::{BatchContent, HeaderQueue};
+use super::rules::HeaderRules;
 use crate::timer::has_elapsed;
 
 /// A claim is repeated on an open link once its `through` has moved by this much.
 const CLAIM_PERIOD_MS: i64 = 30_000;
+/// The sender asks for an acknowledgement after this many bytes, so that a fast link cannot outrun the peer's store.
+const WINDOW_BYTES: usize = 256 << 10;
 
 pub struct HeaderSender {
     request_id: u32,
-    /// The kinds that are distinct in the peer's manifest.
-    peer_kinds: u64,
+    retraction_digest: u64,
     queue: HeaderQueue,
     batch_count: u32,
     /// What is left of the request's `max_bytes`.
@@ -27,15 +27,15 @@ pub struct HeaderSender {
     window_used_bytes: usize,
     /// The tiles whose whole history the peer, or a robot that it will pass, has asked for.
     history_tiles: Vec<Tile>,
-    /// The `through` and the number of history tiles of the last claim sent.
+    /// The `through` and the encoded size of the history tiles of the last claim.
     last_claim: Option<(Timestamp, usize)>,
 }
 
 impl HeaderSender {
-    pub fn new(request_id: u32, peer_kinds: u64, queue: HeaderQueue, max_bytes: Option<u64>) -> Self {
+    pub fn new(request_id: u32, retraction_digest: u64, queue: HeaderQueue, max_bytes: Option<u64>) -> Self {
         Self {
             request_id,
-            peer_kinds,
+            retraction_digest,
             queue,
             batch_count: 0,
             remaining_bytes: max_bytes.and_then(|bytes| bytes.try_into().ok()).unwrap_or(usize::MAX),
@@ -70,18 +70,13 @@ impl HeaderSender {
         self.awaited_index.take_if(|awaited| request_id == self.request_id && *awaited == index);
     }
 
-    /// Returns the next batch, without its envelopes. At most twice `window_bytes` are ever unacknowledged.
-    pub fn poll_batch(
-        &mut self,
-        index: &HeaderIndex,
-        max_bytes: usize,
-        window_bytes: usize,
-    ) -> Option<(HeaderBatch, BatchContent)> {
-        let is_window_full = self.window_used_bytes >= window_bytes;
+    /// Returns the next batch, without its content. About twice [`WINDOW_BYTES`] are unacknowledged at most.
+    pub fn poll_batch(&mut self, index: &HeaderIndex, max_bytes: usize) -> Option<(HeaderBatch, BatchContent)> {
+        let is_window_full = self.window_used_bytes >= WINDOW_BYTES;
         if self.remaining_bytes == 0 || (is_window_full && self.awaited_index.is_some()) {
             return None;
         }
-        let mut content = self.queue.pop_batch(index, max_bytes.min(self.remaining_bytes));
+        let mut content = self.queue.pop_batch(index, max_bytes.min(self.remaining_bytes).clamp(1, WINDOW_BYTES / 4));
         if content.estimated_bytes == 0 {
             return None;
         }
@@ -89,42 +84,52 @@ impl HeaderSender {
             self.awaited_index = Some(self.batch_count);
             self.window_used_bytes = 0;
         }
+        self.remaining_bytes = self.remaining_bytes.saturating_sub(content.estimated_bytes);
+        self.window_used_bytes += content.estimated_bytes;
         let batch = HeaderBatch {
             index: self.batch_count,
-            header_count: content.headers.iter().map(|word| word.bits.count_ones()).sum(),
-            redundant: std::mem::take(&mut content.redundant),
+            header_count: content.header_count,
+            skipped_until: if content.skipped.is_empty() {
+                Vec::new()
+            } else {
+                self.queue.skipped_until().to_encoded()
+            },
+            skipped: std::mem::take(&mut content.skipped),
+            encoding: self.queue.request().encoding.into(),
             needs_acknowledgement: is_window_full,
+            reaches_max_bytes: self.remaining_bytes == 0,
             ..HeaderBatch::default()
         };
         self.batch_count += 1;
-        self.remaining_bytes = self.remaining_bytes.saturating_sub(content.estimated_bytes);
-        self.window_used_bytes += content.estimated_bytes;
         Some((batch, content))
     }
 
-    /// Returns what the peer may conclude from this node's claim `own`, if it has been sent everything and that is new.
-    pub fn poll_claim(&mut self, own: HeaderClaim, now: Timestamp) -> Option<HeaderClaim> {
-        let omissions = self.queue.omissions();
-        let history_tiles = if omissions.declared.is_empty() { own.history_tiles } else { Vec::new() };
-        let is_new = self.last_claim.is_none_or(|(through, history_count)| {
-            has_elapsed(own.through, through, CLAIM_PERIOD_MS) || history_tiles.len() > history_count
-        });
-        if !self.queue.is_empty() || !is_new {
-            return None;
-        }
-        self.last_claim = Some((own.through, history_tiles.len()));
-        // The peer may list as redundant an alias of a kind that its manifest does not call distinct.
-        let is_shared = |entry: &KindSince| self.peer_kinds.unbounded_shr(entry.kind) & 1 == 1;
-        let mut declared_kinds: Vec<_> = own.kinds.into_iter().filter(is_shared).collect();
-        apply_omissions(&mut declared_kinds, &omissions.declared);
-        let mut kinds = declared_kinds.clone();
-        apply_omissions(&mut kinds, &omissions.speculative);
-        Some(HeaderClaim { batch_count: self.batch_count, sent_at: now, kinds, declared_kinds, history_tiles, ..own })
+    /// Returns whether the peer has been sent everything, and means the same by a claim as this node. A node of release
+    /// 0.2.0 dates headers differently, and one with other retractions may need a header that this node has deleted.
+    pub fn may_claim(&self, rules: &HeaderRules) -> bool {
+        self.queue.is_empty()
+            && self.queue.request().encoding == BatchEncoding::Compact
+            && self.retraction_digest == rules.compute_retraction_digest()
     }
-}
 
-fn apply_omissions(kinds: &mut [KindSince], omissions: &Omissions) {
-    for (kind, captured_at) in omissions {
-        raise_since(kinds, *kind, *captured_at);
+    /// Returns whether a claim with `through` and `history_bytes` of tiles says more than the last one, which it becomes.
+    pub fn poll_claim_due(&mut self, through: Timestamp, history_bytes: usize) -> bool {
+        let is_due = self.last_claim.is_none_or(|(last_through, last_history_bytes)| {
+            has_elapsed(through, last_through, CLAIM_PERIOD_MS) || history_bytes > last_history_bytes
+        });
+        if is_due {
+            self.last_claim = Some((through, history_bytes));
+        }
+        is_due
+    }
+
+    /// Returns what the peer may conclude from this node's claim `own`.
+    pub fn restrict_claim(&self, mut own: HeaderClaim, now: Timestamp) -> HeaderClaim {
+        let omissions = self.queue.omissions();
+        omissions.declared.raise_since(&mut own.kinds);
+        let declared_kinds = own.kinds.clone();
+        omissions.speculative.raise_since(&mut own.kinds);
+        let history_tiles = own.history_tiles.filter(|_| omissions.declared.is_empty());
+        HeaderClaim { batch_count: self.batch_count, sent_at: now, declared_kinds, history_tiles, ..own }
     }
 }

@@ -7,22 +7,26 @@ use std::collections::BTreeSet;
 
 use cairn_model::Timestamp;
 use cairn_model::alias::{AliasSet, EncodedAliasSet};
-use cairn_model::completeness::CompletenessMarks;
+use cairn_model::completeness::{CompletenessMarks, KindSince};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::grid::Tile;
+use cairn_model::header_block::{BlockKey, HeaderBlock};
 use cairn_model::header_message::{AliasWord, HeaderClaim};
-use cairn_model::header_storage::{HeaderEntry, HeaderWrite, RestoredHeaders, WrittenHeaders};
+use cairn_model::header_storage::{HeaderWrite, RestoredHeaders, WrittenHeaders};
 use cairn_model::item::Item;
+use cairn_model::value::KindSet;
 use prost::Message as _;
 
-use super::claims::{Claims, RobotMarks, StationClaims};
-use super::index::{Block, BlockKey, HeaderIndex, Segment};
+use super::claims::{Claims, Omissions, RobotMarks, StationClaims};
+use super::copies::{PayloadCopies, PayloadCopy, PayloadSource};
+use super::eviction::{SourceLimits, select_victims};
+use super::index::{HeaderIndex, IndexedBlock};
+use super::queue::Arrival;
 use super::rules::HeaderRules;
-use super::scope::{ByPriority, Priority, Scope};
+use super::runs::AliasRuns;
+use super::scope::{Priority, Scope};
 use crate::timer::{Timer, has_elapsed};
 
-/// The payloads whose headers one write copies. The store holds all their rows in memory, which a robot has little of.
-const COPY_ALIAS_COUNT: usize = 512;
 const COPY_TILE_COUNT: usize = 16;
 const EXPIRY_PERIOD_MS: i64 = 12 * 3_600_000;
 const RETRY_MS: i64 = 10_000;
@@ -30,41 +34,51 @@ const RETRY_MS: i64 = 10_000;
 /// The opaque state that the store keeps with the table.
 #[derive(Clone, PartialEq, prost::Message)]
 struct StoredState {
-    /// `known` and `copied` apply only under these distinct kinds.
+    /// `known`, `copied` and `copied_kinds` apply only under these kinds and `all_kinds`.
     #[prost(uint64, tag = "1")]
     distinct_kinds: u64,
-    /// [`HeaderIndex::collect_known`].
+    /// [`HeaderIndex::known`].
     #[prost(message, required, tag = "2")]
     known: EncodedAliasSet,
-    /// On a station: held payloads that need no copy of their header.
     #[prost(message, required, tag = "3")]
     copied: EncodedAliasSet,
+    /// Release 0.2.0 wrote this for all kinds in place of `omissions`, and the next field in place of `copied_kinds`.
     #[prost(int64, optional, tag = "4")]
     omitted_until: Option<Timestamp>,
-    /// Whether a checkpoint has found no copy outstanding.
     #[prost(bool, tag = "5")]
-    has_copied_archive: bool,
-}
-
-/// How a whole payload reached this node.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum PayloadSource {
-    /// A put, or an upload on its way to the archive. Its header is new to the fleet, whatever its capture time says.
-    Upload,
-    Other,
+    has_copied_distinct_kinds: bool,
+    /// [`StationClaims::omissions`].
+    #[prost(message, repeated, tag = "6")]
+    omissions: Vec<KindSince>,
+    #[prost(message, repeated, tag = "7")]
+    skipped_until: Vec<KindSince>,
+    #[prost(uint64, tag = "8")]
+    all_kinds: u64,
+    #[prost(uint64, tag = "9")]
+    copied_kinds: u64,
+    /// The retractions whose headers the table and the marks leave out.
+    #[prost(fixed64, repeated, tag = "10")]
+    retraction_hashes: Vec<u64>,
 }
 
 enum LocalWrite {
-    Update { deletions: Vec<AliasWord> },
-    CopyPayloads { aliases: AliasSet, min_captured_at: Timestamp, completes_at: Option<Timestamp> },
+    Update { deletions: Vec<BlockKey> },
+    CopyPayloads { copy: PayloadCopy, min_captured_at: Timestamp },
     CopyTiles { tiles: Vec<Tile>, omission_count: u64 },
 }
 
 /// What the links must react to.
 #[derive(Default)]
 pub struct TableChange {
-    pub arrivals: Vec<(BlockKey, Segment)>,
-    pub has_deletions: bool,
+    pub arrivals: Vec<Arrival>,
+    /// What this node's requests have said no longer holds.
+    pub invalidates_requests: bool,
+}
+
+impl TableChange {
+    fn from_invalidation(invalidates_requests: bool) -> Self {
+        Self { arrivals: Vec::new(), invalidates_requests }
+    }
 }
 
 pub struct HeaderTable {
@@ -72,26 +86,27 @@ pub struct HeaderTable {
     claims: Claims,
     scope: Scope,
     capacity_bytes: u64,
-    /// The latest date that the last trim deleted for lack of space. Requests exclude older headers.
-    evicted_until: ByPriority<Option<Timestamp>>,
-    /// Held payloads whose headers the table may lack.
-    uncopied: AliasSet,
-    uncopied_uploads: AliasSet,
+    source_limits: SourceLimits,
+    /// Covers every alias in [`IndexedBlock::skipped_bits`].
+    skipped_until: Omissions,
+    copies: PayloadCopies,
     uncopied_tiles: BTreeSet<Tile>,
-    /// The last time at which no copy of a payload's header was outstanding.
-    copied_at: Option<Timestamp>,
-    copied: EncodedAliasSet,
-    has_copied_archive: bool,
-    /// Counts a station's deletions and omissions, each of which voids the copies of tiles in progress.
-    omission_count: u64,
     /// Removed from the index, and not yet part of a write.
-    pending_deletions: Vec<AliasWord>,
+    pending_deletions: Vec<BlockKey>,
     needs_update: bool,
     write_in_progress: Option<LocalWrite>,
-    /// Whether the distinct kinds have changed since that write was issued.
+    /// Whether the copies have been restarted since that write was issued.
     is_write_outdated: bool,
     failed_at: Option<Timestamp>,
     expiry_timer: Timer,
+}
+
+fn has_undone_retraction(previous_hashes: &[u64], rules: &HeaderRules) -> bool {
+    previous_hashes.iter().any(|hash| rules.retraction_hashes().binary_search(hash).is_err())
+}
+
+fn is_retracted(key: BlockKey, block: &HeaderBlock, rules: &HeaderRules) -> bool {
+    rules.is_retracted(key.stream.source(), block.earliest_at, block.latest_at)
 }
 
 impl HeaderTable {
@@ -105,38 +120,51 @@ impl HeaderTable {
         archived: &AliasSet,
     ) -> Self {
         let mut state = StoredState::decode(restored.state).unwrap_or_default();
-        if state.distinct_kinds != rules.distinct_kinds() {
-            state = StoredState { omitted_until: state.omitted_until, ..StoredState::default() };
-        }
-        let mut index = HeaderIndex::default();
-        index.insert_entries(&restored.entries, |captured_at| captured_at);
-        index.restore_redundant(&state.known.to_set().unwrap_or_default());
-        let claims = match role {
-            Role::Station => Claims::Station(StationClaims::new(node, state.omitted_until)),
+        let mut omissions = Omissions::from_encoded(&state.omissions);
+        state.omitted_until.inspect(|time| omissions.record_omission(rules.get_all_kinds(), *time));
+        let mut claims = match role {
+            Role::Station => Claims::Station(StationClaims::new(node, omissions)),
             Role::Satellite => Claims::Satellite(None),
             Role::Robot => Claims::Robot(RobotMarks::new(restored.marks.marks)),
         };
-        Self {
+        let is_undone = has_undone_retraction(&state.retraction_hashes, rules);
+        if is_undone {
+            claims.clear();
+        }
+        if is_undone || state.distinct_kinds != rules.distinct_kinds().0 {
+            state = StoredState::default();
+        } else if state.all_kinds != rules.get_all_kinds().0 {
+            let copied_kinds = if state.has_copied_distinct_kinds { state.distinct_kinds } else { state.copied_kinds };
+            state = StoredState { copied_kinds, ..StoredState::default() };
+        }
+        let known = AliasRuns::from_encoded(&state.known).unwrap_or_default();
+        let mut index = HeaderIndex::new(rules.distinct_kinds());
+        for (key, block) in restored.blocks {
+            let (skipped_bits, retained_from) = (known.select_bits(key) & !block.get_member_bits(), block.latest_at);
+            index.insert_block(key, block, retained_from);
+            if skipped_bits != 0 {
+                index.insert_skipped(key.to_word(skipped_bits));
+            }
+        }
+        let mut table = Self {
             index,
             claims,
             // Until a robot's interest is set, no zone counts as unrequested, so that nothing expires.
             scope: Scope::default(),
             capacity_bytes,
-            evicted_until: ByPriority::default(),
-            uncopied: archived.difference(&state.copied.to_set().unwrap_or_default()),
-            uncopied_uploads: AliasSet::new(),
+            source_limits: SourceLimits::new(),
+            skipped_until: Omissions::from_encoded(&state.skipped_until),
+            copies: PayloadCopies::new(archived, state.copied, KindSet(state.copied_kinds)),
             uncopied_tiles: BTreeSet::new(),
-            copied_at: None,
-            copied: state.copied,
-            has_copied_archive: state.has_copied_archive,
-            omission_count: 0,
             pending_deletions: Vec::new(),
-            needs_update: false,
+            needs_update: is_undone,
             write_in_progress: None,
             is_write_outdated: false,
             failed_at: None,
             expiry_timer: Timer::default(),
-        }
+        };
+        table.delete_retracted(rules);
+        table
     }
 
     pub fn index(&self) -> &HeaderIndex {
@@ -151,8 +179,12 @@ impl HeaderTable {
         &self.scope
     }
 
-    pub fn evicted_until(&self) -> &ByPriority<Option<Timestamp>> {
-        &self.evicted_until
+    pub fn source_limits(&self) -> &SourceLimits {
+        &self.source_limits
+    }
+
+    pub fn copies(&self) -> &PayloadCopies {
+        &self.copies
     }
 
     pub fn get_free_bytes(&self) -> u64 {
@@ -161,7 +193,7 @@ impl HeaderTable {
 
     pub fn set_scope(&mut self, scope: Scope) {
         if scope.declared_zones() != self.scope.declared_zones() {
-            self.evicted_until.declared = None;
+            self.source_limits.values_mut().for_each(|limit| limit.declared = None);
         }
         self.scope = scope;
     }
@@ -172,52 +204,74 @@ impl HeaderTable {
         }
     }
 
-    /// Forgets which aliases are redundant, after the distinct kinds have changed. `held` is the node's payloads.
-    pub fn reset_kinds(&mut self, held: &AliasSet) {
-        self.index.restore_redundant(&AliasSet::new());
-        self.uncopied.insert_all(held);
-        self.copied = EncodedAliasSet::default();
-        self.copied_at = None;
-        self.has_copied_archive = false;
-        self.is_write_outdated = true;
-        if let Claims::Station(claims) = &mut self.claims {
-            claims.clear_history();
+    /// Follows a new manifest, whose `rules` replace `previous`. `held` is the node's payloads. Returns whether their
+    /// headers are copied again.
+    pub fn apply_rules(&mut self, previous: &HeaderRules, rules: &HeaderRules, held: &AliasSet) -> bool {
+        let is_undone = has_undone_retraction(previous.retraction_hashes(), rules);
+        if is_undone {
+            self.claims.clear();
+        }
+        let has_new_kinds =
+            (previous.distinct_kinds(), previous.get_all_kinds()) != (rules.distinct_kinds(), rules.get_all_kinds());
+        if is_undone || has_new_kinds {
+            self.clear_skipped(rules);
+            self.copies.restart_copies(held);
+            (self.is_write_outdated, self.needs_update) = (true, true);
+            if let Claims::Station(claims) = &mut self.claims {
+                claims.clear_history();
+            }
+        }
+        self.delete_retracted(rules);
+        is_undone || has_new_kinds
+    }
+
+    /// Deletes the blocks that lie in a retracted period, and asks again for what they have displaced.
+    fn delete_retracted(&mut self, rules: &HeaderRules) {
+        let retracted = self.index.iter_blocks().filter(|(key, block)| is_retracted(*key, &block.content, rules));
+        let keys: Vec<_> = retracted.map(|(key, _)| key).collect();
+        if !keys.is_empty() {
+            self.source_limits.clear();
+            self.delete_blocks(keys, rules);
         }
     }
 
-    pub fn insert_redundant(&mut self, word: AliasWord) {
-        self.index.insert_redundant(word);
-    }
-
-    /// As [`Self::insert_redundant`], but only beside a header, so that the index stays within its capacity.
-    pub fn extend_redundant(&mut self, word: AliasWord) {
-        if self.index.get_block(BlockKey::from_word(word)).is_some() {
-            self.index.insert_redundant(word);
+    /// Leaves `words` out of later requests, unless this node would still take some of them by its own clock.
+    pub fn insert_skipped(&mut self, words: &[AliasWord], until: &Omissions, rules: &HeaderRules, now: Timestamp) {
+        if !words.is_empty() && !until.exceeds_limits(rules.distinct_kinds(), &rules.list_speculation_starts(now)) {
+            words.iter().for_each(|word| self.index.insert_skipped(*word));
+            self.skipped_until.insert_all(until);
         }
     }
 
-    /// Schedules a copy of the header of a whole payload of a distinct kind, so that it outlives the payload.
+    fn clear_skipped(&mut self, rules: &HeaderRules) {
+        self.index.reset_known(rules.distinct_kinds());
+        self.skipped_until = Omissions::default();
+    }
+
+    /// Schedules a copy of the header or the summary of a whole payload.
     pub fn add_payload(&mut self, item: &Item, source: PayloadSource, rules: &HeaderRules, now: Timestamp) {
-        if self.index.contains(item.alias) {
+        let origin = item.alias.stream.source();
+        if self.index.contains(item.alias) || rules.is_retracted(origin, item.captured_at, item.captured_at) {
             return;
         }
-        if source == PayloadSource::Upload {
-            self.uncopied_uploads.insert(item.alias);
-        } else if item.captured_at >= rules.get_retention_start(now) {
-            self.uncopied.insert(item.alias);
+        if source == PayloadSource::Upload || item.captured_at >= rules.get_retention_start(now) {
+            self.copies.add_payload(item.alias, source);
         } else {
-            self.record_omission(item.captured_at);
+            // The item may date from before a manifest that has added its kind.
+            let kinds = item.kind.map_or(rules.get_all_kinds(), |kind| KindSet::from_iter([kind]));
+            self.record_omission(kinds, item.captured_at);
         }
     }
 
-    fn record_omission(&mut self, captured_at: Timestamp) {
-        if let Claims::Station(claims) = &mut self.claims {
-            claims.record_omission(captured_at);
-            self.omission_count += 1;
+    fn record_omission(&mut self, kinds: KindSet, captured_at: Timestamp) {
+        if let Claims::Station(claims) = &mut self.claims
+            && kinds.0 != 0
+        {
+            claims.record_omission(kinds, captured_at);
         }
     }
 
-    /// Schedules copies of all archived headers that touch `tiles`, on a station whose table lacks some.
+    /// Schedules copies of all archived headers that touch `tiles`, on a station.
     pub fn request_history(&mut self, tiles: &[Tile]) {
         if let Claims::Station(claims) = &self.claims {
             self.uncopied_tiles.extend(tiles.iter().filter(|tile| !claims.has_history(**tile)));
@@ -228,38 +282,41 @@ impl HeaderTable {
         self.write_in_progress.is_none()
     }
 
-    /// Schedules a write of the state: the redundant aliases, and on a station which of `held` need no copy after a
+    /// Schedules a write of the state: the skipped aliases, and on a station which of `held` need no copy after a
     /// restart. The table must be idle.
-    pub fn write_checkpoint(&mut self, held: &AliasSet) {
+    pub fn write_checkpoint(&mut self, held: &AliasSet, rules: &HeaderRules) {
         if matches!(self.claims, Claims::Station(_)) {
-            self.copied = held.difference(&self.uncopied).difference(&self.uncopied_uploads).to_encoded();
-            self.has_copied_archive |= !self.has_uncopied_payloads();
+            self.copies.record_checkpoint(held, rules.get_all_kinds());
             self.needs_update |= !held.is_empty();
         }
-        self.needs_update |= self.index.allocated_bytes() > 0;
+        self.needs_update |= !self.skipped_until.is_empty();
     }
 
     /// Notes that the archive also has payloads that no set passed to this table has listed. Unless they were copied
     /// while they were listed, claims cover only what is captured from `now` on.
-    pub fn record_unlisted_payloads(&mut self, now: Timestamp) {
-        if !self.has_copied_archive {
-            self.record_omission(now);
-        }
+    pub fn record_unlisted_payloads(&mut self, rules: &HeaderRules, now: Timestamp) {
+        self.record_omission(KindSet(rules.get_all_kinds().0 & !self.copies.copied_kinds().0), now);
     }
 
-    /// Applies a claim whose batches are all stored. `sender_role` is that of the peer that made or repeated it.
-    pub fn accept_claim(&mut self, claim: HeaderClaim, sender_role: Role) {
+    /// Applies a claim whose batches are all stored. `scope` is that of the request, and `sender_role` that of the peer
+    /// which made or repeated the claim.
+    pub fn accept_claim(&mut self, mut claim: HeaderClaim, scope: &Scope, sender_role: Role, rules: &HeaderRules) {
+        // The sender took the skipped aliases for held. A request lists none of them in a declared zone.
+        self.skipped_until.raise_since(&mut claim.kinds);
+        for kinds in [&mut claim.kinds, &mut claim.declared_kinds] {
+            kinds.retain(|entry| rules.get_all_kinds().contains_index(entry.kind as usize));
+        }
         match &mut self.claims {
-            Claims::Satellite(own) => {
+            Claims::Satellite(own) if sender_role != Role::Robot => {
                 if sender_role == Role::Station || own.as_ref().is_none_or(|own| own.through < claim.through) {
                     *own = Some(claim);
                 }
             }
             Claims::Robot(marks) => {
-                marks.add_claim(claim, &self.scope);
+                marks.add_claim(claim, scope, rules.get_summary_kinds());
                 self.needs_update = true;
             }
-            Claims::Station(_) => {}
+            Claims::Satellite(_) | Claims::Station(_) => {}
         }
     }
 
@@ -267,113 +324,102 @@ impl HeaderTable {
     pub fn build_claim(&self, rules: &HeaderRules, history_tiles: &[Tile], now: Timestamp) -> Option<HeaderClaim> {
         match &self.claims {
             Claims::Station(claims) => {
-                let copied_at = if self.has_uncopied_payloads() { self.copied_at?.min(now) } else { now };
-                claims.build_claim(rules.distinct_kinds(), history_tiles, copied_at)
+                claims.build_claim(rules.get_all_kinds(), history_tiles, self.copies.get_completed_at(now)?)
             }
             Claims::Satellite(claim) => claim.clone(),
-            Claims::Robot(_) => None,
+            Claims::Robot(marks) => marks.build_claim(),
         }
     }
 
-    fn has_uncopied_payloads(&self) -> bool {
-        !self.uncopied.is_empty()
-            || !self.uncopied_uploads.is_empty()
-            || matches!(self.write_in_progress, Some(LocalWrite::CopyPayloads { .. }))
-    }
-
-    /// Adds headers that the store has written, and trims the table if it is then nearly full.
-    pub fn insert_entries(&mut self, entries: &[HeaderEntry], rules: &HeaderRules, now: Timestamp) -> TableChange {
-        // A header that is already past its retention was requested as history, and is kept as if it were new.
-        let retention_start = rules.get_retention_start(now);
-        let get_retained_from = |captured_at| if captured_at < retention_start { now } else { captured_at };
-        let arrivals = self.index.insert_entries(entries, get_retained_from);
-        TableChange { arrivals, has_deletions: self.trim_if_full() }
-    }
-
-    pub fn set_capacity(&mut self, capacity_bytes: u64) -> TableChange {
-        self.capacity_bytes = capacity_bytes;
-        TableChange { arrivals: Vec::new(), has_deletions: self.trim_if_full() }
-    }
-
-    /// Returns whether it has deleted headers. The last eighth of the capacity is for the batches being written.
-    fn trim_if_full(&mut self) -> bool {
-        let is_full = self.index.allocated_bytes() > self.capacity_bytes / 8 * 7;
-        if is_full {
-            self.trim_to_capacity();
-        } else if self.index.allocated_bytes() < self.capacity_bytes / 2 {
-            self.evicted_until = ByPriority::default();
-        }
-        is_full
-    }
-
-    fn get_block_priority(&self, block: &Block) -> Priority {
-        let priorities = block.segments().iter().map(|segment| self.scope.get_priority(segment.zone));
-        priorities.max().unwrap_or(Priority::Unrequested)
-    }
-
-    /// Deletes the blocks of the lowest priority, oldest first, until a quarter of the capacity is free.
-    fn trim_to_capacity(&mut self) {
-        let mut blocks: Vec<_> = self.index.iter_blocks().collect();
-        blocks.sort_by_cached_key(|(_, block)| (self.get_block_priority(block), block.retained_from()));
-        let mut excess_bytes = self.index.allocated_bytes().saturating_sub(self.capacity_bytes / 4 * 3);
-        let mut evicted_until = ByPriority::<Option<Timestamp>>::default();
-        let mut words = Vec::new();
+    /// Takes blocks that the store has written, and trims the table if it is then nearly full.
+    pub fn insert_blocks(
+        &mut self,
+        blocks: Vec<(BlockKey, HeaderBlock)>,
+        rules: &HeaderRules,
+        now: Timestamp,
+    ) -> TableChange {
+        let (mut arrivals, mut retracted) = (Vec::new(), Vec::new());
         for (key, block) in blocks {
-            if excess_bytes == 0 {
-                break;
+            if is_retracted(key, &block, rules) {
+                retracted.push(key);
+                continue;
             }
-            excess_bytes = excess_bytes.saturating_sub(block.get_allocated_bytes());
-            words.push(key.to_word(block.held_bits()));
-            for segment in block.segments() {
-                if let Some(until) = evicted_until.get_mut(self.scope.get_priority(segment.zone)) {
-                    *until = Some(segment.captured_at).max(*until);
-                }
+            // A block that is already past its retention was requested as history, and is kept as if it were new.
+            let retained_from = if block.latest_at < rules.get_retention_start(now) { now } else { block.latest_at };
+            let new_bits = self.index.insert_block(key, block, retained_from);
+            if let Some(block) = self.index.get_block(key).filter(|_| new_bits != 0) {
+                arrivals.push(Arrival::new(key.to_word(new_bits), &block.content));
             }
         }
-        evicted_until.speculative = evicted_until.speculative.max(evicted_until.declared);
-        self.evicted_until = evicted_until;
-        self.delete_words(words);
+        self.delete_blocks(retracted, rules);
+        TableChange { arrivals, invalidates_requests: self.trim_if_full(rules) }
+    }
+
+    pub fn set_capacity(&mut self, capacity_bytes: u64, rules: &HeaderRules) -> TableChange {
+        self.capacity_bytes = capacity_bytes;
+        TableChange::from_invalidation(self.trim_if_full(rules))
+    }
+
+    /// Frees a quarter of the capacity once less than an eighth is left for the batches being written. Returns whether
+    /// it has deleted headers.
+    fn trim_if_full(&mut self, rules: &HeaderRules) -> bool {
+        let allocated_bytes = self.index.allocated_bytes();
+        if allocated_bytes > self.capacity_bytes / 8 * 7 {
+            let excess_bytes = allocated_bytes - self.capacity_bytes / 8 * 6;
+            let victims = select_victims(&self.index, &self.scope, excess_bytes, &mut self.source_limits);
+            return self.delete_blocks(victims, rules);
+        }
+        if allocated_bytes < self.capacity_bytes / 2 {
+            self.source_limits.clear();
+        }
+        false
     }
 
     /// Every 12 hours, deletes the blocks that are past their retention. A robot keeps those in its scope.
     pub fn remove_expired(&mut self, rules: &HeaderRules, now: Timestamp) -> TableChange {
+        // The clock has stepped back, or a manifest has raised a kind's `max_age_s`.
+        if !self.skipped_until.is_empty()
+            && self.skipped_until.exceeds_limits(rules.distinct_kinds(), &rules.list_speculation_starts(now))
+        {
+            self.clear_skipped(rules);
+            return TableChange::from_invalidation(true);
+        }
         if !self.expiry_timer.poll(now, EXPIRY_PERIOD_MS) {
             return TableChange::default();
         }
         // A clock that runs ahead expires nothing, because age is counted up to the newest header at most.
-        let newest = self.index.iter_blocks().map(|(_, block)| block.retained_from()).max();
+        let newest = self.index.iter_blocks().map(|(_, block)| block.retained_from).max();
         let retention_start = rules.get_retention_start(newest.unwrap_or(now).min(now));
         let is_robot = matches!(self.claims, Claims::Robot(_));
-        let is_expired = |block: &Block| {
-            (block.retained_from() < retention_start || block.held_bits() == 0)
-                && !(is_robot && self.get_block_priority(block) != Priority::Unrequested)
+        let is_expired = |block: &IndexedBlock| {
+            block.retained_from < retention_start
+                && !(is_robot && self.scope.get_block_priority(&block.content) != Priority::Unrequested)
         };
-        let expired = self.index.iter_blocks().filter(|(_, block)| is_expired(block));
-        let words = expired.map(|(key, block)| key.to_word(block.held_bits())).collect();
-        TableChange { arrivals: Vec::new(), has_deletions: self.delete_words(words) }
+        let keys = self.index.iter_blocks().filter(|(_, block)| is_expired(block)).map(|(key, _)| key).collect();
+        TableChange::from_invalidation(self.delete_blocks(keys, rules))
     }
 
-    /// Returns whether `words` had any header.
-    fn delete_words(&mut self, mut words: Vec<AliasWord>) -> bool {
-        let has_deletions = self.remove_from_index(&words);
-        words.retain(|word| word.bits != 0);
-        self.pending_deletions.append(&mut words);
-        self.needs_update |= has_deletions;
+    /// Returns the result of [`Self::remove_from_index`].
+    fn delete_blocks(&mut self, mut keys: Vec<BlockKey>, rules: &HeaderRules) -> bool {
+        let has_deletions = self.remove_from_index(&keys, rules);
+        self.needs_update |= !keys.is_empty();
+        self.pending_deletions.append(&mut keys);
         has_deletions
     }
 
-    /// Returns whether the index had any header in `words`.
-    fn remove_from_index(&mut self, words: &[AliasWord]) -> bool {
-        let removed = self.index.remove_words(words);
-        for segment in &removed {
-            self.claims.record_deletion(segment, &self.scope);
+    /// Returns whether the index had any of the blocks, other than retracted ones, which no claim covers.
+    fn remove_from_index(&mut self, keys: &[BlockKey], rules: &HeaderRules) -> bool {
+        let mut has_deletions = false;
+        for key in keys {
+            if let Some(block) = self.index.remove_block(*key).filter(|block| !is_retracted(*key, block, rules)) {
+                self.claims.record_deletion(&block, &self.scope);
+                has_deletions = true;
+            }
         }
-        self.omission_count += removed.len() as u64;
-        !removed.is_empty()
+        has_deletions
     }
 
-    /// Returns the next write, unless one is in progress. Copies of payloads' headers wait for `may_copy`, so that a
-    /// robot without a link does not commit twice for each put.
+    /// Returns the next write, unless one is in progress. Copies of payloads' headers wait for `may_copy`.
     pub fn start_write(
         &mut self,
         rules: &HeaderRules,
@@ -388,13 +434,19 @@ impl HeaderTable {
         let (local, write) = if std::mem::take(&mut self.needs_update) {
             // A peer may have sent some of them again since they left the index.
             let deletions = std::mem::take(&mut self.pending_deletions);
-            change.has_deletions = self.remove_from_index(&deletions);
+            change.invalidates_requests = self.remove_from_index(&deletions, rules);
             (LocalWrite::Update { deletions: deletions.clone() }, self.build_update(deletions, rules))
-        } else if may_copy && self.has_uncopied_payloads() {
-            self.start_payload_copy(rules, now)
-        } else if !self.uncopied_tiles.is_empty() {
+        } else if may_copy && self.copies.has_waiting() {
+            let copy = self.copies.start_copy(now);
+            let is_upload = copy.source == PayloadSource::Upload;
+            let min_captured_at = if is_upload { Timestamp::MIN } else { rules.get_retention_start(now) };
+            let write = HeaderWrite::CopyPayloads { aliases: copy.aliases.clone(), min_captured_at };
+            (LocalWrite::CopyPayloads { copy, min_captured_at }, write)
+        } else if let Claims::Station(claims) = &self.claims
+            && !self.uncopied_tiles.is_empty()
+        {
             let tiles: Vec<_> = std::iter::from_fn(|| self.uncopied_tiles.pop_first()).take(COPY_TILE_COUNT).collect();
-            let local = LocalWrite::CopyTiles { tiles: tiles.clone(), omission_count: self.omission_count };
+            let local = LocalWrite::CopyTiles { tiles: tiles.clone(), omission_count: claims.omission_count() };
             (local, HeaderWrite::CopyTiles { tiles })
         } else {
             return None;
@@ -403,34 +455,25 @@ impl HeaderTable {
         Some((write, change))
     }
 
-    fn build_update(&self, deletions: Vec<AliasWord>, rules: &HeaderRules) -> HeaderWrite {
+    fn build_update(&self, deletions: Vec<BlockKey>, rules: &HeaderRules) -> HeaderWrite {
         let mut marks = CompletenessMarks::default();
         let mut state = StoredState {
-            distinct_kinds: rules.distinct_kinds(),
-            known: self.index.collect_known().to_encoded(),
-            copied: self.copied.clone(),
-            omitted_until: None,
-            has_copied_archive: self.has_copied_archive,
+            distinct_kinds: rules.distinct_kinds().0,
+            all_kinds: rules.get_all_kinds().0,
+            copied: self.copies.copied().clone(),
+            copied_kinds: self.copies.copied_kinds().0,
+            retraction_hashes: rules.retraction_hashes().to_vec(),
+            ..StoredState::default()
         };
+        if !self.skipped_until.is_empty() {
+            (state.known, state.skipped_until) = (self.index.known().to_encoded(), self.skipped_until.to_encoded());
+        }
         match &self.claims {
-            Claims::Station(claims) => state.omitted_until = claims.omitted_until(),
+            Claims::Station(claims) => state.omissions = claims.omissions().to_encoded(),
             Claims::Robot(robot) => marks.marks = robot.marks().to_vec(),
             Claims::Satellite(_) => {}
         }
         HeaderWrite::Update { deletions, marks, state: state.encode_to_vec().into() }
-    }
-
-    fn start_payload_copy(&mut self, rules: &HeaderRules, now: Timestamp) -> (LocalWrite, HeaderWrite) {
-        let (source, min_captured_at) = if self.uncopied_uploads.is_empty() {
-            (&mut self.uncopied, rules.get_retention_start(now))
-        } else {
-            (&mut self.uncopied_uploads, Timestamp::MIN)
-        };
-        let aliases: AliasSet = source.iter().take(COPY_ALIAS_COUNT).collect();
-        source.remove_all(&aliases);
-        let completes_at = (!self.has_uncopied_payloads()).then_some(now);
-        let write = HeaderWrite::CopyPayloads { aliases: aliases.clone(), min_captured_at };
-        (LocalWrite::CopyPayloads { aliases, min_captured_at, completes_at }, write)
     }
 
     /// Takes the result of the write in progress: `None` if it failed.
@@ -443,35 +486,29 @@ impl HeaderTable {
                     self.pending_deletions.extend(deletions);
                     self.needs_update = true;
                 }
-                LocalWrite::CopyPayloads { aliases, .. } => self.uncopied.insert_all(&aliases),
+                LocalWrite::CopyPayloads { copy, .. } => self.copies.finish_copy(copy, false),
                 LocalWrite::CopyTiles { tiles, .. } => self.uncopied_tiles.extend(tiles),
             }
             return TableChange::default();
         };
         match local {
-            // A batch that was written before this update may have brought deleted headers back into the index.
+            // A batch that was written before this update may have brought deleted blocks back into the index.
             LocalWrite::Update { deletions } => {
-                return TableChange { arrivals: Vec::new(), has_deletions: self.remove_from_index(&deletions) };
+                return TableChange::from_invalidation(self.remove_from_index(&deletions, rules));
             }
-            _ if self.is_write_outdated => {}
-            LocalWrite::CopyPayloads { min_captured_at, completes_at, .. } => {
-                if written.omitted_count > 0 {
-                    self.record_omission(min_captured_at);
-                }
-                self.copied_at = completes_at.or(self.copied_at);
-                let change = self.insert_entries(&written.entries, rules, now);
-                written.redundant.into_iter().for_each(|alias| self.extend_redundant(AliasWord::from_alias(alias)));
-                return change;
+            LocalWrite::CopyPayloads { copy, min_captured_at } => {
+                self.record_omission(KindSet(written.omitted_kinds), min_captured_at);
+                self.copies.finish_copy(copy, !self.is_write_outdated);
             }
             LocalWrite::CopyTiles { tiles, omission_count } => {
                 if let Claims::Station(claims) = &mut self.claims
-                    && written.omitted_count == 0
-                    && omission_count == self.omission_count
+                    && written.omitted_kinds == 0
+                    && omission_count == claims.omission_count()
                 {
                     claims.add_history(tiles, now);
                 }
             }
         }
-        self.insert_entries(&written.entries, rules, now)
+        self.insert_blocks(written.blocks, rules, now)
     }
 }

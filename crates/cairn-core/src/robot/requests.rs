@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cairn_model::fleet::Fleet;
 use cairn_model::grid::{Cell, Region, Tile};
 use prost::Message as _;
 
@@ -18,6 +19,8 @@ use crate::services::Services;
 
 /// A delivery counts for an occupied area if it arrives within about this time.
 const EXPECTED_STAY_S: f32 = 3600.0;
+/// This many of the likeliest predicted areas get headers of any age, as a declared one does.
+const HISTORY_AREA_COUNT: usize = 2;
 
 /// An area that the robot is in.
 struct OccupiedArea {
@@ -97,16 +100,26 @@ pub fn build_header_interest(services: &Services, intents: &Intents, targets: &[
     let position = services.location.get_position();
     let fleet = context.fleet();
     let mut declared_tiles: Vec<Tile> = Vec::new();
-    let mut add_region = |index: Option<u32>, region: &Region| {
-        // A query of a named area also searches a margin around it, which other intents already include.
-        let area = index.and_then(|index| fleet.areas.get(index as usize));
-        declared_tiles.extend(area.map_or(region, |area| area.get_search_region()).tiles.keys());
-    };
+    let mut add_region = |index, region: &Region| declared_tiles.extend(list_search_tiles(fleet, index, region));
     intents.iter_current(context.now).for_each(|intent| add_region(fleet.find_area(&intent.region), &intent.region));
     list_occupied_areas(services, intents).iter().for_each(|area| add_region(area.index, &area.region));
     declared_tiles.extend(position.map(|position| Cell::from_position(position, fleet.model.resolution).split().0));
     declared_tiles.sort_unstable();
     declared_tiles.dedup();
-    let predicted_tiles = targets.iter().flat_map(|target| target.iter_tiles(fleet)).map(|(tile, _)| *tile).collect();
-    HeaderInterest { position, radius_m: context.tuning().header_radius_m, declared_tiles, predicted_tiles }
+    let predicted = targets.iter().filter(|target| target.is_predicted).take(context.tuning().header_area_count);
+    let mut predicted_tiles =
+        predicted.filter_map(|target| Some(list_search_tiles(fleet, target.area, target.get_region(fleet)?)));
+    HeaderInterest {
+        position,
+        radius_m: context.tuning().header_radius_m,
+        declared_tiles,
+        likely_tiles: predicted_tiles.by_ref().take(HISTORY_AREA_COUNT).flatten().collect(),
+        predicted_tiles: predicted_tiles.flatten().collect(),
+    }
+}
+
+/// A query of the named area `index` also searches a margin around it, which other regions already include.
+fn list_search_tiles(fleet: &Fleet, index: Option<u32>, region: &Region) -> Vec<Tile> {
+    let area = index.and_then(|index| fleet.areas.get(index as usize));
+    area.map_or(region, |area| area.get_search_region()).tiles.keys().copied().collect()
 }

@@ -6,6 +6,7 @@ use axum::http::StatusCode;
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::Fleet;
+use cairn_model::known_coverage::{KindAmounts, KnownCoverage};
 use cairn_model::query_area::QueryArea;
 use cairn_model::ranking::{Candidates, Correction, Query, Ranking, rank_candidates};
 use cairn_store::{AreaScan, HeaderKey, Holding, ScanFilter, StoredCorrection};
@@ -26,14 +27,14 @@ pub struct Matches {
     pub ranked_at: Timestamp,
 }
 
-/// Pins the listed payloads.
+/// Pins the listed payloads. Also returns, by kind, what the fleet is known to have of the area.
 pub fn find_matches(
     node: &NodeHandle,
     fleet: &Fleet,
     area: &QueryArea,
     query: &Query,
     now: Timestamp,
-) -> ApiResult<Matches> {
+) -> ApiResult<(Matches, Vec<KindAmounts>)> {
     let earlier_deletions = node.get_snapshot().pending_deletions.clone();
     let mut excluded = AliasSet::clone(&earlier_deletions);
     loop {
@@ -43,6 +44,7 @@ pub fn find_matches(
             deleted_payloads: Some(&excluded),
         };
         let mut candidates = Candidates::for_area(area, fleet, query, now);
+        let mut known = KnownCoverage::new(area.region(), fleet, node.id(), now);
         let mut candidate_count = 0;
         let scan = node.store().scan_area(area, filter, |item, footprint, holding| {
             if !query.matches_item(item) {
@@ -54,6 +56,7 @@ pub fn find_matches(
                 Holding::Payload => candidates.add_item(item, footprint),
                 Holding::Header => candidates.add_header(item, footprint),
             }
+            known.add_item(item, holding == Holding::Payload);
             true
         })?;
         if candidate_count > MAX_CANDIDATE_COUNT {
@@ -62,7 +65,10 @@ pub fn find_matches(
         }
         let ranking = rank_candidates(candidates, &convert_corrections(&scan.corrections));
         match load_matches(node, ranking, scan, &earlier_deletions, now)? {
-            Ok(matches) => return Ok(matches),
+            Ok(matches) => {
+                node.store().visit_summaries(area.region(), |summary| known.add_summary(&summary, query.since))?;
+                return Ok((matches, known.into_amounts()));
+            }
             // The items that these made redundant now add value.
             Err(missing) => excluded.insert_all(&missing),
         }

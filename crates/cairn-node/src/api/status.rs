@@ -7,6 +7,7 @@ use cairn_store::{Store, StoreError};
 
 use super::Api;
 use super::convert::{compute_age_s, convert_position, convert_role, convert_time, get_node_name, list_node_names};
+use super::header_warnings::list_header_warnings;
 use super::operator_warnings::list_operator_warnings;
 use super::packs::describe_archive;
 use super::problem::ApiResult;
@@ -28,6 +29,7 @@ pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
         .as_ref()
         .and_then(|archive| archive.error.as_ref())
         .map(|error| format!("the archive's object store is failing: {error}"));
+    let header_warnings = list_header_warnings(&api.node).await?;
     let mut status = api.node.get_status().await?;
     let (id, snapshot, now) = (api.node.id(), api.node.get_snapshot(), api.node.now());
     // Listings follow the snapshot, which changes a moment later. A client that sees false here must not get 503 there.
@@ -119,6 +121,7 @@ pub async fn get_status(api: Api) -> ApiResult<Json<Status>> {
             .filter(|(is_met, _)| *is_met)
             .map(|(_, warning)| warning.into())
             .chain(list_operator_warnings(&snapshot, id, now))
+            .chain(header_warnings)
             .chain(api.tokens.get_warning())
             .chain(api.config_warnings.iter().cloned())
             .chain(api.certificate_expires_at.and_then(describe_expiry))

@@ -14,7 +14,8 @@ use bytes::Bytes;
 use cairn_model::Timestamp;
 use cairn_model::fleet::{Area, Fleet, Member, NodeId, Retractions, Role};
 use cairn_model::grid::{Position, Resolution};
-use cairn_model::observation::{BASIC_HEADER_FORMAT, EXTENDED_HEADER_FORMAT};
+use cairn_model::header_codec::GROUPED_HEADER_FORMAT;
+use cairn_model::observation::BASIC_HEADER_FORMAT;
 use cairn_model::record::{Audience, MAX_RECORD_BYTES, Record, RecordKey};
 use cairn_model::value::{Kind, MAX_KIND_COUNT, ValueModel};
 use geo::{LineString, Polygon};
@@ -281,7 +282,7 @@ impl Manifest {
     pub fn new(FleetSettings { created_at, cycle_ms, model, areas }: FleetSettings) -> Result<Self> {
         ensure!(cycle_ms > 0, "cycle_ms {cycle_ms} is not positive");
         let cell_resolution = u8::from(model.resolution).into();
-        let header_format = EXTENDED_HEADER_FORMAT.into();
+        let header_format = GROUPED_HEADER_FORMAT.into();
         let settings = SettingsPage { created_at, cycle_ms, cell_resolution, kinds: Vec::new(), header_format };
         let mut manifest = Self { settings, ..Self::default() };
         manifest.update_kinds(&model.kinds, 0)?;

@@ -222,8 +222,8 @@ fn page_encoding_is_frozen() {
         sections.map(|(section, pages)| format!("{} {}", section as u8, hex::encode(&pages[0]))).collect();
     let expected = [
         "1 0a0d0a016e10021a017822016b2803",
-        // The first release ends this page before `5002`, which is `header_format` 2, and ignores that field.
-        "2 08011002180a22180a047363616e11000000000000f03f19000000000020ac405002",
+        // The first release ends this page before `5003`, which is `header_format` 3, and ignores that field.
+        "2 08011002180a22180a047363616e11000000000000f03f19000000000020ac405003",
         "3 0a090a0169100418052006",
         "5 0a170a0161120a0a08000002000104000312060a0200001001",
         "4 080112100882897a180125000008412d0ad7a33b1a09e0a712b1ea01000100",

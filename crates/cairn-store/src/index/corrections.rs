@@ -1,4 +1,7 @@
 //! Which held payloads and headers name an observation in their `supersedes`.
+//!
+//! These rows outlive their successor's payload and header for as long as a predecessor is held, so that no eviction
+//! makes a corrected observation look current again.
 
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, StreamId};
@@ -8,6 +11,9 @@ use cairn_model::observation::ObservationId;
 use rusqlite::{Connection, OptionalExtension};
 
 use crate::error::Result;
+
+/// Bounds the rows that one source's deleted successors of one observation leave behind.
+const MAX_RETAINED_SUCCESSOR_COUNT: i64 = 16;
 
 /// The observation `successor` names one whose id starts with `predecessor_prefix`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,7 +45,7 @@ impl Successor {
     pub fn insert(&self, connection: &Connection, arrival: i64) -> Result<()> {
         let prefixes: Vec<u8> = self.predecessor_prefixes.iter().flat_map(|prefix| prefix.to_be_bytes()).collect();
         let values = (arrival, self.id.0, self.alias.stream.0 as i64, self.alias.sequence, self.captured_at, prefixes);
-        connection.prepare_cached("INSERT INTO successors VALUES (?, ?, ?, ?, ?, ?)")?.execute(values)?;
+        connection.prepare_cached("INSERT OR REPLACE INTO successors VALUES (?, ?, ?, ?, ?, ?)")?.execute(values)?;
         let mut statement = connection.prepare_cached("INSERT OR IGNORE INTO corrections VALUES (?, ?)")?;
         for prefix in &self.predecessor_prefixes {
             statement.execute([*prefix as i64, arrival])?;
@@ -48,12 +54,41 @@ impl Successor {
     }
 }
 
-/// Undoes [`Successor::insert`], if `arrival` is that of a successor.
+/// Returns whether the observation `predecessor` is held, and could lose its mark without the successor `arrival`.
+fn is_correction_needed(connection: &Connection, predecessor: i64, arrival: i64) -> Result<bool> {
+    let mut statement = connection.prepare_cached(
+        "WITH others AS (
+             SELECT other.id = own.id AS is_same
+             FROM successors own CROSS JOIN corrections CROSS JOIN successors other ON other.arrival = corrections.arrival
+             WHERE own.arrival = ?2 AND predecessor = ?1 AND other.arrival != ?2 AND other.stream >> 48 = own.stream >> 48
+             LIMIT ?3)
+         SELECT (EXISTS (SELECT 1 FROM payloads WHERE id_prefix = ?1) OR EXISTS (SELECT 1 FROM headers WHERE id_prefix = ?1))
+             AND (SELECT count(*) < ?3 AND total(is_same) = 0 FROM others)",
+    )?;
+    Ok(statement.query_row([predecessor, arrival, MAX_RETAINED_SUCCESSOR_COUNT], |row| row.get(0))?)
+}
+
+/// Deletes the rows that deleted successors have left behind, unless they are still needed.
+pub fn delete_unneeded_successors(connection: &Connection) -> Result<()> {
+    let mut statement = connection.prepare_cached(
+        "SELECT arrival FROM successors WHERE NOT EXISTS (SELECT 1 FROM payloads WHERE arrival = successors.arrival)
+             AND NOT EXISTS (SELECT 1 FROM headers WHERE arrival = successors.arrival)",
+    )?;
+    let arrivals: Vec<i64> = statement.query_map([], |row| row.get(0))?.collect::<rusqlite::Result<_>>()?;
+    arrivals.into_iter().try_for_each(|arrival| delete_successor(connection, arrival))
+}
+
+/// Undoes [`Successor::insert`], if `arrival` is that of a successor which no held observation needs.
 pub fn delete_successor(connection: &Connection, arrival: i64) -> Result<()> {
     let mut statement = connection.prepare_cached("SELECT predecessors FROM successors WHERE arrival = ?")?;
     let Some(prefixes) = statement.query_row([arrival], |row| row.get::<_, Vec<u8>>(0)).optional()? else {
         return Ok(());
     };
+    for prefix in prefixes.as_chunks().0 {
+        if is_correction_needed(connection, i64::from_be_bytes(*prefix), arrival)? {
+            return Ok(());
+        }
+    }
     let mut statement = connection.prepare_cached("DELETE FROM corrections WHERE predecessor = ? AND arrival = ?")?;
     for prefix in prefixes.as_chunks().0 {
         statement.execute([i64::from_be_bytes(*prefix), arrival])?;

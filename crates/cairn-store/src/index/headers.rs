@@ -1,18 +1,21 @@
 //! The tables of headers that are stored independently of payloads.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use bytes::Bytes;
 use cairn_model::Timestamp;
-use cairn_model::alias::{Alias, StreamId};
+use cairn_model::alias::Alias;
 use cairn_model::completeness::CompletenessMarks;
 use cairn_model::envelope::Envelope;
 use cairn_model::fleet::Fleet;
-use cairn_model::header_message::AliasWord;
-use cairn_model::header_storage::{HeaderEntry, RestoredHeaders};
-use cairn_model::value::ValueModel;
-use cairn_model::zone::Zone;
+use cairn_model::header_block::{BlockKey, HeaderBlock, HeaderEntry};
+use cairn_model::header_storage::RestoredHeaders;
 use prost::Message as _;
 use rusqlite::{Connection, OptionalExtension, params};
 
+use super::corrections::delete_unneeded_successors;
+use super::header_blocks::{BlockInsertion, delete_block, insert_block, list_blocks};
 use super::tiles::{Holding, SpatialRows, delete_spatial_rows};
 use super::write::IndexChange;
 use crate::error::{Result, StoreError};
@@ -42,23 +45,40 @@ impl HeaderRows {
 
 pub enum HeaderChange {
     /// An alias that the table has keeps its rows.
-    Insert(Vec<HeaderRows>),
+    Insert {
+        headers: Vec<HeaderRows>,
+        blocks: BTreeMap<BlockKey, BlockInsertion>,
+        fleet: Arc<Fleet>,
+    },
     Update {
-        deletions: Vec<AliasWord>,
+        deletions: Vec<BlockKey>,
         marks: CompletenessMarks,
         state: Bytes,
     },
 }
 
-pub fn apply_header_change(index: &mut IndexChange, change: &HeaderChange, removals: &RemovalLog) -> Result<()> {
+/// Returns the value of [`cairn_model::header_storage::WrittenHeaders::blocks`].
+pub fn apply_header_change(
+    index: &mut IndexChange,
+    change: &HeaderChange,
+    removals: &RemovalLog,
+) -> Result<Vec<(BlockKey, HeaderBlock)>> {
     match change {
-        HeaderChange::Insert(headers) => headers.iter().try_for_each(|rows| insert_header(index, rows)),
+        HeaderChange::Insert { headers, blocks, fleet } => {
+            headers.iter().try_for_each(|rows| insert_header(index, rows))?;
+            blocks.iter().map(|(key, added)| Ok((*key, insert_block(index.connection, *key, added, fleet)?))).collect()
+        }
         HeaderChange::Update { deletions, marks, state } => {
-            let mut aliases = deletions.iter().flat_map(|word| word.iter());
-            aliases.try_for_each(|alias| delete_header(index, alias, removals))?;
+            for key in deletions {
+                key.to_word(u64::MAX).iter().try_for_each(|alias| delete_header(index, alias, removals))?;
+                delete_block(index.connection, *key)?;
+            }
+            if !deletions.is_empty() {
+                delete_unneeded_successors(index.connection)?;
+            }
             let mut statement = index.connection.prepare_cached("UPDATE header_state SET marks = ?, state = ?")?;
             statement.execute((marks.encode_to_vec(), &state[..]))?;
-            Ok(())
+            Ok(Vec::new())
         }
     }
 }
@@ -117,19 +137,7 @@ pub fn read_completeness(connection: &Connection) -> Result<CompletenessMarks> {
     CompletenessMarks::decode(&bytes[..]).map_err(StoreError::from_index_damage)
 }
 
-pub fn read_restored_headers(connection: &Connection, model: &ValueModel) -> Result<RestoredHeaders> {
-    let mut statement =
-        connection.prepare("SELECT stream, sequence, zone, captured_at, kind, length(envelope) FROM headers")?;
-    let decode_entry = |row: &rusqlite::Row| -> Result<HeaderEntry> {
-        Ok(HeaderEntry {
-            alias: Alias { stream: StreamId(row.get::<_, i64>(0)? as u64), sequence: row.get(1)? },
-            zone: Zone(row.get::<_, i64>(2)? as u64),
-            captured_at: row.get(3)?,
-            kind: model.find_kind(row.get_ref(4)?.as_str().map_err(StoreError::from_index_damage)?),
-            envelope_bytes: row.get(5)?,
-        })
-    };
-    let entries = statement.query_and_then([], decode_entry)?.collect::<Result<_>>()?;
+pub fn read_restored_headers(connection: &Connection) -> Result<RestoredHeaders> {
     let state: Vec<u8> = connection.query_row("SELECT state FROM header_state", [], |row| row.get(0))?;
-    Ok(RestoredHeaders { entries, marks: read_completeness(connection)?, state: state.into() })
+    Ok(RestoredHeaders { blocks: list_blocks(connection)?, marks: read_completeness(connection)?, state: state.into() })
 }

@@ -20,6 +20,7 @@ use crate::record::Records;
 enum Backfill {
     LiveStreams,
     SpatialRows,
+    HeaderBlocks,
 }
 
 struct Migration {
@@ -37,6 +38,7 @@ const MIGRATIONS: &[Migration] = &[
     Migration { sql: include_str!("migrations/damage.sql"), backfill: Some(Backfill::SpatialRows) },
     Migration { sql: include_str!("migrations/packs.sql"), backfill: None },
     Migration { sql: include_str!("migrations/pack_checks.sql"), backfill: None },
+    Migration { sql: include_str!("migrations/header_blocks.sql"), backfill: Some(Backfill::HeaderBlocks) },
 ];
 
 /// Refuses an index that a newer release has migrated further.
@@ -72,6 +74,7 @@ pub fn migrate_schema(
     for backfill in migrations.iter().filter_map(|migration| migration.backfill).collect::<BTreeSet<_>>() {
         match backfill {
             Backfill::LiveStreams => super::streams::mark_all_live(&transaction, config, records)?,
+            Backfill::HeaderBlocks => super::header_blocks::derive_blocks(&transaction, &config.fleet)?,
             Backfill::SpatialRows => derive_spatial_rows(&transaction, config, records)?,
         }
     }

@@ -4,6 +4,7 @@ pub mod consistency;
 pub mod corrections;
 pub mod damage;
 pub mod file;
+pub mod header_blocks;
 pub mod headers;
 pub mod item_row;
 pub mod migrations;

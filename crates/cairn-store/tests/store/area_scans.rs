@@ -1,10 +1,7 @@
 //! The scans behind queries and watches.
 
 use cairn_model::alias::AliasSet;
-use cairn_model::completeness::CompletenessMarks;
 use cairn_model::grid::Resolution;
-use cairn_model::header_message::AliasWord;
-use cairn_model::header_storage::HeaderWrite;
 use cairn_model::observation::{Header, Metadata};
 use cairn_model::query_area::QueryArea;
 use cairn_model::ranking::Query;
@@ -12,7 +9,7 @@ use cairn_model::shape::Shape;
 use cairn_store::Holding::{Header as HeaderOnly, Payload};
 use cairn_store::{ChangeRequest, Holding, ScanFilter, Store, WatchedArea};
 
-use crate::header_table::{receive_envelopes, write_headers};
+use crate::header_table::{delete_header_block, receive_envelopes};
 use crate::support::*;
 
 fn create_area() -> QueryArea {
@@ -54,7 +51,7 @@ fn scan_changes(disk: &Disk, store: &Store, cursor: u64, deleted_payloads: &Alia
 }
 
 fn receive_header(store: &Store, sample: &Sample) {
-    assert_eq!(receive_envelopes(store, [&sample.envelope.as_bytes()[..]]).entries.len(), 1);
+    assert_eq!(receive_envelopes(store, [&sample.envelope.as_bytes()[..]]).headers.len(), 1);
 }
 
 #[test]
@@ -127,20 +124,16 @@ fn deletions_are_changes_until_the_log_no_longer_reaches_the_cursor() {
             Metadata { properties: format!("{{{:900}}}", ""), ..create_metadata(sequence) },
         )
     };
-    let samples: Vec<_> = (0..1200).map(create_sample).collect();
+    let samples: Vec<_> = [0, 64, 65].into_iter().chain(128..1325).map(create_sample).collect();
     receive_envelopes(&store, samples.iter().map(|sample| &sample.envelope.as_bytes()[..]));
     samples[..2].iter().for_each(|sample| drop(receive_sample(&store, sample).unwrap()));
-    let delete_headers = |samples: &[Sample]| {
-        let deletions = samples.iter().map(|sample| AliasWord::from_alias(sample.alias())).collect();
-        write_headers(&store, HeaderWrite::Update { deletions, marks: CompletenessMarks::default(), state: "".into() });
-    };
     let cursor = store.read_last_arrival().unwrap();
-    delete_aliases(&store, create_set([0, 1])).unwrap();
-    delete_headers(&samples[1..3]);
-    let expected = [(0, Some(Payload), Some(HeaderOnly)), (1, Some(Payload), None), (2, Some(HeaderOnly), None)];
+    delete_aliases(&store, create_set([0, 64])).unwrap();
+    delete_header_block(&store, 64);
+    let expected = [(0, Some(Payload), Some(HeaderOnly)), (64, Some(Payload), None), (65, Some(HeaderOnly), None)];
     assert_eq!(scan_changes(&disk, &store, cursor, &AliasSet::new()).unwrap(), expected);
 
-    delete_headers(&samples[3..]);
+    (128..1325).step_by(64).for_each(|sequence| delete_header_block(&store, sequence));
     assert_eq!(scan_changes(&disk, &store, cursor, &AliasSet::new()), None);
     assert_eq!(scan_changes(&disk, &store, store.read_last_arrival().unwrap(), &AliasSet::new()).unwrap(), []);
 }
@@ -159,7 +152,6 @@ fn a_correction_is_known_while_its_payload_or_header_is_held() {
     assert_eq!(count_corrections(), 6);
     delete_aliases(&store, create_set([20])).unwrap();
     assert_eq!(count_corrections(), 6);
-    let deletions = vec![AliasWord::from_alias(successor.alias())];
-    write_headers(&store, HeaderWrite::Update { deletions, marks: CompletenessMarks::default(), state: "".into() });
+    delete_header_block(&store, 20);
     assert_eq!(count_corrections(), 0);
 }

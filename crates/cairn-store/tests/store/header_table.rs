@@ -1,50 +1,112 @@
 //! The table of headers that are stored independently of payloads.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use cairn_model::completeness::{CompletenessMark, CompletenessMarks};
 use cairn_model::envelope::Envelope;
-use cairn_model::header_message::{AliasWord, append_envelope, split_envelopes};
-use cairn_model::header_storage::{HeaderWrite, WrittenHeaders, get_header_allocated_bytes};
+use cairn_model::fleet::Fleet;
+use cairn_model::grid::{Cell, Position, Region};
+use cairn_model::header_block::BlockKey;
+use cairn_model::header_codec::GROUPED_HEADER_FORMAT;
+use cairn_model::header_message::{AliasWord, BatchEncoding, append_envelope, split_envelopes};
+use cairn_model::header_storage::{HeaderWrite, WrittenHeaders};
 use cairn_model::observation::Metadata;
+use cairn_model::value::Kind;
 use cairn_store::Store;
 
 use crate::support::*;
 
 pub fn write_headers(store: &Store, write: HeaderWrite) -> WrittenHeaders {
-    let verify_envelope = |envelope: &Envelope| envelope.verify(&create_fleet(), &HashSigner(SATELLITE));
-    wait_for_callback(|callback| store.write_headers(write, &verify_envelope, callback)).unwrap()
+    wait_for_callback(|callback| store.write_headers(write, SATELLITE, &HashSigner(SATELLITE), callback)).unwrap()
 }
 
 pub fn receive_envelopes<'a>(store: &Store, encoded: impl IntoIterator<Item = &'a [u8]>) -> WrittenHeaders {
-    let mut envelopes = Vec::new();
-    encoded.into_iter().for_each(|bytes| append_envelope(&mut envelopes, bytes));
-    write_headers(store, HeaderWrite::Receive { sender: ROBOT, envelopes: envelopes.into() })
+    let mut content = Vec::new();
+    encoded.into_iter().for_each(|bytes| append_envelope(&mut content, bytes));
+    write_headers(
+        store,
+        HeaderWrite::Receive { sender: ROBOT, encoding: BatchEncoding::Envelopes, content: content.into() },
+    )
 }
 
+/// Deletes the block of 64 aliases that has `sequence`.
+pub fn delete_header_block(store: &Store, sequence: u32) {
+    let (deletions, (marks, state)) = (vec![get_key(sequence)], Default::default());
+    write_headers(store, HeaderWrite::Update { deletions, marks, state });
+}
+
+/// Returns a store whose fleet signs groups, and has a kind that is not distinct.
+fn open_store(disk: &Disk) -> Store {
+    let mut fleet = Fleet { header_format: GROUPED_HEADER_FORMAT, ..Fleet::clone(&create_fleet()) };
+    fleet.model.kinds.push(Kind::new("terrain_scan", 1.0, 3600.0));
+    let store = disk.open_store();
+    store.set_fleet(Arc::new(fleet));
+    store
+}
+
+fn get_key(sequence: u32) -> BlockKey {
+    BlockKey::from_alias(create_alias(sequence))
+}
+
+fn get_cell() -> Cell {
+    Cell::from_position(create_metadata(0).position, create_fleet().model.resolution)
+}
+
+/// Returns the headers below sequence 128 that a peer of release 0.2.0 can get.
 fn list_stored_sequences(store: &Store) -> Vec<u32> {
-    let word = AliasWord { bits: u64::MAX, ..AliasWord::from_alias(create_alias(0)) };
-    let envelopes = split_envelopes(store.read_header_envelopes(&[word]).unwrap().into());
+    let words = [0, 64].map(|sequence| get_key(sequence).to_word(u64::MAX));
+    let envelopes = split_envelopes(store.read_header_batch(&words, BatchEncoding::Envelopes).unwrap().bytes);
     envelopes.map(|bytes| Envelope::parse(bytes).unwrap().alias().sequence).collect()
+}
+
+fn count_summaries(store: &Store) -> usize {
+    let mut summary_count = 0;
+    store.visit_summaries(&Region::from_iter([get_cell()]), |_| summary_count += 1).unwrap();
+    summary_count
+}
+
+fn create_scan(sequence: u32) -> Sample {
+    Sample::with_metadata(sequence, 100, Metadata { kind: "terrain_scan".into(), ..create_metadata(sequence) })
+}
+
+/// Stores `samples`, and signs their headers as their origin does.
+fn sign_group(store: &Store, samples: &[Sample]) {
+    samples.iter().for_each(|sample| _ = receive_sample(store, sample).unwrap());
+    let aliases = samples.iter().map(|sample| sample.envelope.alias()).collect();
+    let write = HeaderWrite::CopyPayloads { aliases, min_captured_at: 0 };
+    wait_for_callback(|callback| store.write_headers(write, ROBOT, &HashSigner(ROBOT), callback)).unwrap();
+}
+
+/// Returns the result, and the size of the batch.
+fn relay_block(sender: &Store, receiver: &Store, word: AliasWord) -> (WrittenHeaders, usize) {
+    let batch = sender.read_header_batch(&[word], BatchEncoding::Compact).unwrap();
+    assert!(batch.is_whole);
+    let write = HeaderWrite::Receive { sender: ROBOT, encoding: BatchEncoding::Compact, content: batch.bytes.clone() };
+    (write_headers(receiver, write), batch.bytes.len())
 }
 
 #[test]
 fn headers_and_marks_survive_a_restart_and_never_count_as_held() {
     let disk = Disk::new(SATELLITE);
-    let store = disk.open_store();
-    let samples = [0, 1, 2].map(|sequence| Sample::new(sequence, 100));
+    let store = open_store(&disk);
+    let samples = [0, 2, 64].map(|sequence| Sample::new(sequence, 100));
     let mut forged = Sample::new(3, 100).envelope.as_bytes().to_vec();
     forged[20] ^= 1;
     let encoded = samples.iter().map(|sample| &sample.envelope.as_bytes()[..]);
     let written = receive_envelopes(&store, encoded.chain([&forged[..], b"malformed"]));
-    assert_eq!((written.entries.len(), written.omitted_count), (3, 2));
+    assert_eq!(
+        (written.headers, written.has_rejections),
+        (vec![get_key(0).to_word(0b101), get_key(64).to_word(1)], true)
+    );
 
     let marks = CompletenessMarks { marks: vec![CompletenessMark { through: START, ..Default::default() }] };
-    let deletions = vec![AliasWord::from_alias(create_alias(1))];
+    let deletions = vec![get_key(64)];
     write_headers(&store, HeaderWrite::Update { deletions, marks: marks.clone(), state: Bytes::from("state") });
     drop(store);
 
     let (store, restored) = disk.restore_store();
-    assert_eq!(restored.headers.entries, [written.entries[0], written.entries[2]]);
+    assert_eq!(restored.headers.blocks, written.blocks[..1]);
     assert_eq!((restored.headers.marks, restored.headers.state), (marks, Bytes::from("state")));
     assert_eq!(list_stored_sequences(&store), [0, 2]);
     assert!(restored.held.is_empty());
@@ -53,18 +115,16 @@ fn headers_and_marks_survive_a_restart_and_never_count_as_held() {
 #[test]
 fn a_copied_header_outlives_its_payload() {
     let disk = Disk::new(SATELLITE);
-    let store = disk.open_store();
-    let scan = Sample::with_metadata(1, 100, Metadata { kind: "terrain_scan".into(), ..create_metadata(1) });
-    for sample in [Sample::new(0, 100), scan, Sample::new(2, 100)] {
+    let store = open_store(&disk);
+    for sample in [Sample::new(0, 100), create_scan(1), Sample::new(2, 100)] {
         receive_sample(&store, &sample).unwrap();
     }
     let written =
         write_headers(&store, HeaderWrite::CopyPayloads { aliases: create_set(0..4), min_captured_at: START + 1 });
-    assert_eq!((written.redundant, written.omitted_count), (vec![create_alias(1)], 1));
-    assert_eq!(list_stored_sequences(&store), [2]);
+    assert_eq!((written.blocks[0].1.summary_bits, written.omitted_kinds.count_ones()), (0b10, 1));
+    assert_eq!(written.headers, [get_key(0).to_word(0b100)]);
 
-    let cell = cairn_model::grid::Cell::from_position(create_metadata(0).position, create_fleet().model.resolution);
-    write_headers(&store, HeaderWrite::CopyTiles { tiles: vec![cell.split().0] });
+    write_headers(&store, HeaderWrite::CopyTiles { tiles: vec![get_cell().split().0] });
     delete_aliases(&store, create_set(0..3)).unwrap();
     assert_eq!(list_stored_sequences(&store), [0, 2]);
 }
@@ -83,8 +143,84 @@ fn headers_take_no_more_disk_than_they_are_charged() {
         let samples: Vec<_> = (0..2000).map(create_sample).collect();
         let written =
             receive_envelopes(&disk.open_store(), samples.iter().map(|sample| &sample.envelope.as_bytes()[..]));
-        let envelope_bytes = written.entries.iter().map(|entry| u64::from(entry.envelope_bytes)).sum();
-        let used_bytes = measure_disk_bytes(disk.path()) - initial_bytes;
-        assert!(used_bytes <= get_header_allocated_bytes(2000, envelope_bytes), "{used_bytes} for {envelope_bytes}");
+        check_disk_charge(measure_disk_bytes(disk.path()) - initial_bytes, &[written]);
     }
+}
+
+fn check_disk_charge(used_bytes: u64, results: &[WrittenHeaders]) {
+    let blocks = results.iter().flat_map(|written| &written.blocks);
+    let charged_bytes = blocks.map(|(_, block)| block.get_allocated_bytes()).sum();
+    assert!(used_bytes <= charged_bytes, "{used_bytes} bytes are charged as {charged_bytes}");
+}
+
+#[test]
+fn groups_and_summaries_take_no_more_disk_than_they_are_charged() {
+    for (properties_bytes, group_length) in [(0, 4), (0, 64), (1000, 8)] {
+        let (origin_disk, disk) = (Disk::new(SATELLITE), Disk::new(SATELLITE));
+        drop(disk.open_store());
+        let initial_bytes = measure_disk_bytes(disk.path());
+        let (origin, store) = (open_store(&origin_disk), open_store(&disk));
+        let create_sample = |sequence: u32| {
+            let properties = format!("{{\"note\":\"{sequence}{}\"}}", "x".repeat(properties_bytes));
+            let hole = Sample::with_metadata(sequence, 1, Metadata { properties, ..create_metadata(sequence) });
+            if sequence.is_multiple_of(2) { hole } else { create_scan(sequence) }
+        };
+        Vec::from_iter((0..320).map(create_sample))
+            .chunks(group_length)
+            .for_each(|samples| sign_group(&origin, samples));
+        let results =
+            [0, 64, 128, 192, 256].map(|first| relay_block(&origin, &store, get_key(first).to_word(u64::MAX)).0);
+        drop(store);
+        check_disk_charge(measure_disk_bytes(disk.path()) - initial_bytes, &results);
+    }
+}
+
+#[test]
+fn a_group_and_its_summaries_cross_two_relays_without_their_payloads() {
+    let disks = [(); 3].map(|()| Disk::new(SATELLITE));
+    let [origin, relay, receiver] = disks.each_ref().map(open_store);
+    let samples = Vec::from_iter(
+        (0..20).map(|sequence| if sequence < 10 { Sample::new(sequence, 100) } else { create_scan(sequence) }),
+    );
+    sign_group(&origin, &samples);
+    let word = get_key(0).to_word((1 << 20) - 1);
+    relay_block(&origin, &relay, word);
+    let (written, batch_bytes) = relay_block(&relay, &receiver, word);
+    assert_eq!((written.headers, written.has_rejections), (vec![get_key(0).to_word((1 << 10) - 1)], false));
+    assert!(batch_bytes < 800, "{batch_bytes} bytes");
+    assert_eq!(receiver.find_aliases(samples[9].envelope.id()).unwrap(), create_set(9..10));
+    assert_eq!(count_summaries(&receiver), 10);
+
+    // A peer of release 0.2.0 gets only the headers whose own signatures are here.
+    receive_sample(&relay, &samples[3]).unwrap();
+    assert_eq!(list_stored_sequences(&relay), [3]);
+    delete_header_block(&receiver, 0);
+    assert_eq!(count_summaries(&receiver), 0);
+}
+
+#[test]
+fn a_correction_of_any_kind_has_a_header_and_marks_its_predecessor_for_as_long_as_that_is_held() {
+    let disk = Disk::new(SATELLITE);
+    let store = open_store(&disk);
+    let original = Sample::new(0, 100);
+    let supersedes = vec![original.envelope.id()];
+    let position = Position::from_degrees(10.0, 10.0).unwrap();
+    let correction = Sample::with_metadata(
+        64,
+        100,
+        Metadata { kind: "terrain_scan".into(), supersedes, position, ..create_metadata(1) },
+    );
+    let count_corrections = || store.find_corrections([original.envelope.id()]).unwrap().len();
+    [&original, &correction].into_iter().for_each(|sample| _ = receive_sample(&store, sample).unwrap());
+    write_headers(&store, HeaderWrite::CopyTiles { tiles: vec![get_cell().split().0] });
+    assert_eq!(list_stored_sequences(&store), [0, 64]);
+
+    delete_aliases(&store, create_set(64..65)).unwrap();
+    delete_header_block(&store, 64);
+    assert_eq!(count_corrections(), 1);
+    delete_aliases(&store, create_set(0..1)).unwrap();
+    delete_header_block(&store, 128);
+    assert_eq!(count_corrections(), 1);
+    delete_header_block(&store, 0);
+    assert_eq!(count_corrections(), 0);
 }

@@ -140,6 +140,7 @@ impl RobotClient {
             })
         });
         let mut answer = Answer { visit, latency_ms, completeness: completeness.collect(), ..Answer::default() };
+        answer.estimated_recall = reply.estimated_recall;
         let pending = reply.pending.iter().filter_map(|feature| self.verify_header(&feature.properties.header));
         answer.headers = pending.collect();
         let features = reply.features.iter().map(|feature| &feature.properties.header);

@@ -38,6 +38,9 @@ pub(super) fn compute_mean(values: impl Iterator<Item = f64>) -> f64 {
     sum / count
 }
 
+/// An `estimated_recall` that exceeds the entry's recall by more than this counts in `overestimated_share`.
+const MAX_OVERESTIMATE: f64 = 0.2;
+
 fn summarize_recall(scenario: &Scenario, run: &Run) -> Value {
     let mut scores = score_entries(scenario, run);
     let header_recall = compute_mean(scores.iter().filter_map(|score| score.header_recall));
@@ -49,6 +52,10 @@ fn summarize_recall(scenario: &Scenario, run: &Run) -> Value {
     };
     let mut recalls: Vec<_> = scores.iter().filter_map(|score| score.total.get_recall()).collect();
     let known_hazard_count = sum_scores(|score| score.known_hazard_count.into());
+    // An answer without an estimate counts as one of 1.
+    let estimate_errors: Vec<_> =
+        scores.iter().zip(&recalls).map(|(score, recall)| score.estimated_recall.unwrap_or(1.0) - recall).collect();
+    let median_recall = compute_quantile(&mut recalls, 0.5, f64::floor);
     let mut figures = json!({
         "entry_count": scores.len(),
         "entry_recall": compute_mean(recalls.iter().copied()),
@@ -57,6 +64,9 @@ fn summarize_recall(scenario: &Scenario, run: &Run) -> Value {
         "announced_recall": compute_recall_by_notice(true),
         "unannounced_recall": compute_recall_by_notice(false),
         "header_recall": header_recall,
+        "estimate_error": compute_mean(estimate_errors.iter().map(|error| error.abs())),
+        "constant_estimate_error": compute_mean(recalls.iter().map(|recall| (recall - median_recall).abs())),
+        "overestimated_share": compute_mean(estimate_errors.iter().map(|error| f64::from(*error > MAX_OVERESTIMATE))),
         "hazard_recall": known_hazard_count / sum_scores(|score| score.hazard_count.into()),
     });
     for (index, kind) in scenario.settings.model.kinds.iter().enumerate() {

@@ -234,6 +234,9 @@ pub struct Answer {
     /// One for each kind that has a `complete_through`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub completeness: Vec<StatedCompleteness>,
+    /// The answer's own estimate of its entry recall.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub estimated_recall: Option<f64>,
 }
 
 /// An answer's statement that it lists every header of `kind`, captured after `since_s`, that `station` held at

@@ -33,13 +33,17 @@ pub(super) struct EntryScore {
     pub hazard_count: u32,
     pub known_hazard_count: u32,
     pub header_recall: Option<f64>,
+    pub estimated_recall: Option<f64>,
 }
 
 /// Returns the scores of the entries at or after the warm-up.
 pub(super) fn score_entries(scenario: &Scenario, run: &Run) -> Vec<EntryScore> {
     let index = CoverageIndex::new(scenario, &run.outcomes);
     let compute_coverage = |area: usize| index.compute_coverage(&scenario.areas[area]);
-    evaluate_entries(scenario, run, compute_coverage, |entry| Some(score_entry(scenario, entry)))
+    evaluate_entries(scenario, run, compute_coverage, |entry| {
+        let estimated_recall = run.find_answer(entry.visit_index as usize).and_then(|answer| answer.estimated_recall);
+        Some(EntryScore { estimated_recall, ..score_entry(scenario, entry) })
+    })
 }
 
 fn score_entry(scenario: &Scenario, entry: &Entry<'_>) -> EntryScore {

@@ -56,7 +56,7 @@ impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let format_figure =
             |(label, key): &(&str, &str)| format!("{} {}", label.escape_debug(), self.format_figure(key));
-        let lines: [(&str, &[(&str, &str)]); 8] = [
+        let lines: [(&str, &[(&str, &str)]); _] = [
             (
                 "Entry recall",
                 &[
@@ -69,6 +69,14 @@ impl fmt::Display for Report {
                 ],
             ),
             ("  by notice", &[("with", "announced_recall"), ("without", "unannounced_recall")]),
+            (
+                "  estimate",
+                &[
+                    ("error", "estimate_error"),
+                    ("of a constant", "constant_estimate_error"),
+                    ("too high", "overestimated_share"),
+                ],
+            ),
             ("  by kind", &self.iter_kind_keys().collect::<Vec<_>>()),
             (
                 "Archive",

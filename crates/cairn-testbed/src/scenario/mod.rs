@@ -102,7 +102,7 @@ impl Scenario {
             model: self.settings.model.clone(),
             areas: self.areas.iter().cloned().collect(),
             retractions: Retractions::default(),
-            header_format: cairn_model::observation::EXTENDED_HEADER_FORMAT,
+            header_format: cairn_model::header_codec::GROUPED_HEADER_FORMAT,
         }
     }
 

@@ -1,27 +1,75 @@
-//! A simulated node's table of headers, following [`cairn_model::header_storage`]. An envelope is its alias and length.
+//! A simulated node's table of headers, following [`cairn_model::header_storage`]. A table holds only bits, and the
+//! run's catalog has what they stand for.
 
 use bytes::{Buf, BufMut, Bytes};
+use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, StreamId};
 use cairn_model::completeness::CompletenessMarks;
-use cairn_model::header_message::{AliasWord, WORD_BITS};
-use cairn_model::header_storage::HeaderEntry;
+use cairn_model::envelope::get_envelope_bytes;
+use cairn_model::header_block::{BlockKey, HeaderBlock, HeaderEntry};
+use cairn_model::header_codec::{
+    BLOCK_FRAME_BYTES, GROUP_FRAME_BYTES, HeaderEncoder, OMITTED_PART_BYTES, PART_FRAME_BYTES, Summary, SummaryEncoder,
+};
+use cairn_model::header_message::AliasWord;
+use cairn_model::record::SIGNATURE_BYTES;
+use cairn_model::value::KindId;
+use cairn_model::zone::Zone;
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 
-/// The header of one observation, as a node with the whole manifest would index it.
+/// The length of a row, as the real encoder writes it: first in its part, and after the previous row of its kind.
 #[derive(Clone, Copy)]
-pub struct CatalogHeader {
-    pub observation: u32,
-    pub entry: HeaderEntry,
+struct RowBytes {
+    first: u16,
+    later: u16,
 }
 
-/// By stream and sequence number.
-type StreamHeaders = FxHashMap<StreamId, Vec<Option<CatalogHeader>>>;
+#[derive(Clone, Copy)]
+struct CatalogHeader {
+    zone: Zone,
+    captured_at: Timestamp,
+    observation: u32,
+    kind: KindId,
+    /// The offset of the first member of the first group in which its origin has signed it.
+    group: Option<u8>,
+    envelope_bytes: u16,
+    header_row: RowBytes,
+    summary_row: RowBytes,
+}
+
+#[derive(Default)]
+struct StreamHeaders {
+    /// By sequence number.
+    headers: Vec<Option<CatalogHeader>>,
+    /// By kind: the last encoded header, and its summary.
+    latest: FxHashMap<KindId, (Vec<u8>, Summary)>,
+}
+
+/// What a table or a batch has of one block.
+#[derive(Clone, Copy, Default)]
+pub struct BlockBits {
+    pub headers: u64,
+    /// Those of `headers` that are in signed groups.
+    pub grouped: u64,
+    /// Disjoint from `headers`.
+    pub summaries: u64,
+}
+
+/// The rows of one part of a batch.
+struct PartSize {
+    /// The group, or `None` for summaries and separately signed headers.
+    group: Option<u8>,
+    kind: KindId,
+    /// `None` for summaries.
+    zone: Option<Zone>,
+    bits: u64,
+    size_bytes: usize,
+}
 
 /// The headers of a run. Those of one block are adjacent in memory, because a satellite receives every one of them.
 pub struct HeaderCatalog {
     /// By the origin's node index.
-    origins: Vec<RwLock<StreamHeaders>>,
+    origins: Vec<RwLock<FxHashMap<StreamId, StreamHeaders>>>,
 }
 
 impl HeaderCatalog {
@@ -29,29 +77,128 @@ impl HeaderCatalog {
         Self { origins: (0..node_count).map(|_| RwLock::default()).collect() }
     }
 
-    pub fn register_header(&self, header: CatalogHeader) {
-        let Alias { stream, sequence } = header.entry.alias;
-        let mut streams = self.origins[stream.source().index()].write();
-        let headers = streams.entry(stream).or_default();
-        headers.resize(headers.len().max(sequence as usize + 1), None);
-        headers[sequence as usize] = Some(header);
+    /// `header` is the encoded header of `summary`.
+    pub fn register_header(
+        &self,
+        observation: u32,
+        captured_at: Timestamp,
+        zone: Zone,
+        header: Vec<u8>,
+        summary: Summary,
+    ) {
+        let Summary { alias, kind, .. } = summary;
+        let mut streams = self.origins[alias.stream.source().index()].write();
+        let stream = streams.entry(alias.stream).or_default();
+        let measure_rows = |previous: Option<&(Vec<u8>, Summary)>| {
+            let (mut headers, mut summaries) = (HeaderEncoder::default(), SummaryEncoder::default());
+            let mut append_rows = |header: &[u8], summary| {
+                (headers.append_header(alias, header, None) as u16, summaries.append_summary(summary) as u16)
+            };
+            previous.map(|(header, summary)| append_rows(header, summary));
+            append_rows(&header, &summary)
+        };
+        let (first, later) = (measure_rows(None), measure_rows(stream.latest.get(&kind)));
+        stream.headers.resize(stream.headers.len().max(alias.sequence as usize + 1), None);
+        stream.headers[alias.sequence as usize] = Some(CatalogHeader {
+            zone,
+            captured_at,
+            observation,
+            kind,
+            group: None,
+            envelope_bytes: get_envelope_bytes(header.len()) as u16,
+            header_row: RowBytes { first: first.0, later: later.0 },
+            summary_row: RowBytes { first: first.1, later: later.1 },
+        });
+        stream.latest.insert(kind, (header, summary));
     }
 
-    /// Passes each registered header in `word` to `visit`.
-    pub fn visit_word(&self, word: AliasWord, visit: impl FnMut(&CatalogHeader)) {
+    fn visit_word(&self, word: AliasWord, mut visit: impl FnMut(Alias, &CatalogHeader)) {
         let stream = StreamId(word.stream);
-        if let Some(headers) = self.origins[stream.source().index()].read().get(&stream) {
-            word.iter().filter_map(|alias| headers.get(alias.sequence as usize)?.as_ref()).for_each(visit);
+        if let Some(StreamHeaders { headers, .. }) = self.origins[stream.source().index()].read().get(&stream) {
+            for alias in word.iter() {
+                headers.get(alias.sequence as usize).into_iter().flatten().for_each(|header| visit(alias, header));
+            }
         }
+    }
+
+    pub fn visit_observations(&self, word: AliasWord, mut visit: impl FnMut(u32)) {
+        self.visit_word(word, |_, header| visit(header.observation));
+    }
+
+    /// Notes that the origin has signed the headers of `word` together. It does so before any other node has them as a
+    /// group, so no result depends on the order of threads.
+    pub fn register_group(&self, word: AliasWord) {
+        let stream = StreamId(word.stream);
+        let mut streams = self.origins[stream.source().index()].write();
+        for alias in word.iter() {
+            if let Some(header) = &mut streams.entry(stream).or_default().headers[alias.sequence as usize] {
+                header.group.get_or_insert(word.bits.trailing_zeros() as u8);
+            }
+        }
+    }
+
+    pub fn build_block(&self, key: BlockKey, stored: BlockBits) -> HeaderBlock {
+        let mut block = HeaderBlock::default();
+        self.visit_word(key.to_word(stored.headers | stored.summaries), |alias, header| {
+            let is_summary = AliasWord::from_alias(alias).bits & stored.summaries != 0;
+            let encoded_bytes = if is_summary { header.summary_row.first } else { header.envelope_bytes };
+            let CatalogHeader { zone, kind, captured_at, .. } = *header;
+            block.insert_entry(&HeaderEntry { alias, zone, kind, captured_at, is_summary, encoded_bytes });
+        });
+        block
+    }
+
+    /// Returns what a table with `stored` sends for `requested_bits`, and the size of its compact encoding.
+    pub fn build_batch_block(&self, key: BlockKey, stored: BlockBits, requested_bits: u64) -> (BlockBits, usize) {
+        let mut parts = Vec::<PartSize>::new();
+        let considered_bits = stored.grouped | ((stored.headers | stored.summaries) & requested_bits);
+        self.visit_word(key.to_word(considered_bits), |alias, header| {
+            let bit = AliasWord::from_alias(alias).bits;
+            let (group, zone, row, signature_bytes) = match (stored.summaries & bit, stored.grouped & bit) {
+                (0, 0) => (None, Some(header.zone), header.header_row, SIGNATURE_BYTES),
+                (0, _) => (header.group, Some(header.zone), header.header_row, 0),
+                _ => (None, None, header.summary_row, 0),
+            };
+            match parts.iter_mut().rfind(|part| (part.group, part.kind, part.zone) == (group, header.kind, zone)) {
+                Some(part) => {
+                    part.bits |= bit;
+                    part.size_bytes += usize::from(row.later) + signature_bytes;
+                }
+                None => {
+                    let size_bytes = PART_FRAME_BYTES + usize::from(row.first) + signature_bytes;
+                    parts.push(PartSize { group, kind: header.kind, zone, bits: bit, size_bytes });
+                }
+            }
+        });
+        let get_group_bit = |part: &PartSize| part.group.map_or(0, |group| 1_u64 << group);
+        let (mut sent_bits, mut sent_groups, mut size_bytes) = (0, 0, BLOCK_FRAME_BYTES);
+        for part in parts.iter().filter(|part| part.bits & requested_bits != 0) {
+            sent_bits |= part.bits;
+            sent_groups |= get_group_bit(part);
+            size_bytes += part.size_bytes;
+        }
+        let omitted = parts.iter().filter(|part| part.bits & sent_bits == 0 && get_group_bit(part) & sent_groups != 0);
+        size_bytes += OMITTED_PART_BYTES * omitted.count() + GROUP_FRAME_BYTES * sent_groups.count_ones() as usize;
+        (stored.select_bits(sent_bits), size_bytes)
+    }
+}
+
+impl BlockBits {
+    pub fn select_bits(self, bits: u64) -> Self {
+        Self { headers: self.headers & bits, grouped: self.grouped & bits, summaries: self.summaries & bits }
     }
 }
 
 #[derive(Clone, Default)]
 pub struct HeaderTable {
-    /// By stream and word index.
-    words: FxHashMap<(u64, u32), u64>,
+    /// Each stream's blocks, ascending by index.
+    streams: FxHashMap<StreamId, Vec<(u32, BlockBits)>>,
     marks: CompletenessMarks,
     state: Bytes,
+}
+
+fn find_position(blocks: &[(u32, BlockBits)], key: BlockKey) -> Result<usize, usize> {
+    blocks.binary_search_by_key(&key.index, |(index, _)| *index)
 }
 
 impl HeaderTable {
@@ -63,62 +210,58 @@ impl HeaderTable {
         &self.state
     }
 
-    /// Returns the members of `word` that the table has.
-    pub fn select_stored(&self, word: AliasWord) -> AliasWord {
-        AliasWord { bits: self.words.get(&(word.stream, word.index)).map_or(0, |bits| bits & word.bits), ..word }
+    pub fn get_bits(&self, key: BlockKey) -> BlockBits {
+        let blocks = self.streams.get(&key.stream).map_or(&[][..], Vec::as_slice);
+        find_position(blocks, key).map(|position| blocks[position].1).unwrap_or_default()
     }
 
-    pub fn contains(&self, alias: Alias) -> bool {
-        self.select_stored(AliasWord::from_alias(alias)).bits != 0
-    }
-
-    /// Returns the bits of `word` that are new.
-    pub fn insert_word(&mut self, word: AliasWord) -> u64 {
-        let bits = self.words.entry((word.stream, word.index)).or_default();
-        word.bits & !std::mem::replace(bits, *bits | word.bits)
-    }
-
-    pub fn apply_update(&mut self, deletions: &[AliasWord], marks: CompletenessMarks, state: Bytes) {
-        for word in deletions {
-            let key = (word.stream, word.index);
-            let remaining_bits = self.words.remove(&key).unwrap_or(0) & !word.bits;
-            if remaining_bits != 0 {
-                self.words.insert(key, remaining_bits);
+    /// Returns all that the table then has of the block.
+    pub fn insert_bits(&mut self, key: BlockKey, added: BlockBits) -> BlockBits {
+        let blocks = self.streams.entry(key.stream).or_default();
+        let position = find_position(blocks, key).unwrap_or_else(|position| {
+            if blocks.len() == blocks.capacity() {
+                blocks.reserve_exact(1 + blocks.len() / 8);
             }
+            blocks.insert(position, (key.index, BlockBits::default()));
+            position
+        });
+        let stored = &mut blocks[position].1;
+        stored.headers |= added.headers;
+        stored.grouped |= added.grouped;
+        stored.summaries = (stored.summaries | added.summaries) & !stored.headers;
+        *stored
+    }
+
+    pub fn apply_update(&mut self, deletions: &[BlockKey], marks: CompletenessMarks, state: Bytes) {
+        for key in deletions {
+            self.streams.entry(key.stream).or_default().retain(|(index, _)| *index != key.index);
         }
         self.marks = marks;
         self.state = state;
     }
 
-    /// Returns every header, in order of alias.
-    pub fn list_words(&self) -> Vec<AliasWord> {
-        let to_word = |(&(stream, index), &bits)| AliasWord { stream, index, bits };
-        let mut words: Vec<_> = self.words.iter().map(to_word).collect();
-        words.sort_unstable_by_key(|word| (word.stream, word.index));
-        words
+    /// Returns every block, in ascending order.
+    pub fn list_blocks(&self) -> Vec<(BlockKey, BlockBits)> {
+        let mut listed = Vec::new();
+        for (&stream, blocks) in &self.streams {
+            listed.extend(blocks.iter().map(|&(index, bits)| (BlockKey { stream, index }, bits)));
+        }
+        listed.sort_unstable_by_key(|(key, _)| *key);
+        listed
     }
 }
 
-/// Returns whether `alias` is among the `bits` of its word.
-pub fn has_bit(bits: u64, alias: Alias) -> bool {
-    bits >> (alias.sequence % WORD_BITS) & 1 == 1
+/// Appends what stands for one block in a batch.
+pub fn append_block(content: &mut Vec<u8>, key: BlockKey, bits: BlockBits) {
+    content.put_u64(key.stream.0);
+    content.put_u32(key.index);
+    [bits.headers, bits.grouped, bits.summaries].into_iter().for_each(|word| content.put_u64(word));
 }
 
-/// Returns what stands for the envelopes of `words` in a batch.
-pub fn encode_words(words: &[AliasWord]) -> Bytes {
-    let mut bytes = Vec::new();
-    for word in words {
-        bytes.put_u64(word.stream);
-        bytes.put_u32(word.index);
-        bytes.put_u64(word.bits);
-    }
-    bytes.into()
-}
-
-/// The inverse of [`encode_words`].
-pub fn decode_words(mut bytes: Bytes) -> impl Iterator<Item = AliasWord> {
+/// The inverse of [`append_block`].
+pub fn decode_blocks(mut content: Bytes) -> impl Iterator<Item = (BlockKey, BlockBits)> {
     std::iter::from_fn(move || {
-        let stream = bytes.try_get_u64().ok()?;
-        Some(AliasWord { stream, index: bytes.get_u32(), bits: bytes.get_u64() })
+        let key = BlockKey { stream: StreamId(content.try_get_u64().ok()?), index: content.get_u32() };
+        Some((key, BlockBits { headers: content.get_u64(), grouped: content.get_u64(), summaries: content.get_u64() }))
     })
 }

@@ -2,6 +2,8 @@
 
 use anyhow::{Result, ensure};
 use cairn_model::fleet::{NodeId, Role};
+use cairn_model::header_codec::GROUPED_HEADER_FORMAT;
+use cairn_model::observation::EXTENDED_HEADER_FORMAT;
 use cairn_model::plan::ContactPlan;
 use cairn_node::address::LinkAddress;
 use cairn_node::fleet::abbreviate_list;
@@ -12,7 +14,7 @@ use jiff::Timestamp;
 
 use super::SettingsFiles;
 use super::enrolment::{AddArguments, add_nodes, check_addresses};
-use super::footprints::{FootprintArguments, enable_footprints};
+use super::header_formats::{HeaderFormatArguments, enable_header_format};
 use super::retraction::{RetractArguments, check_not_in_future, retract_observations};
 use crate::output::{print_line, print_lines};
 
@@ -49,7 +51,9 @@ pub enum Change {
     /// Add or change kinds, or replace the areas
     Update(SettingsFiles),
     /// Allow puts with a line, a polygon or supersedes; lists the nodes that a station knows to lack that release
-    EnableFootprints(FootprintArguments),
+    EnableFootprints(HeaderFormatArguments),
+    /// Let robots sign several headers at once, which release 0.2.0 cannot verify; includes enable-footprints
+    EnableHeaderGroups(HeaderFormatArguments),
 }
 
 pub fn sign_change(operator: &mut Operator, change: Change) -> Result<()> {
@@ -100,7 +104,8 @@ fn apply_change(operator: &mut Operator, change: Change) -> Result<()> {
             operator.set_address(&name, address)
         }
         Change::Retract(arguments) => retract_observations(operator, arguments),
-        Change::EnableFootprints(arguments) => enable_footprints(operator, arguments),
+        Change::EnableFootprints(arguments) => enable_header_format(operator, EXTENDED_HEADER_FORMAT, arguments),
+        Change::EnableHeaderGroups(arguments) => enable_header_format(operator, GROUPED_HEADER_FORMAT, arguments),
         Change::Update(files) => {
             ensure!(files.kinds.is_some() || files.areas.is_some(), "nothing to update: pass --kinds or --areas");
             let mut model = operator.get_fleet()?.model;

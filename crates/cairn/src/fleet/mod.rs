@@ -2,7 +2,7 @@
 
 mod changes;
 mod enrolment;
-mod footprints;
+mod header_formats;
 mod retraction;
 pub mod show;
 pub mod station;

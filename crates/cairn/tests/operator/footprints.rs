@@ -39,17 +39,21 @@ fn footprints_are_refused_until_every_node_has_reported_the_new_release() {
 
     workspace.wait_until("north", "status --fleet", |fleet| {
         let reports = fleet["nodes"].as_array().into_iter().flatten();
-        reports.filter(|report| report["health"]["header_format"] == 2).count() == nodes.len()
+        reports.filter(|report| report["health"]["header_format"] == 3).count() == nodes.len()
     });
     let output = workspace.build_command("fleet enable-footprints --config north").output().unwrap();
     let table = String::from_utf8(output.stdout).unwrap();
     let listed: Vec<_> = table.lines().skip(1).filter_map(|line| line.split_whitespace().next()).collect();
     assert_eq!((output.status.success(), listed), (false, vec!["other", "satellite"]));
 
+    workspace
+        .assert_refused("fleet enable-header-groups --config north", "2 nodes are not known to read header format 3");
+
     for node in ["other", "satellite"] {
         workspace.run_command(&format!("fleet revoke {node} --cutoff {}", jiff::Timestamp::now()));
     }
     assert!(workspace.run_command("fleet enable-footprints --config north").contains("from 1 to 2"));
+    assert!(workspace.run_command("fleet enable-header-groups --config north").contains("from 2 to 3"));
     workspace.run_command("fleet publish --config north");
     let manifest_number = workspace.request_json("north", "status")["manifest_number"].clone();
     workspace.wait_until("robot", "status", |status| status["manifest_number"] == manifest_number);

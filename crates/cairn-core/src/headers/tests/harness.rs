@@ -5,17 +5,17 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::{Buf, BufMut, Bytes};
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet, StreamId};
-use cairn_model::completeness::{Completeness, CompletenessMarks, find_completeness};
-use cairn_model::fleet::{NodeId, Role};
+use cairn_model::completeness::{AreaMarks, Completeness, CompletenessMarks};
+use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::grid::{Cell, Position, Resolution, Tile};
-use cairn_model::header_message::{append_envelope, split_envelopes};
-use cairn_model::header_storage::{
-    HeaderEntry, HeaderQuota, HeaderWrite, RestoredHeaders, WrittenHeaders, get_header_allocated_bytes,
-};
+use cairn_model::header_block::{BlockKey, HeaderBlock, HeaderEntry, get_header_allocated_bytes};
+use cairn_model::header_codec::GROUPED_HEADER_FORMAT;
+use cairn_model::header_message::{AliasWord, BatchEncoding, EncodedHeaders, append_envelope, split_envelopes};
+use cairn_model::header_storage::{HeaderQuota, HeaderWrite, RestoredHeaders, WrittenHeaders};
 use cairn_model::item::Item;
 use cairn_model::message::Message;
 use cairn_model::value::{Kind, KindId, ValueModel};
-use cairn_model::zone::{Zone, list_zones_of_tiles};
+use cairn_model::zone::Zone;
 
 use crate::driver::Action;
 use crate::headers::{HeaderExchange, HeaderInterest, HeaderSettings, PayloadSource};
@@ -38,14 +38,23 @@ pub const DAY_MS: i64 = 86_400_000;
 pub const START: Timestamp = 1_814_400_000_000;
 const RESOLUTION: Resolution = Resolution::Ten;
 const ENVELOPE_BYTES: u16 = 180;
-/// 2 Mbit/s.
-const LINK_RATE: f64 = 250.0;
+/// The size of a header and of a summary in a compact batch.
+const HEADER_ROW_BYTES: usize = 55;
+const SUMMARY_ROW_BYTES: usize = 13;
+/// What a link carries of headers in one second: a seventh of 2 Mbit/s.
+const LINK_BYTES: usize = 35_000;
 
-pub fn create_model() -> ValueModel {
+fn create_manifest() -> Fleet {
     let kinds = [("terrain_scan", 86_400.0), ("thaw_hole", 86_400.0), ("passability_note", 21_600.0)];
-    ValueModel {
-        resolution: RESOLUTION,
-        kinds: kinds.map(|(name, half_life_s)| Kind::new(name, 1.0, half_life_s)).into(),
+    let kinds = kinds.map(|(name, half_life_s)| Kind::new(name, 1.0, half_life_s)).into();
+    Fleet {
+        created_at: 0,
+        cycle_ms: 6_000_000,
+        nodes: Vec::new(),
+        model: ValueModel { resolution: RESOLUTION, kinds },
+        areas: Default::default(),
+        retractions: Default::default(),
+        header_format: GROUPED_HEADER_FORMAT,
     }
 }
 
@@ -72,7 +81,7 @@ impl Capture {
             alias: self.entry.alias,
             id_prefix: 0,
             captured_at: self.entry.captured_at,
-            kind: self.entry.kind,
+            kind: Some(self.entry.kind),
             importance: 1.0,
             size_bytes: 1,
             position,
@@ -84,12 +93,15 @@ impl Capture {
 pub struct TestNode {
     pub exchange: HeaderExchange,
     pub headers: BTreeSet<Alias>,
+    blocks: BTreeMap<BlockKey, HeaderBlock>,
     pub payloads: AliasSet,
     pub clock_offset_ms: i64,
     pub is_catching_up: bool,
     pub has_failing_disk: bool,
     /// Received envelopes of this alias fail verification.
     pub rejected_alias: Option<Alias>,
+    /// What its peers read in its messages.
+    pub newest_encoding: BatchEncoding,
     storage_bytes: u64,
     marks: CompletenessMarks,
     state: Bytes,
@@ -105,7 +117,7 @@ pub struct Traffic {
 pub struct TestFleet {
     pub nodes: Vec<TestNode>,
     pub captures: BTreeMap<Alias, Capture>,
-    pub model: ValueModel,
+    pub manifest: Fleet,
     pub now: Timestamp,
     /// By sender and receiver.
     pub traffic: BTreeMap<(NodeId, NodeId), Traffic>,
@@ -116,21 +128,23 @@ pub struct TestFleet {
 fn create_exchange(
     node: NodeId,
     storage_bytes: u64,
-    model: &ValueModel,
+    manifest: &Fleet,
     restored: RestoredHeaders,
     archived: &AliasSet,
 ) -> HeaderExchange {
     let role = ROLES[node.index()];
     let settings = HeaderSettings { node, role, cycle_ms: 6_000_000, quota: HeaderQuota::new(role, storage_bytes) };
-    HeaderExchange::new(settings, model, restored, archived)
+    HeaderExchange::new(settings, manifest, restored, archived)
 }
 
 impl TestFleet {
     pub fn new() -> Self {
-        let model = create_model();
+        let manifest = create_manifest();
         let create_node = |index| TestNode {
-            exchange: create_exchange(NodeId(index), 1 << 32, &model, RestoredHeaders::default(), &AliasSet::new()),
+            exchange: create_exchange(NodeId(index), 1 << 32, &manifest, RestoredHeaders::default(), &AliasSet::new()),
             headers: BTreeSet::new(),
+            blocks: BTreeMap::new(),
+            newest_encoding: BatchEncoding::Compact,
             payloads: AliasSet::new(),
             clock_offset_ms: 0,
             is_catching_up: false,
@@ -144,7 +158,7 @@ impl TestFleet {
         let mut fleet = Self {
             nodes: (0..ROLES.len() as u16).map(create_node).collect(),
             captures: BTreeMap::new(),
-            model,
+            manifest,
             now: START,
             traffic: BTreeMap::new(),
             messages: BTreeMap::new(),
@@ -169,7 +183,7 @@ impl TestFleet {
             position: Some(get_position(site)),
             radius_m: 20_000.0,
             declared_tiles: declared_site.map(get_tile).into_iter().collect(),
-            predicted_tiles: Vec::new(),
+            ..HeaderInterest::default()
         });
     }
 
@@ -183,14 +197,22 @@ impl TestFleet {
     pub fn restart_node(&mut self, id: NodeId) {
         self.list_peers(id).into_iter().for_each(|peer| self.close_link(id, peer));
         let (now, node) = (self.get_clock(id), &mut self.nodes[id.index()]);
-        let entries = node.headers.iter().map(|alias| self.captures[alias].entry).collect();
-        let restored = RestoredHeaders { entries, marks: node.marks.clone(), state: node.state.clone() };
+        let blocks = node.blocks.clone().into_iter().collect();
+        let restored = RestoredHeaders { blocks, marks: node.marks.clone(), state: node.state.clone() };
         let is_station = ROLES[id.index()] == Role::Station;
         let archived = node.payloads.iter().filter(|_| is_station).collect();
-        node.exchange = create_exchange(id, node.storage_bytes, &self.model, restored, &archived);
+        node.exchange = create_exchange(id, node.storage_bytes, &self.manifest, restored, &archived);
         node.writes.clear();
         for alias in node.payloads.iter().filter(|_| !is_station) {
             node.exchange.add_payload(&self.captures[&alias].to_item(), PayloadSource::Other, now);
+        }
+    }
+
+    /// Gives `nodes` the present manifest.
+    pub fn publish_manifest(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        for node in nodes {
+            let node = &mut self.nodes[node.index()];
+            node.exchange.set_fleet(&self.manifest, &node.payloads);
         }
     }
 
@@ -200,8 +222,8 @@ impl TestFleet {
         *sequence += 1;
         self.now += 1;
         let zone = Zone::for_header(get_position(site), 0.0, RESOLUTION);
-        let entry =
-            HeaderEntry { alias, zone, kind: Some(kind), captured_at: self.now, envelope_bytes: ENVELOPE_BYTES };
+        let captured_at = self.get_clock(robot);
+        let entry = HeaderEntry { alias, zone, kind, captured_at, is_summary: false, encoded_bytes: ENVELOPE_BYTES };
         self.captures.insert(alias, Capture { entry, site });
         self.store_payload(robot, alias, PayloadSource::Upload);
         alias
@@ -220,8 +242,7 @@ impl TestFleet {
 
     pub fn open_link(&mut self, left: NodeId, right: NodeId) {
         for (node, peer) in [(left, right), (right, left)] {
-            let now = self.get_clock(node);
-            self.get_node(node).exchange.open_link(peer, ROLES[peer.index()], u64::MAX, now);
+            self.get_node(node).exchange.open_link(peer, ROLES[peer.index()], u64::MAX);
             self.messages.insert((node, peer), VecDeque::new());
             self.traffic.insert((node, peer), Traffic::default());
         }
@@ -259,7 +280,10 @@ impl TestFleet {
         }
         for peer in self.list_peers(id) {
             for bytes in std::mem::take(self.messages.get_mut(&(peer, id)).unwrap()) {
-                let Ok(Some(Message::Headers(message))) = Message::parse(bytes) else { panic!("not a header message") };
+                let Ok(Some(Message::Headers(mut message))) = Message::parse(bytes) else {
+                    panic!("not a header message")
+                };
+                message.set_newest_encoding(self.get_node(peer).newest_encoding);
                 self.get_node(id).exchange.handle_message(peer, message, now).unwrap();
             }
         }
@@ -271,7 +295,16 @@ impl TestFleet {
         }
         node.exchange.set_catching_up(node.is_catching_up, now);
         node.exchange.handle_tick(&node.payloads, now);
-        node.exchange.poll_actions(now, |_| LINK_RATE, &mut actions);
+        node.exchange.poll_actions(now, &mut actions);
+        while let Some(peer) = node.exchange.pop_due_peer() {
+            let mut sent_bytes = 0;
+            while sent_bytes < LINK_BYTES
+                && let Some((action, size_bytes)) = node.exchange.poll_message(peer, LINK_BYTES / 2, now)
+            {
+                sent_bytes += size_bytes;
+                actions.push(action);
+            }
+        }
         actions.into_iter().for_each(|action| self.perform_action(id, action));
     }
 
@@ -279,17 +312,23 @@ impl TestFleet {
         let (peer, bytes) = match action {
             Action::Send { peer, bytes, .. } => (peer, bytes),
             Action::SendHeaders { peer, aliases, message } => {
-                let mut envelopes = Vec::new();
-                let stored = aliases.iter().flat_map(|word| word.iter());
-                for alias in stored.filter(|alias| self.nodes[id.index()].headers.contains(alias)) {
-                    let mut envelope = Vec::new();
-                    envelope.put_u64(alias.stream.0);
-                    envelope.put_u32(alias.sequence);
-                    envelope.resize(ENVELOPE_BYTES.into(), 0);
-                    append_envelope(&mut envelopes, &envelope);
-                    self.traffic.entry((id, peer)).or_default().header_count += 1;
+                let (mut bytes, mut is_whole) = (Vec::new(), true);
+                for alias in aliases.iter().flat_map(|word| word.iter()) {
+                    let mut row = Vec::new();
+                    row.put_u64(alias.stream.0);
+                    row.put_u32(alias.sequence);
+                    if self.has_header(id, alias) {
+                        row.resize(HEADER_ROW_BYTES, 0);
+                        self.traffic.entry((id, peer)).or_default().header_count += 1;
+                    } else if self.has_summary(id, alias) && message.get_encoding() == BatchEncoding::Compact {
+                        row.resize(SUMMARY_ROW_BYTES, 0);
+                    } else {
+                        is_whole = false;
+                        continue;
+                    }
+                    append_envelope(&mut bytes, &row);
                 }
-                (peer, message.with_envelopes(envelopes.into()).into_bytes())
+                (peer, message.with_content(EncodedHeaders { bytes: bytes.into(), is_whole }).into_bytes())
             }
             Action::WriteHeaders { id: write_id, write } => {
                 return self.get_node(id).writes.push_back((write_id, write));
@@ -302,51 +341,63 @@ impl TestFleet {
 
     fn apply_write(&mut self, id: NodeId, write: HeaderWrite) -> WrittenHeaders {
         let (node, mut written) = (&mut self.nodes[id.index()], WrittenHeaders::default());
-        let payloads = node.payloads.iter().map(|alias| self.captures[&alias]);
+        let get_entry = |alias, is_summary| {
+            let encoded_bytes = if is_summary { 2 * SUMMARY_ROW_BYTES as u16 } else { ENVELOPE_BYTES };
+            HeaderEntry { is_summary, encoded_bytes, ..self.captures[&alias].entry }
+        };
+        let copy_entry =
+            |alias| get_entry(alias, !self.manifest.model.is_distinct(Some(self.captures[&alias].entry.kind)));
+        let mut entries = Vec::new();
         match write {
-            HeaderWrite::Receive { envelopes, .. } => {
-                let decode_alias =
-                    |mut bytes: Bytes| Alias { stream: StreamId(bytes.get_u64()), sequence: bytes.get_u32() };
-                let accepted =
-                    split_envelopes(envelopes).map(decode_alias).filter(|alias| Some(*alias) != node.rejected_alias);
-                written.entries = accepted.map(|alias| self.captures[&alias].entry).collect();
+            HeaderWrite::Receive { content, .. } => {
+                entries.extend(split_envelopes(content).map(|mut row| {
+                    let is_summary = row.len() == SUMMARY_ROW_BYTES;
+                    get_entry(Alias { stream: StreamId(row.get_u64()), sequence: row.get_u32() }, is_summary)
+                }));
+                written.has_rejections =
+                    entries.extract_if(.., |entry| Some(entry.alias) == node.rejected_alias).count() > 0;
             }
             HeaderWrite::CopyPayloads { aliases, min_captured_at } => {
-                for alias in aliases.iter().filter(|alias| node.payloads.contains(*alias)) {
-                    let entry = self.captures[&alias].entry;
-                    if !self.model.is_distinct(entry.kind) {
-                        written.redundant.push(alias);
-                    } else if entry.captured_at < min_captured_at {
-                        written.omitted_count += 1;
-                    } else {
-                        written.entries.push(entry);
-                    }
-                }
+                entries.extend(aliases.intersection(&node.payloads).iter().map(copy_entry));
+                let omitted = entries.extract_if(.., |entry| entry.captured_at < min_captured_at);
+                written.omitted_kinds = omitted.fold(0, |kinds, entry| kinds | 1 << entry.kind.0);
             }
             HeaderWrite::CopyTiles { tiles } => {
-                let in_tiles = payloads.filter(|capture| tiles.contains(&get_tile(capture.site)));
-                written.entries =
-                    in_tiles.map(|capture| capture.entry).filter(|entry| self.model.is_distinct(entry.kind)).collect();
+                let in_tiles =
+                    node.payloads.iter().filter(|alias| tiles.contains(&get_tile(self.captures[alias].site)));
+                entries.extend(in_tiles.map(copy_entry));
             }
             HeaderWrite::Update { deletions, marks, state } => {
-                deletions.iter().flat_map(|word| word.iter()).for_each(|alias| _ = node.headers.remove(&alias));
+                for key in deletions {
+                    node.blocks.remove(&key);
+                    key.to_word(u64::MAX).iter().for_each(|alias| _ = node.headers.remove(&alias));
+                }
                 node.marks = marks;
                 node.state = state;
             }
         }
-        node.headers.extend(written.entries.iter().map(|entry| entry.alias));
-        written
+        for entries in
+            entries.chunk_by(|left, right| BlockKey::from_alias(left.alias) == BlockKey::from_alias(right.alias))
+        {
+            let key = BlockKey::from_alias(entries[0].alias);
+            let block = node.blocks.entry(key).or_default();
+            entries.iter().for_each(|entry| _ = block.insert_entry(entry));
+            written.blocks.push((key, block.clone()));
+        }
+        let headers = entries.iter().filter(|entry| !entry.is_summary).map(|entry| entry.alias);
+        node.headers.extend(headers.clone());
+        WrittenHeaders { headers: headers.map(AliasWord::from_alias).collect(), ..written }
     }
 
     /// Returns what a query of `site` on `robot` would say.
     pub fn find_completeness(&self, robot: NodeId, site: u32, kind: KindId) -> Option<Completeness> {
-        let tiles = [get_tile(site)];
-        find_completeness(
-            &self.nodes[robot.index()].marks.marks,
-            &tiles,
-            &list_zones_of_tiles(&tiles, RESOLUTION),
-            kind,
-        )
+        AreaMarks::new(&self.nodes[robot.index()].marks, &[get_tile(site)], &self.manifest)
+            .find_completeness(kind, None)
+    }
+
+    pub fn has_summary(&self, node: NodeId, alias: Alias) -> bool {
+        let block = self.nodes[node.index()].blocks.get(&BlockKey::from_alias(alias));
+        block.is_some_and(|block| block.summary_bits & AliasWord::from_alias(alias).bits != 0)
     }
 
     pub fn has_header(&self, node: NodeId, alias: Alias) -> bool {

@@ -1,3 +1,4 @@
+mod floods;
 mod harness;
 mod scale;
 
@@ -6,12 +7,13 @@ use std::collections::BTreeMap;
 use cairn_model::alias::AliasSet;
 use cairn_model::completeness::UNLIMITED_SINCE;
 use cairn_model::fleet::{NodeId, Role};
+use cairn_model::header_message::BatchEncoding;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use self::harness::*;
-use super::PayloadSource;
+use super::{HeaderInterest, PayloadSource};
 
 /// Carries what the scout has to the rover by way of a station, on two different satellites.
 fn relay_through_station(fleet: &mut TestFleet) {
@@ -30,7 +32,8 @@ fn a_robot_gets_the_distinct_headers_near_it_once() {
     assert_eq!([scan, hole, distant_hole].map(|alias| fleet.has_header(ROVER, alias)), [false, true, false]);
     let completeness = fleet.find_completeness(ROVER, 0, HOLE).unwrap();
     assert_eq!((completeness.station, completeness.since), (STATION, UNLIMITED_SINCE));
-    assert_eq!([(3, HOLE), (0, SCAN)].map(|(site, kind)| fleet.find_completeness(ROVER, site, kind)), [None, None]);
+    assert_eq!(fleet.find_completeness(ROVER, 3, HOLE), None);
+    assert!(fleet.has_summary(ROVER, scan) && fleet.find_completeness(ROVER, 0, SCAN).is_some());
 
     fleet.set_interest(ROVER, 0, Some(3));
     fleet.run_pass(SATELLITE, ROVER, 10);
@@ -66,7 +69,7 @@ fn a_valley_of_100_000_headers_fits_one_pass_and_later_passes_cost_under_two_kil
     for index in 0..200_000 {
         fleet.capture_observation(SCOUT, [SCAN, HOLE, SCAN, NOTE][index % 4], 0);
     }
-    fleet.run_seconds(30);
+    fleet.run_seconds(400);
     for (sender, receiver) in [(SCOUT, SATELLITE), (SATELLITE, ROVER)] {
         fleet.run_pass(sender, receiver, 240);
         assert_eq!(fleet.get_node(receiver).headers.len(), 100_000);
@@ -98,9 +101,13 @@ fn an_allowance_limits_the_headers_received_and_withholds_the_claim() {
     fleet.run_pass(SCOUT, SATELLITE, 30);
     fleet.run_pass(SATELLITE, STATION, 30);
     fleet.open_link(SATELLITE, ROVER);
-    fleet.get_node(ROVER).exchange.set_allowance(SATELLITE, Some(100_000));
-    fleet.run_seconds(30);
-    assert!((100..400).contains(&fleet.get_node(ROVER).headers.len()));
+    fleet.get_node(ROVER).exchange.set_allowance(SATELLITE, Some(80_000));
+    for _ in 0..30 {
+        fleet.run_seconds(1);
+        let allowance_bytes = 80_000_u64.saturating_sub(fleet.traffic[&(SATELLITE, ROVER)].total_bytes as u64);
+        fleet.get_node(ROVER).exchange.set_allowance(SATELLITE, Some(allowance_bytes));
+    }
+    assert!((40_000..=80_000).contains(&fleet.traffic[&(SATELLITE, ROVER)].total_bytes));
     assert!(fleet.find_completeness(ROVER, 0, HOLE).is_none());
 
     fleet.get_node(ROVER).exchange.set_allowance(SATELLITE, None);
@@ -143,7 +150,10 @@ fn a_declared_area_gets_headers_from_the_archive() {
     assert_eq!([old_hole, distant_hole].map(|alias| fleet.has_header(SECOND_SATELLITE, alias)), [true, false]);
     assert!(fleet.has_header(ROVER, old_hole));
     assert_eq!(fleet.find_completeness(ROVER, 0, HOLE).unwrap().since, UNLIMITED_SINCE);
-    assert_eq!(fleet.get_node(ROVER).exchange.list_missing_history(), []);
+    fleet.now += DAY_MS / 4;
+    relay_through_station(&mut fleet);
+    let later = fleet.find_completeness(ROVER, 0, HOLE).unwrap();
+    assert!(later.through > fleet.now - 60_000 && !later.lacks_history(None));
 }
 
 #[test]
@@ -179,16 +189,12 @@ fn a_kind_that_becomes_distinct_travels_too() {
     let [scan, _] = [SCAN, HOLE].map(|kind| fleet.capture_observation(SCOUT, kind, 0));
     fleet.store_payload(STATION, scan, PayloadSource::Upload);
     relay_through_station(&mut fleet);
-    fleet.model.kinds[usize::from(SCAN.0)].is_distinct = true;
-    let model = fleet.model.clone();
-    for node in [STATION, SECOND_SATELLITE] {
-        let archived = fleet.get_node(node).payloads.clone();
-        fleet.get_node(node).exchange.set_model(&model, &archived);
-    }
+    fleet.manifest.model.kinds[usize::from(SCAN.0)].is_distinct = true;
+    fleet.publish_manifest([STATION, SECOND_SATELLITE]);
     relay_through_station(&mut fleet);
-    assert_eq!(fleet.find_completeness(ROVER, 0, SCAN), None, "the rover still lists the scan as redundant");
+    assert_eq!(fleet.find_completeness(ROVER, 0, SCAN), None, "the rover still takes a summary as sufficient");
 
-    fleet.get_node(ROVER).exchange.set_model(&model, &AliasSet::new());
+    fleet.publish_manifest([ROVER]);
     relay_through_station(&mut fleet);
     assert!(fleet.has_header(ROVER, scan) && fleet.find_completeness(ROVER, 0, SCAN).is_some());
 }
@@ -210,12 +216,98 @@ fn a_full_table_keeps_the_newest_headers_and_does_not_fetch_the_others_again() {
     assert!(covered.len() >= 1300 && covered.iter().all(|alias| fleet.has_header(ROVER, **alias)));
 }
 
+#[test]
+fn an_exhausted_allowance_stops_only_the_headers_outside_declared_ground() {
+    let mut fleet = TestFleet::new();
+    let [nearby, declared] = [0, 3].map(|site| fleet.capture_observation(SCOUT, HOLE, site));
+    fleet.run_pass(SCOUT, STATION, 10);
+    fleet.set_interest(ROVER, 0, Some(3));
+    fleet.open_link(STATION, ROVER);
+    fleet.get_node(ROVER).exchange.set_allowance(STATION, Some(0));
+    fleet.run_seconds(10);
+    assert_eq!([nearby, declared].map(|alias| fleet.has_header(ROVER, alias)), [false, true]);
+    assert_eq!([0, 3].map(|site| fleet.find_completeness(ROVER, site, HOLE).is_some()), [false, true]);
+}
+
+#[test]
+fn a_likely_area_gets_its_history_once() {
+    let mut fleet = TestFleet::new();
+    let old_hole = fleet.capture_observation(SCOUT, HOLE, 3);
+    fleet.now += 30 * DAY_MS;
+    fleet.store_payload(STATION, old_hole, PayloadSource::Other);
+    let interest = HeaderInterest { likely_tiles: vec![get_tile(3)], ..HeaderInterest::default() };
+    fleet.get_node(ROVER).exchange.set_interest(interest.clone());
+    relay_through_station(&mut fleet);
+    assert!(fleet.has_header(ROVER, old_hole));
+    assert!(!fleet.find_completeness(ROVER, 3, HOLE).unwrap().lacks_history(None));
+    fleet.get_node(ROVER).exchange.set_interest(interest);
+    assert_eq!(fleet.get_node(ROVER).exchange.list_missing_history(), []);
+}
+
+#[test]
+fn a_slow_origin_clock_hides_no_header_from_declared_ground() {
+    for clock_offset_ms in [-30 * DAY_MS, -START] {
+        let mut fleet = TestFleet::new();
+        fleet.get_node(SCOUT).clock_offset_ms = clock_offset_ms;
+        let hole = fleet.capture_observation(SCOUT, HOLE, 0);
+        fleet.store_payload(STATION, hole, PayloadSource::Upload);
+        relay_through_station(&mut fleet);
+        assert!(fleet.find_completeness(ROVER, 0, HOLE).unwrap().lacks_history(None));
+        fleet.set_interest(ROVER, 0, Some(0));
+        fleet.run_pass(STATION, SATELLITE, 20);
+        fleet.run_pass(SATELLITE, ROVER, 10);
+        assert!(fleet.has_header(ROVER, hole));
+        assert!(!fleet.find_completeness(ROVER, 0, HOLE).unwrap().lacks_history(None));
+    }
+}
+
+#[test]
+fn old_notes_between_holes_neither_lengthen_requests_nor_stay_away_from_declared_ground() {
+    let mut fleet = TestFleet::new();
+    let aliases: Vec<_> = (0..6000).map(|index| fleet.capture_observation(SCOUT, [NOTE, HOLE][index % 2], 0)).collect();
+    fleet.run_pass(SCOUT, STATION, 60);
+    fleet.now += 2 * DAY_MS;
+    fleet.run_pass(STATION, ROVER, 30);
+    fleet.restart_node(ROVER);
+    fleet.set_interest(ROVER, 0, None);
+    fleet.run_pass(STATION, ROVER, 10);
+    assert!(fleet.traffic[&(ROVER, STATION)].total_bytes < 500, "{:?}", fleet.traffic[&(ROVER, STATION)]);
+    assert!(fleet.find_completeness(ROVER, 0, NOTE).unwrap().since >= fleet.captures[&aliases[5998]].entry.captured_at);
+
+    fleet.set_interest(ROVER, 0, Some(0));
+    fleet.run_pass(STATION, ROVER, 30);
+    assert_eq!(fleet.get_node(ROVER).headers.len(), 6000);
+}
+
+#[test]
+fn a_robot_passes_its_summaries_and_its_claim_to_another_for_the_ground_that_it_knows() {
+    let mut fleet = TestFleet::new();
+    let scan = fleet.capture_observation(SCOUT, SCAN, 0);
+    fleet.run_pass(SCOUT, STATION, 10);
+    fleet.now += DAY_MS / 24;
+    fleet.set_interest(ROVER, 0, Some(3));
+    fleet.run_pass(SCOUT, ROVER, 10);
+    assert!(fleet.has_summary(ROVER, scan));
+    let expected = fleet.find_completeness(SCOUT, 0, HOLE).unwrap();
+    assert_eq!([0, 3].map(|site| fleet.find_completeness(ROVER, site, HOLE)), [Some(expected), None]);
+}
+
+#[test]
+fn a_peer_of_the_previous_release_gets_headers_and_neither_summaries_nor_claims() {
+    let mut fleet = TestFleet::new();
+    fleet.get_node(ROVER).newest_encoding = BatchEncoding::Envelopes;
+    let [scan, hole] = [SCAN, HOLE].map(|kind| fleet.capture_observation(SCOUT, kind, 0));
+    relay_through_station(&mut fleet);
+    assert!(fleet.has_header(ROVER, hole) && !fleet.has_summary(ROVER, scan));
+    assert_eq!(fleet.find_completeness(ROVER, 0, HOLE), None);
+}
+
 /// Applies one random capture, link change, fault or jump of time.
 fn apply_random_step(fleet: &mut TestFleet, random: &mut ChaCha8Rng) {
     let [node, peer] = [(); 2].map(|()| NodeId(random.random_range(0..ROLES.len() as u16)));
     let robot = *[SCOUT, ROVER].choose(random).unwrap();
     let site = random.random_range(0..3);
-    match random.random_range(0..20) {
+    match random.random_range(0..23) {
         0..4 => {
             for _ in 0..random.random_range(1..80) {
                 let alias = fleet.capture_observation(robot, *[SCAN, HOLE, NOTE].choose(random).unwrap(), site);
@@ -235,7 +327,11 @@ fn apply_random_step(fleet: &mut TestFleet, random: &mut ChaCha8Rng) {
         }
         17 => fleet.get_node(node).has_failing_disk = random.random_bool(0.3),
         18 => fleet.now += DAY_MS / 24,
-        _ => fleet.now += random.random_range(0..3 * DAY_MS),
+        19 => fleet.now += random.random_range(0..3 * DAY_MS),
+        _ => {
+            let allowance_bytes = *[None, None, Some(0), Some(40_000)].choose(random).unwrap();
+            fleet.get_node(robot).exchange.set_allowance(peer, allowance_bytes);
+        }
     }
 }
 
@@ -264,9 +360,8 @@ fn completeness_is_true_under_random_faults() {
                 let (_, after) = snapshots.range((found.station, found.through)..).next().unwrap();
                 for alias in before.intersection(after).iter() {
                     let capture = &fleet.captures[&alias];
-                    let is_covered = capture.site == site
-                        && capture.entry.kind == Some(kind)
-                        && capture.entry.captured_at > found.since;
+                    let is_covered =
+                        capture.site == site && capture.entry.kind == kind && capture.entry.captured_at > found.since;
                     assert!(!is_covered || fleet.has_header(robot, alias), "seed {seed}: {alias} in {found:?}");
                 }
             }

@@ -43,7 +43,7 @@ impl ChangeFinder<'_> {
         {
             return Ok(changes);
         }
-        let matches = find_matches(self.node, self.fleet, &self.watched.area, self.query, self.now)?;
+        let (matches, _) = find_matches(self.node, self.fleet, &self.watched.area, self.query, self.now)?;
         Ok(Changes { matches, removed_ids: Vec::new(), is_reset: true })
     }
 

@@ -51,7 +51,7 @@ impl Host<'_> {
         let captured_at = self.environment.scenario.settings.to_timestamp(row.time_s);
         let item = (self.environment.catalog.register_item(request as u32, row, alias, captured_at))
             .with_context(|| format!("alias {alias} or request {request} was admitted twice"))?;
-        self.register_header(&item);
+        self.register_header(&item)?;
         self.start_disk_operation(DiskOperation::Put(item));
         Ok(())
     }
@@ -91,6 +91,8 @@ impl Host<'_> {
         }
         let headers = self.list_pending_headers(region, &observations);
         let completeness = self.list_completeness(region);
-        self.recorder.record_answer(Answer { visit, latency_ms: None, observations, headers, completeness });
+        let estimated_recall = self.estimate_recall(region, &candidates);
+        let answer = Answer { visit, latency_ms: None, observations, headers, completeness, estimated_recall };
+        self.recorder.record_answer(answer);
     }
 }

@@ -1,0 +1,106 @@
+//! The held payloads whose headers the table has yet to copy. A copy lets a header travel, and outlive its payload.
+
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet, EncodedAliasSet};
+use cairn_model::value::KindSet;
+
+/// The payloads whose headers one write copies. The store holds all their rows in memory, which a robot has little of.
+const COPY_ALIAS_COUNT: usize = 512;
+
+/// How a whole payload reached this node.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum PayloadSource {
+    /// A put, or an upload on its way to the archive. Its header is new to the fleet, whatever its capture time says.
+    Upload,
+    Other,
+}
+
+/// A copy that the store is writing.
+pub struct PayloadCopy {
+    pub aliases: AliasSet,
+    pub source: PayloadSource,
+    /// When it started, if no other copy was then outstanding.
+    completes_at: Option<Timestamp>,
+}
+
+pub struct PayloadCopies {
+    uploads: AliasSet,
+    others: AliasSet,
+    is_writing: bool,
+    /// The last time at which no copy was outstanding.
+    completed_at: Option<Timestamp>,
+    /// On a station, as of the last checkpoint: the held payloads that need no copy after a restart.
+    copied: EncodedAliasSet,
+    /// The kinds for which a checkpoint has found no copy outstanding.
+    copied_kinds: KindSet,
+}
+
+impl PayloadCopies {
+    pub fn new(held: &AliasSet, copied: EncodedAliasSet, copied_kinds: KindSet) -> Self {
+        let others = held.difference(&copied.to_set().unwrap_or_default());
+        Self { uploads: AliasSet::new(), others, is_writing: false, completed_at: None, copied, copied_kinds }
+    }
+
+    pub fn copied(&self) -> &EncodedAliasSet {
+        &self.copied
+    }
+
+    pub fn copied_kinds(&self) -> KindSet {
+        self.copied_kinds
+    }
+
+    pub fn add_payload(&mut self, alias: Alias, source: PayloadSource) {
+        self.get_waiting_mut(source).insert(alias);
+    }
+
+    fn get_waiting_mut(&mut self, source: PayloadSource) -> &mut AliasSet {
+        if source == PayloadSource::Upload { &mut self.uploads } else { &mut self.others }
+    }
+
+    /// Schedules a new copy of every payload in `held`.
+    pub fn restart_copies(&mut self, held: &AliasSet) {
+        self.others.insert_all(held);
+        (self.completed_at, self.copied, self.copied_kinds) = (None, EncodedAliasSet::default(), KindSet(0));
+    }
+
+    pub fn has_waiting(&self) -> bool {
+        !self.uploads.is_empty() || !self.others.is_empty()
+    }
+
+    /// Returns whether only uploads wait, and fewer than one write takes.
+    pub fn has_only_few_uploads(&self) -> bool {
+        self.others.is_empty() && self.uploads.len() < COPY_ALIAS_COUNT as u64
+    }
+
+    /// Returns the latest time at which the table reflected every held payload.
+    pub fn get_completed_at(&self, now: Timestamp) -> Option<Timestamp> {
+        if self.is_writing || self.has_waiting() { self.completed_at.map(|time| time.min(now)) } else { Some(now) }
+    }
+
+    /// Notes which of `held` are copied. No copy may be in progress.
+    pub fn record_checkpoint(&mut self, held: &AliasSet, all_kinds: KindSet) {
+        self.copied = held.difference(&self.others).difference(&self.uploads).to_encoded();
+        if !self.has_waiting() {
+            self.copied_kinds = all_kinds;
+        }
+    }
+
+    pub fn start_copy(&mut self, now: Timestamp) -> PayloadCopy {
+        let source = if self.uploads.is_empty() { PayloadSource::Other } else { PayloadSource::Upload };
+        let waiting = self.get_waiting_mut(source);
+        let aliases: AliasSet = waiting.iter().take(COPY_ALIAS_COUNT).collect();
+        waiting.remove_all(&aliases);
+        self.is_writing = true;
+        PayloadCopy { aliases, source, completes_at: (!self.has_waiting()).then_some(now) }
+    }
+
+    /// A copy that is not `is_valid` is made again.
+    pub fn finish_copy(&mut self, copy: PayloadCopy, is_valid: bool) {
+        self.is_writing = false;
+        if is_valid {
+            self.completed_at = copy.completes_at.or(self.completed_at);
+        } else {
+            self.get_waiting_mut(copy.source).insert_all(&copy.aliases);
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! Which blocks a full table deletes. The source that uses most gives way first (invariant I11), so a robot that puts
+//! observations in a loop displaces at most its share of the other robots' headers.
+
+use std::collections::{BTreeMap, BinaryHeap};
+
+use cairn_model::Timestamp;
+use cairn_model::fleet::NodeId;
+use cairn_model::header_block::BlockKey;
+
+use super::index::HeaderIndex;
+use super::scope::{ByPriority, Priority, Scope};
+
+/// By source: the latest capture that the table has deleted for lack of space. Requests exclude older blocks.
+pub type SourceLimits = BTreeMap<NodeId, ByPriority<Option<Timestamp>>>;
+
+/// Returns blocks of at least `excess_bytes` in all, and raises `limits` to exclude them.
+///
+/// Blocks outside `scope` go first. After those, the source with the most bytes loses its speculative blocks and then
+/// its declared ones, oldest first, until another source has more.
+pub fn select_victims(
+    index: &HeaderIndex,
+    scope: &Scope,
+    excess_bytes: u64,
+    limits: &mut SourceLimits,
+) -> Vec<BlockKey> {
+    let mut blocks: Vec<_> =
+        index.iter_blocks().map(|(key, block)| (scope.get_block_priority(&block.content), key, block)).collect();
+    blocks.sort_by_key(|(priority, key, block)| std::cmp::Reverse((*priority, block.retained_from, *key)));
+    // The key `None` has the blocks outside the scope. The last block of a list goes first.
+    let mut lists: BTreeMap<Option<NodeId>, Vec<_>> = BTreeMap::new();
+    for (priority, key, block) in blocks {
+        let source = (priority != Priority::Unrequested).then_some(key.stream.source());
+        lists.entry(source).or_default().push((priority, key, &block.content));
+    }
+    let mut largest_first: BinaryHeap<(u64, Option<NodeId>)> = BinaryHeap::new();
+    for (source, list) in &lists {
+        let used_bytes = list.iter().map(|(_, _, block)| block.get_allocated_bytes()).sum();
+        largest_first.push((if source.is_some() { used_bytes } else { u64::MAX }, *source));
+    }
+    let (mut victims, mut freed_bytes) = (Vec::new(), 0);
+    while freed_bytes < excess_bytes
+        && let Some((used_bytes, source)) = largest_first.pop()
+    {
+        let Some((priority, key, block)) = lists.get_mut(&source).and_then(Vec::pop) else { continue };
+        victims.push(key);
+        freed_bytes += block.get_allocated_bytes();
+        largest_first.push((used_bytes - block.get_allocated_bytes(), source));
+        if let Some(source) = source {
+            let limit = limits.entry(source).or_default();
+            limit.speculative = limit.speculative.max(Some(block.latest_at));
+            limit.declared = limit.declared.max((priority == Priority::Declared).then_some(block.latest_at));
+        }
+    }
+    victims
+}

@@ -1,0 +1,114 @@
+//! Conversions between a node's table and the request that describes it.
+
+use cairn_model::Timestamp;
+use cairn_model::alias::{EncodedAliasSet, SEQUENCE_LIMIT};
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::header_message::{BatchEncoding, HeaderRequest, SourceLimit};
+use cairn_model::zone::Zone;
+use prost::Message as _;
+
+use super::index::HeaderIndex;
+use super::queue::AgeLimits;
+use super::rules::HeaderRules;
+use super::runs::AliasRuns;
+use super::scope::{ByPriority, Priority, Scope, decode_zones, encode_zones};
+use super::table::HeaderTable;
+
+const REQUEST_PART_BYTES: usize = 8192;
+
+/// Returns the aliases that `robot` does not need, among its own and those in `scope`. The list then follows the
+/// robot's surroundings, however far it has travelled. In a declared zone, it needs the skipped aliases too.
+pub fn collect_scoped_aliases(index: &HeaderIndex, scope: &Scope, robot: NodeId) -> AliasRuns {
+    let own_streams = index.iter_streams().filter(|stream| stream.source() == robot);
+    let mut spans = index.list_spans(scope.zones().unwrap_or_default());
+    spans.retain(|(stream, _)| stream.source() != robot);
+    spans.extend(own_streams.map(|stream| (stream, 0..SEQUENCE_LIMIT)));
+    let mut aliases = AliasRuns::default();
+    for (key, block) in spans.into_iter().flat_map(|(stream, span)| index.iter_range(stream, span)) {
+        let needs_skipped = block.skipped_bits != 0 && scope.get_block_priority(&block.content) == Priority::Declared;
+        let skipped_bits = if needs_skipped { 0 } else { block.skipped_bits };
+        aliases.set_bits(key, index.get_sufficient_bits(&block.content) | skipped_bits);
+    }
+    aliases
+}
+
+/// Returns a request without aliases, for a peer that sends `encoding`. Blocks up to `retention_start` are excluded
+/// outside the declared zones.
+pub fn describe_request(
+    table: &HeaderTable,
+    scope: &Scope,
+    retention_start: Option<Timestamp>,
+    encoding: BatchEncoding,
+    now: Timestamp,
+) -> HeaderRequest {
+    let to_numbers = |zones: &[Zone]| zones.iter().map(|zone| zone.0).collect();
+    let zones = scope.zones().unwrap_or_default();
+    let mut request = HeaderRequest { declared_zones: to_numbers(scope.declared_zones()), ..HeaderRequest::default() };
+    let mut excluded_until = ByPriority { speculative: retention_start, declared: None };
+    match encoding {
+        BatchEncoding::Compact => {
+            request.zone_list = encode_zones(zones.iter().copied());
+            request.source_limits = Vec::from_iter(table.source_limits().iter().map(|(source, limit)| SourceLimit {
+                source: source.0.into(),
+                speculative_until: limit.speculative,
+                declared_until: limit.declared,
+            }));
+        }
+        // Release 0.2.0 has one limit for all sources.
+        BatchEncoding::Envelopes => {
+            request.zones = to_numbers(zones);
+            for limit in table.source_limits().values() {
+                excluded_until.speculative = excluded_until.speculative.max(limit.speculative);
+                excluded_until.declared = excluded_until.declared.max(limit.declared);
+            }
+        }
+    }
+    // Ages, unlike times, hold whatever the two clocks say.
+    let to_age_ms = |time: Timestamp| now.saturating_sub(time).max(0) as u64;
+    request.max_age_ms = excluded_until.speculative.map(to_age_ms);
+    request.max_declared_age_ms = excluded_until.declared.map(to_age_ms);
+    request
+}
+
+/// Returns `request` with `aliases`, in parts that let other messages pass between them.
+pub fn split_request(request: HeaderRequest, aliases: &AliasRuns) -> Vec<HeaderRequest> {
+    let (mut parts, mut part, mut part_bytes) = (Vec::new(), EncodedAliasSet::default(), 0);
+    for stream in aliases.to_encoded().streams {
+        if part_bytes >= REQUEST_PART_BYTES {
+            parts.push(HeaderRequest { aliases: std::mem::take(&mut part), ..HeaderRequest::default() });
+            part_bytes = 0;
+        }
+        part_bytes += stream.encoded_len();
+        part.streams.push(stream);
+    }
+    parts.push(HeaderRequest { aliases: part, is_last: true, ..request });
+    parts
+}
+
+pub fn decode_scope(request: &HeaderRequest, peer_role: Role) -> Scope {
+    if peer_role != Role::Robot {
+        return Scope::default();
+    }
+    let mut zones = decode_zones(&request.zone_list);
+    zones.extend(request.zones.iter().copied().map(Zone));
+    Scope::from_zones(zones, request.declared_zones.iter().copied().map(Zone).collect())
+}
+
+/// A kind's `max_age_s` applies only on a link that `has_robot`.
+pub fn decode_limits(request: &HeaderRequest, has_robot: bool, rules: &HeaderRules, now: Timestamp) -> AgeLimits {
+    let to_time = |age_ms: Option<u64>| age_ms.map_or(Timestamp::MIN, |age_ms| now.saturating_sub_unsigned(age_ms));
+    let decode_limit = |limit: &SourceLimit| {
+        (
+            NodeId(limit.source as u16),
+            ByPriority { speculative: limit.speculative_until, declared: limit.declared_until },
+        )
+    };
+    AgeLimits {
+        by_priority: ByPriority {
+            speculative: to_time(request.max_age_ms),
+            declared: to_time(request.max_declared_age_ms),
+        },
+        by_source: request.source_limits.iter().map(decode_limit).collect(),
+        by_kind: if has_robot { rules.list_speculation_starts(now) } else { Vec::new() },
+    }
+}

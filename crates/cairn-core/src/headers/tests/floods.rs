@@ -1,0 +1,82 @@
+//! One robot puts observations in a loop (invariant I11).
+
+use cairn_model::alias::Alias;
+use cairn_model::fleet::NodeId;
+
+use super::harness::*;
+use crate::headers::PayloadSource;
+
+/// Gives the station 20 holes of the rover, and then 20,000 of the scout. Returns the rover's.
+fn flood_station(fleet: &mut TestFleet) -> Vec<Alias> {
+    let holes = (0..20).map(|_| fleet.capture_observation(ROVER, HOLE, 0)).collect();
+    fleet.run_pass(ROVER, STATION, 10);
+    for _ in 0..20_000 {
+        let alias = fleet.capture_observation(SCOUT, HOLE, 0);
+        fleet.store_payload(STATION, alias, PayloadSource::Upload);
+    }
+    fleet.run_seconds(60);
+    holes
+}
+
+fn set_retraction(fleet: &mut TestFleet, is_retracted: bool) {
+    fleet.manifest.retractions.periods = Vec::from_iter(is_retracted.then_some((SCOUT, START..fleet.now)));
+}
+
+fn iter_nodes() -> impl Iterator<Item = NodeId> {
+    (0..ROLES.len() as u16).map(NodeId)
+}
+
+#[test]
+fn a_flood_does_not_delay_the_older_headers_of_another_source() {
+    let mut fleet = TestFleet::new();
+    let holes = flood_station(&mut fleet);
+    fleet.run_pass(STATION, SATELLITE, 4);
+    assert!(fleet.get_node(SATELLITE).headers.len() < 2000);
+    assert!(holes.iter().all(|alias| fleet.has_header(SATELLITE, *alias)));
+}
+
+#[test]
+fn a_full_table_deletes_only_the_flood_and_names_its_source() {
+    let mut fleet = TestFleet::new();
+    fleet.set_capacity(SATELLITE, 4000);
+    let holes = flood_station(&mut fleet);
+    fleet.run_pass(STATION, SATELLITE, 120);
+    assert!(holes.iter().all(|alias| fleet.has_header(SATELLITE, *alias)));
+    assert!(fleet.traffic[&(STATION, SATELLITE)].header_count < 8000, "{:?}", fleet.traffic[&(STATION, SATELLITE)]);
+    assert_eq!(fleet.get_node(SATELLITE).exchange.find_crowding_source(), Some(SCOUT));
+
+    // The flood's limit does not exclude older headers of other sources.
+    fleet.get_node(ROVER).clock_offset_ms = -DAY_MS;
+    let late: Vec<_> = (0..200).map(|_| fleet.capture_observation(ROVER, HOLE, 0)).collect();
+    fleet.get_node(ROVER).clock_offset_ms = 0;
+    fleet.run_pass(ROVER, SATELLITE, 60);
+    assert!(late.iter().all(|alias| fleet.has_header(SATELLITE, *alias)));
+}
+
+#[test]
+fn a_retraction_frees_the_table_and_restores_the_claim_and_its_undoing_withdraws_that_claim() {
+    let mut fleet = TestFleet::new();
+    fleet.set_capacity(ROVER, 4000);
+    fleet.set_interest(ROVER, 0, Some(0));
+    flood_station(&mut fleet);
+    fleet.run_pass(STATION, ROVER, 120);
+    assert!(fleet.find_completeness(ROVER, 0, HOLE).unwrap().lacks_history(None));
+
+    set_retraction(&mut fleet, true);
+    fleet.publish_manifest(iter_nodes());
+    fleet.run_pass(STATION, ROVER, 20);
+    assert_eq!([ROVER, STATION].map(|node| fleet.get_node(node).headers.len()), [20, 20]);
+    assert_eq!(fleet.get_node(ROVER).exchange.find_crowding_source(), None);
+    assert!(!fleet.find_completeness(ROVER, 0, HOLE).unwrap().lacks_history(None));
+
+    // The rover reads the undoing at a restart, and the station does not have it yet.
+    set_retraction(&mut fleet, false);
+    fleet.set_capacity(ROVER, 100_000);
+    fleet.set_interest(ROVER, 0, Some(0));
+    fleet.run_pass(STATION, ROVER, 20);
+    assert_eq!(fleet.find_completeness(ROVER, 0, HOLE), None);
+    fleet.publish_manifest(iter_nodes());
+    fleet.run_pass(STATION, ROVER, 120);
+    assert_eq!(fleet.get_node(ROVER).headers.len(), 20_020);
+    assert!(fleet.find_completeness(ROVER, 0, HOLE).is_some());
+}

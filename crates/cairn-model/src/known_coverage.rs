@@ -1,0 +1,180 @@
+//! How much the fleet is known to have of a region, how much of that is on board, and the recall that follows.
+//!
+//! The *value* of a set of observations is the sum, over each kind and each cell of the region, of the largest value
+//! among those that cover the cell. Entry recall is the share on board of the value that other robots have added to
+//! this robot's own observations.
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::Timestamp;
+use crate::alias::Alias;
+use crate::clock::is_in_future;
+use crate::fleet::{Fleet, NodeId};
+use crate::grid::{CellMask, Coverage, Region, TILE_CELL_COUNT, Tile};
+use crate::header_codec::Summary;
+use crate::item::Item;
+use crate::value::KindId;
+
+/// An observation that is dated in the future counts as this many half-lives old, so that it hides no other.
+const FUTURE_AGE_HALF_LIVES: f64 = 4.0;
+
+/// The largest value in one cell.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct BestValues {
+    known: f32,
+    on_board: f32,
+    own: f32,
+}
+
+impl BestValues {
+    fn merge(self, other: Self) -> Self {
+        Self {
+            known: self.known.max(other.known),
+            on_board: self.on_board.max(other.on_board),
+            own: self.own.max(other.own),
+        }
+    }
+}
+
+/// The values of one kind in one tile.
+#[derive(Default)]
+struct TileValues {
+    /// From the footprints that cover all of the region's cells in the tile, which therefore cost nothing per cell.
+    floor: BestValues,
+    /// By offset, or empty.
+    cells: Vec<BestValues>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Amount {
+    pub observation_count: usize,
+    pub size_bytes: u64,
+    pub cell_count: usize,
+    pub value: f64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct KindAmounts {
+    /// Includes `on_board`.
+    pub known: Amount,
+    pub on_board: Amount,
+    /// The value of the node's own observations, on board or not.
+    pub own_value: f64,
+}
+
+/// The fields that an item and a summary share.
+struct Capture<'a> {
+    source: NodeId,
+    kind: KindId,
+    captured_at: Timestamp,
+    importance: f64,
+    size_bytes: u32,
+    cells: &'a Coverage,
+}
+
+/// Accumulates the observations of one query. The caller adds the items, one per id, and then the summaries.
+pub struct KnownCoverage<'a> {
+    region: &'a Region,
+    fleet: &'a Fleet,
+    node: NodeId,
+    now: Timestamp,
+    tiles: FxHashMap<(KindId, Tile), TileValues>,
+    /// By [`KindId`], without cells and values.
+    amounts: Vec<KindAmounts>,
+    /// The added items that may have a summary too.
+    added: FxHashSet<Alias>,
+}
+
+impl<'a> KnownCoverage<'a> {
+    pub fn new(region: &'a Region, fleet: &'a Fleet, node: NodeId, now: Timestamp) -> Self {
+        let amounts = vec![KindAmounts::default(); fleet.model.kinds.len()];
+        Self { region, fleet, node, now, tiles: FxHashMap::default(), amounts, added: FxHashSet::default() }
+    }
+
+    /// Adds a payload if `is_on_board`, and else a header.
+    pub fn add_item(&mut self, item: &Item, is_on_board: bool) {
+        if let Some(kind) = item.kind.filter(|_| !self.fleet.retractions.contains(item)) {
+            self.added.extend((!self.fleet.model.is_distinct(item.kind)).then_some(item.alias));
+            let Item { captured_at, size_bytes, ref cells, .. } = *item;
+            let (source, importance) = (item.alias.stream.source(), item.importance.into());
+            self.add_capture(&Capture { source, kind, captured_at, importance, size_bytes, cells }, is_on_board);
+        }
+    }
+
+    /// Leaves out a summary that was captured before `since`, or whose kind has become distinct.
+    pub fn add_summary(&mut self, summary: &Summary, since: Option<Timestamp>) {
+        if Some(summary.captured_at) >= since
+            && !self.fleet.model.is_distinct(Some(summary.kind))
+            && !self.added.contains(&summary.alias)
+            && !summary.is_retracted(&self.fleet.retractions)
+        {
+            let Summary { kind, captured_at, ref cells, .. } = *summary;
+            let (importance, size_bytes) = (summary.get_importance(), summary.get_size_bytes());
+            let source = summary.alias.stream.source();
+            self.add_capture(&Capture { source, kind, captured_at, importance, size_bytes, cells }, false);
+        }
+    }
+
+    fn add_capture(&mut self, capture: &Capture, is_on_board: bool) {
+        let Some(kind) = self.fleet.model.get_kind(Some(capture.kind)) else { return };
+        let KindAmounts { known, on_board, .. } = &mut self.amounts[usize::from(capture.kind.0)];
+        for amount in std::iter::once(known).chain(is_on_board.then_some(on_board)) {
+            amount.observation_count += 1;
+            amount.size_bytes += u64::from(capture.size_bytes);
+        }
+        let age_s = if is_in_future(capture.captured_at, self.now) {
+            FUTURE_AGE_HALF_LIVES * kind.half_life_s
+        } else {
+            self.now.saturating_sub(capture.captured_at) as f64 / 1000.0
+        };
+        // A value stays positive at any age, because it also marks its cells as covered.
+        let value = (kind.compute_value(capture.importance, age_s) as f32).max(f32::MIN_POSITIVE);
+        let select_value = |is_selected| if is_selected { value } else { 0.0 };
+        let added = BestValues {
+            known: value,
+            on_board: select_value(is_on_board),
+            own: select_value(capture.source == self.node),
+        };
+        for (tile, mask) in capture.cells.iter_tiles() {
+            let Some(region_mask) = self.region.tiles.get(&tile) else { continue };
+            let values = self.tiles.entry((capture.kind, tile)).or_default();
+            if mask & *region_mask == *region_mask {
+                values.floor = values.floor.merge(added);
+            } else if values.floor.merge(added) != values.floor {
+                values.cells.resize(TILE_CELL_COUNT, BestValues::default());
+                for offset in CellMask::iter(&(mask & *region_mask)).map(usize::from) {
+                    values.cells[offset] = values.cells[offset].merge(added);
+                }
+            }
+        }
+    }
+
+    /// Returns the amounts by [`KindId`].
+    pub fn into_amounts(mut self) -> Vec<KindAmounts> {
+        for ((kind, tile), values) in &self.tiles {
+            let amounts = &mut self.amounts[usize::from(kind.0)];
+            for offset in self.region.tiles[tile].iter() {
+                let best = values.cells.get(usize::from(offset)).map_or(values.floor, |cell| cell.merge(values.floor));
+                for (amount, value) in [(&mut amounts.known, best.known), (&mut amounts.on_board, best.on_board)] {
+                    amount.cell_count += usize::from(value > 0.0);
+                    amount.value += f64::from(value);
+                }
+                amounts.own_value += f64::from(best.own);
+            }
+        }
+        self.amounts
+    }
+}
+
+/// Returns the estimated entry recall, or `None` if the node cannot tell.
+///
+/// `knowledge_age_ms` is the time since the oldest claim that covers the queried kinds, or `None` if one has no claim.
+/// Without a claim, a node that knows of nothing missing may only be uninformed.
+pub fn estimate_recall(amounts: &[KindAmounts], knowledge_age_ms: Option<i64>) -> Option<f64> {
+    let known_gain: f64 = amounts.iter().map(|kind| kind.known.value - kind.own_value).sum();
+    let held_gain: f64 = amounts.iter().map(|kind| kind.on_board.value - kind.own_value).sum();
+    if knowledge_age_ms.is_none() && held_gain >= known_gain {
+        return None;
+    }
+    Some(if known_gain > 0.0 { held_gain.max(0.0) / known_gain } else { 1.0 })
+}

@@ -1,0 +1,62 @@
+//! The warnings in a node's status about the exchange of headers.
+
+use std::collections::BTreeMap;
+
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::header_codec::GROUPED_HEADER_FORMAT;
+
+use super::convert::get_node_name;
+use crate::{NodeError, NodeHandle};
+
+/// Another node's report raises a warning for this long after its arrival.
+const REPORT_LIFETIME_MS: i64 = 86_400_000;
+
+pub async fn list_header_warnings(handle: &NodeHandle) -> Result<Vec<String>, NodeError> {
+    let (fleet, now) = (handle.get_snapshot().fleet.clone(), handle.now());
+    let is_station = fleet.get_role(handle.id()) == Some(Role::Station);
+    let read_state = handle.reporter.call_driver(move |driver| {
+        let received = if is_station { driver.node.list_fleet_health() } else { Vec::new() };
+        (driver.node.build_health(), received, driver.node.get_download_budget(now))
+    });
+    let (own_health, mut received, budget) = read_state.await?;
+    received.retain(|report| report.node != handle.id() && now.saturating_sub(report.received_at) < REPORT_LIFETIME_MS);
+    let reports =
+        std::iter::once((handle.id(), &own_health)).chain(received.iter().map(|report| (report.node, &report.health)));
+    let describe_nodes = |nodes: &[NodeId]| match nodes.len() {
+        1 => format!("{:?}", get_node_name(&fleet, nodes[0])),
+        count => format!("{count} nodes, such as {:?}", get_node_name(&fleet, nodes[0])),
+    };
+
+    let (mut crowded_nodes, mut old_nodes) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+    for (node, health) in reports {
+        health.crowding_source.inspect(|source| crowded_nodes.entry(NodeId(*source as u16)).or_default().push(node));
+        old_nodes.extend((health.header_format < Some(GROUPED_HEADER_FORMAT.into())).then_some(node));
+    }
+    let mut warnings = Vec::new();
+    for (source, nodes) in crowded_nodes {
+        warnings.push(format!(
+            "source {:?} fills the table of headers on {}, where its oldest headers are deleted; if its observations \
+             are faulty, run `cairn fleet retract --source`",
+            get_node_name(&fleet, source),
+            describe_nodes(&nodes)
+        ));
+    }
+    if fleet.header_format >= GROUPED_HEADER_FORMAT && !old_nodes.is_empty() {
+        warnings.push(format!(
+            "hazard headers can fail to reach {}, because release 0.2.0 cannot verify the manifest's header format {}; \
+             upgrade to this release",
+            describe_nodes(&old_nodes),
+            fleet.header_format
+        ));
+    }
+    if let Some(budget) = budget
+        && let Some(bytes_per_day) = budget.bytes_per_day.filter(|limit| budget.received_bytes > *limit)
+    {
+        warnings.push(format!(
+            "received_bytes {} exceeds the download budget's bytes_per_day {bytes_per_day}; only acknowledgements and \
+             the headers of declared and occupied ground still arrive",
+            budget.received_bytes
+        ));
+    }
+    Ok(warnings)
+}

@@ -1,0 +1,198 @@
+//! What the table of headers keeps per block of 64 aliases: its index, its signed groups and its summaries.
+
+use std::collections::BTreeMap;
+
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, StreamId};
+use cairn_model::fleet::Fleet;
+use cairn_model::header_block::{BlockKey, HeaderBlock, HeaderEntry};
+use cairn_model::header_codec::{CompactBlock, Group, Part, Summary};
+use cairn_model::zone::Zone;
+use prost::Message;
+use rusqlite::{Connection, Params};
+
+use crate::error::{Result, StoreError};
+
+/// The stored form of a [`HeaderBlock`].
+#[derive(Message)]
+struct BlockRow {
+    #[prost(fixed64, tag = "1")]
+    summary_bits: u64,
+    #[prost(fixed64, repeated, tag = "2")]
+    kind_bits: Vec<u64>,
+    /// Each zone, followed by its members.
+    #[prost(fixed64, repeated, tag = "3")]
+    zone_bits: Vec<u64>,
+    #[prost(int64, tag = "4")]
+    earliest_at: Timestamp,
+    #[prost(int64, tag = "5")]
+    latest_at: Timestamp,
+    #[prost(uint32, tag = "6")]
+    encoded_bytes: u32,
+}
+
+impl BlockRow {
+    fn from_block(block: &HeaderBlock) -> Self {
+        Self {
+            summary_bits: block.summary_bits,
+            kind_bits: block.kind_bits.to_vec(),
+            zone_bits: block.zone_bits.iter().flat_map(|(zone, bits)| [zone.0, *bits]).collect(),
+            earliest_at: block.earliest_at,
+            latest_at: block.latest_at,
+            encoded_bytes: block.encoded_bytes,
+        }
+    }
+
+    fn to_block(&self) -> HeaderBlock {
+        HeaderBlock {
+            summary_bits: self.summary_bits,
+            kind_bits: self.kind_bits[..].into(),
+            zone_bits: self.zone_bits.as_chunks().0.iter().map(|[zone, bits]| (Zone(*zone), *bits)).collect(),
+            earliest_at: self.earliest_at,
+            latest_at: self.latest_at,
+            encoded_bytes: self.encoded_bytes,
+        }
+    }
+}
+
+/// What one write adds to a block.
+#[derive(Default)]
+pub struct BlockInsertion {
+    pub headers: Vec<HeaderEntry>,
+    /// Each with the members of its present parts.
+    pub groups: Vec<(u64, Group)>,
+    pub summaries: Vec<(HeaderEntry, Summary)>,
+}
+
+fn to_columns(key: BlockKey) -> (i64, u32) {
+    (key.stream.0.cast_signed(), key.index)
+}
+
+fn decode_column<T: Message + Default>(row: &rusqlite::Row) -> Result<T> {
+    T::decode(row.get_ref(0)?.as_blob().map_err(StoreError::from_index_damage)?).map_err(StoreError::from_index_damage)
+}
+
+/// Decodes the first column of each row.
+fn select_messages<T: Message + Default>(connection: &Connection, sql: &str, values: impl Params) -> Result<Vec<T>> {
+    connection.prepare_cached(sql)?.query_and_then(values, decode_column)?.collect()
+}
+
+pub fn find_block(connection: &Connection, key: BlockKey) -> Result<Option<HeaderBlock>> {
+    let sql = "SELECT content FROM header_blocks WHERE stream = ? AND block = ?";
+    Ok(select_messages(connection, sql, to_columns(key))?.first().map(BlockRow::to_block))
+}
+
+fn write_block(connection: &Connection, key: BlockKey, block: &HeaderBlock) -> Result<()> {
+    let ((stream, index), content) = (to_columns(key), BlockRow::from_block(block).encode_to_vec());
+    connection
+        .prepare_cached("INSERT OR REPLACE INTO header_blocks VALUES (?, ?, ?)")?
+        .execute((stream, index, content))?;
+    Ok(())
+}
+
+pub fn list_blocks(connection: &Connection) -> Result<Vec<(BlockKey, HeaderBlock)>> {
+    let decode_row = |row: &rusqlite::Row| {
+        let key = BlockKey { stream: StreamId(row.get::<_, i64>(1)?.cast_unsigned()), index: row.get(2)? };
+        Ok((key, decode_column::<BlockRow>(row)?.to_block()))
+    };
+    connection.prepare("SELECT content, stream, block FROM header_blocks")?.query_and_then([], decode_row)?.collect()
+}
+
+/// Returns the groups of the block `key` that have a member in `bits`.
+pub fn list_groups(connection: &Connection, key: BlockKey, bits: u64) -> Result<Vec<Group>> {
+    let (stream, index) = to_columns(key);
+    let sql = "SELECT content FROM header_groups WHERE stream = ? AND block = ? AND bits & ? != 0";
+    select_messages(connection, sql, (stream, index, bits.cast_signed()))
+}
+
+fn visit_summaries(block: &CompactBlock, fleet: &Fleet, visit: &mut impl FnMut(Summary)) -> Result<()> {
+    let key = block.get_key().map_err(StoreError::from_index_damage)?;
+    let mut visit_part = |part: &Part| part.decode_summaries(key, fleet)?.try_for_each(|row| row.map(&mut *visit));
+    block.summary_parts.iter().try_for_each(&mut visit_part).map_err(StoreError::from_index_damage)
+}
+
+pub fn list_block_summaries(connection: &Connection, key: BlockKey, zone: Zone, fleet: &Fleet) -> Result<Vec<Summary>> {
+    let ((stream, index), mut summaries) = (to_columns(key), Vec::new());
+    let sql = "SELECT content FROM header_summaries WHERE zone = ? AND stream = ? AND block = ?";
+    for block in select_messages(connection, sql, (zone.0.cast_signed(), stream, index))? {
+        visit_summaries(&block, fleet, &mut |summary| summaries.push(summary))?;
+    }
+    Ok(summaries)
+}
+
+pub fn visit_zone_summaries(
+    connection: &Connection,
+    zone: Zone,
+    fleet: &Fleet,
+    visit: &mut impl FnMut(Summary),
+) -> Result<()> {
+    let mut statement = connection.prepare_cached("SELECT content FROM header_summaries WHERE zone = ?")?;
+    let mut blocks = statement.query_and_then([zone.0.cast_signed()], decode_column)?;
+    blocks.try_for_each(|block| visit_summaries(&block?, fleet, visit))
+}
+
+/// Returns all that the table then has of the block. The caller inserts the rows of the headers themselves.
+pub fn insert_block(
+    connection: &Connection,
+    key: BlockKey,
+    insertion: &BlockInsertion,
+    fleet: &Fleet,
+) -> Result<HeaderBlock> {
+    let (stream, index) = to_columns(key);
+    let mut block = find_block(connection, key)?.unwrap_or_default();
+    insertion.headers.iter().for_each(|entry| _ = block.insert_entry(entry));
+    for (bits, group) in &insertion.groups {
+        // An origin may sign the same headers again after a crash. Keeping only groups that add a member bounds them.
+        let mut statement =
+            connection.prepare_cached("SELECT bits FROM header_groups WHERE stream = ? AND block = ?")?;
+        let mut stored = statement.query_map((stream, index), |row| row.get::<_, i64>(0))?;
+        if stored.try_fold(bits.cast_signed(), |new_bits, stored_bits| stored_bits.map(|stored| new_bits & !stored))?
+            != 0
+        {
+            let mut statement = connection.prepare_cached("INSERT INTO header_groups VALUES (?, ?, ?, ?)")?;
+            statement.execute((stream, index, bits.cast_signed(), group.encode_to_vec()))?;
+        }
+    }
+    let mut added: BTreeMap<Zone, Vec<&Summary>> = BTreeMap::new();
+    for (entry, summary) in insertion.summaries.iter().filter(|(entry, _)| block.insert_entry(entry)) {
+        added.entry(entry.zone).or_default().push(summary);
+    }
+    for (zone, summaries) in added {
+        let mut content = CompactBlock::new(key);
+        content.summary_parts =
+            Part::from_summaries(list_block_summaries(connection, key, zone, fleet)?.iter().chain(summaries));
+        let sql =
+            "INSERT INTO header_summaries VALUES (?, ?, ?, ?) ON CONFLICT DO UPDATE SET content = excluded.content";
+        connection.prepare_cached(sql)?.execute((zone.0.cast_signed(), stream, index, content.encode_to_vec()))?;
+    }
+    write_block(connection, key, &block)?;
+    Ok(block)
+}
+
+/// The caller deletes the rows of the headers themselves.
+pub fn delete_block(connection: &Connection, key: BlockKey) -> Result<()> {
+    let (stream, index) = to_columns(key);
+    for (zone, _) in find_block(connection, key)?.unwrap_or_default().zone_bits {
+        let sql = "DELETE FROM header_summaries WHERE zone = ? AND stream = ? AND block = ?";
+        connection.prepare_cached(sql)?.execute((zone.0.cast_signed(), stream, index))?;
+    }
+    connection.prepare_cached("DELETE FROM header_groups WHERE stream = ? AND block = ?")?.execute((stream, index))?;
+    connection.prepare_cached("DELETE FROM header_blocks WHERE stream = ? AND block = ?")?.execute((stream, index))?;
+    Ok(())
+}
+
+/// Fills `header_blocks` from the headers that release 0.2.0 has stored.
+pub fn derive_blocks(connection: &Connection, fleet: &Fleet) -> Result<()> {
+    let mut statement =
+        connection.prepare("SELECT stream, sequence, zone, captured_at, kind, length(envelope) FROM headers")?;
+    let mut blocks: BTreeMap<BlockKey, HeaderBlock> = BTreeMap::new();
+    for row in statement.query_map([], |row| <(i64, u32, i64, Timestamp, String, u16)>::try_from(row))? {
+        let (stream, sequence, zone, captured_at, kind, encoded_bytes) = row?;
+        let (alias, zone) = (Alias { stream: StreamId(stream.cast_unsigned()), sequence }, Zone(zone.cast_unsigned()));
+        if let Some(kind) = fleet.model.find_kind(&kind) {
+            let entry = HeaderEntry { alias, zone, kind, captured_at, is_summary: false, encoded_bytes };
+            blocks.entry(BlockKey::from_alias(alias)).or_default().insert_entry(&entry);
+        }
+    }
+    blocks.iter().try_for_each(|(key, block)| write_block(connection, *key, block))
+}
