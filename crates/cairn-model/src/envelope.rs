@@ -132,6 +132,7 @@ impl Envelope {
             captured_at: metadata.captured_at,
             kind,
             is_correction: !metadata.supersedes.is_empty(),
+            patch_id: metadata.get_footprint().compute_patch_id(fleet.model.resolution),
             importance: metadata.importance() as f32,
             size_bytes: self.header.size_bytes,
             position: metadata.position,

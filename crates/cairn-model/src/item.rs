@@ -1,5 +1,6 @@
 //! What the state machine knows of one observation.
 
+use std::num::NonZeroU32;
 use std::ops::Range;
 
 use crate::Timestamp;
@@ -24,6 +25,8 @@ pub struct Item {
     pub kind: Option<KindId>,
     /// Its header names other observations in `supersedes`.
     pub is_correction: bool,
+    /// See [`crate::footprint::Footprint::compute_patch_id`]. Only the planner reads it, so a query's items have `None`.
+    pub patch_id: Option<NonZeroU32>,
     pub importance: f32,
     pub size_bytes: u32,
     pub position: Position,

@@ -3,6 +3,7 @@
 mod candidate;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use cairn_model::Timestamp;
@@ -28,6 +29,27 @@ const FUTURE_AGE_HALF_LIVES: f64 = 4.0;
 /// Returns the distinct tiles that `item` covers.
 pub fn iter_tiles(item: &Item) -> impl Iterator<Item = Tile> {
     item.cells.iter_tiles().map(|(tile, _)| tile)
+}
+
+/// The most valuable of each set of patches that have the same [`Candidate::get_patch_key`].
+pub struct BestPatches(FxHashMap<(usize, NonZeroU32), (i32, Alias)>);
+
+impl BestPatches {
+    pub fn new<'a>(candidates: impl Iterator<Item = &'a Candidate>, fleet: &Fleet) -> Self {
+        let mut ranks = FxHashMap::default();
+        for candidate in candidates {
+            let Some(patch_key) = candidate.get_patch_key(fleet) else { continue };
+            let rank = (candidate.key, candidate.alias());
+            ranks.entry(patch_key).and_modify(|best| *best = rank.max(*best)).or_insert(rank);
+        }
+        Self(ranks)
+    }
+
+    /// Returns false only for a patch whose ground a better patch describes.
+    pub fn accepts(&self, candidate: &Candidate, fleet: &Fleet) -> bool {
+        let best = candidate.get_patch_key(fleet).and_then(|patch_key| self.0.get(&patch_key));
+        best.is_none_or(|(_, alias)| *alias == candidate.alias())
+    }
 }
 
 #[derive(Default)]
@@ -134,7 +156,7 @@ impl TileIndex {
         self.tiles.get(&tile).map_or(&[], |entry| entry.candidates.expand(tile, get_scoring(&self.scoring)))
     }
 
-    /// Returns [`Self::get_candidates`], and the dominated candidates of distinct kinds.
+    /// Returns [`Self::get_candidates`], and the dominated candidates that a request by area selects.
     pub fn iter_all_candidates(&self, tile: Tile) -> impl Iterator<Item = &Candidate> {
         let dominated = self.tiles.get(&tile).map(|entry| entry.dominated.expand(tile, get_scoring(&self.scoring)));
         self.get_candidates(tile).iter().chain(dominated.unwrap_or_default())
@@ -177,7 +199,8 @@ impl TileIndex {
                 let mut dominated = remove_dominated(tile, candidates);
                 entry.pruned_length = candidates.len();
                 self.candidate_count -= dominated.len();
-                dominated.retain(|candidate| candidate.is_distinct(fleet));
+                let best = BestPatches::new(candidates.iter().chain(&dominated), fleet);
+                dominated.retain(|candidate| candidate.is_requestable(fleet) && best.accepts(candidate, fleet));
                 self.candidate_count += dominated.len();
                 if !dominated.is_empty() {
                     let list = entry.dominated.expand_mut(tile, scoring);
@@ -230,11 +253,13 @@ impl TileIndex {
 
 /// Keeps the candidates that, in some cell, no other beats in both value and bytes per cell. Returns the rest.
 fn remove_dominated(tile: Tile, candidates: &mut Vec<Candidate>) -> Vec<Candidate> {
-    candidates.sort_by_key(|candidate| (candidate.kind, std::cmp::Reverse(candidate.key), candidate.size_bytes));
+    candidates.sort_by_key(|candidate| {
+        (candidate.get_dominance_group(), std::cmp::Reverse(candidate.key), candidate.size_bytes)
+    });
     let (mut kind, mut lowest_costs) = (0, [u32::MAX; TILE_CELL_COUNT]);
     let dominated = candidates.extract_if(.., |candidate| {
-        if candidate.kind != kind {
-            (kind, lowest_costs) = (candidate.kind, [u32::MAX; TILE_CELL_COUNT]);
+        if candidate.get_dominance_group() != kind {
+            (kind, lowest_costs) = (candidate.get_dominance_group(), [u32::MAX; TILE_CELL_COUNT]);
         }
         let offsets = candidate.get_offsets(tile);
         let cost = candidate.size_bytes / offsets.len() as u32;

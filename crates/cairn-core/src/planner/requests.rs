@@ -3,6 +3,7 @@
 //!
 //! A forecast says how good the best observation of each cell is, so it cannot ask for a second thaw hole in a cell.
 //! A [`PayloadRequest`] lists the robot's distinct payloads by alias, so a sender can offer exactly the others.
+//! The same holds for *patches*, scans so small that several lie side by side in one cell.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,7 +18,7 @@ use cairn_model::record_body::{EncodedTile, PayloadRequest, RequestedArea};
 use cairn_model::value::{GainRule, KindSet};
 use prost::Message as _;
 
-use super::index::{Candidate, TileIndex};
+use super::index::{BestPatches, Candidate, TileIndex};
 use super::level::{LevelScale, get_level_values};
 use super::score::to_score;
 use crate::config::NodeConfig;
@@ -25,6 +26,8 @@ use crate::driver::Intent;
 
 /// Bounds the size of a request, and the work that it causes: 20,000 km² at resolution 10.
 pub const MAX_REQUESTED_TILE_COUNT: usize = 4096;
+/// The gain of a patch whose cells are beaten, relative to a distinct item of its value. Others may cover its ground too.
+const PATCH_SHARE: f32 = 0.125;
 
 /// A decoded [`PayloadRequest`].
 #[derive(Default)]
@@ -119,10 +122,10 @@ impl RequestedPayloads {
         self.held = self.iter_matches(index, fleet).map(|(candidate, _)| candidate.alias()).collect();
     }
 
-    /// Returns the distinct candidates in the requested cells, once per tile, with the number of those cells there.
+    /// Returns the distinct items and patches in the requested cells, once per tile, with the number of those cells there.
     fn iter_matches<'a>(&self, index: &'a TileIndex, fleet: &Fleet) -> impl Iterator<Item = (&'a Candidate, usize)> {
         self.tiles.iter().flat_map(move |(tile, entries)| {
-            let distinct = index.iter_all_candidates(*tile).filter(|candidate| candidate.is_distinct(fleet));
+            let distinct = index.iter_all_candidates(*tile).filter(|candidate| candidate.is_requestable(fleet));
             distinct.filter_map(move |candidate| {
                 let masks = entries.iter().filter(|(_, kinds)| kinds.contains_index(candidate.kind_index()));
                 let is_requested = |offset: &&u16| masks.clone().any(|(mask, _)| mask.contains(**offset));
@@ -132,8 +135,8 @@ impl RequestedPayloads {
         })
     }
 
-    /// Returns the distinct items of `index` in the requested areas that the requester lacks, best first, with the gain
-    /// that they keep however redundant they are.
+    /// Returns the distinct items and patches of `index` in the requested areas that the requester lacks, best first,
+    /// with the gain that they keep however redundant they are.
     pub fn rank_distinct<'a>(
         &self,
         config: &NodeConfig,
@@ -144,13 +147,19 @@ impl RequestedPayloads {
         let kinds = &config.fleet.model.kinds;
         let scale = LevelScale::new(&config.fleet, now);
         let mut gains = Vec::new();
-        for (candidate, cell_count) in self.iter_matches(index, &config.fleet) {
-            if !self.held.contains(candidate.alias()) && !is_excluded(candidate.alias()) {
+        let matches = Vec::from_iter(self.iter_matches(index, &config.fleet));
+        let best = BestPatches::new(matches.iter().map(|(candidate, _)| *candidate), &config.fleet);
+        for (candidate, cell_count) in matches {
+            if best.accepts(candidate, &config.fleet)
+                && !self.held.contains(candidate.alias())
+                && !is_excluded(candidate.alias())
+            {
                 let kind = &kinds[candidate.kind_index()];
                 let level = scale.to_level(candidate.kind_index(), candidate.key);
                 let value = kind.weight as f32 * get_level_values()[usize::from(level)];
                 let gain = GainRule::DISTINCT.compute_gain(value, value) * cell_count as f32;
-                gains.push((candidate, gain * config.tuning.redundant_demand));
+                let share = if candidate.is_distinct(&config.fleet) { 1.0 } else { PATCH_SHARE };
+                gains.push((candidate, gain * share * config.tuning.redundant_demand));
             }
         }
         gains.sort_unstable_by_key(|(candidate, _)| candidate.alias());

@@ -34,6 +34,7 @@ pub fn create_scans(scans: &[(f64, f64, f32, u32)]) -> Vec<Arc<Item>> {
             alias,
             id_prefix: 0,
             is_correction: false,
+            patch_id: None,
             captured_at: START,
             kind: Some(KindId(0)),
             importance,
@@ -96,6 +97,51 @@ fn pruning_keeps_the_best_and_the_cheapest_item_of_a_cell() {
     let index = TileIndex::from_items(&create_scans(&scans), &create_fleet());
     assert!(index.list_tiles().into_iter().map(|tile| index.get_candidates(tile).len()).sum::<usize>() < 200);
     assert_eq!(select_sequences(&scans, &[], u64::MAX), [0, 1]);
+}
+
+#[test]
+fn request_selects_the_best_scan_of_each_part_of_a_cell() {
+    let mut fleet = create_fleet();
+    Arc::make_mut(&mut fleet).model.kinds[0].is_distinct = false;
+    let config = create_config(STATION, fleet);
+    // Scan 0 is wide, and beats the 300 patches of its cell. Those are of three spots, and later ones are better.
+    let mut scans = vec![(0.0, 0.0, 1.0, 100)];
+    scans.extend((0..300).map(|index| (0.0, 0.0, 0.1 + 0.002 * index as f32, 100)));
+    scans.push((0.0, 0.0, 0.9, 100));
+    let mut items = create_scans(&scans);
+    for (index, item) in (0..).zip(&mut items[1..=300]) {
+        let position = create_position(f64::from(index % 3) * 30.0, 0.0);
+        let footprint = cairn_model::footprint::Footprint { position, radius_m: 15.0, outline: None };
+        Arc::make_mut(item).patch_id = footprint.compute_patch_id(config.fleet.model.resolution);
+    }
+    let mut request = crate::planner::requests::RequestedPayloads::default();
+    request.add_region(&items[0].cells.iter().collect(), cairn_model::value::KindSet::ALL);
+    let held = [&items[0], &items[300]];
+    request.set_holdings(&AliasSet::new(), &TileIndex::from_items(held, &config.fleet), &config.fleet);
+    let index = TileIndex::from_items(&items, &config.fleet);
+    let ranked = request.rank_distinct(&config, &index, |_| false, START);
+    let aliases: AliasSet = ranked.iter().map(|requested| requested.item.alias).collect();
+    assert_eq!(aliases, [298, 299].map(create_alias).into_iter().collect());
+}
+
+#[test]
+fn unused_candidates_are_the_same_after_hours_and_can_be_removed() {
+    let fleet = create_fleet();
+    let items = create_scans(&[[(0.0, 3000.0, 0.6, 100)].as_slice(), &[(0.0, 0.0, 0.5, 1000); 200]].concat());
+    let mut used = TileIndex::from_items(&items, &fleet);
+    let mut unused = TileIndex::from_items(&items, &fleet);
+    (0..4).for_each(|hours| _ = unused.set_time(START + hours * 3_600_000, &fleet));
+    let describe_index = |index: &mut TileIndex| {
+        index.remove(&items[1..50]);
+        let tiles = index.list_tiles();
+        let candidates = tiles.iter().flat_map(|tile| {
+            index
+                .iter_all_candidates(*tile)
+                .map(|candidate| (candidate.alias(), candidate.key, candidate.get_offsets(*tile).into_owned()))
+        });
+        (index.count_candidates(), Vec::from_iter(candidates))
+    };
+    assert_eq!(describe_index(&mut unused), describe_index(&mut used));
 }
 
 #[test]

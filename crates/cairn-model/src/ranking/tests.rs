@@ -39,6 +39,7 @@ fn make_item(id: u32, cell_indexes: Range<usize>, half_life_count: i64) -> Item 
         captured_at: NOW - half_life_count * HALF_LIFE_MS,
         kind: Some(KindId(0)),
         is_correction: false,
+        patch_id: None,
         importance: 1.0,
         size_bytes: 100,
         position: Position::default(),

@@ -78,6 +78,7 @@ impl Capture {
         let position = get_position(self.site);
         Item {
             is_correction: false,
+            patch_id: None,
             alias: self.entry.alias,
             id_prefix: 0,
             captured_at: self.entry.captured_at,

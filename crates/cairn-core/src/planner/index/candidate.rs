@@ -1,6 +1,7 @@
 //! One item as a candidate in one tile, and lists of candidates that shrink while nothing reads them.
 
 use std::borrow::Cow;
+use std::num::NonZeroU32;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -18,6 +19,7 @@ use crate::planner::score::compute_priority;
 const INLINE_CELL_COUNT: usize = 9;
 const SPANS_TILES: u8 = 0x80;
 const IS_CORRECTION: u8 = 0x80;
+const IS_PATCH: u8 = 0x40;
 const COUNT_MASK: u8 = 0x7F;
 
 /// The members of a [`Fleet`] from which a candidate is derived.
@@ -43,8 +45,8 @@ pub struct Candidate {
     pub size_bytes: u32,
     /// The factor by which the item's gain counts: see [`compute_priority`].
     pub priority: f32,
-    /// The kind's index, plus [`IS_CORRECTION`] if the item supersedes others.
-    pub(super) kind: u8,
+    /// The kind's index, plus [`IS_CORRECTION`] if the item supersedes others, plus [`IS_PATCH`] if it has a `patch_id`.
+    kind: u8,
     /// The item's cells in this tile, up to [`COUNT_MASK`], plus [`SPANS_TILES`] if it has cells in others too.
     offset_count: u8,
     offsets: [u16; INLINE_CELL_COUNT],
@@ -64,7 +66,9 @@ impl Candidate {
             key: compute_key(scoring.created_at, kind, item.importance, ranked_at),
             size_bytes: item.size_bytes,
             priority: compute_priority(scoring.model, kind, item.importance),
-            kind: kind_index | if item.is_correction { IS_CORRECTION } else { 0 },
+            kind: kind_index
+                | if item.is_correction { IS_CORRECTION } else { 0 }
+                | item.patch_id.map_or(0, |_| IS_PATCH),
             offset_count: all_offsets.len().min(COUNT_MASK.into()) as u8 | span_flag,
             offsets,
             item,
@@ -76,12 +80,28 @@ impl Candidate {
     }
 
     pub fn kind_index(&self) -> usize {
-        usize::from(self.kind & !IS_CORRECTION)
+        usize::from(self.kind & !(IS_CORRECTION | IS_PATCH))
     }
 
     /// As [`cairn_model::value::ValueModel::get_gain_rule`], without reading the item.
     pub fn is_distinct(&self, fleet: &Fleet) -> bool {
         self.kind & IS_CORRECTION != 0 || fleet.model.kinds[self.kind_index()].is_distinct
+    }
+
+    /// Candidates make each other redundant only if this is equal.
+    pub(super) fn get_dominance_group(&self) -> u8 {
+        self.kind & !IS_PATCH
+    }
+
+    /// Returns whether a request by area selects it even if others beat it in every cell.
+    pub fn is_requestable(&self, fleet: &Fleet) -> bool {
+        self.kind & IS_PATCH != 0 || self.is_distinct(fleet)
+    }
+
+    /// Returns the kind's index and the `patch_id`, if it is a patch that a better one of the same ground makes redundant.
+    pub fn get_patch_key(&self, fleet: &Fleet) -> Option<(usize, NonZeroU32)> {
+        let is_patch = self.kind & IS_PATCH != 0 && !self.is_distinct(fleet);
+        if is_patch { Some((self.kind_index(), self.item.patch_id?)) } else { None }
     }
 
     pub fn spans_tiles(&self) -> bool {

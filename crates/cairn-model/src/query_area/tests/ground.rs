@@ -66,6 +66,7 @@ fn rank_scans(area: &QueryArea, captures: &[Capture]) -> Ranking {
             captured_at: -1000 * i64::from(sequence),
             kind: Some(KindId(0)),
             is_correction: false,
+            patch_id: None,
             importance: 1.0,
             size_bytes: 1,
             position: capture.position,
