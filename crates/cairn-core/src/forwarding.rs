@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use cairn_model::alias::AliasSet;
 use cairn_model::fleet::Role;
 use cairn_model::item::Item;
 use cairn_model::transfer::{Priority, TransferClass};
@@ -51,9 +50,4 @@ pub fn list_partials(
         }
     }
     candidates
-}
-
-/// Returns the held members of `aliases` in the spare class. Not for a station, which must first load their items.
-pub fn list_spare_copies(context: &Context, inventory: &Inventory, aliases: &AliasSet) -> Vec<TransferCandidate> {
-    inventory.iter_items(aliases).map(|item| create_archive_candidate(context, item, TransferClass::Spare)).collect()
 }

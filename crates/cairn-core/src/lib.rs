@@ -39,6 +39,7 @@ mod node;
 mod persistence;
 mod planner;
 mod records;
+mod relay_order;
 mod robot;
 mod robot_relay;
 mod role;

@@ -1,147 +1,154 @@
 //! Replication through robots, whose routes can be many cycles faster than those of satellites alone.
 //!
 //! A station that terrestrial links do not join to all others publishes a [`RelayRequest`], which names the *targets*:
-//! the stations that need relays. A *hub*, which is a satellite or a station, has their receipts, and a robot does not.
-//! So on each link between a hub and a robot:
+//! the stations that need relays. A copy is *needed* while some target has not receipted it. A *hub*, which is a
+//! satellite or a station, has those receipts, and a robot does not. So on each link between a hub and a robot:
 //!
-//! 1. The hub sends an empty [`RelayNeed`] as an invitation, if it has a use for the robot.
+//! 1. The hub sends an empty [`RelayNeed`] as an invitation.
 //! 2. The robot lists its recent observations in `Relaying`, and later the ones that it gains.
-//! 3. The hub requests those that a distant target on its way lacks, and the robot sends the ones that are saved.
+//! 3. The hub requests the needed ones that it lacks, and the robot sends them in the air time that its uploads leave.
+//! 4. The hub sends the robot needed copies until it has [`STOCK_COUNT`], so that its next uplinks are not idle either.
 //!
-//! A *small backlog*, of at most [`MAX_SPARE_COUNT`] observations without a target's receipt, spreads further, since that
-//! costs little and needs no plan. The hub then requests all of it and sends the robot the rest, and two robots exchange it.
-//! All of this uses spare air time only, and no message grows with the fleet or the archive. See journal/relay.md.
+//! Two robots only do steps 2 and 4. No message grows with the fleet or the archive. See journal/relay.md.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
 
+use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::item::Item;
 use cairn_model::message::{Message, ProtocolError, RelayNeed};
 use cairn_model::record::RecordKind;
 use cairn_model::record_body::RelayRequest;
+use cairn_model::transfer::{Deadline, Priority, TransferClass};
 use prost::Message as _;
 use rustc_hash::FxHashMap;
 
-use crate::contacts::iter_coming_contacts;
 use crate::context::Context;
 use crate::durability::ledger::ReceiptLedger;
-use crate::forwarding::MAX_SPARE_COUNT;
 use crate::inventory::Inventory;
+use crate::link::candidate::TransferCandidate;
 use crate::link::connection::Link;
-use crate::planner::score::compute_recency;
+use crate::planner::score::get_reference_score;
 use crate::records::table::RecordTable;
+use crate::relay_order::{EPOCHS_PER_CYCLE, RelayWindow, compute_age_cycles, create_relay_candidate};
 use crate::timer::Timer;
 
 const REQUEST_LIFETIME_CYCLES: i64 = 8;
-/// How often a link looks for observations that its node has gained, and a hub with a small backlog reads the receipts.
-const REVIEW_PERIOD_MS: i64 = 5000;
-/// The same where the sets to compare are large.
-const LARGE_BACKLOG_REVIEW_PERIOD_MS: i64 = 120_000;
+/// The needed copies that fill a robot's uplinks for a cycle, at the mission's rates and sizes.
+const STOCK_COUNT: u64 = 1024;
+/// A robot takes relays ahead of prefetch for this long after a pass in which it had nothing left to send.
+const IDLE_UPLINK_CYCLES: i64 = 2;
+/// A robot keeps a relayed copy for one to two times this long, unless it needs the space for its own captures.
+const PROTECTION_CYCLES: i64 = 1;
+/// Comparing sets costs time in proportion to their size, so the period between comparisons does too.
+const REVIEW_PERIOD_PER_ITEM_MS: u64 = 20;
+const MIN_REVIEW_PERIOD_MS: i64 = 5000;
+const MAX_REVIEW_PERIOD_MS: i64 = 300_000;
 /// A robot lists observations up to this age. Hubs forget the receipts of older ones, and would request them for ever.
 const MAX_AGE_CYCLES: i64 = 24;
 /// A robot lists at most this many observations at once, the newest.
 const MAX_LISTED_COUNT: usize = 16_384;
-/// Without terrestrial links, saving an observation takes up to this long.
-const SAVE_CYCLES: i64 = 3;
 const MAX_PEER_STREAM_COUNT: usize = 1 << 18;
 
 /// The stations that the current requests name.
 #[derive(Default)]
 pub struct Targets {
     pub stations: BTreeSet<NodeId>,
-    /// Those that satellites alone take over two cycles to reach.
-    distant_stations: BTreeSet<NodeId>,
+    has_running_station: bool,
+    pub window: RelayWindow,
 }
 
 pub fn collect_targets(context: &Context, records: &RecordTable) -> Targets {
-    let decode_ids = |ids: Vec<u32>| {
-        let nodes = ids.into_iter().filter_map(|id| u16::try_from(id).ok()).map(NodeId);
-        nodes.filter(|node| context.fleet().get_role(*node) == Some(Role::Station))
-    };
     let mut targets = Targets::default();
     for received in records.iter_kind(RecordKind::RELAY_REQUEST).filter_map(|record| records.get(record.key)) {
         if context.is_within_cycles(received.received_at, REQUEST_LIFETIME_CYCLES) {
             let request = RelayRequest::decode(received.record.body()).unwrap_or_default();
-            targets.stations.extend(decode_ids(request.stations));
-            targets.distant_stations.extend(decode_ids(request.distant_stations));
+            let nodes = request.stations.into_iter().filter_map(|id| u16::try_from(id).ok()).map(NodeId);
+            targets.stations.extend(nodes.filter(|node| context.fleet().get_role(*node) == Some(Role::Station)));
+            targets.has_running_station |= !request.running_stations.is_empty();
+            targets.window.lag_cycles =
+                targets.window.lag_cycles.max(request.lag_epochs as f32 / EPOCHS_PER_CYCLE as f32);
         }
     }
     targets
+}
+
+fn compute_review_period_ms(item_count: u64) -> i64 {
+    ((item_count * REVIEW_PERIOD_PER_ITEM_MS) as i64).clamp(MIN_REVIEW_PERIOD_MS, MAX_REVIEW_PERIOD_MS)
 }
 
 /// What a hub knows from the targets' receipts.
 struct HubView {
     /// What every target has.
     replicated: AliasSet,
-    /// What every distant target that the hub meets within a cycle has. `None` if it meets none.
-    at_distant_targets: Option<AliasSet>,
-    /// What the hub holds beyond `replicated`. `None` unless that is a small backlog.
-    small_backlog: Option<AliasSet>,
+    /// What the hub holds beyond that.
+    needed: AliasSet,
+    /// The part of `needed` that robots are sent.
+    stock: OnceLock<AliasSet>,
+    has_running_target: bool,
+    window: RelayWindow,
+    review_period_ms: i64,
 }
 
 impl HubView {
     /// Returns `None` without a target.
     fn build(context: &Context, targets: &Targets, ledger: &ReceiptLedger, held: &AliasSet) -> Option<Self> {
-        let contacts = iter_coming_contacts(context, context.id(), Role::Station, context.cycle_ms());
-        let coming: BTreeSet<_> = match context.role {
-            Role::Station => [context.id()].into(),
-            _ => contacts.map(|contact| contact.get_peer(context.id())).collect(),
+        let collect_stored = |station: &NodeId| {
+            if *station == context.id() { held.clone() } else { ledger.collect_receipted(|author| author == *station) }
         };
-        let intersect =
-            |set: Option<AliasSet>, other: &AliasSet| set.map_or_else(|| other.clone(), |set| set.intersection(other));
-        let mut replicated = None;
-        let mut at_distant_targets = None;
-        for station in &targets.stations {
-            let stored =
-                if *station == context.id() { held } else { &ledger.collect_receipted(|author| author == *station) };
-            replicated = Some(intersect(replicated, stored));
-            if targets.distant_stations.contains(station) && coming.contains(station) {
-                at_distant_targets = Some(intersect(at_distant_targets, stored));
-            }
-        }
-        let replicated = replicated?;
-        let small_backlog = Some(held.difference(&replicated)).filter(is_small);
-        Some(Self { replicated, at_distant_targets, small_backlog })
-    }
-
-    fn needs_robots(&self) -> bool {
-        self.small_backlog.is_some() || self.at_distant_targets.is_some()
+        let replicated = targets.stations.iter().map(collect_stored).reduce(|left, right| left.intersection(&right))?;
+        let needed = held.difference(&replicated);
+        Some(Self {
+            review_period_ms: compute_review_period_ms(needed.len() + replicated.count_streams() as u64),
+            replicated,
+            needed,
+            stock: OnceLock::new(),
+            has_running_target: targets.has_running_station,
+            window: targets.window,
+        })
     }
 
     fn answer_list(&self, listed: &AliasSet, held: &AliasSet) -> RelayNeed {
-        let unreplicated = listed.difference(&self.replicated);
-        let replicated = listed.difference(&unreplicated).to_encoded();
-        let includes_unsaved = self.small_backlog.is_some() && is_small(&unreplicated);
-        let useful = match &self.at_distant_targets {
-            _ if includes_unsaved => unreplicated,
-            Some(stored) => listed.difference(stored),
-            None => AliasSet::new(),
-        };
-        RelayNeed { requested: useful.difference(held).to_encoded(), replicated, includes_unsaved }
+        RelayNeed {
+            requested: listed.difference(&self.replicated).difference(held).to_encoded(),
+            replicated: listed.intersection(&self.replicated).to_encoded(),
+            precedes_prefetch: self.has_running_target,
+        }
+    }
+
+    /// Returns what brings the needed copies of a robot, which has `listed`, to [`STOCK_COUNT`].
+    fn select_stock(&self, context: &Context, inventory: &Inventory, listed: &AliasSet) -> Option<AliasSet> {
+        let free_count = STOCK_COUNT.checked_sub(listed.difference(&self.replicated).len())?;
+        let stock = self.stock.get_or_init(|| {
+            if context.role == Role::Station {
+                // Its items are not in memory.
+                return self.needed.select_first(STOCK_COUNT);
+            }
+            let recent = select_recent(context, inventory, &self.needed, usize::MAX);
+            let items = inventory.iter_items(&recent);
+            let compute_weight = |item: &Item| self.window.compute_weight(compute_age_cycles(context, item));
+            let mut ranked: Vec<_> = items.map(|item| (compute_weight(item), item.alias)).collect();
+            ranked.sort_by(|left, right| right.0.total_cmp(&left.0));
+            ranked.into_iter().take(STOCK_COUNT as usize).map(|(_, alias)| alias).collect()
+        });
+        Some(stock.difference(listed).select_first(free_count))
     }
 }
 
-fn is_small(backlog: &AliasSet) -> bool {
-    backlog.len() <= MAX_SPARE_COUNT
-}
-
-/// A relayed copy of an unsaved observation can save it ahead of the stations' bookings. That starts a deadline which the
-/// first station does not know of, and which only a small backlog, on every satellite, still meets.
-fn is_probably_saved(context: &Context, inventory: &Inventory, item: &Item) -> bool {
-    let is_own = item.alias.stream.source() == context.id();
-    !inventory.custody().contains(item.alias) && (is_own || !context.is_within_cycles(item.captured_at, SAVE_CYCLES))
-}
-
-/// Returns the members of `aliases` that a robot lists.
-fn select_recent(context: &Context, inventory: &Inventory, aliases: &AliasSet) -> AliasSet {
-    let mut items: Vec<_> = inventory.iter_items(aliases).collect();
-    items.sort_unstable_by_key(|item| (Reverse(item.captured_at), item.alias));
+/// Returns the newest `max_count` members of `aliases`, of those that are at most [`MAX_AGE_CYCLES`] old.
+fn select_recent(context: &Context, inventory: &Inventory, aliases: &AliasSet, max_count: usize) -> AliasSet {
+    let mut items: Vec<_> = inventory.iter_items(aliases).map(|item| (Reverse(item.captured_at), item.alias)).collect();
     // A clock that runs ahead would make every observation seem old.
-    let newest_at = items.first().map_or(context.now, |item| item.captured_at.min(context.now));
+    let newest_at = items.iter().min().map_or(context.now, |(Reverse(time), _)| context.now.min(*time));
     let since = newest_at.saturating_sub(MAX_AGE_CYCLES * context.cycle_ms());
-    items.iter().take_while(|item| item.captured_at >= since).take(MAX_LISTED_COUNT).map(|item| item.alias).collect()
+    items.retain(|(Reverse(captured_at), _)| *captured_at >= since);
+    if items.len() > max_count {
+        items.select_nth_unstable(max_count);
+    }
+    items.into_iter().take(max_count).map(|(_, alias)| alias).collect()
 }
 
 #[derive(Default)]
@@ -149,6 +156,10 @@ struct LinkState {
     timer: Timer,
     /// Whether this hub has invited its peer, or this robot has been invited.
     has_invitation: bool,
+    /// What the peer has stated in [`RelayNeed::precedes_prefetch`].
+    precedes_prefetch: bool,
+    /// The time of the last review, if this robot then had nothing to send to a hub.
+    idle_at: Option<Timestamp>,
     /// What this robot held at its last list. `None` before the first.
     reviewed: Option<AliasSet>,
     list_timer: Timer,
@@ -166,9 +177,21 @@ pub struct RobotRelay {
     /// On a hub. `None` without a target.
     view: Option<HubView>,
     view_timer: Timer,
-    /// On a robot: what hubs have reported as replicated, and what it has sent in spare air time. Both stay within the store.
+    /// At the last review of a link to a robot: whether some target was probably running.
+    has_running_target: bool,
+    /// On a robot: that of the requests at its last list.
+    window: RelayWindow,
+    /// On a robot: what hubs have reported as replicated, and what it has relayed to them. Both stay within the store.
     replicated: AliasSet,
     sent: AliasSet,
+    /// On a robot: what a hub has requested although another had reported it as replicated. Unless a station has lost it,
+    /// the first hub's receipts are outdated.
+    disputed: AliasSet,
+    /// On a robot: what it has been sent ahead of prefetch, in this period of [`PROTECTION_CYCLES`] and in the last.
+    accepted: [AliasSet; 2],
+    protection_timer: Timer,
+    /// On a robot: when a link to a hub last ended with nothing to send.
+    idle_at: Option<Timestamp>,
 }
 
 impl RobotRelay {
@@ -182,7 +205,7 @@ impl RobotRelay {
         ProtocolError::check_limit("relayed_stream_count", peer_copies.count_streams(), MAX_PEER_STREAM_COUNT)
     }
 
-    /// Handles a hub's invitation or answer.
+    /// Handles a hub's invitation or answer, or a robot's statement that its uplink has been idle.
     pub fn receive_need(
         &mut self,
         context: &Context,
@@ -190,43 +213,100 @@ impl RobotRelay {
         peer: NodeId,
         need: &RelayNeed,
     ) -> Result<(), ProtocolError> {
-        let held = inventory.held();
-        let mut requested = need.requested.to_set()?.intersection(held);
-        self.replicated.insert_all(&need.replicated.to_set()?);
-        self.replicated.remove_all(&requested);
         let state = self.links.entry(peer).or_default();
+        state.precedes_prefetch = need.precedes_prefetch;
+        if context.fleet().get_role(peer) == Some(Role::Robot) {
+            return Ok(());
+        }
+        let held = inventory.held();
+        let requested = need.requested.to_set()?.intersection(held);
+        self.replicated.insert_all(&need.replicated.to_set()?.intersection(held));
+        self.disputed.insert_all(&requested.intersection(&self.replicated));
+        self.replicated.remove_all(&requested);
         if !state.has_invitation {
             self.replicated = self.replicated.intersection(held);
             self.sent = self.sent.intersection(held);
+            self.disputed = self.disputed.intersection(held);
         }
         state.timer = Timer::default();
         state.has_invitation = true;
-        if !need.includes_unsaved {
-            let items = inventory.iter_items(&requested).filter(|item| is_probably_saved(context, inventory, item));
-            requested = items.map(|item| item.alias).collect();
-        }
         state.pending.insert_all(&requested);
         Ok(())
     }
 
     /// Notes that this robot has sent `alias` in the spare class on the link to `peer`.
     pub fn record_sent(&mut self, peer: NodeId, alias: Alias) {
-        if self.links.get(&peer).is_some_and(|state| state.has_invitation) {
+        if self.is_invited(peer) {
             self.sent.insert(alias);
         }
     }
 
-    pub fn remove_link(&mut self, peer: NodeId) {
-        self.links.remove(&peer);
+    /// Notes that this robot has been offered `alias` in the replication class.
+    pub fn record_accepted(&mut self, alias: Alias) {
+        self.accepted[0].insert(alias);
+        self.replicated.remove(alias);
     }
 
-    /// Returns the score with which a robot relays `item`, which is above that of other spare copies. The copies least
-    /// likely to arrive another way go first: those not relayed before, then the robot's own, then the newest.
-    pub fn compute_score(&self, context: &Context, item: &Item) -> f32 {
-        let unsent_score = if self.sent.contains(item.alias) { 0.0 } else { 2.0 };
-        let own_score = if item.alias.stream.source() == context.id() { 1.0 } else { 0.0 };
-        // The fourth root keeps ages of days apart in an `f32` of this size.
-        1.0 + unsent_score + own_score + compute_recency(item, context.now).powf(0.25)
+    /// Returns whether downloads must not displace `alias`, because this robot relays it.
+    pub fn is_protected(&self, alias: Alias) -> bool {
+        self.accepted.iter().any(|set| set.contains(alias)) && !self.replicated.contains(alias)
+    }
+
+    pub fn expire_protection(&mut self, context: &Context) {
+        if self.protection_timer.poll(context.now, PROTECTION_CYCLES * context.cycle_ms()) {
+            self.accepted[1] = std::mem::take(&mut self.accepted[0]);
+        }
+    }
+
+    pub fn remove_link(&mut self, peer: NodeId) {
+        self.idle_at = self.links.remove(&peer).and_then(|state| state.idle_at).or(self.idle_at);
+    }
+
+    fn is_invited(&self, peer: NodeId) -> bool {
+        self.links.get(&peer).is_some_and(|state| state.has_invitation)
+    }
+
+    /// Returns whether `peer` has asked that relays to it go ahead of prefetch.
+    pub fn precedes_prefetch(&self, peer: NodeId) -> bool {
+        self.links.get(&peer).is_some_and(|state| state.precedes_prefetch)
+    }
+
+    /// Returns the deadline of a spare copy of `item` from this robot to the hub `peer`, whoever has asked for it.
+    pub fn compute_upload_deadline(&self, context: &Context, peer: NodeId, item: &Item) -> Deadline {
+        if !self.is_invited(peer) || self.replicated.contains(item.alias) || self.disputed.contains(item.alias) {
+            return Deadline::None;
+        }
+        self.window.compute_deadline(compute_age_cycles(context, item))
+    }
+
+    /// Returns the candidate for an `item` that [`Self::poll_spare_copies`] has selected for `link`.
+    pub fn create_candidate(&self, context: &Context, link: &Link, item: &Arc<Item>) -> TransferCandidate {
+        if link.peer_role() == Role::Robot {
+            let is_urgent = self.has_running_target && self.precedes_prefetch(link.peer());
+            let class = if is_urgent { TransferClass::Replication } else { TransferClass::Spare };
+            return create_relay_candidate(context, item, class);
+        }
+        // A copy that a neighbour asks for relays the item too, and scores more than this.
+        let max_score = context.tuning().min_predicted_score * get_reference_score(&context.config);
+        let penalty_count = [&self.sent, &self.disputed].iter().filter(|set| set.contains(item.alias)).count();
+        let novelty = 0.5_f32.powi(penalty_count as i32);
+        let priority = Priority {
+            class: TransferClass::Spare,
+            deadline: self.compute_upload_deadline(context, link.peer(), item),
+            score: max_score * novelty * self.window.compute_weight(compute_age_cycles(context, item)),
+        };
+        TransferCandidate::new(item, priority)
+    }
+
+    /// Returns the candidates for the held members of `aliases`. Not for a station, which must first load their items.
+    pub fn list_candidates(
+        &self,
+        context: &Context,
+        inventory: &Inventory,
+        link: &Link,
+        aliases: &AliasSet,
+    ) -> Vec<TransferCandidate> {
+        inventory.iter_items(aliases).map(|item| self.create_candidate(context, link, item)).collect()
     }
 
     /// Sends the messages that are due on `link`, and returns the payloads to queue on it.
@@ -241,15 +321,16 @@ impl RobotRelay {
         if context.role != Role::Robot && link.peer_role() != Role::Robot {
             return None;
         }
-        if !self.links.entry(link.peer()).or_default().timer.poll(context.now, REVIEW_PERIOD_MS) {
+        if !self.links.entry(link.peer()).or_default().timer.poll(context.now, MIN_REVIEW_PERIOD_MS) {
             return None;
         }
         let unsent = match context.role {
             Role::Robot => self.poll_robot(context, records, inventory, link)?,
-            _ => self.poll_hub(context, records, ledger, inventory.held(), link)?,
+            _ => self.poll_hub(context, records, ledger, inventory, link)?,
         };
         let unsent = Some(unsent.difference(link.holdings())).filter(|unsent| !unsent.is_empty())?;
-        Some(unsent.difference(&link.queue().collect_aliases()))
+        // A payload that is queued only as prefetch may be withdrawn by the next plan.
+        Some(unsent.difference(&link.queue().collect_aliases_except(Some(TransferClass::Delivery))))
     }
 
     fn poll_hub(
@@ -257,25 +338,24 @@ impl RobotRelay {
         context: &Context,
         records: &RecordTable,
         ledger: &ReceiptLedger,
-        held: &AliasSet,
+        inventory: &Inventory,
         link: &mut Link,
     ) -> Option<AliasSet> {
-        let has_large_backlog = self.view.as_ref().is_some_and(|view| view.small_backlog.is_none());
-        let period_ms = if has_large_backlog { LARGE_BACKLOG_REVIEW_PERIOD_MS } else { REVIEW_PERIOD_MS };
+        let period_ms = self.view.as_ref().map_or(MIN_REVIEW_PERIOD_MS, |view| view.review_period_ms);
         if self.view_timer.poll(context.now, period_ms) {
-            self.view = HubView::build(context, &collect_targets(context, records), ledger, held);
+            self.view = HubView::build(context, &collect_targets(context, records), ledger, inventory.held());
         }
         let view = self.view.as_ref()?;
+        self.has_running_target = view.has_running_target;
         let state = self.links.get_mut(&link.peer())?;
-        if view.needs_robots() && !state.has_invitation {
-            state.has_invitation = true;
+        if !std::mem::replace(&mut state.has_invitation, true) {
             link.send_urgent(Message::RelayNeed(RelayNeed::default()));
         }
         let listed = std::mem::take(&mut state.pending);
         if !listed.is_empty() {
-            link.send_bulk(Message::RelayNeed(view.answer_list(&listed, held)).into_bytes());
+            link.send_bulk(Message::RelayNeed(view.answer_list(&listed, inventory.held())).into_bytes());
         }
-        Some(view.small_backlog.as_ref()?.difference(state.peer_copies.as_ref()?))
+        view.select_stock(context, inventory, state.peer_copies.as_ref()?)
     }
 
     fn poll_robot(
@@ -287,27 +367,37 @@ impl RobotRelay {
     ) -> Option<AliasSet> {
         let state = self.links.get_mut(&link.peer())?;
         let is_peer_robot = link.peer_role() == Role::Robot;
-        let is_needed =
-            if is_peer_robot { !collect_targets(context, records).stations.is_empty() } else { state.has_invitation };
-        if !is_needed {
+        let has_target = if is_peer_robot {
+            let targets = collect_targets(context, records);
+            self.has_running_target = targets.has_running_station;
+            !targets.stations.is_empty()
+        } else {
+            state.idle_at = link.queue().is_empty().then_some(context.now);
+            state.has_invitation
+        };
+        if !has_target {
             return None;
         }
-        let period_ms = if is_small(&state.listed) { REVIEW_PERIOD_MS } else { LARGE_BACKLOG_REVIEW_PERIOD_MS };
-        if state.list_timer.poll(context.now, period_ms) {
+        if state.list_timer.poll(context.now, compute_review_period_ms(state.listed.len())) {
+            self.window = collect_targets(context, records).window;
             let previous = state.reviewed.replace(inventory.held().clone());
+            let was_idle = context.is_within_cycles(self.idle_at.unwrap_or(context.started_at), IDLE_UPLINK_CYCLES);
+            if previous.is_none() && was_idle {
+                link.send_urgent(Message::RelayNeed(RelayNeed { precedes_prefetch: true, ..RelayNeed::default() }));
+            }
             let gained = inventory.held().difference(previous.as_ref().unwrap_or(&AliasSet::new()));
-            let unlisted = select_recent(context, inventory, &gained);
+            let unlisted = select_recent(context, inventory, &gained, MAX_LISTED_COUNT);
             if previous.is_none() || !unlisted.is_empty() {
                 link.send_bulk(Message::Relaying(unlisted.to_encoded()).into_bytes());
                 state.listed.insert_all(&unlisted);
             }
         }
-        let requested = std::mem::take(&mut state.pending);
         if !is_peer_robot {
-            return Some(requested);
+            return Some(std::mem::take(&mut state.pending));
         }
-        let backlog = Some(state.listed.difference(&self.replicated)).filter(is_small)?;
-        Some(backlog.difference(state.peer_copies.as_ref()?))
+        // This robot cannot tell which of its peer's copies are needed, and takes them to be as many as its own.
+        let needed = state.listed.difference(&self.replicated);
+        Some(needed.difference(state.peer_copies.as_ref()?).select_first(STOCK_COUNT.checked_sub(needed.len())?))
     }
 }
 
@@ -322,29 +412,20 @@ mod tests {
         sequences.map(create_alias).collect()
     }
 
-    /// Every target has observations 0 to 9, and the hub holds 10 to 11.
-    fn request_from(listed: Range<u32>, at_distant_targets: Option<Range<u32>>, has_small_backlog: bool) -> AliasSet {
-        let held = create_set(10..12);
+    #[test]
+    fn hub_requests_every_needed_copy_that_it_lacks_whatever_their_number() {
         let view = HubView {
             replicated: create_set(0..10),
-            at_distant_targets: at_distant_targets.map(create_set),
-            small_backlog: has_small_backlog.then(|| held.clone()),
+            needed: create_set(10..12),
+            stock: OnceLock::new(),
+            has_running_target: true,
+            window: RelayWindow::default(),
+            review_period_ms: 0,
         };
-        let need = view.answer_list(&create_set(listed), &held);
-        assert_eq!(need.replicated.to_set().unwrap(), create_set(0..10));
-        need.requested.to_set().unwrap()
-    }
-
-    #[test]
-    fn hub_requests_all_of_a_small_backlog() {
-        assert_eq!(request_from(0..20, None, true), create_set(12..20));
-        assert_eq!(request_from(0..20, Some(0..15), true), create_set(12..20));
-    }
-
-    #[test]
-    fn hub_requests_of_a_large_backlog_only_what_a_distant_target_on_its_way_lacks() {
-        assert_eq!(request_from(0..20, Some(0..15), false), create_set(15..20));
-        assert_eq!(request_from(0..20, None, false), AliasSet::new());
-        assert_eq!(request_from(0..5000, None, true), AliasSet::new());
+        for listed_count in [20, 5000] {
+            let need = view.answer_list(&create_set(0..listed_count), &view.needed);
+            assert_eq!(need.replicated.to_set().unwrap(), create_set(0..10));
+            assert_eq!(need.requested.to_set().unwrap(), create_set(12..listed_count));
+        }
     }
 }

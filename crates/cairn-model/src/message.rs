@@ -127,7 +127,7 @@ pub struct ClockReading {
 /// A satellite promises no delivery later than this many cycles.
 pub const MAX_LEASE_CYCLES: i64 = 16;
 
-/// A satellite's onward contacts. Times are relative, so that they hold whatever the two clocks say.
+/// A satellite's onward contacts. Times are relative, so that they hold whatever the two clocks say. Tag 3 is reserved.
 #[derive(Clone, Copy, PartialEq, prost::Message)]
 pub struct Hello {
     /// Time until its next contact with a station.
@@ -136,9 +136,6 @@ pub struct Hello {
     /// Time within which it will deliver what it acknowledges, or else renew the lease.
     #[prost(uint32, tag = "2")]
     pub lease_s: u32,
-    /// Whether it connects stations that no terrestrial link does.
-    #[prost(bool, tag = "3")]
-    pub is_relaying: bool,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -279,6 +276,7 @@ pub struct Digest {
 }
 
 /// The answer of a satellite or station to a robot's [`Message::Relaying`]. An empty one invites the first list.
+/// Tag 3 is reserved.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct RelayNeed {
     /// The listed observations that the robot should send.
@@ -287,9 +285,9 @@ pub struct RelayNeed {
     /// The listed observations that no station needs relayed.
     #[prost(message, required, tag = "2")]
     pub replicated: EncodedAliasSet,
-    /// Whether the robot should also send those of `requested` that may not be saved yet.
-    #[prost(bool, tag = "3")]
-    pub includes_unsaved: bool,
+    /// Whether relayed copies go to the sender ahead of prefetch. A robot whose uplink has been idle sends only this.
+    #[prost(bool, tag = "4")]
+    pub precedes_prefetch: bool,
 }
 
 /// The stations to which the sending station has open links that keep up with its new observations.

@@ -48,9 +48,13 @@ pub struct BookedDelivery {
 pub struct RelayRequest {
     #[prost(uint32, repeated, tag = "2")]
     pub stations: Vec<u32>,
-    /// Those of `stations` that satellites alone take over two cycles to reach.
+    /// Those of `stations` that are probably running.
     #[prost(uint32, repeated, tag = "3")]
-    pub distant_stations: Vec<u32>,
+    pub running_stations: Vec<u32>,
+    /// The age, in quarters of a cycle, of the oldest observation that entered at the author and that one of `running_stations` is
+    /// known to lack.
+    #[prost(uint32, tag = "4")]
+    pub lag_epochs: u32,
 }
 
 /// What a robot needs.

@@ -124,7 +124,14 @@ pub fn decide_offer(view: &OfferView, entry: &OfferEntry) -> OfferDecision {
             && !has_elapsed(context.now, reservation.granted_at, GRANT_EXCLUSION_MS)
     });
     // A link with nothing else to bring races the other transfer, whose link may be far slower.
-    let may_race = || link.receiver().is_blocked(context.now) && !inventory.has_reservations(link.peer());
+    // It spares a terrestrial link, which has a backlog if it is slow, and would have sent its bytes for nothing.
+    let is_terrestrial =
+        |sender| context.role == Role::Station && context.fleet().get_role(sender) == Some(Role::Station);
+    let may_race = || {
+        link.receiver().is_blocked(context.now)
+            && !inventory.has_reservations(link.peer())
+            && !inventory.get_reservation(alias).and_then(|reservation| reservation.sender).is_some_and(is_terrestrial)
+    };
     if is_in_progress && !may_race() {
         return OfferDecision::InProgress;
     }

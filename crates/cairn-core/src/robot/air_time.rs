@@ -21,6 +21,8 @@ const MAX_START_MS: i64 = 15_000;
 /// The bounds of the uploads' share of a half-duplex link. The rest carries the other direction's control messages.
 const MIN_UPLOAD_SHARE: f64 = 0.05;
 const MAX_UPLOAD_SHARE: f64 = 0.98;
+/// The least share while copies wait to be relayed to a running station: all the air time that promise 5 counts on.
+const RELAY_UPLOAD_SHARE: f64 = 0.85;
 
 #[derive(Default)]
 pub struct AirTime {
@@ -73,7 +75,14 @@ impl AirTime {
     }
 
     /// Counts the air time of `link` since the last call. Returns the uploads' new share if it must change.
-    pub fn poll_upload_share(&mut self, context: &Context, inventory: &Inventory, link: &Link) -> Option<f64> {
+    /// `is_relaying` says that the spare copies on `link` go ahead of prefetch.
+    pub fn poll_upload_share(
+        &mut self,
+        context: &Context,
+        inventory: &Inventory,
+        link: &Link,
+        is_relaying: bool,
+    ) -> Option<f64> {
         let now = context.now;
         let budget = link.budget();
         if !budget.is_half_duplex() {
@@ -92,6 +101,8 @@ impl AirTime {
         let receiver = link.receiver();
         let has_download = inventory.has_reservations(link.peer());
         let has_upload = link.queue().has_class(TransferClass::Archive) || link.awaits_acknowledgement();
+        let has_spare_copy = link.queue().has_class(TransferClass::Spare)
+            || link.queue().get_waiting_class_bytes(TransferClass::Spare) > 0;
         let start_ms = if receiver.has_received_payload() { START_MS } else { MAX_START_MS };
         // Another link may have taken over the reservation, and the peer still sends what it was granted.
         let is_first_download = receiver.has_granted() && now - *state.first_granted_at.get_or_insert(now) < start_ms;
@@ -101,6 +112,9 @@ impl AirTime {
             (true, _) if is_first_download => 0.5,
             (_, true) if is_first_upload && (has_upload || link.queue().has_class(TransferClass::Spare)) => 0.5,
             (true, true) if !receiver.is_offer_worth(price) => MAX_UPLOAD_SHARE,
+            _ if is_relaying && has_spare_copy && (has_download || !has_upload) && !is_first_download => {
+                RELAY_UPLOAD_SHARE
+            }
             (_, true) => MIN_UPLOAD_SHARE,
             // Until the peer has answered the demand, both directions carry control messages.
             _ if now - link.opened_at() < START_MS => 0.5,

@@ -71,11 +71,18 @@ impl RobotCache {
             .map_or(0.0, |(_, score)| score)
     }
 
-    /// Evicts towards `request`. The storage classes must be up to date with the receipts.
-    pub fn evict_payloads(&mut self, services: &mut Services, intents: &Intents, request: SpaceRequest) {
+    /// Evicts towards `request`. The storage classes must be up to date with the receipts. What is `carried` for a
+    /// stranded robot goes after the rest of the cache.
+    pub fn evict_payloads(
+        &mut self,
+        services: &mut Services,
+        intents: &Intents,
+        carried: &AliasSet,
+        request: SpaceRequest,
+    ) {
         let now = services.context.now;
         let Some(shortfall) = services.eviction.find_shortfall(&services.inventory, request, now) else { return };
-        let ranked = self.rank_victims(services, intents, request.class);
+        let ranked = self.rank_victims(services, intents, carried, request.class);
         if !services.eviction.check_ranking(&ranked, shortfall, now) {
             return;
         }
@@ -91,7 +98,13 @@ impl RobotCache {
         }
     }
 
-    fn rank_victims(&mut self, services: &mut Services, intents: &Intents, class: TransferClass) -> Vec<Victim> {
+    fn rank_victims(
+        &mut self,
+        services: &mut Services,
+        intents: &Intents,
+        carried: &AliasSet,
+        class: TransferClass,
+    ) -> Vec<Victim> {
         let strategy = get_strategy(services.context.config.policy);
         let cache = services.inventory.collect_cache();
         let mut gains = if strategy.ranks_by_marginal_gain() && !cache.is_empty() {
@@ -104,7 +117,7 @@ impl RobotCache {
             Gains::default()
         };
         raise_requested_gains(services, intents, &mut gains);
-        let Services { context, inventory, eviction, ledger, .. } = services;
+        let Services { context, inventory, eviction, ledger, robot_relay, .. } = services;
         let compute_score = |item: &Item| {
             if !strategy.ranks_by_marginal_gain() {
                 return strategy.compute_standalone_score(&context.config, item, context.now);
@@ -119,7 +132,12 @@ impl RobotCache {
             }
             to_score(gain, item.size_bytes)
         };
-        let victims = eviction.rank_victims(inventory, class, context.now, compute_score, |_| Some(Tier::Unreserved));
+        let get_tier = |alias| match alias {
+            _ if robot_relay.is_protected(alias) => Some(Tier::Relayed),
+            _ if carried.contains(alias) => Some(Tier::Staged),
+            _ => Some(Tier::Unreserved),
+        };
+        let victims = eviction.rank_victims(inventory, class, context.now, compute_score, get_tier);
         let mut batch_bytes = get_batch_bytes(inventory);
         let marginal = victims.iter().find(|victim| {
             batch_bytes = batch_bytes.saturating_sub(victim.size_bytes.into());

@@ -3,6 +3,7 @@
 mod air_time;
 mod allowance;
 mod cache;
+mod carrying;
 mod custody;
 mod download_budget;
 mod downloads;
@@ -25,11 +26,12 @@ use cairn_model::message::{Message, ProtocolError, RecordVersion};
 use cairn_model::record::{Record, RecordKind};
 use cairn_model::record_body::{Demand, LeaseRenewal, StoredDownloads};
 use cairn_model::storage::{StorageClass, Transaction, get_allocated_bytes};
-use cairn_model::transfer::{Priority, TransferClass};
+use cairn_model::transfer::TransferClass;
 use prost::Message as _;
 
 use self::air_time::AirTime;
 use self::cache::RobotCache;
+use self::carrying::{Carrying, select_best};
 use self::custody::RobotCustody;
 use self::download_budget::DownloadBudget;
 use self::downloads::{DownloadMeter, Reception};
@@ -42,9 +44,8 @@ use crate::admission::offers::OfferLimits;
 use crate::admission::waiting::PendingPut;
 use crate::context::Context;
 use crate::driver::{Action, BudgetStatus, Intent, RequestError, RequestId, Transfer};
-use crate::gossip::{FLEET_KINDS, list_versions};
+use crate::gossip::{FLEET_KINDS, MAX_OPEN_STREAM_COUNT, list_versions};
 use crate::intents::Intents;
-use crate::link::candidate::TransferCandidate;
 use crate::link::connection::LONG_LINK_PERIOD_MS;
 use crate::link::table::LinkTable;
 use crate::persistence::EntryKey;
@@ -80,6 +81,7 @@ pub struct Robot {
     aliases: AliasAllocator,
     custody: RobotCustody,
     leases: Leases,
+    carrying: Carrying,
     intents: Intents,
     cache: RobotCache,
     air_time: AirTime,
@@ -95,6 +97,7 @@ impl Robot {
             aliases: AliasAllocator::default(),
             custody: RobotCustody::default(),
             leases: Leases::default(),
+            carrying: Carrying::default(),
             intents: Intents::default(),
             cache: RobotCache::default(),
             air_time: AirTime::default(),
@@ -116,6 +119,40 @@ impl Robot {
             let backlog = view.list_backlog(&links[peer], &orphans);
             links[peer].scheduler_mut().submit(backlog, view.context.now, eligible_at);
             self.air_time.set_backlog(services.links[peer].queue().compute_bytes_ahead(TransferClass::Delivery));
+            let unsent = self.carrying.carried().difference(&services.links[peer].collect_expected_holdings());
+            let unsaved = services.ledger.filter_unsaved(&unsent);
+            self.fill_pass(services, peer, &unsaved, eligible_at);
+        } else if self.carrying.uses_carrier(&services.context, &services.links[peer]) {
+            let unsent = self.carrying.filter_unsent(&services.context, services.inventory.custody());
+            let unqueued =
+                unsent.difference(&services.links[peer].queue().collect_aliases_except(Some(TransferClass::Delivery)));
+            let (view, links) = self.create_upload_view(services);
+            let uploads = view.list_uploads(&links[peer], &unqueued, TransferClass::Archive);
+            links[peer].scheduler_mut().submit(uploads, view.context.now, Some(view.context.now));
+            self.air_time.set_backlog(services.links[peer].queue().compute_bytes_ahead(TransferClass::Delivery));
+        } else {
+            let is_upload = |transfer: &Transfer| transfer.priority.class == TransferClass::Archive;
+            services.links[peer].scheduler_mut().withdraw(services.context.now, is_upload);
+        }
+    }
+
+    /// Queues the most valuable of the `carried` observations, for the air time that this robot's own uploads leave.
+    fn fill_pass(&mut self, services: &mut Services, peer: NodeId, carried: &AliasSet, eligible_at: Option<Timestamp>) {
+        if !carried.is_empty() {
+            let (view, links) = self.create_upload_view(services);
+            let link = &mut links[peer];
+            let own_bytes = link.queue().compute_bytes_ahead(TransferClass::Delivery);
+            let free_bytes = link.budget().get_planning_bytes(view.context.now).saturating_sub(own_bytes);
+            let uploads = select_best(view.list_uploads(link, carried, TransferClass::Archive), free_bytes);
+            link.scheduler_mut().submit(uploads, view.context.now, eligible_at);
+        }
+    }
+
+    fn offer_to_carry(&mut self, services: &mut Services, peer: NodeId) {
+        self.carrying.remove_expired(&services.context);
+        if services.links[peer].peer_role() == Role::Robot {
+            services.links[peer]
+                .send_urgent(Message::Hello(self.carrying.build_hello(&services.context, &services.inventory)));
         }
     }
 
@@ -133,8 +170,12 @@ impl Robot {
         {
             let price = self.air_time.compute_copy_price(&services.context, link);
             let (view, links) = self.create_upload_view(services);
-            let copies = view.list_neighbor_copies(&links[peer], demand, price);
-            links[peer].scheduler_mut().submit(copies, view.context.now, Some(view.context.now));
+            let mut copies = view.list_neighbor_copies(&links[peer], demand, price);
+            let Services { context, links, robot_relay, .. } = services;
+            for copy in copies.iter_mut().filter(|copy| copy.priority.class == TransferClass::Spare) {
+                copy.priority.deadline = robot_relay.compute_upload_deadline(context, peer, &copy.item);
+            }
+            links[peer].scheduler_mut().submit(copies, context.now, Some(context.now));
         }
     }
 
@@ -170,8 +211,10 @@ impl Robot {
 
     fn divide_air_time(&mut self, services: &mut Services, peer: NodeId) {
         let link = &mut services.links[peer];
-        if link.peer_role() != Role::Robot
-            && let Some(share) = self.air_time.poll_upload_share(&services.context, &services.inventory, link)
+        let is_relaying = services.robot_relay.precedes_prefetch(peer);
+        if (link.peer_role() != Role::Robot || self.carrying.uses_carrier(&services.context, link))
+            && let Some(share) =
+                self.air_time.poll_upload_share(&services.context, &services.inventory, link, is_relaying)
         {
             services.actions.extend(link.scheduler_mut().set_air_time_share(services.context.now, share));
             link.send_urgent(Message::AirTime(1.0 - share as f32));
@@ -179,6 +222,7 @@ impl Robot {
     }
 
     fn send_demand(&mut self, services: &mut Services, peer: NodeId) {
+        let open_streams = self.list_open_streams(services);
         let context = &services.context;
         let Some(pass) = self.passes.get_mut(&peer) else { return };
         pass.is_demand_outdated =
@@ -193,7 +237,7 @@ impl Robot {
         let targets = list_targets(services, &self.intents, downloads);
         let demand = Demand {
             min_score: self.cache.get_admission_score(context, &services.inventory, &self.intents).max(price),
-            open_streams: self.custody.list_open_streams(context, &services.inventory),
+            open_streams,
             ..build_demand(services, &self.intents, peer, &targets)
         };
         if pass.last_demand.is_none()
@@ -211,16 +255,26 @@ impl Robot {
         }
     }
 
+    /// Returns the streams whose receipts this robot needs for itself, and then those that it fetches for stranded robots.
+    fn list_open_streams(&self, services: &Services) -> Vec<u64> {
+        let own = self.custody.list_open_streams(&services.context, &services.inventory).into_iter();
+        own.chain(self.carrying.iter_streams().map(|stream| stream.0)).take(MAX_OPEN_STREAM_COUNT).collect()
+    }
+
     fn send_demands(&mut self, services: &mut Services) {
         services.links.list_peers().into_iter().for_each(|peer| self.send_demand(services, peer));
     }
 
     fn refresh_link(&mut self, services: &mut Services, peer: NodeId) {
         let now = services.context.now;
+        if services.links[peer].peer_role() != Role::Robot {
+            self.carrying.record_connection(now);
+        }
         if self.passes.get(&peer).is_some_and(|pass| has_elapsed(now, pass.started_at, LONG_LINK_PERIOD_MS)) {
             self.passes.insert(peer, Pass::new(now));
             self.leases.seal_lease(peer);
             self.download_meter.start_pass(peer);
+            self.offer_to_carry(services, peer);
             services.links[peer].scheduler_mut().clear_holdings();
             self.plan_uploads(services, peer, Some(now));
             self.send_demand(services, peer);
@@ -232,6 +286,11 @@ impl Robot {
 
     fn confirm_upload(&mut self, services: &mut Services, peer: NodeId, alias: Alias, range: &ByteRange) {
         let link = &services.links[peer];
+        if link.peer_role() != Role::Robot
+            && services.inventory.get_item(alias).is_some_and(|item| range.end == item.size_bytes)
+        {
+            self.carrying.remove_carried(alias);
+        }
         if link.peer_role() != Role::Robot
             && services.inventory.custody().contains(alias)
             && let Some(item) = services.inventory.get_item(alias)
@@ -376,6 +435,7 @@ impl RoleHandler for Robot {
     }
 
     fn handle_tick(&mut self, services: &mut Services) {
+        services.robot_relay.expire_protection(&services.context);
         for name in self.intents.remove_expired(services.context.now) {
             services.persistence.write_entry(EntryKey::Intent(name));
         }
@@ -388,6 +448,7 @@ impl RoleHandler for Robot {
                 self.passes.insert(peer, Pass::new(now));
                 self.download_meter.add_link(&services.context, &services.links[peer], &mut self.download_budget);
                 self.limit_headers(services, peer);
+                self.offer_to_carry(services, peer);
                 self.plan_uploads(services, peer, None);
                 self.divide_air_time(services, peer);
                 self.send_demand(services, peer);
@@ -410,19 +471,26 @@ impl RoleHandler for Robot {
                 self.charge_reception(services, peer, Reception::Message { size_bytes })
             }
             LinkEvent::OfferAnswered { offer, decisions } => {
+                self.carrying.record_offer(&services.links[peer], offer, decisions, now);
+                let relayed = offer.entries.iter().filter(|entry| entry.get_class() == TransferClass::Replication);
+                relayed.for_each(|entry| services.robot_relay.record_accepted(entry.alias()));
                 self.charge_reception(services, peer, Reception::Grants { offer, decisions })
             }
             LinkEvent::TransferPolled(transfer) => self.record_sent_transfer(services, peer, transfer),
             LinkEvent::PayloadsUnstored(_) => self.plan_uploads(services, peer, Some(now)),
+            LinkEvent::HelloReceived if services.links[peer].peer_role() == Role::Robot => {
+                self.plan_uploads(services, peer, Some(now))
+            }
+            LinkEvent::PayloadSent(transfer) if transfer.priority.class == TransferClass::Archive => {
+                self.carrying.record_handover(&services.links[peer], transfer.item.alias)
+            }
             LinkEvent::PayloadSent(transfer) if transfer.priority.class == TransferClass::Spare => {
                 services.robot_relay.record_sent(peer, transfer.item.alias)
             }
             LinkEvent::SpareCopiesNeeded(aliases) => {
-                for item in services.inventory.iter_items(aliases) {
-                    let score = services.robot_relay.compute_score(&services.context, item);
-                    let copy = TransferCandidate::new(item, Priority::new(TransferClass::Spare, score));
-                    services.links[peer].scheduler_mut().submit([copy], now, Some(now));
-                }
+                let Services { context, inventory, links, robot_relay, .. } = services;
+                let copies = robot_relay.list_candidates(context, inventory, &links[peer], aliases);
+                links[peer].scheduler_mut().submit(copies, now, Some(now));
             }
             LinkEvent::OfferPending(offer) => {
                 let has_declined =
@@ -556,7 +624,7 @@ impl RoleHandler for Robot {
     fn make_space(&mut self, services: &mut Services, request: SpaceRequest) -> SpaceStatus {
         // A revocation that has just arrived must take effect before anything is chosen.
         self.update_custody(services);
-        self.cache.evict_payloads(services, &self.intents, request);
+        self.cache.evict_payloads(services, &self.intents, self.carrying.carried(), request);
         services.get_space_status()
     }
 

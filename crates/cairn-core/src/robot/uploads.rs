@@ -20,10 +20,6 @@ use crate::planner::selection::{HeldItems, SelectionBuilder};
 use crate::planner::strategy::{compute_archive_score, get_strategy};
 use crate::records::table::RecordTable;
 
-/// Without terrestrial links, saving takes up to this long. A cached copy that is uploaded sooner can save its item ahead
-/// of the bookings, which starts a replication deadline that no other station knows of. See journal/relay.md.
-const RELAYED_SAVE_CYCLES: i64 = 3;
-
 /// The state that upload planning reads.
 pub struct UploadView<'a> {
     pub context: &'a Context,
@@ -129,16 +125,13 @@ impl UploadView<'_> {
         };
         // A range of a cached item would only take space on the satellite.
         let max_bytes = link.budget().get_limits(*now).max_transfer_bytes / 2;
-        let min_age_ms =
-            if link.peer_state().hello.is_relaying { RELAYED_SAVE_CYCLES * self.context.cycle_ms() } else { i64::MIN };
         let mut candidates = view.rank_by_forecast(&demand, 0.0);
         candidates.retain_mut(|TransferCandidate { item, priority, .. }| {
             let alias = item.alias;
             priority.class = if priority.score > price { TransferClass::Requested } else { TransferClass::Spare };
             let awaits_upload =
                 self.inventory.custody().contains(alias) && self.leases.iter_holders(alias).next().is_none();
-            let is_eligible = u64::from(item.size_bytes) < max_bytes && now - item.captured_at >= min_age_ms;
-            is_eligible && !awaits_upload && !link.holdings().contains(alias)
+            u64::from(item.size_bytes) < max_bytes && !awaits_upload && !link.holdings().contains(alias)
         });
         candidates
     }

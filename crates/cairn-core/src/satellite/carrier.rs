@@ -8,19 +8,18 @@ use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet, EncodedAliasSet};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::item::Item;
-use cairn_model::message::{self, Hello, MAX_LEASE_CYCLES, Message, Offer};
-use cairn_model::transfer::{Priority, TransferClass};
+use cairn_model::message::{self, Hello, MAX_LEASE_CYCLES, Message};
+use cairn_model::transfer::TransferClass;
 use prost::Message as _;
-use rustc_hash::FxHashMap;
 
 use crate::contacts::iter_coming_contacts;
 use crate::context::Context;
-use crate::forwarding::list_partials;
+use crate::forwarding::{create_archive_candidate, list_partials};
 use crate::inventory::Inventory;
 use crate::link::candidate::TransferCandidate;
 use crate::link::connection::Link;
 use crate::link::table::LinkTable;
-use crate::planner::strategy::compute_archive_score;
+use crate::relay_order::create_relay_candidate;
 
 const INVENTORY_PART_BYTES: usize = 8192;
 /// After a crash in mid-pass, up to this many delivered items are offered again, which delays the first payload.
@@ -40,8 +39,6 @@ pub struct Carrier {
     delivered_count: u64,
     /// The start of the previous contact with a station, and `undelivered` then.
     previous_backlog: Option<(Timestamp, AliasSet)>,
-    /// The score of the offer in which a station loaded each item for others. A full downlink takes the highest first.
-    relay_scores: FxHashMap<Alias, f32>,
     inventories: BTreeMap<NodeId, SentInventory>,
     /// The linked satellites that reach a station no later than this one does.
     earlier_satellites: BTreeSet<NodeId>,
@@ -59,7 +56,6 @@ pub fn build_hello(context: &Context, is_relaying: bool) -> Hello {
         lease_s: to_delay_s(
             contacts.last().map_or(context.now + context.cycle_ms(), |contact| contact.start_at) + margin_ms,
         ),
-        is_relaying,
     }
 }
 
@@ -88,11 +84,6 @@ impl Carrier {
         was_undelivered && self.delivered_count.is_multiple_of(DELIVERY_BATCH_COUNT)
     }
 
-    pub fn record_relay_scores(&mut self, offer: &Offer) {
-        let relayed = offer.entries.iter().filter(|entry| entry.get_class() == TransferClass::Replication);
-        self.relay_scores.extend(relayed.map(|entry| (entry.alias(), offer.top_score)));
-    }
-
     pub fn remove_link(&mut self, peer: NodeId) {
         self.inventories.remove(&peer);
         self.earlier_satellites.remove(&peer);
@@ -106,7 +97,6 @@ impl Carrier {
         inventory: &Inventory,
         link: &mut Link,
     ) -> BTreeMap<NodeId, AliasSet> {
-        self.relay_scores.retain(|alias, _| inventory.held().contains(*alias));
         self.enqueue_backlog(context, inventory, link);
         let overdue = match self.previous_backlog.replace((context.now, self.undelivered.clone())) {
             Some((time, backlog)) if context.is_within_cycles(time, 2) => backlog.intersection(&self.undelivered),
@@ -207,11 +197,11 @@ impl Carrier {
     }
 
     fn create_candidate(&self, context: &Context, inventory: &Inventory, item: &Arc<Item>) -> TransferCandidate {
-        let class =
-            if inventory.custody().contains(item.alias) { TransferClass::Archive } else { TransferClass::Replication };
-        let relay_score = self.relay_scores.get(&item.alias).copied().unwrap_or(0.0);
-        let score = compute_archive_score(&context.config, item, None, context.now).max(relay_score);
-        TransferCandidate::new(item, Priority::new(class, score))
+        if inventory.custody().contains(item.alias) {
+            create_archive_candidate(context, item, TransferClass::Archive)
+        } else {
+            create_relay_candidate(context, item, TransferClass::Replication)
+        }
     }
 
     /// Encodes the whole payloads in custody that have been sent to a station.

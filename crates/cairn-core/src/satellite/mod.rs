@@ -25,7 +25,7 @@ use self::protection::Protection;
 use self::turns::Turns;
 use crate::admission::eviction::{SpaceRequest, SpaceStatus, Tier, Victim, get_batch_bytes, sum_allocated_bytes};
 use crate::admission::offers::{OfferDecision, OfferLimits, get_eviction_class, is_custody};
-use crate::forwarding::{MAX_SPARE_COUNT, list_spare_copies};
+use crate::forwarding::MAX_SPARE_COUNT;
 use crate::gossip::{FLEET_KINDS, list_versions};
 use crate::inventory::{Inventory, StoredRange};
 use crate::link::connection::Link;
@@ -35,6 +35,7 @@ use crate::planner::score::to_score;
 use crate::planner::strategy::{Staging, get_strategy};
 use crate::records::spec::RECENT_CYCLES;
 use crate::records::table::get_robot_subjects;
+use crate::relay_order::create_relay_candidate;
 use crate::robot_relay::collect_targets;
 use crate::role::{InventoryChange, LinkEvent, RoleHandler};
 use crate::services::{RecordChange, Services};
@@ -123,9 +124,6 @@ impl Satellite {
                     );
                 }
             }
-        }
-        if peer_role == Role::Station {
-            self.carrier.record_relay_scores(offer);
         }
     }
 
@@ -229,7 +227,8 @@ fn plan_crosslink(services: &mut Services, peer: NodeId, eligible_at: Option<Tim
     }
     let unsent = inventory.held().difference(link.holdings()).difference(&link.queue().collect_aliases());
     let spare = ledger.filter_unreplicated(&unsent).select_first(MAX_SPARE_COUNT);
-    link.scheduler_mut().submit(list_spare_copies(context, inventory, &spare), context.now, eligible_at);
+    let copies = inventory.iter_items(&spare).map(|item| create_relay_candidate(context, item, TransferClass::Spare));
+    link.scheduler_mut().submit(copies, context.now, eligible_at);
 }
 
 /// Tells the stations what the closed `link` brought its robot, whose demand describes its holdings before the pass.
@@ -307,7 +306,7 @@ impl RoleHandler for Satellite {
             }
             LinkEvent::StagingDue { eligible_at } => plan_crosslink(services, peer, eligible_at),
             LinkEvent::SpareCopiesNeeded(aliases) => {
-                let copies = list_spare_copies(context, inventory, aliases);
+                let copies = services.robot_relay.list_candidates(context, inventory, &links[peer], aliases);
                 links[peer].scheduler_mut().submit(copies, context.now, Some(context.now));
             }
             LinkEvent::OfferAnswered { offer, decisions } => {

@@ -1,4 +1,4 @@
-//! A station's policy for its terrestrial links: which are slow, in which order they send, and when their backlog paces
+//! A station's policy for its terrestrial links: which are slow, which save new items, and when their backlog paces
 //! the satellites.
 //!
 //! A link is *ample* if its rate is at least twice this station's share of what all robots can upload. Only an ample
@@ -13,14 +13,14 @@ use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::plan::ContactPlan;
 
 use crate::contacts::get_payload_rate;
-use crate::timer::{Timer, has_elapsed};
+use crate::timer::has_elapsed;
 
 /// A paced link's offers are answered once it has brought no payload for this long, which is within the 20 s promised.
 const MAX_PACING_DELAY_MS: i64 = 12_000;
 /// A link stays ample for this fraction of a cycle after its rate was. A measured rate dips while offers are declined.
 const AMPLE_HOLD_DIVISOR: i64 = 16;
 /// An ample link paces, and another becomes slow, with a backlog of this many cycles.
-const MAX_BACKLOG_CYCLES: f64 = 0.25;
+pub const MAX_BACKLOG_CYCLES: f64 = 0.25;
 /// A slow link recovers with a backlog below this many cycles.
 const RECOVERED_BACKLOG_CYCLES: f64 = 0.0625;
 /// The rate of an ample link, as a multiple of one station's share of the robots' upload capacity.
@@ -29,12 +29,6 @@ const AMPLE_RATE_FACTOR: f64 = 2.0;
 const CAPACITY_CYCLES: i64 = 4;
 /// No satellite is paced while custody takes more than this share of any robot's capacity.
 const MAX_ROBOT_CUSTODY_SHARE: f64 = 0.75;
-/// A backlogged link sends in order of *epoch*, the eighth of a cycle in which an item was queued.
-const EPOCHS_PER_CYCLE: i64 = 8;
-/// Leaves 11 bits of an `f32` for the order within an epoch.
-const MAX_EPOCH: u16 = 4095;
-/// Above the score of every epoch.
-const FIRST_COPY_SCORE: f32 = 4096.0;
 
 /// What one open link to a station has to send.
 #[derive(Clone, Copy)]
@@ -45,8 +39,6 @@ pub struct LinkLoad {
     pub waiting_bytes: u64,
     /// The part of `waiting_bytes` that is in the archive class. The rest repairs a peer, and paces nothing.
     pub archive_bytes: u64,
-    /// Whether nothing is queued at all, not even a transfer that the peer has deferred.
-    pub is_drained: bool,
 }
 
 #[derive(Default)]
@@ -55,8 +47,8 @@ struct Link {
     /// When its rate was last ample.
     ample_at: Option<Timestamp>,
     is_slow: bool,
-    epoch: u16,
-    epoch_timer: Timer,
+    /// Whether it still sends what its peer missed before it opened.
+    is_repairing: bool,
     /// When the first copies that were assigned to it will have left.
     first_copies_sent_at: f64,
 }
@@ -114,12 +106,7 @@ impl Backbone {
             link.is_slow = is_slow;
             link.rate = load.rate;
             self.is_pacing |= is_ample && !self.has_full_robot && to_cycles(load.archive_bytes) > MAX_BACKLOG_CYCLES;
-            if load.is_drained {
-                link.epoch = 0;
-                link.epoch_timer = Timer::started_at(now);
-            } else if link.epoch_timer.poll(now, cycle_ms / EPOCHS_PER_CYCLE) {
-                link.epoch = MAX_EPOCH.min(link.epoch + 1);
-            }
+            link.is_repairing &= load.waiting_bytes > load.archive_bytes;
         }
         has_changed
     }
@@ -128,41 +115,34 @@ impl Backbone {
         self.links.get(&peer).is_some_and(|link| link.is_slow)
     }
 
+    /// Notes that the link to `peer` has queued old items in the replication class.
+    pub fn start_repair(&mut self, peer: NodeId) {
+        self.links.entry(peer).or_default().is_repairing = true;
+    }
+
+    /// Returns whether the link to `peer` has older items to send, behind which a new one must queue.
+    pub fn is_behind(&self, peer: NodeId) -> bool {
+        self.links.get(&peer).is_some_and(|link| link.is_slow || link.is_repairing)
+    }
+
     /// Returns whether the offers of a satellite, whose link has been idle since `idle_since`, wait for the backlog to drain.
     pub fn must_wait(&self, idle_since: Timestamp, now: Timestamp) -> bool {
         self.is_pacing && !has_elapsed(now, idle_since, MAX_PACING_DELAY_MS)
     }
 
-    /// Returns the link that saves a new item of `size_bytes` soonest, if every link is slow. Each link then carries
-    /// different unsaved items, so that their rates add up. Otherwise a link that is not slow saves it.
+    /// Returns the link that saves a new item of `size_bytes` soonest, if every link is behind. Each link then carries
+    /// different unsaved items, so that their rates add up. Otherwise a link that is not behind saves it.
     pub fn assign_first_copy(&mut self, size_bytes: u32, now: Timestamp) -> Option<NodeId> {
-        if !self.links.values().all(|link| link.is_slow) {
+        if !self.links.keys().all(|peer| self.is_behind(*peer)) {
             return None;
         }
         let compute_sent_at =
-            |link: &Link| link.first_copies_sent_at.max(now as f64) + f64::from(size_bytes) / link.rate;
+            |link: &Link| link.first_copies_sent_at.max(now as f64) + f64::from(size_bytes) / link.rate.max(1.0);
         let (peer, link) =
             self.links.iter_mut().min_by(|left, right| compute_sent_at(left.1).total_cmp(&compute_sent_at(right.1)))?;
         link.first_copies_sent_at = compute_sent_at(link);
         Some(*peer)
     }
-
-    /// Returns the score with which an item of `archive_score` joins the queue to `peer`. Earlier epochs go first.
-    /// By `archive_score` alone, a link that never drains would keep its lowest items waiting past their deadline.
-    pub fn compute_score(&self, peer: NodeId, archive_score: f32) -> f32 {
-        let epoch = self.links.get(&peer).map_or(0, |link| link.epoch);
-        f32::from(MAX_EPOCH - epoch) + to_fraction(archive_score)
-    }
-}
-
-/// Returns the score of an item on the link that [`Backbone::assign_first_copy`] chose for it.
-pub fn compute_first_copy_score(archive_score: f32) -> f32 {
-    FIRST_COPY_SCORE + to_fraction(archive_score)
-}
-
-/// Maps scores from 2^-40 to 2^24 to the range from 0 to below 1, in order.
-fn to_fraction(archive_score: f32) -> f32 {
-    ((archive_score.log2() + 40.0) / 64.0).clamp(0.0, 0.999)
 }
 
 #[cfg(test)]
@@ -197,7 +177,7 @@ mod tests {
 
     fn create_load(peer: NodeId, rate: f64, backlog_cycles: f64) -> LinkLoad {
         let waiting_bytes = (rate * backlog_cycles * CYCLE_MS as f64) as u64;
-        LinkLoad { peer, rate, waiting_bytes, archive_bytes: waiting_bytes, is_drained: false }
+        LinkLoad { peer, rate, waiting_bytes, archive_bytes: waiting_bytes }
     }
 
     #[test]
@@ -240,14 +220,13 @@ mod tests {
     }
 
     #[test]
-    fn lowest_item_of_an_epoch_precedes_the_highest_of_the_next() {
+    fn link_is_behind_until_its_repair_has_drained() {
         let mut backbone = create_backbone(0.0);
-        let loads = [create_load(PEER, AMPLE_RATE, 0.1)];
-        backbone.update_links(&loads, START, CYCLE_MS);
-        let [lowest, low] = [0.0, 1e-7].map(|archive_score| backbone.compute_score(PEER, archive_score));
-        backbone.update_links(&loads, START + CYCLE_MS / 8, CYCLE_MS);
-        // The peer has deferred all that waits, which must not let new items overtake it.
-        backbone.update_links(&[create_load(PEER, AMPLE_RATE, 0.0)], START + CYCLE_MS / 8, CYCLE_MS);
-        assert!(low > lowest && lowest > backbone.compute_score(PEER, f32::MAX));
+        backbone.start_repair(PEER);
+        let pushes = create_load(PEER, AMPLE_RATE, 0.1);
+        for (load, expected) in [(LinkLoad { archive_bytes: 0, ..pushes }, true), (pushes, false)] {
+            backbone.update_links(&[load], START, CYCLE_MS);
+            assert_eq!(backbone.is_behind(PEER), expected);
+        }
     }
 }

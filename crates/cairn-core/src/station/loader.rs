@@ -10,20 +10,27 @@ use cairn_model::fleet::NodeId;
 use cairn_model::item::Item;
 use cairn_model::transfer::TransferClass;
 
+use super::backbone::MAX_BACKLOG_CYCLES;
+use super::backlog::{GroupKey, ReplicationBacklog};
 use super::candidates::CandidateLoader;
 use super::relay::planner::Relay;
-use crate::durability::ledger::ReceiptLedger;
+use crate::context::Context;
+use crate::link::connection::Link;
 use crate::link::table::LinkTable;
 use crate::timer::Timer;
 
 const LOAD_ITEM_COUNT: usize = 4096;
 /// A link's queue is refilled while it is shorter than this.
 const MAX_QUEUED_COUNT: usize = 32_768;
+/// The same for a terrestrial link, in cycles of sending: enough to show that it is slow. Other routes deliver most of
+/// what would wait longer.
+const MAX_QUEUED_CYCLES: f64 = 1.25 * MAX_BACKLOG_CYCLES;
 const RETRY_PERIOD_MS: i64 = 5000;
 
 #[derive(Clone, Copy)]
 pub enum LoadPurpose {
-    Link(NodeId),
+    /// With the group of the items in the replication backlog, if the peer is a station and they have a deadline.
+    Link(NodeId, Option<GroupKey>),
     Index,
     /// The payloads that robots have named.
     Named,
@@ -35,6 +42,39 @@ struct LinkBacklog {
     unloaded: AliasSet,
     /// The payloads, read or not, that go in the spare class.
     spare: AliasSet,
+    /// The part of `unloaded` that the other stations have lost, and that goes first (invariant I7).
+    last_copies: AliasSet,
+    /// No earlier group of the replication backlog has a member of `unloaded`.
+    first_key: Option<GroupKey>,
+}
+
+impl LinkBacklog {
+    /// Returns the payloads that a station is sent next, with the group that gives their deadline.
+    fn select_for_station(&mut self, groups: &ReplicationBacklog) -> (Option<GroupKey>, AliasSet) {
+        self.last_copies = self.last_copies.intersection(&self.unloaded);
+        if !self.last_copies.is_empty() {
+            return (Some(groups.get_current_key()), self.last_copies.clone());
+        }
+        let group = self.first_key.and_then(|key| groups.find_first_group(key, &self.unloaded));
+        self.first_key = group.as_ref().map(|(key, _)| *key);
+        (self.first_key, group.map_or_else(|| self.unloaded.clone(), |(_, members)| members))
+    }
+
+    /// Returns the payloads that a satellite or robot is sent next.
+    fn select_for_carrier(&self, relay: &mut Relay, peer: NodeId) -> AliasSet {
+        let required = self.unloaded.difference(&self.spare);
+        match relay.select_most_urgent(peer, &required) {
+            Some(urgent) => urgent,
+            None if required.is_empty() => self.unloaded.clone(),
+            None => required,
+        }
+    }
+}
+
+fn needs_refill(context: &Context, link: &Link) -> bool {
+    let max_bytes = link.budget().get_rate() * MAX_QUEUED_CYCLES * context.cycle_ms() as f64;
+    let is_full = link.is_backbone() && link.queue().get_waiting_bytes() as f64 > max_bytes;
+    !is_full && link.queue().count_waiting() < MAX_QUEUED_COUNT
 }
 
 #[derive(Default)]
@@ -47,8 +87,20 @@ pub struct Loader {
 }
 
 impl Loader {
-    pub fn add_required(&mut self, peer: NodeId, aliases: &AliasSet) {
-        self.backlogs.entry(peer).or_default().unloaded.insert_all(aliases);
+    /// Applies a comparison with the station `peer`, which holds `listed` and lacks `missing`, including `last_copies`.
+    pub fn update_missing(&mut self, peer: NodeId, listed: &AliasSet, missing: &AliasSet, last_copies: &AliasSet) {
+        let backlog = self.backlogs.entry(peer).or_default();
+        backlog.unloaded.remove_all(listed);
+        backlog.unloaded.insert_all(missing);
+        backlog.last_copies.insert_all(last_copies);
+        backlog.first_key = Some(GroupKey::OLDEST);
+    }
+
+    /// Adds a new payload, which is in the group of `key`, for the station `peer`.
+    pub fn add_missing(&mut self, peer: NodeId, alias: Alias, key: GroupKey) {
+        let backlog = self.backlogs.entry(peer).or_default();
+        backlog.unloaded.insert(alias);
+        backlog.first_key = Some(backlog.first_key.map_or(key, |first_key| first_key.min(key)));
     }
 
     pub fn add_spare(&mut self, peer: NodeId, aliases: &AliasSet) {
@@ -60,11 +112,7 @@ impl Loader {
     /// Replaces the backlog of the link to `peer`.
     pub fn replace_backlog(&mut self, peer: NodeId, mut required: AliasSet, spare: AliasSet) {
         required.insert_all(&spare);
-        self.backlogs.insert(peer, LinkBacklog { unloaded: required, spare });
-    }
-
-    pub fn is_spare(&self, peer: NodeId, alias: Alias) -> bool {
-        self.backlogs.get(&peer).is_some_and(|backlog| backlog.spare.contains(alias))
+        self.backlogs.insert(peer, LinkBacklog { unloaded: required, spare, ..LinkBacklog::default() });
     }
 
     pub fn remove_link(&mut self, peer: NodeId) {
@@ -81,8 +129,9 @@ impl Loader {
     /// Starts the next read, if one is needed and none is in progress, and returns its aliases.
     pub fn poll_load(
         &mut self,
+        context: &Context,
         links: &LinkTable,
-        ledger: &mut ReceiptLedger,
+        groups: &ReplicationBacklog,
         relay: &mut Relay,
         candidates: &mut CandidateLoader,
     ) -> Option<AliasSet> {
@@ -93,17 +142,21 @@ impl Loader {
         let backlogs = self
             .backlogs
             .iter_mut()
-            .filter(|(peer, backlog)| !backlog.unloaded.is_empty() && count_waiting(peer) < MAX_QUEUED_COUNT);
+            .filter(|(peer, backlog)| !backlog.unloaded.is_empty() && needs_refill(context, &links[**peer]));
         if let Some((&peer, backlog)) = backlogs.min_by_key(|(peer, _)| count_waiting(peer)) {
             // A payload that is queued only as a delivery still needs the higher class.
             backlog.unloaded.remove_all(&links[peer].queue().collect_aliases_except(Some(TransferClass::Delivery)));
-            // Most urgent, or else fewest copies, first.
-            let required = backlog.unloaded.difference(&backlog.spare);
-            let first = relay.select_most_urgent(peer, &required).unwrap_or_else(|| ledger.filter_unsaved(&required));
-            let source = [&first, &required, &backlog.unloaded].into_iter().find(|set| !set.is_empty())?;
+            let (key, source) = if links[peer].is_backbone() {
+                backlog.select_for_station(groups)
+            } else {
+                (None, backlog.select_for_carrier(relay, peer))
+            };
+            if source.is_empty() {
+                return None;
+            }
             let aliases: AliasSet = source.iter().take(LOAD_ITEM_COUNT).collect();
             backlog.unloaded.remove_all(&aliases);
-            self.pending = Some((LoadPurpose::Link(peer), aliases.clone()));
+            self.pending = Some((LoadPurpose::Link(peer, key), aliases.clone()));
             return Some(aliases);
         }
         let aliases = candidates.start_batch()?;
@@ -128,8 +181,11 @@ impl Loader {
         }
         for (purpose, aliases) in std::mem::take(&mut self.failed) {
             match purpose {
-                LoadPurpose::Link(peer) => {
-                    self.backlogs.entry(peer).and_modify(|backlog| backlog.unloaded.insert_all(&aliases));
+                LoadPurpose::Link(peer, _) => {
+                    if let Some(backlog) = self.backlogs.get_mut(&peer) {
+                        backlog.unloaded.insert_all(&aliases);
+                        backlog.first_key = Some(GroupKey::OLDEST);
+                    }
                 }
                 LoadPurpose::Index => candidates.add_unread(&aliases),
                 // They are requested again while they are missing.

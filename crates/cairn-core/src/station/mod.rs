@@ -2,6 +2,7 @@
 
 mod activity;
 mod backbone;
+mod backlog;
 mod candidates;
 mod claims;
 mod loader;
@@ -11,6 +12,7 @@ mod relay;
 mod replication;
 mod upload_request;
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -23,11 +25,12 @@ use cairn_model::message::{Message, ProtocolError, RecordVersion};
 use cairn_model::record::{MAX_RECORD_BYTES, Record, RecordKind};
 use cairn_model::record_body::Booking;
 use cairn_model::storage::Transaction;
-use cairn_model::transfer::{Priority, TransferClass};
+use cairn_model::transfer::{Deadline, Priority, TransferClass};
 use prost::Message as _;
 
 use self::activity::ActivityPublisher;
 use self::backbone::Backbone;
+use self::backlog::{GroupKey, ReplicationBacklog, Source};
 use self::candidates::CandidateLoader;
 use self::loader::{LoadPurpose, Loader};
 use self::placement::{HolderReport, Horizon, Placement, PlacementView, is_holder_report};
@@ -42,7 +45,7 @@ use crate::contacts::{compute_staging_horizon_ms, iter_coming_contacts, list_ser
 use crate::delivery::ranking::DeliveryView;
 use crate::driver::{Action, Intent, RequestId, RetiredRequest};
 use crate::durability::archive::{Archive, RestoredArchive};
-use crate::forwarding::list_partials;
+use crate::forwarding::{MAX_SPARE_COUNT, create_archive_candidate, list_partials};
 use crate::gossip::{Announcement, ClaimAudit, FLEET_KINDS, list_versions};
 use crate::inventory::StoredRange;
 use crate::link::candidate::TransferCandidate;
@@ -51,9 +54,10 @@ use crate::persistence::EntryKey;
 use crate::planner::bookings::Bookings;
 use crate::planner::flood::FloodOrder;
 use crate::planner::requests::RequestedPayloads;
-use crate::planner::strategy::{Staging, compute_archive_score, get_strategy};
+use crate::planner::strategy::{Staging, get_strategy};
 use crate::records::spec::RECENT_CYCLES;
 use crate::records::table::get_robot_subjects;
+use crate::relay_order::create_relay_candidate;
 use crate::robot_relay::collect_targets;
 use crate::role::{InventoryChange, LinkEvent, MessageStatus, Request, RoleHandler};
 use crate::services::{RecordChange, Services};
@@ -73,6 +77,7 @@ pub struct Station {
     candidates: CandidateLoader,
     replication: Replication,
     backbone: Backbone,
+    backlog: ReplicationBacklog,
     upload_review_timer: Timer,
     loader: Loader,
     relay: Relay,
@@ -103,6 +108,7 @@ impl Station {
     pub fn new(services: &Services, restored: RestoredArchive) -> Self {
         Self {
             backbone: Backbone::default(),
+            backlog: ReplicationBacklog::default(),
             upload_review_timer: Timer::default(),
             archive: Archive::new(&services.create_archive_view(), restored),
             candidates: CandidateLoader::default(),
@@ -144,7 +150,7 @@ impl Station {
             self.publish_booking(services, RELAY_SUBJECT_BIT | subject, &booking);
         }
         let remote_stations = list_remote_stations(services, &self.backbone);
-        let load = self.relay.plan_link(services, peer, &remote_stations);
+        let load = self.relay.plan_link(services, &self.backlog, peer, &remote_stations);
         self.loader.replace_backlog(peer, load.required, load.spare);
         if !remote_stations.is_empty() {
             let link = &mut services.links[peer];
@@ -242,9 +248,41 @@ impl Station {
         self.archive.record_stored(item.alias, services.context.now);
         // A pass may end before its next plan.
         for peer in self.relay.iter_relaying_peers().filter(|peer| Some(*peer) != sender) {
-            self.loader.add_spare(peer, &AliasSet::from_iter([item.alias]));
+            if services.links.get(peer).is_some_and(|link| link.queue().count_waiting() < MAX_SPARE_COUNT as usize) {
+                self.loader.add_spare(peer, &AliasSet::from_iter([item.alias]));
+            }
         }
-        replication::forward_item(&services.context, &mut self.backbone, &mut services.links, item, sender);
+        self.forward_item(services, item, sender);
+    }
+
+    /// Queues a new item for the linked stations that `sender` does not reach itself.
+    fn forward_item(&mut self, services: &mut Services, item: &Arc<Item>, sender: Option<NodeId>) {
+        let Services { context, links, .. } = services;
+        let is_from_station = sender.and_then(|sender| links.get(sender)).is_some_and(Link::is_backbone);
+        let source =
+            if is_from_station || self.relay.is_relayed(item.alias) { Source::Replica } else { Source::Upload };
+        let key = self.backlog.insert_item(context, item, source);
+        let first_copy_peer =
+            if source == Source::Upload { self.backbone.assign_first_copy(item.size_bytes, context.now) } else { None };
+        let whole = LazyCell::new(|| create_archive_candidate(context, item, TransferClass::Archive));
+        for peer in replication::list_unserved_stations(links, sender) {
+            let deadline = self.backlog.compute_deadline(context, key, item);
+            let (class, deadline) = if first_copy_peer == Some(peer) {
+                (TransferClass::Archive, Deadline::Immediate)
+            } else if self.backbone.is_slow(peer) {
+                // The next comparison of holdings finds a replica in time.
+                if source == Source::Upload {
+                    self.loader.add_missing(peer, item.alias, key);
+                }
+                continue;
+            } else if self.backbone.is_behind(peer) {
+                (TransferClass::Replication, deadline)
+            } else {
+                (TransferClass::Archive, deadline)
+            };
+            let candidate = TransferCandidate::new(item, Priority { class, deadline, ..whole.priority });
+            links[peer].scheduler_mut().submit([candidate], context.now, Some(context.now));
+        }
     }
 
     fn review_backbone(&mut self, services: &mut Services) {
@@ -258,24 +296,36 @@ impl Station {
         }
         if self.backbone.update_links(&replication::list_link_loads(links), context.now, context.cycle_ms()) {
             replication::broadcast_neighbors(context, &self.backbone, links);
+            // A link that has recovered has not queued the replicas that arrived while it was slow.
+            let is_fast = |peer, role| role == Role::Station && !self.backbone.is_slow(peer);
+            links.select_mut(is_fast).for_each(Link::request_reconciliation);
         }
     }
 
-    fn enqueue_loaded(&self, services: &mut Services, peer: NodeId, items: &[Arc<Item>]) {
-        let Services { context, ledger, links, .. } = services;
+    /// `key` is the group of `items` in the replication backlog, if they have a deadline at the station `peer`.
+    fn enqueue_loaded(&mut self, services: &mut Services, peer: NodeId, key: Option<GroupKey>, items: &[Arc<Item>]) {
+        let Services { context, ledger, links, robot_relay, .. } = services;
         let Some(link) = links.get_mut(peer) else { return };
+        if key.is_some_and(|key| self.backlog.is_old(key)) && context.is_within_cycles(link.opened_at(), 1) {
+            self.backbone.start_repair(peer);
+        }
         for item in items {
-            let class = match link.peer_role() {
-                Role::Station if !self.backbone.is_slow(peer) && !ledger.is_saved(item.alias) => TransferClass::Archive,
-                _ if self.loader.is_spare(peer, item.alias) => TransferClass::Spare,
-                _ => TransferClass::Replication,
+            let candidate = match link.peer_role() {
+                Role::Station => {
+                    let is_urgent = !self.backbone.is_behind(peer) || !self.backlog.members().contains(item.alias);
+                    let is_saving = is_urgent && !ledger.is_saved(item.alias);
+                    let class = if is_saving { TransferClass::Archive } else { TransferClass::Replication };
+                    let mut candidate = create_archive_candidate(context, item, class);
+                    candidate.priority.deadline =
+                        key.map_or(Deadline::None, |key| self.backlog.compute_deadline(context, key, item));
+                    candidate
+                }
+                Role::Satellite => match self.relay.compute_priority(context, peer, item) {
+                    Some(priority) => TransferCandidate::new(item, priority),
+                    None => create_relay_candidate(context, item, TransferClass::Spare),
+                },
+                Role::Robot => robot_relay.create_candidate(context, link, item),
             };
-            let score = self
-                .relay
-                .compute_score(peer, item)
-                .unwrap_or_else(|| compute_archive_score(&context.config, item, None, context.now));
-            let score = if link.is_backbone() { self.backbone.compute_score(peer, score) } else { score };
-            let candidate = TransferCandidate::new(item, Priority::new(class, score));
             link.scheduler_mut().submit([candidate], context.now, Some(context.now));
         }
     }
@@ -303,14 +353,16 @@ impl RoleHandler for Station {
 
     fn finish_start(&mut self, services: &mut Services) {
         self.apply_archive_changes(services);
+        self.backlog.insert_restored(services.ledger.filter_unreplicated(services.inventory.held()));
         self.candidates.start_loading(&services.inventory);
     }
 
     fn handle_tick(&mut self, services: &mut Services) {
         claims::handle_tick(&mut self.archive, services);
+        self.backlog.handle_tick(&services.context, &services.ledger, services.inventory.held());
         self.review_backbone(services);
         self.loader.retry_failed(&mut self.candidates, services.context.now);
-        if let Some(body) = self.relay_requester.poll_request(services, &self.backbone) {
+        if let Some(body) = self.relay_requester.poll_request(services, &self.backbone, &self.backlog) {
             services.publish_record(RecordKind::RELAY_REQUEST, 0, &body);
         }
         self.upload_requester.handle_tick(services);
@@ -339,11 +391,6 @@ impl RoleHandler for Station {
             LinkEvent::Closed(link) => self.close_link(services, link),
             LinkEvent::Refresh if services.links[peer].is_backbone() => {
                 self.replication.send_digest(services, peer, true)
-            }
-            LinkEvent::Refresh if self.relay.needs_plan(peer) => {
-                let scheduler = services.links[peer].scheduler_mut();
-                scheduler.invalidate_plan(services.context.now);
-                scheduler.set_plan_period(0);
             }
             LinkEvent::TransferFailed(transfer) => self.relay.remove_carried(transfer.item.alias),
             LinkEvent::InventoryReceived(aliases) => {
@@ -390,7 +437,8 @@ impl RoleHandler for Station {
                 let listed = inventory.aliases.to_set()?;
                 let mut missing = replication::collect_missing(services.inventory.held(), inventory.bucket, &listed);
                 claims::remove_settled_streams(services, &listed, &mut missing);
-                self.loader.add_required(peer, &missing);
+                let last_copies = services.ledger.filter_unsaved(&missing.difference(self.backlog.members()));
+                self.loader.update_missing(peer, &listed, &missing, &last_copies);
             }
             Message::Neighbors(neighbors) => {
                 replication::receive_neighbors(&services.context, &mut services.links, peer, &neighbors);
@@ -420,7 +468,7 @@ impl RoleHandler for Station {
                 }
             }
             InventoryChange::Loaded(items) => match self.loader.finish_load(items, services.inventory.held()) {
-                Some(LoadPurpose::Link(peer)) => self.enqueue_loaded(services, peer, items),
+                Some(LoadPurpose::Link(peer, key)) => self.enqueue_loaded(services, peer, key, items),
                 Some(LoadPurpose::Index) => {
                     self.candidates.finish_batch(
                         &services.context,
@@ -491,7 +539,13 @@ impl RoleHandler for Station {
         }
         let named = self.loader.start_named_load(|| services.named_payloads.poll_load(services.context.now));
         named.or_else(|| {
-            self.loader.poll_load(&services.links, &mut services.ledger, &mut self.relay, &mut self.candidates)
+            self.loader.poll_load(
+                &services.context,
+                &services.links,
+                &self.backlog,
+                &mut self.relay,
+                &mut self.candidates,
+            )
         })
     }
 

@@ -1,27 +1,22 @@
 //! Replication over links between stations. The station at which an item enters pushes it to its neighbours, and a
 //! comparison of digests repairs whatever that misses.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use cairn_model::alias::{AliasSet, EncodedAliasSet, StreamId};
 use cairn_model::fleet::{NodeId, Role};
-use cairn_model::item::Item;
 use cairn_model::message::{self, Digest, Message, Neighbors};
 use cairn_model::record::{Record, SIGNATURE_BYTES};
-use cairn_model::transfer::{Priority, TransferClass};
+use cairn_model::transfer::TransferClass;
 use prost::Message as _;
 use smallvec::SmallVec;
 
-use super::backbone::{Backbone, LinkLoad, compute_first_copy_score};
+use super::backbone::{Backbone, LinkLoad};
 use crate::context::Context;
 use crate::forwarding::list_partials;
 use crate::gossip::{list_versions, send_announcement};
 use crate::inventory::Inventory;
-use crate::link::candidate::TransferCandidate;
 use crate::link::connection::Link;
 use crate::link::table::LinkTable;
-use crate::planner::strategy::compute_archive_score;
 use crate::records::table::RecordTable;
 use crate::services::Services;
 
@@ -124,32 +119,10 @@ pub fn collect_missing(held: &AliasSet, bucket: u32, listed: &AliasSet) -> Alias
     missing
 }
 
-/// Queues a new item for the linked stations that `sender` does not reach itself.
-pub fn forward_item(
-    context: &Context,
-    backbone: &mut Backbone,
-    links: &mut LinkTable,
-    item: &Arc<Item>,
-    sender: Option<NodeId>,
-) {
+/// Returns the linked stations that the `sender` of a new item does not reach itself.
+pub fn list_unserved_stations(links: &LinkTable, sender: Option<NodeId>) -> SmallVec<[NodeId; 16]> {
     let served = sender.and_then(|sender| links.get(sender)).map_or(&[][..], |link| &link.peer_state().neighbors);
-    let is_unserved = |peer: &NodeId| Some(*peer) != sender && !served.contains(peer);
-    let peers: SmallVec<[NodeId; 16]> = links.iter_peers(Role::Station).filter(is_unserved).collect();
-    if peers.is_empty() {
-        return;
-    }
-    let score = compute_archive_score(&context.config, item, None, context.now);
-    let is_saved = sender.and_then(|sender| links.get(sender)).is_some_and(Link::is_backbone);
-    let first_copy_peer = if is_saved { None } else { backbone.assign_first_copy(item.size_bytes, context.now) };
-    for link in links.select_mut(|peer, _| peers.contains(&peer)) {
-        let score = if first_copy_peer == Some(link.peer()) {
-            compute_first_copy_score(score)
-        } else {
-            backbone.compute_score(link.peer(), score)
-        };
-        let candidate = TransferCandidate::new(item, Priority::new(TransferClass::Archive, score));
-        link.scheduler_mut().submit([candidate], context.now, Some(context.now));
-    }
+    links.iter_peers(Role::Station).filter(|peer| Some(*peer) != sender && !served.contains(peer)).collect()
 }
 
 pub fn list_link_loads(links: &LinkTable) -> Vec<LinkLoad> {
@@ -158,7 +131,6 @@ pub fn list_link_loads(links: &LinkTable) -> Vec<LinkLoad> {
         rate: link.budget().get_rate(),
         waiting_bytes: link.queue().get_waiting_bytes(),
         archive_bytes: link.queue().get_waiting_class_bytes(TransferClass::Archive),
-        is_drained: link.queue().is_empty(),
     };
     links.iter().filter(|link| link.is_backbone()).map(to_load).collect()
 }

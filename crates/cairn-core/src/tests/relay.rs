@@ -5,7 +5,7 @@ use std::sync::Arc;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::NodeId;
 use cairn_model::item::Item;
-use cairn_model::message::{Hello, Inventory, Message, Reply, Verdict};
+use cairn_model::message::{Inventory, Message, RelayNeed, Reply, Verdict};
 use cairn_model::plan::{Contact, ContactPlan};
 
 use cairn_model::record_body::{Demand, EncodedTarget, Forecast, encode_region};
@@ -23,7 +23,9 @@ fn count_neighbor_copies(age_ms: i64, is_relaying: bool) -> usize {
     robot.store_range(0, 0..SIZE_BYTES, StorageClass::Cache, Some(SATELLITE));
     robot.advance_clock(age_ms);
     robot.open_link(SATELLITE);
-    robot.pass_message(SATELLITE, Message::Hello(Hello { is_relaying, ..Hello::default() }));
+    if is_relaying {
+        robot.pass_message(SATELLITE, Message::RelayNeed(RelayNeed::default()));
+    }
     let tiles = encode_region(&create_item(0).cells.iter().collect());
     let forecast = Forecast {
         targets: vec![EncodedTarget { probability: 1.0, tiles, ..Default::default() }],
@@ -35,9 +37,8 @@ fn count_neighbor_copies(age_ms: i64, is_relaying: bool) -> usize {
 }
 
 #[test]
-fn relaying_satellite_gets_copies_only_of_old_observations() {
-    let cases = [(CYCLE_MS, false), (CYCLE_MS, true), (4 * CYCLE_MS, true)];
-    assert_eq!(cases.map(|(age_ms, is_relaying)| count_neighbor_copies(age_ms, is_relaying)), [1, 0, 1]);
+fn copy_for_a_neighbor_is_not_withheld_from_a_relaying_satellite() {
+    assert_eq!([false, true].map(|is_relaying| count_neighbor_copies(CYCLE_MS, is_relaying)), [1, 1]);
 }
 
 /// Returns what `sender`, which holds `item_count` items, offers a satellite for `receiver` in one pass, in order.

@@ -21,6 +21,13 @@ const QUIET_CYCLES: f64 = 18.0;
 /// The allowance for volume is the time in which the tightest bottleneck passes the data this many times.
 const VOLUME_FACTOR: f64 = 2.0;
 const MAX_CAPTURE_COUNT: usize = 80;
+/// In this share of the trials, the links of stations and satellites are as tight as those of a fleet of 400 robots.
+const THIN_LINK_PROBABILITY: f64 = 0.2;
+const THIN_PASS_RATES_BPS: std::ops::Range<u64> = 1_000_000..4_000_000;
+const THIN_BACKBONE_RATES_BPS: std::ops::Range<u64> = 50_000..200_000;
+/// In this share, one robot also captures more small observations than any node sends as spare copies.
+const LARGE_BACKLOG_PROBABILITY: f64 = 0.03;
+const LARGE_BACKLOG_COUNT: usize = 1500;
 /// Exceeds the volume of the longest pass of a robot.
 const LARGE_ITEM_BYTES: u32 = 11_000_000;
 pub const AMPLE_STORAGE_BYTES: u64 = 1 << 38;
@@ -41,7 +48,16 @@ pub fn generate_trial(seed: u64, stressors: &[Stressor]) -> Trial {
     let satellites = builder.add_nodes(Role::Satellite, 2..=5, has_ample_satellites);
     let stations = builder.add_nodes(Role::Station, 2..=4, true);
     let pairs = builder.choose_pairs(&robots, &satellites, &stations);
-    let passes: Vec<_> = pairs.into_iter().map(|pair| builder.generate_pass(pair)).collect();
+    let mut passes: Vec<_> = pairs.into_iter().map(|pair| builder.generate_pass(pair)).collect();
+    // A generator of its own, so that these choices leave the rest of a seed's trial as it is.
+    let mut scale_random = ChaCha8Rng::seed_from_u64(!seed);
+    let has_thin_links = scale_random.random_bool(THIN_LINK_PROBABILITY);
+    let mut min_pass_bytes = f64::INFINITY;
+    for pass in passes.iter_mut().filter(|pass| has_thin_links && !robots.contains(&pass.node_a)) {
+        [pass.rate_ab_bps, pass.rate_ba_bps] = [(); 2].map(|()| scale_random.random_range(THIN_PASS_RATES_BPS));
+        let rate_bps = pass.rate_ab_bps.min(pass.rate_ba_bps) as f64;
+        min_pass_bytes = min_pass_bytes.min((pass.end_s - pass.start_s) * rate_bps / 8.0);
+    }
 
     let (mut total_bytes, mut transfer_cycles) = (0.0, 0.0_f64);
     for robot in robots {
@@ -53,13 +69,28 @@ pub fn generate_trial(seed: u64, stressors: &[Stressor]) -> Trial {
         total_bytes += captured_bytes;
         transfer_cycles = transfer_cycles.max(captured_bytes / cycle_bytes);
     }
+    if scale_random.random_bool(LARGE_BACKLOG_PROBABILITY) {
+        total_bytes += add_large_backlog(&mut builder.scenario, &mut scale_random);
+    }
     let satellite_bytes = satellites.iter().map(|node| builder.scenario.nodes[node.index()].storage_bytes as f64);
-    transfer_cycles += stations.len() as f64 * total_bytes / satellite_bytes.fold(f64::INFINITY, f64::min);
+    transfer_cycles += stations.len() as f64 * total_bytes / satellite_bytes.fold(min_pass_bytes, f64::min);
     let cycle_count = (ACTIVE_CYCLES + QUIET_CYCLES + VOLUME_FACTOR * transfer_cycles).ceil();
     builder.add_contacts(&passes, &stations, cycle_count);
+    for link in builder.scenario.contacts.iter_mut().filter(|link| has_thin_links && stations.contains(&link.node_a)) {
+        [link.rate_ab_bps, link.rate_ba_bps] = [scale_random.random_range(THIN_BACKBONE_RATES_BPS); 2];
+    }
     builder.add_faults(satellites[0]);
     add_stressors(&mut builder.scenario, stressors, builder.active_s, &mut builder.random);
     Trial { seed, scenario: builder.scenario }
+}
+
+/// Adds [`LARGE_BACKLOG_COUNT`] small captures within a cycle of the first one, and returns their size.
+fn add_large_backlog(scenario: &mut Scenario, random: &mut ChaCha8Rng) -> f64 {
+    let first = Observation { kind: KindId(0), size_bytes: 3000, ..scenario.observations[0] };
+    let delays_s = (0..LARGE_BACKLOG_COUNT).map(|_| random.random_range(0.0..scenario.settings.cycle_s));
+    scenario.observations.extend(delays_s.map(|delay_s| Observation { time_s: first.time_s + delay_s, ..first }));
+    scenario.observations.sort_by(|left, right| left.time_s.total_cmp(&right.time_s));
+    LARGE_BACKLOG_COUNT as f64 * f64::from(first.size_bytes)
 }
 
 struct Builder {

@@ -1,4 +1,4 @@
-//! Replication to a station that no terrestrial link reaches.
+//! Replication to a station that no fast terrestrial link reaches, and saving for a robot that no satellite reaches.
 
 use cairn_model::fleet::{NodeId, Role};
 use cairn_testbed::check::{RESIDUAL_DEADLINE_RULE, check_run, check_run_within_capacity};
@@ -70,5 +70,55 @@ fn late_arrival_is_excused_only_if_the_robot_cannot_hold_one_observation() {
         let verdicts = [check_run(&scenario, &run), check_run_within_capacity(&scenario, &run)];
         let is_late = verdicts.map(|verdicts| verdicts.count_violations().contains_key(RESIDUAL_DEADLINE_RULE));
         assert_eq!(is_late, [!is_excused; 2]);
+    }
+}
+
+/// The scout has no satellite pass, and meets the rover at those times instead.
+fn build_stranded_scenario() -> Scenario {
+    let mut scenario = build_scenario(20, 500_000);
+    (scenario.visits, scenario.areas) = Default::default();
+    scenario.observations[..10].iter_mut().for_each(|observation| observation.importance = 0.1);
+    for contact in scenario.contacts.iter_mut().filter(|contact| contact.node_a == SCOUT) {
+        *contact = ContactRow { node_b: ROVER, is_half_duplex: true, is_published: false, ..*contact };
+    }
+    scenario
+}
+
+#[test]
+fn peer_saves_the_observations_of_a_stranded_robot_best_first_and_returns_the_receipts() {
+    let outcomes = simulate_valid(&build_stranded_scenario()).run.outcomes;
+    assert!(outcomes.iter().all(|outcome| outcome.saved < outcome.released && outcome.released < Time::NEVER));
+    let [low, high] = [&outcomes[..10], &outcomes[10..]].map(|part| part.iter().map(|outcome| outcome.saved).max());
+    assert!(high < low, "{high:?} is not before {low:?}");
+}
+
+#[test]
+fn carrier_that_is_short_of_space_refuses_none_of_its_own_captures() {
+    let mut scenario = build_stranded_scenario();
+    scenario.nodes[ROVER.index()].storage_bytes = 13_000_000;
+    let build_capture = |index: u32| Observation {
+        time_s: 2400.0 + f64::from(index),
+        robot: ROVER,
+        ..build_observation(index, 1_000_000)
+    };
+    scenario.observations.extend((20..30).map(build_capture));
+    assert!(simulate_valid(&scenario).run.outcomes[20..].iter().all(|outcome| outcome.saved < Time(3_500_000)));
+}
+
+#[test]
+fn overloaded_terrestrial_link_sends_what_an_outage_held_back_before_newer_observations() {
+    let mut scenario = build_scenario(0, 0);
+    scenario.settings.is_overloaded = true;
+    scenario.settings.cycle_s = 500.0;
+    scenario.nodes.push(NodeRow { name: "remote".into(), ..scenario.nodes[NORTH.index()].clone() });
+    let (backbone, remote) = (scenario.contacts[BACKBONE], NodeId(5));
+    let slow_link = ContactRow { node_b: remote, rate_ab_bps: 200_000, rate_ba_bps: 200_000, ..backbone };
+    scenario.contacts = vec![backbone, ContactRow { node_a: SCOUT, node_b: NORTH, ..backbone }, slow_link];
+    let build_capture =
+        |index: u32| Observation { time_s: f64::from(index * 20), ..build_observation(index % 100, 1_000_000) };
+    scenario.observations = (0..390).map(build_capture).collect();
+    for (node, kind) in [(remote, FaultKind::LinkDown { peer: None }), (NORTH, FaultKind::Kill)] {
+        let outcomes = simulate_valid(&add_fault(scenario.clone(), node, 1500.0..3000.0, kind)).run.outcomes;
+        assert!(outcomes[..75].iter().all(|outcome| outcome.saved == Time::NEVER || outcome.replicated < Time::NEVER));
     }
 }

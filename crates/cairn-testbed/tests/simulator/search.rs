@@ -14,23 +14,13 @@ use rayon::prelude::*;
 
 use crate::fixture::*;
 
-/// The seeds that still break rule B of promise 5: prefetch takes the air time that a relayed copy needs.
-const KNOWN_LATE_SEEDS: [u64; 1] = [128];
-
-/// Asserts that exactly `expected_seeds` break rule B, and that no other rule is broken.
-fn assert_only_late(violations: &[Violation], expected_seeds: &[u64]) {
-    let broken: Vec<_> = violations.iter().map(|violation| (violation.seed, violation.rule)).collect();
-    let expected: Vec<_> = expected_seeds.iter().map(|seed| (*seed, RESIDUAL_DEADLINE_RULE)).collect();
-    assert_eq!(broken, expected, "{violations:#?}");
-}
-
 fn search_seeds(seeds: Range<u64>, stressors: &[Stressor]) -> Vec<Violation> {
     search_faults(seeds, stressors, std::thread::available_parallelism().unwrap().get(), || {}).unwrap()
 }
 
 #[test]
-fn three_hundred_seeds_break_only_rule_b_on_the_known_seeds() {
-    assert_only_late(&search_seeds(0..300, &[]), &KNOWN_LATE_SEEDS);
+fn three_hundred_seeds_have_no_violation() {
+    assert_eq!(search_seeds(0..300, &[]), []);
 }
 
 #[test]

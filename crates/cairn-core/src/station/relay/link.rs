@@ -6,9 +6,12 @@ use std::hash::BuildHasher;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::NodeId;
 use cairn_model::item::Item;
+use cairn_model::transfer::{Deadline, Priority, TransferClass};
 use rustc_hash::FxBuildHasher;
 
-use super::schedule::Urgency;
+use super::schedule::{Urgency, to_gain};
+use crate::context::Context;
+use crate::relay_order::{RelayWindow, compute_age_cycles};
 
 /// An item of under half the mean size costs little, so it counts as if it gained eight times as much.
 const SMALL_ITEM_BONUS: Urgency = 12;
@@ -25,19 +28,16 @@ pub struct RelayLink {
     pub(super) urgencies: Vec<(Alias, Urgency)>,
     /// The same by urgency, less the levels that have been read from the index.
     unloaded: BTreeMap<Urgency, AliasSet>,
-    pub(super) small_item_bytes: u64,
+    pub(super) mean_item_bytes: u64,
+    /// What the link could carry at its first plan.
+    pub(super) pass_bytes: u64,
+    pub(super) window: RelayWindow,
     /// This node's index among the stations, at the last plan.
     pub(super) station_index: u64,
     pub(super) station_count: u64,
-    /// If the last plan left items unranked: the size of `carried` at which the next plan is due.
-    pub(super) replan_count: Option<u64>,
 }
 
 impl RelayLink {
-    pub fn needs_plan(&self) -> bool {
-        self.replan_count.is_some_and(|count| self.carried.len() >= count)
-    }
-
     /// Marks all of `urgencies` as not yet read from the index, and returns their aliases.
     pub(super) fn restart_loading(&mut self) -> AliasSet {
         self.unloaded.clear();
@@ -60,22 +60,27 @@ impl RelayLink {
         }
     }
 
-    pub fn find_urgency(&self, alias: Alias) -> Option<Urgency> {
+    pub(super) fn find_urgency(&self, alias: Alias) -> Option<Urgency> {
         Some(self.urgencies[self.urgencies.binary_search_by_key(&alias, |(alias, _)| *alias).ok()?].1)
     }
 
-    pub(super) fn find_rank(&self, item: &Item) -> Option<Urgency> {
-        let bonus = if u64::from(item.size_bytes) < self.small_item_bytes { SMALL_ITEM_BONUS } else { 0 };
+    fn find_rank(&self, item: &Item) -> Option<Urgency> {
+        let bonus = if u64::from(item.size_bytes) < self.mean_item_bytes / 2 { SMALL_ITEM_BONUS } else { 0 };
         Some(self.find_urgency(item.alias)? + bonus)
     }
 
-    /// Returns a score whose integer part is the rank of `item`. The fraction is pseudo-random, and each item is among
-    /// the last at exactly one station. Stations that know nothing of each other's loads thus leave out different items.
-    pub fn compute_score(&self, item: &Item, satellite: NodeId) -> Option<f32> {
-        let rank = self.find_rank(item)?;
-        let count = self.station_count;
+    /// Returns `None` unless the last plan selected `item`. Items of one rank are in pseudo-random order, and each is
+    /// among the last at exactly one station. Stations that know nothing of each other's loads thus leave out different items.
+    pub fn compute_priority(&self, context: &Context, item: &Item, satellite: NodeId) -> Option<Priority> {
         let hash = blake3::hash(&(item.id_prefix ^ u64::from(satellite.0) << 32).to_le_bytes());
-        let is_last = FxBuildHasher.hash_one(item.alias) % count == self.station_index;
-        Some(f32::from(rank) + if is_last { 0.0 } else { 0.5 } + f32::from(hash.as_bytes()[0]) / 512.0)
+        let is_last = FxBuildHasher.hash_one(item.alias).checked_rem(self.station_count)? == self.station_index;
+        let fraction = if is_last { 0.0 } else { 0.5 } + f32::from(hash.as_bytes()[0]) / 512.0;
+        let score = to_gain(f32::from(self.find_rank(item)?) + fraction) / self.mean_item_bytes as f32;
+        let deadline = if self.window.is_overloaded() {
+            self.window.compute_deadline(compute_age_cycles(context, item))
+        } else {
+            Deadline::None
+        };
+        Some(Priority { class: TransferClass::Replication, deadline, score })
     }
 }

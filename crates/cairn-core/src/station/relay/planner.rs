@@ -1,6 +1,6 @@
 //! What a station loads onto each passing satellite for remote stations, and the bookings that tell the others.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
@@ -8,25 +8,45 @@ use cairn_model::fleet::{NodeId, Role};
 use cairn_model::item::Item;
 use cairn_model::record::Record;
 use cairn_model::record_body::Booking;
-use cairn_model::transfer::TransferClass;
+use cairn_model::transfer::{Priority, TransferClass};
 use prost::Message as _;
 
 use super::link::RelayLink;
-use super::schedule::{Backlog, HORIZON_CYCLES, Holding, Pass, Schedule, Urgency};
+use super::schedule::{Backlog, HORIZON_CYCLES, Holding, Pass, Schedule};
 use crate::context::Context;
 use crate::forwarding::MAX_SPARE_COUNT;
 use crate::link::connection::Link;
 use crate::planner::bookings::{decode_aliases, encode_delivery};
+use crate::relay_order::RelayWindow;
+use crate::robot_relay::collect_targets;
 use crate::services::Services;
+use crate::station::backlog::ReplicationBacklog;
 use crate::station::reachability::is_presumed_alive;
 
-/// Bounds the items without a booking that one plan ranks per remote station. They differ only in being saved or not.
-const MAX_UNBOOKED_COUNT: u64 = 1 << 15;
+/// One plan ranks at most the items that would fill this many passes like the present one.
+const MAX_RANKED_PASS_COUNT: u64 = 16;
 
 /// What one plan of a link loads.
 pub struct RelayLoad {
     pub required: AliasSet,
     pub spare: AliasSet,
+}
+
+/// Restricts `backlogs` to about `max_count` different items. If the station is overloaded, it returns those items.
+fn limit_backlogs(
+    window: RelayWindow,
+    groups: &ReplicationBacklog,
+    backlogs: &mut [Backlog],
+    max_count: u64,
+) -> Option<AliasSet> {
+    let mut missing = AliasSet::new();
+    backlogs.iter().for_each(|backlog| missing.insert_all(&backlog.missing));
+    if missing.len() <= max_count {
+        return window.is_overloaded().then_some(missing);
+    }
+    let selected = groups.select_for_relay(window, &missing, max_count);
+    backlogs.iter_mut().for_each(|backlog| backlog.missing = backlog.missing.intersection(&selected));
+    Some(selected)
 }
 
 #[derive(Default)]
@@ -52,16 +72,15 @@ impl Relay {
         self.links.get(&peer).is_some_and(|link| link.is_relaying)
     }
 
-    /// Returns whether the last plan for `peer` left items unranked, and enough has been sent since for another.
-    pub fn needs_plan(&self, peer: NodeId) -> bool {
-        self.links.get(&peer).is_some_and(RelayLink::needs_plan)
-    }
-
     /// Notes that a peer has been granted `alias` in a class other than the archive class.
     pub fn add_relayed(&mut self, alias: Alias) {
         if self.schedule.is_some() {
             self.relayed.insert(alias);
         }
+    }
+
+    pub fn is_relayed(&self, alias: Alias) -> bool {
+        self.relayed.contains(alias)
     }
 
     /// Notes that `peer`, which is not a station, has brought the whole of `alias`.
@@ -87,15 +106,20 @@ impl Relay {
     }
 
     /// Returns `None` unless the last plan for `peer` selected `item`.
-    pub fn compute_score(&self, peer: NodeId, item: &Item) -> Option<f32> {
-        self.links.get(&peer)?.compute_score(item, peer)
+    pub fn compute_priority(&self, context: &Context, peer: NodeId, item: &Item) -> Option<Priority> {
+        self.links.get(&peer)?.compute_priority(context, item, peer)
     }
 
     /// Selects what the satellite `peer` brings to the remote `stations` sooner than the booked carriers, and drops the
     /// link's unoffered transfers that no longer agree with that.
-    pub fn plan_link(&mut self, services: &mut Services, peer: NodeId, stations: &[NodeId]) -> RelayLoad {
+    pub fn plan_link(
+        &mut self,
+        services: &mut Services,
+        groups: &ReplicationBacklog,
+        peer: NodeId,
+        stations: &[NodeId],
+    ) -> RelayLoad {
         let mut state = self.links.remove(&peer).unwrap_or_default();
-        state.replan_count = None;
         let mut unreplicated = AliasSet::new();
         let mut receipted = AliasSet::new();
         let mut backlogs = Vec::new();
@@ -105,21 +129,23 @@ impl Relay {
             receipted.insert_all(&aliases);
             unreplicated.insert_all(&missing);
             if is_presumed_alive(services, station) {
-                let mut missing = missing.difference(&state.carried);
-                let booked = self.schedule.get_or_insert_default().get_booked();
-                let unbooked = missing.difference(booked);
-                if unbooked.len() > MAX_UNBOOKED_COUNT {
-                    missing = missing.intersection(booked);
-                    missing.insert_all(&unbooked.select_first(MAX_UNBOOKED_COUNT));
-                    state.replan_count = Some(state.carried.len() + MAX_UNBOOKED_COUNT / 2);
-                }
-                backlogs.push(Backlog { station, missing });
+                backlogs.push(Backlog { station, missing: missing.difference(&state.carried) });
             }
         }
         state.is_relaying = !backlogs.is_empty();
         state.urgencies.clear();
         if state.is_relaying {
+            state.mean_item_bytes = services.inventory.held_bytes() / (services.inventory.held().len() + 1) + 1;
+            state.pass_bytes =
+                state.pass_bytes.max(services.links[peer].budget().get_planning_bytes(services.context.now));
+            let max_count = MAX_RANKED_PASS_COUNT * (state.pass_bytes / state.mean_item_bytes + 1);
+            state.window = collect_targets(&services.context, &services.records).window;
+            let overload = limit_backlogs(state.window, groups, &mut backlogs, max_count);
             self.rank_backlogs(services, peer, &mut state, &backlogs, &unreplicated, receipted);
+            if let Some(aliases) = overload {
+                // The ranking counts on later passes, which then have no room either.
+                state.urgencies = aliases.iter().map(|alias| (alias, state.find_urgency(alias).unwrap_or(0))).collect();
+            }
         } else {
             self.schedule = None;
             self.relayed = AliasSet::new();
@@ -127,9 +153,10 @@ impl Relay {
         let link = &mut services.links[peer];
         let required = state.restart_loading();
         let spare = unreplicated.difference(link.holdings()).difference(&required).select_first(MAX_SPARE_COUNT);
-        link.scheduler_mut().withdraw(services.context.now, |transfer| match transfer.priority.class {
-            TransferClass::Spare => !spare.contains(transfer.item.alias),
-            _ => state.find_rank(&transfer.item) != Some(transfer.priority.score as Urgency),
+        link.scheduler_mut().rerank(services.context.now, |transfer| match transfer.priority.class {
+            TransferClass::Replication => state.compute_priority(&services.context, &transfer.item, peer),
+            TransferClass::Spare if !spare.contains(transfer.item.alias) => None,
+            _ => Some(transfer.priority),
         });
         self.links.insert(peer, state);
         RelayLoad { required, spare }
@@ -150,22 +177,17 @@ impl Relay {
         let now = context.now;
         self.relayed = self.relayed.difference(&receipted);
         receipted.insert_all(&self.relayed);
-        state.small_item_bytes = inventory.held_bytes() / (2 * held.len() + 1);
         state.station_index =
             context.fleet().iter_role(Role::Station).filter(|station| *station < context.id()).count() as u64;
         state.station_count = context.fleet().iter_role(Role::Station).count() as u64;
         // A terrestrial link saves every item at once.
         let saved = if links.iter_peers(Role::Station).next().is_some() { held } else { &receipted };
         let end_at = links[satellite].budget().end_at().unwrap_or(now).clamp(now, now + context.cycle_ms() / 4);
+        let has_slow_link = backlogs.iter().any(|backlog| links.get(backlog.station).is_some());
         let schedule = self.schedule.get_or_insert_default();
         schedule.remove_finished(&held.difference(unreplicated), now, context.cycle_ms());
-        state.urgencies = schedule.rank_items(&context.config, &Pass { satellite, now, end_at }, backlogs, saved);
-        if unreplicated.len() <= MAX_SPARE_COUNT {
-            // Every satellite can take so few items, which covers faults that no plan shows.
-            let aliases: BTreeSet<_> = backlogs.iter().flat_map(|backlog| backlog.missing.iter()).collect();
-            state.urgencies =
-                aliases.into_iter().map(|alias| (alias, state.find_urgency(alias).unwrap_or(0))).collect();
-        }
+        state.urgencies =
+            schedule.rank_items(&context.config, &Pass { satellite, now, end_at, has_slow_link }, backlogs, saved);
     }
 
     /// Returns the booking of what the satellite of `link` has brought and taken, so that other passes take other items.

@@ -6,11 +6,11 @@ use cairn_model::record::RecordKind;
 use cairn_model::record_body::RelayRequest;
 use prost::Message as _;
 
-use super::routes::Routes;
-use crate::context::Context;
 use crate::forwarding::MAX_SPARE_COUNT;
+use crate::relay_order::get_epoch_ms;
 use crate::services::Services;
 use crate::station::backbone::Backbone;
+use crate::station::backlog::ReplicationBacklog;
 use crate::station::reachability::{is_presumed_alive, list_remote_stations};
 use crate::timer::{Timer, has_elapsed};
 
@@ -21,8 +21,6 @@ const REVIEWS_PER_CYCLE: i64 = 64;
 const LARGE_BACKLOG_REVIEWS_PER_CYCLE: i64 = 4;
 /// A station that is probably down is named once this fraction of a cycle has shown that the backlog stays small.
 const SILENCE_DIVISOR: i64 = 8;
-/// The departures that decide whether a station is distant, in half cycles from now. A request takes cycles to spread.
-const DEPARTURE_HALF_CYCLES: std::ops::RangeInclusive<i64> = -2..=4;
 
 #[derive(Default)]
 pub struct RelayRequester {
@@ -32,26 +30,24 @@ pub struct RelayRequester {
     remote_since: Option<Timestamp>,
 }
 
-/// Returns those of `stations` that satellites take over two cycles to reach. Only for those can a route through a robot
-/// be more than two cycles faster.
-fn filter_distant(context: &Context, stations: &[NodeId]) -> Vec<NodeId> {
-    if stations.is_empty() {
-        return Vec::new();
-    }
-    let cycle_ms = context.cycle_ms();
-    let to_time = |half_cycles: i64| context.now + half_cycles * cycle_ms / 2;
-    let until = to_time(*DEPARTURE_HALF_CYCLES.end()) + 3 * cycle_ms;
-    let routes = Routes::new(&context.config, to_time(*DEPARTURE_HALF_CYCLES.start()), until, |_, _| false);
-    let is_distant = |station: &NodeId| {
-        let profile = routes.compute_profile(*station);
-        DEPARTURE_HALF_CYCLES.map(to_time).any(|time| profile.find_arrival(context.id(), time) - time > 2 * cycle_ms)
-    };
-    stations.iter().copied().filter(is_distant).collect()
+/// Returns the age of the oldest upload that `station` probably still lacks. What it lacked when its last news left was
+/// younger by the age of that news, and it may have caught up by as much again.
+fn compute_lag_epochs(services: &Services, backlog: &ReplicationBacklog, station: NodeId) -> u32 {
+    let Services { context, records, ledger, .. } = services;
+    let Some(health) = records.get_singleton(RecordKind::HEALTH, station) else { return 0 };
+    let news_age_ms = context.now.saturating_sub(health.received_at.min(health.record.version as Timestamp)).max(0);
+    let lag_epochs = backlog.find_lag_epochs(&ledger.collect_receipted(|author| author == station));
+    (lag_epochs - news_age_ms / get_epoch_ms(context) * 2).max(0) as u32
 }
 
 impl RelayRequester {
     /// Returns the body to publish if the request must be made, renewed or withdrawn.
-    pub fn poll_request(&mut self, services: &Services, backbone: &Backbone) -> Option<Vec<u8>> {
+    pub fn poll_request(
+        &mut self,
+        services: &Services,
+        backbone: &Backbone,
+        backlog: &ReplicationBacklog,
+    ) -> Option<Vec<u8>> {
         let context = &services.context;
         let review_count = if self.has_large_backlog { LARGE_BACKLOG_REVIEWS_PER_CYCLE } else { REVIEWS_PER_CYCLE };
         if !has_elapsed(context.now, context.started_at, STARTUP_MS)
@@ -61,8 +57,12 @@ impl RelayRequester {
         }
         let stations = self.list_targets(services, backbone);
         let encode_ids = |stations: &[NodeId]| stations.iter().map(|station| station.0.into()).collect();
-        let distant_stations = encode_ids(&filter_distant(context, &stations));
-        let body = RelayRequest { stations: encode_ids(&stations), distant_stations }.encode_to_vec();
+        let running: Vec<_> =
+            stations.iter().copied().filter(|station| is_presumed_alive(services, *station)).collect();
+        let lag_epochs =
+            running.iter().map(|station| compute_lag_epochs(services, backlog, *station)).max().unwrap_or(0);
+        let body = RelayRequest { stations: encode_ids(&stations), running_stations: encode_ids(&running), lag_epochs }
+            .encode_to_vec();
         let is_active = !stations.is_empty();
         let is_outdated =
             services.records.get_singleton(RecordKind::RELAY_REQUEST, context.id()).map_or(is_active, |current| {

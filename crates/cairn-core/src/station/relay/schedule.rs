@@ -26,8 +26,16 @@ const SAVE_WEIGHT: f32 = 0.05;
 /// The chance that a copy which no booking lists, such as a robot's, saves an item before the booked ones.
 const EARLY_SAVE_PROBABILITY: f32 = 0.05;
 
-/// Higher values leave first.
+/// The logarithm of a gain, in steps of a fifth. Higher values leave first.
 pub type Urgency = u8;
+
+fn to_urgency(gain: f32) -> Urgency {
+    (48.0 + 4.0 * gain.log2()) as Urgency
+}
+
+pub fn to_gain(urgency: f32) -> f32 {
+    ((urgency - 48.0) / 4.0).exp2()
+}
 
 /// The station `author` and another node both hold an item at `time`.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -59,26 +67,21 @@ pub struct Pass {
     pub satellite: NodeId,
     pub now: Timestamp,
     pub end_at: Timestamp,
+    /// Whether a terrestrial link leads to a remote station, and so cannot keep up.
+    pub has_slow_link: bool,
 }
 
 #[derive(Default)]
 pub struct Schedule {
     histories: FxHashMap<Alias, Arc<History>>,
-    /// The keys of `histories`.
-    booked: AliasSet,
     /// By station: when it wrote its latest booking.
     booked_until: FxHashMap<NodeId, Timestamp>,
 }
 
 impl Schedule {
-    pub fn get_booked(&self) -> &AliasSet {
-        &self.booked
-    }
-
     pub fn add_booking(&mut self, holding: Holding, written_at: Timestamp, aliases: &AliasSet) {
         let booked_until = self.booked_until.entry(holding.author).or_default();
         *booked_until = written_at.max(*booked_until);
-        self.booked.insert_all(aliases);
         let mut successors = FxHashMap::default();
         for alias in aliases.iter() {
             let earlier = self.histories.get(&alias);
@@ -96,10 +99,9 @@ impl Schedule {
     /// Forgets old items, and those that are `replicated`.
     pub fn remove_finished(&mut self, replicated: &AliasSet, now: Timestamp, cycle_ms: i64) {
         self.booked_until.retain(|_, time| *time <= now + cycle_ms);
-        let finished = self.histories.extract_if(|alias, history| {
-            has_elapsed(now, history.started_at, HORIZON_CYCLES * cycle_ms) || replicated.contains(*alias)
+        self.histories.retain(|alias, history| {
+            !has_elapsed(now, history.started_at, HORIZON_CYCLES * cycle_ms) && !replicated.contains(*alias)
         });
-        finished.for_each(|(alias, _)| _ = self.booked.remove(alias));
     }
 
     /// Returns, by alias, the members of `backlogs` that are worth loading. Another station holds those in `saved`.
@@ -111,9 +113,10 @@ impl Schedule {
         saved: &AliasSet,
     ) -> Vec<(Alias, Urgency)> {
         let horizon_ms = HORIZON_CYCLES * config.fleet.cycle_ms;
-        let routes = Routes::new(config, pass.now - horizon_ms, pass.now + horizon_ms, |station, time| {
-            Some(&time) <= if station == config.id { Some(&pass.end_at) } else { self.booked_until.get(&station) }
-        });
+        let routes =
+            Routes::new(config, pass.now - horizon_ms, pass.now + horizon_ms, !pass.has_slow_link, |station, time| {
+                Some(&time) <= if station == config.id { Some(&pass.end_at) } else { self.booked_until.get(&station) }
+            });
         let mut ranking = Ranking {
             config,
             pass,
@@ -142,13 +145,12 @@ impl Schedule {
                 gains[index] += gain.unwrap_or_else(|| {
                     // Its bookings have failed, so it starts again from this station.
                     self.histories.remove(&alias);
-                    self.booked.remove(alias);
                     unbooked_gain
                 });
             }
         }
         let ranked = aliases.into_iter().zip(gains).filter(|(_, gain)| *gain > 0.0);
-        ranked.map(|(alias, gain)| (alias, (48.0 + 4.0 * gain.log2()) as Urgency)).collect()
+        ranked.map(|(alias, gain)| (alias, to_urgency(gain))).collect()
     }
 
     /// Returns the members of `backlogs` in order, the index of each one's cohort, and the cohorts of equal history.

@@ -1,0 +1,72 @@
+//! The order in which nodes relay observations that some station may lack. journal/relay.md has the measurements.
+//!
+//! A sender that knows what the station lacks sends the oldest first. Other senders learn of receipts cycles late, so the
+//! oldest of what they take to be missing has mostly arrived. They order by a [`RelayWindow`].
+
+use std::sync::Arc;
+
+use cairn_model::Timestamp;
+use cairn_model::item::Item;
+use cairn_model::transfer::{Deadline, TransferClass};
+
+use crate::context::Context;
+use crate::forwarding::create_archive_candidate;
+use crate::link::candidate::TransferCandidate;
+
+/// Deadlines are rounded to an *epoch*, within which scores decide.
+pub const EPOCHS_PER_CYCLE: i64 = 4;
+/// While replication keeps up, observations of this age are relayed first. Few of them have reached every station, and
+/// none that is late can be two cycles older.
+const USUAL_AGE_CYCLES: f32 = 1.5;
+
+pub fn get_epoch_ms(context: &Context) -> i64 {
+    (context.cycle_ms() / EPOCHS_PER_CYCLE).max(1)
+}
+
+/// Returns the earliest time at which `item` can be due at a station: two cycles after the epoch of its capture.
+pub fn compute_capture_deadline(context: &Context, item: &Item) -> Deadline {
+    let captured_at = item.captured_at.min(context.now);
+    Deadline::At(captured_at - captured_at.rem_euclid(get_epoch_ms(context)) + 2 * context.cycle_ms())
+}
+
+/// Returns a candidate for the whole of `item` that leaves oldest first within `class`.
+pub fn create_relay_candidate(context: &Context, item: &Arc<Item>, class: TransferClass) -> TransferCandidate {
+    let mut candidate = create_archive_candidate(context, item, class);
+    candidate.priority.deadline = compute_capture_deadline(context, item);
+    candidate
+}
+
+pub fn compute_age_cycles(context: &Context, item: &Item) -> f32 {
+    context.now.saturating_sub(item.captured_at).max(0) as f32 / context.cycle_ms() as f32
+}
+
+/// The ages of the observations that are relayed first: as young as promise 5 allows, so that they are still missing.
+/// It lets no observation pass one that is over two cycles older.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RelayWindow {
+    /// The age of the oldest observation that some station is known to lack.
+    pub lag_cycles: f32,
+}
+
+impl RelayWindow {
+    fn get_best_age_cycles(self) -> f32 {
+        (self.lag_cycles - 2.0).max(USUAL_AGE_CYCLES)
+    }
+
+    pub fn is_overloaded(self) -> bool {
+        self.get_best_age_cycles() > USUAL_AGE_CYCLES
+    }
+
+    /// Those within the window share one deadline, so that their scores decide among them. The others have none.
+    pub fn compute_deadline(self, age_cycles: f32) -> Deadline {
+        let best_cycles = self.get_best_age_cycles();
+        let is_within =
+            if self.is_overloaded() { age_cycles >= best_cycles - 1.0 } else { age_cycles < best_cycles + 0.5 };
+        if is_within { Deadline::At(Timestamp::MAX) } else { Deadline::None }
+    }
+
+    /// Returns a factor for the gain of a further copy: 1 at the best age, and a half at one cycle from it.
+    pub fn compute_weight(self, age_cycles: f32) -> f32 {
+        1.0 / (1.0 + (age_cycles - self.get_best_age_cycles()).abs())
+    }
+}

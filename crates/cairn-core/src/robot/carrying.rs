@@ -1,0 +1,130 @@
+//! Saving the observations of a *stranded* robot, one that has reached no satellite or station for a cycle, through the
+//! robots that it meets.
+//!
+//! A robot that is not stranded says so with a `Hello`. A stranded peer then sends it unsaved observations in the archive
+//! class. This *carrier* caches them, uploads them in air time that its own uploads leave, and asks for their receipts,
+//! which it announces at the next encounter. The origin keeps custody throughout. See journal/stranded-robots.md.
+
+use std::collections::BTreeMap;
+
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet, StreamId};
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::message::{Hello, MAX_LEASE_CYCLES, Offer};
+use cairn_model::transfer::TransferClass;
+
+use crate::admission::offers::OfferDecision;
+use crate::context::Context;
+use crate::inventory::Inventory;
+use crate::link::candidate::TransferCandidate;
+use crate::link::connection::Link;
+
+/// A carrier asks for the receipts of a stream for this long after it last took one of its observations.
+const RECEIPT_CYCLES: i64 = 4 * MAX_LEASE_CYCLES;
+/// A carrier takes no more once it carries this fraction of its capacity, which leaves it a cache of its own.
+const CAPACITY_DIVISOR: u64 = 4;
+
+/// What one carrier was sent in one encounter.
+struct Handover {
+    carrier: NodeId,
+    link_opened_at: Timestamp,
+    aliases: AliasSet,
+}
+
+#[derive(Default)]
+pub struct Carrying {
+    /// When a link to a satellite or station was last open.
+    connected_at: Option<Timestamp>,
+    /// As an origin. They only keep other carriers from getting the same observations, and delay no direct upload.
+    handovers: Vec<Handover>,
+    /// As a carrier: what no satellite or station has acknowledged yet.
+    carried: AliasSet,
+    /// As a carrier: when each stream last had an observation added to `carried`.
+    carried_streams: BTreeMap<StreamId, Timestamp>,
+}
+
+impl Carrying {
+    pub fn record_connection(&mut self, now: Timestamp) {
+        self.connected_at = Some(now);
+    }
+
+    /// Returns the greeting for another robot. A `lease_s` above zero offers to carry.
+    pub fn build_hello(&self, context: &Context, inventory: &Inventory) -> Hello {
+        let is_connected = self.connected_at.is_some_and(|time| context.is_within_cycles(time, 1));
+        let carried_bytes: u64 = inventory.iter_items(&self.carried).map(|item| u64::from(item.size_bytes)).sum();
+        let has_space = carried_bytes < inventory.capacity_bytes() / CAPACITY_DIVISOR;
+        let lease_s = if is_connected && has_space { MAX_LEASE_CYCLES * context.cycle_ms() / 1000 } else { 0 };
+        Hello { lease_s: lease_s as u32, ..Hello::default() }
+    }
+
+    /// Returns whether this robot is stranded, and the peer of `link` is a carrier.
+    pub fn uses_carrier(&self, context: &Context, link: &Link) -> bool {
+        link.peer_role() == Role::Robot
+            && link.peer_state().hello.lease_s > 0
+            && !context.is_within_cycles(self.connected_at.unwrap_or(context.started_at), 1)
+    }
+
+    /// Notes that `alias` has been sent on `link` in the archive class.
+    pub fn record_handover(&mut self, link: &Link, alias: Alias) {
+        if link.peer_role() != Role::Robot {
+            return;
+        }
+        let (carrier, link_opened_at) = (link.peer(), link.opened_at());
+        let mut handovers = self.handovers.iter_mut();
+        match handovers.rfind(|handover| (handover.carrier, handover.link_opened_at) == (carrier, link_opened_at)) {
+            Some(handover) => _ = handover.aliases.insert(alias),
+            None => self.handovers.push(Handover { carrier, link_opened_at, aliases: AliasSet::from_iter([alias]) }),
+        }
+    }
+
+    /// Returns the members of `custody` that no carrier has taken recently.
+    pub fn filter_unsent(&mut self, context: &Context, custody: &AliasSet) -> AliasSet {
+        self.handovers.retain(|handover| context.is_within_cycles(handover.link_opened_at, MAX_LEASE_CYCLES));
+        let mut unsent = custody.clone();
+        self.handovers.iter().for_each(|handover| unsent.remove_all(&handover.aliases));
+        unsent
+    }
+
+    /// Takes on what a robot has offered on `link` in the archive class, if this one holds it or will.
+    pub fn record_offer(&mut self, link: &Link, offer: &Offer, decisions: &[OfferDecision], now: Timestamp) {
+        for (entry, decision) in offer.entries.iter().zip(decisions) {
+            let is_taken = decision.is_grant() || *decision == OfferDecision::Held;
+            if link.peer_role() == Role::Robot && entry.get_class() == TransferClass::Archive && is_taken {
+                self.carried.insert(entry.alias());
+                self.carried_streams.insert(entry.alias().stream, now);
+            }
+        }
+    }
+
+    pub fn remove_carried(&mut self, alias: Alias) {
+        self.carried.remove(alias);
+    }
+
+    pub fn carried(&self) -> &AliasSet {
+        &self.carried
+    }
+
+    pub fn remove_expired(&mut self, context: &Context) {
+        for (stream, _) in
+            self.carried_streams.extract_if(.., |_, time| !context.is_within_cycles(*time, RECEIPT_CYCLES))
+        {
+            self.carried.remove_stream(stream);
+        }
+    }
+
+    /// Returns the streams whose receipts this robot fetches for their origins.
+    pub fn iter_streams(&self) -> impl Iterator<Item = StreamId> {
+        self.carried_streams.keys().copied()
+    }
+}
+
+/// Returns the best of `candidates` that together fit in `budget_bytes`.
+pub fn select_best(mut candidates: Vec<TransferCandidate>, mut budget_bytes: u64) -> Vec<TransferCandidate> {
+    candidates.sort_by_key(|candidate| std::cmp::Reverse(candidate.priority));
+    candidates.retain(|candidate| {
+        let remaining_bytes = budget_bytes.checked_sub(candidate.range.len() as u64);
+        budget_bytes = remaining_bytes.unwrap_or(budget_bytes);
+        remaining_bytes.is_some()
+    });
+    candidates
+}

@@ -1,0 +1,145 @@
+//! What a station holds and some other station may lack, grouped by age, so that links can send it in order without
+//! reading any item from the index.
+//!
+//! Time is counted in *epochs* of a quarter of a cycle. Their index never decreases, whatever the clock does.
+
+use std::collections::BTreeMap;
+
+use cairn_model::alias::AliasSet;
+use cairn_model::item::Item;
+use cairn_model::transfer::Deadline;
+
+use crate::context::Context;
+use crate::durability::ledger::ReceiptLedger;
+use crate::relay_order::{EPOCHS_PER_CYCLE, RelayWindow, get_epoch_ms};
+use crate::timer::Timer;
+
+/// The station at which an item entered sends it to the others. A station with a replica helps this much later, which
+/// keeps a dozen links from offering the same item, and is within the two cycles promised.
+const REPLICA_DELAY_EPOCHS: i64 = 5 * EPOCHS_PER_CYCLE / 4;
+/// Older groups are merged, so that a station that never returns costs a bounded number of sets.
+const MAX_AGE_EPOCHS: i64 = 128 * EPOCHS_PER_CYCLE;
+
+/// How an item reached this station.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Source {
+    /// From the custody of a robot or satellite, so probably no other station has it.
+    Upload,
+    Replica,
+}
+
+/// The key of a group. Groups are sent in its order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct GroupKey {
+    send_epoch: i64,
+    /// A lower bound of the epoch in which its items were saved.
+    saved_epoch: i64,
+}
+
+impl GroupKey {
+    /// The group of the items that were here before the last start, or for over [`MAX_AGE_EPOCHS`].
+    pub const OLDEST: Self = Self { send_epoch: i32::MIN as i64, saved_epoch: i32::MIN as i64 };
+}
+
+#[derive(Default)]
+pub struct ReplicationBacklog {
+    groups: BTreeMap<GroupKey, AliasSet>,
+    /// The union of `groups`.
+    members: AliasSet,
+    epoch: i64,
+    epoch_timer: Timer,
+}
+
+impl ReplicationBacklog {
+    /// Adds what was `unreplicated` at the start of the node.
+    pub fn insert_restored(&mut self, unreplicated: AliasSet) {
+        self.members = unreplicated.clone();
+        self.groups.insert(GroupKey::OLDEST, unreplicated);
+    }
+
+    pub fn insert_item(&mut self, context: &Context, item: &Item, source: Source) -> GroupKey {
+        let key = match source {
+            Source::Upload => self.get_current_key(),
+            Source::Replica => self.compute_replica_key(context, item),
+        };
+        self.groups.entry(key).or_default().insert(item.alias);
+        self.members.insert(item.alias);
+        key
+    }
+
+    pub fn members(&self) -> &AliasSet {
+        &self.members
+    }
+
+    pub fn get_current_key(&self) -> GroupKey {
+        GroupKey { send_epoch: self.epoch, saved_epoch: self.epoch }
+    }
+
+    fn compute_replica_key(&self, context: &Context, item: &Item) -> GroupKey {
+        let age_epochs = context.now.saturating_sub(item.captured_at) / get_epoch_ms(context);
+        let saved_epoch = self.epoch - age_epochs.clamp(0, MAX_AGE_EPOCHS);
+        GroupKey { send_epoch: saved_epoch + REPLICA_DELAY_EPOCHS, saved_epoch }
+    }
+
+    /// Returns the deadline on a terrestrial link of `item`, which is in the group of `key`.
+    pub fn compute_deadline(&self, context: &Context, key: GroupKey, item: &Item) -> Deadline {
+        let key = if key == GroupKey::OLDEST { self.compute_replica_key(context, item) } else { key };
+        Deadline::At(context.started_at + (key.send_epoch + 1) * get_epoch_ms(context))
+    }
+
+    /// Returns whether the group of `key` may have been saved over a cycle ago.
+    pub fn is_old(&self, key: GroupKey) -> bool {
+        key.saved_epoch < self.epoch - EPOCHS_PER_CYCLE
+    }
+
+    /// Advances the epoch. Once per cycle, it drops what every station has receipted or this one no longer has `held`.
+    pub fn handle_tick(&mut self, context: &Context, ledger: &ReceiptLedger, held: &AliasSet) {
+        if !self.epoch_timer.poll(context.now, get_epoch_ms(context)) {
+            return;
+        }
+        self.epoch += 1;
+        if self.epoch % EPOCHS_PER_CYCLE != 0 {
+            return;
+        }
+        self.members = ledger.filter_unreplicated(&self.members.intersection(held));
+        for (key, group) in std::mem::take(&mut self.groups) {
+            let remaining = group.intersection(&self.members);
+            if !remaining.is_empty() {
+                let key = if key.saved_epoch < self.epoch - MAX_AGE_EPOCHS { GroupKey::OLDEST } else { key };
+                self.groups.entry(key).or_default().insert_all(&remaining);
+            }
+        }
+    }
+
+    /// Returns the first group from `first_key` on that has members of `aliases`, and those members.
+    pub fn find_first_group(&self, first_key: GroupKey, aliases: &AliasSet) -> Option<(GroupKey, AliasSet)> {
+        let mut groups = self.groups.range(first_key..).map(|(key, group)| (*key, group.intersection(aliases)));
+        groups.find(|(_, members)| !members.is_empty())
+    }
+
+    fn get_age_epochs(&self, key: GroupKey) -> i64 {
+        self.epoch - if key == GroupKey::OLDEST { 0 } else { key.saved_epoch }
+    }
+
+    /// Returns for how many epochs the oldest upload that is not among `receipted` has been here.
+    pub fn find_lag_epochs(&self, receipted: &AliasSet) -> i64 {
+        let mut uploads = self.groups.iter().filter(|(key, _)| key.send_epoch == key.saved_epoch);
+        let oldest = uploads.find(|(_, group)| !group.difference(receipted).is_empty());
+        oldest.map_or(0, |(key, _)| self.get_age_epochs(*key).min(MAX_AGE_EPOCHS))
+    }
+
+    /// Returns about `max_count` members of `aliases`, those nearest to the best age of `window`.
+    pub fn select_for_relay(&self, window: RelayWindow, aliases: &AliasSet, max_count: u64) -> AliasSet {
+        let mut groups = Vec::from_iter(&self.groups);
+        let compute_weight =
+            |key: &GroupKey| window.compute_weight(self.get_age_epochs(*key) as f32 / EPOCHS_PER_CYCLE as f32);
+        groups.sort_by(|left, right| compute_weight(right.0).total_cmp(&compute_weight(left.0)));
+        let mut selected = AliasSet::new();
+        // What is in no group was replicated once, and another station has lost it since.
+        for group in groups.into_iter().map(|(_, group)| group).chain([aliases]) {
+            let Some(free_count @ 1..) = max_count.checked_sub(selected.len()) else { break };
+            selected.insert_all(&group.intersection(aliases).difference(&selected).select_first(free_count));
+        }
+        selected
+    }
+}
