@@ -1,8 +1,10 @@
-//! The congestion controller that quinn calls. It feeds a [`RateEstimator`], and sets the window from its rate.
+//! The congestion controller that quinn calls. It feeds a [`RateSource`], and sets the window from its rate.
 //!
 //! The pacer releases new data, so the window is normally too wide to bind. But quinn sends retransmissions as fast as
 //! the window allows, and after an overload they would keep the link overloaded. So while the wire runs ahead of the rate,
 //! the window is only one round trip's worth.
+
+mod shared;
 
 use std::any::Any;
 use std::sync::Arc;
@@ -13,16 +15,23 @@ use parking_lot::Mutex;
 use quinn::congestion::{Controller, ControllerFactory};
 use quinn_proto::RttEstimator;
 
+use self::shared::SharedChannelWindow;
 use super::profile::{LinkProfile, PACKET_BYTES};
 use super::rate::{MIN_DATA_DATAGRAM_BYTES, RateEstimator};
 
 /// The wire may run this much faster than the rate before the window narrows.
 const MAX_OVERSHOOT: f64 = 1.05;
 
+enum RateSource {
+    /// For a channel that the plan gives to this pair alone. Its rates are those of all the air time, so that a new share
+    /// of a half-duplex link invalidates no measurement.
+    Dedicated(RateEstimator),
+    Shared(SharedChannelWindow),
+}
+
 struct State {
     profile: LinkProfile,
-    /// Its rates are those of all the air time, so that a new share of a half-duplex link invalidates no measurement.
-    estimator: RateEstimator,
+    source: RateSource,
     air_time_share: f64,
     /// The bytes of data sent beyond [`MAX_OVERSHOOT`] times the rate, as of `excess_updated_at`.
     excess_bytes: f64,
@@ -31,9 +40,14 @@ struct State {
 
 impl State {
     fn new(profile: LinkProfile) -> Self {
+        let source = if profile.is_planned {
+            RateSource::Dedicated(RateEstimator::new(profile.get_rate_limits()))
+        } else {
+            RateSource::Shared(SharedChannelWindow::new(profile.estimate_rtt(), profile.scale_duration(10, 5)))
+        };
         Self {
             profile,
-            estimator: RateEstimator::new(profile.get_rate_limits()),
+            source,
             air_time_share: if profile.is_half_duplex { 0.5 } else { 1.0 },
             excess_bytes: 0.0,
             excess_updated_at: Instant::now(),
@@ -41,7 +55,10 @@ impl State {
     }
 
     fn get_rate(&self) -> f64 {
-        self.estimator.get_rate() * self.air_time_share
+        match &self.source {
+            RateSource::Dedicated(estimator) => estimator.get_rate() * self.air_time_share,
+            RateSource::Shared(window) => window.get_rate(),
+        }
     }
 
     /// Returns the excess that the pacer's own bursts can cause.
@@ -57,8 +74,11 @@ impl State {
     }
 
     fn compute_window_bytes(&self) -> f64 {
-        // quinn's own round-trip time would widen the window as a queue grows, before the rate has been lowered.
-        let rtt = self.estimator.get_rtt().unwrap_or_else(|| self.profile.estimate_rtt());
+        let rtt = match &self.source {
+            // quinn's own round-trip time would widen the window as a queue grows, before the rate has been lowered.
+            RateSource::Dedicated(estimator) => estimator.get_rtt().unwrap_or_else(|| self.profile.estimate_rtt()),
+            RateSource::Shared(window) => window.get_rtt(),
+        };
         if self.excess_bytes > self.get_max_excess_bytes() {
             (self.get_rate() * rtt.as_secs_f64()).max(4.0 * PACKET_BYTES)
         } else {
@@ -121,24 +141,38 @@ impl Controller for RateController {
         let mut state = self.state.lock();
         let header_bytes = (bytes as f64 / PACKET_BYTES).ceil() * f64::from(state.profile.header_bytes);
         let wire_bytes = (bytes as f64 + header_bytes) / state.air_time_share;
-        state.estimator.record_send(now, bytes, wire_bytes);
+        if let RateSource::Dedicated(estimator) = &mut state.source {
+            estimator.record_send(now, bytes, wire_bytes);
+        }
         if bytes >= MIN_DATA_DATAGRAM_BYTES {
             state.update_excess(now, bytes as f64);
             self.update_window(&state);
         }
     }
 
-    fn on_ack(&mut self, now: Instant, sent_at: Instant, bytes: u64, _is_app_limited: bool, _rtt: &RttEstimator) {
-        self.state.lock().estimator.record_acknowledgement(now, sent_at, bytes);
+    fn on_ack(&mut self, now: Instant, sent_at: Instant, bytes: u64, _is_app_limited: bool, rtt: &RttEstimator) {
+        match &mut self.state.lock().source {
+            RateSource::Dedicated(estimator) => estimator.record_acknowledgement(now, sent_at, bytes),
+            RateSource::Shared(window) => window.record_acknowledgement(bytes, rtt.get(), rtt.min()),
+        }
     }
 
-    fn on_end_acks(&mut self, now: Instant, _in_flight: u64, _is_app_limited: bool, _largest_acked: Option<u64>) {
+    fn on_end_acks(&mut self, now: Instant, in_flight: u64, _is_app_limited: bool, _largest_acked: Option<u64>) {
         let mut state = self.state.lock();
+        if let RateSource::Shared(window) = &mut state.source {
+            window.finish_acknowledgements(in_flight);
+        }
         state.update_excess(now, 0.0);
         self.update_window(&state);
     }
 
-    fn on_congestion_event(&mut self, _now: Instant, _sent: Instant, _is_persistent: bool, _lost_bytes: u64) {}
+    fn on_congestion_event(&mut self, now: Instant, sent_at: Instant, _is_persistent: bool, lost_bytes: u64) {
+        let mut state = self.state.lock();
+        if let RateSource::Shared(window) = &mut state.source {
+            window.record_loss(now, sent_at, lost_bytes);
+            self.update_window(&state);
+        }
+    }
 
     fn on_mtu_update(&mut self, _new_mtu: u16) {}
 

@@ -5,8 +5,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use cairn_model::Timestamp;
-use cairn_model::fleet::NodeId;
+use cairn_model::fleet::{NodeId, Role};
 
+use super::endpoint::PathKind;
 use super::profile::{LinkProfile, LinkScale, PlanHint};
 use super::resolver::Resolver;
 use crate::address::LinkAddress;
@@ -62,9 +63,10 @@ impl PeerDirectory {
             .collect()
     }
 
-    /// Returns the peer whose IP address in the manifest is `address`.
-    pub fn find_peer(&self, address: SocketAddr) -> Option<NodeId> {
-        self.addresses.iter().find(|(_, listed)| **listed == LinkAddress::Ip(address)).map(|(peer, _)| *peer)
+    /// Returns whether this node and `peer` are robots that meet outside a published contact.
+    pub fn is_encounter(&self, peer: NodeId) -> bool {
+        [self.handle.id, peer].map(|node| self.snapshot.fleet.get_role(node)) == [Some(Role::Robot); 2]
+            && !matches!(self.find_hint(peer, PathKind::Primary), PlanHint::Scheduled(_))
     }
 
     /// Returns the peers that have an address, and that this node dials.
@@ -84,9 +86,10 @@ impl PeerDirectory {
         get_rank(self.handle.id) < get_rank(peer)
     }
 
-    pub fn find_hint(&self, peer: NodeId) -> PlanHint {
+    pub fn find_hint(&self, peer: NodeId, path_kind: PathKind) -> PlanHint {
         let now = self.handle.now();
         match self.snapshot.plan.find_nearest_contact(self.handle.id, peer, now) {
+            _ if path_kind == PathKind::Alternative => PlanHint::Unplanned,
             Some(contact) if contact.is_near(now) => PlanHint::Scheduled(*contact),
             Some(contact) => PlanHint::OffSchedule(*contact),
             None => PlanHint::Unplanned,

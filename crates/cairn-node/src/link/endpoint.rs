@@ -22,13 +22,21 @@ use super::tls::TlsConfigs;
 
 /// Every packet carries one, so the default of 8 bytes would cost 0.3% of the link.
 const CONNECTION_ID_BYTES: usize = 4;
-/// The first connection id of a dial is the dialer's [`NodeId`], big-endian, and this many random bytes.
-const DIAL_ID_RANDOM_BYTES: usize = 10;
 const MAX_HANDSHAKE_COUNT: usize = 4096;
+
+/// Which of a pair's network paths a dial takes. The first connection id of a dial is the dialer's [`NodeId`], big-endian,
+/// and as many random bytes as this value.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum PathKind {
+    /// The path that the pair's contacts in the plan describe, if it has any.
+    Primary = 10,
+    /// Another path, which discovery found: for example, a cable beside a radio.
+    Alternative = 11,
+}
 
 pub enum EndpointEvent {
     Dialed(Box<Incoming>),
-    HandshakeFinished { dialed_peer: Option<NodeId>, result: Result<Connection> },
+    HandshakeFinished { dialed_peer: Option<NodeId>, path_kind: PathKind, result: Result<Connection> },
 }
 
 /// The socket of one address family.
@@ -120,6 +128,7 @@ impl Endpoint {
         &mut self,
         peer: NodeId,
         address: SocketAddr,
+        path_kind: PathKind,
         profile: &LinkProfile,
         answer_timeout: Duration,
     ) -> oneshot::Sender<()> {
@@ -127,9 +136,9 @@ impl Endpoint {
         let mut config = self.tls.client.clone();
         let node = self.node;
         config.transport_config(profile.build_transport_config(true));
-        config.initial_dst_cid_provider(Arc::new(move || create_dial_id(node)));
+        config.initial_dst_cid_provider(Arc::new(move || create_dial_id(node, path_kind)));
         let (interrupt, interrupted) = oneshot::channel();
-        self.spawn_handshake(Some(peer), async move {
+        self.spawn_handshake(Some(peer), path_kind, async move {
             let endpoint = endpoint.with_context(|| format!("cannot open a socket for address {address}"))?;
             let mut connecting = endpoint.connect_with(config, address, &crate::fleet::get_server_name(peer))?;
             tokio::select! {
@@ -143,7 +152,7 @@ impl Endpoint {
 
     /// quinn computes the answer under the endpoint's lock, so this thread does that. Workers would wait for the lock,
     /// and send no answer until they had computed those of all simultaneous dials.
-    pub async fn accept_dial(&mut self, incoming: Incoming, profile: &LinkProfile) {
+    pub async fn accept_dial(&mut self, incoming: Incoming, path_kind: PathKind, profile: &LinkProfile) {
         if self.handshakes.len() >= MAX_HANDSHAKE_COUNT {
             return incoming.ignore();
         }
@@ -153,7 +162,7 @@ impl Endpoint {
             let _context = self.workers.enter();
             incoming.accept_with(Arc::new(config))
         };
-        self.spawn_handshake(None, async move { Ok(connecting?.await?) });
+        self.spawn_handshake(None, path_kind, async move { Ok(connecting?.await?) });
         // The socket's reader shares this thread, and earlier handshakes wait for it.
         tokio::task::yield_now().await;
     }
@@ -161,9 +170,10 @@ impl Endpoint {
     fn spawn_handshake(
         &mut self,
         dialed_peer: Option<NodeId>,
+        path_kind: PathKind,
         handshake: impl Future<Output = Result<Connection>> + Send + 'static,
     ) {
-        let task = async move { EndpointEvent::HandshakeFinished { dialed_peer, result: handshake.await } };
+        let task = async move { EndpointEvent::HandshakeFinished { dialed_peer, path_kind, result: handshake.await } };
         self.handshakes.spawn_on(task, &self.workers);
     }
 
@@ -178,23 +188,27 @@ impl Endpoint {
     }
 }
 
-fn create_dial_id(dialer: NodeId) -> ConnectionId {
-    ConnectionId::new(&[&dialer.0.to_be_bytes()[..], &rand::random::<[u8; DIAL_ID_RANDOM_BYTES]>()].concat())
+fn create_dial_id(dialer: NodeId, path_kind: PathKind) -> ConnectionId {
+    let random_bytes = rand::random_iter().take(path_kind as usize);
+    ConnectionId::new(&Vec::from_iter(dialer.0.to_be_bytes().into_iter().chain(random_bytes)))
 }
 
-/// Returns the node that a dial claims to come from. quinn fixes a connection's timers before the certificate arrives,
-/// and the source address says nothing behind a NAT. The first release's dials have a longer id, and make no claim.
-pub fn find_claimed_dialer(incoming: &Incoming) -> Option<NodeId> {
+/// Returns the node and path that a dial claims. quinn fixes a connection's timers before the certificate arrives, and the
+/// source address says nothing behind a NAT.
+pub fn find_claimed_dialer(incoming: &Incoming) -> Option<(NodeId, PathKind)> {
     let id = incoming.orig_dst_cid();
     let (node, random_bytes) = id.split_first_chunk()?;
-    (random_bytes.len() == DIAL_ID_RANDOM_BYTES).then_some(NodeId(u16::from_be_bytes(*node)))
+    let is_primary = random_bytes.len() == PathKind::Primary as usize;
+    Some((NodeId(u16::from_be_bytes(*node)), if is_primary { PathKind::Primary } else { PathKind::Alternative }))
 }
 
-/// Returns whether either side gave up on a handshake, which is routine on a link that is down.
-pub fn is_handshake_timeout(error: &anyhow::Error) -> bool {
+/// Returns whether a handshake ended for a routine reason: the link is down, or the peer has enough links.
+pub fn is_routine_handshake_failure(error: &anyhow::Error) -> bool {
     match error.downcast_ref() {
         Some(ConnectionError::TimedOut) => true,
-        Some(ConnectionError::ConnectionClosed(close)) => close.error_code == TransportErrorCode::APPLICATION_ERROR,
+        Some(ConnectionError::ConnectionClosed(close)) => {
+            [TransportErrorCode::APPLICATION_ERROR, TransportErrorCode::CONNECTION_REFUSED].contains(&close.error_code)
+        }
         _ => error.is::<Elapsed>(),
     }
 }

@@ -1,6 +1,7 @@
 //! The task that turns finished handshakes into links, and closes the links that a new manifest or plan rules out.
 
 mod dialing;
+mod neighbors;
 mod search;
 
 use std::collections::HashMap;
@@ -20,12 +21,13 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use self::dialing::{Attempt, START_MARGIN};
+use self::neighbors::{Neighbors, TrafficTotals};
 use self::search::SearchTimers;
 use super::Link;
 use super::beacon::{Beacon, BeaconKind, ReceivedBeacon};
 use super::directory::PeerDirectory;
 use super::discovery::Discovery;
-use super::endpoint::{Endpoint, EndpointEvent, find_claimed_dialer, is_handshake_timeout};
+use super::endpoint::{Endpoint, EndpointEvent, PathKind, find_claimed_dialer, is_routine_handshake_failure};
 use super::outbox::Outbox;
 use super::profile::PlanHint;
 use super::sender::compute_read_ahead_bytes;
@@ -58,6 +60,7 @@ pub struct LinkManager {
     beacons: mpsc::Receiver<ReceivedBeacon>,
     links: HashMap<NodeId, Arc<Link>>,
     attempts: HashMap<NodeId, Attempt>,
+    neighbors: Neighbors,
     link_tasks: JoinSet<Arc<Link>>,
     planning_limit: Arc<Semaphore>,
     started_at: Timestamp,
@@ -80,6 +83,7 @@ impl LinkManager {
             beacons,
             links: HashMap::new(),
             attempts: HashMap::new(),
+            neighbors: Neighbors::default(),
             link_tasks: JoinSet::new(),
             planning_limit: Arc::new(Semaphore::new(MAX_QUEUED_PLAN_COUNT)),
             search_timers: SearchTimers::default(),
@@ -102,12 +106,12 @@ impl LinkManager {
                 Some(beacon) = self.beacons.recv() => self.handle_beacon(beacon),
                 Some(event) = self.endpoint.receive_event() => match event {
                     EndpointEvent::Dialed(incoming) => self.accept_dial(*incoming).await,
-                    EndpointEvent::HandshakeFinished { dialed_peer, result } => {
+                    EndpointEvent::HandshakeFinished { dialed_peer, path_kind, result } => {
                         if let Some(peer) = dialed_peer {
                             self.attempts.entry(peer).or_default().is_dialing = false;
                         }
-                        if let Err(error) = result.and_then(|connection| self.open_link(connection)) {
-                            if !is_handshake_timeout(&error) {
+                        if let Err(error) = result.and_then(|connection| self.open_link(connection, path_kind)) {
+                            if !is_routine_handshake_failure(&error) {
                                 tracing::warn!(%error, "handshake failed");
                             }
                             wake_at = Instant::now();
@@ -115,7 +119,10 @@ impl LinkManager {
                     }
                 },
                 Some(Ok(link)) = self.link_tasks.join_next() => {
-                    self.links.retain(|_, current| !Arc::ptr_eq(current, &link));
+                    if self.links.get(&link.peer).is_some_and(|current| Arc::ptr_eq(current, &link)) {
+                        self.links.remove(&link.peer);
+                        self.neighbors.remove_link(link.peer, Instant::now());
+                    }
                     wake_at = Instant::now();
                 }
             }
@@ -141,18 +148,20 @@ impl LinkManager {
     /// The claimed dialer only selects timers and buffer sizes. The certificate decides who the peer is.
     async fn accept_dial(&mut self, incoming: Incoming) {
         let source = incoming.remote_address();
-        let peer = find_claimed_dialer(&incoming).or_else(|| self.directory.find_peer(source));
-        let hint = peer.map_or(PlanHint::Unplanned, |peer| self.directory.find_hint(peer));
-        let profile = self.directory.build_profile(hint, source);
-        if let Some(peer) = peer.filter(|_| profile.is_lossy())
+        let Some((peer, path_kind)) = find_claimed_dialer(&incoming) else { return incoming.ignore() };
+        if self.directory.is_encounter(peer) && !self.neighbors.reserve_turn(peer, Instant::now()) {
+            return incoming.refuse();
+        }
+        let profile = self.directory.build_profile(self.directory.find_hint(peer, path_kind), source);
+        if profile.is_lossy()
             && self.attempts.entry(peer).or_default().allow_duplicate_answer(profile.get_dial_interval())
         {
             self.endpoint.duplicate_handshake(source);
         }
-        self.endpoint.accept_dial(incoming, &profile).await;
+        self.endpoint.accept_dial(incoming, path_kind, &profile).await;
     }
 
-    fn open_link(&mut self, connection: Connection) -> Result<()> {
+    fn open_link(&mut self, connection: Connection, path_kind: PathKind) -> Result<()> {
         let peer = authenticate_connection(&connection, &self.handle.keyring)
             .inspect_err(|error| connection.close(0u32.into(), error.to_string().as_bytes()))?;
         anyhow::ensure!(peer != self.handle.id, "the peer presented this node's own certificate");
@@ -161,7 +170,7 @@ impl LinkManager {
             return Ok(());
         }
         self.refresh_snapshot();
-        let hint = self.directory.find_hint(peer);
+        let hint = self.directory.find_hint(peer, path_kind);
         let contact = hint.get_contact().copied();
         let profile = self.directory.build_profile(hint, connection.remote_address());
         // An encounter that was never planned says nothing about the clock.
@@ -180,11 +189,26 @@ impl LinkManager {
             discarded: Default::default(),
         });
         self.links.insert(peer, link.clone());
+        let (address, takes_turns) = (link.connection.remote_address(), self.directory.is_encounter(peer));
+        if let Some(displaced) = self.neighbors.add_link(peer, address, takes_turns, Instant::now()) {
+            self.links[&displaced].close("");
+        }
         self.attempts.entry(peer).or_default().was_dial_interrupted = false;
         let (handle, opened_link) = (self.handle.clone(), link.clone());
         handle.reporter.submit_command(|driver| driver.open_link(opened_link));
         self.link_tasks.spawn_on(link.carry_traffic(handle), &self.workers);
         Ok(())
+    }
+
+    fn sample_traffic(&mut self) {
+        for link in self.links.values() {
+            let stats = link.connection.stats();
+            let totals = TrafficTotals {
+                byte_count: stats.udp_tx.bytes + stats.udp_rx.bytes,
+                stream_frame_count: stats.frame_tx.stream + stats.frame_rx.stream,
+            };
+            self.neighbors.record_traffic(link.peer, totals, Instant::now());
+        }
     }
 
     /// Two nodes whose manifests disagree on addresses may dial each other at once. If each let the later connection
@@ -208,7 +232,7 @@ impl LinkManager {
         // A peer may have a new address.
         self.search_timers = SearchTimers::default();
         for link in self.links.values() {
-            let hint = self.directory.find_hint(link.peer);
+            let hint = self.directory.find_hint(link.peer, PathKind::Primary);
             if let Err(error) = authenticate_connection(&link.connection, &self.handle.keyring) {
                 link.close(&error.to_string());
             } else if hint != PlanHint::Unplanned

@@ -59,6 +59,8 @@ impl PlanHint {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct LinkProfile {
+    /// Whether a contact of the plan describes the link. If none does, other nodes may share its channel.
+    pub is_planned: bool,
     /// The expected wire bytes per second.
     pub send_rate: f64,
     pub receive_rate: f64,
@@ -90,6 +92,7 @@ impl LinkProfile {
         let to_real_rate = |rate_bps: f64| rate_bps.max(MIN_RATE_BPS) / 8.0 * speed;
         let delay_ms = contact.map_or(UNPLANNED_DELAY_MS, |contact| contact.delay_ms);
         Self {
+            is_planned: contact.is_some(),
             send_rate: to_real_rate(send_bps.unwrap_or(default_bps)),
             receive_rate: to_real_rate(receive_bps.unwrap_or(default_bps)),
             max_send_rate: to_real_rate(max_send_bps),

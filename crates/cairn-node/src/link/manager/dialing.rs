@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use super::LinkManager;
 use crate::link::Link;
 use crate::link::beacon::BeaconKind;
+use crate::link::endpoint::PathKind;
 
 /// The dialer sends beacons for this long before a contact, in case the link opens early.
 const CONTACT_LEAD_MS: i64 = 5000;
@@ -158,7 +159,13 @@ impl LinkManager {
         let addresses = self.directory.list_addresses(peer);
         let listed_address = addresses.get(attempt.dial_count as usize % addresses.len().max(1));
         let address = attempt.heard_address.take().or(listed_address.copied())?;
-        let profile = self.directory.build_profile(self.directory.find_hint(peer), address);
+        if self.directory.is_encounter(peer) && !self.neighbors.reserve_turn(peer, Instant::now()) {
+            return None;
+        }
+        let is_listed = addresses.contains(&address) || self.directory.list_previous_addresses(peer).contains(&address);
+        let is_only_path = addresses.is_empty() && !self.links.contains_key(&peer);
+        let path_kind = if is_listed || is_only_path { PathKind::Primary } else { PathKind::Alternative };
+        let profile = self.directory.build_profile(self.directory.find_hint(peer, path_kind), address);
         if profile.is_lossy() {
             self.endpoint.duplicate_handshake(address);
         }
@@ -166,7 +173,8 @@ impl LinkManager {
         attempt.dial_count += 1;
         // A link that is much slower than published answers only the long dials.
         let timeout_factor = if attempt.dial_count.is_multiple_of(4) { 4 } else { 1 };
-        let interrupt = self.endpoint.dial_peer(peer, address, &profile, timeout_factor * profile.get_dial_timeout());
+        let interrupt =
+            self.endpoint.dial_peer(peer, address, path_kind, &profile, timeout_factor * profile.get_dial_timeout());
         attempt.dial_interrupt = Some((Instant::now() + profile.get_answer_timeout(), interrupt));
         attempt.is_dialing = true;
         None

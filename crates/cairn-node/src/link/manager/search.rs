@@ -29,6 +29,9 @@ impl LinkManager {
     /// Sends the beacons that are due, and returns when to run again.
     pub(super) fn search_for_peers(&mut self, now: Timestamp) -> Instant {
         let real_now = Instant::now();
+        if self.discovery.is_enabled() {
+            self.sample_traffic();
+        }
         let sweep_at = match self.search_timers.sweep_at {
             Some(sweep_at) if sweep_at > real_now => sweep_at,
             _ => real_now + self.sweep_peers(now),
@@ -90,14 +93,18 @@ impl LinkManager {
     /// it. The other node only echoes.
     pub(super) fn handle_discovery_beacon(&mut self, sender: NodeId, kind: BeaconKind, source: SocketAddr) {
         let (BeaconKind::Probe(challenge) | BeaconKind::Echo(challenge)) = kind else { return };
-        if !self.discovery.is_own_fleet(&challenge) || self.links.contains_key(&sender) {
+        let now = Instant::now();
+        let lacks_turn = self.directory.is_encounter(sender) && !self.neighbors.has_turn_for(sender, now);
+        if !self.discovery.is_own_fleet(&challenge) || lacks_turn {
             return;
         }
+        let rtt = self.links.get(&sender).map(|link| link.connection.rtt());
+        let is_worth_dialing = rtt.is_none_or(|rtt| self.neighbors.is_path_worth_trying(sender, rtt, source, now));
         if !self.directory.is_dialer(sender) {
             if matches!(kind, BeaconKind::Probe(_)) {
                 self.endpoint.send_beacon(BeaconKind::Echo(challenge), source);
             }
-        } else if self.discovery.is_enabled() {
+        } else if self.discovery.is_enabled() && is_worth_dialing {
             let source_challenge = self.discovery.compute_challenge(source);
             if kind == BeaconKind::Echo(source_challenge) {
                 self.dial_responder(sender, Some(source));

@@ -1,0 +1,196 @@
+//! Decides which discovered peers get a link, and over which path. It does no I/O.
+//!
+//! Robots in one camp share one radio channel, and the handshakes and summaries of all pairs would fill it. So a robot
+//! links with at most [`MAX_ROBOT_LINK_COUNT`] others, and the rest take turns. A peer that is heard at a second address,
+//! for example once a cable is plugged in, is tried there, and the faster path is kept.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use cairn_model::fleet::NodeId;
+use tokio::time::Instant;
+
+const MAX_ROBOT_LINK_COUNT: usize = 4;
+/// A handshake counts as a link for this long.
+const HANDSHAKE_DURATION: Duration = Duration::from_secs(3);
+/// A link gives way to a waiting robot after this long without data, or after [`MAX_TURN_DURATION`] in any case.
+const IDLE_DURATION: Duration = Duration::from_secs(4);
+const MAX_TURN_DURATION: Duration = Duration::from_secs(300);
+/// A robot whose turn has ended displaces no link for this long, which bounds the handshakes of an idle camp.
+const TURN_INTERVAL: Duration = Duration::from_secs(1200);
+/// A path with a shorter round trip is neither slow nor full, so no other is tried.
+const MIN_SLOW_RTT: Duration = Duration::from_millis(5);
+/// A path is measured for this long before it is compared with another.
+const MIN_TRIAL_DURATION: Duration = Duration::from_secs(3);
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(900);
+
+/// A connection's totals in both directions.
+#[derive(Clone, Copy, Default)]
+pub struct TrafficTotals {
+    pub byte_count: u64,
+    pub stream_frame_count: u64,
+}
+
+struct OpenLink {
+    address: SocketAddr,
+    /// Whether it counts towards [`MAX_ROBOT_LINK_COUNT`].
+    takes_turns: bool,
+    opened_at: Instant,
+    active_at: Instant,
+    sampled_at: Instant,
+    totals: TrafficTotals,
+    /// In bytes per second.
+    peak_rate: f64,
+    /// The peak rates of the links that this one has replaced without a gap, by their address.
+    earlier_peak_rates: HashMap<SocketAddr, f64>,
+}
+
+impl OpenLink {
+    fn has_finished_turn(&self, now: Instant) -> bool {
+        now >= self.active_at + IDLE_DURATION || now >= self.opened_at + MAX_TURN_DURATION
+    }
+}
+
+#[derive(Default)]
+pub struct Neighbors {
+    links: HashMap<NodeId, OpenLink>,
+    handshake_started_at: HashMap<NodeId, Instant>,
+    turn_ended_at: HashMap<NodeId, Instant>,
+}
+
+impl Neighbors {
+    fn iter_turns(&self) -> impl Iterator<Item = (&NodeId, &OpenLink)> {
+        self.links.iter().filter(|(_, link)| link.takes_turns)
+    }
+
+    /// Returns whether a handshake with `robot` may start.
+    pub fn has_turn_for(&self, robot: NodeId, now: Instant) -> bool {
+        let handshakes = self.handshake_started_at.iter();
+        let handshake_count =
+            handshakes.filter(|(peer, started_at)| **peer != robot && now < **started_at + HANDSHAKE_DURATION).count();
+        let is_waiting = self.turn_ended_at.get(&robot).is_none_or(|ended_at| now >= *ended_at + TURN_INTERVAL);
+        let can_displace = is_waiting && self.iter_turns().any(|(_, link)| link.has_finished_turn(now));
+        self.links.contains_key(&robot)
+            || self.iter_turns().count() + handshake_count < MAX_ROBOT_LINK_COUNT + usize::from(can_displace)
+    }
+
+    /// Counts a handshake with `robot` as a link, if [`Self::has_turn_for`] allows it. Returns whether it does.
+    pub fn reserve_turn(&mut self, robot: NodeId, now: Instant) -> bool {
+        let has_turn = self.has_turn_for(robot, now);
+        if has_turn {
+            self.handshake_started_at.insert(robot, now);
+        }
+        has_turn
+    }
+
+    /// Records a new link, which replaces any other with `peer`. Returns the robot whose link must close for it.
+    pub fn add_link(&mut self, peer: NodeId, address: SocketAddr, takes_turns: bool, now: Instant) -> Option<NodeId> {
+        self.handshake_started_at.remove(&peer);
+        let mut earlier_peak_rates = HashMap::new();
+        if let Some(replaced) = self.links.remove(&peer) {
+            earlier_peak_rates = replaced.earlier_peak_rates;
+            earlier_peak_rates.insert(replaced.address, replaced.peak_rate);
+        }
+        let is_over_limit = takes_turns && self.iter_turns().count() >= MAX_ROBOT_LINK_COUNT;
+        let least_active = self.iter_turns().min_by_key(|(_, link)| (!link.has_finished_turn(now), link.active_at));
+        let displaced = least_active.map(|(robot, _)| *robot).filter(|_| is_over_limit);
+        if let Some(robot) = displaced {
+            self.remove_link(robot, now);
+        }
+        let link = OpenLink {
+            address,
+            takes_turns,
+            opened_at: now,
+            active_at: now,
+            sampled_at: now,
+            totals: TrafficTotals::default(),
+            peak_rate: 0.0,
+            earlier_peak_rates,
+        };
+        self.links.insert(peer, link);
+        displaced
+    }
+
+    pub fn remove_link(&mut self, peer: NodeId, now: Instant) {
+        self.links.remove(&peer);
+        self.turn_ended_at.insert(peer, now);
+    }
+
+    /// Call it about once a second for each open link.
+    pub fn record_traffic(&mut self, peer: NodeId, totals: TrafficTotals, now: Instant) {
+        let Some(link) = self.links.get_mut(&peer).filter(|link| now >= link.sampled_at + SAMPLE_INTERVAL) else {
+            return;
+        };
+        let rate = (totals.byte_count - link.totals.byte_count) as f64 / (now - link.sampled_at).as_secs_f64();
+        link.peak_rate = link.peak_rate.max(rate);
+        if totals.stream_frame_count > link.totals.stream_frame_count {
+            link.active_at = now;
+        }
+        (link.totals, link.sampled_at) = (totals, now);
+    }
+
+    /// Returns whether to replace the link with `peer`, whose round-trip time is `rtt`, by one to `address`.
+    pub fn is_path_worth_trying(&self, peer: NodeId, rtt: Duration, address: SocketAddr, now: Instant) -> bool {
+        self.links.get(&peer).is_some_and(|link| {
+            let may_be_faster = link.earlier_peak_rates.get(&address).is_none_or(|rate| *rate > 2.0 * link.peak_rate);
+            address != link.address && rtt > MIN_SLOW_RTT && now >= link.opened_at + MIN_TRIAL_DURATION && may_be_faster
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_address(port: u16) -> SocketAddr {
+        SocketAddr::from(([127, 0, 0, 1], port))
+    }
+
+    #[test]
+    fn waiting_robot_displaces_only_an_idle_or_long_link() {
+        let (mut neighbors, start) = (Neighbors::default(), Instant::now());
+        let to_instant = |time_s| start + Duration::from_secs(time_s);
+        let reservations = [0, 1, 2, 3, 4].map(|index| neighbors.reserve_turn(NodeId(index), start));
+        assert_eq!(reservations, [true, true, true, true, false]);
+        let busy = TrafficTotals { byte_count: 1000, stream_frame_count: 1 };
+        for (index, active_s) in (0..).zip([9, 9, 7, 9]) {
+            assert_eq!(neighbors.add_link(NodeId(index), build_address(index), true, start), None);
+            neighbors.record_traffic(NodeId(index), busy, to_instant(active_s));
+        }
+        assert_eq!(neighbors.add_link(NodeId(9), build_address(9), false, start), None, "a dock needs no turn");
+        assert!(!neighbors.has_turn_for(NodeId(4), to_instant(10)));
+        assert!(neighbors.has_turn_for(NodeId(4), to_instant(11)));
+        assert_eq!(neighbors.add_link(NodeId(4), build_address(4), true, to_instant(11)), Some(NodeId(2)));
+
+        for index in [0, 1, 3, 4] {
+            neighbors.record_traffic(NodeId(index), TrafficTotals { stream_frame_count: 2, ..busy }, to_instant(299));
+        }
+        assert!(!neighbors.has_turn_for(NodeId(5), to_instant(299)));
+        assert!(neighbors.has_turn_for(NodeId(5), to_instant(300)));
+        assert!(!neighbors.has_turn_for(NodeId(2), to_instant(300)), "it has had its turn");
+        assert!(neighbors.has_turn_for(NodeId(2), to_instant(1211)));
+    }
+
+    #[test]
+    fn link_settles_on_the_faster_path_from_either_start() {
+        let (radio, cable, peer) = (build_address(1), build_address(2), NodeId(0));
+        for (first, expected) in [(radio, [cable; 4]), (cable, [radio, cable, cable, cable])] {
+            let (mut neighbors, mut now, mut current) = (Neighbors::default(), Instant::now(), first);
+            neighbors.add_link(peer, current, false, now);
+            let mut totals = TrafficTotals::default();
+            let paths = [(); 4].map(|()| {
+                now += Duration::from_secs(4);
+                let (byte_count, other) = if current == radio { (100_000, cable) } else { (40_000_000, radio) };
+                totals.byte_count += byte_count;
+                neighbors.record_traffic(peer, totals, now);
+                if neighbors.is_path_worth_trying(peer, Duration::from_millis(100), other, now) {
+                    (current, totals) = (other, TrafficTotals::default());
+                    neighbors.add_link(peer, current, false, now);
+                }
+                current
+            });
+            assert_eq!(paths, expected);
+        }
+    }
+}
