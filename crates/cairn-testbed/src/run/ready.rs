@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 
 use super::facts::Facts;
 use super::history::NodeRecorder;
-use super::pending::{Pending, PendingLists};
+use super::pending::{DeliveryLists, Pending, PendingLists};
 use super::{LinkRow, Time};
 use crate::check::FIRST_PAYLOAD_LIMIT_S;
 
@@ -22,11 +22,13 @@ const USABLE_CAPACITY_SHARE: f64 = 0.9;
 pub(super) struct ReadyTimes<'a> {
     facts: Facts<'a>,
     lists: PendingLists<'a>,
+    deliveries: DeliveryLists<'a>,
 }
 
 impl<'a> ReadyTimes<'a> {
-    pub fn new(facts: Facts<'a>) -> Self {
-        Self { facts, lists: PendingLists::new(facts) }
+    /// `links` are all of the run, with their byte counts.
+    pub fn new<'l>(facts: Facts<'a>, links: impl Iterator<Item = &'l LinkRow>) -> Self {
+        Self { facts, lists: PendingLists::new(facts), deliveries: DeliveryLists::new(facts, links) }
     }
 
     /// Sets `ready_s` and `ready_observation` of `links`, whose sender is the node of `recorder`.
@@ -48,13 +50,16 @@ impl<'a> ReadyTimes<'a> {
             let pending: &[Pending] = match (scenario.get_role(sender), scenario.get_role(receiver)) {
                 _ if is_earliest_possible => &[],
                 (Role::Robot, Role::Satellite | Role::Station) | (Role::Satellite, Role::Station) => &unsent,
-                (Role::Satellite | Role::Station, Role::Robot) => {
-                    &self.lists.list_undelivered(sender, receiver, contact.start_s..get_horizon_s(link))
+                (_, Role::Robot) => {
+                    &self.deliveries.list_undelivered(sender, receiver, contact.start_s..get_horizon_s(link))
+                }
+                (Role::Station, Role::Satellite) => {
+                    &self.deliveries.list_unloaded(sender, contact, get_horizon_s(link))
                 }
                 (Role::Station, Role::Station) => unreplicated
                     .entry(receiver)
                     .or_insert_with(|| self.lists.list_unreplicated(sender, receiver, horizons_s[&receiver])),
-                _ => &[],
+                (Role::Satellite, Role::Satellite) => &[],
             };
             let derived = periods.iter().find_map(|period| self.find_first_pending(link, period, pending));
             let ready = derived.into_iter().chain(reported).min_by(|left, right| left.0.total_cmp(&right.0));

@@ -125,13 +125,13 @@ fn compute_outcomes(
 }
 
 fn compute_links(facts: Facts<'_>, recorders: &[NodeRecorder]) -> Vec<LinkRow> {
-    let (Facts { scenario, settings, .. }, ready_times) = (facts, ReadyTimes::new(facts));
-    let compute_sender_links = |recorder: &NodeRecorder| {
-        let mut links = sum_traffic(scenario, settings, recorders, recorder.node);
-        ready_times.assign_times(recorder, &mut links);
-        links
-    };
-    let mut links: Vec<_> = recorders.par_iter().with_max_len(1).flat_map_iter(compute_sender_links).collect();
+    let Facts { scenario, settings, .. } = facts;
+    let sum_sender_traffic = |recorder: &NodeRecorder| sum_traffic(scenario, settings, recorders, recorder.node);
+    let mut links_by_sender: Vec<_> = recorders.par_iter().map(sum_sender_traffic).collect();
+    let ready_times = ReadyTimes::new(facts, links_by_sender.iter().flatten());
+    let senders = recorders.par_iter().zip(&mut links_by_sender).with_max_len(1);
+    senders.for_each(|(recorder, links)| ready_times.assign_times(recorder, links));
+    let mut links = links_by_sender.concat();
     links.sort_by_key(|link| (link.contact, link.sender != scenario.contacts[link.contact as usize].node_a));
     links
 }

@@ -127,3 +127,13 @@ fn other_links_are_ready_when_any_of_their_transfers_was_eligible() {
         assert_eq!(compute_ready_s(builder, RELAY_NORTH, NORTH), Some(expected));
     }
 }
+
+#[test]
+fn corrupt_observation_does_not_make_a_link_ready() {
+    for (fault, expected) in [("50,,corrupt,scout,,1", None), ("140,,corrupt,scout,,1", Some(100.0))] {
+        let mut builder = HistoryBuilder::new(&[add_fault(fault)]);
+        builder.put_observation(0);
+        builder.get_recorder(SCOUT).record_lost(150.0, 0);
+        assert_eq!(compute_ready_s(builder, SCOUT_RELAY, SCOUT), expected);
+    }
+}
