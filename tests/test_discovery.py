@@ -4,8 +4,9 @@ import json
 import os
 import subprocess
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack
+from datetime import UTC, datetime
 from pathlib import Path
 
 import pytest
@@ -31,36 +32,73 @@ def namespaces() -> Iterator[list[str]]:
         yield names
 
 
-def test_robots_link_when_a_radio_comes_up(namespaces: list[str], tmp_path: Path) -> None:
+@pytest.fixture
+def run_client(namespaces: list[str], tmp_path: Path) -> Iterator[Callable[..., str]]:
+    """Starts both robots, and yields a function that runs a `cairn` command against the one that it names first."""
     fleet = tmp_path / "fleet"
     run_command(CAIRN, "fleet", "init", "--fleet", fleet)
     for robot in ROBOTS:
         run_command(CAIRN, "fleet", "add", robot, "--role", "robot", "--storage-gb", "0.1", "--fleet", fleet)
 
-    def list_open_links() -> list[str]:
-        command = [CAIRN, "status", "--json", "--config", str(fleet / "bundles/scout")]
-        links: list[str] = json.loads(run_command("ip", "netns", "exec", namespaces[0], *command))["open_links"]
-        return links
+    def run_client(robot: str, *arguments: str | Path) -> str:
+        namespace = namespaces[ROBOTS.index(robot)]
+        return run_command("ip", "netns", "exec", namespace, CAIRN, *arguments, "--config", fleet / "bundles" / robot)
 
     with ExitStack() as stack:
         for robot, namespace in zip(ROBOTS, namespaces, strict=True):
             bundle = fleet / "bundles" / robot
             with (bundle / "node.toml").open("a") as file:
-                file.write('\n[link.discovery]\ninterfaces = ["mesh0"]\n')
+                file.write('\n[link.discovery]\ninterfaces = ["mesh0", "cable0"]\n')
             command = ["ip", "netns", "exec", namespace, CAIRN, "node", str(bundle), "--exit-on-stdin-close"]
             process = stack.enter_context(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
             assert process.stdout
             assert process.stdout.readline()
+        yield run_client
 
-        # The second time, the interface has another index and another address.
-        for round_index in range(2):
-            if round_index > 0:
-                run_command("ip", "-n", namespaces[0], "link", "delete", "mesh0")
-            wait_until(lambda: list_open_links() == [])
-            peer = ["peer", "name", "mesh0", "netns", namespaces[1]]
-            run_command("ip", "-n", namespaces[0], "link", "add", "mesh0", "type", "veth", *peer)
-            for namespace in namespaces:
-                run_command("ip", "-n", namespace, "link", "set", "mesh0", "up")
-            started_s = time.monotonic()
-            wait_until(lambda: list_open_links() == ["rover"])
-            assert time.monotonic() - started_s < 10
+
+def connect_interface(namespaces: list[str], name: str, rate: str | None = None) -> None:
+    peer = ["peer", "name", name, "netns", namespaces[1]]
+    run_command("ip", "-n", namespaces[0], "link", "add", name, "type", "veth", *peer)
+    for namespace in namespaces:
+        if rate:
+            limit = ["tbf", "rate", rate, "burst", "16k", "latency", "100ms"]
+            run_command("tc", "-n", namespace, "qdisc", "add", "dev", name, "root", *limit)
+        run_command("ip", "-n", namespace, "link", "set", name, "up")
+
+
+def list_open_links(run_client: Callable[..., str]) -> list[str]:
+    links: list[str] = json.loads(run_client("scout", "status", "--json"))["open_links"]
+    return links
+
+
+def test_robots_link_when_a_radio_comes_up(namespaces: list[str], run_client: Callable[..., str]) -> None:
+    # The second time, the interface has another index and another address.
+    for round_index in range(2):
+        if round_index > 0:
+            run_command("ip", "-n", namespaces[0], "link", "delete", "mesh0")
+        wait_until(lambda: list_open_links(run_client) == [])
+        connect_interface(namespaces, "mesh0")
+        started_s = time.monotonic()
+        wait_until(lambda: list_open_links(run_client) == ["rover"])
+        assert time.monotonic() - started_s < 10
+
+
+def test_transfer_moves_from_a_slow_radio_to_a_cable(
+    namespaces: list[str], run_client: Callable[..., str], tmp_path: Path
+) -> None:
+    connect_interface(namespaces, "mesh0", "200kbit")
+    wait_until(lambda: list_open_links(run_client) == ["rover"])
+    # The radio would take 13 minutes.
+    (tmp_path / "hole").write_bytes(os.urandom(20_000_000))
+    put_output = run_client("scout", "put", tmp_path / "hole", "--kind", "thaw_hole", "--lat", "68", "--lon", "20")
+    ring = [[19.9, 67.98], [20.1, 67.98], [20.1, 68.02], [19.9, 68.02], [19.9, 67.98]]
+    (tmp_path / "area.json").write_text(json.dumps({"type": "Polygon", "coordinates": [ring]}))
+    area = ["--geometry", tmp_path / "area.json"]
+    run_client("rover", "intent", "set", "next", "--expected-at", datetime.now(UTC).isoformat(), *area)
+
+    def list_ids(member: str) -> list[str]:
+        return [feature["id"] for feature in json.loads(run_client("rover", "query", "--json", *area))[member]]
+
+    wait_until(lambda: list_ids("pending") == put_output.split())
+    connect_interface(namespaces, "cable0")
+    wait_until(lambda: list_ids("features") == put_output.split())

@@ -81,6 +81,9 @@ impl State {
         };
         if self.excess_bytes > self.get_max_excess_bytes() {
             (self.get_rate() * rtt.as_secs_f64()).max(4.0 * PACKET_BYTES)
+        } else if let RateSource::Shared(_) = self.source {
+            // Until the first loss the rate may be far too high, and only the window limits the damage.
+            (3.0 * self.get_rate() * rtt.as_secs_f64()).max(8.0 * PACKET_BYTES)
         } else {
             self.profile.compute_window_bytes(self.get_rate(), rtt)
         }

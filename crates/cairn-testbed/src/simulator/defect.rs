@@ -1,6 +1,8 @@
 //! Deliberate bugs, with which tests show that the checks can fail. The simulated driver plants them around an
 //! unmodified state machine, so the daemon contains none.
 
+use cairn_model::fleet::Role;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Defect {
     /// A robot's store releases whatever one receipt lists.
@@ -19,4 +21,6 @@ pub enum Defect {
     IgnoreMissingLists,
     /// A robot never learns which payloads to relay between stations.
     IgnoreRelayNeeds,
+    /// Every offer from a node of role `sender` to one of role `receiver` is lost, so no payload follows.
+    LoseOffers { sender: Role, receiver: Role },
 }

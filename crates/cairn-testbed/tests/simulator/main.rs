@@ -6,6 +6,7 @@ mod contract;
 mod durability;
 mod faults;
 mod fixture;
+mod idle_senders;
 mod links;
 mod planner;
 mod recall_floor;

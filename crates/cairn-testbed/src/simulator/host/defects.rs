@@ -29,14 +29,17 @@ impl Host<'_> {
 
     /// Returns whether `event` is withheld from the node.
     pub(super) fn drops_event(&self, event: &Event) -> bool {
-        let (Some(defect), Event::Message { bytes, .. }) = (self.environment.options.defect, event) else {
+        let (Some(defect), Event::Message { bytes, peer }) = (self.environment.options.defect, event) else {
             return false;
         };
-        matches!(
-            (defect, Message::parse(bytes.clone())),
-            (Defect::IgnoreMissingLists, Ok(Some(Message::Missing(_))))
-                | (Defect::IgnoreRelayNeeds, Ok(Some(Message::RelayNeed(_))))
-        )
+        let loses_offers =
+            defect == Defect::LoseOffers { sender: self.environment.scenario.get_role(*peer), receiver: self.role };
+        match Message::parse(bytes.clone()) {
+            Ok(Some(Message::Missing(_))) => defect == Defect::IgnoreMissingLists,
+            Ok(Some(Message::RelayNeed(_))) => defect == Defect::IgnoreRelayNeeds,
+            Ok(Some(Message::Offer(_))) => loses_offers,
+            _ => false,
+        }
     }
 
     /// Acts on a disk operation that is about to start.
