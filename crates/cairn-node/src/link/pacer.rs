@@ -54,7 +54,9 @@ impl Pacer {
 
     /// Returns the stream bytes to write at once. They fill a whole number of packets.
     pub fn get_burst_bytes(&self) -> usize {
-        let packet_count = self.rate * self.profile.scale_duration(37, 5).as_secs_f64() / PACKET_BYTES;
+        // Congestion control would take the queue behind a long burst for congestion.
+        let burst_ms = if self.profile.is_planned { 37 } else { 10 };
+        let packet_count = self.rate * self.profile.scale_duration(burst_ms, 5).as_secs_f64() / PACKET_BYTES;
         let packet_count = packet_count.clamp(1.0, MAX_BURST_PACKET_COUNT) as usize;
         packet_count * (usize::from(self.stats.path.current_mtu) - QUIC_OVERHEAD_BYTES) - ACK_RESERVE_BYTES
     }

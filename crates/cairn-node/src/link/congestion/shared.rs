@@ -58,7 +58,7 @@ impl SharedChannelWindow {
     }
 
     fn has_queue(&self) -> bool {
-        self.rtt > self.min_rtt + 2 * self.delay_resolution
+        self.rtt > self.min_rtt + 3 * self.delay_resolution
     }
 
     fn update_loss_ratio(&mut self, byte_count: u64, sample: f64) {
@@ -82,8 +82,9 @@ impl SharedChannelWindow {
         let increase_per_packet = if self.decreased_at.is_none() && !self.has_queue() {
             1.0
         } else {
-            // Per round trip: 1% of a large window, one packet for a medium one, and far less for a fraction of a packet.
-            self.window_packets.recip().max(0.01).min(0.03 * self.window_packets.sqrt())
+            // Per round trip: 1% of a large window, one packet for a medium one, and 5% of a small one. A fraction of a
+            // packet grows more slowly still.
+            self.window_packets.recip().clamp(0.01, 0.05).min(0.08 * self.window_packets.sqrt())
         };
         self.window_packets += increase_per_packet * packet_count.min(self.window_packets.max(1.0));
     }
@@ -140,7 +141,7 @@ mod tests {
             for (index, (window, tokens)) in senders.iter_mut().enumerate() {
                 *tokens += window.get_rate() / PACKET_BYTES / 1000.0;
                 while *tokens >= 1.0 {
-                    *tokens -= 1.0;
+                    *tokens -= random.random_range(0.8..1.2);
                     offered += share;
                     let is_dropped = busy_until_ms > now_ms as f64 + 100.0;
                     if !is_dropped {

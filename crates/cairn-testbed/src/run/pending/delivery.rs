@@ -46,7 +46,14 @@ impl<'a> DeliveryLists<'a> {
 
     /// Lists what `sender` holds in `period_s` of the areas that `robot` has declared.
     pub(in crate::run) fn list_undelivered(&self, sender: NodeId, robot: NodeId, period_s: Range<f64>) -> Vec<Pending> {
-        let entries = self.intents[robot.index()].iter().flat_map(|intent| self.list_needed(sender, intent, &period_s));
+        // Among robots, each payload has one sender, so another robot in range may be the one.
+        let is_robot = |node: &NodeId| self.facts.scenario.get_role(*node) == Role::Robot;
+        let contacts = if is_robot(&sender) { &self.contacts[robot.index()][..] } else { &[] };
+        let concurrent = contacts.iter().filter(|row| row.start_s < period_s.end && period_s.start < row.end_s);
+        let others: Vec<_> =
+            concurrent.map(|row| row.get_peer(robot)).filter(|peer| is_robot(peer) && *peer != sender).collect();
+        let intents = self.intents[robot.index()].iter();
+        let entries = intents.flat_map(|intent| self.list_needed(sender, intent, &others, &period_s));
         collect_pending(self.facts, entries)
     }
 
@@ -72,13 +79,10 @@ impl<'a> DeliveryLists<'a> {
                 continue;
             }
             // The station cannot know that a satellite has evicted its copy, or will miss its pass.
-            let is_on_its_way = |observation: u32| {
-                let mut timelines =
-                    passes.clone().map(|pass| &self.facts.timelines[pass.get_peer(intent.robot).index()]);
-                timelines.any(|timeline| timeline.find_first_stored(observation).to_seconds() <= contact.end_s)
-            };
-            let needed = self.list_needed(station, intent, &(contact.start_s..horizon_s));
-            entries.extend(needed.into_iter().filter(|(copy, _)| !is_on_its_way(copy.observation)));
+            let mut carriers: Vec<_> = passes.map(|pass| pass.get_peer(intent.robot)).collect();
+            carriers.sort_unstable();
+            carriers.dedup();
+            entries.extend(self.list_needed(station, intent, &carriers, &(contact.start_s..horizon_s)));
         }
         collect_pending(self.facts, entries.into_iter())
     }
@@ -111,12 +115,14 @@ impl<'a> DeliveryLists<'a> {
         })
     }
 
-    /// Returns the copies of `sender` that cover a cell of the intent's area where the robot has never had an observation
-    /// of that kind, and that its download budget allows in `period_s`. Each comes with the intent's period.
+    /// Returns the copies of `sender` that cover a cell of the intent's area where neither the robot nor any of
+    /// `other_senders` has had an observation of that kind, and that the robot's download budget allows in `period_s`.
+    /// Each comes with the intent's period.
     fn list_needed(
         &self,
         sender: NodeId,
         intent: &Intent,
+        other_senders: &[NodeId],
         period_s: &Range<f64>,
     ) -> Vec<(&'a StoredCopy, Range<Time>)> {
         let (Facts { scenario, timelines, availability, .. }, robot) = (self.facts, intent.robot);
@@ -137,7 +143,9 @@ impl<'a> DeliveryLists<'a> {
         let rows = rows.take_while(|(_, observation, _)| observation.time_s <= period_s.end);
         let mut is_known = vec![false; kinds.len() * coverage.cell_count];
         for (index, _, slots) in rows.clone() {
-            if timelines[robot.index()].find_first_stored(index).to_seconds() <= period_s.end {
+            let has_held =
+                |node: &NodeId| timelines[node.index()].find_first_stored(index).to_seconds() <= period_s.end;
+            if slots.clone().any(|slot| !is_known[slot]) && (has_held(&robot) || other_senders.iter().any(has_held)) {
                 slots.for_each(|slot| is_known[slot] = true);
             }
         }
