@@ -153,3 +153,23 @@ On the state machine of 75d6e7e, 22 of the first 400 seeds failed, about 8 of th
 | 1112 | Without its exemption, the first download waited for a reserve for puts of up to a quarter of the store. | The reserve against downloads is at most a sixteenth. |
 
 Shrinking removes rows for as long as the same rule breaks. Most failures reduced to one fault and one observation, at about half a CPU minute each.
+
+## Combined faults
+
+Independent draws seldom put a station's loss inside a second fault, or give all satellites one clock error. Two stressors now do.
+They changed the scenario of most seeds, so the seeds below are those of 051559b, and are kept as scenarios.
+
+| Seed | Bug | Fix |
+| --- | --- | --- |
+| 2121, 20475, 20486, 706776 | A correction made from a wrong clock outlasted it. | No corrections ([clocks.md](clocks.md)) |
+| 708698 | Both stations were rolled back. One told a full satellite what it lacked, and its own offers then evicted that copy from the satellite's send queue. | What a station reports missing is protected until it is sent. |
+| 708295 | After a wipe, the only holder of a once saved observation loaded newer, unsaved ones for three passes, and was then wiped too. | The relay's order ([relay.md](relay.md)) |
+| 703248 | Abandoned ranges filled a satellite. | [derived-state.md](derived-state.md) |
+
+With 708698 fixed, its scenario lost another observation, which two caches evicted before any node could have told them of the rollbacks.
+The rule "not recovered at a station" took those caches for sources. It now leaves observations without any copy to the rule
+"no copy left", which allows for the travel time of news. A unit test guards the eviction itself.
+
+A later seed left two unsaved observations on an idle robot for 60 cycles. Their carrier was wiped, and no later upload proved that the
+ground segment worked, so they went only as spare copies, which a half-duplex link with a full satellite hardly carried. Letting
+leases lapse after a fixed time would fill the satellites with duplicates during an outage. One observation per 12 cycles now goes as a probe.

@@ -18,6 +18,9 @@ use crate::durability::ledger::ReceiptLedger;
 use crate::entropy::Entropy;
 use crate::link::connection::Link;
 
+/// See [`Leases::release_probe`].
+const PROBE_CYCLES: i64 = 12;
+
 struct Lease {
     /// The robot itself, for observations that a revocation returned to custody.
     holder: NodeId,
@@ -205,6 +208,20 @@ impl Leases {
             !has_ended
         });
         lapsed_count
+    }
+
+    /// Makes one observation a first transmission again, if all of `custody` has leases that expired [`PROBE_CYCLES`] ago.
+    ///
+    /// A robot that has stopped capturing has no later upload to prove that the ground segment works, and full caches
+    /// may refuse its spare copies for ever. During an outage, this costs one upload in that time.
+    pub fn release_probe(&mut self, context: &Context, custody: &AliasSet) {
+        let is_recent = |lease: &Lease| context.is_within_cycles(lease.expires_at, PROBE_CYCLES);
+        if !self.by_id.values().any(is_recent)
+            && custody.difference(&self.collect_leased()).is_empty()
+            && let Some(alias) = custody.iter().next()
+        {
+            self.by_id.values_mut().for_each(|lease| _ = lease.aliases.remove(alias));
+        }
     }
 
     pub fn encode_entry(&self, lease_id: u64) -> Option<Vec<u8>> {

@@ -114,6 +114,7 @@ impl Robot {
 
     fn plan_uploads(&mut self, services: &mut Services, peer: NodeId, eligible_at: Option<Timestamp>) {
         if services.links[peer].peer_role() != Role::Robot {
+            self.leases.release_probe(&services.context, services.inventory.custody());
             let orphans = self.custody.collect_orphans(&services.context, services.inventory.held());
             let (view, links) = self.create_upload_view(services);
             let backlog = view.list_backlog(&links[peer], &orphans);

@@ -129,6 +129,13 @@ fn lease_survives_a_restart_and_an_outage_takes_only_spare_air_time() {
 }
 
 #[test]
+fn idle_robot_probes_with_one_first_transmission_long_after_its_leases_expired() {
+    let mut robot = create_leased_robot();
+    robot.reopen_link(SATELLITE, 14 * CYCLE_MS);
+    assert_eq!(robot.list_offered(), [(0, Archive), (1, Spare)]);
+}
+
+#[test]
 fn lease_lapses_once_an_upload_after_its_expiry_is_saved() {
     let mut robot = create_leased_robot();
     save_observation(&mut robot, 1);

@@ -49,6 +49,20 @@ fn offer_item(harness: &mut Harness, peer: NodeId, sequence: u32, class: Transfe
 }
 
 #[test]
+fn stations_offer_displaces_no_cached_copy_that_the_station_has_reported_missing() {
+    for (is_missing, expected_evicted) in [(false, true), (true, false)] {
+        let mut satellite = create_small_node(SATELLITE, STATION);
+        (0..20).for_each(|sequence| satellite.store_range(sequence, 0..SIZE_BYTES, StorageClass::Cache, Some(STATION)));
+        satellite.open_link(STATION);
+        if is_missing {
+            satellite.pass_message(STATION, Message::Missing(satellite.held.to_encoded()));
+        }
+        offer_item(&mut satellite, STATION, 20, TransferClass::Replication);
+        assert_eq!(satellite.node.get_status().counters.evicted_count > 0, expected_evicted);
+    }
+}
+
+#[test]
 fn refusal_states_the_size_that_eviction_would_admit() {
     let mut satellite = create_small_node(SATELLITE, ROBOT);
     (0..15).for_each(|sequence| satellite.store_in_custody(sequence));

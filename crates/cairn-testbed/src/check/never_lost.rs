@@ -124,6 +124,8 @@ fn check_recovery(input: &Input<'_>, verdict: &mut Verdict) {
         .collect();
     verdict.search_violations(RECOVERY_DEADLINE_RULE, &missing, |(copy, from)| {
         let copies = input.find_copies(copy.observation);
+        // `check_final_losses` judges an observation without copies: a cache may have evicted it before any news arrived.
+        copies.iter().find(|copy| copy.removed == Time::NEVER)?;
         input.excuse_overload(&input.deadlines, *from, |deadlines| {
             deadlines.find_missed_deadline(copies, copy.node, *from, latest_starts[copy.node.index()])
         })?;

@@ -63,6 +63,15 @@ async fn check_loss_after_first_receipt(station_count: usize, loss: DataLoss) {
     // A slow link leaves time in which an early answer would be incomplete.
     fleet.set_rate_factor(station, [second_station], 0.01);
     let all_ids = sort_ids([old_ids, ids].concat());
+    if station_count > 2 {
+        station.wait_until_stored(&all_ids).await;
+        let names_third = |warning: &String| warning.contains("yet to compare state with station-2;");
+        station
+            .wait_for_status("awaits only the third station", |status| status.warnings.iter().any(names_third))
+            .await;
+        assert_eq!(station.list_ids().await.unwrap_err().get_status(), Some(503));
+        fleet.connect_all();
+    }
     let is_answering = async || match station.list_ids().await {
         Err(error) if error.get_status() == Some(503) => false,
         listing => {
