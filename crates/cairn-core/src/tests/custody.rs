@@ -159,7 +159,7 @@ fn lease_renewed_while_the_clock_ran_ahead_does_not_pin_an_observation() {
     robot.reopen_link(SATELLITE, 1000);
     assert_eq!(robot.list_offered(), []);
     robot.reopen_link(SATELLITE, -YEAR_MS);
-    assert_eq!(robot.list_offered(), [(0, Spare)]);
+    assert_eq!(robot.list_offered(), [(0, Archive)]);
 }
 
 #[test]
