@@ -10,7 +10,7 @@ use cairn_model::transfer::TransferClass;
 use super::eviction::{Eviction, SpaceRequest, get_surplus_bytes};
 use crate::contacts::get_link_bytes;
 use crate::context::Context;
-use crate::inventory::{Inventory, list_missing_ranges};
+use crate::inventory::{Inventory, Reservation, list_missing_ranges};
 use crate::link::connection::Link;
 use crate::link::scheduler::GRANT_EXCLUSION_MS;
 use crate::timer::has_elapsed;
@@ -88,6 +88,22 @@ impl OfferView<'_> {
         self.limits.declined.is_some_and(|declined| declined.contains(alias))
             || self.link.receiver().is_discarded(alias)
     }
+
+    /// Returns whether the earlier grant in `reservation` keeps this link from bringing `entry` too.
+    fn is_excluded_by(&self, reservation: &Reservation, entry: &OfferEntry) -> bool {
+        let Self { context, inventory, link, .. } = self;
+        let other_sender = reservation.sender.filter(|sender| *sender != link.peer());
+        let is_robot = |node| context.fleet().get_role(node) == Some(Role::Robot);
+        // Robots share one radio channel, on which a second sender would only slow the first.
+        if other_sender.is_some_and(|sender| [sender, link.peer(), context.id()].into_iter().all(is_robot)) {
+            return true;
+        }
+        // A link with nothing else to bring races the other transfer, whose link may be far slower.
+        let may_race = || link.receiver().is_blocked(context.now) && !inventory.has_reservations(link.peer());
+        (reservation.sender != Some(link.peer()) || entry.is_whole())
+            && !has_elapsed(context.now, reservation.granted_at, GRANT_EXCLUSION_MS)
+            && !may_race()
+    }
 }
 
 /// Returns the space to make before deciding `entries`: that of the new payloads in their most important class.
@@ -110,7 +126,7 @@ pub fn compute_space_request(view: &OfferView, entries: &[OfferEntry]) -> Option
 }
 
 pub fn decide_offer(view: &OfferView, entry: &OfferEntry) -> OfferDecision {
-    let OfferView { context, inventory, link, .. } = view;
+    let OfferView { context, inventory, .. } = view;
     let alias = entry.alias();
     let missing = inventory.partials().get(&alias).map(|partial| list_missing_ranges(&entry.range(), &partial.chunks));
     if inventory.held().contains(alias) || missing.as_ref().is_some_and(Vec::is_empty) {
@@ -119,20 +135,7 @@ pub fn decide_offer(view: &OfferView, entry: &OfferEntry) -> OfferDecision {
     if view.is_declined(alias) {
         return OfferDecision::Declined;
     }
-    let is_in_progress = inventory.get_reservation(alias).is_some_and(|reservation| {
-        (reservation.sender != Some(link.peer()) || entry.is_whole())
-            && !has_elapsed(context.now, reservation.granted_at, GRANT_EXCLUSION_MS)
-    });
-    // A link with nothing else to bring races the other transfer, whose link may be far slower.
-    // It spares a terrestrial link, which has a backlog if it is slow, and would have sent its bytes for nothing.
-    let is_terrestrial =
-        |sender| context.role == Role::Station && context.fleet().get_role(sender) == Some(Role::Station);
-    let may_race = || {
-        link.receiver().is_blocked(context.now)
-            && !inventory.has_reservations(link.peer())
-            && !inventory.get_reservation(alias).and_then(|reservation| reservation.sender).is_some_and(is_terrestrial)
-    };
-    if is_in_progress && !may_race() {
+    if inventory.get_reservation(alias).is_some_and(|reservation| view.is_excluded_by(reservation, entry)) {
         return OfferDecision::InProgress;
     }
     let needed_bytes = inventory.get_needed_bytes(alias, entry.size_bytes);

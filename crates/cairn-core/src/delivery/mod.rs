@@ -121,10 +121,11 @@ impl Deliveries {
             return;
         };
         let is_ending = link.budget().end_at().is_none_or(|end_at| end_at - context.now < 2 * BUSY_BATCH_MS);
-        let batch_ms = match (link.queue().has_grants(), link.has_sent_payload() && !is_ending) {
-            (true, _) => BUSY_BATCH_MS,
-            (false, true) => IDLE_BATCH_MS,
-            (false, false) => 0,
+        let batch_ms = match link.queue().has_grants() {
+            true => BUSY_BATCH_MS,
+            // The neighbours' copies arrive as a pass starts.
+            false if is_ending || !has_elapsed(context.now, link.opened_at(), IDLE_BATCH_MS) => 0,
+            false => IDLE_BATCH_MS,
         };
         if has_elapsed(context.now, arrived_at, batch_ms)
             && let Some(arrivals) = self.arrivals.remove(&link.peer())

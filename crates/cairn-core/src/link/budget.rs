@@ -7,18 +7,39 @@ use cairn_model::plan::{Contact, UNPLANNED_RATE_BPS};
 use super::queue::LinkLimits;
 use crate::config::NodeConfig;
 use crate::contacts::get_payload_rate;
+use crate::driver::MIN_AIR_TIME_SHARE;
 
 /// Time kept free at the end of a contact for the last acknowledgement.
 const END_MARGIN_MS: i64 = 300;
 /// A link that is still open this long after its planned end shows that the clock or the plan is wrong.
 const OVERRUN_MS: i64 = 5000;
+/// A busy link's rate is measured over this period, which at 2 Mbit/s holds the mission's largest payload.
 const MEASUREMENT_MS: i64 = 20_000;
+/// A measured rate replaces the expected one below this share of it. Smaller shortfalls are bulk messages or noise.
+const SLOW_RATE_SHARE: f64 = 0.75;
+/// A link that has stalled is still expected to carry this share, so that it keeps offering.
+const MIN_RATE_SHARE: f64 = 0.01;
 /// A link without a published rate may be a dock, so its throughput is measured this often.
 const THROUGHPUT_MEASUREMENT_MS: i64 = 2000;
 /// A higher throughput replaces the expected rate from this factor on, which bounds the number of new plans.
 const MIN_RATE_INCREASE: f64 = 1.5;
+const PACKET_BYTES: f64 = 1500.0;
 /// A message waits for the packet that is on the air, and arrives at the end of its own.
-const QUEUED_BYTES: f64 = 3000.0;
+const QUEUED_BYTES: f64 = 2.0 * PACKET_BYTES;
+/// QUIC acknowledges a packet after this delay, together with those that have followed it.
+const ACK_DELAY_MS: f64 = 25.0;
+/// What a direction of a half-duplex link may send for each of its ACKs: 58 bytes, and the rest for messages and payload.
+const BYTES_PER_ACK: f64 = 145.0;
+/// Offers run this far ahead of sending, beyond two round trips: the driver's read-ahead, and a receiver's eviction.
+const OFFER_WINDOW_MS: f64 = 3000.0;
+/// The same in real time, which an accelerated clock does not shorten.
+const MIN_REAL_WINDOW_MS: f64 = 300.0;
+/// A link outside the plan is taken to last as long as a typical pass.
+const UNPLANNED_DURATION_MS: i64 = 300_000;
+/// One plan covers at most this much of a long link, which exceeds any pass.
+const MAX_PLANNING_MS: i64 = 900_000;
+/// A transfer above this share of a contact goes in ranges, so that the end of the contact wastes no more.
+const MAX_TRANSFER_SHARE: f64 = 0.125;
 
 /// Returns the time from an offer to its reply while both directions are full.
 fn estimate_reply_delay_ms(contact: &Contact) -> f64 {
@@ -83,8 +104,9 @@ impl LinkBudget {
             throughput_meter: (!is_half_duplex && !contact.is_some_and(|contact| contact.is_near(now)))
                 .then_some(ThroughputMeter { started_at: now, polled_bytes: 0 }),
             measured_rate: None,
-            duration_ms: contact.map_or(300_000, |contact| contact.end_at - contact.start_at),
-            window_ms: (300.0 * config.speed).max(3000.0) + 2.0 * contact.map_or(0.0, estimate_reply_delay_ms),
+            duration_ms: contact.map_or(UNPLANNED_DURATION_MS, |contact| contact.end_at - contact.start_at),
+            window_ms: (MIN_REAL_WINDOW_MS * config.speed).max(OFFER_WINDOW_MS)
+                + 2.0 * contact.map_or(0.0, estimate_reply_delay_ms),
             busy_period: None,
             drained_at: now,
         }
@@ -100,6 +122,12 @@ impl LinkBudget {
 
     pub fn air_time_share(&self) -> f64 {
         self.air_time_share
+    }
+
+    /// Returns the least share of a half-duplex link that leaves a direction room beside its ACKs for the other: 2% at
+    /// 2 Mbit/s, and 5% at 0.5 Mbit/s, where an ACK covers fewer packets.
+    pub fn compute_min_share(&self) -> f64 {
+        (BYTES_PER_ACK / (PACKET_BYTES + ACK_DELAY_MS * self.published_rate)).max(MIN_AIR_TIME_SHARE)
     }
 
     /// Returns whether the contact is over, and the link has either outlived it or entered the next one.
@@ -135,7 +163,7 @@ impl LinkBudget {
 
     /// Returns the volume worth planning for: what all the air time carries until the contact ends, or for 15 minutes.
     pub fn get_planning_bytes(&self, now: Timestamp) -> u64 {
-        let remaining_ms = self.end_at.map_or(self.duration_ms, |end_at| end_at - now).min(900_000);
+        let remaining_ms = self.end_at.map_or(self.duration_ms, |end_at| end_at - now).min(MAX_PLANNING_MS);
         (remaining_ms as f64 * self.published_rate) as u64
     }
 
@@ -143,8 +171,9 @@ impl LinkBudget {
         LinkLimits {
             window_bytes: (self.window_ms * self.get_rate()).max(3.0) as u64,
             remaining_bytes: self.get_remaining_bytes(now),
-            max_transfer_bytes: (self.duration_ms as f64 * self.measured_rate.unwrap_or(self.published_rate) / 8.0)
-                as u64,
+            max_transfer_bytes: (self.duration_ms as f64
+                * self.measured_rate.unwrap_or(self.published_rate)
+                * MAX_TRANSFER_SHARE) as u64,
             max_spare_bytes: (self.duration_ms as f64 * self.get_rate() / 2.0) as u64,
         }
     }
@@ -168,7 +197,8 @@ impl LinkBudget {
         if now - started_at >= MEASUREMENT_MS {
             let rate = total_bytes.saturating_sub(unsent_bytes) as f64 / (now - started_at) as f64;
             let expected_rate = self.published_rate * self.air_time_share;
-            self.measured_rate = (rate < 0.75 * expected_rate).then_some(rate.max(expected_rate / 100.0));
+            self.measured_rate =
+                (rate < SLOW_RATE_SHARE * expected_rate).then_some(rate.max(MIN_RATE_SHARE * expected_rate));
             (started_at, total_bytes) = (now, unsent_bytes);
         }
         self.drained_at = now.saturating_add(((unsent_bytes + polled_bytes) as f64 / self.get_rate()) as i64);

@@ -50,8 +50,6 @@ pub struct Link {
     unacknowledged: Option<Alias>,
     /// The share of a half-duplex link that a robot peer has left to this node.
     assigned_share: f64,
-    /// Since when the first payload has been waiting for that share.
-    first_offer_at: Option<Timestamp>,
     needs_reconciliation: bool,
     reconciliation_timer: Timer,
 }
@@ -71,7 +69,6 @@ impl Link {
             pending_acknowledgements: Vec::new(),
             unacknowledged: None,
             assigned_share: 0.5,
-            first_offer_at: None,
             needs_reconciliation: false,
             reconciliation_timer: Timer::started_at(now),
         }
@@ -99,10 +96,6 @@ impl Link {
 
     pub fn scheduler_mut(&mut self) -> &mut LinkScheduler {
         &mut self.scheduler
-    }
-
-    pub fn has_sent_payload(&self) -> bool {
-        self.scheduler.first_sent_at().is_some()
     }
 
     pub fn budget(&self) -> &LinkBudget {
@@ -203,13 +196,10 @@ impl Link {
         self.assigned_share = share;
     }
 
-    /// Uses the assigned share. On a link far below its published rate, that share may not carry an offer within 20 s,
-    /// so a first payload that has waited takes half.
+    /// Uses the assigned share. On a link far below its published rate, that share may not even carry offers, so this
+    /// direction takes half while a reply is overdue.
     pub fn apply_assigned_share(&mut self, now: Timestamp) -> Option<Action> {
-        let is_waiting = !self.has_sent_payload()
-            && (self.queue().has_class(TransferClass::Delivery) || self.queue().has_class(TransferClass::Spare));
-        self.first_offer_at = is_waiting.then(|| self.first_offer_at.unwrap_or(now));
-        let min_share = if self.first_offer_at.is_some_and(|time| time != now) { 0.5 } else { 0.0 };
+        let min_share = if self.queue().is_reply_overdue(now) { 0.5 } else { 0.0 };
         self.scheduler.set_air_time_share(now, self.assigned_share.max(min_share))
     }
 

@@ -89,12 +89,18 @@ pub struct LinkLimits {
     pub max_spare_bytes: u64,
 }
 
+struct UnansweredOffer {
+    sent_at: Timestamp,
+    /// Highest first.
+    batch: Vec<Ranked>,
+}
+
 #[derive(Default)]
 pub struct SendQueue {
     waiting: PriorityQueue<Ranked>,
     /// By `TransferClass as usize`.
     waiting_bytes: [u64; TransferClass::Spare as usize + 1],
-    offered: VecDeque<Vec<Ranked>>,
+    offered: VecDeque<UnansweredOffer>,
     granted: BinaryHeap<Ranked>,
     /// Declined for now by the receiver.
     deferred: Vec<Ranked>,
@@ -169,6 +175,11 @@ impl SendQueue {
             .any(|ranked| ranked.transfer.priority.class == class)
     }
 
+    /// Returns whether an offer has had no reply for so long that the link may be idle for lack of grants.
+    pub fn is_reply_overdue(&self, now: Timestamp) -> bool {
+        self.offered.front().is_some_and(|offer| has_elapsed(now, offer.sent_at, MAX_OVERTAKING_MS))
+    }
+
     pub fn has_grants(&self) -> bool {
         !self.granted.is_empty()
     }
@@ -177,13 +188,13 @@ impl SendQueue {
     pub fn can_send(&self, now: Timestamp) -> bool {
         let Some(next) = self.granted.peek() else { return false };
         let is_higher = |ranked: &&Ranked| ranked.transfer.priority > next.transfer.priority;
-        let mut unanswered = self.offered.iter().flat_map(|batch| batch.iter().take_while(is_higher));
+        let mut unanswered = self.offered.iter().flat_map(|offer| offer.batch.iter().take_while(is_higher));
         self.waiting.peek().filter(is_higher).is_none()
             && !unanswered.any(|ranked| has_elapsed(now, ranked.transfer.ranked_at, MAX_OVERTAKING_MS))
     }
 
     fn iter_outstanding(&self) -> impl Iterator<Item = &Ranked> {
-        self.offered.iter().flatten().chain(&self.granted)
+        self.offered.iter().flat_map(|offer| &offer.batch).chain(&self.granted)
     }
 
     /// Returns the aliases of every transfer that has not left yet.
@@ -298,10 +309,10 @@ impl SendQueue {
 
     /// Returns the next offer. Outstanding transfers of lower rank do not count against the window, so a new item of
     /// high rank waits for one round trip at most. `holdings` is what the peer has.
-    pub fn build_offer(&mut self, limits: LinkLimits, holdings: &AliasSet) -> Option<Offer> {
+    pub fn build_offer(&mut self, now: Timestamp, limits: LinkLimits, holdings: &AliasSet) -> Option<Offer> {
         let top_priority = self.waiting.peek()?.transfer.priority;
         // The length doubles once per round trip. A series of offers would delay the payloads that the first one wins.
-        let last_entry_count = self.offered.back().map(Vec::len);
+        let last_entry_count = self.offered.back().map(|offer| offer.batch.len());
         if self.offer_entry_limit < MAX_OFFER_ENTRY_COUNT && last_entry_count == Some(self.offer_entry_limit) {
             return None;
         }
@@ -353,14 +364,15 @@ impl SendQueue {
             })
             .collect();
         let Priority { deadline, score: top_score, .. } = batch[0].transfer.priority;
-        self.offered.push_back(batch);
+        self.offered.push_back(UnansweredOffer { sent_at: now, batch });
         Some(Offer { entries, top_score, is_immediate: deadline == Deadline::Immediate })
     }
 
     /// Applies the reply to the oldest offer, and returns the transfers whose bytes the receiver already holds.
     pub fn apply_reply(&mut self, reply: &Reply) -> Result<Vec<Transfer>, ProtocolError> {
         self.full_window = None;
-        let batch = self.offered.pop_front().filter(|batch| batch.len() == reply.verdicts.len());
+        let batch =
+            self.offered.pop_front().map(|offer| offer.batch).filter(|batch| batch.len() == reply.verdicts.len());
         let batch = batch.ok_or(ProtocolError::UnexpectedReply(reply.verdicts.len()))?;
         let mut held = Vec::new();
         let mut ranges = reply.ranges.iter().peekable();

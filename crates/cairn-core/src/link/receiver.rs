@@ -27,7 +27,6 @@ pub struct Receiver {
     /// The top score of the peer's latest offer.
     offered_score: f32,
     is_offer_immediate: bool,
-    has_granted: bool,
     last_payload_at: Option<Timestamp>,
     /// When, since the last grant, the peer first offered an item that another transfer was bringing.
     first_conflict_at: Option<Timestamp>,
@@ -78,17 +77,8 @@ impl Receiver {
         self.offered_score >= price || (self.is_offer_immediate && price.is_finite())
     }
 
-    pub fn has_granted(&self) -> bool {
-        self.has_granted
-    }
-
     pub fn record_grant(&mut self) {
-        self.has_granted = true;
         self.first_conflict_at = None;
-    }
-
-    pub fn has_received_payload(&self) -> bool {
-        self.last_payload_at.is_some()
     }
 
     pub fn last_payload_at(&self) -> Option<Timestamp> {

@@ -47,8 +47,6 @@ pub struct LinkScheduler {
     is_driver_waiting: bool,
     /// Whether the driver has yet to report [`crate::driver::Event::HeadersSent`].
     has_unsent_headers: bool,
-    /// When the driver polled the first transfer.
-    first_sent_at: Option<Timestamp>,
     uses_tail_range: bool,
     retry_timer: Timer,
     grant_timer: Timer,
@@ -67,7 +65,6 @@ impl LinkScheduler {
             plan_timer: PlanTimer::default(),
             is_driver_waiting: true,
             has_unsent_headers: false,
-            first_sent_at: None,
             uses_tail_range: context.tuning().use_tail_ranges && context.role == Role::Robot,
             retry_timer: Timer::started_at(context.now),
             grant_timer: Timer::started_at(context.now),
@@ -90,8 +87,9 @@ impl LinkScheduler {
         self.free_bytes
     }
 
-    pub fn first_sent_at(&self) -> Option<Timestamp> {
-        self.first_sent_at
+    /// Returns whether the driver has run out of transfers.
+    pub fn is_idle(&self) -> bool {
+        self.is_driver_waiting
     }
 
     /// Queues `candidates`. A payload may be queued in several classes: the highest leaves first, and a copy that only
@@ -130,13 +128,19 @@ impl LinkScheduler {
         self.plan_timer.invalidate_plan(now);
     }
 
+    /// Makes the next tick replace the plan, even on a busy link.
+    pub fn expire_plan(&mut self, now: Timestamp) {
+        self.invalidate_plan(now);
+        self.set_plan_period(0);
+    }
+
     /// Sets how long the present plan stays while the link is busy.
     pub fn set_plan_period(&mut self, period_ms: i64) {
         self.plan_timer.set_busy_period(period_ms);
     }
 
     pub fn is_plan_due(&self, now: Timestamp) -> bool {
-        self.plan_timer.is_due(now, self.first_sent_at.is_none())
+        self.plan_timer.is_due(now, self.is_idle())
     }
 
     /// Withdraws the unoffered deliveries of the last plan. Returns [`Transfer::eligible_at`] for those of the next.
@@ -170,8 +174,7 @@ impl LinkScheduler {
     pub fn record_lost_payload(&mut self, alias: Alias, now: Timestamp) {
         self.queue.cancel_grant(alias);
         self.holdings.remove(alias);
-        self.first_sent_at = None;
-        self.invalidate_plan(now);
+        self.expire_plan(now);
     }
 
     /// Offers `transfer`, which the driver could not read, again at the next retry.
@@ -222,12 +225,10 @@ impl LinkScheduler {
         }
         if self.budget.raise_rate(now, unsent_bytes, link_bytes) {
             // The plan was made for a slower link, and will soon run out.
-            self.invalidate_plan(now);
-            self.set_plan_period(0);
+            self.expire_plan(now);
         }
         self.budget.record_poll(now, unsent_bytes, link_bytes, self.queue.has_grants());
         self.free_bytes = self.free_bytes.saturating_sub(link_bytes);
-        self.first_sent_at = self.first_sent_at.or((link_bytes > 0).then_some(now));
         self.is_driver_waiting |= link_bytes == 0;
     }
 
@@ -269,12 +270,12 @@ impl LinkScheduler {
             return None;
         }
         let limits = self.budget.get_limits(now);
-        let offer = self.queue.build_offer(limits, &self.holdings);
+        let offer = self.queue.build_offer(now, limits, &self.holdings);
         if offer.is_some() || !self.uses_tail_range {
             return offer;
         }
         self.queue.push_tail_range(now, self.budget.get_unused_bytes(now));
-        self.queue.build_offer(limits, &self.holdings)
+        self.queue.build_offer(now, limits, &self.holdings)
     }
 
     /// Appends this link's pending actions, and returns the control bytes among them.

@@ -14,13 +14,10 @@ use crate::inventory::Inventory;
 use crate::link::connection::Link;
 use crate::planner::score::get_reference_score;
 
-/// The air time is split evenly for this long while either direction starts.
+/// The air time is split evenly for this long after a link opens, while both ends send their summaries.
 const START_MS: i64 = 1000;
-/// It stays even for at most this long while the first download has not arrived.
-const MAX_START_MS: i64 = 15_000;
-/// The bounds of the uploads' share of a half-duplex link. The rest carries the other direction's control messages.
+/// The uploads' share of a half-duplex link while downloads outrank them, unless acknowledgements need more.
 const MIN_UPLOAD_SHARE: f64 = 0.05;
-const MAX_UPLOAD_SHARE: f64 = 0.98;
 /// The least share while copies wait to be relayed to a running station: all the air time that promise 5 counts on.
 const RELAY_UPLOAD_SHARE: f64 = 0.85;
 
@@ -29,14 +26,8 @@ pub struct AirTime {
     allowance: UploadAllowance,
     /// What waits for its first upload.
     backlog_bytes: u64,
-    /// By peer, for open half-duplex links.
-    links: BTreeMap<NodeId, HalfDuplexLink>,
-}
-
-struct HalfDuplexLink {
-    /// The air time until then has been counted.
-    counted_at: Timestamp,
-    first_granted_at: Option<Timestamp>,
+    /// By peer, for open half-duplex links: until when their air time has been counted.
+    counted_until: BTreeMap<NodeId, Timestamp>,
 }
 
 impl AirTime {
@@ -71,7 +62,7 @@ impl AirTime {
     }
 
     pub fn remove_link(&mut self, peer: NodeId) {
-        self.links.remove(&peer);
+        self.counted_until.remove(&peer);
     }
 
     /// Counts the air time of `link` since the last call. Returns the uploads' new share if it must change.
@@ -89,10 +80,11 @@ impl AirTime {
             self.allowance.record_backlog(self.backlog_bytes, inventory.capacity_bytes());
             return None;
         }
-        let state = self.links.entry(link.peer()).or_insert(HalfDuplexLink { counted_at: now, first_granted_at: None });
+        let counted_until = self.counted_until.insert(link.peer(), now).unwrap_or(now);
         let until = budget.end_at().map_or(now, |end_at| end_at.min(now));
-        let elapsed_ms = (until - std::mem::replace(&mut state.counted_at, now)).clamp(0, 60_000);
-        let displaced_share = (MAX_UPLOAD_SHARE - budget.air_time_share()).max(0.0);
+        let elapsed_ms = (until - counted_until).clamp(0, 60_000);
+        let max_upload_share = 1.0 - budget.compute_min_share();
+        let displaced_share = (max_upload_share - budget.air_time_share()).max(0.0);
         self.allowance.record_displacement(elapsed_ms as f64 * budget.get_published_rate() * displaced_share);
         self.allowance.record_backlog(self.backlog_bytes, inventory.capacity_bytes());
         let price =
@@ -103,22 +95,15 @@ impl AirTime {
         let has_upload = link.queue().has_class(TransferClass::Archive) || link.awaits_acknowledgement();
         let has_spare_copy = link.queue().has_class(TransferClass::Spare)
             || link.queue().get_waiting_class_bytes(TransferClass::Spare) > 0;
-        let start_ms = if receiver.has_received_payload() { START_MS } else { MAX_START_MS };
-        // Another link may have taken over the reservation, and the peer still sends what it was granted.
-        let is_first_download = receiver.has_granted() && now - *state.first_granted_at.get_or_insert(now) < start_ms;
-        // A transfer that the driver has polled still waits behind the control messages of a slow link.
-        let is_first_upload = link.scheduler().first_sent_at().is_none_or(|time| now - time < START_MS);
         let share = match (has_upload, has_download) {
-            (true, _) if is_first_download => 0.5,
-            (_, true) if is_first_upload && (has_upload || link.queue().has_class(TransferClass::Spare)) => 0.5,
-            (true, true) if !receiver.is_offer_worth(price) => MAX_UPLOAD_SHARE,
-            _ if is_relaying && has_spare_copy && (has_download || !has_upload) && !is_first_download => {
-                RELAY_UPLOAD_SHARE
-            }
-            (_, true) => MIN_UPLOAD_SHARE,
+            // The smaller share of a slow link cannot carry offers or replies.
+            _ if link.queue().is_reply_overdue(now) => 0.5,
+            (true, true) if !receiver.is_offer_worth(price) => max_upload_share,
+            _ if is_relaying && has_spare_copy && (has_download || !has_upload) => RELAY_UPLOAD_SHARE,
+            (_, true) => MIN_UPLOAD_SHARE.max(budget.compute_min_share()),
             // Until the peer has answered the demand, both directions carry control messages.
             _ if now - link.opened_at() < START_MS => 0.5,
-            (true, false) => MAX_UPLOAD_SHARE,
+            (true, false) => max_upload_share,
             (false, false) => 0.5,
         };
         ((share - budget.air_time_share()).abs() > 0.01).then_some(share)

@@ -220,7 +220,7 @@ impl Station {
             self.publish_booking(services, RELAY_SUBJECT_BIT | get_booking_subject(link), &booking);
         }
         let is_placing = get_strategy(services.context.config.policy).get_staging() == Staging::Placed;
-        if is_placing && link.peer_role() == Role::Satellite && link.has_sent_payload() {
+        if is_placing && link.peer_role() == Role::Satellite && link.scheduler().has_plan() {
             let report = self.placement.report_holdings(link.peer(), link.holdings().clone(), services.context.now);
             publish_report(services, report);
         }

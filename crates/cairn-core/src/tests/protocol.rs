@@ -1,6 +1,7 @@
 //! What a node does with unexpected, excessive or misattributed messages.
 
 use bytes::Bytes;
+use cairn_model::fleet::{Fleet, Member, NodeId, Role};
 use cairn_model::message::MAX_MESSAGE_BYTES;
 use cairn_model::message::{Inventory, Message, Offer, OfferEntry, RecordVersion, Reply, Verdict};
 use cairn_model::record::{Record, RecordKind};
@@ -103,4 +104,24 @@ fn restarted_satellite_offers_what_it_has_delivered_only_on_request() {
     assert_eq!(harness.list_offered(), [(1, TransferClass::Archive)]);
     harness.pass_message(SECOND_STATION, Message::Missing(harness.held.to_encoded()));
     assert_eq!(harness.list_offered(), [(1, TransferClass::Archive), (0, TransferClass::Archive)]);
+}
+
+#[test]
+fn robot_grants_a_payload_to_one_other_robot_while_their_link_is_open() {
+    let mut robot = Harness::new(SECOND_ROBOT);
+    let mut fleet = Fleet::clone(&robot.config.fleet);
+    let third_robot = NodeId(fleet.nodes.len() as u16);
+    fleet.nodes.push(Member { name: "robot-2".into(), role: Role::Robot, is_revoked: false });
+    robot.pass_event(Event::FleetChanged { fleet: fleet.into() });
+    [ROBOT, third_robot].into_iter().for_each(|peer| robot.open_link(peer));
+    let is_granted = |robot: &mut Harness, peer| {
+        robot.advance_clock(200_000);
+        let entry = OfferEntry::new(create_alias(0), SIZE_BYTES, &(0..SIZE_BYTES), TransferClass::Delivery);
+        robot.sent.clear();
+        robot.pass_message(peer, Message::Offer(Offer { entries: vec![entry], ..Offer::default() }));
+        robot.sent.contains(&Message::Reply(Reply { verdicts: vec![Verdict::Granted.into()], ..Reply::default() }))
+    };
+    assert_eq!([ROBOT, third_robot, third_robot].map(|peer| is_granted(&mut robot, peer)), [true, false, false]);
+    robot.pass_event(Event::LinkClosed { peer: ROBOT });
+    assert!(is_granted(&mut robot, third_robot));
 }

@@ -1,5 +1,7 @@
 //! What links charge. The first pass of the fixture carries 12,500,000 wire bytes in each direction.
 
+mod first_payload;
+
 use cairn_testbed::run::Time;
 use cairn_testbed::scenario::{ContactRow, Observation, Scenario};
 use cairn_testbed::simulator::{Simulation, SimulationOptions, simulate_scenario};

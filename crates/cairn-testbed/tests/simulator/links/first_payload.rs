@@ -1,0 +1,70 @@
+//! Promise 4: no summary, backlog of headers or failed read keeps a link from sending payloads.
+
+use cairn_model::fleet::Area;
+use cairn_model::value::Kind;
+use cairn_testbed::scenario::{FaultKind, Notice, Observation, Scenario, Visit};
+use cairn_testbed::simulator::{SimulationOptions, simulate_scenario};
+use geo::Rect;
+
+use crate::fixture::*;
+
+const DOWNLOAD_START_S: f64 = 600.0;
+
+fn slow_download(mut scenario: Scenario, rate_factor: f64) -> Scenario {
+    scenario.contacts.truncate(DOWNLOAD + 1);
+    scenario.settings.duration_s = 1000.0;
+    add_fault(scenario, ROVER, 550.0..750.0, FaultKind::LinkSlow { peer: None, rate_factor })
+}
+
+#[test]
+fn payloads_get_half_of_a_slowed_link_beside_a_backlog_of_headers() {
+    let mut scenario = build_scenario(0, 1);
+    let build_hazard =
+        |index: u32| Observation { time_s: f64::from(index) / 50.0, ..build_observation(index % 100, 5000) };
+    scenario.observations = (0..8000).map(build_hazard).collect();
+    scenario.contacts[UPLOAD].rate_ab_bps = 20_000_000;
+    let download = get_link(&simulate_valid(&slow_download(scenario, 0.05)), DOWNLOAD, SATELLITE);
+    assert_within(download.first_payload_s.unwrap() - DOWNLOAD_START_S, 0.0..2.0);
+    assert_within(download.new_payload_bytes as f64 / download.wire_bytes as f64, 0.4..0.8);
+}
+
+#[test]
+fn first_download_does_not_wait_for_a_long_forecast() {
+    let mut scenario = build_scenario(100, 5000);
+    // Every tile of a narrow strip needs a mask of its cells.
+    let strip = Rect::new((21.0, 60.0), (21.03, 75.0)).to_polygon().into();
+    scenario.areas.push(Area::new("strip".into(), strip, RESOLUTION));
+    let notice = scenario.visits[0].notice.map(|notice| Notice { expected_s: 990.0, ..notice });
+    scenario.visits.push(Visit { robot: ROVER, area: 1, notice, entry_s: None });
+    scenario.contacts[DOWNLOAD].rate_ab_bps = 100_000;
+    let options = SimulationOptions { hides_areas: true, ..Default::default() };
+    let simulation = simulate_scenario(&slow_download(scenario, 0.1), &options).unwrap();
+    assert_within(get_link(&simulation, DOWNLOAD, SATELLITE).first_payload_s.unwrap() - DOWNLOAD_START_S, 0.0..6.0);
+    // The uplink carries 25,000 bytes in 20 s.
+    assert!(get_link(&simulation, DOWNLOAD, ROVER).wire_bytes > 30_000);
+}
+
+#[test]
+fn redundant_scan_replaces_a_better_one_that_proves_corrupt() {
+    const SECOND_DOWNLOAD: usize = DOWNLOAD + 2;
+    let mut scenario = build_scenario(1, 100_000);
+    scenario.settings.model.kinds = vec![Kind::new("terrain_scan", 1.0, 50_000.0)];
+    scenario.observations.push(Observation { time_s: 1000.0, importance: 0.3, ..scenario.observations[0] });
+    scenario.visits[0].entry_s = Some(1900.0);
+    scenario.contacts.remove(DOWNLOAD);
+    let scenario = add_fault(scenario, SATELLITE, 1190.0..1191.0, FaultKind::Corrupt { payload_count: 1 });
+    let arrivals = list_arrivals(&simulate_valid(&scenario), SECOND_DOWNLOAD, SATELLITE);
+    assert_eq!(Vec::from_iter(arrivals.iter().map(|arrival| arrival.observation)), [1]);
+    assert_within(arrivals[0].start_s, 1600.5..1603.0);
+}
+
+#[test]
+fn both_directions_start_on_a_slowed_half_duplex_link() {
+    let mut scenario = build_scenario(100, 100_000);
+    scenario.observations.iter_mut().step_by(2).for_each(|observation| observation.robot = ROVER);
+    scenario.contacts[DOWNLOAD].is_half_duplex = true;
+    let simulation = simulate_valid(&slow_download(scenario, 0.02));
+    for sender in [ROVER, SATELLITE] {
+        assert_within(get_link(&simulation, DOWNLOAD, sender).first_payload_s.unwrap() - DOWNLOAD_START_S, 0.0..20.0);
+    }
+}
