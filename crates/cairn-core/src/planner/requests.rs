@@ -22,12 +22,17 @@ use super::index::{BestPatches, Candidate, TileIndex};
 use super::level::{LevelScale, get_level_values};
 use super::score::to_score;
 use crate::config::NodeConfig;
+use crate::contacts::get_link_bytes;
 use crate::driver::Intent;
 
 /// Bounds the size of a request, and the work that it causes: 20,000 km² at resolution 10.
 pub const MAX_REQUESTED_TILE_COUNT: usize = 4096;
 /// The gain of a patch whose cells are beaten, relative to a distinct item of its value. Others may cover its ground too.
 const PATCH_SHARE: f32 = 0.125;
+/// The redundant payloads of one source together count as at most this many of the most valuable that cover one cell.
+const MAX_SOURCE_PAYLOAD_COUNT: f32 = 8.0;
+/// A smaller payload counts as this large in its source's share, because its offer and its write cost as much.
+const MIN_SHARE_BYTES: u64 = 4096;
 
 /// A decoded [`PayloadRequest`].
 #[derive(Default)]
@@ -43,6 +48,24 @@ pub struct RequestedItem<'a> {
     pub item: &'a Arc<Item>,
     pub gain: f32,
     pub score: f32,
+}
+
+/// Sorts `items` by score, after limiting each score to a fixed gain divided by the bytes of its source's items up to
+/// that one. Sources that reach the limit therefore get equal shares of any link or cache (invariant I11). A forecast
+/// needs no such limit, because each cell that an item improves lowers the gain of its source's other items.
+fn limit_source_shares(items: &mut [RequestedItem], config: &NodeConfig) {
+    let max_value = config.fleet.model.kinds.iter().map(|kind| kind.weight as f32).fold(0.0, f32::max);
+    let max_item_gain = GainRule::DISTINCT.compute_gain(max_value, max_value) * config.tuning.redundant_demand;
+    let mut bytes_by_source = BTreeMap::<_, u64>::new();
+    items.sort_by(|left, right| right.score.total_cmp(&left.score));
+    for requested in items.iter_mut() {
+        let link_bytes = get_link_bytes(requested.item.size_bytes);
+        let source_bytes = bytes_by_source.entry(requested.item.alias.stream.source()).or_default();
+        *source_bytes += link_bytes.max(MIN_SHARE_BYTES);
+        requested.score = requested.score.min(MAX_SOURCE_PAYLOAD_COUNT * max_item_gain / *source_bytes as f32);
+        requested.gain = requested.score * link_bytes as f32;
+    }
+    items.sort_by(|left, right| right.score.total_cmp(&left.score));
 }
 
 impl RequestedPayloads {
@@ -129,7 +152,12 @@ impl RequestedPayloads {
             distinct.filter_map(move |candidate| {
                 let masks = entries.iter().filter(|(_, kinds)| kinds.contains_index(candidate.kind_index()));
                 let is_requested = |offset: &&u16| masks.clone().any(|(mask, _)| mask.contains(**offset));
-                let cell_count = candidate.get_offsets(*tile).iter().filter(is_requested).count();
+                let cell_count = if candidate.spans_tiles() {
+                    let requested = masks.clone().fold(CellMask::default(), |union, (mask, _)| union | *mask);
+                    (candidate.item.cells.get_mask(*tile) & requested).count_cells()
+                } else {
+                    candidate.get_offsets(*tile).iter().filter(is_requested).count()
+                };
                 (cell_count > 0).then_some((candidate, cell_count))
             })
         })
@@ -169,7 +197,7 @@ impl RequestedPayloads {
         };
         let mut ranked: Vec<_> =
             gains.chunk_by(|left, right| left.0.alias() == right.0.alias()).map(merge_tiles).collect();
-        ranked.sort_by(|left, right| right.score.total_cmp(&left.score));
+        limit_source_shares(&mut ranked, config);
         ranked
     }
 

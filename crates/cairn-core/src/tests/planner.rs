@@ -15,6 +15,7 @@ use super::harness::*;
 
 use crate::planner::demand::{RobotDemand, Target, build_forecast};
 use crate::planner::index::TileIndex;
+use crate::planner::requests::RequestedPayloads;
 use crate::planner::selection::{HeldItems, SelectionBuilder};
 use crate::planner::timing::EntryTiming;
 use crate::planner::track::LocalFrame;
@@ -162,4 +163,19 @@ fn carrier_loads_an_item_once_for_the_receivers_of_merged_builders() {
     let order = SelectionBuilder::merge(builders.into()).unwrap().build();
     let selected: Vec<_> = order.map(|selected| (selected.alias.sequence, selected.receivers.to_vec())).collect();
     assert_eq!(selected, [(0, vec![0, 1]), (1, vec![0])]);
+}
+
+#[test]
+fn a_flood_of_wide_hazards_takes_little_of_the_link_ahead_of_a_hazard_that_it_makes_redundant() {
+    let config = create_config(STATION, create_fleet());
+    let [wide, hole] = create_scans(&[(0.0, 2000.0, 1.0, 1), (0.0, 0.0, 0.9, 200)]).try_into().unwrap();
+    let stream = cairn_model::alias::StreamId::new(STATION, 1);
+    let flood =
+        (0..3000).map(|sequence| Item { alias: cairn_model::alias::Alias { stream, sequence }, ..Item::clone(&wide) });
+    let items: Vec<_> = flood.map(Arc::new).chain([hole.clone()]).collect();
+    let (index, mut request) = (TileIndex::from_items(&items, &config.fleet), RequestedPayloads::default());
+    request.add_region(&wide.cells.iter().collect(), cairn_model::value::KindSet::ALL);
+    let ranked = request.rank_distinct(&config, &index, |_| false, START);
+    let position = ranked.iter().position(|requested| requested.item.alias == hole.alias);
+    assert!(ranked.len() == 3001 && position < Some(500), "position {position:?} of {}", ranked.len());
 }

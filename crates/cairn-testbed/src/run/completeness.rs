@@ -11,6 +11,7 @@ use crate::scenario::FaultKind;
 pub(super) fn list_false_statements(facts: Facts<'_>, recorders: &[NodeRecorder], answer: &Answer) -> Vec<Mismatch> {
     let scenario = facts.scenario;
     let visit = &scenario.visits[answer.visit as usize];
+    let time_s = visit.entry_s.unwrap_or_default();
     let mut listed = [&answer.observations[..], &answer.headers].concat();
     listed.sort_unstable();
     let find_mismatch = |statement: &StatedCompleteness| {
@@ -30,12 +31,12 @@ pub(super) fn list_false_statements(facts: Facts<'_>, recorders: &[NodeRecorder]
                     Some(row.kind) == kind
                         && row.time_s > statement.since_s + 0.001
                         && listed.binary_search(index).is_err()
+                        && !scenario.is_retracted(row, time_s)
                         && was_held(*index)
                 })?;
                 Some(index)
             }
         };
-        let time_s = visit.entry_s.unwrap_or_default();
         Some(Mismatch { time_s, node: visit.robot, observation, kind: MismatchKind::FalseCompleteness })
     };
     answer.completeness.iter().filter_map(find_mismatch).collect()

@@ -80,6 +80,16 @@ impl Scenario {
         &self.nodes[node.index()].name
     }
 
+    /// Returns whether a `retract` fault that is active at `time_s` covers `observation`.
+    pub fn is_retracted(&self, observation: &Observation, time_s: f64) -> bool {
+        let covers_capture = |fault: &Fault| match fault.kind {
+            FaultKind::Retract { age_s } => (fault.start_s - age_s..fault.start_s).contains(&observation.time_s),
+            _ => false,
+        };
+        let mut faults = self.faults.iter().filter(|fault| fault.get_period().contains(&time_s));
+        faults.any(|fault| fault.node == observation.robot && covers_capture(fault))
+    }
+
     pub fn get_role(&self, node: NodeId) -> Role {
         self.nodes[node.index()].role
     }

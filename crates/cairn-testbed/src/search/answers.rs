@@ -75,13 +75,7 @@ impl Entry<'_> {
     }
 
     fn is_retracted(&self, index: u32) -> bool {
-        let observation = &self.scenario.observations[index as usize];
-        let covers_capture = |fault: &Fault| match fault.kind {
-            FaultKind::Retract { age_s } => (fault.start_s - age_s..fault.start_s).contains(&observation.time_s),
-            _ => false,
-        };
-        let mut faults = self.scenario.faults.iter().filter(|fault| fault.get_period().contains(&self.time_s));
-        faults.any(|fault| fault.node == observation.robot && covers_capture(fault))
+        self.scenario.is_retracted(&self.scenario.observations[index as usize], self.time_s)
     }
 
     /// Returns the value of the observation at `index`, as a share of its kind's weight.

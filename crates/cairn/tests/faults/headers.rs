@@ -6,6 +6,20 @@ use cairn_model::value::Kind;
 
 use crate::fleet::{AREA, Capture, Fleet, KIND, Node, PAYLOAD_BYTES, build_scenario, get_id_prefix, wait_until};
 
+const SCAN: &str = "terrain_scan";
+
+async fn start_fleet_with_scans() -> Fleet {
+    let mut scenario = build_scenario(2, 1, 2);
+    scenario.settings.model.kinds.push(Kind::new(SCAN, 1.0, 3.0 * 86_400.0));
+    Fleet::start(scenario).await
+}
+
+fn create_scan(seed: u32) -> Capture {
+    let mut capture = Capture::from_seed(seed);
+    capture.parameters.kind = SCAN.into();
+    capture
+}
+
 async fn query_area(robot: Node<'_>) -> Answer {
     robot.get_client().query_area(&QueryRequest::for_area(AREA)).await.unwrap()
 }
@@ -94,4 +108,39 @@ async fn a_stations_intent_makes_robots_upload_its_area_first() {
     fleet.connect_all();
     wait_until("the robot uploads", async || robot.list_sent_prefixes().len() > sent_count).await;
     assert_eq!(robot.list_sent_prefixes()[sent_count], get_id_prefix(&id));
+}
+
+#[tokio::test]
+async fn an_answer_counts_the_scans_that_are_not_on_board_and_lists_their_corrections() {
+    let fleet = start_fleet_with_scans().await;
+    let [scout, rover] = fleet.get_nodes();
+    let uninformed = query_area(rover).await;
+    assert_eq!((uninformed.estimated_recall, uninformed.coverage[SCAN].known.as_of), (None, None));
+    assert!(uninformed.coverage[KIND].lacks_history);
+
+    let hole_id = scout.put_captures(0..1).await.remove(0);
+    let mut scans = [1, 2, 3].map(create_scan);
+    scans[2].parameters.supersedes = Some("0".repeat(64));
+    let mut scan_ids = Vec::new();
+    for scan in scans {
+        scan_ids.push(scout.put_capture(scan).await.unwrap().id);
+    }
+    let only_holes = Intent { kinds: Some(vec![KIND.into()]), ..Intent::for_area(AREA, fleet.get_time()) };
+    rover.get_client().put_intent("holes", &only_holes).await.unwrap();
+    rover.wait_until_stored(&[hole_id]).await;
+    let is_informed = async || {
+        let known = &query_area(rover).await.coverage[SCAN].known;
+        known.observation_count == 3 && known.as_of.is_some()
+    };
+    wait_until("the rover knows of the scans", is_informed).await;
+    let answer = query_area(rover).await;
+    let known = &answer.coverage[SCAN].known;
+    assert_eq!((known.covered_cell_count, known.on_board_bytes, answer.coverage[KIND].lacks_history), (3, 0, false));
+    assert!(known.size_bytes.abs_diff(3 * u64::from(PAYLOAD_BYTES)) < u64::from(PAYLOAD_BYTES) / 10, "{known:?}");
+    assert!((answer.estimated_recall.unwrap() - 0.25).abs() < 0.05, "{:?}", answer.estimated_recall);
+    assert_eq!(Vec::from_iter(answer.pending.iter().map(|feature| &feature.id)), [&scan_ids[2]]);
+
+    rover.declare_intent().await;
+    rover.wait_until_stored(&scan_ids).await;
+    assert!(query_area(rover).await.estimated_recall > Some(0.9));
 }

@@ -218,7 +218,9 @@ impl Host<'_> {
         answered.iter().for_each(|index| _ = candidates.remove(*index));
         let is_pending = |index: &u32| {
             let item = catalog.get_item(*index);
-            self.find_header_bits(item).headers != 0 && item.cells.iter().any(|cell| region.contains(cell))
+            self.find_header_bits(item).headers != 0
+                && !self.view.get_fleet().retractions.contains(item)
+                && item.cells.iter().any(|cell| region.contains(cell))
         };
         candidates.into_iter().filter(is_pending).collect()
     }
