@@ -16,7 +16,8 @@ use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
 
 use super::header_log::{HeaderArrival, HeaderLog};
-use super::loads::LoggedArrival;
+use super::loads::ArrivalLog;
+use super::packed_log::PackedLog;
 use super::send_order::{Departure, SendOrder};
 use super::{Answer, Mismatch, PutStatus, RunSettings, Time};
 use crate::scenario::Scenario;
@@ -108,17 +109,17 @@ pub(super) struct Delivery {
     pub size_bytes: u32,
 }
 
-/// Collects the facts about one node, in 8 bytes per change to its store.
+/// Collects the facts about one node, in about 4 bytes per change to its store.
 pub struct NodeRecorder {
     pub(super) node: NodeId,
-    pub(super) events: Vec<StoreEvent>,
+    events: PackedLog<2>,
     pub(super) puts: Vec<(u32, PutStatus)>,
     pub(super) traffic: FxHashMap<(u32, NodeId), Traffic>,
     pub(super) send_orders: FxHashMap<u32, SendOrder>,
     pub(super) arrivals: Option<Vec<Arrival>>,
     pub(super) headers: HeaderLog,
     /// By contact and sender.
-    pub(super) arrival_logs: FxHashMap<(u32, NodeId), Vec<LoggedArrival>>,
+    pub(super) arrival_logs: FxHashMap<(u32, NodeId), ArrivalLog>,
     pub(super) answers: Vec<Answer>,
     pub(super) mismatches: Vec<Mismatch>,
     pub(super) downtime: Vec<Range<f64>>,
@@ -152,7 +153,7 @@ impl NodeRecorder {
         let skews = scenario.faults.iter().filter(|fault| fault.node == node && fault.is_clock_skew());
         Self {
             node,
-            events: Vec::new(),
+            events: PackedLog::default(),
             puts: Vec::new(),
             traffic: FxHashMap::default(),
             send_orders: send_orders.collect(),
@@ -230,7 +231,7 @@ impl NodeRecorder {
             first_payload_s: Some(arrival.start_s),
         });
         let Arrival { contact, sender, observation, class, .. } = arrival;
-        self.arrival_logs.entry((contact, sender)).or_default().extend(LoggedArrival::new(&arrival));
+        self.arrival_logs.entry((contact, sender)).or_default().add_arrival(&arrival);
         if class != TransferClass::Replication
             && let Some(&receiver) = self.delivery_receivers.get(&(contact, sender))
         {
@@ -308,7 +309,13 @@ impl NodeRecorder {
 
     fn push_event(&mut self, time_s: f64, observation: u32, kind: EventKind) {
         let observation_and_kind = observation << 4 | kind as u32;
-        self.events.push(StoreEvent { observation_and_kind, time: Time::from_seconds(time_s) });
+        self.events.push([observation_and_kind, Time::from_seconds(time_s).0]);
+    }
+
+    pub(super) fn take_events(&mut self) -> Vec<StoreEvent> {
+        let to_event =
+            |[observation_and_kind, time_ms]: [u32; 2]| StoreEvent { observation_and_kind, time: Time(time_ms) };
+        std::mem::take(&mut self.events).iter().map(to_event).collect()
     }
 }
 

@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use cairn_model::fleet::{NodeId, Role};
+use cairn_model::item::CHUNK_BYTES;
 use cairn_model::storage::{get_allocated_bytes, get_capacity_bytes};
 use cairn_model::transfer::TransferClass;
 use rayon::prelude::*;
@@ -13,12 +14,15 @@ use rustc_hash::FxHashMap;
 
 use super::facts::Facts;
 use super::history::NodeRecorder;
+use super::packed_log::PackedLog;
 use super::receipt_routes::ReceiptRoutes;
 use super::{Arrival, StoredCopy, Time, find_rows};
 use crate::check::MAX_ROUTED_VIOLATION_COUNT;
 use crate::scenario::Settings;
 
 const INTERVALS_PER_CYCLE: f64 = 100.0;
+/// Only the hops of this many observations are unpacked at a time.
+const BATCH_OBSERVATION_COUNT: u32 = 1 << 20;
 const ARCHIVE_FLAG: u32 = 1 << 31;
 const PREFETCH_FLAG: u32 = 1 << 30;
 /// The capture time under which custody is summed, so that it counts against every observation.
@@ -47,16 +51,20 @@ pub struct LoadKey {
 
 /// The new bytes of an [`Arrival`], in 12 bytes.
 #[derive(Clone, Copy)]
-pub(super) struct LoggedArrival {
+struct LoggedArrival {
     /// With [`ARCHIVE_FLAG`] or [`PREFETCH_FLAG`], according to the class of the transfer.
     flagged_observation: u32,
     end: Time,
     size_bytes: u32,
 }
 
-impl LoggedArrival {
-    /// Returns `None` if the receiver already held all of `arrival`.
-    pub fn new(arrival: &Arrival) -> Option<Self> {
+/// The fields of each [`LoggedArrival`] in one direction of a contact. A size of zero means the whole payload.
+#[derive(Default)]
+pub(super) struct ArrivalLog(PackedLog<3>);
+
+impl ArrivalLog {
+    /// Adds nothing if the receiver already held all of `arrival`.
+    pub fn add_arrival(&mut self, arrival: &Arrival) {
         let size_bytes = (arrival.range.len() as u32).saturating_sub(arrival.duplicate_bytes);
         let flag = match arrival.class {
             TransferClass::Archive => ARCHIVE_FLAG,
@@ -64,7 +72,11 @@ impl LoggedArrival {
             TransferClass::Replication | TransferClass::Spare => 0,
         };
         let end = Time::from_seconds(arrival.end_s);
-        (size_bytes > 0).then_some(Self { flagged_observation: arrival.observation | flag, end, size_bytes })
+        // Only a payload's last range can end inside a chunk.
+        let is_whole = size_bytes == arrival.range.end && !size_bytes.is_multiple_of(CHUNK_BYTES);
+        if size_bytes > 0 {
+            self.0.push([arrival.observation | flag, end.0, if is_whole { 0 } else { size_bytes }]);
+        }
     }
 }
 
@@ -85,30 +97,45 @@ impl Hop {
     }
 }
 
-/// Takes the logged arrivals out of `recorders`, and returns the loads in order.
-pub(super) fn compute_loads(facts: Facts<'_>, recorders: &mut [NodeRecorder]) -> Vec<Load> {
+/// Returns the hops of `observations`, by observation and time.
+fn list_hops(facts: Facts<'_>, recorders: &[NodeRecorder], observations: &Range<u32>) -> Vec<Hop> {
     let mut hops = Vec::new();
-    for ((contact, sender), log) in recorders.iter_mut().flat_map(|recorder| recorder.arrival_logs.drain()) {
+    for (&(contact, sender), log) in recorders.iter().flat_map(|recorder| &recorder.arrival_logs) {
         let receiver = facts.scenario.contacts[contact as usize].get_peer(sender);
-        hops.extend(log.into_iter().map(|logged| Hop { logged, contact, sender, receiver }));
+        for [flagged_observation, end_ms, size_bytes] in log.0.iter() {
+            let logged = LoggedArrival { flagged_observation, end: Time(end_ms), size_bytes };
+            let hop = Hop { logged, contact, sender, receiver };
+            hops.extend(observations.contains(&hop.get_observation()).then_some(hop));
+        }
     }
     hops.par_sort_unstable_by_key(|hop| (hop.get_observation(), hop.logged.end, hop.contact, hop.sender));
+    for hop in hops.iter_mut().filter(|hop| hop.logged.size_bytes == 0) {
+        let row = &facts.scenario.observations[hop.get_observation() as usize];
+        hop.logged.size_bytes = facts.settings.scale_size(row.size_bytes);
+    }
+    hops
+}
+
+/// Returns the loads in order.
+pub(super) fn compute_loads(facts: Facts<'_>, recorders: &[NodeRecorder]) -> Vec<Load> {
     let holders = list_limited_holders(facts);
     let routes = ReceiptRoutes::compute_all(facts.scenario, facts.availability);
     let interval_ms = get_load_interval_ms(&facts.scenario.settings);
-    let add_observation = |mut totals: Totals, observation| {
-        let history = ObservationHistory::new(facts, &routes, observation);
-        let paths = history.add_hops(&mut totals, find_rows(&hops, observation, Hop::get_observation));
-        for (_, node) in find_rows(&holders, observation, |(observation, _)| *observation) {
-            history.add_stays(&mut totals, *node, &paths);
-        }
-        totals
-    };
-    let mut loads: Vec<_> = (0..facts.outcomes.len() as u32)
-        .into_par_iter()
-        .fold(|| Totals { interval_ms, bytes: FxHashMap::default() }, add_observation)
-        .flat_map_iter(|totals| totals.bytes.into_iter().map(|(key, size_bytes)| Load { key, size_bytes }))
-        .collect();
+    let (observation_count, mut loads) = (facts.outcomes.len() as u32, Vec::new());
+    for first_observation in (0..observation_count).step_by(BATCH_OBSERVATION_COUNT as usize) {
+        let batch = first_observation..observation_count.min(first_observation + BATCH_OBSERVATION_COUNT);
+        let hops = list_hops(facts, recorders, &batch);
+        let add_observation = |mut totals: Totals, observation| {
+            let history = ObservationHistory::new(facts, &routes, observation);
+            let paths = history.add_hops(&mut totals, find_rows(&hops, observation, Hop::get_observation));
+            for (_, node) in find_rows(&holders, observation, |(observation, _)| *observation) {
+                history.add_stays(&mut totals, *node, &paths);
+            }
+            totals
+        };
+        let parts = batch.into_par_iter().fold(|| Totals { interval_ms, bytes: FxHashMap::default() }, add_observation);
+        loads.par_extend(parts.flat_map_iter(|totals| totals.bytes).map(|(key, size_bytes)| Load { key, size_bytes }));
+    }
     loads.par_sort_unstable();
     let sum_loads =
         |loads: &[Load]| Load { key: loads[0].key, size_bytes: loads.iter().map(|load| load.size_bytes).sum() };

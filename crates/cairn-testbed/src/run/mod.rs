@@ -15,6 +15,7 @@ mod header_log;
 mod header_recall;
 mod history;
 mod loads;
+mod packed_log;
 mod pending;
 mod ready;
 mod recall;

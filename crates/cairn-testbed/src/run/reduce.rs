@@ -63,7 +63,7 @@ impl History {
         run.links = compute_links(facts, &recorders);
         run.analysis = Some(Analysis::compute(facts, &run, &recorders));
         let needs_loads = run.outcomes.iter().any(|outcome| outcome.is_slow_to_replicate(&scenario.settings));
-        let loads = Some(if needs_loads { compute_loads(facts, &mut recorders) } else { Vec::new() });
+        let loads = Some(if needs_loads { compute_loads(facts, &recorders) } else { Vec::new() });
         drop(coverages);
         let copies = select_copies(scenario, &availability, &run.outcomes, timelines);
         run.evidence = Some(Evidence { copies, loads, mismatches, downtime });

@@ -29,8 +29,9 @@ pub(super) struct Timeline {
 impl Timeline {
     /// Takes the events out of `recorder`.
     pub fn replay(scenario: &Scenario, settings: &RunSettings, recorder: &mut NodeRecorder) -> Self {
-        add_unreported_puts(scenario, recorder);
-        let (node, mut events) = (recorder.node, std::mem::take(&mut recorder.events));
+        let (node, mut events) = (recorder.node, recorder.take_events());
+        add_unreported_puts(scenario, recorder, &events);
+        events.extend(recorder.take_events());
         events.sort_by_key(|event| u64::from(event.observation()) << 32 | u64::from(event.time.0));
         let mut faults: Vec<_> = scenario.faults.iter().filter(|fault| fault.node == node).collect();
         faults.sort_by(|left, right| left.start_s.total_cmp(&right.start_s));
@@ -53,7 +54,8 @@ impl Timeline {
             replay.replay_observation(events);
         }
         let occupancy = replay.compute_occupancy();
-        let Replay { copies, custody_copies, custody_periods, forwardings, releases, .. } = replay;
+        let Replay { mut copies, custody_copies, custody_periods, forwardings, releases, .. } = replay;
+        copies.shrink_to_fit();
         Self { copies, custody_copies, custody_periods, forwardings, releases, occupancy }
     }
 
@@ -67,10 +69,10 @@ impl Timeline {
 }
 
 /// An accepted put must be in the origin's store, whether or not the node reported storing it.
-fn add_unreported_puts(scenario: &Scenario, recorder: &mut NodeRecorder) {
+fn add_unreported_puts(scenario: &Scenario, recorder: &mut NodeRecorder, events: &[StoreEvent]) {
     let accepted = recorder.puts.iter().filter(|(_, status)| *status == PutStatus::Accepted);
     let mut unreported: RoaringBitmap = accepted.map(|(observation, _)| *observation).collect();
-    for event in recorder.events.iter().filter(|event| event.kind() == EventKind::StoredInCustody) {
+    for event in events.iter().filter(|event| event.kind() == EventKind::StoredInCustody) {
         unreported.remove(event.observation());
     }
     for observation in unreported {
