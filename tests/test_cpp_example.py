@@ -19,6 +19,7 @@ def test_example_stores_captures_and_reads_an_answer(endpoints: dict[str, Endpoi
         ids = [line.removeprefix("stored ") for line in lines if line.startswith("stored ")]
         assert [client.get_payload(id) for id in ids] == [b"firm ground at step %d" % step for step in range(5)]
         assert '"thaw_hole" from "offline" at "2027-07-01T00:00:00Z": 4321 bytes' in lines
+        assert {"do not enter alder yet: unverified thaw_hole", "avoid 0.0 m around 68.51, -149.99"} <= set(lines)
         assert "next-leg" not in str(client.list_intents())
 
     result = endpoint.run_command(executable, "no such area", check=False)

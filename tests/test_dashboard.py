@@ -157,7 +157,8 @@ def test_pending_headers_completeness_and_corrections_are_shown(page: Page, stat
         answer["pending"] = [answer["features"].pop()]
         answer["coverage"][answer["pending"][0]["properties"]["kind"]]["pending_count"] = 1
         answer["features"][0]["properties"]["superseded_by"] = ["abc"]
-        answer["coverage"]["thaw_hole"]["complete_since"] = "2027-06-23T00:00:00Z"
+        answer["coverage"]["thaw_hole"].update(complete_since="2027-06-23T00:00:00Z", lacks_history=True)
+        answer["coverage"]["thaw_hole"]["known"].update(size_bytes=9000, on_board_bytes=4000, value=8, on_board_value=6)
 
     edit_responses(page, "query", make_pending)
     open_dashboard(page, station)
@@ -169,6 +170,8 @@ def test_pending_headers_completeness_and_corrections_are_shown(page: Page, stat
     expect(page.locator("#map-observations .pending")).to_have_count(1)
     expect(page.locator("#on-board .warning")).to_have_text("Superseded by abc")
     expect(page.locator("#coverage")).to_contain_text("0 s ago at south")
+    expect(page.locator("#coverage")).to_contain_text("Not on board: 5 kB, with 25.0% of the known value")
+    expect(page.locator("#answer")).to_contain_text(re.compile(r"Estimated recall: \d"))
     expect(page.get_by_text("Captures before 2027-06-23 00:00 UTC may be missing: thaw_hole.")).to_be_visible()
 
 
@@ -178,9 +181,10 @@ def test_small_hazards_stand_out_and_a_correction_links_to_its_original(
     def put_shape(kind: str, lat: float, lon: float, **fields: Any) -> str:
         return client.put_observation(b"x", kind=kind, lat=lat, lon=lon, captured_at=START, **fields).id
 
-    def make_line_pending(answer: dict[str, Any]) -> None:
+    def edit_answer(answer: dict[str, Any]) -> None:
         answer["pending"] = [feature for feature in answer["features"] if feature["id"] == line_id]
         answer["features"].remove(answer["pending"][0])
+        answer["coverage"][FORMULA_KIND]["distinct"] = False
 
     client = endpoints["offline"].create_client()
     for index in range(40):
@@ -190,8 +194,7 @@ def test_small_hazards_stand_out_and_a_correction_links_to_its_original(
     line_id = put_shape("thaw_hole", 40, 30, footprint=line, width_m=500)
     original_id = put_shape("thaw_hole", 40.01, 30.01, radius_m=3)
     put_shape("thaw_hole", 40.01, 30.02, supersedes=original_id)
-    edit_responses(page, "fleet", lambda fleet: fleet["kinds"][2].update(distinct=False))
-    edit_responses(page, "query", make_line_pending)
+    edit_responses(page, "query", edit_answer)
     open_dashboard(page, endpoints["offline"])
     expect(page.locator("#map-areas path")).to_have_count(2)
     submit_search(page, "40, 30")
@@ -364,9 +367,7 @@ def test_a_large_fleet_across_the_antimeridian_is_navigable(page: Page, station:
 
     reports = [node.health for node in station.create_client().get_fleet().nodes if node.health]
     health = reports[0].model_dump(mode="json")
-    page.route(
-        "**/v1/fleet", lambda route: route.fulfill(json={"kinds": [], "nodes": list(map(build_robot, range(472)))})
-    )
+    page.route("**/v1/fleet", lambda route: route.fulfill(json={"nodes": list(map(build_robot, range(472)))}))
     page.route("**/v1/areas", lambda route: route.fulfill(json={"features": list(map(build_area, range(1200)))}))
     open_dashboard(page, station)
     expect(page.locator("#map-areas path")).to_have_count(1200)

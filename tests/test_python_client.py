@@ -67,11 +67,18 @@ def test_a_watch_of_a_route_reports_a_correction(robot: Client) -> None:
     fields = build_fields(lat=70.0, lon=20.0)
     first = robot.put_observation(b"narrow", **fields, footprint=crack)
     answer = robot.query_area(route=route)
-    assert [(header.id, header.passed_at) for header in answer.observations] == [(first.id, START + timedelta(hours=1))]
+    [header] = answer.observations
+    assert header.passed_at
+    # The buffer reaches the crack 5 m, and so 16 s, before the middle of the route.
+    assert (header.id, round((header.passed_at - START).total_seconds())) == (first.id, 3600 - 16)
     assert robot.watch_area(route=route, cursor=answer.cursor, timeout_s=0).observations == []
 
     second = robot.put_observation(b"wide", **fields, footprint=crack, width_m=3, supersedes=[first.id])
-    [header] = robot.watch_area(route=route, cursor=answer.cursor).observations
+    changes = robot.watch_area(route=route, cursor=answer.cursor)
+    answer.apply_changes(changes)
+    [header] = answer.current_observations
+    assert changes.removed == [first.id]
+    assert robot.query_area(route=route, select="all").current_observations[0].id == second.id
     assert (header.id, header.footprint, header.width_m, header.supersedes) == (second.id, crack, 3, [first.id])
     assert robot.get_observation(first.id).superseded_by == [second.id]
     assert robot.put_intent("drive", route=route, expected_at=START).route == route
@@ -207,3 +214,4 @@ def test_the_example_runs(endpoints: dict[str, Endpoint]) -> None:
     output = endpoints["offline"].run_command(sys.executable, REPOSITORY / "clients/python/examples/robot.py", "alder")
     assert output.stdout.count("stored ") == 5
     assert "passability_note from offline" in output.stdout
+    assert "do not enter alder yet: no station has confirmed" in output.stdout

@@ -15,8 +15,13 @@
 #include <string>
 #include <thread>
 
+#include "cairn_answer.hpp"
+
 using nlohmann::json;
 using Clock = std::chrono::system_clock;
+
+// Hazard headers may be this old: about two contact cycles.
+constexpr double MAX_AGE_S = 3 * 3600;
 
 struct ApiError : std::runtime_error {
     long status;
@@ -107,18 +112,23 @@ void run_capture_loop(Client& client) {
 
 void check_area(Client& client, const std::string& area) {
     const json answer = json::parse(client.send_request("POST", "/v1/query", json{{"area", area}}.dump()));
-    // Ground that no observation covers is unknown, not safe.
-    for (const auto& [kind, coverage] : answer.at("coverage").items()) {
-        std::cout << kind << ": " << 100 * coverage.at("covered_share").get<double>() << "% covered\n";
+    // An empty answer can also mean that nothing has been delivered yet.
+    const std::vector<cairn::Shortfall> shortfalls = cairn::list_shortfalls(answer, {MAX_AGE_S});
+    if (shortfalls.empty()) std::cout << "enter " << area << ", around its hazards\n";
+    for (const auto& [reason, kind] : shortfalls) {
+        std::cout << "do not enter " << area << " yet: " << reason << ' ' << kind << '\n';
     }
-    // The node knows of these, but does not have their payloads yet.
-    for (const json& feature : answer.at("pending")) {
-        const json& header = feature.at("properties");
-        std::cout << "pending " << header.at("kind") << " at " << header.at("lat") << ", " << header.at("lon") << '\n';
-    }
-    for (const json& feature : answer.at("features")) {
-        const json& header = feature.at("properties");
-        const std::string id = feature.at("id");
+    // These include the hazards whose payloads are not on board, and exclude those that have been corrected.
+    for (const json& header : cairn::list_current_headers(answer)) {
+        const std::string position = header.at("lat").dump() + ", " + header.at("lon").dump();
+        if (header.at("kind") == "thaw_hole") {
+            std::cout << "avoid " << header.at("radius_m") << " m around " << position << '\n';
+        }
+        if (header.at("is_pending")) {
+            std::cout << "unread " << header.at("kind") << " at " << position << '\n';
+            continue;
+        }
+        const std::string id = header.at("id");
         const std::string payload = client.send_request("GET", "/v1/observations/" + id + "/payload");
         std::cout << header.at("kind") << " from " << header.at("source") << " at " << header.at("captured_at") << ": "
                   << payload.size() << " bytes\n";

@@ -5,9 +5,12 @@ Usage: CAIRN_URL=http://127.0.0.1:7700 CAIRN_TOKEN=... python robot.py AREA
 
 import os
 import sys
-from datetime import UTC, datetime, timedelta
+from datetime import datetime, timedelta, timezone
 
 from cairn_client import Client, StorageFullError
+
+# Hazard headers may be this old: about two contact cycles.
+MAX_AGE_S = 3 * 3600
 
 
 def run_capture_loop(client: Client) -> None:
@@ -18,7 +21,7 @@ def run_capture_loop(client: Client) -> None:
                 kind="passability_note",
                 lat=68.505 + 0.002 * step,
                 lon=-149.98,
-                captured_at=datetime.now(UTC),
+                captured_at=datetime.now(timezone.utc),
                 media_type="text/plain",
                 radius_m=60,
             )
@@ -29,22 +32,28 @@ def run_capture_loop(client: Client) -> None:
 
 
 def check_area(client: Client, area: str) -> None:
-    answer = client.query_area(area)
-    # Ground that no observation covers is unknown, not safe.
-    for kind, coverage in answer.coverage.items():
-        print(f"{kind}: {coverage.covered_share:.1%} of {area} covered")
-    # The node knows of these, but does not have their payloads yet.
-    for header in answer.pending_observations:
-        print(f"pending {header.kind} at {header.lat}, {header.lon}")
-    for header in answer.observations[:10]:
-        payload = client.get_payload(header)
-        print(f"{header.kind} from {header.source} at {header.captured_at}: {len(payload)} bytes")
+    answer = client.query_area(area, timeout_s=10)
+    # An empty answer can also mean that nothing has been delivered yet.
+    if result := answer.check_limits(max_age_s=MAX_AGE_S):
+        print(f"enter {area}, around its hazards")
+    else:
+        print(f"do not enter {area} yet: {result}")
+    pending_ids = {header.id for header in answer.pending_observations}
+    # These include the hazards whose payloads are not on board, and exclude those that have been corrected.
+    for header in answer.current_observations:
+        if header.kind == "thaw_hole":
+            print(f"avoid {header.radius_m} m around {header.lat}, {header.lon}")
+        if header.id in pending_ids:
+            print(f"unread {header.kind} at {header.lat}, {header.lon}")
+        else:
+            payload = client.get_payload(header, timeout_s=10)
+            print(f"{header.kind} from {header.source} at {header.captured_at}: {len(payload)} bytes")
 
 
 def main(area: str) -> None:
     with Client(os.environ["CAIRN_URL"], os.environ["CAIRN_TOKEN"]) as client:
         # The earlier the fleet knows, the more passes can bring observations of the area.
-        client.put_intent("next-leg", area=area, expected_at=datetime.now(UTC) + timedelta(hours=1))
+        client.put_intent("next-leg", area=area, expected_at=datetime.now(timezone.utc) + timedelta(hours=1))
         run_capture_loop(client)
         check_area(client, area)
         client.delete_intent("next-leg")

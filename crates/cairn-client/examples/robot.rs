@@ -2,10 +2,14 @@
 //!
 //!     CAIRN_URL=http://127.0.0.1:7700 CAIRN_TOKEN=... cargo run -p cairn-client --example robot -- AREA
 
+use std::collections::HashSet;
 use std::env;
 use std::time::Duration;
 
-use cairn_client::{Client, Error, Intent, PutParameters, QueryRequest, Timestamp};
+use cairn_client::{AnswerLimits, Client, Error, Intent, PutParameters, QueryRequest, Timestamp};
+
+/// Hazard headers may be this old: about two contact cycles.
+const MAX_AGE: Duration = Duration::from_secs(3 * 3600);
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -42,18 +46,23 @@ async fn run_capture_loop(client: &Client) -> Result<(), Error> {
 
 async fn check_area(client: &Client, area: &str) -> Result<(), Error> {
     let answer = client.query_area(&QueryRequest::for_area(area)).await?;
-    // Ground that no observation covers is unknown, not safe.
-    for (kind, coverage) in &answer.coverage {
-        println!("{kind}: {:.1}% of {area} covered", 100.0 * coverage.covered_share);
+    // An empty answer can also mean that nothing has been delivered yet.
+    match answer.check_limits(&AnswerLimits::new(MAX_AGE)) {
+        Ok(()) => println!("enter {area}, around its hazards"),
+        Err(shortfalls) => println!("do not enter {area} yet: {shortfalls}"),
     }
-    // The node knows of these, but does not have their payloads yet.
-    for header in answer.pending.iter().map(|feature| &feature.properties.header) {
-        println!("pending {} at {}, {}", header.kind, header.lat, header.lon);
+    // These include the hazards whose payloads are not on board, and exclude those that have been corrected.
+    for header in answer.iter_current().map(|entry| &entry.header).filter(|header| header.kind == "thaw_hole") {
+        println!("avoid {} m around {}, {}", header.radius_m, header.lat, header.lon);
     }
-    for feature in answer.features.iter().take(10) {
-        let header = &feature.properties.header;
-        let payload = client.get_payload(header).await?;
-        println!("{} from {} at {}: {} bytes", header.kind, header.source, header.captured_at, payload.len());
+    let pending_ids: HashSet<_> = answer.pending.iter().map(|feature| &feature.id).collect();
+    for header in answer.iter_current().map(|entry| &entry.header) {
+        if pending_ids.contains(&header.id) {
+            println!("unread {} at {}, {}", header.kind, header.lat, header.lon);
+        } else {
+            let payload = client.get_payload(header).await?;
+            println!("{} from {} at {}: {} bytes", header.kind, header.source, header.captured_at, payload.len());
+        }
     }
     Ok(())
 }

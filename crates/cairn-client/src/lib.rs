@@ -4,6 +4,7 @@
 
 mod client;
 mod error;
+mod limits;
 mod transport;
 mod types {
     pub mod budget;
@@ -16,6 +17,7 @@ mod types {
 pub use client::{Client, ClientOptions};
 pub use error::{Error, Problem};
 pub use jiff::Timestamp;
+pub use limits::{AnswerLimits, Shortfall, ShortfallReason, Shortfalls};
 pub use types::budget::*;
 pub use types::intent::*;
 pub use types::observation::*;

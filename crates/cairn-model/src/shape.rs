@@ -13,6 +13,7 @@ mod raster;
 
 use geo::{Coord, Intersects, Line, LineString, Polygon, Rect};
 
+pub use self::centres::to_unit_vector;
 pub use self::distance::{METRES_PER_DEGREE, compute_distance_m};
 use self::distance::{Neighbourhood, find_nearest_point};
 pub use self::figures::Figures;

@@ -1,7 +1,7 @@
 // The panel that shows the answer to the open query, and keeps it current.
 
 /** @import { FleetMap } from "./map.js" */
-/** @import { Answer, Kind, Observation, Query, RankedHeader } from "./types.d.ts" */
+/** @import { Answer, Observation, Query, RankedHeader } from "./types.d.ts" */
 import { fetchJson, RefusalError, sendRequest } from "./api.js";
 import { createCoverageSummary } from "./coverage.js";
 import {
@@ -31,17 +31,10 @@ export class AnswerPanel {
   #selectedId = "";
   /** @type {Observation[]} The observation, if any, that a link of a correction has led to. */
   #linked = [];
-  /** @type {Set<string>} The kinds that are not distinct. */
-  #scanKinds = new Set();
 
   /** @param {FleetMap} map */
   constructor(map) {
     this.#map = map;
-  }
-
-  /** @param {Kind[]} kinds */
-  setKinds(kinds) {
-    this.#scanKinds = new Set(kinds.filter((kind) => !kind.distinct).map((kind) => kind.name));
   }
 
   /**
@@ -125,7 +118,7 @@ export class AnswerPanel {
    * @returns {Observation}
    */
   #buildObservation(header, isPending) {
-    return { ...header, isPending, isDistinct: !this.#scanKinds.has(header.kind) };
+    return { ...header, isPending, isDistinct: this.#open?.answer?.coverage[header.kind]?.distinct ?? true };
   }
 
   /**

@@ -2,22 +2,29 @@
 
 /** @import { Answer, KindCoverage } from "./types.d.ts" */
 import { createElement, createHeaderRow, createRow, createWarning } from "./dom.js";
-import { formatAge, formatCount, formatDateTime, formatDuration, formatShare } from "./format.js";
+import { formatAge, formatBytes, formatCount, formatDateTime, formatDuration, formatShare } from "./format.js";
 
-const TITLES = ["Kind", "Covered", "On board", "Pending", "Newest", "Complete as of"];
+const TITLES = ["Kind", "Covered", "On board", "Pending", "Newest", "Known as of"];
 
 /** @param {Answer} answer */
-export function createCoverageSummary({ answered_at, catching_up, coverage }) {
+export function createCoverageSummary({ answered_at, catching_up, coverage, estimated_recall }) {
   const kinds = Object.entries(coverage);
   return createElement(
     "div",
     { id: "completeness" },
     catching_up ? createWarning("This station is catching up, so the answer may be incomplete.") : "",
     createElement(
+      "p",
+      {},
+      `Estimated recall: ${estimated_recall === null ? "unknown" : formatShare(estimated_recall)}`,
+    ),
+    createElement(
       "table",
       { id: "coverage" },
       createHeaderRow(TITLES),
-      ...kinds.map(([kind, figures]) => createCoverageRow(kind, figures, answered_at)),
+      ...kinds.map(([kind, figures]) =>
+        createElement("tbody", {}, createCoverageRow(kind, figures, answered_at), createMissingRow(figures)),
+      ),
     ),
     ...describeHistoryLimits(kinds).map(createWarning),
     createElement("p", { class: "muted" }, "Ground that no scan covers is unknown, not safe."),
@@ -26,8 +33,7 @@ export function createCoverageSummary({ answered_at, catching_up, coverage }) {
 
 /** @param {[string, KindCoverage][]} kinds */
 function describeHistoryLimits(kinds) {
-  // The year 1 means that no header is too old.
-  const limited = kinds.filter(([, { complete_since }]) => complete_since && Date.parse(complete_since) > 0);
+  const limited = kinds.filter(([, { lacks_history, complete_since }]) => lacks_history && complete_since);
   const byLimit = Map.groupBy(limited, ([, { complete_since }]) => formatDateTime(complete_since ?? 0).slice(0, -3));
   return [...byLimit].map(
     ([limit, group]) => `Captures before ${limit} UTC may be missing: ${group.map(([kind]) => kind).join(", ")}.`,
@@ -42,12 +48,25 @@ function describeHistoryLimits(kinds) {
 function createCoverageRow(kind, coverage, now) {
   const { covered_share, observation_count, pending_count, newest_age_s, complete_through, complete_station } =
     coverage;
+  const knownAge = coverage.known.as_of && !coverage.distinct ? formatAge(coverage.known.as_of, now) : "unknown";
   return createRow(TITLES, [
     kind,
     formatShare(covered_share),
     formatCount(observation_count),
     formatCount(pending_count),
     newest_age_s === null ? "–" : `${formatDuration(newest_age_s)} ago`,
-    complete_through ? `${formatAge(complete_through, now)} at ${complete_station}` : "unknown",
+    complete_through ? `${formatAge(complete_through, now)} at ${complete_station}` : knownAge,
   ]);
+}
+
+/**
+ * Tells "not delivered yet" from "nobody has observed this".
+ * @param {KindCoverage} coverage
+ */
+function createMissingRow({ known }) {
+  const missingBytes = known.size_bytes - known.on_board_bytes;
+  if (missingBytes <= 0) return "";
+  const missingShare = known.value > 0 ? 1 - known.on_board_value / known.value : 0;
+  const text = `Not on board: ${formatBytes(missingBytes)}, with ${formatShare(missingShare)} of the known value`;
+  return createElement("tr", { class: "notes" }, createElement("td", { colspan: TITLES.length }, text));
 }

@@ -60,13 +60,12 @@ async function refreshStatus() {
 }
 
 async function refreshFleet() {
-  const [status, { kinds, nodes }, schedule] = await Promise.all([
+  const [status, { nodes }, schedule] = await Promise.all([
     fetchJson("status"),
     fetchJson("fleet"),
     fetchJson("schedule"),
   ]);
   fleetNodes = nodes;
-  panel.setKinds(kinds);
   findElement("main").hidden = !hasToken();
   drawSummary(status, nodes);
   table.drawNodes(nodes, schedule, status);

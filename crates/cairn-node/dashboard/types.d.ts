@@ -35,11 +35,6 @@ export interface FleetNode {
   } | null;
 }
 
-export interface Kind {
-  name: string;
-  distinct: boolean;
-}
-
 export interface Area {
   properties: { name: string };
   geometry: { coordinates: Point[][][] };
@@ -82,6 +77,7 @@ export type Observation = RankedHeader & { isPending: boolean; isDistinct: boole
 export type Query = { area: string } | { geometry: object };
 
 export interface KindCoverage {
+  distinct: boolean;
   observation_count: number;
   pending_count: number;
   covered_share: number;
@@ -89,11 +85,14 @@ export interface KindCoverage {
   complete_since: string | null;
   complete_through: string | null;
   complete_station: string | null;
+  lacks_history: boolean;
+  known: { size_bytes: number; on_board_bytes: number; value: number; on_board_value: number; as_of: string | null };
 }
 
 export interface Answer {
   answered_at: string;
   coverage: Record<string, KindCoverage>;
+  estimated_recall: number | null;
   catching_up: boolean;
   features: { properties: RankedHeader }[];
   pending: { properties: RankedHeader }[];
@@ -102,7 +101,7 @@ export interface Answer {
 /** By path below `/v1`. */
 export interface Responses {
   status: Status;
-  fleet: { kinds: Kind[]; nodes: FleetNode[] };
+  fleet: { nodes: FleetNode[] };
   areas: { features: Area[] };
   schedule: Schedule;
   coverage: { newest_captured_at: Record<string, string> };

@@ -4,21 +4,22 @@
 //! whether those are listed, or depend on them: chains of corrections, and overlapping scans. Ranking the result as it was
 //! at the cursor and as it is now gives every change of the whole answer, without reading the area's history.
 
+mod neighbourhood;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_model::alias::AliasSet;
 use cairn_model::envelope::{Envelope, find_header_bytes};
 use cairn_model::fleet::{Fleet, Retractions};
 use cairn_model::footprint::{Footprint, Outline, get_search_margin_m};
-use cairn_model::grid::{Position, Tile};
+use cairn_model::grid::Tile;
 use cairn_model::item::Item;
 use cairn_model::query_area::{Matcher, QueryArea};
 use cairn_model::ranking::Query;
-use cairn_model::shape::{METRES_PER_DEGREE, Shape, compute_distance_m};
-use cairn_model::value::KindId;
 use rusqlite::Connection;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use self::neighbourhood::Neighbourhood;
 use crate::area_scan::{AreaScan, ScannedRow, read_last_arrival};
 use crate::error::Result;
 use crate::index::corrections::{StoredCorrection, find_corrections, find_corrections_through, list_predecessors};
@@ -32,7 +33,7 @@ const MAX_CHECKED_ARRIVAL_COUNT: usize = 10_000;
 /// With more changes than this, a new answer is cheaper.
 const MAX_CHANGED_COUNT: usize = 20_000;
 /// Around more scans than this, every scan of the area counts as a neighbour.
-const MAX_NEIGHBOURHOOD_COUNT: usize = 256;
+const MAX_NEIGHBOURHOOD_COUNT: usize = 1024;
 
 /// The question that a watch asks again and again.
 pub struct WatchedArea {
@@ -89,21 +90,6 @@ struct StoredRow {
     item_row: ItemRow,
     /// Present if the row is deleted.
     deleted_envelope: Option<Envelope>,
-}
-
-/// The ground in which a scan of `kind` can make others redundant, or be made redundant.
-struct Neighbourhood {
-    kind: Option<KindId>,
-    centre: Position,
-    radius_m: f64,
-}
-
-impl Neighbourhood {
-    fn overlaps_disc(&self, centre: Position, radius_m: f64) -> bool {
-        let max_distance_m = self.radius_m + radius_m;
-        (centre.lat() - self.centre.lat()).abs() * METRES_PER_DEGREE <= max_distance_m
-            && compute_distance_m(centre.to_coord(), self.centre.to_coord()) <= max_distance_m
-    }
 }
 
 struct ChangeScanner<'a> {
@@ -300,14 +286,11 @@ impl ChangeScanner<'_> {
     /// Adds the payloads that can share a cell or ground with a candidate of a kind that is not distinct.
     fn load_neighbours(&mut self) -> Result<()> {
         let model = &self.request.fleet.model;
-        let margin_m = get_search_margin_m(model.resolution);
         let neighbourhoods: Vec<_> = (self.candidates.iter())
             .filter(|candidate| candidate.item.kind.is_some() && !model.is_distinct(candidate.item.kind))
             .filter(|candidate| [candidate.earlier_holding, candidate.holding].contains(&Some(Holding::Payload)))
-            .map(|ChangeCandidate { item, radius_m, .. }| Neighbourhood {
-                kind: item.kind,
-                centre: item.position,
-                radius_m: radius_m + margin_m,
+            .map(|ChangeCandidate { item, radius_m, .. }| {
+                Neighbourhood::new(item.kind, item.position, *radius_m, model.resolution)
             })
             .collect();
         let mut ids = Vec::new();
@@ -319,17 +302,15 @@ impl ChangeScanner<'_> {
         }
         let mut neighbourhoods_by_key = BTreeMap::<_, Vec<_>>::new();
         for neighbourhood in &neighbourhoods {
-            let disc = Shape::from_disc(neighbourhood.centre.to_coord(), neighbourhood.radius_m + margin_m);
-            for key in list_search_keys(&disc.compute_tile_region(model.resolution), model.resolution) {
+            for key in neighbourhood.list_keys(model.resolution) {
                 neighbourhoods_by_key.entry(key).or_default().push(neighbourhood);
             }
         }
         for (key, neighbourhoods) in &neighbourhoods_by_key {
             self.visit_rows(Holding::Payload, [key], 0, |row| {
-                let kind = row.find_kind(model);
-                let is_near =
-                    |near: &&Neighbourhood| near.kind == kind && near.overlaps_disc(row.position(), row.get_radius_m());
-                ids.extend(neighbourhoods.iter().any(is_near).then_some(row.id_prefix()));
+                let own =
+                    Neighbourhood::new(row.find_kind(model), row.position(), row.get_radius_m(), model.resolution);
+                ids.extend(neighbourhoods.iter().any(|other| other.overlaps(&own)).then_some(row.id_prefix()));
             })?;
         }
         self.load_with_corrections(ids)

@@ -2,15 +2,18 @@
 
 from .client import Client
 from .errors import ApiError, CairnError, NotFoundError, PayloadMismatchError, StorageFullError, TransportError
+from .limits import CheckResult, Shortfall
 from .models import Route
 
 __all__ = [
     "ApiError",
     "CairnError",
+    "CheckResult",
     "Client",
     "NotFoundError",
     "PayloadMismatchError",
     "Route",
+    "Shortfall",
     "StorageFullError",
     "TransportError",
 ]

@@ -1,9 +1,12 @@
 """The API's responses. Members that a newer node adds are ignored."""
 
+from collections.abc import Mapping, Sequence
 from datetime import datetime
 from typing import Any, Generic, Literal, TypeVar
 
 from pydantic import AwareDatetime, BaseModel
+
+from .limits import CheckResult, iter_shortfalls
 
 Role = Literal["robot", "satellite", "station"]
 State = Literal["local", "in_transit", "saved"]
@@ -66,7 +69,7 @@ class RankedHeader(Header):
     superseded_by: list[str] = []
     """The ids of the unretracted observations, known to this node, that correct this one."""
     route_offset_m: float | None = None
-    """For a route: the distance along it to the point that is nearest to the observation's position."""
+    """For a route: the distance along it to the first point at which its buffer touches the footprint."""
     passed_at: datetime | None = None
     """For a route with times: when the robot passes that point."""
 
@@ -90,19 +93,39 @@ class Feature(BaseModel, Generic[PropertiesT]):
     properties: PropertiesT
 
 
+class KnownAmount(BaseModel):
+    """What the fleet is known to have of the queried ground and one kind, the payloads on board included."""
+
+    observation_count: int = 0
+    size_bytes: int = 0
+    covered_cell_count: int = 0
+    value: float = 0
+    on_board_bytes: int = 0
+    on_board_value: float = 0
+    since: datetime | None = None
+    as_of: datetime | None = None
+    """The figures count all captures after `since` that a station held then. If it is None, there may be more."""
+
+
 class KindCoverage(BaseModel):
     """What the node holds of one kind, whatever the limits are. Ground that is not covered is unknown, not safe."""
 
+    distinct: bool = True
+    """No observation of this kind makes another redundant, and its headers travel ahead of its payloads."""
     observation_count: int
     pending_count: int = 0
     covered_cell_count: int
     covered_share: float
+    """The share of the queried ground that lies in the footprints of the payloads on board."""
     newest_age_s: float | None
     oldest_age_s: float | None
     complete_since: datetime | None = None
     """The node has every header captured after this time that `complete_station` held at `complete_through`."""
     complete_through: datetime | None = None
     complete_station: str | None = None
+    lacks_history: bool = True
+    """The kind is distinct, and `complete_since` does not reach back as far as the query does."""
+    known: KnownAmount = KnownAmount()
 
 
 class FeatureCollection(BaseModel, Generic[PropertiesT]):
@@ -122,7 +145,7 @@ class Matches(ObservationCollection[RankedHeader]):
     """The observations of which only the header is on board."""
     truncated: bool
     cursor: str = ""
-    """A watch with this cursor lists what arrives later."""
+    """A watch with this cursor reports later changes."""
 
     @property
     def pending_observations(self) -> list[RankedHeader]:
@@ -130,7 +153,12 @@ class Matches(ObservationCollection[RankedHeader]):
 
 
 class Arrivals(Matches):
-    """What has arrived since a cursor. Both lists are empty after a timeout."""
+    """The changes of an answer since a cursor. Each entry replaces that of its id. A timeout gives empty lists."""
+
+    removed: list[str] = []
+    """The ids that have left the answer: retracted, superseded, evicted, or made redundant."""
+    reset: bool = False
+    """The lists are the whole answer, and every earlier entry is void."""
 
 
 class Answer(Matches):
@@ -139,9 +167,48 @@ class Answer(Matches):
     answered_at: datetime
     cell_count: int
     coverage: dict[str, KindCoverage]
+    estimated_recall: float | None = None
+    """The estimated share on board of the value that other robots have added; None if the node cannot tell."""
     catching_up: bool
     last_contact_at: datetime | None
     next_contact_at: datetime | None
+
+    @property
+    def current_observations(self) -> list[RankedHeader]:
+        """What a map should show: the entries of both lists, except those that a correction has replaced.
+
+        A correction that is dated in the future replaces nothing.
+        """
+        headers = self.observations + self.pending_observations
+        future_ids = {header.id for header in headers if header.captured_in_future}
+        return [header for header in headers if future_ids.issuperset(header.superseded_by)]
+
+    def check_limits(
+        self,
+        *,
+        max_age_s: float,
+        kinds: Sequence[str] | None = None,
+        min_history_s: float | None = None,
+        min_covered_share: Mapping[str, float] | None = None,
+        min_estimated_recall: float | None = None,
+    ) -> CheckResult:
+        """Return whether this answer was fresh and complete enough at `answered_at`, and if not, why.
+
+        For each of `kinds` (default: the distinct ones), the node must have every header that a station held
+        `max_age_s` ago. `min_history_s` accepts headers that are complete only that far back. `min_covered_share` is by
+        kind, such as `terrain_scan`. A true result does not mean that the ground is free of hazards.
+        """
+        shares = min_covered_share or {}
+        return CheckResult(list(iter_shortfalls(self, max_age_s, kinds, min_history_s, shares, min_estimated_recall)))
+
+    def apply_changes(self, changes: Arrivals) -> None:
+        """Update `features`, `pending` and `cursor` from a watch. The lists lose their order, and `coverage` stays."""
+        void_ids = {header.id for header in changes.observations + changes.pending_observations}.union(changes.removed)
+        for entries, additions in [(self.features, changes.features), (self.pending, changes.pending)]:
+            kept = [entry for entry in entries if not changes.reset and entry.properties.id not in void_ids]
+            entries[:] = kept + additions
+        self.truncated |= changes.truncated
+        self.cursor = changes.cursor
 
 
 class Page(ObservationCollection[Header]):

@@ -78,6 +78,11 @@ fn format_notes(ranked: &RankedHeader) -> String {
     notes.join("; ")
 }
 
+fn format_missing_bytes(KindCoverage { known, .. }: &KindCoverage) -> String {
+    let size = format_bytes(known.size_bytes.saturating_sub(known.on_board_bytes));
+    if known.as_of.is_some() { size } else { format!("{size} or more") }
+}
+
 fn format_completeness(coverage: &KindCoverage) -> String {
     let (Some(since), Some(through), Some(station)) =
         (coverage.complete_since, coverage.complete_through, &coverage.complete_station)
@@ -86,7 +91,7 @@ fn format_completeness(coverage: &KindCoverage) -> String {
     };
     let period = match since.as_millisecond() {
         UNLIMITED_SINCE => "all".into(),
-        _ => format!("since {}", format_time(since)),
+        _ => format!("only since {}", format_time(since)),
     };
     format!("{period}, as of {} at {station}", format_time(through))
 }
@@ -98,6 +103,7 @@ pub fn format_answer(answer: &Answer) -> String {
             coverage.observation_count.to_string(),
             coverage.pending_count.to_string(),
             format!("{:.1}%", 100.0 * coverage.covered_share),
+            format_missing_bytes(coverage),
             format_age(coverage.newest_age_s),
             format_age(coverage.oldest_age_s),
             format_completeness(coverage),
@@ -108,9 +114,13 @@ pub fn format_answer(answer: &Answer) -> String {
         sections.push("No observations listed. The area is unknown, which does not mean that it is safe.".into());
     }
     sections.extend([
-        format_table(["KIND", "OBSERVATIONS", "PENDING", "GROUND COVERED", "NEWEST", "OLDEST", "COMPLETE"], coverage),
+        format_table(
+            ["KIND", "OBSERVATIONS", "PENDING", "GROUND COVERED", "NOT ON BOARD", "NEWEST", "OLDEST", "COMPLETE"],
+            coverage,
+        ),
         format!(
-            "Last contact: {}. Next contact: {}.",
+            "Estimated recall: {}. Last contact: {}. Next contact: {}.",
+            answer.estimated_recall.map_or("unknown".into(), |recall| format!("{recall:.2}")),
             format_time(answer.last_contact_at),
             format_time(answer.next_contact_at)
         ),

@@ -100,6 +100,7 @@ fn footprints_routes_and_corrections_pass_through_the_commands() {
     let cursor = run_for_json(&node, &format!("query {route}"))["cursor"].as_str().unwrap().to_owned();
     let put = "put crack.geojson --kind hole --lat 68.02 --lon -149.95 --footprint crack.geojson";
     let first_id = run_cairn(&node, put).unwrap();
+    let later_cursor = run_for_json(&node, &format!("query {route}"))["cursor"].as_str().unwrap().to_owned();
     let second_id = run_cairn(&node, &format!("{put} --width-m 2 --supersedes {first_id}")).unwrap();
 
     let table = run_cairn(&node, &format!("query {route}")).unwrap();
@@ -107,7 +108,9 @@ fn footprints_routes_and_corrections_pass_through_the_commands() {
         table.contains("1106 m along the route") && table.contains(&second_id) && !table.contains(&first_id),
         "{table}"
     );
-    let arrivals = run_cairn(&node, &format!("watch {route} --once --cursor {cursor}")).unwrap();
+    let changes = run_cairn(&node, &format!("watch {route} --once --cursor {later_cursor}")).unwrap();
+    assert!(changes.contains(&format!("Removed from the answer:\n{first_id}")), "{changes}");
+    let arrivals = run_cairn(&node, &format!("watch {route} --all --once --cursor {cursor}")).unwrap();
     assert!(arrivals.contains(&first_id) && arrivals.contains(&format!("superseded by {second_id}")), "{arrivals}");
     assert!(run_cairn(&node, &format!("get {first_id}")).unwrap().contains(&second_id));
     let intent = run_for_json(&node, &format!("intent set next {route} --expected-at 10m"));

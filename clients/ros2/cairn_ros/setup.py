@@ -1,0 +1,16 @@
+from setuptools import setup
+
+setup(
+    name="cairn_ros",
+    version="0.3.0",
+    description="Connects a robot's Cairn node to ROS 2",
+    license="MIT",
+    packages=["cairn_ros"],
+    python_requires=">=3.10",
+    install_requires=["numpy", "pyproj", "shapely>=2"],
+    data_files=[
+        ("share/ament_index/resource_index/packages", ["resource/cairn_ros"]),
+        ("share/cairn_ros", ["package.xml", "config/example.yaml"]),
+    ],
+    entry_points={"console_scripts": ["bridge = cairn_ros.bridge:main"]},
+)

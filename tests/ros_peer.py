@@ -1,0 +1,80 @@
+"""The rest of a robot's ROS graph, for test_ros.py. It answers each line of JSON on standard input with one line.
+
+A request may set the `fix`, and publish a `path`, a `hole` or a `note`. The reply has the last mask and diagnostics.
+"""
+
+import json
+import sys
+import threading
+from typing import Any
+
+import numpy as np
+import rclpy
+from diagnostic_msgs.msg import DiagnosticArray, DiagnosticStatus
+from geometry_msgs.msg import Point, PointStamped, Pose, PoseStamped
+from nav_msgs.msg import OccupancyGrid, Path
+from rclpy.qos import DurabilityPolicy, QoSProfile
+from sensor_msgs.msg import NavSatFix, NavSatStatus
+from std_msgs.msg import Header, String
+
+
+def describe_mask(mask: OccupancyGrid) -> dict[str, Any]:
+    """`bounds` are the least and greatest x and y of the centres of the keepout cells."""
+    costs = np.array(mask.data).reshape(mask.info.height, mask.info.width)
+    rows, columns = np.nonzero(costs == 100)
+    xs = mask.info.origin.position.x + (columns + 0.5) * mask.info.resolution
+    ys = mask.info.origin.position.y + (rows + 0.5) * mask.info.resolution
+    bounds = [xs.min(), ys.min(), xs.max(), ys.max()] if len(xs) else None
+    return {"frame": mask.header.frame_id, "costs": np.unique(costs).tolist(), "bounds": bounds}
+
+
+def main() -> None:
+    def handle_diagnostics(diagnostics: DiagnosticArray) -> None:
+        for status in diagnostics.status:
+            assert (status.level == DiagnosticStatus.OK) == (status.message == "OK")
+            state[status.name] = status.message
+
+    def spin_until_stopped() -> None:
+        while not stop_requested.is_set():
+            rclpy.spin_once(node, timeout_sec=0.1)
+
+    rclpy.init()
+    node = rclpy.create_node("peer")
+    state: dict[str, Any] = {}
+    fix = NavSatFix(status=NavSatStatus(status=NavSatStatus.STATUS_NO_FIX))
+    fix_publisher = node.create_publisher(NavSatFix, "gps/fix", 1)
+    message_types = {"plan": Path, "holes": PointStamped, "notes": String}
+    publishers = {
+        topic: node.create_publisher(message_type, topic, 10) for topic, message_type in message_types.items()
+    }
+    # As in Nav2's keepout filter.
+    mask_qos = QoSProfile(depth=1, durability=DurabilityPolicy.TRANSIENT_LOCAL)
+    node.create_subscription(
+        OccupancyGrid, "keepout_filter_mask", lambda mask: state.update(describe_mask(mask)), mask_qos
+    )
+    node.create_subscription(DiagnosticArray, "/diagnostics", handle_diagnostics, 10)
+    node.create_timer(0.1, lambda: fix_publisher.publish(fix))
+    stop_requested = threading.Event()
+    thread = threading.Thread(target=spin_until_stopped, daemon=True)
+    thread.start()
+    for request in map(json.loads, sys.stdin):
+        header = Header(frame_id=request.get("frame", "map"))
+        if "fix" in request:
+            fix.latitude, fix.longitude = request["fix"]
+            fix.status.status = NavSatStatus.STATUS_FIX
+        if "path" in request:
+            poses = [PoseStamped(pose=Pose(position=Point(x=float(x), y=float(y)))) for x, y in request["path"]]
+            publishers["plan"].publish(Path(header=header, poses=poses))
+        if "hole" in request:
+            x, y = map(float, request["hole"])
+            publishers["holes"].publish(PointStamped(header=header, point=Point(x=x, y=y)))
+        if "note" in request:
+            publishers["notes"].publish(String(data=request["note"]))
+        is_connected = all(publisher.get_subscription_count() for publisher in publishers.values())
+        print(json.dumps(state | {"is_connected": is_connected}), flush=True)
+    stop_requested.set()
+    thread.join()
+
+
+if __name__ == "__main__":
+    main()
