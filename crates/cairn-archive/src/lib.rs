@@ -26,5 +26,6 @@ pub use claim::Owner;
 pub use location::{Credentials, Location};
 pub use manifests::{ManifestFile, read_newest_manifest};
 pub use objects::{ListedPack, list_packs, read_pack};
+pub use tiering::write_pack;
 pub use verification::{PackReport, check_packs};
 pub use worker::{ArchiveControl, ArchiveWorker, NodeCallbacks};

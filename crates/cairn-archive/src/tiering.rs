@@ -3,10 +3,11 @@
 use std::thread;
 
 use anyhow::{Result, bail};
-use cairn_store::{PackPlan, Planning, StoredPack};
+use cairn_store::{BuiltPack, PackPlan, Planning, StoredPack};
 use parking_lot::Mutex;
 
 use crate::archive::Archive;
+use crate::bucket::Bucket;
 use crate::objects::{create_and_verify, format_pack_name};
 use crate::pack_index::upload_index;
 use crate::verification::PackCondition;
@@ -17,6 +18,17 @@ const MAX_PLANS_PER_STEP: u32 = 32;
 const MAX_PACK_TARGET_BYTES: u64 = 64 << 20;
 /// A pack is at most this part of the local capacity, so that a small disk still has room while packs fill.
 const MIN_PACKS_PER_CAPACITY: u64 = 16;
+
+/// Returns `None` if the pack or its index does not read back the same. The index is written after the pack is
+/// verified, so that an index always describes a pack that was once intact.
+pub fn write_pack(bucket: &Bucket, built: &BuiltPack) -> Result<Option<StoredPack>> {
+    let hash = blake3::hash(&built.bytes);
+    if !create_and_verify(bucket, &format_pack_name(&hash), built.bytes.clone(), &hash)? {
+        return Ok(None);
+    }
+    let index_hash = upload_index(bucket, &hash, &built.entries)?;
+    Ok(index_hash.map(|index_hash| StoredPack { hash, index_hash, size_bytes: built.bytes.len() as u64 }))
+}
 
 impl Archive {
     /// Plans a batch of packs. `accepts_small` also plans a remainder that fills no pack.
@@ -54,7 +66,6 @@ impl Archive {
         })
     }
 
-    /// The index is written after the pack is verified, so that an index always describes a pack that was once intact.
     fn upload_pack(&self, plan: &PackPlan) -> Result<()> {
         // An unmounted directory would otherwise take the pack, on the disk below its mount point.
         self.reader.confirm_location()?;
@@ -62,18 +73,12 @@ impl Archive {
         if built.entries.is_empty() {
             return Ok(self.store.delete_pack_plan(plan)?);
         }
-        let (bucket, hash) = (&self.reader.bucket, blake3::hash(&built.bytes));
-        let name = format_pack_name(&hash);
-        if create_and_verify(bucket, &name, built.bytes.clone(), &hash)?
-            && let Some(index_hash) = upload_index(bucket, &hash, &built.entries)?
-        {
-            let stored = StoredPack { hash, index_hash, size_bytes: built.bytes.len() as u64 };
-            self.store.record_upload(plan, &built, stored)?;
-            tracing::debug!(name, payload_count = built.entries.len(), "uploaded a pack");
-            return Ok(());
-        }
-        self.store.renew_pack_plan(plan)?;
-        bail!("{name} or its index read back with other bytes than were written")
+        let Some(stored) = write_pack(&self.reader.bucket, &built)? else {
+            self.store.renew_pack_plan(plan)?;
+            bail!("a pack or its index read back with other bytes than were written");
+        };
+        tracing::debug!(hash = %stored.hash, payload_count = built.entries.len(), "uploaded a pack");
+        Ok(self.store.record_upload(plan, &built, stored)?)
     }
 
     /// Frees the local copies of the oldest packs while payloads use more than their share of the local capacity.

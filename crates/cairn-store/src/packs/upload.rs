@@ -1,7 +1,9 @@
 //! Planning and building packs, in order of arrival.
 
 use bytes::Bytes;
-use cairn_model::chunk::get_chunk_indexes;
+use cairn_model::chunk::{ChunkHashes, get_chunk_indexes};
+use cairn_model::envelope::Envelope;
+use cairn_model::storage::StorageClass;
 use rusqlite::Connection;
 
 use super::format::{PackEntry, Salt, append_head, begin_pack};
@@ -9,6 +11,7 @@ use super::{FIRST_PACKED_ADDRESS, StoredPack, get_pack_addresses};
 use crate::error::{Result, StoreError};
 use crate::index::row::{PayloadRow, select_rows};
 use crate::payload_store::PayloadStore;
+use crate::record::{Location, RecordHead};
 use crate::store::Store;
 
 /// Bounds the rows of a pack, and thereby the duration of the transactions that list and release it.
@@ -41,6 +44,20 @@ pub struct BuiltPack {
     pub entries: Vec<PackEntry>,
     /// The arrival number of each entry.
     arrivals: Vec<i64>,
+}
+
+impl BuiltPack {
+    /// Packs envelopes and their payloads without a store, so that a benchmark can fill an archive quickly.
+    pub fn from_observations(observations: impl IntoIterator<Item = (Envelope, Vec<u8>)>) -> Self {
+        let (mut bytes, mut entries) = (begin_pack(&rand::random(), 0), Vec::new());
+        for (envelope, payload) in observations {
+            let (location, hashes) = (Location::new(&envelope, 0), ChunkHashes::for_payload(&payload));
+            entries
+                .push(append_head(&mut bytes, RecordHead { location, class: StorageClass::Custody, envelope, hashes }));
+            bytes.extend(payload);
+        }
+        Self { bytes: bytes.into(), entries, arrivals: Vec::new() }
+    }
 }
 
 /// The rows that the next pack would cover.

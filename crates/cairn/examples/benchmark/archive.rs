@@ -1,15 +1,16 @@
 //! A station whose archive is in packs: memory, restart time, ingest rate and a valley's query.
 //!
 //! The archive grows by periods, at the full fleet's rate of observations. Every period repeats the captures of the
-//! first, so a valley's history grows with the archive. The real node packs each period and retires its streams. It is
-//! the fleet's only station. A later run with more `--periods` continues in the same directory.
+//! first, so a valley's history grows with the archive. Packs are written directly, and the store indexes them as in a
+//! rebuild. The real node, the fleet's only station, then retires the streams. A later run reuses the directory.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use cairn_archive::write_pack;
 use cairn_client::QueryRequest;
 use cairn_model::alias::{Alias, StreamId};
 use cairn_model::chunk::ChunkHashes;
@@ -18,7 +19,8 @@ use cairn_model::fleet::Role;
 use cairn_model::frame::Frame;
 use cairn_model::observation::Header;
 use cairn_model::transfer::TransferClass;
-use cairn_node::fleet::Bundle;
+use cairn_node::fleet::{Bundle, Keyring};
+use cairn_store::{BuiltPack, Store, StoreConfig};
 use cairn_testbed::cluster::{CaptureHistory, Cluster, ClusterNode, ClusterOptions, StateLocation};
 use cairn_testbed::generate::{GenerateOptions, generate_scenario};
 use cairn_testbed::scenario::Scenario;
@@ -34,6 +36,9 @@ const PERIOD_COUNT_FILE: &str = "period_count";
 const DAY_S: f64 = 86_400.0;
 /// A stream retires a cycle after its last receipt.
 const CYCLE_S: f64 = 8.0;
+const PACK_ROW_COUNT: usize = 16_384;
+const BATCH_ROW_COUNT: usize = 48 * PACK_ROW_COUNT;
+const FILL_CACHE_BYTES: u64 = 4 << 30;
 const SAMPLE_COUNT: usize = 3;
 const QUERIED_AREA_COUNT: usize = 200;
 const IMPORTED_COUNT: usize = 30_000;
@@ -68,21 +73,22 @@ pub async fn measure_archive(arguments: &Arguments, executable: &Path) -> Result
     };
     let count_path = directory.join(PERIOD_COUNT_FILE);
     let stored_period_count = std::fs::read_to_string(&count_path).map_or(Ok(0), |text| text.parse())?;
+    if stored_period_count == 0 {
+        // The station claims the empty location.
+        Cluster::start(scenario.clone(), options.clone()).await?.stop().await?;
+    }
     for period in 1..=arguments.periods {
         history.advance_period();
         if period > stored_period_count {
             let started_at = Instant::now();
-            history.prefill_stores(directory, &scenario, &[(&station, &|_| Some(TransferClass::Archive))])?;
-            let fill_duration = started_at.elapsed();
+            fill_archive(&directory.join("fleet/bundles").join(&station), &history)?;
             std::fs::write(&count_path, period.to_string())?;
-            let cluster = Cluster::start(scenario.clone(), options.clone()).await?;
-            wait_for_packs(cluster.get_node(&station)).await?;
-            wait_for_retirement(cluster.get_node(&station)).await?;
-            println!("period {period}: stored after {fill_duration:.0?}, packed after {:.0?}", started_at.elapsed());
+            println!("period {period}: packed and indexed in {:.0?}", started_at.elapsed());
         }
     }
     let cluster = Cluster::start(scenario, options).await?;
     let station = cluster.get_node(&station);
+    wait_for_retirement(station).await?;
     station.set_clock_offset(f64::from(arguments.periods) * history.scenario.settings.duration_s)?;
     for is_cached in [true, false] {
         for _ in 0..SAMPLE_COUNT {
@@ -90,6 +96,40 @@ pub async fn measure_archive(arguments: &Arguments, executable: &Path) -> Result
         }
     }
     Ok(())
+}
+
+fn load_keyrings(bundle_directory: &Path, scenario: &Scenario) -> Result<Vec<Arc<Keyring>>> {
+    scenario
+        .nodes
+        .par_iter()
+        .map(|node| Ok(Bundle::load(&bundle_directory.with_file_name(&node.name))?.keyring))
+        .collect()
+}
+
+/// Writes the next batch of packs while the store indexes the previous one.
+fn fill_archive(bundle_directory: &Path, history: &CaptureHistory) -> Result<()> {
+    let Bundle { config, id, assembler, .. } = Bundle::load(bundle_directory)?;
+    let (bucket, keyrings) = (config.open_bucket()?, load_keyrings(bundle_directory, &history.scenario)?);
+    let config = StoreConfig::new(config.data_directory, id, assembler.get_fleet(), config.storage_bytes);
+    let (store, _) = Store::open(&StoreConfig { index_cache_bytes: FILL_CACHE_BYTES, ..config })?;
+    let sign_observation = |&row: &usize| {
+        let ((header, payload), alias) = (history.build_observation(row)?, history.get_alias(row));
+        Ok((Envelope::sign(&header, alias, &*keyrings[alias.stream.source().index()])?, payload))
+    };
+    let upload_rows = |rows: &[usize]| {
+        let built = BuiltPack::from_observations(rows.iter().map(sign_observation).collect::<Result<Vec<_>>>()?);
+        Ok(store.prepare_pack(write_pack(&bucket, &built)?.context("a pack was altered")?, built.entries))
+    };
+    let (rows, (sender, batches)) = (Vec::from_iter(0..history.scenario.observations.len()), mpsc::sync_channel(0));
+    std::thread::scope(|scope| {
+        let upload_batch =
+            move |rows: &[usize]| rows.par_chunks(PACK_ROW_COUNT).map(upload_rows).collect::<Result<Vec<_>>>();
+        scope.spawn(move || rows.chunks(BATCH_ROW_COUNT).try_for_each(|rows| sender.send(upload_batch(rows)).ok()));
+        batches.into_iter().try_for_each(|packs| anyhow::Ok(store.adopt_packs(packs?)?))
+    })?;
+    // `write_pack` has read each of them back.
+    let (packs, now) = (store.list_due_packs(1..=i64::MAX, u32::MAX)?, jiff::Timestamp::now().as_millisecond());
+    Ok(packs.iter().try_for_each(|pack| store.record_verification(pack.number, now))?)
 }
 
 fn generate_history(arguments: &Arguments) -> Result<(Scenario, CaptureHistory)> {
@@ -143,14 +183,15 @@ async fn measure_station(station: &ClusterNode, history: &CaptureHistory, is_cac
     let observation_count = station.get_client().get_status().await?.observation_count;
     let start_duration = started_at.elapsed();
     wait_until_idle(station).await?;
-    let memory_mb = read_peak_memory_mb(station)?;
+    let (memory_mb, idle_duration) = (read_peak_memory_mb(station)?, started_at.elapsed());
     let settings = &history.scenario.settings;
     let since = jiff::Timestamp::from_millisecond(settings.to_timestamp(settings.duration_s - 3.0 * DAY_S))?;
     let recent_queries = describe_queries(station, history, Some(since)).await?;
     let default_queries = describe_queries(station, history, None).await?;
     let import_rate = measure_import_rate(station, history).await?;
     println!(
-        "{observation_count} observations, index {index_gb:.2} GB, cached {is_cached}: start {start_duration:.0?}; \
+        "{observation_count} observations, index {index_gb:.2} GB, cached {is_cached}: start {start_duration:.0?}, \
+         idle after {idle_duration:.0?}; \
          memory {memory_mb:.0} MB idle, {:.0} MB at the end; ingest {import_rate:.0}/s; query of 3 days \
          {recent_queries}; default query {default_queries}",
         read_peak_memory_mb(station)?
@@ -178,8 +219,7 @@ async fn describe_queries(
 /// Returns the observations per second that the station verifies and syncs through its API.
 async fn measure_import_rate(station: &ClusterNode, history: &CaptureHistory) -> Result<f64> {
     let scenario = &history.scenario;
-    let load_keyring = |name| Ok(Bundle::load(&station.get_bundle_directory().with_file_name(name))?.keyring);
-    let keyrings: Vec<_> = scenario.nodes.par_iter().map(|node| load_keyring(&node.name)).collect::<Result<_>>()?;
+    let keyrings = load_keyrings(station.get_bundle_directory(), scenario)?;
     let (nonce, row_count) = (rand::random::<u64>(), scenario.observations.len());
     let build_body = |row| {
         let (robot, payload) = (history.get_alias(row).stream.source(), nonce.to_be_bytes());
