@@ -19,7 +19,7 @@ RULES = REPOSITORY / "deploy/alerts.yml"
 HOUR_S = 3600
 STEP_S = 300
 SILENT_ROBOT = 'silent " robot'
-# The station "island" has no contact, so it can neither finish catching up nor receive a replica.
+# The station "island" has no contact, so it receives no replica, and no station can finish catching up.
 NODES = """node,role,storage_bytes
 rover,robot,20000000
 "silent "" robot",robot,20000000
@@ -99,7 +99,7 @@ def test_each_condition_fires_its_alert(tmp_path: Path) -> None:
         rover.put_observation(b"saved", kind="scan", lat=68, lon=-150, captured_at=START)
         wait_until(lambda: float(scrape_metrics(north)["cairn_saved_observations"]) == 1)
         wait_until(lambda: sum(series.startswith("cairn_fleet_free_bytes") for series in scrape_metrics(north)) == 5)
-        paths = [f"{nodes[name].url}/{path}" for name in ["north", "island"] for path in ["healthz", "readyz"]]
+        paths = [f"{nodes[name].url}/{path}" for name in ["rover", "island"] for path in ["healthz", "readyz"]]
         assert [httpx.get(path).status_code for path in paths] == [200, 200, 200, 503]
 
         frozen_pids = [entries[name]["pid"] for name in [SILENT_ROBOT, "south"]]
@@ -128,6 +128,7 @@ def test_each_condition_fires_its_alert(tmp_path: Path) -> None:
         '{alertname="CairnNothingSaved"}',
         '{alertname="CairnDiskFilling",node="rover"}',
         '{alertname="CairnCatchUpStuck",instance="island"}',
+        '{alertname="CairnCatchUpStuck",instance="north"}',
         '{alertname="CairnPlanExpiring"}',
         '{alertname="CairnReplicationLate"}',
     ]

@@ -27,6 +27,8 @@ ACCESS_KEY, SECRET_KEY = "test-access-key", "test-secret-key"
 CREDENTIALS = {"AWS_ACCESS_KEY_ID": ACCESS_KEY, "AWS_SECRET_ACCESS_KEY": SECRET_KEY}
 SMALL_STORAGE_BYTES = 10_000_000
 PAYLOAD_BYTES = 400_000
+# Makes file permissions apply to root too.
+UNPRIVILEGED = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] if os.geteuid() == 0 else []
 needs_s3 = pytest.mark.skipif(not MINIO, reason="no S3 server: see scripts/install-s3-server")
 
 
@@ -99,12 +101,12 @@ class Fleet:
         path.write_text(text + (f"[archive]\n{archive}" if archive else ""))
         return path
 
-    def start_node(self, name: str, archive: str | None = None) -> Endpoint:
+    def start_node(self, name: str, archive: str | None = None, **variables: str) -> Endpoint:
         self.kill_node(name)
         token = tomllib.loads(self.write_config(name, archive).read_text())["api"]["tokens"][-1]["secret"]
         log = self.stack.enter_context((self.directory / f"{name}.log").open("a"))
-        command: list[str | Path] = [CAIRN, "node", self.get_bundle(name)]
-        process = subprocess.Popen(command, env=CREDENTIALS, stdout=subprocess.PIPE, stderr=log, text=True)
+        command: list[str | Path] = [*UNPRIVILEGED, CAIRN, "node", self.get_bundle(name)]
+        process = subprocess.Popen(command, env=CREDENTIALS | variables, stdout=subprocess.PIPE, stderr=log, text=True)
         self.processes[name] = self.stack.enter_context(process)
         self.stack.callback(process.kill)
         assert process.stdout
@@ -230,6 +232,8 @@ def test_a_stalled_s3_server_delays_no_query_or_reception(fleet: Fleet, s3: S3Se
     north = fleet.start_node("north", s3.get_settings() + "pack_delay_s = 0\nlocal_share = 0.0\n")
     [observation_id] = put_random_payloads(robot, range(1))
     wait_for_packed_count(north, 1)
+    # MinIO has recorded the checksum header that Object Lock requires.
+    assert b"x-minio-internal-crc" in next(s3.directory.glob("north/packs/*/*.pack/xl.meta")).read_bytes()
     s3.process.send_signal(signal.SIGSTOP)
     request = f"GET /v1/observations/{observation_id}/payload HTTP/1.1\r\nAuthorization: Bearer {north.token}\r\n\r\n"
     for _ in range(40):
@@ -291,6 +295,81 @@ def test_duckdb_geopandas_and_gdal_read_the_archive(fleet: Fleet) -> None:
 
     fleet.kill_node("north")
     assert "2 payloads are only in the archive" in fleet.read_start_error("north", None, {})
+
+
+def test_a_rebuilt_station_receipts_a_pack_only_once_it_has_read_it(fleet: Fleet) -> None:
+    _, payloads = archive_to_directory(fleet, [b"readable", b"denied" * 1000])
+    fleet.kill_node("north")
+    fleet.kill_node("rover")
+    shutil.rmtree(fleet.get_bundle("north") / "data")
+    fleet.run_command("fleet", "init-disk", fleet.get_bundle("north"))
+    pack = max((fleet.directory / "archive").glob("packs/*/*.pack"), key=lambda path: path.stat().st_size)
+    pack.chmod(0)
+    south = fleet.start_node("south")
+    south.run_command(CAIRN, "import", fleet.get_bundle("rover"))
+    north = fleet.start_node("north", f'location = "{fleet.directory}/archive"\n')
+    assert get_status(north)["observation_count"] == 2
+    readable_id, denied_id = payloads
+    with south.create_client() as client:
+        wait_until(lambda: client.get_observation(readable_id).state == "saved")
+        assert client.get_observation(denied_id).state != "saved"
+        pack.chmod(0o600)
+        wait_until(lambda: client.get_observation(denied_id).state == "saved")
+
+
+def test_an_operator_verifies_the_packs_and_declares_an_outage_a_loss(fleet: Fleet) -> None:
+    north, payloads = archive_to_directory(fleet, [bytes([index]) * 1_000_000 for index in range(3)])
+    fleet.start_node("south")
+    with north.create_client() as client:
+        wait_until(lambda: {client.get_observation(key).state for key in payloads} == {"saved"})
+    nodes = get_http_client().get(f"{north.url}/v1/fleet", headers=north.get_headers()).json()["nodes"]
+    assert nodes[1]["health"]["capacity_bytes"] < SMALL_STORAGE_BYTES
+    north.run_command(CAIRN, "archive", "verify")
+    assert "not failing" in north.run_command(CAIRN, "archive", "declare-lost", "--force", check=False).stderr
+
+    archive = fleet.directory / "archive"
+    pack = next(archive.glob("packs/*/*.pack"))
+    with pack.open("r+b") as file:
+        file.write(bytes(1000))
+    assert "1 payload(s) were damaged" in north.run_command(CAIRN, "archive", "verify", check=False).stderr
+    wait_for_packed_count(north, 3)
+
+    archive.rename(fleet.directory / "unmounted")
+    archive.mkdir()
+    assert {fetch_payload(north, key).status_code for key in payloads} == {503}
+    wait_until(lambda: get_status(north)["archive"]["error"] is not None)
+    assert north.run_command(CAIRN, "archive", "declare-lost", check=False).returncode == 1
+    north.run_command(CAIRN, "archive", "declare-lost", "--force")
+    wait_until(lambda: all(fetch_payload(north, key).content == payload for key, payload in payloads.items()))
+    wait_until(lambda: (state := get_status(north)["archive"])["packed_count"] == 3 and state["error"] is None)
+
+
+def test_a_directory_needs_no_hard_links_and_may_have_an_unreadable_entry(fleet: Fleet) -> None:
+    source, library = b"#include <errno.h>\nint linkat() { errno = EPERM; return -1; }", fleet.directory / "no_links.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=source, check=True)
+    (fleet.directory / "archive").mkdir()
+    settings = f'location = "{fleet.directory}/archive"\npack_delay_s = 0\nlocal_share = 0.0\n'
+    north = fleet.start_node("north", settings, LD_PRELOAD=str(library))
+    payloads = put_random_payloads(fleet.start_node("rover"), range(1))
+    wait_for_packed_count(north, 1)
+    fleet.kill_node("rover")
+    fleet.kill_node("north")
+    (fleet.directory / "archive/packs/loop").symlink_to("loop")
+    fleet.run_command("repair", fleet.get_bundle("north"), "--rebuild-index")
+    check_payloads(fleet.start_node("north", settings), payloads)
+
+
+def test_footprints_in_an_index_are_cut_at_the_antimeridian(fleet: Fleet) -> None:
+    north, _ = archive_to_directory(fleet, [])
+    line = {"type": "LineString", "coordinates": [[179.999, 68.5], [-179.999, 68.5]]}
+    fields: dict[str, Any] = {"kind": "thaw_hole", "lat": 68.5, "lon": 179.9995, "captured_at": datetime.now(UTC)}
+    with fleet.start_node("rover").create_client() as client:
+        client.put_observation(b"polygon", **fields, footprint=build_box(179.999, 68.499, -179.999, 68.501))
+        client.put_observation(b"line", **fields, footprint=line, width_m=2)
+    wait_for_packed_count(north, 2)
+    paths = (fleet.directory / "archive").glob("packs/*/*.parquet")
+    lengths = {shape.geom_type: shape.length for path in paths for shape in geopandas.read_parquet(path).footprint}
+    assert lengths == pytest.approx({"MultiLineString": 0.002, "MultiPolygon": 0.012}, abs=1e-5)
 
 
 def test_import_takes_packs_and_a_revoked_robots_disk_and_skips_only_damage(fleet: Fleet) -> None:

@@ -1,6 +1,9 @@
 //! Blocking requests to one object store, each with a timeout. Objects are only ever created, never replaced or deleted.
 
+use std::fs;
+use std::io::ErrorKind;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -69,6 +72,8 @@ type Result<T> = std::result::Result<T, BucketError>;
 pub struct Bucket {
     location: Location,
     objects: Arc<dyn ObjectStore>,
+    /// Set if `objects` are the files below it.
+    directory: Option<PathBuf>,
     /// `None` only while it is dropped.
     runtime: Option<Runtime>,
     cancellation: CancellationToken,
@@ -89,7 +94,11 @@ impl Bucket {
     /// Makes no request.
     pub fn open(location: Location) -> anyhow::Result<Self> {
         let objects = location.build_object_store()?;
-        Self::with_object_store(location, objects)
+        let mut bucket = Self::with_object_store(location, objects)?;
+        if let Location::Directory(path) = &bucket.location {
+            bucket.directory = Some(path.clone());
+        }
+        Ok(bucket)
     }
 
     /// `location` only names `objects`.
@@ -99,6 +108,7 @@ impl Bucket {
         Ok(Self {
             location,
             objects,
+            directory: None,
             runtime: Some(runtime),
             cancellation: CancellationToken::new(),
             lacks_hard_links: false.into(),
@@ -151,7 +161,7 @@ impl Bucket {
                 .map(drop)
         };
         if !self.lacks_hard_links.load(Ordering::Relaxed) {
-            let is_directory = matches!(self.location, Location::Directory(_));
+            let is_directory = self.directory.is_some();
             match put_object(PutMode::Create) {
                 Err(BucketError::Refused(text)) if is_directory && contains_any(&text, &NO_HARD_LINK_TEXTS) => {}
                 result => return result,
@@ -186,8 +196,11 @@ impl Bucket {
         let size_bytes = response.meta.size;
         if let object_store::GetResultPayload::File(file, _) = response.payload {
             // The stream of a local file has parts of only 8 KiB.
-            let result = hasher.update_reader(file).map(|hasher| hasher.finalize());
-            return result.map_err(|error| BucketError::Failed(format!("cannot read {name}: {error}")));
+            let hash_file = move || hasher.update_reader(file).map(|hasher| hasher.finalize());
+            return self.run_request(size_bytes, async {
+                let result = tokio::task::spawn_blocking(hash_file).await?;
+                result.map_err(|error| Error::Generic { store: "directory", source: error.into() })
+            });
         }
         let hash_part = |part: Bytes| {
             hasher.update(&part);
@@ -199,6 +212,12 @@ impl Bucket {
 
     /// Passes the objects below the directory `prefix` to `visit`, in any order, until it returns false.
     pub fn visit_objects(&self, prefix: &str, mut visit: impl FnMut(ObjectMeta) -> bool) -> Result<()> {
+        if let Some(root) = &self.directory {
+            return match visit_files(root, prefix, &mut visit) {
+                Err(error) if error.kind() != ErrorKind::NotFound => Err(BucketError::Failed(format!("cannot list {prefix}: {error}"))),
+                _ => Ok(()),
+            };
+        }
         let _context = self.runtime.as_ref().map(Runtime::enter);
         let mut listing = self.objects.list(Some(&prefix.into())).fuse();
         loop {
@@ -208,4 +227,24 @@ impl Bucket {
             }
         }
     }
+}
+
+/// Skips the entries that cannot be read, where a listing by `object_store` would end. Returns false once `visit` has.
+fn visit_files(root: &std::path::Path, prefix: &str, visit: &mut impl FnMut(ObjectMeta) -> bool) -> std::io::Result<bool> {
+    for entry in fs::read_dir(root.join(prefix))? {
+        let name = format!("{prefix}/{}", entry?.file_name().display());
+        let result = fs::metadata(root.join(&name)).and_then(|metadata| {
+            if metadata.is_dir() {
+                return visit_files(root, &name, visit);
+            }
+            let (location, last_modified) = (name.as_str().into(), metadata.modified()?.into());
+            Ok(visit(ObjectMeta { location, last_modified, size: metadata.len(), e_tag: None, version: None }))
+        });
+        match result {
+            Ok(true) => {}
+            Ok(false) => return Ok(false),
+            Err(error) => tracing::warn!(name, %error, "skipping an unreadable entry of the archive"),
+        }
+    }
+    Ok(true)
 }
