@@ -105,6 +105,7 @@ impl Archive {
             return Ok(None);
         }
         self.synchronize_index().unwrap_or_else(log_error);
+        self.check_marked_packs().unwrap_or_else(log_error);
         Ok(read_newest_manifest(&self.reader.bucket).map_err(|error| log_error(error.into())).unwrap_or_default())
     }
 

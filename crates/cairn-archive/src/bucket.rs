@@ -214,7 +214,9 @@ impl Bucket {
     pub fn visit_objects(&self, prefix: &str, mut visit: impl FnMut(ObjectMeta) -> bool) -> Result<()> {
         if let Some(root) = &self.directory {
             return match visit_files(root, prefix, &mut visit) {
-                Err(error) if error.kind() != ErrorKind::NotFound => Err(BucketError::Failed(format!("cannot list {prefix}: {error}"))),
+                Err(error) if error.kind() != ErrorKind::NotFound => {
+                    Err(BucketError::Failed(format!("cannot list {prefix}: {error}")))
+                }
                 _ => Ok(()),
             };
         }
@@ -230,7 +232,11 @@ impl Bucket {
 }
 
 /// Skips the entries that cannot be read, where a listing by `object_store` would end. Returns false once `visit` has.
-fn visit_files(root: &std::path::Path, prefix: &str, visit: &mut impl FnMut(ObjectMeta) -> bool) -> std::io::Result<bool> {
+fn visit_files(
+    root: &std::path::Path,
+    prefix: &str,
+    visit: &mut impl FnMut(ObjectMeta) -> bool,
+) -> std::io::Result<bool> {
     for entry in fs::read_dir(root.join(prefix))? {
         let name = format!("{prefix}/{}", entry?.file_name().display());
         let result = fs::metadata(root.join(&name)).and_then(|metadata| {

@@ -195,7 +195,8 @@ fn check_claim(claim: &Claim, owner: &Owner) -> Result<(), ClaimError> {
 fn describe_wrong_archive(binding: Option<&ArchiveBinding>) -> ClaimError {
     let location = binding.map_or("", |binding| &binding.location);
     ClaimError::Misconfigured(format!(
-        "it is not the archive that this station had at {location}, or a whole copy of it"
+        "it is not the archive that this station had at {location}, or a whole copy of it; if that is gone, run \
+         `cairn archive declare-lost` with that location set"
     ))
 }
 

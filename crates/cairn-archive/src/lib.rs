@@ -9,6 +9,7 @@ mod archive;
 mod binding;
 mod bucket;
 mod claim;
+mod damage_markers;
 pub mod geoparquet;
 mod location;
 mod manifests;

@@ -16,6 +16,7 @@ use cairn_store::{IndexedPack, StoreConfig, StoreError, StoredPack, scan_pack, v
 
 use crate::archive::Archive;
 use crate::bucket::{Bucket, BucketError};
+use crate::damage_markers::{list_marked_packs, write_marker};
 use crate::objects::{format_index_name, format_pack_name, read_pack};
 use crate::pack_index::upload_index;
 
@@ -24,6 +25,8 @@ const FIRST_RETRY_DELAY_MS: i64 = 1000;
 pub const MAX_RETRY_DELAY_MS: i64 = 600_000;
 /// The retries of this many failed checks take 31 s. If the next check fails too, the pack counts as damaged.
 const MAX_FAILURE_COUNT: u32 = 5;
+/// Bounds the delay of a start.
+const MAX_CHECKED_AT_START_COUNT: usize = 16;
 const MAX_SAMPLED_PACK_COUNT: u32 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,6 +78,20 @@ impl Archive {
         }
     }
 
+    /// Checks the listed packs that were ever found altered: a few at once, and the others as due packs.
+    pub(crate) fn check_marked_packs(&self) -> Result<()> {
+        let hashes = list_marked_packs(&self.reader.bucket)?;
+        for (index, pack) in hashes.iter().filter_map(|hash| self.store.find_pack_by_hash(hash).transpose()).enumerate()
+        {
+            if index < MAX_CHECKED_AT_START_COUNT {
+                self.check_pack(&pack?)?;
+            } else {
+                self.store.request_check(pack?.stored.hash, read_clock_ms())?;
+            }
+        }
+        Ok(())
+    }
+
     fn verify_objects(&self, pack: &IndexedPack) -> Result<PackCondition> {
         let (bucket, stored) = (&self.reader.bucket, &pack.stored);
         let name = format_pack_name(&stored.hash);
@@ -93,6 +110,9 @@ impl Archive {
         let bytes = read_pack(bucket, &stored.hash)?;
         self.reader.confirm_location()?;
         if blake3::hash(&bytes) != stored.hash {
+            if !bytes.is_empty() {
+                write_marker(bucket, &stored.hash);
+            }
             let clamp = |offset: u64| bytes.len().min(offset as usize);
             return self.remove_damaged_payloads(pack, |range| Ok(bytes.slice(clamp(range.start)..clamp(range.end))));
         }

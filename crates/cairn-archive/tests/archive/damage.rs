@@ -83,6 +83,18 @@ fn adopted_payloads_stay_unverified_across_restarts_until_their_pack_is_read() {
 }
 
 #[test]
+fn a_disk_from_a_backup_learns_of_known_damage_before_it_starts() {
+    let (disk, backup, objects) = (Disk::new(STATION), Disk::new(STATION), create_objects());
+    let names = Station::open(&disk, &objects).pack_separately(0..2);
+    std::fs::remove_dir_all(backup.path()).unwrap();
+    copy_directory(disk.path(), backup.path());
+    edit_object(&objects.inner, &names[1], |bytes| *bytes.last_mut().unwrap() ^= 1);
+    Station::open(&disk, &objects).verify_packs().unwrap();
+    Station::open(&backup, &objects).archive.connect_at_start().unwrap();
+    assert_eq!(list_corrupted(&backup), [1]);
+}
+
+#[test]
 fn the_scrub_period_covers_packs_and_indexes_and_an_offline_check_agrees() {
     let (disk, objects) = (Disk::new(STATION), create_objects());
     let names = Station::open(&disk, &objects).pack_separately(0..3);

@@ -405,3 +405,11 @@ fn prediction_takes_reported_positions_and_leaves_out_a_reentered_satellite() {
     assert_ne!(predict_plan("60,-150", ""), expected);
     assert_eq!(predict_plan("60,-150", "--reported-positions --config north"), expected);
 }
+
+#[test]
+fn a_missing_operator_key_advises_a_restore() {
+    let fleet = Fleet::create();
+    let mut command = fleet.build_command("fleet show");
+    std::fs::remove_file(command.get_current_dir().unwrap().join("fleet/operator.key")).unwrap();
+    assert!(String::from_utf8(command.output().unwrap().stderr).unwrap().contains("restore it from a backup"));
+}
