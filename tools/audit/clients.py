@@ -194,7 +194,7 @@ class Clients:
             answer = self.send_request(node, "survey", "POST /v1/query", area, {"area": area, "select": "all"})
             if "cursor" in answer.response:
                 if area in cursors:
-                    request = {"area": area, "cursor": cursors[area], "timeout_s": 0}
+                    request = {"area": area, "select": "all", "cursor": cursors[area], "timeout_s": 0}
                     self.send_request(node, "watch", "POST /v1/watch", area, request)
                 cursors[area] = answer.response["cursor"]
             if node in ROBOTS:
