@@ -13,17 +13,19 @@ use crate::contacts::{compute_staging_horizon_ms, get_link_bytes};
 use crate::context::Context;
 use crate::link::candidate::TransferCandidate;
 use crate::link::connection::Link;
-use crate::planner::bookings::decode_aliases;
+use crate::planner::bookings::{Bookings, decode_aliases};
 use crate::planner::index::TileIndex;
 use crate::planner::placement::{Holders, HoldingsChange, LoadPlanner, LoadRequest, ScoredItem, list_passes};
 use crate::records::table::RecordTable;
-use crate::staging::Load;
+use crate::staging::{Load, StagingView};
 
 /// Set in the subject of a booking that reports a satellite's holdings.
 const REPORT_SUBJECT_BIT: u64 = 1 << 49;
 /// Reports take turns among this many subjects, so a station that is cut off for a few contacts still gets all of them.
 const REPORT_SUBJECT_COUNT: u64 = 32;
 
+/// A load of more items keeps the uplink busy even if the satellite refuses its largest ones.
+const MAX_STALLED_COUNT: usize = 32;
 /// The plan for a distant sweep stays until the volume that it covers has been sent.
 const DISTANT_PLAN_MS: i64 = 900_000;
 /// A satellite this near to its first robot relays fresh demands, so its plan stays only for `staging_replan_s`.
@@ -77,6 +79,27 @@ fn encode_aliases(aliases: &AliasSet) -> Bytes {
     aliases.to_encoded().encode_to_vec().into()
 }
 
+/// Placement never selects an item that a better one supersedes. If the better one may not fit on a small satellite, this
+/// adds the best load of half its size, so that the robots get at least the smaller items.
+fn add_smaller_substitutes(
+    view: &PlacementView<'_>,
+    link: &Link,
+    request: &LoadRequest<'_>,
+    selected: &mut Vec<ScoredItem>,
+) {
+    let largest_bytes = selected.iter().map(|scored| u64::from(scored.item.size_bytes)).max().unwrap_or(0);
+    if selected.len() > MAX_STALLED_COUNT || largest_bytes <= link.scheduler().free_bytes() {
+        return;
+    }
+    let PlacementView { context, index, records, .. } = *view;
+    let budget_bytes = request.budget_bytes.min(largest_bytes / 2);
+    let load = Load { satellite: request.satellite, carried: request.carried.clone(), budget_bytes, eligible_at: None };
+    let aliases: AliasSet = selected.iter().map(|scored| scored.item.alias).collect();
+    let staged = StagingView { context, index, records, bookings: &Bookings::default() }.plan_load(&load).transfers;
+    let substitutes = staged.into_iter().filter(|candidate| !aliases.contains(candidate.item.alias));
+    selected.extend(substitutes.map(|candidate| ScoredItem { score: candidate.priority.score, item: candidate.item }));
+}
+
 impl Placement {
     /// Records that `satellite` holds `holdings`, or will at the end of its contact with this station.
     pub fn report_holdings(&mut self, satellite: NodeId, holdings: AliasSet, now: Timestamp) -> Option<HolderReport> {
@@ -119,7 +142,8 @@ impl Placement {
         let passes: Vec<_> =
             passes.into_iter().filter_map(|pass| Some((pass, records.get_demand(pass.robot)?))).collect();
         let request = LoadRequest { satellite, passes: &passes, carried: &carried, budget_bytes };
-        let selected = self.planner.select_load(context, index, &self.holders, &request);
+        let mut selected = self.planner.select_load(context, index, &self.holders, &request);
+        add_smaller_substitutes(view, link, &request, &mut selected);
         tracing::debug!(
             satellite = satellite.0,
             pass_count = passes.len(),

@@ -3,13 +3,19 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::collections::hash_map::Entry;
+use std::sync::Arc;
 
 use cairn_model::alias::Alias;
+use cairn_model::item::Item;
 use rustc_hash::FxHashMap;
 
-use super::ScoredItem;
 use crate::contacts::get_link_bytes;
 use crate::planner::index::Candidate;
+
+pub struct ScoredItem {
+    pub score: f32,
+    pub item: Arc<Item>,
+}
 
 #[derive(Default)]
 pub struct Auction {

@@ -13,18 +13,16 @@ mod scoring;
 mod sweep;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use cairn_model::Timestamp;
-use cairn_model::alias::AliasSet;
 use cairn_model::fleet::{NodeId, Role};
-use cairn_model::item::Item;
-use cairn_model::record_body::Demand;
 use rustc_hash::FxHashSet;
 
+pub use self::auction::ScoredItem;
 pub use self::holders::{Holders, HoldingsChange};
 use self::layers::LayerCache;
 pub use self::receiver::Pass;
+pub use self::sweep::LoadRequest;
 use self::sweep::Sweep;
 use super::index::TileIndex;
 use crate::config::NodeConfig;
@@ -60,21 +58,6 @@ pub fn list_passes(config: &NodeConfig, satellite: NodeId, now: Timestamp) -> Ve
         }
     }
     passes
-}
-
-/// One satellite's load, to be chosen.
-pub struct LoadRequest<'a> {
-    pub satellite: NodeId,
-    /// Each with its robot's latest demand.
-    pub passes: &'a [(Pass, &'a Demand)],
-    /// What the satellite holds or is being sent.
-    pub carried: &'a AliasSet,
-    pub budget_bytes: u64,
-}
-
-pub struct ScoredItem {
-    pub score: f32,
-    pub item: Arc<Item>,
 }
 
 /// What one plan leaves for the next.

@@ -8,14 +8,17 @@ use std::hash::BuildHasher as _;
 use std::sync::Arc;
 
 use cairn_model::Timestamp;
+use cairn_model::alias::AliasSet;
+use cairn_model::fleet::NodeId;
 use cairn_model::grid::{CellMask, Region, Tile};
+use cairn_model::record_body::Demand;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use super::auction::Auction;
+use super::auction::{Auction, ScoredItem};
+use super::holders::Holders;
 use super::layers::{LayerCache, TileVersion};
-use super::receiver::Receiver;
+use super::receiver::{Pass, Receiver};
 use super::scoring::{TileDemand, TileScorer};
-use super::{Holders, LoadRequest, ScoredItem};
 use crate::context::Context;
 use crate::planner::index::{Candidate, TileIndex};
 use crate::planner::level::LevelScale;
@@ -36,6 +39,16 @@ const JOB_TILE_COUNT: usize = 16;
 /// The price is updated after this many tiles at first, and then after twice as many each time up to the maximum.
 const MIN_BATCH_TILE_COUNT: usize = 32;
 const MAX_BATCH_TILE_COUNT: usize = 512;
+
+/// One satellite's load, to be chosen.
+pub struct LoadRequest<'a> {
+    pub satellite: NodeId,
+    /// Each with its robot's latest demand.
+    pub passes: &'a [(Pass, &'a Demand)],
+    /// What the satellite holds or is being sent.
+    pub carried: &'a AliasSet,
+    pub budget_bytes: u64,
+}
 
 /// The targets, of any robots, that share one region.
 struct TargetGroup<'a> {
