@@ -19,9 +19,10 @@ After a wipe, nothing but a clock relates the old record to the new one. No tota
 | Chosen: a record names those that it replaces. Others conflict, and a receipt counts only if all of them count it. | Nodes fetch lower versions too, about 150 bytes per stale peer. The versions stay times, for 051559b. |
 
 The list must be bounded. Treating every record beyond it as a conflict is safe, but a robot that wakes after a winter would then
-void the receipts of all stations for a cycle, and full robots would refuse captures. A record therefore lists the last 64 of its
-disk, and replaces all lower versions of that disk. Missing a rollback now takes a backup older than 64 records and a clock set back
-as far. A wipe is never missed.
+void the receipts of all stations for a cycle, and full robots would refuse captures. A record therefore lists the last 16 of its
+disk, and replaces all lower versions of that disk. Missing a rollback now takes a backup older than 16 records and a clock set back
+as far. A wipe is never missed. A list of 64 adds 32 bytes a month in the restart benchmark, which projects to 1.8 times a new fleet's
+control bytes after 330 days, against a target of 1.5. A loop of crashes before the restore exceeds either length.
 
 A relay of 051559b carries only the highest version. A conflict that only a robot behind such relays holds lasts until it meets a
 newer node.

@@ -309,12 +309,12 @@ fn station_revokes_its_incarnation_on_any_sign_of_loss() {
 fn clean_restarts_revoke_nothing_and_take_bounded_space() {
     let mut station = create_station();
     let count_bytes = |station: &Harness| station.entries.values().map(|value| value.len()).sum::<usize>();
-    (0..70).for_each(|_| station.restart_node());
+    (0..20).for_each(|_| station.restart_node());
     let initial_bytes = count_bytes(&station);
     (0..300).for_each(|_| station.restart_node());
     assert!(read_incarnations(&station).revoked.is_empty());
     assert_eq!(count_bytes(&station), initial_bytes);
-    assert!(initial_bytes < 1024, "{initial_bytes} bytes");
+    assert!(initial_bytes < 640, "{initial_bytes} bytes");
 }
 
 #[test]

@@ -13,7 +13,7 @@ use crate::record::Record;
 /// Stands for every disk in the records of releases before 0.3.0, which have no ancestry.
 const UNNAMED_DISK_ID: u64 = 0;
 const MAX_DISK_COUNT: usize = 12;
-const MAX_OWN_VERSION_COUNT: usize = 64;
+const MAX_OWN_VERSION_COUNT: usize = 16;
 const MAX_OTHER_VERSION_COUNT: usize = 4;
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -123,7 +123,7 @@ mod tests {
     fn size_is_bounded_and_the_own_disk_stays() {
         let mut ancestry = create_ancestry(1, 1..500);
         (2..100).for_each(|disk_id| ancestry.add_record(600, &create_ancestry(disk_id, 1..100)));
-        assert!(ancestry.encoded_len() < 1200, "{} bytes", ancestry.encoded_len());
+        assert!(ancestry.encoded_len() < 800, "{} bytes", ancestry.encoded_len());
         assert!(ancestry.replaces_record(499, &create_ancestry(1, [])));
     }
 }
