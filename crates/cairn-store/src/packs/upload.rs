@@ -103,10 +103,10 @@ impl Store {
         assert!(target_bytes <= 1 << 30, "offsets in a pack of target_bytes {target_bytes} could exceed 32 bits");
         let window = self.read_index(|connection| read_window(connection, target_bytes))?;
         let is_full = window.row_count == MAX_PACK_ROW_COUNT || window.unpacked_bytes >= target_bytes;
-        if !is_full && window.unpacked_bytes == 0 {
+        if window.row_count == 0 {
             return Ok(Planning::NothingToPack);
         }
-        if !is_full && !accepts_small {
+        if !is_full && !accepts_small && window.unpacked_bytes > 0 {
             return Ok(Planning::TooFewBytes);
         }
         self.change_packs(move |group| {

@@ -29,7 +29,6 @@ use rayon::prelude::*;
 use reqwest::Method;
 
 use crate::restarts::wait_for_retirement;
-use crate::stations::wait_until_idle;
 use crate::support::*;
 
 const PERIOD_COUNT_FILE: &str = "period_count";
@@ -66,7 +65,7 @@ pub async fn measure_archive(arguments: &Arguments, executable: &Path) -> Result
         state_location: StateLocation::Persistent(directory.clone()),
         started_nodes: Some(vec![satellite, station.clone()]),
         configure_node: Arc::new(move |config| {
-            config.event_log = None;
+            (config.event_log, config.storage_bytes) = (None, 1 << 40);
             config.archive = serde_json::from_value(settings.clone()).ok().filter(|_| config.name.contains("station"));
         }),
         ..ClusterOptions::new(executable)
@@ -182,7 +181,12 @@ async fn measure_station(station: &ClusterNode, history: &CaptureHistory, is_cac
     station.start().await?;
     let observation_count = station.get_client().get_status().await?.observation_count;
     let start_duration = started_at.elapsed();
-    wait_until_idle(station).await?;
+    let is_idle = async || {
+        let cpu_s = read_cpu_s(station, "")?;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        Ok((read_cpu_s(station, "")? - cpu_s).abs() < 0.2)
+    };
+    wait_until("the station is idle", is_idle).await?;
     let (memory_mb, idle_duration) = (read_peak_memory_mb(station)?, started_at.elapsed());
     let settings = &history.scenario.settings;
     let since = jiff::Timestamp::from_millisecond(settings.to_timestamp(settings.duration_s - 3.0 * DAY_S))?;
