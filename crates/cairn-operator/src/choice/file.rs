@@ -25,8 +25,12 @@ pub fn read_windows(path: &Path, sites: &mut Sites, time_base: TimeBase, require
     let site_count = sites.robots.len() + sites.stations.len();
     let mut names: IndexSet<String, FxBuildHasher> = sites.names.iter().cloned().collect();
     let mut parse_node = |name: Field<'_>| {
+        if let Some(index) = names.get_index_of(name.text()) {
+            return Ok(NodeId(index as u16));
+        }
         name.require(!name.is_empty(), "is empty")?;
-        let index = names.get_index_of(name.text()).unwrap_or_else(|| names.insert_full(name.text().to_owned()).0);
+        name.require(!name.text().contains(char::is_control), "contains a control character")?;
+        let (index, _) = names.insert_full(name.text().to_owned());
         name.require(index < MAX_NODE_COUNT, format_args!("exceeds the limit of {MAX_NODE_COUNT} nodes"))
             .map(|()| NodeId(index as u16))
     };

@@ -1,6 +1,7 @@
 //! Division of the robots into groups that share passes. Neighbours need each other's observations, so the borders go
 //! where few robots are near each other.
 
+use std::collections::BTreeMap;
 use std::f64::consts::PI;
 
 use rayon::prelude::*;
@@ -78,7 +79,10 @@ impl Neighborhood {
         for (robot, group_index) in group_indexes.iter().enumerate() {
             group_index.map_or(&mut ungrouped, |index| &mut member_lists[index]).push(robot);
         }
-        self.split_recursively(ungrouped, preferred_size.min(max_size), &mut member_lists);
+        let mut new_lists = Vec::new();
+        self.split_recursively(ungrouped, preferred_size.min(max_size), &mut new_lists);
+        self.merge_groups(&mut new_lists, preferred_size.min(max_size));
+        member_lists.extend(new_lists);
         member_lists.retain(|members| !members.is_empty());
         member_lists.sort_by_key(|members| std::cmp::Reverse(members.len()));
         let build_group = |mut members: Vec<usize>| {
@@ -122,7 +126,7 @@ impl Neighborhood {
         let mut sizes = vec![0; group_indexes.len()];
         group_indexes.iter().flatten().for_each(|group_index| sizes[*group_index] += 1);
         for (robot, affinities) in self.affinities.iter().enumerate() {
-            let mut totals = std::collections::BTreeMap::new();
+            let mut totals = BTreeMap::new();
             for (other, affinity) in affinities {
                 *totals.entry(group_indexes[*other]).or_insert(0.0) += affinity;
             }
@@ -148,8 +152,13 @@ impl Neighborhood {
         members.last().map_or(0.0, get_distance)
     }
 
+    /// Also sorts `members` by their distance from their centre.
+    fn fits_one_group(&self, members: &mut [usize], max_size: usize) -> bool {
+        self.sort_from_centre(members) <= MAX_RADIUS_KM && members.len() <= max_size
+    }
+
     fn split_recursively(&self, mut members: Vec<usize>, max_size: usize, groups: &mut Vec<Vec<usize>>) {
-        if self.sort_from_centre(&mut members) <= MAX_RADIUS_KM && members.len() <= max_size {
+        if self.fits_one_group(&mut members, max_size) {
             return groups.push(members);
         }
         let [x, y, z] = self.positions_km[members[0]];
@@ -162,6 +171,34 @@ impl Neighborhood {
         });
         let (_, sides) = cuts.min_by(|left, right| left.0.total_cmp(&right.0)).expect("DIRECTION_COUNT is positive");
         sides.into_iter().for_each(|side| self.split_recursively(side, max_size, groups));
+    }
+
+    /// Joins `groups` that fit into one, the pair with the most affinity first. Splitting leaves small ones between the others.
+    fn merge_groups(&self, groups: &mut [Vec<usize>], max_size: usize) {
+        let mut group_indexes = vec![None; self.positions_km.len()];
+        for (group_index, members) in groups.iter().enumerate() {
+            members.iter().for_each(|robot| group_indexes[*robot] = Some(group_index));
+        }
+        let mut totals = BTreeMap::new();
+        for (own_index, affinities) in group_indexes.iter().zip(&self.affinities) {
+            for (other, affinity) in affinities {
+                if let Some((left, right)) = own_index.zip(group_indexes[*other]) {
+                    *totals.entry([left.min(right), left.max(right)]).or_insert(0.0) += affinity;
+                }
+            }
+        }
+        let mut pairs: Vec<([usize; 2], f64)> = totals.into_iter().collect();
+        pairs.sort_by(|left, right| right.1.total_cmp(&left.1));
+        // By original group: the group that now has its members.
+        let mut merged_indexes = Vec::from_iter(0..groups.len());
+        for (pair, _) in pairs {
+            let [left, right] = pair.map(|index| merged_indexes[index]);
+            let mut members = [&groups[left][..], &groups[right]].concat();
+            if left != right && self.fits_one_group(&mut members, max_size) {
+                (groups[left], groups[right]) = (members, Vec::new());
+                merged_indexes.iter_mut().filter(|index| **index == right).for_each(|index| *index = left);
+            }
+        }
     }
 
     /// Returns the cost and the sides of the best ratio cut across `direction`: the least affinity per separated pair.

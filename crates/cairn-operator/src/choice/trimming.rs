@@ -6,8 +6,8 @@ use super::limits::{BURST_FACTOR, BURST_PERIOD_S, HALF_FACTOR, Limits};
 use super::sequence::Pacing;
 use super::windows::{Window, find_same_pass};
 
-/// Shortens `contacts` until they keep the duty cycle over the plan, each half of it, and any burst period. Contacts
-/// that are not in `kept` are shortened first. Where that is not enough, contacts are removed.
+/// Shortens `contacts` until they keep the duty cycle over the plan, each half of it, and any burst period. New
+/// contacts are shortened evenly, and then as few of `kept` as possible. Where that is not enough, contacts are removed.
 pub(super) fn trim_air_time(pacing: &Pacing, contacts: &mut Vec<Window>, kept: &[Window]) {
     let Pacing { limits, duration_s, .. } = *pacing;
     let halves = [(0..duration_s / 2, HALF_FACTOR), (duration_s / 2..duration_s, HALF_FACTOR)];
@@ -44,29 +44,32 @@ fn trim_period(
     };
     let original = contacts[indexes.clone()].to_vec();
     let mut excess_s = original.iter().map(get_overlap_s).sum::<i32>() - max_air_time_s;
-    let mut protected = kept;
-    while excess_s > 0 {
-        let previous_excess_s = excess_s;
-        for index in indexes.clone() {
-            let (contact, free_s) = (contacts[index], get_free_period_s(contacts, index));
-            let is_protected = find_same_pass(protected, &contact) == Some(&contact);
-            if excess_s == 0 || contact.get_duration_s() <= min_contact_s || is_protected {
-                continue;
-            }
-            // A gap that already exceeds the limit has no window in it, and may grow.
-            if free_s.end - contact.end_s != max_gap_s && contact.end_s <= period_s.end {
-                contacts[index].end_s -= 1;
-            } else if contact.start_s - free_s.start < max_gap_s && contact.start_s >= period_s.start {
-                contacts[index].start_s += 1;
-            }
-            excess_s -= get_overlap_s(&contact) - get_overlap_s(&contacts[index]);
+    // Returns the air time saved: one second, or none.
+    let trim_contact = |contacts: &mut [Window], index: usize| {
+        let (contact, free_s) = (contacts[index], get_free_period_s(contacts, index));
+        if contact.get_duration_s() <= min_contact_s {
+            return 0;
         }
-        if excess_s == previous_excess_s && std::mem::take(&mut protected).is_empty() {
-            contacts[indexes.clone()].copy_from_slice(&original);
-            return indexes.min_by_key(|index| get_free_period_s(contacts, *index).len());
+        // A gap that already exceeds the limit has no window in it, and may grow.
+        if free_s.end - contact.end_s != max_gap_s && contact.end_s <= period_s.end {
+            contacts[index].end_s -= 1;
+        } else if contact.start_s - free_s.start < max_gap_s && contact.start_s >= period_s.start {
+            contacts[index].start_s += 1;
+        }
+        get_overlap_s(&contact) - get_overlap_s(&contacts[index])
+    };
+    let is_kept = |index: &usize| find_same_pass(kept, &contacts[*index]) == Some(&contacts[*index]);
+    let (kept_indexes, new_indexes): (Vec<_>, Vec<_>) = indexes.clone().partition(is_kept);
+    for trimmed_indexes in std::iter::once(&new_indexes[..]).chain(kept_indexes.rchunks(1)) {
+        let mut previous_excess_s = i32::MAX;
+        while std::mem::replace(&mut previous_excess_s, excess_s) != excess_s {
+            for &index in trimmed_indexes {
+                excess_s -= if excess_s > 0 { trim_contact(contacts, index) } else { return None };
+            }
         }
     }
-    None
+    contacts[indexes.clone()].copy_from_slice(&original);
+    indexes.min_by_key(|index| get_free_period_s(contacts, *index).len())
 }
 
 /// Returns the first gap between `contacts` that exceeds the limit although one of `windows` opens in it.
