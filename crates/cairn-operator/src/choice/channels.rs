@@ -23,14 +23,30 @@ impl ChannelLoads {
         Self { counts, air_time_s: vec![0.0; satellite_count], channel_count }
     }
 
-    pub fn add_contact(&mut self, contact: &Window) {
-        self.counts[contact.satellite][get_slots(contact)].iter_mut().for_each(|count| *count += 1);
-        self.air_time_s[contact.satellite] += f64::from(contact.get_duration_s());
+    pub fn add_contacts(&mut self, contacts: &[Window]) {
+        self.change_loads(contacts, 1);
     }
 
-    pub fn remove_contact(&mut self, contact: &Window) {
-        self.counts[contact.satellite][get_slots(contact)].iter_mut().for_each(|count| *count -= 1);
-        self.air_time_s[contact.satellite] -= f64::from(contact.get_duration_s());
+    pub fn remove_contacts(&mut self, contacts: &[Window]) {
+        self.change_loads(contacts, -1);
+    }
+
+    /// Adds one robot's `contacts` if each has a channel, and otherwise none.
+    pub fn try_add_contacts(&mut self, contacts: &[Window]) -> bool {
+        let has_channels = contacts.iter().all(|contact| self.count_peak(contact) < self.channel_count);
+        if has_channels {
+            self.add_contacts(contacts);
+        }
+        has_channels
+    }
+
+    fn change_loads(&mut self, contacts: &[Window], change: i16) {
+        for contact in contacts {
+            for count in &mut self.counts[contact.satellite][get_slots(contact)] {
+                *count = count.wrapping_add_signed(change);
+            }
+            self.air_time_s[contact.satellite] += f64::from(i32::from(change) * contact.get_duration_s());
+        }
     }
 
     pub fn get_air_times_s(&self) -> &[f64] {

@@ -34,10 +34,17 @@ type Vector = [f64; 3];
 pub(super) struct Group {
     /// Robot indexes, the most central first.
     pub members: Vec<usize>,
-    /// The members that were in this group in the previous plan. Newcomers take the passes of the first.
+    /// The members that were in this group in the previous plan.
     pub incumbents: Vec<usize>,
     /// The distance from the centre to the farthest member.
     pub radius_km: f64,
+}
+
+impl Group {
+    /// Returns the member for which the group's passes are chosen.
+    pub fn get_leader(&self) -> usize {
+        *self.incumbents.first().unwrap_or(&self.members[0])
+    }
 }
 
 pub(super) struct Neighborhood {

@@ -3,9 +3,10 @@
 //!
 //! 1. [`groups`] divides the robots into groups of neighbours.
 //! 2. [`satellites`] selects a few satellites for each group.
-//! 3. [`robots`] gives all members of a group the same passes of those satellites.
+//! 3. [`template`] chooses the passes of those satellites, and [`robots`] books them for all members.
 //! 4. [`stations`] points the stations' antennas at the satellites that have just served robots, or soon will.
 
+mod availability;
 mod channels;
 mod file;
 mod groups;
@@ -14,8 +15,10 @@ mod picture;
 mod robots;
 mod satellites;
 mod sequence;
+mod sharing;
 mod stations;
 mod summary;
+mod template;
 #[cfg(test)]
 mod tests;
 mod traffic;
@@ -33,17 +36,13 @@ pub use limits::{Limits, MAX_DURATION_S};
 pub use picture::draw_plan;
 pub use summary::{GroupSummary, LOST_SATELLITE_COUNT};
 
-use self::groups::{Group, Neighborhood};
+use self::groups::Neighborhood;
 use self::summary::Schedule;
-use self::windows::{Window, WindowTable, sum_durations};
+use self::windows::{Window, WindowTable};
 use crate::contacts::ContactRow;
 use crate::sites::Site;
 
 const PREFERRED_GROUP_SIZE: usize = 120;
-/// When channels run out, the duty cycle of all robots is lowered by this factor at a time.
-const DUTY_CYCLE_STEP: f64 = 0.85;
-/// Channels have run out if a robot gets less than this share of the air time that it would get with enough of them.
-const MIN_FAIR_SHARE: f64 = 0.8;
 
 pub struct Problem<'a> {
     pub robots: &'a [Site],
@@ -110,7 +109,7 @@ pub fn choose_plan(problem: &Problem<'_>) -> Result<Choice> {
         PREFERRED_GROUP_SIZE,
         problem.limits.robot_channels,
     );
-    let (robot_contacts, duty_cycle) = share_channels(problem, &table, &groups);
+    let (robot_contacts, duty_cycle) = sharing::share_channels(problem, &table, &groups);
     let batches = traffic::list_batches(problem, &table, &robot_contacts);
     let feeders = stations::schedule_stations(problem, &table, &batches);
 
@@ -147,30 +146,4 @@ fn list_long_gaps(problem: &Problem<'_>, table: &WindowTable, contacts: &[Vec<Wi
         })
     };
     problem.robots.iter().enumerate().filter_map(find_gap).collect()
-}
-
-/// Returns each robot's contacts, and their duty cycle. Groups book one after another, so where channels run out, the
-/// last would get none. The duty cycle is then lowered until every robot gets a fair share.
-fn share_channels(problem: &Problem<'_>, table: &WindowTable, groups: &[Group]) -> (Vec<Vec<Window>>, f64) {
-    let mut limits = problem.limits;
-    let unconstrained = std::cell::LazyCell::new(|| {
-        robots::schedule_robots(problem, table, groups, Limits { robot_channels: usize::MAX, ..problem.limits })
-    });
-    loop {
-        let contacts = robots::schedule_robots(problem, table, groups, limits);
-        let budget_s = limits.robot_duty_cycle * f64::from(table.duration_s);
-        let is_starved = |(robot, contacts): (usize, &Vec<Window>)| {
-            let fair_s = sum_durations(contacts) / MIN_FAIR_SHARE;
-            fair_s < budget_s && fair_s < sum_durations(&unconstrained[robot])
-        };
-        let gap_count = list_long_gaps(problem, table, &contacts).len();
-        let lacks_channels = limits.robot_channels < table.robots.len()
-            && (contacts.iter().enumerate().any(is_starved)
-                || (gap_count > 0 && gap_count > list_long_gaps(problem, table, &unconstrained).len()));
-        let lower = Limits { robot_duty_cycle: limits.robot_duty_cycle * DUTY_CYCLE_STEP, ..limits };
-        if !lacks_channels || lower.check_consistency().is_err() {
-            return (contacts, limits.robot_duty_cycle);
-        }
-        limits = lower;
-    }
 }

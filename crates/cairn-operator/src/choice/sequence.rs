@@ -8,6 +8,8 @@ use super::windows::Window;
 
 /// The cost of a second of air time that is left unused, or that exceeds the bucket and must be trimmed.
 pub(super) const LOST_AIR_TIME_COST: f64 = 2.0;
+/// Per second. It outweighs all other costs, so a contact of the previous plan is kept wherever it fits.
+const PREVIOUS_CONTACT_COST: f64 = -6.0;
 /// Each contact loses time to its handshake, its forecast, and the transfer that its end cuts off.
 const CONTACT_COST: f64 = 10.0;
 /// The cost of each second of air time that is earned in a gap of the longest length. Shorter gaps cost proportionally less.
@@ -95,6 +97,12 @@ pub(super) struct Candidate {
     pub earliest_start_s: i32,
     /// Negative for a contact that the robot should have even without a need for its air time.
     pub cost_per_s: f64,
+}
+
+impl Candidate {
+    pub fn from_previous(contact: &Window) -> Self {
+        Self { contact: *contact, earliest_start_s: contact.start_s, cost_per_s: PREVIOUS_CONTACT_COST }
+    }
 }
 
 #[derive(Clone, Copy)]

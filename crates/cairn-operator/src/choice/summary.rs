@@ -49,7 +49,7 @@ pub(super) struct Schedule<'a> {
 impl Schedule<'_> {
     pub fn summarize_groups(&self, groups: &[Group]) -> Vec<GroupSummary> {
         let mut loads = ChannelLoads::new(self.table.satellites.len(), self.table.duration_s, 0);
-        self.contacts.iter().flatten().for_each(|contact| loads.add_contact(contact));
+        self.contacts.iter().for_each(|contacts| loads.add_contacts(contacts));
         groups.iter().map(|group| self.summarize_group(group, &loads)).collect()
     }
 
