@@ -31,13 +31,24 @@ impl ChannelLoads {
         self.change_loads(contacts, -1);
     }
 
-    /// Adds one robot's `contacts` if each has a channel, and otherwise none.
-    pub fn try_add_contacts(&mut self, contacts: &[Window]) -> bool {
-        let has_channels = contacts.iter().all(|contact| self.count_peak(contact) < self.channel_count);
-        if has_channels {
-            self.add_contacts(contacts);
-        }
-        has_channels
+    pub fn has_channel(&self, contact: &Window) -> bool {
+        self.count_peak(contact) < self.channel_count
+    }
+
+    pub fn try_add_contact(&mut self, contact: &Window) -> bool {
+        self.has_channel(contact).then(|| self.add_contacts(&[*contact])).is_some()
+    }
+
+    /// Returns `compute` of the loads without the contacts of some robots.
+    pub fn ignore_contacts<'a, T>(
+        &mut self,
+        robots: impl Iterator<Item = &'a Vec<Window>> + Clone,
+        compute: impl FnOnce(&Self) -> T,
+    ) -> T {
+        robots.clone().for_each(|contacts| self.remove_contacts(contacts));
+        let result = compute(self);
+        robots.for_each(|contacts| self.add_contacts(contacts));
+        result
     }
 
     fn change_loads(&mut self, contacts: &[Window], change: i16) {

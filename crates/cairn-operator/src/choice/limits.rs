@@ -42,7 +42,7 @@ impl Limits {
     /// Fails if the shortest contacts at the longest gaps would already exceed the duty cycle.
     pub fn check_consistency(&self) -> Result<()> {
         let Self { robot_duty_cycle, min_contact_s, max_gap_s, slew_s, .. } = *self;
-        let min_duty_cycle = min_contact_s / (min_contact_s + max_gap_s);
+        let min_duty_cycle = self.get_min_duty_cycle();
         ensure!(
             robot_duty_cycle >= min_duty_cycle,
             "--robot-duty-cycle {robot_duty_cycle} is below the {min_duty_cycle:.3} that contacts of --min-contact-s \
@@ -50,6 +50,10 @@ impl Limits {
         );
         ensure!(slew_s <= max_gap_s, "--slew-s {slew_s} exceeds --max-gap-s {max_gap_s}");
         Ok(())
+    }
+
+    pub(super) fn get_min_duty_cycle(&self) -> f64 {
+        self.min_contact_s / (self.min_contact_s + self.max_gap_s)
     }
 
     pub(super) fn get_min_contact_s(&self) -> i32 {

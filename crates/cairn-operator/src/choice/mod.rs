@@ -90,8 +90,8 @@ pub struct Choice {
     pub satellite_count: usize,
     /// The robots and stations without any contact.
     pub unserved_sites: Vec<NodeId>,
-    /// Below [`Limits::robot_duty_cycle`] if the satellites have too few channels for that.
-    pub duty_cycle: f64,
+    /// Whether full satellites leave a robot well short of its duty cycle, or with a long gap.
+    pub lacks_channels: bool,
     /// The limit on gaps is the only one that a plan may break: where the duty cycle or the channels leave no choice.
     pub long_gaps: Vec<LongGap>,
 }
@@ -109,7 +109,7 @@ pub fn choose_plan(problem: &Problem<'_>) -> Result<Choice> {
         PREFERRED_GROUP_SIZE,
         problem.limits.robot_channels,
     );
-    let (robot_contacts, duty_cycle) = sharing::share_channels(problem, &table, &groups);
+    let (robot_contacts, lacks_channels) = sharing::share_channels(problem, &table, &groups);
     let batches = traffic::list_batches(problem, &table, &robot_contacts);
     let feeders = stations::schedule_stations(problem, &table, &batches);
 
@@ -130,7 +130,7 @@ pub fn choose_plan(problem: &Problem<'_>) -> Result<Choice> {
         groups: schedule.summarize_groups(&groups),
         satellite_count: table.satellites.len(),
         unserved_sites: sites.filter(|node| !served.contains(node)).collect(),
-        duty_cycle,
+        lacks_channels,
         long_gaps,
     })
 }

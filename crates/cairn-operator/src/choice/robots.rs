@@ -8,8 +8,8 @@ use super::channels::ChannelLoads;
 use super::groups::Group;
 use super::limits::Limits;
 use super::sequence::{Candidate, Pacing, choose_sequence};
-use super::template::Template;
-use super::trimming::trim_air_time;
+use super::template::{Alignment, Template};
+use super::trimming::{find_long_gap, trim_air_time};
 use super::windows::{Window, WindowTable};
 
 /// A robot that changes groups keeps all its contacts for this long, while the revision travels to it. Afterwards it
@@ -22,45 +22,67 @@ const AIR_TIME_SHARES: [f64; 6] = [1.0, 0.98, 0.9, 0.8, 0.6, 0.4];
 /// Below this share, the previous contacts are no longer kept.
 const MIN_KEEPING_SHARE: f64 = 0.7;
 
-/// Returns each robot's contacts by start time, within `limits`, which replace those of `problem`.
+/// Returns each robot's contacts by start time. Until a robot's turn, its contacts in `booked` reserve their channels.
+///
+/// A `duty_cycle` below that of `problem` is for a round of reservations, and applies only after a robot's previous contacts.
 pub(super) fn schedule_robots(
     problem: &Problem<'_>,
     table: &WindowTable,
     groups: &[Group],
-    limits: Limits,
+    duty_cycle: f64,
+    alignment: Alignment,
+    mut booked: Vec<Vec<Window>>,
 ) -> Vec<Vec<Window>> {
+    let limits = Limits { robot_duty_cycle: duty_cycle, ..problem.limits };
     let pacing = Pacing::new(limits, table.duration_s, 1.0);
     let availability = Availability::new(problem, table, pacing);
     let mut loads = ChannelLoads::new(table.satellites.len(), table.duration_s, limits.robot_channels);
-    // Until its robot's turn, a previous contact reserves its channel.
-    let mut booked: Vec<Vec<Window>> = table.robots.iter().map(|robot| robot.kept.clone()).collect();
-    booked.iter_mut().for_each(|contacts| contacts.retain(|contact| loads.try_add_contacts(&[*contact])));
+    booked.iter_mut().for_each(|contacts| contacts.retain(|contact| loads.try_add_contact(contact)));
     for group in groups {
-        group.members.iter().for_each(|robot| loads.remove_contacts(&booked[*robot]));
-        let candidates = availability.list_candidates(group.get_leader(), &loads, group.members.len());
-        let template = Template::choose_passes(table, group, limits, candidates, loads.get_air_times_s());
-        group.members.iter().for_each(|robot| loads.add_contacts(&booked[*robot]));
-
-        let plan_member = |robot: usize, kept: &[Window], loads: &ChannelLoads| {
-            let (mut candidates, mut kept) = (availability.list_candidates(robot, loads, 1), kept.to_vec());
+        let template = loads.ignore_contacts(group.members.iter().map(|robot| &booked[*robot]), |loads| {
+            let candidates = availability.list_candidates(group.get_leader(), loads, group.members.len());
+            Template::choose_passes(table, group, limits, alignment, candidates, loads.get_air_times_s())
+        });
+        let plan_member = |robot: usize, loads: &ChannelLoads| {
+            let (site, mut candidates) = (&table.robots[robot], availability.list_candidates(robot, loads, 1));
+            let mut kept = site.kept.clone();
+            kept.retain(|contact| loads.has_channel(contact));
             let shared = template.list_shared_windows(&candidates);
+            if duty_cycle < problem.limits.robot_duty_cycle {
+                let ready_s = kept.last().map_or(0, |last| last.end_s + limits.get_slew_s());
+                let contacts = choose_contacts(&pacing, &template, &candidates, &shared, &[]);
+                kept.extend(contacts.into_iter().filter(|contact| contact.start_s >= ready_s));
+                return kept;
+            }
             if !group.incumbents.contains(&robot) {
                 kept.dedup_by(|next, first| {
                     next.start_s >= NOTICE_S && next.start_s / NOTICE_S == first.start_s / NOTICE_S
                 });
-            } else if !table.robots[robot].has_changed && kept == table.robots[robot].kept {
+            } else if !site.has_changed && kept == site.kept {
                 candidates.retain(|candidate| needs_contact(&limits, &kept, candidate.contact.start_s));
             }
             choose_contacts(&pacing, &template, &candidates, &shared, &kept)
         };
         for batch in group.members.chunks(BATCH_SIZE) {
-            let drafts: Vec<_> = batch.par_iter().map(|robot| plan_member(*robot, &booked[*robot], &loads)).collect();
+            let drafts: Vec<_> = loads.ignore_contacts(batch.iter().map(|robot| &booked[*robot]), |loads| {
+                batch.par_iter().map(|robot| plan_member(*robot, loads)).collect()
+            });
             for (&robot, mut contacts) in batch.iter().zip(drafts) {
                 loads.remove_contacts(&booked[robot]);
-                if !loads.try_add_contacts(&contacts) {
-                    contacts = plan_member(robot, &booked[robot], &loads);
-                    loads.add_contacts(&contacts);
+                if !contacts.iter().all(|contact| loads.has_channel(contact)) {
+                    contacts = plan_member(robot, &loads);
                 }
+                // A reservation that keeps the limits is better than a plan with a long gap.
+                let has_long_gap = |contacts: &[Window]| {
+                    find_long_gap(&limits, table.duration_s, &table.robots[robot].windows, contacts).is_some()
+                };
+                if has_long_gap(&contacts) {
+                    trim_air_time(&Pacing::new(problem.limits, table.duration_s, 1.0), &mut booked[robot], &[]);
+                    if !has_long_gap(&booked[robot]) {
+                        contacts = booked[robot].clone();
+                    }
+                }
+                loads.add_contacts(&contacts);
                 booked[robot] = contacts;
             }
         }

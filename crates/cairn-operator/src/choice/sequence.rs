@@ -10,6 +10,7 @@ use super::windows::Window;
 pub(super) const LOST_AIR_TIME_COST: f64 = 2.0;
 /// Per second. It outweighs all other costs, so a contact of the previous plan is kept wherever it fits.
 const PREVIOUS_CONTACT_COST: f64 = -6.0;
+const LONG_GAP_COST: f64 = 1e5;
 /// Each contact loses time to its handshake, its forecast, and the transfer that its end cuts off.
 const CONTACT_COST: f64 = 10.0;
 /// The cost of each second of air time that is earned in a gap of the longest length. Shorter gaps cost proportionally less.
@@ -17,7 +18,9 @@ const GAP_COST: f64 = 0.5;
 /// The same for air time that is earned while the bucket is full or empty.
 const IMBALANCE_COST: f64 = 0.2;
 /// The search keeps one sequence for each of this many levels of credit.
-const LEVEL_COUNT: usize = 16;
+const LEVEL_COUNT: usize = 10;
+const CHEAPEST_COUNT: usize = 2;
+const MAX_PRUNING_PERIOD_S: i32 = 600;
 
 /// The end of a sequence of contacts.
 #[derive(Clone, Copy, Default)]
@@ -112,12 +115,36 @@ struct Label {
     previous_index: Option<usize>,
 }
 
+/// Bounds the work under a large constellation. Of the sorted `candidates` that open in each period of `period_s`, keeps the
+/// [`CHEAPEST_COUNT`] cheapest, and the first and the last, which the limit on gaps may need.
+fn prune_candidates(candidates: &[Candidate], period_s: i32) -> Vec<Candidate> {
+    let period_s = period_s.min(MAX_PRUNING_PERIOD_S);
+    let periods =
+        candidates.chunk_by(|left, right| left.earliest_start_s / period_s == right.earliest_start_s / period_s);
+    let select_best = |period: &[Candidate]| {
+        let get_cost = |index: &usize| {
+            (period[*index].cost_per_s - LOST_AIR_TIME_COST / 2.0) * f64::from(period[*index].contact.get_duration_s())
+        };
+        let mut indexes = Vec::from_iter(0..period.len());
+        indexes.sort_by(|left, right| get_cost(left).total_cmp(&get_cost(right)));
+        indexes.truncate(CHEAPEST_COUNT);
+        indexes.extend([0, period.len() - 1]);
+        let kept = period
+            .iter()
+            .enumerate()
+            .filter(|(index, candidate)| indexes.contains(index) || candidate.cost_per_s < 0.0);
+        kept.map(|(_, candidate)| *candidate).collect::<Vec<_>>()
+    };
+    periods.flat_map(select_best).collect()
+}
+
 /// Returns contacts by start time. Each starts within the longest gap after the one before it, or else with the next
 /// candidate. Their air time may slightly exceed the limits.
 pub(super) fn choose_sequence(pacing: &Pacing, mut candidates: Vec<Candidate>) -> Vec<Window> {
     let limits = &pacing.limits;
     let (min_contact_s, slew_s, max_gap_s) = (limits.get_min_contact_s(), limits.get_slew_s(), limits.get_max_gap_s());
     candidates.sort_by_key(|candidate| candidate.earliest_start_s);
+    let candidates = prune_candidates(&candidates, max_gap_s / 4 + 1);
     let longest_s = candidates.iter().map(|next| next.contact.end_s - next.earliest_start_s).max().unwrap_or(0);
     let count_before = |time_s: i32| candidates.partition_point(|next| next.earliest_start_s < time_s);
     let mut order: Vec<usize> = (0..candidates.len()).collect();
@@ -139,10 +166,10 @@ pub(super) fn choose_sequence(pacing: &Pacing, mut candidates: Vec<Candidate>) -
         let next_start_s =
             candidates.get(count_before(ready_s)).map_or(pacing.duration_s, |next| next.earliest_start_s);
         let deadline_s = next_start_s.max(end_s + max_gap_s);
-        // A window that opens during the slew counts as the next one, so the gap after it would break the limit.
-        let breaks_gap = deadline_s > end_s + max_gap_s && count_before(end_s) < count_before(ready_s);
-        let get_gap_cost =
-            |start_s| if breaks_gap && start_s > end_s + max_gap_s { pacing.get_budget_s() } else { 0.0 };
+        // Full channels may be the reason that no candidate opens sooner, so a long gap is always avoided where possible. It
+        // is certain to break the limit if a window opened during the slew.
+        let long_gap_cost = LONG_GAP_COST * if count_before(end_s) < count_before(ready_s) { 2.0 } else { 1.0 };
+        let get_gap_cost = |start_s| if start_s > end_s + max_gap_s { long_gap_cost } else { 0.0 };
         for &(label_index, progress) in sources.iter().filter(|_| deadline_s >= pacing.duration_s) {
             let cost = pacing.compute_total_cost(progress) + get_gap_cost(pacing.duration_s);
             if cost < best_cost {

@@ -1,65 +1,46 @@
-//! Fair shares of scarce channels. Groups book one after another, so where channels run out, the last would get none. The
-//! duty cycle of all robots is then lowered until each gets its share.
-
-use std::cell::LazyCell;
+//! Fair shares of scarce channels. Groups book one after another, so where channels run out, the last would get none. All
+//! robots then first reserve the little air time that their gaps need, and book more in rounds.
 
 use super::Problem;
+use super::channels::ChannelLoads;
 use super::groups::Group;
-use super::limits::Limits;
 use super::robots::schedule_robots;
+use super::template::Alignment;
 use super::trimming::find_long_gap;
 use super::windows::{Window, WindowTable, sum_durations};
 
-/// The duty cycle is lowered by this factor at a time.
-const DUTY_CYCLE_STEP: f64 = 0.9;
-/// A robot lacks channels if it gets less than this share of the air time that it would get with enough of them.
-const MIN_FAIR_SHARE: f64 = 0.8;
-/// The duty cycle is searched on the first day of a longer plan.
-const SAMPLE_PERIOD_S: f64 = 86_400.0;
+/// A robot is underserved if it gets less than this share of its duty cycle, or has a gap that is too long.
+const MIN_FAIR_SHARE: f64 = 0.9;
+/// The first round reserves this many times the least air time with which a robot can keep the limit on gaps.
+const RESERVE_FACTOR: f64 = 1.25;
 
-/// Returns each robot's contacts, and their duty cycle.
-pub(super) fn share_channels(problem: &Problem<'_>, table: &WindowTable, groups: &[Group]) -> (Vec<Vec<Window>>, f64) {
-    let mut limits = problem.limits;
-    let contacts = schedule_robots(problem, table, groups, limits);
-    if limits.robot_channels >= table.robots.len() || list_underserved(table, &limits, &contacts).is_empty() {
-        return (contacts, limits.robot_duty_cycle);
+/// Returns each robot's contacts, and whether any robot is underserved for lack of channels.
+pub(super) fn share_channels(problem: &Problem<'_>, table: &WindowTable, groups: &[Group]) -> (Vec<Vec<Window>>, bool) {
+    let limits = &problem.limits;
+    let kept: Vec<_> = table.robots.iter().map(|robot| robot.kept.clone()).collect();
+    let contacts = schedule_robots(problem, table, groups, limits.robot_duty_cycle, Alignment::Middle, kept.clone());
+    if !lacks_channels(problem, table, &contacts) {
+        return (contacts, false);
     }
-    let period_s = problem.period_s.start..problem.period_s.end.min(problem.period_s.start + SAMPLE_PERIOD_S);
-    limits.robot_duty_cycle = find_duty_cycle(&Problem { period_s, ..*problem }, groups);
-    let is_lower = limits.robot_duty_cycle < problem.limits.robot_duty_cycle;
-    (if is_lower { schedule_robots(problem, table, groups, limits) } else { contacts }, limits.robot_duty_cycle)
+    let lowest = (RESERVE_FACTOR * limits.get_min_duty_cycle()).min(limits.robot_duty_cycle);
+    let duty_cycles = [lowest, lowest.midpoint(limits.robot_duty_cycle), limits.robot_duty_cycle];
+    let contacts = duty_cycles
+        .into_iter()
+        .fold(kept, |booked, duty_cycle| schedule_robots(problem, table, groups, duty_cycle, Alignment::Start, booked));
+    let lacks_channels = lacks_channels(problem, table, &contacts);
+    (contacts, lacks_channels)
 }
 
-/// Returns the robots whose `contacts` have a long gap, or too little air time.
-fn list_underserved(table: &WindowTable, limits: &Limits, contacts: &[Vec<Window>]) -> Vec<usize> {
+/// Returns whether an underserved robot has a window in which all channels are taken.
+fn lacks_channels(problem: &Problem<'_>, table: &WindowTable, contacts: &[Vec<Window>]) -> bool {
+    let limits = &problem.limits;
+    let mut loads = ChannelLoads::new(table.satellites.len(), table.duration_s, limits.robot_channels);
+    contacts.iter().for_each(|contacts| loads.add_contacts(contacts));
     let min_air_time_s = MIN_FAIR_SHARE * limits.robot_duty_cycle * f64::from(table.duration_s);
-    let is_underserved = |robot: &usize| {
-        sum_durations(&contacts[*robot]) < min_air_time_s || has_long_gap(table, limits, contacts, *robot)
-    };
-    (0..contacts.len()).filter(is_underserved).collect()
-}
-
-fn has_long_gap(table: &WindowTable, limits: &Limits, contacts: &[Vec<Window>], robot: usize) -> bool {
-    find_long_gap(limits, table.duration_s, &table.robots[robot].windows, &contacts[robot]).is_some()
-}
-
-/// Returns the highest duty cycle at which no robot is underserved for lack of channels, or else the lowest possible one.
-fn find_duty_cycle(problem: &Problem<'_>, groups: &[Group]) -> f64 {
-    let (table, mut limits) = (WindowTable::new(problem), problem.limits);
-    let unlimited = LazyCell::new(|| {
-        schedule_robots(problem, &table, groups, Limits { robot_channels: usize::MAX, ..problem.limits })
+    let underserved = table.robots.iter().zip(contacts).filter(|(robot, contacts)| {
+        sum_durations(*contacts) < min_air_time_s
+            || find_long_gap(limits, table.duration_s, &robot.windows, contacts).is_some()
     });
-    loop {
-        let contacts = schedule_robots(problem, &table, groups, limits);
-        let lacks_channels = list_underserved(&table, &limits, &contacts).into_iter().any(|robot| {
-            sum_durations(&contacts[robot]) < MIN_FAIR_SHARE * sum_durations(&unlimited[robot])
-                || (has_long_gap(&table, &limits, &contacts, robot)
-                    && !has_long_gap(&table, &limits, &unlimited, robot))
-        });
-        let lower = Limits { robot_duty_cycle: limits.robot_duty_cycle * DUTY_CYCLE_STEP, ..limits };
-        if !lacks_channels || lower.check_consistency().is_err() {
-            return limits.robot_duty_cycle;
-        }
-        limits = lower;
-    }
+    limits.robot_channels < table.robots.len()
+        && underserved.flat_map(|(robot, _)| &robot.windows).any(|window| !loads.has_channel(window))
 }

@@ -32,7 +32,27 @@ const LOAD_COST: f64 = 0.2;
 const MAX_LOAD_COST: f64 = 0.5;
 const FULL_LOAD_ROBOT_COUNT: f64 = 75.0;
 
+/// Which part of a window a shorter contact takes.
+#[derive(Clone, Copy)]
+pub(super) enum Alignment {
+    /// The part that all members see, even after they have moved.
+    Middle,
+    /// Leaves the rest of the window in one piece, for other robots on the same channel.
+    Start,
+}
+
+impl Alignment {
+    fn cut_window(self, window: &Window, duration_s: i32) -> Window {
+        let time_s = match self {
+            Self::Middle => window.get_middle_s(),
+            Self::Start => window.start_s,
+        };
+        window.cut_around(time_s, duration_s)
+    }
+}
+
 pub(super) struct Template {
+    alignment: Alignment,
     passes: Vec<Window>,
     /// By satellite: the cost per second of a contact outside `passes`.
     satellite_costs: Vec<f64>,
@@ -63,6 +83,7 @@ impl Template {
         table: &WindowTable,
         group: &Group,
         limits: Limits,
+        alignment: Alignment,
         mut candidates: Vec<Candidate>,
         booked_air_times_s: &[f64],
     ) -> Self {
@@ -92,11 +113,11 @@ impl Template {
         // Members must be able to trim the passes.
         let cutoff_s = cutoff_s.max(limits.get_min_contact_s() * 6 / 5);
         for Candidate { contact, cost_per_s, .. } in &mut candidates {
-            *contact = contact.cut_around(contact.get_middle_s(), cutoff_s);
+            *contact = alignment.cut_window(contact, cutoff_s);
             *cost_per_s += satellite_costs[contact.satellite];
         }
         candidates.extend(kept.iter().map(Candidate::from_previous));
-        Self { passes: choose_sequence(&pacing, candidates), satellite_costs }
+        Self { alignment, passes: choose_sequence(&pacing, candidates), satellite_costs }
     }
 
     /// Returns a member's window in each pass that it can take. Its `candidates` are sorted by start time.
@@ -115,7 +136,9 @@ impl Template {
         let pass =
             find_same_pass(&self.passes, &window.cut_around(window.get_middle_s(), window.get_duration_s() / 2 + 1));
         Candidate {
-            contact: window.cut_around(pass.unwrap_or(window).get_middle_s(), duration_s),
+            contact: pass.map_or(self.alignment.cut_window(window, duration_s), |pass| {
+                window.cut_around(pass.get_middle_s(), duration_s)
+            }),
             cost_per_s: candidate.cost_per_s + pass.map_or(self.satellite_costs[window.satellite], |_| TEMPLATE_COST),
             ..*candidate
         }

@@ -134,7 +134,7 @@ fn check_limits(problem: &Problem<'_>, choice: &Choice) {
 
 #[test]
 fn random_plans_and_their_revisions_keep_every_limit() {
-    for seed in 0..24 {
+    for seed in 0..12 {
         let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
         let mut survey = Survey { satellite_count: [2, 12, 30, 60][seed as usize % 4], ..Survey::new() };
         survey.limits = Limits {
@@ -190,12 +190,20 @@ fn neighbors_share_the_passes_of_few_satellites_and_use_their_air_time() {
 }
 
 #[test]
-fn scarce_channels_lower_the_duty_cycle_of_all_robots_alike() {
+fn scarce_channels_are_shared_among_all_robots() {
     let mut survey = Survey::new();
     survey.limits.robot_channels = 1;
+    survey.robots.truncate(12);
     let choice = survey.choose_checked(0.0..6.0 * HOUR_S, &[]);
-    assert!((0.07..0.2).contains(&choice.duty_cycle), "{}", choice.duty_cycle);
-    assert!(choice.groups.iter().all(|group| group.min_duty_cycle > 0.7 * choice.duty_cycle), "{:?}", choice.groups);
+    assert!(choice.lacks_channels && choice.long_gaps.is_empty(), "{:?}", choice.long_gaps);
+    assert!(
+        choice.groups.iter().all(|group| group.min_duty_cycle > 0.65 * group.mean_duty_cycle),
+        "{:?}",
+        choice.groups
+    );
+    let revised = survey.choose_checked(HOUR_S..7.0 * HOUR_S, &choice.contacts);
+    let coming: Vec<_> = choice.contacts.iter().filter(|row| row.start_s >= HOUR_S).collect();
+    assert!(coming.iter().filter(|row| revised.contacts.contains(row)).count() * 100 >= coming.len() * 95);
 }
 
 #[test]

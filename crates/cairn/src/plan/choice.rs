@@ -86,6 +86,14 @@ impl ChoiceArguments {
             choice.satellite_count,
             problem.stations.len()
         ))?;
+        if choice.lacks_channels {
+            eprintln!(
+                "warning: --robot-channels {} leaves a robot a duty cycle of only {:.3}, where --robot-duty-cycle is {}",
+                problem.limits.robot_channels,
+                choice.groups.iter().map(|group| group.min_duty_cycle).fold(1.0, f64::min),
+                problem.limits.robot_duty_cycle
+            );
+        }
         let list_coming = |rows: &[ContactRow]| -> Vec<_> {
             let coming =
                 rows.iter().filter(|row| row.end_s > problem.period_s.start && row.start_s < problem.period_s.end);
@@ -145,7 +153,7 @@ fn fetch_reports(connection: &Connection) -> Result<Vec<ReportedRobot>> {
     Ok(robots)
 }
 
-/// Returns a sentence for each way in which the plan gives less than the options ask for.
+/// Returns a sentence for each requirement that the plan fails.
 pub fn list_shortfalls(problem: &Problem<'_>, choice: &Choice, names: &[String]) -> Vec<String> {
     let limits = &problem.limits;
     let mut shortfalls = Vec::new();
@@ -155,12 +163,6 @@ pub fn list_shortfalls(problem: &Problem<'_>, choice: &Choice, names: &[String])
             names[site.index()],
             limits.min_contact_s,
             choice.unserved_sites.len()
-        ));
-    }
-    if choice.duty_cycle < limits.robot_duty_cycle {
-        shortfalls.push(format!(
-            "--robot-channels {} allows a duty cycle of only {:.3}, below --robot-duty-cycle {}",
-            limits.robot_channels, choice.duty_cycle, limits.robot_duty_cycle
         ));
     }
     if let Some(gap) = choice.long_gaps.first() {

@@ -74,8 +74,8 @@ fn bad_or_infeasible_input_names_the_row_or_the_limit() {
         (
             "",
             "",
-            "--robot-duty-cycle 0.6 --robot-channels 1",
-            ["--robot-channels 1 allows a duty cycle of only", "--force"],
+            "--robot-duty-cycle 0.6 --robot-channels 1 --max-gap-s 300 --min-contact-s 300",
+            ["exceeds --max-gap-s 300, because --robot-channels 1", "--force"],
         ),
         ("", "", "--exclude relay-20", ["--exclude \"relay-20\"", "neither a site nor a satellite"]),
     ] {
@@ -86,4 +86,6 @@ fn bad_or_infeasible_input_names_the_row_or_the_limit() {
         assert!(expected.iter().all(|text| message.contains(text)), "{message}");
         assert!(!workspace.0.path().join("contacts.csv").exists());
     }
+    let warnings = create_workspace().read_warnings(&format!("{CHOOSE} --robot-duty-cycle 0.5 --robot-channels 1"));
+    assert!(warnings.contains("--robot-channels 1 leaves a robot a duty cycle of only"), "{warnings}");
 }
