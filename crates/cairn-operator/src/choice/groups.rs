@@ -24,6 +24,8 @@ const NEIGHBOR_COUNT: usize = 64;
 const DIRECTION_COUNT: u32 = 36;
 /// Two robots were in one group of the previous plan if they share this much of their passes.
 const MIN_SHARED_PASS_SHARE: f64 = 0.6;
+/// The number of passes that are compared for that.
+const SAMPLE_SIZE: usize = 40;
 /// A robot leaves its previous group for one to which it has this many times the affinity.
 const REGROUPING_FACTOR: f64 = 2.0;
 /// Robots that join a previous group may take it to this many times the size of a new one.
@@ -94,20 +96,22 @@ impl Neighborhood {
         member_lists.sort_by_key(|members| std::cmp::Reverse(members.len()));
         let build_group = |mut members: Vec<usize>| {
             let radius_km = self.sort_from_centre(&mut members);
-            let has_stayed =
-                |robot: &usize| group_indexes[*robot].is_some() && group_indexes[*robot] == previous_indexes[*robot];
+            let has_stayed = |robot: &usize| {
+                members.len() == 1
+                    || (group_indexes[*robot].is_some() && group_indexes[*robot] == previous_indexes[*robot])
+            };
             Group { incumbents: members.iter().copied().filter(has_stayed).collect(), members, radius_km }
         };
         member_lists.into_iter().map(build_group).collect()
     }
 
     /// Returns each robot's group index in the previous plan, which shows in the passes that robots share. A robot that
-    /// is now far from the rest of its group has none.
+    /// shared with no other, or is now far from the rest of its group, has none.
     fn find_previous_groups(&self, robots: &[SiteWindows]) -> Vec<Option<usize>> {
         let mut groups: Vec<Vec<usize>> = Vec::new();
         for (robot, SiteWindows { kept, .. }) in robots.iter().enumerate().filter(|(_, site)| !site.kept.is_empty()) {
             // The first contacts of a robot that changed groups are still those of its earlier group.
-            let sample = &kept[kept.len() / 2..];
+            let sample: Vec<_> = kept[kept.len() / 2..].iter().step_by(kept.len().div_ceil(2 * SAMPLE_SIZE)).collect();
             let count_shared = |members: &Vec<usize>| {
                 sample.iter().filter_map(|contact| find_same_pass(&robots[members[0]].kept, contact)).count()
             };
@@ -119,7 +123,7 @@ impl Neighborhood {
             }
         }
         let mut group_indexes = vec![None; robots.len()];
-        for (group_index, mut members) in groups.into_iter().enumerate() {
+        for (group_index, mut members) in groups.into_iter().filter(|members| members.len() > 1).enumerate() {
             while self.sort_from_centre(&mut members) > GROWTH_FACTOR * MAX_RADIUS_KM {
                 members.pop();
             }

@@ -1,5 +1,7 @@
 //! What a chosen plan gives each group, for the operator.
 
+use std::collections::BTreeSet;
+
 use cairn_model::fleet::NodeId;
 
 use super::Problem;
@@ -9,7 +11,7 @@ use super::traffic::{Batch, Feeder, MAX_WAIT_S};
 use super::trimming::iter_gaps;
 use super::windows::{Window, WindowTable, find_same_pass, sum_durations};
 
-/// [`GroupSummary::surviving_share`] assumes the loss of this many satellites.
+/// A summary shows the effect of the loss of this many satellites.
 pub const LOST_SATELLITE_COUNT: usize = 4;
 /// The save latency is estimated from this many captures in each gap, of up to this many robots of a group.
 const SAMPLE_COUNT: usize = 8;
@@ -25,6 +27,8 @@ pub struct GroupSummary {
     pub shared_share: f64,
     /// The share of the air time that remains without the [`LOST_SATELLITE_COUNT`] busiest satellites.
     pub surviving_share: f64,
+    /// The longest gap that the loss of any [`LOST_SATELLITE_COUNT`] satellites can leave a member.
+    pub worst_outage_s: f64,
     pub mean_duty_cycle: f64,
     pub min_duty_cycle: f64,
     pub mean_gap_s: f64,
@@ -73,6 +77,7 @@ impl Schedule<'_> {
             main_satellite_count: (0..).take_while(|count| sum_without_busiest_s(*count) > 0.1 * total_s).count(),
             shared_share: sum_durations(shared) / total_s.max(1.0),
             surviving_share: sum_without_busiest_s(LOST_SATELLITE_COUNT) / total_s.max(1.0),
+            worst_outage_s: by_robot().map(|contacts| compute_worst_outage_s(contacts, duration_s)).fold(0.0, f64::max),
             mean_duty_cycle: total_s / group.members.len() as f64 / f64::from(duration_s),
             min_duty_cycle: by_robot().map(sum_durations).fold(f64::MAX, f64::min) / f64::from(duration_s),
             mean_gap_s: gaps_s().sum::<f64>() / gaps_s().count() as f64,
@@ -110,4 +115,15 @@ impl Schedule<'_> {
             (remaining_weight <= 0.0).then_some(latency_s)
         })
     }
+}
+
+fn compute_worst_outage_s(contacts: &[Window], duration_s: i32) -> f64 {
+    let outages_s = iter_gaps(contacts, duration_s).enumerate().map(|(first_index, gap_s)| {
+        let mut lost = BTreeSet::new();
+        let next = contacts[first_index..]
+            .iter()
+            .find(|contact| lost.insert(contact.satellite) && lost.len() > LOST_SATELLITE_COUNT);
+        next.map_or(duration_s, |contact| contact.start_s) - gap_s.start
+    });
+    outages_s.max().map_or(0.0, f64::from)
 }

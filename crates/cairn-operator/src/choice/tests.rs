@@ -174,7 +174,10 @@ fn neighbors_share_the_passes_of_few_satellites_and_use_their_air_time() {
                 compute_shared_share(&rows, &leader_rows) > 0.9 && sum_air_time_s(&rows, 0.0..DAY_S) > 0.219 * DAY_S
             );
         }
-        assert!(group.main_satellite_count <= 13 && group.surviving_share > 0.55, "{group:?}");
+        assert!(
+            group.main_satellite_count <= 13 && group.surviving_share > 0.55 && group.worst_outage_s < 5.0 * HOUR_S,
+            "{group:?}"
+        );
         assert!((600.0..3600.0).contains(&group.save_latency_s.unwrap()), "{group:?}");
     }
     // Stations prefer the satellites that serve robots, and neglect none.
@@ -247,6 +250,27 @@ fn robots_that_arrive_join_the_group_and_still_link_on_the_old_plan() {
             late.iter().copied().filter(|row| (start_s..start_s + 6.0 * HOUR_S).contains(&row.start_s)).collect();
         assert!(compute_shared_share(&rows, &list_rows(&original, 7)) > 0.03, "{start_s}");
     }
+}
+
+#[test]
+fn scattered_plan_is_regrouped_after_the_notice() {
+    let mut survey = Survey::new();
+    let robots = std::mem::take(&mut survey.robots);
+    let mut scattered = Vec::new();
+    for robot in &robots[..3] {
+        survey.robots = vec![*robot];
+        survey.lost_satellites = (0..60)
+            .filter(|index| index / 6 % 3 != robot.node.0)
+            .map(|index| NodeId(FIRST_SATELLITE.0 + index))
+            .collect();
+        scattered.extend(list_rows(&survey.choose_checked(0.0..DAY_S, &[]).contacts, robot.node.0));
+    }
+    assert_eq!(compute_shared_share(&list_rows(&scattered, 0), &list_rows(&scattered, 1)), 0.0);
+    let mut revised =
+        Survey { robots: robots[..3].to_vec(), ..Survey::new() }.choose_checked(0.0..DAY_S, &scattered).contacts;
+    assert!(scattered.iter().all(|row| row.start_s >= 6.0 * HOUR_S || revised.contains(row)));
+    revised.retain(|row| row.start_s >= 6.0 * HOUR_S);
+    assert!(compute_shared_share(&list_rows(&revised, 0), &list_rows(&revised, 1)) > 0.75);
 }
 
 #[test]

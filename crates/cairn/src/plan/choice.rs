@@ -192,13 +192,13 @@ fn format_groups(choice: &Choice, names: &[String]) -> String {
             group.main_satellite_count.to_string(),
             format!("{:.0}%", 100.0 * group.shared_share),
             format!("{:.3} / {:.3}", group.mean_duty_cycle, group.min_duty_cycle),
-            format!("{:.0}%", 100.0 * group.surviving_share),
+            format!("{:.0}% / {}", 100.0 * group.surviving_share, format_age(Some(group.worst_outage_s))),
             format!("{} / {}", format_age(Some(group.mean_gap_s)), format_age(Some(group.longest_gap_s))),
             group.peak_channel_count.to_string(),
             group.save_latency_s.map_or("over 3 h".into(), |latency_s| format_age(Some(latency_s))),
         ]
     });
-    let surviving = format!("{LOST_SATELLITE_COUNT} LOST");
+    let surviving = format!("WITHOUT {LOST_SATELLITE_COUNT}");
     let header = [
         "GROUP",
         "CENTRE",
