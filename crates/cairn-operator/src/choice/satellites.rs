@@ -14,7 +14,6 @@ pub(super) const MIN_SATELLITE_COUNT: usize = 12;
 /// The cost of each further satellite, as a share of the air time budget.
 const SATELLITE_COST: f64 = 0.06;
 const RESTART_COUNT: u64 = 4;
-const STEP_COUNT: u32 = 12_000;
 /// As shares of the air time budget.
 const INITIAL_TEMPERATURE: f64 = 0.05;
 const FINAL_TEMPERATURE: f64 = 0.003;
@@ -28,12 +27,17 @@ struct Search<'a> {
 }
 
 /// Returns the satellites whose `candidates`, which are sorted by start time, give a robot even air time at least cost.
-pub(super) fn select_satellites(pacing: &Pacing, candidates: &[Candidate], satellite_count: usize) -> Vec<bool> {
+pub(super) fn select_satellites(
+    pacing: &Pacing,
+    candidates: &[Candidate],
+    satellite_count: usize,
+    step_count: u32,
+) -> Vec<bool> {
     let mut by_satellite = vec![Vec::new(); satellite_count];
     candidates.iter().enumerate().for_each(|(index, candidate)| by_satellite[candidate.contact.satellite].push(index));
     by_satellite.retain(|indexes| !indexes.is_empty());
     let search = Search { pacing, candidates, by_satellite };
-    let results = (0..RESTART_COUNT).into_par_iter().map(|seed| search.anneal_selection(seed));
+    let results = (0..RESTART_COUNT).into_par_iter().map(|seed| search.anneal_selection(seed, step_count));
     let (_, selected) = results.min_by(|left, right| left.0.total_cmp(&right.0)).expect("RESTART_COUNT is positive");
     let mut is_selected = vec![false; satellite_count];
     selected.into_iter().for_each(|index| is_selected[candidates[index].contact.satellite] = true);
@@ -42,7 +46,7 @@ pub(super) fn select_satellites(pacing: &Pacing, candidates: &[Candidate], satel
 
 impl Search<'_> {
     /// Returns the lowest cost found, and the indexes of the candidates of its satellites.
-    fn anneal_selection(&self, seed: u64) -> (f64, Vec<usize>) {
+    fn anneal_selection(&self, seed: u64, step_count: u32) -> (f64, Vec<usize>) {
         let min_count = MIN_SATELLITE_COUNT;
         if self.by_satellite.len() <= min_count {
             return (0.0, (0..self.candidates.len()).collect());
@@ -54,7 +58,7 @@ impl Search<'_> {
         selected.sort_unstable();
         let mut cost = self.compute_cost(&selected, count);
         let mut best = (cost, selected.clone());
-        for step in 0..STEP_COUNT {
+        for step in 0..step_count {
             let (removes, adds) = match random.random_range(0..6) {
                 0 => (count > min_count, false),
                 1 => (false, count < order.len()),
@@ -70,7 +74,7 @@ impl Search<'_> {
             trial.sort();
             let trial_count = count + usize::from(adds) - usize::from(removes);
             let trial_cost = self.compute_cost(&trial, trial_count);
-            let cooling = (FINAL_TEMPERATURE / INITIAL_TEMPERATURE).powf(f64::from(step) / f64::from(STEP_COUNT));
+            let cooling = (FINAL_TEMPERATURE / INITIAL_TEMPERATURE).powf(f64::from(step) / f64::from(step_count));
             if trial_cost - cost < -INITIAL_TEMPERATURE * cooling * random.random::<f64>().ln() {
                 let border = count.min(trial_count).min(order.len() - 1);
                 order.swap(removed.unwrap_or(border), added.unwrap_or(border));

@@ -20,6 +20,8 @@ const MAX_TEMPLATE_SURPLUS: f64 = 1.12;
 /// The windows of a group's satellites are cut until they offer only this many times its air time. More and shorter passes
 /// shorten the gaps.
 const CHOICE_FACTOR: f64 = 1.15;
+/// The steps of the search for a group's satellites.
+const STEP_COUNT: u32 = 12_000;
 
 // Costs per second of a contact.
 const TEMPLATE_COST: f64 = -0.5;
@@ -100,7 +102,12 @@ impl Template {
         let selection_costs = compute_selection_costs(&pacing, booked_air_times_s, &candidates, kept);
         let mut priced = candidates.clone();
         priced.iter_mut().for_each(|candidate| candidate.cost_per_s += selection_costs[candidate.contact.satellite]);
-        let is_selected = select_satellites(&pacing, &priced, table.satellites.len());
+        let step_count = match alignment {
+            Alignment::Middle => STEP_COUNT,
+            // Scarce channels leave little to choose, and take several rounds.
+            Alignment::Start => STEP_COUNT / 10,
+        };
+        let is_selected = select_satellites(&pacing, &priced, table.satellites.len(), step_count);
         // All members rank the other satellites alike, so those that need an extra pass tend to take the same one.
         let mut random = ChaCha8Rng::seed_from_u64(leader as u64);
         let draw_cost =
