@@ -127,47 +127,66 @@ pub fn rank_items(
 }
 
 /// `corrections` are those of unretracted successors that name one of the candidates.
-pub fn rank_candidates(mut candidates: Candidates, corrections: &[Correction]) -> Ranking {
-    candidates.assign_memberships(corrections);
-    Ranking { coverage: candidates.compute_coverage(), ..order_members(candidates, corrections) }
+pub fn rank_candidates(candidates: Candidates, corrections: &[Correction]) -> Ranking {
+    let members = Members::new(candidates, corrections);
+    Ranking { coverage: members.compute_coverage(), ..members.rank_items() }
 }
 
-/// As [`rank_candidates`], without `coverage`.
-pub fn select_candidates(mut candidates: Candidates, corrections: &[Correction]) -> Ranking {
-    candidates.assign_memberships(corrections);
-    order_members(candidates, corrections)
+/// The candidates, once it is decided which of them belong in the answer. Its two results are independent, so two threads
+/// can compute them.
+pub struct Members<'a> {
+    candidates: Candidates<'a>,
+    corrections: &'a [Correction],
+    /// The limits exclude no required candidate.
+    do_required_fit: bool,
 }
 
-fn order_members(mut candidates: Candidates, corrections: &[Correction]) -> Ranking {
-    let query = candidates.query;
-    // Plain greedy would list a wide item first even if narrower ones then outdo it in every cell. Such a redundant item
-    // competes only when the limits leave no room for all of those.
-    let required = candidates.entries.iter().filter(|entry| entry.membership == Membership::Required);
-    let required_bytes = required.clone().map(|entry| u64::from(entry.size_bytes)).sum();
-    let do_required_fit = query.is_within_limits(required.clone().count(), required_bytes);
-    let quotas = (!do_required_fit).then(|| SourceQuotas::new(query, required));
-    if do_required_fit && query.selection == Selection::Best {
-        candidates.entries.retain(|entry| entry.membership != Membership::Redundant);
+impl<'a> Members<'a> {
+    /// The arguments are those of [`rank_candidates`].
+    pub fn new(mut candidates: Candidates<'a>, corrections: &'a [Correction]) -> Self {
+        let query = candidates.query;
+        candidates.assign_memberships(corrections);
+        // Plain greedy would list a wide item first even if narrower ones then outdo it in every cell. Such a redundant
+        // item competes only when the limits leave no room for all of those.
+        let required_bytes = candidates.iter_required().map(|entry| u64::from(entry.size_bytes)).sum();
+        let do_required_fit = query.is_within_limits(candidates.iter_required().count(), required_bytes);
+        if do_required_fit && query.selection == Selection::Best {
+            candidates.entries.retain(|entry| entry.membership != Membership::Redundant);
+        }
+        // The selection then reads the entries almost sequentially.
+        candidates.entries.sort_unstable_by(|left, right| left.with_own_value().cmp(&right.with_own_value()));
+        Self { candidates, corrections, do_required_fit }
     }
-    // The selection then reads the entries almost sequentially.
-    candidates.entries.sort_unstable_by(|left, right| left.with_own_value().cmp(&right.with_own_value()));
 
-    let mut builder = RankingBuilder {
-        candidates: &candidates,
-        ranking: Ranking::default(),
-        quotas,
-        size_bytes: 0,
-        is_listed: vec![false; candidates.count_indexes()],
-        replacements: Replacements::new(corrections),
-    };
-    builder.append_greedily(|membership| match membership {
-        Membership::Required => true,
-        Membership::Redundant => !do_required_fit,
-        Membership::Superseded => false,
-    });
-    builder.append_without_value();
-    builder.append_pending();
-    builder.ranking
+    pub fn count_candidates(&self) -> usize {
+        self.candidates.entries.len()
+    }
+
+    /// Returns [`Ranking::coverage`].
+    pub fn compute_coverage(&self) -> Vec<KindCoverage> {
+        self.candidates.compute_coverage()
+    }
+
+    /// Returns the ranking without its `coverage`.
+    pub fn rank_items(&self) -> Ranking {
+        let Self { candidates, corrections, do_required_fit } = self;
+        let mut builder = RankingBuilder {
+            candidates,
+            ranking: Ranking::default(),
+            quotas: (!do_required_fit).then(|| SourceQuotas::new(candidates.query, candidates.iter_required())),
+            size_bytes: 0,
+            is_listed: vec![false; candidates.count_indexes()],
+            replacements: Replacements::new(corrections),
+        };
+        builder.append_greedily(|membership| match membership {
+            Membership::Required => true,
+            Membership::Redundant => !do_required_fit,
+            Membership::Superseded => false,
+        });
+        builder.append_without_value();
+        builder.append_pending();
+        builder.ranking
+    }
 }
 
 struct RankingBuilder<'a> {

@@ -75,6 +75,23 @@ impl Coverage {
         }
     }
 
+    /// `cells` must be in ascending order, without repeats. It is faster than collecting them.
+    #[inline]
+    pub fn from_ascending_cells(cells: impl Iterator<Item = Cell> + Clone) -> Self {
+        let mut offsets = [0; MAX_INLINE_CELL_COUNT];
+        let mut first_tile = None;
+        let mut cell_count = 0;
+        for (tile, offset) in cells.clone().map(Cell::split) {
+            if *first_tile.get_or_insert(tile) != tile || cell_count == MAX_INLINE_CELL_COUNT {
+                return cells.collect();
+            }
+            offsets[cell_count] = offset;
+            cell_count += 1;
+        }
+        let Some(tile) = first_tile else { return Self::from_tiles([]) };
+        Self(Representation::Inline { tile, cell_count: cell_count as u8, offsets })
+    }
+
     pub fn len(&self) -> usize {
         match self.0 {
             Representation::Inline { cell_count, .. } => cell_count.into(),

@@ -242,6 +242,10 @@ impl<'a> Candidates<'a> {
         self.words.extend(words.filter(|word| word.bits != 0));
     }
 
+    pub(super) fn iter_required(&self) -> impl Iterator<Item = &Candidate> {
+        self.entries.iter().filter(|entry| entry.membership == Membership::Required)
+    }
+
     pub(super) fn count_indexes(&self) -> usize {
         self.extents.len()
     }

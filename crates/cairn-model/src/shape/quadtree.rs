@@ -189,20 +189,28 @@ impl<'a> Quadtree<'a> {
         let start = self.clips.len();
         let half_size = square.half_size * SCALE_MARGIN;
         for index in layer.start..layer.end {
-            let mut clip = self.clips[index];
-            let mut overlaps_square = true;
-            if let Some(disc) = clip.disc {
+            let parent = &self.clips[index];
+            let clip = if parent.covers_square {
+                *parent
+            } else if let Some(disc) = parent.disc {
                 let offset = disc.get_offset(square.centre);
-                let nearest = Coord { x: (offset.x - half_size.x).max(0.0), y: (offset.y - half_size.y).max(0.0) };
-                overlaps_square = disc.contains_offset(nearest, square.x_scale);
-                clip.covers_square = disc.contains_offset(offset + half_size, square.x_scale);
-            } else if !clip.covers_square {
-                clip = self.clip_edges(clip, layer.margin, parent_centre, square);
-                overlaps_square = clip.covers_square || clip.edge_end > clip.edge_start;
+                if !disc.contains_offset(offset + half_size, square.x_scale) {
+                    // Unlike `f64::max`, this is one instruction.
+                    let clamp_gap = |gap: f64| if gap > 0.0 { gap } else { 0.0 };
+                    let nearest = Coord { x: clamp_gap(offset.x - half_size.x), y: clamp_gap(offset.y - half_size.y) };
+                    // A branch here would be mispredicted for every third disc.
+                    let clip_count = self.clips.len() + usize::from(disc.contains_offset(nearest, square.x_scale));
+                    self.clips.push(*parent);
+                    self.clips.truncate(clip_count);
+                    continue;
+                }
+                Clip { covers_square: true, ..*parent }
+            } else {
+                self.clip_edges(*parent, layer.margin, parent_centre, square)
+            };
+            if clip.covers_square || clip.edge_end > clip.edge_start {
+                self.clips.push(clip);
             }
-            // A branch on `overlaps_square` would be mispredicted for every third figure.
-            self.clips.push(clip);
-            self.clips.truncate(self.clips.len() - usize::from(!overlaps_square));
             if clip.covers_square {
                 return Layer { start, end: self.clips.len(), is_covered: true, ..layer };
             }

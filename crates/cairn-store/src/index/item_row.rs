@@ -224,7 +224,7 @@ impl ItemRow {
             *digits = digits.wrapping_add(*delta);
             Some(Cell(*digits << shift | ((1 << shift) - 1)))
         });
-        (!self.cell_deltas.is_empty()).then(|| cells.collect())
+        (!self.cell_deltas.is_empty()).then(|| Coverage::from_ascending_cells(cells))
     }
 }
 

@@ -3,7 +3,7 @@
 use cairn_model::Timestamp;
 use cairn_model::fleet::Fleet;
 use cairn_model::observation::ObservationId;
-use cairn_model::ranking::{Candidates, Query, Ranking, select_candidates};
+use cairn_model::ranking::{Candidates, Members, Query, Ranking};
 use cairn_store::{ChangeCandidate, ChangeRequest, ChangeScan, Holding, StoredCorrection, WatchedArea};
 
 use crate::NodeHandle;
@@ -102,7 +102,7 @@ impl ChangeFinder<'_> {
                 None => ranked.skip_index(),
             }
         }
-        select_candidates(ranked, &convert_corrections(corrections))
+        Members::new(ranked, &convert_corrections(corrections)).rank_items()
     }
 }
 
