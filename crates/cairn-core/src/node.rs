@@ -160,8 +160,10 @@ impl Node {
             services.actions.push(Action::Load { aliases });
         }
         actions.append(&mut services.actions);
+        // A station evicts nothing.
+        let is_stored = |alias| services.context.role == Role::Station || services.inventory.contains(alias);
         for link in services.links.drain_modified() {
-            services.counters.control_bytes_sent += link.flush(now, actions);
+            services.counters.control_bytes_sent += link.flush(now, is_stored, actions);
         }
         headers::poll_actions(services, self.role.get_archive().is_some_and(Archive::is_catching_up), actions);
     }

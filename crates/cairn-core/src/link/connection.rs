@@ -210,12 +210,12 @@ impl Link {
         ProtocolError::check_limit("custody_stream_count", self.peer_state.custody_streams.len(), MAX_STREAM_COUNT)
     }
 
-    /// Appends this link's pending actions, and returns the control bytes among them.
-    pub fn flush(&mut self, now: Timestamp, actions: &mut Vec<Action>) -> u64 {
+    /// See [`LinkScheduler::flush`].
+    pub fn flush(&mut self, now: Timestamp, is_stored: impl Fn(Alias) -> bool, actions: &mut Vec<Action>) -> u64 {
         if !self.pending_acknowledgements.is_empty() {
             let entries = std::mem::take(&mut self.pending_acknowledgements);
             self.send_urgent(Message::Acknowledge(Offer { entries, ..Offer::default() }));
         }
-        self.scheduler.flush(now, actions)
+        self.scheduler.flush(now, is_stored, actions)
     }
 }

@@ -308,8 +308,13 @@ impl SendQueue {
     }
 
     /// Returns the next offer. Outstanding transfers of lower rank do not count against the window, so a new item of
-    /// high rank waits for one round trip at most. `holdings` is what the peer has.
-    pub fn build_offer(&mut self, now: Timestamp, limits: LinkLimits, holdings: &AliasSet) -> Option<Offer> {
+    /// high rank waits for one round trip at most. It drops the transfers for which `is_needed` is false.
+    pub fn build_offer(
+        &mut self,
+        now: Timestamp,
+        limits: LinkLimits,
+        is_needed: impl Fn(&Transfer) -> bool,
+    ) -> Option<Offer> {
         let top_priority = self.waiting.peek()?.transfer.priority;
         // The length doubles once per round trip. A series of offers would delay the payloads that the first one wins.
         let last_entry_count = self.offered.back().map(|offer| offer.batch.len());
@@ -332,9 +337,7 @@ impl SendQueue {
             let link_bytes = ranked.get_link_bytes();
             let transfer = &ranked.transfer;
             self.waiting_bytes[transfer.priority.class as usize] -= link_bytes;
-            // An offer in these two classes also makes the peer protect a copy that it holds.
-            let protects_copy = matches!(transfer.priority.class, TransferClass::Archive | TransferClass::Replication);
-            if !protects_copy && transfer.is_whole() && holdings.contains(transfer.item.alias) {
+            if !is_needed(transfer) {
                 continue;
             }
             if self.space_limit.is_some_and(|(class, limit)| {

@@ -265,26 +265,33 @@ impl LinkScheduler {
         self.invalidate_plan(context.now);
     }
 
-    fn build_offer(&mut self, now: Timestamp) -> Option<Offer> {
+    fn build_offer(&mut self, now: Timestamp, is_stored: impl Fn(Alias) -> bool) -> Option<Offer> {
         if self.queue.count_waiting() == 0 {
             return None;
         }
         let limits = self.budget.get_limits(now);
-        let offer = self.queue.build_offer(now, limits, &self.holdings);
+        let is_needed = |transfer: &Transfer| {
+            // An offer in these two classes also makes the peer protect a copy that it holds.
+            let protects_copy = matches!(transfer.priority.class, TransferClass::Archive | TransferClass::Replication);
+            is_stored(transfer.item.alias)
+                && (protects_copy || !transfer.is_whole() || !self.holdings.contains(transfer.item.alias))
+        };
+        let offer = self.queue.build_offer(now, limits, is_needed);
         if offer.is_some() || !self.uses_tail_range {
             return offer;
         }
         self.queue.push_tail_range(now, self.budget.get_unused_bytes(now));
-        self.queue.build_offer(now, limits, &self.holdings)
+        self.queue.build_offer(now, limits, is_needed)
     }
 
-    /// Appends this link's pending actions, and returns the control bytes among them.
-    pub fn flush(&mut self, now: Timestamp, actions: &mut Vec<Action>) -> u64 {
+    /// Appends this link's pending actions, and returns the control bytes among them. `is_stored` is false for a
+    /// payload that this node has evicted since it was queued.
+    pub fn flush(&mut self, now: Timestamp, is_stored: impl Fn(Alias) -> bool, actions: &mut Vec<Action>) -> u64 {
         let earlier_count = self.messages.len();
         if let Some(cancelled) = self.queue.take_cancelled() {
             self.send_message(Message::Cancel(cancelled.to_encoded()).into_bytes(), false);
         }
-        while let Some(offer) = self.build_offer(now) {
+        while let Some(offer) = self.build_offer(now, &is_stored) {
             self.send_message(Message::Offer(offer).into_bytes(), false);
         }
         // This direction's payloads wait for its offers, so those precede the other messages.

@@ -19,6 +19,8 @@ use crate::planner::flood::FloodOrder;
 use crate::planner::level::{LevelScale, compute_key};
 use crate::timer::has_elapsed;
 
+/// A failed read of the index is repeated this soon, which leaves a link time to start within the 20 s of promise 4.
+pub const READ_RETRY_MS: i64 = 5000;
 const BATCH_ITEM_COUNT: u64 = 4096;
 const PAGE_STREAM_COUNT: u32 = 4096;
 /// Bounds a station's planner index, at about 170 bytes a candidate.
@@ -47,6 +49,7 @@ pub struct CandidateLoader {
     cursor: Option<RetiredCursor>,
     /// The cursor's number at the read of retired streams in progress.
     page_number: Option<u64>,
+    page_failed_at: Option<Timestamp>,
     trimmed_at: Option<Timestamp>,
 }
 
@@ -119,7 +122,8 @@ impl CandidateLoader {
         }
         self.unread.extend(remainder.into_iter().filter(|(stream, _)| valuable_streams.contains(stream)));
         if let Some(cursor) = &mut self.cursor {
-            cursor.has_value |= !valuable_streams.is_empty();
+            // A failed read does not show that older streams have no value.
+            cursor.has_value |= items.is_empty() || !valuable_streams.is_empty();
         }
         if inventory.index().count_candidates() >= MAX_CANDIDATE_COUNT {
             self.unread = VecDeque::new();
@@ -128,8 +132,9 @@ impl CandidateLoader {
     }
 
     /// Returns the retired streams to read for the next [`Self::finish_page`], once all earlier ones are indexed.
-    pub fn poll_page(&mut self) -> Option<RetiredSelection> {
-        if self.page_number.is_some() || self.batch_remainder.is_some() || !self.unread.is_empty() {
+    pub fn poll_page(&mut self, now: Timestamp) -> Option<RetiredSelection> {
+        let awaits_retry = self.page_failed_at.is_some_and(|time| !has_elapsed(now, time, READ_RETRY_MS));
+        if awaits_retry || self.page_number.is_some() || self.batch_remainder.is_some() || !self.unread.is_empty() {
             return None;
         }
         self.cursor.take_if(|cursor| !cursor.has_value);
@@ -138,8 +143,11 @@ impl CandidateLoader {
         Some(RetiredSelection::Before { number, limit: PAGE_STREAM_COUNT })
     }
 
-    pub fn finish_page(&mut self, rows: Vec<RetiredStream>) {
+    /// `rows` is `None` if the read failed.
+    pub fn finish_page(&mut self, rows: Option<Vec<RetiredStream>>, now: Timestamp) {
         let page_number = self.page_number.take();
+        self.page_failed_at = rows.is_none().then_some(now);
+        let Some(rows) = rows else { return };
         let Some(cursor) = self.cursor.as_mut().filter(|cursor| Some(cursor.number) == page_number) else { return };
         cursor.number = rows.last().map_or(0, |row| row.number);
         let is_last = rows.len() < PAGE_STREAM_COUNT as usize;

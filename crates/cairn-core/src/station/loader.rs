@@ -12,9 +12,10 @@ use cairn_model::transfer::TransferClass;
 
 use super::backbone::MAX_BACKLOG_CYCLES;
 use super::backlog::{GroupKey, ReplicationBacklog};
-use super::candidates::CandidateLoader;
+use super::candidates::{CandidateLoader, READ_RETRY_MS};
 use super::relay::planner::Relay;
 use crate::context::Context;
+use crate::inventory::Inventory;
 use crate::link::connection::Link;
 use crate::link::table::LinkTable;
 use crate::timer::Timer;
@@ -25,7 +26,6 @@ const MAX_QUEUED_COUNT: usize = 32_768;
 /// The same for a terrestrial link, in cycles of sending: enough to show that it is slow. Other routes deliver most of
 /// what would wait longer.
 const MAX_QUEUED_CYCLES: f64 = 1.25 * MAX_BACKLOG_CYCLES;
-const RETRY_PERIOD_MS: i64 = 5000;
 
 #[derive(Clone, Copy)]
 pub enum LoadPurpose {
@@ -165,18 +165,19 @@ impl Loader {
     }
 
     /// Ends the read in progress, which has returned `items`, and returns its purpose.
-    pub fn finish_load(&mut self, items: &[Arc<Item>], held: &AliasSet) -> Option<LoadPurpose> {
+    pub fn finish_load(&mut self, items: &[Arc<Item>], inventory: &Inventory) -> Option<LoadPurpose> {
         let (purpose, aliases) = self.pending.take()?;
         if (items.len() as u64) < aliases.len() {
             let unread = aliases.difference(&items.iter().map(|item| item.alias).collect());
-            self.failed.push((purpose, unread.intersection(held)));
+            // Their stream may be retired.
+            self.failed.push((purpose, unread.iter().filter(|alias| inventory.may_contain(*alias)).collect()));
         }
         Some(purpose)
     }
 
-    /// Schedules the failed reads again, at most once per [`RETRY_PERIOD_MS`].
+    /// Schedules the failed reads again, at most once per [`READ_RETRY_MS`].
     pub fn retry_failed(&mut self, candidates: &mut CandidateLoader, now: Timestamp) {
-        if self.failed.is_empty() || !self.retry_timer.poll(now, RETRY_PERIOD_MS) {
+        if self.failed.is_empty() || !self.retry_timer.poll(now, READ_RETRY_MS) {
             return;
         }
         for (purpose, aliases) in std::mem::take(&mut self.failed) {

@@ -467,7 +467,7 @@ impl RoleHandler for Station {
                     self.archive.record_lost(corrupt.alias, services.context.now);
                 }
             }
-            InventoryChange::Loaded(items) => match self.loader.finish_load(items, services.inventory.held()) {
+            InventoryChange::Loaded(items) => match self.loader.finish_load(items, &services.inventory) {
                 Some(LoadPurpose::Link(peer, key)) => self.enqueue_loaded(services, peer, key, items),
                 Some(LoadPurpose::Index) => {
                     self.candidates.finish_batch(
@@ -489,7 +489,7 @@ impl RoleHandler for Station {
                 self.apply_archive_changes(services);
             }
             InventoryChange::RetiredLoaded { request: RetiredRequest::CandidateIndex, rows } => {
-                self.candidates.finish_page(rows.unwrap_or_default());
+                self.candidates.finish_page(rows, services.context.now);
             }
             InventoryChange::Committed { is_durable } => {
                 self.upload_requester.finish_commit(services, is_durable);
@@ -534,7 +534,7 @@ impl RoleHandler for Station {
     }
 
     fn poll_load(&mut self, services: &mut Services) -> Option<AliasSet> {
-        if let Some(selection) = self.candidates.poll_page() {
+        if let Some(selection) = self.candidates.poll_page(services.context.now) {
             services.actions.push(Action::LoadRetired { request: RetiredRequest::CandidateIndex, selection });
         }
         let named = self.loader.start_named_load(|| services.named_payloads.poll_load(services.context.now));

@@ -75,7 +75,7 @@ fn store_prefix(inventory: &mut Inventory, item: &Arc<Item>, end: u32) {
 fn drain_queue(queue: &mut SendQueue, is_held: impl Fn(Alias) -> bool) -> (Vec<Transfer>, usize) {
     let (mut sent, mut offer_count) = (Vec::new(), 0);
     while queue.count_waiting() > 0 || queue.has_grants() {
-        if let Some(offer) = queue.build_offer(0, LIMITS, &AliasSet::new()) {
+        if let Some(offer) = queue.build_offer(0, LIMITS, |_| true) {
             let to_verdict = |alias| if is_held(alias) { Verdict::Held } else { Verdict::Granted };
             let verdicts = offer.entries.iter().map(|entry| to_verdict(entry.alias()).into()).collect();
             queue.apply_reply(&Reply { verdicts, ..Reply::default() }).unwrap();
@@ -272,8 +272,8 @@ fn offers_of_small_items_double_in_length_once_per_reply() {
     let (mut queue, template) = (SendQueue::default(), create_item(0));
     (0..500).for_each(|sequence| queue.push(create_transfer(&template, sequence, 200, TransferClass::Delivery, 1.0)));
     for entry_count in [32, 64, 128] {
-        assert_eq!(queue.build_offer(0, LIMITS, &AliasSet::new()).unwrap().entries.len(), entry_count);
-        assert!(queue.build_offer(0, LIMITS, &AliasSet::new()).is_none());
+        assert_eq!(queue.build_offer(0, LIMITS, |_| true).unwrap().entries.len(), entry_count);
+        assert!(queue.build_offer(0, LIMITS, |_| true).is_none());
         let verdicts = vec![Verdict::Granted.into(); entry_count];
         queue.apply_reply(&Reply { verdicts, ..Reply::default() }).unwrap();
     }
@@ -282,7 +282,7 @@ fn offers_of_small_items_double_in_length_once_per_reply() {
 fn create_granted_queue() -> SendQueue {
     let mut queue = SendQueue::default();
     queue.push(create_transfer(&create_item(0), 0, 1000, TransferClass::Delivery, 1.0));
-    queue.build_offer(0, LIMITS, &AliasSet::new()).unwrap();
+    queue.build_offer(0, LIMITS, |_| true).unwrap();
     queue.apply_reply(&Reply { verdicts: vec![Verdict::Granted.into()], ..Reply::default() }).unwrap();
     queue
 }
@@ -291,7 +291,7 @@ fn create_granted_queue() -> SendQueue {
 fn granted_transfer_waits_for_a_higher_one_whose_offer_is_overdue() {
     let mut queue = create_granted_queue();
     queue.push(create_transfer(&create_item(0), 1, 1000, TransferClass::Archive, 0.0));
-    queue.build_offer(0, LIMITS, &AliasSet::new()).unwrap();
+    queue.build_offer(0, LIMITS, |_| true).unwrap();
     assert_eq!([100, 2000].map(|now| queue.can_send(now)), [true, false]);
 }
 

@@ -11,9 +11,11 @@ use crate::link::exchange::{AnnouncementCause, RecordExchange};
 use crate::link::receiver::Receiver;
 use crate::tests::harness::*;
 
+const EVICTED_SEQUENCE: u32 = 99;
+
 pub fn flush_messages(link: &mut Link, now: Timestamp) -> Vec<Message> {
     let mut actions = Vec::new();
-    link.flush(now, &mut actions);
+    link.flush(now, |alias| alias != create_alias(EVICTED_SEQUENCE), &mut actions);
     let parse_action =
         |action| if let Action::Send { bytes, .. } = action { Message::parse(bytes).unwrap() } else { None };
     actions.into_iter().filter_map(parse_action).collect()
@@ -43,6 +45,13 @@ fn payload_that_the_peer_holds_is_offered_only_in_a_class_that_protects_it() {
     link.scheduler_mut().submit(classes.map(|class| create_candidate(0, class)), START, None);
     link.scheduler_mut().record_held(create_alias(0));
     assert!(flush_messages(&mut link, START) == [Message::Offer(create_offer(0))]);
+}
+
+#[test]
+fn evicted_payload_is_not_offered() {
+    let mut link = Link::new(&create_context(SATELLITE), ROBOT, Role::Robot);
+    link.scheduler_mut().submit([create_candidate(EVICTED_SEQUENCE, TransferClass::Delivery)], START, None);
+    assert!(flush_messages(&mut link, START).is_empty() && link.queue().count_waiting() == 0);
 }
 
 #[test]

@@ -32,7 +32,7 @@ fn payloads_get_half_of_a_slowed_link_beside_a_backlog_of_headers() {
 fn first_download_does_not_wait_for_a_long_forecast() {
     let mut scenario = build_scenario(100, 5000);
     // Every tile of a narrow strip needs a mask of its cells.
-    let strip = Rect::new((21.0, 60.0), (21.03, 75.0)).to_polygon().into();
+    let strip = Rect::new((21.0, 65.0), (21.03, 75.0)).to_polygon().into();
     scenario.areas.push(Area::new("strip".into(), strip, RESOLUTION));
     let notice = scenario.visits[0].notice.map(|notice| Notice { expected_s: 990.0, ..notice });
     scenario.visits.push(Visit { robot: ROVER, area: 1, notice, entry_s: None });
@@ -56,6 +56,19 @@ fn redundant_scan_replaces_a_better_one_that_proves_corrupt() {
     let arrivals = list_arrivals(&simulate_valid(&scenario), SECOND_DOWNLOAD, SATELLITE);
     assert_eq!(Vec::from_iter(arrivals.iter().map(|arrival| arrival.observation)), [1]);
     assert_within(arrivals[0].start_s, 1600.5..1603.0);
+}
+
+#[test]
+fn station_that_started_during_read_errors_loads_retired_streams_later() {
+    let mut scenario = add_fault(build_scenario(10, 5000), SCOUT, 1000.0..1001.0, FaultKind::Kill);
+    for node in [SCOUT, ROVER, SATELLITE] {
+        scenario = add_fault(scenario, node, 5000.0..5001.0, FaultKind::Wipe);
+    }
+    scenario = add_fault(scenario, NORTH, 5050.0..5200.0, FaultKind::ReadError);
+    scenario = add_fault(scenario, NORTH, 5100.0..5110.0, FaultKind::Kill);
+    let notice = scenario.visits[0].notice.map(|notice| Notice { declared_s: 5500.0, expected_s: 7900.0, ..notice });
+    scenario.visits = vec![Visit { robot: ROVER, area: 0, notice, entry_s: Some(7900.0) }];
+    assert_eq!(simulate_valid(&scenario).nodes[ROVER.index()].intact.len(), 10);
 }
 
 #[test]
