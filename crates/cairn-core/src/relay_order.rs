@@ -18,6 +18,9 @@ pub const EPOCHS_PER_CYCLE: i64 = 4;
 /// While replication keeps up, observations of this age are relayed first. Few of them have reached every station, and
 /// none that is late can be two cycles older.
 const USUAL_AGE_CYCLES: f32 = 1.5;
+/// Under overload, the best age is this far below the lag. It exceeds two cycles because the very oldest observations are
+/// about to arrive, and so cannot be late by a route that starts now.
+const LAG_MARGIN_CYCLES: f32 = 2.75;
 
 pub fn get_epoch_ms(context: &Context) -> i64 {
     (context.cycle_ms() / EPOCHS_PER_CYCLE).max(1)
@@ -50,7 +53,7 @@ pub struct RelayWindow {
 
 impl RelayWindow {
     fn get_best_age_cycles(self) -> f32 {
-        (self.lag_cycles - 2.0).max(USUAL_AGE_CYCLES)
+        (self.lag_cycles - LAG_MARGIN_CYCLES).max(USUAL_AGE_CYCLES)
     }
 
     pub fn is_overloaded(self) -> bool {

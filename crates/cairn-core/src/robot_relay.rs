@@ -119,9 +119,8 @@ impl HubView {
         }
     }
 
-    /// Returns what brings the needed copies of a robot, which has `listed`, to [`STOCK_COUNT`].
-    fn select_stock(&self, context: &Context, inventory: &Inventory, listed: &AliasSet) -> Option<AliasSet> {
-        let free_count = STOCK_COUNT.checked_sub(listed.difference(&self.replicated).len())?;
+    /// Returns up to `free_count` needed copies for a robot that has `listed`.
+    fn select_stock(&self, context: &Context, inventory: &Inventory, listed: &AliasSet, free_count: u64) -> AliasSet {
         let stock = self.stock.get_or_init(|| {
             if context.role == Role::Station {
                 // Its items are not in memory.
@@ -134,7 +133,7 @@ impl HubView {
             ranked.sort_by(|left, right| right.0.total_cmp(&left.0));
             ranked.into_iter().take(STOCK_COUNT as usize).map(|(_, alias)| alias).collect()
         });
-        Some(stock.difference(listed).select_first(free_count))
+        stock.difference(listed).select_first(free_count)
     }
 }
 
@@ -167,6 +166,8 @@ struct LinkState {
     listed: AliasSet,
     /// What a robot peer has listed. `None` before its first list.
     peer_copies: Option<AliasSet>,
+    /// On a hub: how many of `peer_copies` were needed when they were listed.
+    peer_needed_count: u64,
     /// On a hub: the part of `peer_copies` without an answer. On a robot: what the hub has requested since the last poll.
     pending: AliasSet,
 }
@@ -271,9 +272,38 @@ impl RobotRelay {
         self.links.get(&peer).is_some_and(|state| state.precedes_prefetch)
     }
 
-    /// Returns the deadline of a spare copy of `item` from this robot to the hub `peer`, whoever has asked for it.
-    pub fn compute_upload_deadline(&self, context: &Context, peer: NodeId, item: &Item) -> Deadline {
-        if !self.is_invited(peer) || self.replicated.contains(item.alias) || self.disputed.contains(item.alias) {
+    /// Fits the `copies` that a neighbour has asked for among the relays on `link`. `requested_bytes` is what the pass has
+    /// queued in the requested class so far.
+    pub fn rank_neighbor_copies(
+        &mut self,
+        context: &Context,
+        records: &RecordTable,
+        link: &Link,
+        copies: &mut [TransferCandidate],
+        requested_bytes: &mut u64,
+    ) {
+        let targets = collect_targets(context, records);
+        self.window = targets.window;
+        // Under a tenth of the pass, which promise 5 does not count on.
+        let max_bytes = link.budget().get_limits(context.now).max_transfer_bytes * 3 / 4;
+        for TransferCandidate { item, priority, .. } in copies.iter_mut().filter(|_| !targets.stations.is_empty()) {
+            if priority.class == TransferClass::Requested
+                && (!targets.has_running_station || *requested_bytes + u64::from(item.size_bytes) <= max_bytes)
+            {
+                *requested_bytes += u64::from(item.size_bytes);
+            } else {
+                *priority = Priority {
+                    class: TransferClass::Spare,
+                    deadline: self.compute_upload_deadline(context, item),
+                    ..*priority
+                };
+            }
+        }
+    }
+
+    /// Returns the deadline of a spare copy of `item` from this robot to a hub, whoever has asked for it.
+    fn compute_upload_deadline(&self, context: &Context, item: &Item) -> Deadline {
+        if self.replicated.contains(item.alias) || self.disputed.contains(item.alias) {
             return Deadline::None;
         }
         self.window.compute_deadline(compute_age_cycles(context, item))
@@ -292,7 +322,7 @@ impl RobotRelay {
         let novelty = 0.5_f32.powi(penalty_count as i32);
         let priority = Priority {
             class: TransferClass::Spare,
-            deadline: self.compute_upload_deadline(context, link.peer(), item),
+            deadline: self.compute_upload_deadline(context, item),
             score: max_score * novelty * self.window.compute_weight(compute_age_cycles(context, item)),
         };
         TransferCandidate::new(item, priority)
@@ -353,9 +383,11 @@ impl RobotRelay {
         }
         let listed = std::mem::take(&mut state.pending);
         if !listed.is_empty() {
+            state.peer_needed_count += listed.difference(&view.replicated).len();
             link.send_bulk(Message::RelayNeed(view.answer_list(&listed, inventory.held())).into_bytes());
         }
-        view.select_stock(context, inventory, state.peer_copies.as_ref()?)
+        let free_count = STOCK_COUNT.checked_sub(state.peer_needed_count)?;
+        Some(view.select_stock(context, inventory, state.peer_copies.as_ref()?, free_count))
     }
 
     fn poll_robot(

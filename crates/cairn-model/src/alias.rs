@@ -194,12 +194,35 @@ fn list_runs(sequences: &RoaringBitmap) -> Vec<Range<u32>> {
     runs
 }
 
+/// Builds a bitmap from its portable serialization, in linear time, where `insert_range` searches and reallocates for each
+/// run. Returns `None` if `runs` are adjacent or span several containers.
+fn build_run_container(runs: &[Range<u32>]) -> Option<RoaringBitmap> {
+    /// The format's cookie, one container, and the flag that makes it a run container.
+    const HEADER: [u8; 5] = [0x3b, 0x30, 0, 0, 1];
+    let key = Some(runs.first()?.start >> 16).filter(|key| *key == (runs[runs.len() - 1].end - 1) >> 16)?;
+    let member_count: u32 = runs.iter().map(|run| run.end - run.start).sum();
+    let mut bytes = SmallVec::<[u8; 1024]>::from_slice(&HEADER);
+    bytes.resize(HEADER.len() + 6 + 4 * runs.len(), 0);
+    let (description, intervals) = bytes[HEADER.len()..].split_at_mut(6);
+    description.copy_from_slice(
+        [key, member_count - 1, runs.len() as u32].map(|field| (field as u16).to_le_bytes()).as_flattened(),
+    );
+    for (interval, run) in intervals.chunks_exact_mut(4).zip(runs) {
+        interval.copy_from_slice(&(run.start & 0xffff | (run.end - run.start - 1) << 16).to_le_bytes());
+    }
+    RoaringBitmap::deserialize_from(&bytes[..]).ok()
+}
+
 /// `runs` are ascending and not empty.
 fn build_bitmap(runs: &[Range<u32>]) -> RoaringBitmap {
     let mut sequences = RoaringBitmap::new();
     for runs in runs.chunk_by(|left, right| left.start >> 16 == (right.end - 1) >> 16) {
         if runs.len() <= MAX_CONTAINER_RUN_COUNT {
-            runs.iter().for_each(|run| _ = sequences.insert_range(run.clone()));
+            match build_run_container(runs) {
+                Some(container) if sequences.is_empty() => sequences = container,
+                Some(container) => sequences |= container,
+                None => runs.iter().for_each(|run| _ = sequences.insert_range(run.clone())),
+            }
             continue;
         }
         let first_word = runs[0].start / 64;

@@ -2,7 +2,7 @@
 //! robots that it meets.
 //!
 //! A robot that is not stranded says so with a `Hello`. A stranded peer then sends it unsaved observations in the archive
-//! class. This *carrier* caches them, uploads them in air time that its own uploads leave, and asks for their receipts,
+//! class. This *carrier* caches them, uploads them with its own, most valuable first, and asks for their receipts,
 //! which it announces at the next encounter. The origin keeps custody throughout. See journal/stranded-robots.md.
 
 use std::collections::BTreeMap;
@@ -23,6 +23,8 @@ use crate::link::connection::Link;
 const RECEIPT_CYCLES: i64 = 4 * MAX_LEASE_CYCLES;
 /// A carrier takes no more once it carries this fraction of its capacity, which leaves it a cache of its own.
 const CAPACITY_DIVISOR: u64 = 4;
+/// Carried observations overtake a carrier's own only while its custody is below this fraction of its capacity.
+const CUSTODY_DIVISOR: u64 = 16;
 
 /// What one carrier was sent in one encounter.
 struct Handover {
@@ -116,6 +118,15 @@ impl Carrying {
     pub fn iter_streams(&self) -> impl Iterator<Item = StreamId> {
         self.carried_streams.keys().copied()
     }
+}
+
+/// Returns how much carried data may join the uploads that `link` has queued. Unless the carrier is far from refusing a
+/// capture, that is only the air time that they leave.
+pub fn compute_carried_bytes(context: &Context, inventory: &Inventory, link: &Link) -> u64 {
+    let pass_bytes = link.budget().get_planning_bytes(context.now);
+    let deferrable_bytes = (inventory.capacity_bytes() / CUSTODY_DIVISOR).saturating_sub(inventory.get_custody_bytes());
+    pass_bytes
+        .saturating_sub(link.queue().compute_bytes_ahead(TransferClass::Delivery).saturating_sub(deferrable_bytes))
 }
 
 /// Returns the best of `candidates` that together fit in `budget_bytes`.

@@ -31,7 +31,7 @@ use prost::Message as _;
 
 use self::air_time::AirTime;
 use self::cache::RobotCache;
-use self::carrying::{Carrying, select_best};
+use self::carrying::{Carrying, compute_carried_bytes, select_best};
 use self::custody::RobotCustody;
 use self::download_budget::DownloadBudget;
 use self::downloads::{DownloadMeter, Reception};
@@ -65,6 +65,8 @@ const MAX_NEIGHBOR_DEMAND_COUNT: usize = 32;
 struct Pass {
     started_at: Timestamp,
     neighbor_demand_count: usize,
+    /// The copies for neighbours that have been queued ahead of the uploads.
+    requested_bytes: u64,
     /// When the last demand was queued, and how long it should take to leave.
     last_demand: Option<(Timestamp, i64)>,
     /// Whether a newer demand waits for that, so that many changes of the intents cause one more demand.
@@ -73,7 +75,7 @@ struct Pass {
 
 impl Pass {
     fn new(started_at: Timestamp) -> Self {
-        Self { started_at, neighbor_demand_count: 0, last_demand: None, is_demand_outdated: false }
+        Self { started_at, neighbor_demand_count: 0, requested_bytes: 0, last_demand: None, is_demand_outdated: false }
     }
 }
 
@@ -137,13 +139,12 @@ impl Robot {
         }
     }
 
-    /// Queues the most valuable of the `carried` observations, for the air time that this robot's own uploads leave.
+    /// Queues the most valuable of the `carried` observations.
     fn fill_pass(&mut self, services: &mut Services, peer: NodeId, carried: &AliasSet, eligible_at: Option<Timestamp>) {
         if !carried.is_empty() {
             let (view, links) = self.create_upload_view(services);
             let link = &mut links[peer];
-            let own_bytes = link.queue().compute_bytes_ahead(TransferClass::Delivery);
-            let free_bytes = link.budget().get_planning_bytes(view.context.now).saturating_sub(own_bytes);
+            let free_bytes = compute_carried_bytes(view.context, view.inventory, link);
             let uploads = select_best(view.list_uploads(link, carried, TransferClass::Archive), free_bytes);
             link.scheduler_mut().submit(uploads, view.context.now, eligible_at);
         }
@@ -172,9 +173,15 @@ impl Robot {
             let price = self.air_time.compute_copy_price(&services.context, link);
             let (view, links) = self.create_upload_view(services);
             let mut copies = view.list_neighbor_copies(&links[peer], demand, price);
-            let Services { context, links, robot_relay, .. } = services;
-            for copy in copies.iter_mut().filter(|copy| copy.priority.class == TransferClass::Spare) {
-                copy.priority.deadline = robot_relay.compute_upload_deadline(context, peer, &copy.item);
+            let Services { context, records, links, robot_relay, .. } = services;
+            if let Some(pass) = self.passes.get_mut(&peer) {
+                robot_relay.rank_neighbor_copies(
+                    context,
+                    records,
+                    &links[peer],
+                    &mut copies,
+                    &mut pass.requested_bytes,
+                );
             }
             links[peer].scheduler_mut().submit(copies, context.now, Some(context.now));
         }

@@ -22,6 +22,8 @@ use crate::link::table::LinkTable;
 use crate::relay_order::create_relay_candidate;
 
 const INVENTORY_PART_BYTES: usize = 8192;
+/// The share of a half-duplex link for the direction that has payloads for stations.
+const BACKLOG_AIR_TIME_SHARE: f64 = 0.9;
 /// After a crash in mid-pass, up to this many delivered items are offered again, which delays the first payload.
 const DELIVERY_BATCH_COUNT: u64 = 128;
 
@@ -57,6 +59,22 @@ pub fn build_hello(context: &Context, is_relaying: bool) -> Hello {
             contacts.last().map_or(context.now + context.cycle_ms(), |contact| contact.start_at) + margin_ms,
         ),
     }
+}
+
+/// Returns this satellite's share of a half-duplex `link` to a station, if it must change. What the station lacks goes
+/// first, and then the station has the air time.
+pub fn choose_air_time_share(context: &Context, link: &Link) -> Option<f64> {
+    if link.peer_role() != Role::Station || !link.budget().is_half_duplex() {
+        return None;
+    }
+    let has_backlog =
+        [TransferClass::Archive, TransferClass::Replication].into_iter().any(|class| link.queue().has_class(class));
+    let share = match has_backlog {
+        _ if link.queue().is_reply_overdue(context.now) => 0.5,
+        true => BACKLOG_AIR_TIME_SHARE,
+        false => 1.0 - BACKLOG_AIR_TIME_SHARE,
+    };
+    Some(share).filter(|share| (share - link.budget().air_time_share()).abs() > 0.01)
 }
 
 impl Carrier {

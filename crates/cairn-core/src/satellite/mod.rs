@@ -18,7 +18,7 @@ use cairn_model::storage::{StorageClass, get_allocated_bytes};
 use cairn_model::transfer::TransferClass;
 use prost::Message as _;
 
-use self::carrier::{Carrier, build_hello};
+use self::carrier::{Carrier, build_hello, choose_air_time_share};
 use self::custody::{SatelliteCustody, collect_expendable};
 use self::neighbors::UnmetDemands;
 use self::protection::Protection;
@@ -197,8 +197,20 @@ impl Satellite {
 
     fn evict_payloads(&mut self, services: &mut Services, ranked: &[Victim], shortfall_bytes: u64) {
         let victims = services.select_victims(ranked, shortfall_bytes);
-        self.carrier.remove_undelivered(&victims.iter().map(|victim| victim.alias).collect());
-        services.evict_victims(victims);
+        // The last victim frees more than is needed, and small payloads that a station lacks can stay in the difference.
+        let last_bytes = sum_allocated_bytes(&victims[victims.len().saturating_sub(1)..]);
+        let mut surplus_bytes =
+            sum_allocated_bytes(victims).saturating_sub(shortfall_bytes).min(last_bytes.saturating_sub(1));
+        let is_spared = |victim: &Victim| {
+            let size_bytes = get_allocated_bytes(victim.size_bytes);
+            let is_spared = victim.tier >= Tier::Unreplicated && size_bytes <= surplus_bytes;
+            surplus_bytes -= if is_spared { size_bytes } else { 0 };
+            is_spared
+        };
+        for evicted in victims.rsplit(is_spared) {
+            self.carrier.remove_undelivered(&evicted.iter().map(|victim| victim.alias).collect());
+            services.evict_victims(evicted);
+        }
     }
 
     /// Evicts unreserved cache before the satellite is full, so that no offer waits for a ranking and its deletions.
@@ -290,6 +302,10 @@ impl RoleHandler for Satellite {
             }
             LinkEvent::Refresh => {
                 let link = &mut links[peer];
+                if let Some(share) = choose_air_time_share(context, link) {
+                    link.assign_share(share);
+                    link.send_urgent(Message::AirTime(1.0 - share as f32));
+                }
                 if link.peer_role() == Role::Station && link.poll_reconciliation(context) {
                     link.scheduler_mut().clear_holdings();
                     self.carrier.send_inventory(context.now, inventory, link);

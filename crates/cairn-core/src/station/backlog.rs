@@ -16,7 +16,7 @@ use crate::timer::Timer;
 
 /// The station at which an item entered sends it to the others. A station with a replica helps this much later, which
 /// keeps a dozen links from offering the same item, and is within the two cycles promised.
-const REPLICA_DELAY_EPOCHS: i64 = 5 * EPOCHS_PER_CYCLE / 4;
+const REPLICA_DELAY_EPOCHS: i64 = 3 * EPOCHS_PER_CYCLE / 4;
 /// Older groups are merged, so that a station that never returns costs a bounded number of sets.
 const MAX_AGE_EPOCHS: i64 = 128 * EPOCHS_PER_CYCLE;
 

@@ -20,6 +20,10 @@ use super::{Arrival, StoredCopy, Time, find_rows};
 use crate::check::MAX_ROUTED_VIOLATION_COUNT;
 use crate::scenario::Settings;
 
+/// The share of its capacity, net of headers and loss, that a contact offers.
+pub const OFFERED_SHARE: f64 = 0.85;
+/// A packet of 1,500 bytes has 57 bytes of IP, UDP and QUIC headers.
+pub const PAYLOAD_SHARE: f64 = 1443.0 / 1500.0;
 const INTERVALS_PER_CYCLE: f64 = 100.0;
 /// Only the hops of this many observations are unpacked at a time.
 const BATCH_OBSERVATION_COUNT: u32 = 1 << 20;
@@ -257,13 +261,15 @@ impl<'a> ObservationHistory<'a> {
         paths
     }
 
-    /// Returns when `hop` began, if its `size_bytes` had the whole rate of the link.
+    /// Returns when `hop` began, if its `size_bytes` had all that the contact offers. At the wire rate, a gap would
+    /// appear before each long transfer of a busy link.
     fn estimate_start(&self, hop: &Hop, size_bytes: f64) -> Time {
         let (contact, end) = (&self.facts.scenario.contacts[hop.contact as usize], hop.logged.end);
         let faults = self.facts.availability.iter_link_faults(contact);
         let factors = faults.filter(|(period, factor)| period.contains(&end.to_seconds()) && *factor > 0.0);
         let rate_bps = contact.get_rate_bps(hop.sender) as f64 * factors.map(|(_, factor)| factor).product::<f64>();
-        let duration_ms = (8000.0 * size_bytes / rate_bps) as u32;
+        let duration_ms =
+            (8000.0 * size_bytes / (rate_bps * OFFERED_SHARE * PAYLOAD_SHARE * f64::from(1.0 - contact.loss))) as u32;
         Time(end.0.saturating_sub(duration_ms)).max(Time::from_seconds(contact.start_s)).min(end)
     }
 

@@ -20,6 +20,8 @@ const SMALL_ITEM_BONUS: Urgency = 12;
 pub struct RelayLink {
     /// Whether the last plan found a running station that only satellites reach.
     pub(super) is_relaying: bool,
+    /// Whether a terrestrial link leads to such a station, and so cannot keep up.
+    pub(super) has_slow_link: bool,
     /// What the satellite has taken in the replication class, and therefore protects from eviction.
     pub(super) carried: AliasSet,
     /// What the satellite has brought.

@@ -17,7 +17,6 @@ use crate::context::Context;
 use crate::forwarding::MAX_SPARE_COUNT;
 use crate::link::connection::Link;
 use crate::planner::bookings::{decode_aliases, encode_delivery};
-use crate::relay_order::RelayWindow;
 use crate::robot_relay::collect_targets;
 use crate::services::Services;
 use crate::station::backlog::ReplicationBacklog;
@@ -32,21 +31,10 @@ pub struct RelayLoad {
     pub spare: AliasSet,
 }
 
-/// Restricts `backlogs` to about `max_count` different items. If the station is overloaded, it returns those items.
-fn limit_backlogs(
-    window: RelayWindow,
-    groups: &ReplicationBacklog,
-    backlogs: &mut [Backlog],
-    max_count: u64,
-) -> Option<AliasSet> {
-    let mut missing = AliasSet::new();
-    backlogs.iter().for_each(|backlog| missing.insert_all(&backlog.missing));
-    if missing.len() <= max_count {
-        return window.is_overloaded().then_some(missing);
-    }
-    let selected = groups.select_for_relay(window, &missing, max_count);
-    backlogs.iter_mut().for_each(|backlog| backlog.missing = backlog.missing.intersection(&selected));
-    Some(selected)
+/// Returns the members of `held` that some of `receipts` lacks.
+fn filter_missing<'a>(held: &AliasSet, mut receipts: impl Iterator<Item = &'a AliasSet>) -> AliasSet {
+    let Some(first) = receipts.next() else { return AliasSet::new() };
+    held.difference(&receipts.fold(first.clone(), |common, other| common.intersection(other)))
 }
 
 #[derive(Default)]
@@ -120,29 +108,37 @@ impl Relay {
         stations: &[NodeId],
     ) -> RelayLoad {
         let mut state = self.links.remove(&peer).unwrap_or_default();
-        let mut unreplicated = AliasSet::new();
-        let mut receipted = AliasSet::new();
-        let mut backlogs = Vec::new();
-        for &station in stations {
-            let aliases = services.ledger.collect_receipted(|author| author == station);
-            let missing = services.inventory.held().difference(&aliases);
-            receipted.insert_all(&aliases);
-            unreplicated.insert_all(&missing);
-            if is_presumed_alive(services, station) {
-                backlogs.push(Backlog { station, missing: missing.difference(&state.carried) });
-            }
-        }
-        state.is_relaying = !backlogs.is_empty();
+        let held = services.inventory.held();
+        let collect_receipts =
+            |station: &NodeId| (*station, services.ledger.collect_receipted(|author| author == *station));
+        let (running, silent): (BTreeMap<_, _>, BTreeMap<_, _>) =
+            stations.iter().map(collect_receipts).partition(|(station, _)| is_presumed_alive(services, *station));
+        let missing = filter_missing(held, running.values());
+        let mut unreplicated = filter_missing(held, silent.values());
+        unreplicated.insert_all(&missing);
+        state.has_slow_link = running.keys().any(|station| services.links.get(*station).is_some());
+        state.is_relaying = !running.is_empty();
         state.urgencies.clear();
         if state.is_relaying {
-            state.mean_item_bytes = services.inventory.held_bytes() / (services.inventory.held().len() + 1) + 1;
+            state.mean_item_bytes = services.inventory.held_bytes() / (held.len() + 1) + 1;
             state.pass_bytes =
                 state.pass_bytes.max(services.links[peer].budget().get_planning_bytes(services.context.now));
             let max_count = MAX_RANKED_PASS_COUNT * (state.pass_bytes / state.mean_item_bytes + 1);
             state.window = collect_targets(&services.context, &services.records).window;
-            let overload = limit_backlogs(state.window, groups, &mut backlogs, max_count);
-            self.rank_backlogs(services, peer, &mut state, &backlogs, &unreplicated, receipted);
-            if let Some(aliases) = overload {
+            let mut aliases = missing.difference(&state.carried);
+            let is_limited = aliases.len() > max_count;
+            if is_limited {
+                aliases = groups.select_for_relay(state.window, &aliases, max_count);
+            }
+            let to_backlog = |(&station, receipted)| Backlog { station, missing: aliases.difference(receipted) };
+            let backlogs: Vec<_> = running.iter().map(to_backlog).collect();
+            let mut unsaved = aliases.difference(&self.relayed);
+            for receipted in running.values().chain(silent.values()) {
+                unsaved.remove_all(receipted);
+                self.relayed.remove_all(receipted);
+            }
+            self.rank_backlogs(services, peer, &mut state, &backlogs, &unreplicated, &aliases.difference(&unsaved));
+            if is_limited || state.has_slow_link || state.window.is_overloaded() {
                 // The ranking counts on later passes, which then have no room either.
                 state.urgencies = aliases.iter().map(|alias| (alias, state.find_urgency(alias).unwrap_or(0))).collect();
             }
@@ -152,7 +148,10 @@ impl Relay {
         }
         let link = &mut services.links[peer];
         let required = state.restart_loading();
-        let spare = unreplicated.difference(link.holdings()).difference(&required).select_first(MAX_SPARE_COUNT);
+        let mut spare = unreplicated.difference(link.holdings()).difference(&required);
+        if spare.len() > MAX_SPARE_COUNT {
+            spare = groups.select_for_relay(state.window, &spare, MAX_SPARE_COUNT);
+        }
         link.scheduler_mut().rerank(services.context.now, |transfer| match transfer.priority.class {
             TransferClass::Replication => state.compute_priority(&services.context, &transfer.item, peer),
             TransferClass::Spare if !spare.contains(transfer.item.alias) => None,
@@ -162,7 +161,7 @@ impl Relay {
         RelayLoad { required, spare }
     }
 
-    /// Sets the urgencies of `state`. Some remote station lacks each of `unreplicated`, and some holds each of `receipted`.
+    /// Sets the urgencies of `state`. Some remote station lacks each of `unreplicated`, and some probably holds each of `receipted`.
     fn rank_backlogs(
         &mut self,
         services: &Services,
@@ -170,24 +169,25 @@ impl Relay {
         state: &mut RelayLink,
         backlogs: &[Backlog],
         unreplicated: &AliasSet,
-        mut receipted: AliasSet,
+        receipted: &AliasSet,
     ) {
         let Services { context, inventory, links, .. } = services;
         let held = inventory.held();
         let now = context.now;
-        self.relayed = self.relayed.difference(&receipted);
-        receipted.insert_all(&self.relayed);
         state.station_index =
             context.fleet().iter_role(Role::Station).filter(|station| *station < context.id()).count() as u64;
         state.station_count = context.fleet().iter_role(Role::Station).count() as u64;
         // A terrestrial link saves every item at once.
-        let saved = if links.iter_peers(Role::Station).next().is_some() { held } else { &receipted };
+        let saved = if links.iter_peers(Role::Station).next().is_some() { held } else { receipted };
         let end_at = links[satellite].budget().end_at().unwrap_or(now).clamp(now, now + context.cycle_ms() / 4);
-        let has_slow_link = backlogs.iter().any(|backlog| links.get(backlog.station).is_some());
         let schedule = self.schedule.get_or_insert_default();
         schedule.remove_finished(&held.difference(unreplicated), now, context.cycle_ms());
-        state.urgencies =
-            schedule.rank_items(&context.config, &Pass { satellite, now, end_at, has_slow_link }, backlogs, saved);
+        state.urgencies = schedule.rank_items(
+            &context.config,
+            &Pass { satellite, now, end_at, has_slow_link: state.has_slow_link },
+            backlogs,
+            saved,
+        );
     }
 
     /// Returns the booking of what the satellite of `link` has brought and taken, so that other passes take other items.

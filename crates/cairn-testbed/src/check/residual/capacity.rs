@@ -10,13 +10,8 @@ use cairn_model::storage::get_capacity_bytes;
 
 use crate::check::FIRST_PAYLOAD_LIMIT_S;
 use crate::check::deadline::Schedule;
-use crate::run::{Load, Time, get_load_interval_ms};
+use crate::run::{Load, OFFERED_SHARE, PAYLOAD_SHARE, Time, get_load_interval_ms};
 use crate::scenario::{Availability, ContactRow, Scenario};
-
-/// The share of its capacity, net of headers and loss, that a contact offers.
-const OFFERED_SHARE: f64 = 0.85;
-/// A packet of 1,500 bytes has 57 bytes of IP, UDP and QUIC headers.
-const PAYLOAD_SHARE: f64 = 1443.0 / 1500.0;
 
 /// A part of a contact with one rate, within one interval.
 struct Piece {

@@ -26,6 +26,8 @@ use crate::simulator::transmitter::{MessageBatch, SentMessages, SentTransfer, Tr
 const CREDIT_S: f64 = 1.0;
 /// The delay before a link is polled again after an empty result, so that virtual time always advances.
 const REPOLL_DELAY_S: f64 = 0.01;
+/// What acknowledgements and replies take of a half-duplex link whose other direction has a backlog.
+const IDLE_AIR_TIME_SHARE: f64 = 0.05;
 const MESSAGE_PREFIX_BYTES: usize = 4;
 /// Bounds how long a message waits for the later ones of its batch.
 const MAX_MESSAGE_BATCH_BYTES: usize = 8192;
@@ -70,7 +72,14 @@ impl Link<'_> {
 
     /// When the two ends together ask for more than the air time, it is divided in proportion.
     fn apply_shares(&mut self, now_s: f64) {
-        self.transmitter.set_air_time_share(now_s, self.own_share / (self.own_share + self.peer_share).max(1.0));
+        let min_total = if self.has_free_access() { 0.0 } else { 1.0 };
+        self.transmitter.set_air_time_share(now_s, self.own_share / (self.own_share + self.peer_share).max(min_total));
+    }
+
+    /// Returns whether the link is half duplex without the nodes' knowledge. No sender then limits itself to a share.
+    fn has_free_access(&self) -> bool {
+        let contact = &self.transmitter.connection.contact;
+        contact.is_half_duplex && !contact.is_published
     }
 }
 
@@ -267,8 +276,23 @@ impl<'a> Host<'a> {
         Ok(())
     }
 
+    /// With free access, a direction takes the air time that the other leaves, and half of it if both have a backlog.
+    fn contend_for_air_time(&mut self, peer: NodeId) {
+        let now_s = self.now_s;
+        let Some(link) = self.find_working_link(peer).filter(|link| link.has_free_access()) else { return };
+        let has_backlog =
+            link.has_transfers || link.transmitter.has_payload() || link.transmitter.compute_bulk_end_s().is_finite();
+        let share = if has_backlog { 1.0 } else { IDLE_AIR_TIME_SHARE };
+        if std::mem::replace(&mut link.own_share, share) != share {
+            link.apply_shares(now_s);
+            let connection = link.transmitter.connection;
+            self.transmit_input(connection, now_s, LinkInput::PeerShare(share));
+        }
+    }
+
     /// Moves the link's timer forward to when it next needs [`Self::service_link`].
     fn set_link_timer(&mut self, peer: NodeId) {
+        self.contend_for_air_time(peer);
         let Some(link) = self.links.get_mut(&peer) else { return };
         let transmitter = &link.transmitter;
         let payload_s = match !transmitter.has_payload() && link.has_transfers {
