@@ -15,12 +15,12 @@ use crate::link::candidate::TransferCandidate;
 
 /// Deadlines are rounded to an *epoch*, within which scores decide.
 pub const EPOCHS_PER_CYCLE: i64 = 4;
-/// While replication keeps up, observations of this age are relayed first. Few of them have reached every station, and
-/// none that is late can be two cycles older.
+/// While replication keeps up, the window starts at this age. Few observations of that age have reached every station.
 const USUAL_AGE_CYCLES: f32 = 1.5;
-/// Under overload, the best age is this far below the lag. It exceeds two cycles because the very oldest observations are
+/// Under overload, it starts this far below the lag. That exceeds two cycles because the very oldest observations are
 /// about to arrive, and so cannot be late by a route that starts now.
-const LAG_MARGIN_CYCLES: f32 = 2.75;
+const LAG_MARGIN_CYCLES: f32 = 3.0;
+const WINDOW_CYCLES: f32 = 1.25;
 
 pub fn get_epoch_ms(context: &Context) -> i64 {
     (context.cycle_ms() / EPOCHS_PER_CYCLE).max(1)
@@ -52,7 +52,7 @@ pub struct RelayWindow {
 }
 
 impl RelayWindow {
-    fn get_best_age_cycles(self) -> f32 {
+    pub fn get_best_age_cycles(self) -> f32 {
         (self.lag_cycles - LAG_MARGIN_CYCLES).max(USUAL_AGE_CYCLES)
     }
 
@@ -62,14 +62,15 @@ impl RelayWindow {
 
     /// Those within the window share one deadline, so that their scores decide among them. The others have none.
     pub fn compute_deadline(self, age_cycles: f32) -> Deadline {
-        let best_cycles = self.get_best_age_cycles();
-        let is_within =
-            if self.is_overloaded() { age_cycles >= best_cycles - 1.0 } else { age_cycles < best_cycles + 0.5 };
+        let is_within = (0.0..WINDOW_CYCLES).contains(&(age_cycles - self.get_best_age_cycles()));
         if is_within { Deadline::At(Timestamp::MAX) } else { Deadline::None }
     }
 
-    /// Returns a factor for the gain of a further copy: 1 at the best age, and a half at one cycle from it.
+    /// Returns a factor for the gain of a further copy, which is 1 at the start of the window. Under overload it falls
+    /// faster for the younger observations, which would pass the oldest.
     pub fn compute_weight(self, age_cycles: f32) -> f32 {
-        1.0 / (1.0 + (age_cycles - self.get_best_age_cycles()).abs())
+        let offset_cycles = age_cycles - self.get_best_age_cycles();
+        let slope = if self.is_overloaded() && offset_cycles < 0.0 { 8.0 } else { 1.0 };
+        1.0 / (1.0 + slope * offset_cycles.abs())
     }
 }

@@ -148,7 +148,7 @@ fn transfer_counts_while_its_copy_is_needed_unless_it_is_prefetch() {
     ];
     for (stored_s, class, edits, expected_count) in cases {
         let mut builder = build_replicated_second(stored_s, edits);
-        let arrival = create_arrival(690.0, RELAY_ROVER + 1, RELAY, 1, 0..8_050_000);
+        let arrival = create_arrival(697.9, RELAY_ROVER + 1, RELAY, 1, 0..8_050_000);
         builder.get_recorder(ROVER).record_arrival(Arrival { class, ..arrival });
         assert_eq!(count_late(builder, 2400.0), [0, expected_count], "stored_s {stored_s}, {class:?}");
     }

@@ -79,7 +79,8 @@ impl RelayLink {
         let fraction = if is_last { 0.0 } else { 0.5 } + f32::from(hash.as_bytes()[0]) / 512.0;
         let score = to_gain(f32::from(self.find_rank(item)?) + fraction) / self.mean_item_bytes as f32;
         let deadline = if self.window.is_overloaded() {
-            self.window.compute_deadline(compute_age_cycles(context, item))
+            // The ranking has already left out the older items that have probably arrived.
+            self.window.compute_deadline(compute_age_cycles(context, item).min(self.window.get_best_age_cycles()))
         } else {
             Deadline::None
         };
