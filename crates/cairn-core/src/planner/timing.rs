@@ -13,6 +13,17 @@ const SPREAD_SHARE: f32 = 0.25;
 /// A forecast that states a higher rate of later entries is invalid.
 const MAX_RATE_PER_HOUR: f32 = 3600.0;
 
+/// Returns the chance that an entry is over `error_s` late. Errors follow Student's t distribution with two degrees of
+/// freedom: 71% are within `spread_s`, and a few are far larger.
+pub fn compute_survival(error_s: f32, spread_s: f32) -> f32 {
+    0.5 - 0.5 * error_s / (error_s * error_s + spread_s * spread_s).sqrt()
+}
+
+/// Returns the density, per second, of the distribution of [`compute_survival`].
+pub fn compute_density(error_s: f32, spread_s: f32) -> f32 {
+    0.5 * spread_s * spread_s / error_s.hypot(spread_s).powi(3)
+}
+
 /// The entries that a robot is expected to make into one target. Times are seconds after its forecast.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct EntryTiming {
@@ -44,11 +55,14 @@ impl EntryTiming {
         Self { probability: self.probability * factor, later_rate_per_hour: self.later_rate_per_hour * factor, ..self }
     }
 
+    /// Returns whether this entry precedes `other` by more than twice its own error.
+    pub fn is_clearly_before(&self, other: &Self) -> bool {
+        self.delay_s + 2.0 * (MIN_SPREAD_S + SPREAD_SHARE * self.delay_s) < other.delay_s
+    }
+
     /// Returns the chance that the next entry comes after `time_s`.
     fn compute_survival(&self, time_s: f32) -> f32 {
-        let slack_s = self.delay_s - time_s;
-        let spread_s = MIN_SPREAD_S + SPREAD_SHARE * self.delay_s;
-        0.5 + 0.5 * slack_s / (slack_s * slack_s + spread_s * spread_s).sqrt()
+        compute_survival(time_s - self.delay_s, MIN_SPREAD_S + SPREAD_SHARE * self.delay_s)
     }
 
     /// Returns the expected number of entries that a copy delivered at `time_s` serves, and no other copy would.

@@ -11,6 +11,11 @@ const METRES_PER_DEGREE: f64 = EARTH_RADIUS_M * std::f64::consts::PI / 180.0;
 const FIRST_SEARCH_RADIUS_M: f64 = 25_000.0;
 /// Waypoints are this far apart, which is well above the scatter of capture positions.
 const WAYPOINT_SPACING_M: f64 = 200.0;
+/// Positions this close in time are averaged. The tiles of one scan lie hundreds of metres apart, and would otherwise
+/// look like a fast zigzag.
+const BURST_MS: u64 = 2000;
+/// The mean of a burst also steadies the first positions of the next one, for about this long.
+const SMOOTHING_MS: f64 = 90_000.0;
 const MAX_WAYPOINT_COUNT: usize = 64;
 /// A waypoint further than this from the line to the present position ends the straight run.
 const STRAIGHT_TOLERANCE_M: f64 = 120.0;
@@ -90,13 +95,21 @@ pub struct Course {
 #[derive(Default)]
 pub struct Track {
     pub latest: Option<(Timestamp, Position)>,
+    /// The mean of the recent positions, and the sum of their weights.
+    mean: Option<(Position, f64)>,
     waypoints: VecDeque<(Timestamp, Position)>,
 }
 
 impl Track {
     /// Records a position. If it makes a new waypoint, returns the distance from the previous one.
     pub fn record_position(&mut self, time: Timestamp, position: Position) -> Option<f64> {
-        self.latest = Some((time, position));
+        let elapsed_ms = self.latest.replace((time, position)).map_or(0, |(previous, _)| time.abs_diff(previous));
+        let (mean, weight) = self.mean.unwrap_or((position, 0.0));
+        let decay = (-(elapsed_ms as f64) / SMOOTHING_MS).exp();
+        let weight = if elapsed_ms < BURST_MS { weight } else { (weight - 1.0).max(0.0) } * decay;
+        let frame = LocalFrame::new(position);
+        let position = frame.unproject(frame.project(to_coord(mean)) * (weight / (weight + 1.0))).unwrap_or(position);
+        self.mean = Some((position, weight + 1.0));
         let step_m = self
             .waypoints
             .back()
@@ -113,7 +126,7 @@ impl Track {
 
     /// Takes the heading from the longest straight run that ends here, and the speed from the whole track.
     pub fn estimate_course(&self) -> Option<Course> {
-        let frame = LocalFrame::new(self.latest?.1);
+        let frame = LocalFrame::new(self.mean?.0);
         let behind: Vec<_> =
             self.waypoints.iter().rev().map(|(_, position)| frame.project(to_coord(*position))).collect();
         let is_straight = |count: &usize| {

@@ -10,6 +10,7 @@ use crate::driver::{Intent, Leg};
 use crate::intents::Intents;
 use crate::planner::demand::Target;
 use crate::planner::fitting::{ForecastLimits, fit_forecast};
+use crate::planner::prediction::DeclaredEntry;
 use crate::planner::retention::KnownDemand;
 use crate::planner::score::get_reference_score;
 use crate::planner::strategy::{DemandScope, get_strategy};
@@ -24,13 +25,18 @@ const FORECAST_BUDGET_MS: f64 = 2500.0;
 const FORECAST_BUDGET_BYTES: f64 = 163_840.0;
 /// Declared targets may take this much link time, which beside uploads is half of those 20 s.
 const MAX_FORECAST_MS: f64 = 5000.0;
+/// An intent that is further off counts as this far off.
+const MAX_DELAY_MS: i64 = 86_400_000;
 /// The `prefetch` baseline asks for this many of the nearest areas.
 const NEAREST_AREA_COUNT: usize = 16;
 /// See [`crate::planner::prediction::Predictor::predict_targets`]. Waiting is worth more where downloads are scarce.
 const SHARPNESS: f32 = 1.25;
 const SCARCE_SHARPNESS: f32 = 1.75;
-/// The weight of an area falls with this power of its value. At 1, recall would count each entry's share alone.
-const VALUE_EXPONENT: f32 = 0.85;
+/// The weight of an area falls with this power of its value. At 1, recall would count each entry's share alone, but
+/// valuable areas are also those that robots return to.
+const VALUE_EXPONENT: f32 = 0.7;
+/// With ample downloads, later entries count this many times: most of what they need is on a single satellite.
+const AMPLE_LATER_FACTOR: f32 = 2.0;
 
 /// Whether a robot can take all that a pass offers.
 #[derive(Clone, Copy, PartialEq)]
@@ -46,21 +52,25 @@ pub fn list_targets(services: &Services, intents: &Intents, downloads: Downloads
     let fleet = context.fleet();
     let scope = get_strategy(context.config.policy).get_demand_scope();
     let predictor = services.location.predictor();
-    let to_target = |intent: &Intent, leg: Leg| Target {
-        area: predictor.get_catalog().find_key(fleet, &leg.region),
-        region: Some(leg.region),
-        kinds: intent.kinds,
-        timing: EntryTiming {
-            probability: context.tuning().intent_probability,
-            delay_s: leg.expected_at.saturating_sub(context.now).clamp(0, 86_400_000) as f32 / 1000.0,
-            ..EntryTiming::default()
-        },
-        is_predicted: false,
+    let to_entry = |intent: &Intent, leg: Leg| {
+        let count_seconds =
+            |since| leg.expected_at.saturating_sub(since).clamp(-MAX_DELAY_MS, MAX_DELAY_MS) as f32 / 1000.0;
+        let expected_s = count_seconds(context.now);
+        let probability = intent.probability.unwrap_or(context.tuning().intent_probability);
+        let target = Target {
+            area: predictor.get_catalog().find_key(fleet, &leg.region),
+            region: Some(leg.region),
+            kinds: intent.kinds,
+            timing: EntryTiming { probability, delay_s: expected_s.max(0.0), ..EntryTiming::default() },
+            is_predicted: false,
+        };
+        DeclaredEntry { target, expected_s, notice_s: count_seconds(intent.declared_at) }
     };
-    let mut targets = Vec::new();
+    let mut entries = Vec::new();
     for intent in intents.iter_current(context.now) {
-        targets.extend(intent.list_legs().into_iter().map(|leg| to_target(intent, leg)));
+        entries.extend(intent.list_legs().into_iter().map(|leg| to_entry(intent, leg)));
     }
+    let mut targets: Vec<_> = entries.iter().map(|entry| entry.target.clone()).collect();
     match scope {
         DemandScope::Nothing => targets.clear(),
         DemandScope::Intents => {}
@@ -71,7 +81,11 @@ pub fn list_targets(services: &Services, intents: &Intents, downloads: Downloads
         }
         DemandScope::Predicted => {
             let sharpness = if downloads == Downloads::Scarce { SCARCE_SHARPNESS } else { SHARPNESS };
-            targets = predictor.predict_targets(fleet, targets, sharpness);
+            targets = predictor.predict_targets(fleet, entries, sharpness);
+            discount_later_intents(&mut targets);
+            if downloads == Downloads::Ample {
+                targets.iter_mut().for_each(|target| target.timing.later_rate_per_hour *= AMPLE_LATER_FACTOR);
+            }
             targets.iter_mut().for_each(|target| discount_by_value(context, predictor.get_activity(), target));
             targets.extend(list_occupied_targets(services, intents));
         }
@@ -83,6 +97,26 @@ pub fn list_targets(services: &Services, intents: &Intents, downloads: Downloads
         !target.is_predicted || predicted_count <= context.tuning().predicted_area_count
     });
     targets
+}
+
+/// Lowers the weight of each declared target by the number of entries that are expected before it. All later intents
+/// together count as at most one entry, however many there are, so they cannot starve the next one.
+fn discount_later_intents(targets: &mut [Target]) {
+    targets.sort_by(|left, right| left.timing.delay_s.total_cmp(&right.timing.delay_s));
+    let mut timings = Vec::from_iter(targets.iter().map(|target| target.timing)).into_iter().peekable();
+    let mut earlier_count = 0.0;
+    let mut later_probabilities = Vec::new();
+    for target in targets.iter_mut().filter(|target| !target.is_predicted) {
+        while let Some(earlier) = timings.next_if(|other| other.is_clearly_before(&target.timing)) {
+            earlier_count += earlier.probability;
+        }
+        target.timing.probability /= (1.0 + earlier_count / 2.0).powi(2);
+        if earlier_count > 0.5 {
+            later_probabilities.push(&mut target.timing.probability);
+        }
+    }
+    let total: f32 = later_probabilities.iter().map(|probability| **probability).sum();
+    later_probabilities.into_iter().for_each(|probability| *probability /= total.max(1.0));
 }
 
 /// Recall is a share, so a unit of value counts for less in a region that has much of it.

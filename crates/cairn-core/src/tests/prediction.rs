@@ -12,7 +12,7 @@ use super::harness::*;
 use super::planner::create_position;
 use crate::planner::catalog::compute_learned_key;
 use crate::planner::demand::Target;
-use crate::planner::prediction::{Predictor, average_weights};
+use crate::planner::prediction::{DeclaredEntry, Predictor, average_weights};
 use crate::planner::timing::{EntryTiming, PASS_RESUPPLY_S};
 use crate::planner::track::to_coord;
 
@@ -176,4 +176,36 @@ fn named_area_is_found_from_its_cells() {
     assert_eq!(fleet.find_area(&region), Some(1));
     region.tiles.extend(fleet.areas[2].get_region().tiles.clone());
     assert_eq!(fleet.find_area(&region), None);
+}
+
+/// The robot has driven east, and is an hour from area 0. Returns the timings of an intent as the next entry and as a later one.
+fn weigh_intent(area: u32, probability: f32, expected_hours: f32, notice_hours: f32) -> [EntryTiming; 2] {
+    let mut driver = Driver::new(&THREE_AREAS, (-3000.0, 0.0));
+    driver.drive_to((0.0, 0.0));
+    let expected_s = 3600.0 * expected_hours;
+    let timing = EntryTiming { probability, delay_s: expected_s.max(0.0), ..EntryTiming::default() };
+    let target =
+        Target { area: Some(area), region: None, kinds: cairn_model::value::KindSet::ALL, timing, is_predicted: false };
+    let entry = DeclaredEntry { target, expected_s, notice_s: 3600.0 * notice_hours };
+    let targets = driver.predictor.predict_targets(&driver.fleet, vec![entry], 1.0);
+    assert!(!targets[1].is_predicted && targets[2].is_predicted);
+    [targets[1].timing, targets[0].timing]
+}
+
+#[test]
+fn path_corrects_the_time_of_an_intent_that_was_declared_long_ago() {
+    for expected_hours in [-1.0, 3.0] {
+        let [next, _] = weigh_intent(0, 0.8, expected_hours, 12.0);
+        assert!(next.probability > 0.9 && (3000.0..5000.0).contains(&next.delay_s), "{next:?}");
+    }
+}
+
+#[test]
+fn intent_off_the_course_is_a_later_entry_or_a_doubtful_one_unless_it_is_certain() {
+    let [next, later] = weigh_intent(1, 0.8, 10.0, 12.0);
+    assert!(next.probability < 0.15 && later.probability > 0.75 && later.delay_s == 36_000.0, "{next:?} {later:?}");
+    let sum_probabilities =
+        |stated| weigh_intent(1, stated, 0.5, 2.0).iter().map(|timing| timing.probability).sum::<f32>();
+    assert!((0.1..0.6).contains(&sum_probabilities(0.8)), "{}", sum_probabilities(0.8));
+    assert!(sum_probabilities(0.2) < sum_probabilities(0.8) && sum_probabilities(1.0) > 0.99);
 }

@@ -1,14 +1,15 @@
 //! What the planner achieves in small generated fleets.
 
 use cairn_core::config::{Policy, Tuning};
-use cairn_model::fleet::Role;
+use cairn_model::fleet::{Area, Role};
+use cairn_model::grid::Position;
 use cairn_testbed::generate::{GenerateOptions, generate_scenario};
 use cairn_testbed::run::Report;
-use cairn_testbed::scenario::{FaultKind, Scenario};
+use cairn_testbed::scenario::{FaultKind, Notice, Observation, Scenario, Visit};
 use cairn_testbed::simulator::{SimulationOptions, simulate_scenario};
 use clap::Parser;
 
-use crate::fixture::add_fault;
+use crate::fixture::*;
 
 /// About 100 scored entries, at the usual uplink load.
 const FLEET: &str = "--robots 24 --satellites 24 --stations 2 --station-antennas 4 --hours 12 --warmup-share 0.35 \
@@ -70,4 +71,41 @@ fn download_budget_is_used_and_holds_through_a_restart() {
     let report = simulate_with(&scenario, Policy::Utility, Tuning::default());
     assert!((0.12..0.28).contains(&get_figure(&report, "download_gb_per_robot_day")), "{report}");
     assert!(get_figure(&report, "entry_recall") > 0.35, "{report}");
+}
+
+/// Adds an area with ten observations of `size_bytes`, and the rover's intent for it.
+fn add_declared_area(scenario: &mut Scenario, size_bytes: u32, expected_s: f64, probability: f64) {
+    let area = scenario.areas.len();
+    let west = 20.0 + 0.2 * area as f64;
+    let geometry = geo::Rect::new((west, 70.0), (west + 0.02, 70.05)).to_polygon().into();
+    scenario.areas.push(Area::new(format!("area-{area}"), geometry, RESOLUTION));
+    for index in 1..=10 {
+        let position = Position::from_degrees(70.0 + 0.004 * f64::from(index), west + 0.01).unwrap();
+        scenario.observations.push(Observation { position, ..build_observation(100, size_bytes) });
+    }
+    let notice = Some(Notice { declared_s: 1.0, expected_s, probability: Some(probability) });
+    scenario.visits.push(Visit { robot: ROVER, area, notice, entry_s: None });
+}
+
+/// The satellite holds every observation, and the rover's first pass carries 24 MB.
+fn list_first_downloads(mut scenario: Scenario) -> Vec<u32> {
+    scenario.contacts[UPLOAD].rate_ab_bps = 50_000_000;
+    list_arrivals(&simulate_valid(&scenario), DOWNLOAD, SATELLITE).iter().map(|arrival| arrival.observation).collect()
+}
+
+#[test]
+fn later_intents_with_smaller_observations_do_not_starve_the_next_one() {
+    let mut scenario = build_scenario(6, 2_000_000);
+    (0..100).for_each(|index| add_declared_area(&mut scenario, 100_000, 7200.0 + 360.0 * f64::from(index), 0.9));
+    let downloads = list_first_downloads(scenario);
+    assert!((0..6).all(|observation| downloads.contains(&observation)) && downloads.len() > 50, "{downloads:?}");
+}
+
+#[test]
+fn likelier_alternative_arrives_first() {
+    let mut scenario = build_scenario(0, 0);
+    add_declared_area(&mut scenario, 2_000_000, 7200.0, 0.3);
+    add_declared_area(&mut scenario, 2_100_000, 7200.0, 0.7);
+    let downloads = list_first_downloads(scenario);
+    assert!(downloads[..10].iter().all(|observation| *observation >= 10), "{downloads:?}");
 }

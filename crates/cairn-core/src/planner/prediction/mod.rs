@@ -7,6 +7,7 @@
 mod candidates;
 mod choice;
 mod ground;
+mod intents;
 mod visits;
 
 use std::collections::VecDeque;
@@ -23,6 +24,8 @@ pub use self::candidates::CANDIDATE_COUNT;
 use self::candidates::{Candidate, Observations, describe_transition, list_candidates};
 pub use self::choice::average_weights;
 use self::choice::{ChoiceModel, Example, Feature};
+pub use self::intents::DeclaredEntry;
+use self::intents::{AreaEstimate, combine_intents};
 use self::visits::{Visit, VisitLog};
 use super::catalog::{AreaCatalog, is_learned_key};
 use super::demand::Target;
@@ -45,9 +48,10 @@ const MAX_SAMPLE_COUNT: usize = 24;
 const VISIT_EXAMPLE_COUNT: usize = 6;
 /// The rate of later entries is the mean over this many entries after the next.
 const LATER_ENTRY_COUNT: usize = 3;
-/// The share of their probability that undeclared areas keep beside an intent, if the intent is a surprise and at least.
-const MAX_UNDECLARED_SHARE: f32 = 0.7;
-const MIN_UNDECLARED_SHARE: f32 = 0.1;
+/// The share of their later entries that is left to undeclared areas, however many intents there are.
+const MIN_UNDECLARED_SHARE: f32 = 0.25;
+/// The path between two entries, for weighing an intent's time.
+const TYPICAL_PATH_M: f32 = 20_000.0;
 /// Without named areas, half of the entries are taken to be into unknown ground while this many learned areas lie
 /// within this distance.
 const HALF_UNKNOWN_AREA_COUNT: f32 = 1.5;
@@ -171,25 +175,34 @@ impl Predictor {
         nearest.iter().enumerate().map(to_target).collect()
     }
 
-    /// Returns the `declared` targets with the rate of their later entries, and then the predicted targets.
+    /// Returns the targets of the declared `entries`, and then the predicted ones. A nearby declared area has two: one as
+    /// the next entry, and one as a later entry.
     ///
     /// The probabilities of the predicted next entry are raised to the power `sharpness`. A download can often wait until
     /// the robot's course has shown more, so an unlikely area is worth less than its probability says.
-    pub fn predict_targets(&self, fleet: &Fleet, mut declared: Vec<Target>, sharpness: f32) -> Vec<Target> {
-        let Some((_, position)) = self.track.latest else { return declared };
+    pub fn predict_targets(&self, fleet: &Fleet, mut entries: Vec<DeclaredEntry>, sharpness: f32) -> Vec<Target> {
+        let into_targets = |entries: Vec<DeclaredEntry>| Vec::from_iter(entries.into_iter().map(|entry| entry.target));
+        let Some((_, position)) = self.track.latest else { return into_targets(entries) };
         let course = self.track.estimate_course();
         let speed_m_per_s = course.as_ref().map_or(DEFAULT_SPEED_M_PER_S, |course| course.speed_m_per_s);
         let candidates = self.list_candidates(fleet, position, course.as_ref());
-        let mut timings = self.predict_next_entry(&candidates, speed_m_per_s as f32, &declared);
+        let mut estimates = self.estimate_next_entry(&candidates, speed_m_per_s as f32);
+        combine_intents(&mut estimates, &mut entries, TYPICAL_PATH_M / speed_m_per_s as f32);
+        let mut timings: Vec<_> = estimates.into_iter().map(|estimate| estimate.timing).collect();
         self.add_later_entries(&candidates, speed_m_per_s as f32, &mut timings);
 
-        timings.iter_mut().for_each(|timing| timing.probability = timing.probability.powf(sharpness));
+        let mut declared = into_targets(entries);
+        let declared_count: f32 = declared.iter().map(|target| target.timing.probability).sum();
+        let undeclared_share = (1.0 - declared_count / LATER_ENTRY_COUNT as f32).max(MIN_UNDECLARED_SHARE);
         let mut predicted = Vec::new();
-        for (candidate, timing) in candidates.iter().zip(timings) {
+        for (candidate, mut timing) in candidates.iter().zip(timings) {
             let area = Some(candidate.area);
-            if let Some(target) = declared.iter_mut().find(|target| target.area == area) {
-                target.timing.later_rate_per_hour = timing.later_rate_per_hour;
-                target.timing.later_delay_s = timing.later_delay_s;
+            timing.later_rate_per_hour *= undeclared_share;
+            timing.probability = timing.probability.powf(sharpness);
+            let same_area = declared.iter().filter(|target| target.area == area);
+            if let Some(target) = same_area.clone().next() {
+                let kinds = KindSet(same_area.fold(0, |kinds, target| kinds | target.kinds.0));
+                declared.push(Target { timing, kinds, ..target.clone() });
                 continue;
             }
             let learned = self.catalog.get_area(fleet, candidate.area).filter(|_| is_learned_key(candidate.area));
@@ -215,34 +228,18 @@ impl Predictor {
     }
 
     /// Returns the probability and the time of the next entry, for each of `candidates`.
-    fn predict_next_entry(
-        &self,
-        candidates: &[Candidate],
-        speed_m_per_s: f32,
-        declared: &[Target],
-    ) -> Vec<EntryTiming> {
-        let features: Vec<_> = candidates.iter().map(|candidate| candidate.features).collect();
-        let to_timing = |(candidate, probability): (&Candidate, f32)| EntryTiming {
-            probability,
-            delay_s: candidate.path_m as f32 * PATH_FACTOR / speed_m_per_s,
-            ..EntryTiming::default()
+    fn estimate_next_entry(&self, candidates: &[Candidate], speed_m_per_s: f32) -> Vec<AreaEstimate> {
+        let mut features: Vec<_> = candidates.iter().map(|candidate| candidate.features).collect();
+        let probabilities = self.model.compute_probabilities(&features);
+        for feature in [Feature::ExactHeading, Feature::RoughHeading, Feature::Detour, Feature::SmallDetour] {
+            features.iter_mut().for_each(|features| features[feature] = 0.0);
+        }
+        let to_estimate = |((candidate, probability), prior_probability): ((&Candidate, f32), f32)| {
+            let delay_s = candidate.path_m as f32 * PATH_FACTOR / speed_m_per_s;
+            let timing = EntryTiming { probability, delay_s, ..EntryTiming::default() };
+            AreaEstimate { area: candidate.area, timing, prior_probability }
         };
-        let mut timings: Vec<_> =
-            candidates.iter().zip(self.model.compute_probabilities(&features)).map(to_timing).collect();
-        if declared.is_empty() {
-            return timings;
-        }
-        let find_index = |target: &Target| candidates.iter().position(|candidate| Some(candidate.area) == target.area);
-        // The better an intent agrees with the prediction, the less likely any other area is.
-        let agreement: f32 = declared.iter().filter_map(find_index).map(|index| timings[index].probability).sum();
-        let undeclared_share = (MAX_UNDECLARED_SHARE / (1.0 + 20.0 * agreement)).max(MIN_UNDECLARED_SHARE);
-        timings.iter_mut().for_each(|timing| timing.probability *= undeclared_share);
-        for target in declared {
-            let Some(index) = find_index(target) else { continue };
-            timings[index].probability += (1.0 - undeclared_share) / declared.len() as f32;
-            timings[index].delay_s = target.timing.delay_s;
-        }
-        timings
+        candidates.iter().zip(probabilities).zip(self.model.compute_probabilities(&features)).map(to_estimate).collect()
     }
 
     /// Sets the rate and the start of the later entries in `timings`, which describe the next entry.
