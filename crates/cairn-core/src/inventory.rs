@@ -112,6 +112,8 @@ pub struct Inventory {
     backlog: Backlog,
     /// The items of `held`.
     items: FxHashMap<Alias, Arc<Item>>,
+    /// The members of `items` whose kind the manifest lacked when they were made.
+    unknown_kinds: AliasSet,
     partials: BTreeMap<Alias, Partial>,
     /// The allocated bytes of each evicted payload whose deletion is not yet durable.
     deleting: BTreeMap<Alias, u64>,
@@ -399,6 +401,7 @@ impl Inventory {
                 self.backlog.add_item(item);
             }
             self.items.insert(item.alias, item.clone());
+            self.unknown_kinds.extend(item.kind.is_none().then_some(item.alias));
         }
     }
 
@@ -433,6 +436,7 @@ impl Inventory {
         }
         self.set_class(alias, StorageClass::Cache);
         self.items.remove(&alias);
+        self.unknown_kinds.remove(alias);
     }
 
     /// Forgets a payload that the store has quarantined. Returns `None` if it was neither held nor partial.
@@ -516,7 +520,7 @@ impl Inventory {
 
     /// Returns the held payloads whose kind the manifest lacked when their items were made.
     pub fn collect_unknown_kinds(&self) -> AliasSet {
-        self.items.values().filter(|item| item.kind.is_none()).map(|item| item.alias).collect()
+        self.unknown_kinds.clone()
     }
 
     /// Replaces the items of held payloads with versions of another kind. Returns whether any has changed.
@@ -524,6 +528,10 @@ impl Inventory {
         let mut has_changed = false;
         for item in items {
             if let Some(own) = self.items.get_mut(&item.alias).filter(|own| **own != item) {
+                match item.kind {
+                    Some(_) => self.unknown_kinds.remove(item.alias),
+                    None => self.unknown_kinds.insert(item.alias),
+                };
                 *own = item;
                 has_changed = true;
             }
