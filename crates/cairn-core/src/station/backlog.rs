@@ -130,6 +130,9 @@ impl ReplicationBacklog {
 
     /// Returns about `max_count` members of `aliases`, those nearest to the best age of `window`.
     pub fn select_for_relay(&self, window: RelayWindow, aliases: &AliasSet, max_count: u64) -> AliasSet {
+        if aliases.len() <= max_count {
+            return aliases.clone();
+        }
         let mut groups = Vec::from_iter(&self.groups);
         let compute_weight =
             |key: &GroupKey| window.compute_weight(self.get_age_epochs(*key) as f32 / EPOCHS_PER_CYCLE as f32);

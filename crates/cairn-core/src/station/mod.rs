@@ -234,7 +234,7 @@ impl Station {
         } else if !inventory.partials().is_empty() {
             for other in links.iter_mut() {
                 if other.is_backbone() {
-                    let partials = list_partials(context, inventory, other, TransferClass::Archive);
+                    let partials = list_partials(context, inventory, other, TransferClass::Replication);
                     other.scheduler_mut().submit(partials, context.now, Some(context.now));
                 }
             }

@@ -97,7 +97,7 @@ impl Replication {
         }
         let differs = |bucket: usize| digest.record_hashes.get(bucket) != Some(&own.record_hashes[bucket]);
         send_announcement(link, list_versions(records, |received| differs(get_record_bucket(&received.record))));
-        let partials = list_partials(context, inventory, link, TransferClass::Archive);
+        let partials = list_partials(context, inventory, link, TransferClass::Replication);
         link.scheduler_mut().submit(partials, context.now, Some(context.now));
         if digest.needs_digest {
             link.postpone_reconciliation(context.now);

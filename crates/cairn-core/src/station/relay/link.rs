@@ -62,7 +62,14 @@ impl RelayLink {
         }
     }
 
-    pub(super) fn find_urgency(&self, alias: Alias) -> Option<Urgency> {
+    /// Gives the lowest urgency to those of `aliases` that have none.
+    pub(super) fn add_redundant(&mut self, aliases: &AliasSet) {
+        self.urgencies.extend(aliases.iter().map(|alias| (alias, 0)));
+        self.urgencies.sort_by_key(|(alias, _)| *alias);
+        self.urgencies.dedup_by_key(|(alias, _)| *alias);
+    }
+
+    fn find_urgency(&self, alias: Alias) -> Option<Urgency> {
         Some(self.urgencies[self.urgencies.binary_search_by_key(&alias, |(alias, _)| *alias).ok()?].1)
     }
 

@@ -1,7 +1,7 @@
 //! Replication through satellites, to stations that no terrestrial link reaches.
 //!
-//! `schedule` chooses carriers and the order of loading from the plan. Plans, clocks and carriers can fail, so the oldest
-//! items that still lack a receipt also spread to every satellite in spare air time, and on `request` to robots.
+//! `schedule` chooses carriers and the order of loading from the plan. Plans, clocks and carriers can fail, so each
+//! satellite also gets redundant copies of items that lack a receipt, and on `request` robots relay them too.
 
 mod link;
 pub mod planner;

@@ -114,7 +114,8 @@ impl Relay {
         let (running, silent): (BTreeMap<_, _>, BTreeMap<_, _>) =
             stations.iter().map(collect_receipts).partition(|(station, _)| is_presumed_alive(services, *station));
         let missing = filter_missing(held, running.values());
-        let mut unreplicated = filter_missing(held, silent.values());
+        let missing_at_silent = filter_missing(held, silent.values());
+        let mut unreplicated = missing_at_silent.clone();
         unreplicated.insert_all(&missing);
         state.has_slow_link = running.keys().any(|station| services.links.get(*station).is_some());
         state.is_relaying = !running.is_empty();
@@ -127,9 +128,7 @@ impl Relay {
             state.window = collect_targets(&services.context, &services.records).window;
             let mut aliases = missing.difference(&state.carried);
             let is_limited = aliases.len() > max_count;
-            if is_limited {
-                aliases = groups.select_for_relay(state.window, &aliases, max_count);
-            }
+            aliases = groups.select_for_relay(state.window, &aliases, max_count);
             let to_backlog = |(&station, receipted)| Backlog { station, missing: aliases.difference(receipted) };
             let backlogs: Vec<_> = running.iter().map(to_backlog).collect();
             let mut unsaved = aliases.difference(&self.relayed);
@@ -138,20 +137,19 @@ impl Relay {
                 self.relayed.remove_all(receipted);
             }
             self.rank_backlogs(services, peer, &mut state, &backlogs, &unreplicated, &aliases.difference(&unsaved));
-            if is_limited || state.has_slow_link || state.window.is_overloaded() {
-                // The ranking counts on later passes, which then have no room either.
-                state.urgencies = aliases.iter().map(|alias| (alias, state.find_urgency(alias).unwrap_or(0))).collect();
+            // The ranking counts on booked carriers, which can fail, and on later passes, which under overload have no room.
+            if !(is_limited || state.has_slow_link || state.window.is_overloaded()) {
+                aliases = groups.select_for_relay(state.window, &aliases, MAX_SPARE_COUNT);
             }
+            state.add_redundant(&aliases);
         } else {
             self.schedule = None;
             self.relayed = AliasSet::new();
         }
         let link = &mut services.links[peer];
         let required = state.restart_loading();
-        let mut spare = unreplicated.difference(link.holdings()).difference(&required);
-        if spare.len() > MAX_SPARE_COUNT {
-            spare = groups.select_for_relay(state.window, &spare, MAX_SPARE_COUNT);
-        }
+        let unsent = missing_at_silent.difference(link.holdings()).difference(&required);
+        let spare = groups.select_for_relay(state.window, &unsent, MAX_SPARE_COUNT);
         link.scheduler_mut().rerank(services.context.now, |transfer| match transfer.priority.class {
             TransferClass::Replication => state.compute_priority(&services.context, &transfer.item, peer),
             TransferClass::Spare if !spare.contains(transfer.item.alias) => None,
