@@ -133,6 +133,11 @@ impl Client {
         self.get_json(&["intents", name]).await
     }
 
+    /// Tells a robot how much of the intent's ground is on board, and what its next passes are expected to add.
+    pub async fn get_intent_progress(&self, name: &str) -> Result<IntentProgress, Error> {
+        self.get_json(&["intents", name, "progress"]).await
+    }
+
     pub async fn list_intents(&self) -> Result<IntentList, Error> {
         self.get_json(&["intents"]).await
     }

@@ -18,6 +18,7 @@ pub mod driver;
 pub mod inspection;
 pub mod lanes;
 pub mod pins;
+pub mod progress;
 pub mod status;
 
 mod admission;

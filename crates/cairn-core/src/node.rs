@@ -216,6 +216,11 @@ impl Node {
         self.role.get_download_budget(now)
     }
 
+    /// Returns when this robot issued the newest of its demands that a station is known to have received.
+    pub fn get_acknowledged_demand_time(&self) -> Option<Timestamp> {
+        self.services.records.get_activity(self.services.context.id()).demand_issued_at
+    }
+
     /// Returns the intents that have not expired.
     pub fn list_intents(&self) -> Vec<Intent> {
         self.role.list_intents(self.services.context.now)

@@ -124,6 +124,9 @@ pub struct Activity {
     /// The mean of the fleet's [`Demand::choice_weights`].
     #[prost(float, repeated, tag = "2")]
     pub choice_weights: Vec<f32>,
+    /// The [`Demand::issued_at`] of the robot's newest demand at the station.
+    #[prost(int64, optional, tag = "3")]
+    pub demand_issued_at: Option<Timestamp>,
 }
 
 impl Activity {

@@ -285,6 +285,10 @@ class Client:
     def get_intent(self, name: str, *, timeout_s: float | None = None) -> models.Intent:
         return self._fetch_model(models.Intent, "GET", "intents", name, timeout_s=timeout_s)
 
+    def get_intent_progress(self, name: str, *, timeout_s: float | None = None) -> models.IntentProgress:
+        """Return how much of the intent's ground is on board, and what the robot's next passes are expected to add."""
+        return self._fetch_model(models.IntentProgress, "GET", "intents", name, "progress", timeout_s=timeout_s)
+
     def list_intents(self, *, timeout_s: float | None = None) -> list[models.Intent]:
         return self._fetch_model(models.IntentList, "GET", "intents", timeout_s=timeout_s).intents
 

@@ -255,6 +255,20 @@ class Intent(BaseModel):
     expires_at: datetime | None = None
 
 
+class ExpectedPass(BaseModel):
+    peer: str
+    start_at: datetime
+    end_at: datetime
+    expected_gain: float | None
+
+
+class IntentProgress(BaseModel):
+    declared_at: datetime
+    is_known_to_station: bool
+    estimated_recall: float | None
+    passes: list[ExpectedPass]
+
+
 class IntentList(BaseModel):
     intents: list[Intent]
 

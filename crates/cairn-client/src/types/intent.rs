@@ -62,6 +62,27 @@ pub struct IntentList {
     pub intents: Vec<Intent>,
 }
 
+/// How far the fleet has served one of a robot's intents, and what waiting would add.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct IntentProgress {
+    pub declared_at: Timestamp,
+    /// Whether a station has confirmed that it knows of the intent. The confirmation can take an orbit longer than the intent.
+    pub is_known_to_station: bool,
+    /// As in an answer for the intent's ground and kinds. Null if the node cannot tell, or the intent has only `ids`.
+    pub estimated_recall: Option<f64>,
+    /// The robot's next planned passes, at most 8.
+    pub passes: Vec<ExpectedPass>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ExpectedPass {
+    pub peer: String,
+    pub start_at: Timestamp,
+    pub end_at: Timestamp,
+    /// The mean rise of `estimated_recall` in this pass, if it and the earlier ones work. Null if that is null.
+    pub expected_gain: Option<f64>,
+}
+
 /// Degrees, WGS 84.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Position {

@@ -76,9 +76,12 @@ impl ActivityPublisher {
         let choice_weights = average_weights(demands.iter().map(|(_, demand)| &demand.choice_weights[..]));
         let to_activity = |(robot, demand): (NodeId, &Demand)| {
             let areas = self.list_nearby_areas(context.fleet(), &areas, demand);
-            (!areas.is_empty()).then(|| (robot, Activity { areas, choice_weights: choice_weights.clone() }))
+            (
+                robot,
+                Activity { areas, choice_weights: choice_weights.clone(), demand_issued_at: Some(demand.issued_at) },
+            )
         };
-        demands.into_iter().filter_map(to_activity).collect()
+        demands.into_iter().map(to_activity).collect()
     }
 
     /// Returns the entries of `areas` that are near the author of `demand`, and the learned areas there that it lacks.

@@ -190,6 +190,29 @@ fn check_large_intents(kinds: KindSet) {
 }
 
 #[test]
+fn station_acknowledges_a_demand_also_without_areas() {
+    let body = Demand { issued_at: START - 5, ..Demand::default() };
+    let mut station = Harness::new(STATION);
+    station.open_link(SECOND_STATION);
+    station.pass_record(SECOND_STATION, &sign_record(RecordKind::DEMAND, 0, ROBOT, START as u64, &body));
+    station.advance_clock(CYCLE_MS / 2);
+    let subject = cairn_model::alias::StreamId::new(ROBOT, 0).0;
+    let key = cairn_model::record::RecordKey { kind: RecordKind::ACTIVITY, subject, author: STATION };
+    station.sent.clear();
+    let entries = vec![RecordVersion::new(key, station.now as u64)];
+    station.pass_message(SECOND_STATION, Message::Request(RecordList { entries, is_last: false }));
+    station.advance_clock(1000);
+
+    let mut robot = Harness::new(ROBOT);
+    robot.advance_clock(CYCLE_MS);
+    robot.open_link(SATELLITE);
+    assert_eq!(robot.node.get_acknowledged_demand_time(), None);
+    let records = station.sent.into_iter().filter(|message| matches!(message, Message::Record(_)));
+    records.for_each(|message| robot.pass_message(SATELLITE, message));
+    assert_eq!(robot.node.get_acknowledged_demand_time(), Some(START - 5));
+}
+
+#[test]
 fn station_forgets_the_demand_of_a_silent_robot_and_does_not_learn_it_again() {
     let demand = sign_record(RecordKind::DEMAND, 0, ROBOT, START as u64, &Demand::default());
     let mut station = Harness::new(STATION);

@@ -115,8 +115,12 @@ fn resolve_ids(store: &Store, ids: Option<&[String]>) -> ApiResult<AliasSet> {
 #[utoipa::path(get, path = "/v1/intents/{name}", params(("name" = String, Path)),
     responses((status = 200, description = "As declared", body = Intent)))]
 pub async fn get_intent(api: Api, Segment(name): Segment) -> ApiResult<Json<Intent>> {
+    parse_document(&find_intent(&api, name).await?).map(Json)
+}
+
+pub(super) async fn find_intent(api: &Api, name: String) -> ApiResult<driver::Intent> {
     let intent = api.node.list_intents().await?.into_iter().find(|intent| intent.name == name);
-    parse_document(&intent.ok_or(NodeError::Refused(RequestError::UnknownIntent(name)))?).map(Json)
+    Ok(intent.ok_or(NodeError::Refused(RequestError::UnknownIntent(name)))?)
 }
 
 /// List the node's intents
@@ -145,7 +149,7 @@ pub async fn put_position(api: Api, JsonBody(position): JsonBody<Position>) -> A
     Ok(StatusCode::NO_CONTENT)
 }
 
-fn parse_document(intent: &driver::Intent) -> ApiResult<Intent> {
+pub(super) fn parse_document(intent: &driver::Intent) -> ApiResult<Intent> {
     serde_json::from_slice(&intent.document).map_err(|error| {
         ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, format!("stored intent {:?} is invalid: {error}", intent.name))
     })

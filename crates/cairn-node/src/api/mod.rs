@@ -22,6 +22,7 @@ mod fleet_metrics;
 mod header_warnings;
 mod health;
 mod import;
+mod intent_progress;
 mod intents;
 mod listing;
 mod matches;
@@ -90,6 +91,7 @@ fn collect_routes() -> OpenApiRouter<Arc<Context>> {
         .routes(routes!(watch::watch_area))
         .routes(routes!(intents::list_intents))
         .routes(routes!(intents::put_intent, intents::get_intent, intents::delete_intent))
+        .routes(routes!(intent_progress::get_intent_progress))
         .routes(routes!(intents::put_position))
         .routes(routes!(budget::get_download_budget, budget::put_download_budget, budget::delete_download_budget))
         .routes(routes!(status::get_status))

@@ -1,12 +1,12 @@
 //! `cairn intent`.
 
 use anyhow::{Result, ensure};
-use cairn_client::Intent;
+use cairn_client::{Intent, IntentProgress};
 use cairn_node::config::Scope;
 
 use super::arguments::{Target, TimeArgument};
 use crate::connection::Connection;
-use crate::output::{Output, format_table, format_time};
+use crate::output::{Output, format_fields, format_table, format_time};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -45,6 +45,8 @@ enum Action {
     },
     /// List the node's intents
     List,
+    /// Show how much of an intent's ground is on board, and what the next passes are expected to add
+    Progress { name: String },
     /// Withdraw an intent
     Delete { name: String },
 }
@@ -55,7 +57,7 @@ fn parse_probability(text: &str) -> Result<f64, &'static str> {
 }
 
 pub fn run_command(Arguments { action, output, connection }: Arguments) -> Result<()> {
-    let scope = if matches!(action, Action::List) { Scope::Read } else { Scope::Write };
+    let scope = if matches!(action, Action::List | Action::Progress { .. }) { Scope::Read } else { Scope::Write };
     connection.run_requests(scope, async |client| match action {
         Action::Set { name, target, kinds, ids, probability, expected_at, expires_at } => {
             let (geometry, expected_at) = (target.read_geometry()?, expected_at.resolve_timestamp(client).await?);
@@ -77,6 +79,7 @@ pub fn run_command(Arguments { action, output, connection }: Arguments) -> Resul
             output.print_result(&intent, |intent| format_intents(std::slice::from_ref(intent)))
         }
         Action::List => output.print_result(&client.list_intents().await?, |list| format_intents(&list.intents)),
+        Action::Progress { name } => output.print_result(&client.get_intent_progress(&name).await?, format_progress),
         Action::Delete { name } => {
             ensure!(client.delete_intent(&name).await?, "intent {name:?} does not exist");
             output.print_result(&serde_json::json!({"deleted": name}), |_| format!("Deleted intent {name:?}."))
@@ -99,4 +102,17 @@ fn format_intents(intents: &[Intent]) -> String {
         [name, area, format_time(intent.expected_at), format_time(intent.expires_at), kinds, id_count, probability]
     });
     format_table(["NAME", "AREA", "EXPECTED", "EXPIRES", "KINDS", "IDS", "PROBABILITY"], rows)
+}
+
+fn format_progress(progress: &IntentProgress) -> String {
+    let format_share = |share: Option<f64>| share.map_or("unknown".into(), |share| format!("{share:.2}"));
+    let fields = format_fields([
+        ("Declared", format_time(progress.declared_at)),
+        ("Known to a station", if progress.is_known_to_station { "yes" } else { "not confirmed" }.into()),
+        ("Estimated recall", format_share(progress.estimated_recall)),
+    ]);
+    let rows = progress.passes.iter().map(|pass| {
+        [pass.peer.clone(), format_time(pass.start_at), format_time(pass.end_at), format_share(pass.expected_gain)]
+    });
+    format!("{fields}\n\n{}", format_table(["PEER", "START", "END", "EXPECTED GAIN"], rows))
 }

@@ -72,6 +72,9 @@ fn intents_are_set_listed_and_deleted() {
     assert_eq!(filtered["kinds"], serde_json::json!(["scan"]));
     run_cairn(&node, "intent set next --area valley --probability 0.35 --expected-at 9h").unwrap();
     assert_eq!(run_for_json(&node, "intent list")["intents"][0]["probability"], 0.35);
+    assert!(run_cairn(&node, "intent progress next").unwrap().contains("not confirmed"));
+    assert!(run_for_json(&node, "intent progress next")["estimated_recall"].is_null());
+    assert!(run_cairn(&node, "intent progress other").unwrap_err().contains("does not exist"));
     let invalid = run_cairn(&node, "intent set next --area valley --probability nan --expected-at 9h").unwrap_err();
     assert!(invalid.contains("above 0 and at most 1"), "{invalid}");
     run_cairn(&node, "intent delete next").unwrap();
