@@ -26,6 +26,9 @@ const CAPACITY_DIVISOR: u64 = 4;
 /// Carried observations overtake a carrier's own only while its custody is below this fraction of its capacity.
 const CUSTODY_DIVISOR: u64 = 16;
 
+/// A short-range radio is usually half duplex, and unlikely prefetch would take half of a stranded robot's only uplink.
+const STRANDED_DOWNLOAD_PRICE: f32 = 0.02;
+
 /// What one carrier was sent in one encounter.
 struct Handover {
     carrier: NodeId,
@@ -59,18 +62,22 @@ impl Carrying {
         Hello { lease_s: lease_s as u32, ..Hello::default() }
     }
 
-    /// Returns whether this robot is stranded, and the peer of `link` is a carrier.
-    pub fn uses_carrier(&self, context: &Context, link: &Link) -> bool {
-        link.peer_role() == Role::Robot
-            && link.peer_state().hello.lease_s > 0
-            && !context.is_within_cycles(self.connected_at.unwrap_or(context.started_at), 1)
+    fn is_stranded(&self, context: &Context) -> bool {
+        !context.is_within_cycles(self.connected_at.unwrap_or(context.started_at), 1)
     }
 
-    /// Notes that `alias` has been sent on `link` in the archive class.
+    /// Returns whether this robot is stranded, and the peer of `link` is a carrier.
+    pub fn uses_carrier(&self, context: &Context, link: &Link) -> bool {
+        link.peer_role() == Role::Robot && link.peer_state().hello.lease_s > 0 && self.is_stranded(context)
+    }
+
+    /// Returns the score, in reference scores, that a download from a peer of `peer_role` must exceed.
+    pub fn get_download_price(&self, context: &Context, peer_role: Role) -> f32 {
+        if peer_role == Role::Robot && self.is_stranded(context) { STRANDED_DOWNLOAD_PRICE } else { 0.0 }
+    }
+
+    /// Notes that the carrier of `link` has confirmed that it holds `alias`.
     pub fn record_handover(&mut self, link: &Link, alias: Alias) {
-        if link.peer_role() != Role::Robot {
-            return;
-        }
         let (carrier, link_opened_at) = (link.peer(), link.opened_at());
         let mut handovers = self.handovers.iter_mut();
         match handovers.rfind(|handover| (handover.carrier, handover.link_opened_at) == (carrier, link_opened_at)) {

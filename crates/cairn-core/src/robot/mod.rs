@@ -22,7 +22,7 @@ use cairn_model::alias::{Alias, AliasSet, StreamId};
 use cairn_model::fix::Fix;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::item::{ByteRange, Item};
-use cairn_model::message::{Message, ProtocolError, RecordVersion};
+use cairn_model::message::{Message, OfferEntry, ProtocolError, RecordVersion};
 use cairn_model::record::{Record, RecordKind};
 use cairn_model::record_body::{Demand, LeaseRenewal, StoredDownloads};
 use cairn_model::storage::{StorageClass, Transaction, get_allocated_bytes};
@@ -127,6 +127,9 @@ impl Robot {
             self.fill_pass(services, peer, &unsaved, eligible_at);
         } else if self.carrying.uses_carrier(&services.context, &services.links[peer]) {
             let unsent = self.carrying.filter_unsent(&services.context, services.inventory.custody());
+            // What a satellite has acknowledged probably lacks only its receipts.
+            let unsent =
+                Some(unsent.difference(&self.leases.collect_leased())).filter(|set| !set.is_empty()).unwrap_or(unsent);
             let unqueued =
                 unsent.difference(&services.links[peer].queue().collect_aliases_except(Some(TransferClass::Delivery)));
             let (view, links) = self.create_upload_view(services);
@@ -240,11 +243,17 @@ impl Robot {
         }
         let is_scarce = self.download_budget.get_limit().is_some() || services.links[peer].budget().is_half_duplex();
         let downloads = if is_scarce { Downloads::Scarce } else { Downloads::Ample };
+        let stranded_price = self.carrying.get_download_price(context, services.links[peer].peer_role())
+            * get_reference_score(&context.config);
         let price = self.download_budget.compute_price(context.tuning().typical_size_bytes, context.now)
             * get_reference_score(&context.config);
         let targets = list_targets(services, &self.intents, downloads);
         let demand = Demand {
-            min_score: self.cache.get_admission_score(context, &services.inventory, &self.intents).max(price),
+            min_score: self
+                .cache
+                .get_admission_score(context, &services.inventory, &self.intents)
+                .max(price)
+                .max(stranded_price),
             open_streams,
             ..build_demand(services, &self.intents, peer, &targets)
         };
@@ -294,10 +303,12 @@ impl Robot {
 
     fn confirm_upload(&mut self, services: &mut Services, peer: NodeId, alias: Alias, range: &ByteRange) {
         let link = &services.links[peer];
-        if link.peer_role() != Role::Robot
-            && services.inventory.get_item(alias).is_some_and(|item| range.end == item.size_bytes)
-        {
+        let is_last_range = services.inventory.get_item(alias).is_some_and(|item| range.end == item.size_bytes);
+        if link.peer_role() != Role::Robot && is_last_range {
             self.carrying.remove_carried(alias);
+        }
+        if self.carrying.uses_carrier(&services.context, link) && is_last_range {
+            self.carrying.record_handover(link, alias);
         }
         if link.peer_role() != Role::Robot
             && services.inventory.custody().contains(alias)
@@ -489,9 +500,6 @@ impl RoleHandler for Robot {
             LinkEvent::HelloReceived if services.links[peer].peer_role() == Role::Robot => {
                 self.plan_uploads(services, peer, Some(now))
             }
-            LinkEvent::PayloadSent(transfer) if transfer.priority.class == TransferClass::Archive => {
-                self.carrying.record_handover(&services.links[peer], transfer.item.alias)
-            }
             LinkEvent::PayloadSent(transfer) if transfer.priority.class == TransferClass::Spare => {
                 services.robot_relay.record_sent(peer, transfer.item.alias)
             }
@@ -522,6 +530,19 @@ impl RoleHandler for Robot {
     fn handle_inventory_change(&mut self, services: &mut Services, change: InventoryChange) {
         match change {
             InventoryChange::Stored { stored, is_new } => {
+                if let Some(link) = stored.sender.and_then(|sender| services.links.get_mut(sender))
+                    && link.peer_role() == Role::Robot
+                    && is_new
+                    && self.carrying.carried().contains(stored.item.alias)
+                {
+                    let Item { alias, size_bytes, .. } = *stored.item;
+                    link.send_acknowledgement(OfferEntry::new(
+                        alias,
+                        size_bytes,
+                        &(0..size_bytes),
+                        TransferClass::Archive,
+                    ));
+                }
                 match stored.sender {
                     _ if !is_new => {}
                     None => self.add_capture(services, &stored.item),
