@@ -27,7 +27,7 @@ pub enum TransferClass {
 
 impl TransferClass {
     /// Returns the number that stands for the class in offers and frames.
-    pub fn to_number(self) -> u8 {
+    pub const fn to_number(self) -> u8 {
         match self {
             Self::Archive => 0,
             Self::Replication => 1,

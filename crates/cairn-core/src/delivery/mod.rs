@@ -159,7 +159,7 @@ impl LinkDemand {
         let view = DeliveryView { context, index, arrivals, is_held, pass_bytes };
         let elapsed_s = (context.now - self.received_at).clamp(0, LONG_LINK_PERIOD_MS) as f32 / 1000.0;
         let mut plan = view.rank_by_forecast(&self.demand, elapsed_s);
-        view.append_redundant(&mut plan, [(&self.demand.request, self.demand.encoded.min_score)]);
+        view.append_unplanned(&mut plan, &view.rank_redundant([(&self.demand.request, self.demand.encoded.min_score)]));
         tracing::debug!(robot = link.peer().0, candidate_count = plan.len(), "ranked deliveries");
         plan
     }

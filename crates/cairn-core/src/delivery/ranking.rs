@@ -85,26 +85,33 @@ impl DeliveryView<'_> {
         self.limit_to_pass(selected.map(|selected| create_delivery(selected.item, selected.score))).collect()
     }
 
-    /// Appends to `plan` the distinct payloads of the requested areas that it leaves out as redundant. Each request has
-    /// the `min_score` of its demand. The scores are low, so these payloads leave only where nothing better waits.
-    pub fn append_redundant<'r>(
+    /// Returns the distinct payloads of the requested areas, best first. Each request has the `min_score` of its demand.
+    /// The scores are low, so these payloads leave only where nothing better waits.
+    pub fn rank_redundant<'r>(
         &self,
-        plan: &mut Vec<TransferCandidate>,
         requests: impl IntoIterator<Item = (&'r RequestedPayloads, f32)>,
-    ) {
+    ) -> Vec<TransferCandidate> {
         let Context { config, now, .. } = self.context;
         let mut ranked = Vec::new();
         for (request, min_score) in requests {
             let items = request.rank_distinct(config, self.arrivals.unwrap_or(self.index), self.is_held, *now);
             ranked.extend(items.into_iter().take_while(|requested| requested.score > min_score));
         }
+        ranked.sort_by(|left, right| right.score.total_cmp(&left.score));
+        // Neighbours request the same areas. An item's address identifies it without a cache miss.
+        let mut listed = FxHashSet::default();
+        ranked.retain(|requested| listed.insert(Arc::as_ptr(requested.item)));
+        ranked.into_iter().map(|requested| create_delivery(requested.item, requested.score)).collect()
+    }
+
+    /// Appends to `plan` the first of `ranked` that neither it nor the peer has, up to the volume of the pass.
+    pub fn append_unplanned(&self, plan: &mut Vec<TransferCandidate>, ranked: &[TransferCandidate]) {
         if ranked.is_empty() {
             return;
         }
-        ranked.sort_by(|left, right| right.score.total_cmp(&left.score));
-        let mut planned: FxHashSet<_> = plan.iter().map(|candidate| candidate.item.alias).collect();
-        let unplanned = ranked.into_iter().filter(|requested| planned.insert(requested.item.alias));
-        plan.extend(self.limit_to_pass(unplanned.map(|requested| create_delivery(requested.item, requested.score))));
+        let planned: FxHashSet<_> = plan.iter().map(|candidate| candidate.item.alias).collect();
+        let is_unplanned = |alias| !planned.contains(&alias) && !(self.is_held)(alias);
+        plan.extend(self.limit_to_pass(ranked.iter().filter(|candidate| is_unplanned(candidate.item.alias)).cloned()));
     }
 
     /// Returns the prefix of `ranked` that fills the pass. An item larger than the pass goes in ranges.

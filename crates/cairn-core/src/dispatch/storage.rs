@@ -35,7 +35,9 @@ pub fn handle_stored(services: &mut Services, role: &mut dyn RoleHandler, stored
             let range = if *is_complete { &(0..item.size_bytes) } else { range };
             link.send_acknowledgement(OfferEntry::new(item.alias, item.size_bytes, range, TransferClass::Archive));
         }
-        if *is_complete && !link.is_backbone() {
+        // Satellites and stations also pass on ranges of payloads that they hold only in part.
+        let has_whole = stored.get_whole_sender().is_some() || [context.role, link.peer_role()].contains(&Role::Robot);
+        if *is_complete && has_whole && !link.is_backbone() {
             link.scheduler_mut().record_held(item.alias);
         }
     }

@@ -8,7 +8,7 @@ pub mod budget;
 pub mod candidate;
 pub mod connection;
 pub mod exchange;
-mod plan_timer;
+pub mod plan_timer;
 pub mod queue;
 pub mod receiver;
 pub mod scheduler;

@@ -7,7 +7,7 @@ use crate::timer::has_elapsed;
 /// An outdated plan of an idle link is replaced this soon, well within the 20 s of promise 4.
 const IDLE_PERIOD_MS: i64 = 5000;
 /// The least time between two plans of a busy link, unless its planner sets another. About one short pass.
-const BUSY_PERIOD_MS: i64 = 240_000;
+pub const BUSY_PERIOD_MS: i64 = 240_000;
 
 #[derive(Default)]
 pub struct PlanTimer {

@@ -106,8 +106,9 @@ pub struct SendQueue {
     deferred: Vec<Ranked>,
     /// Too long for the rest of the contact.
     overflow: Vec<Ranked>,
-    /// After `NoSpace`: from this class down, only payloads up to this size are offered.
-    space_limit: Option<(TransferClass, u64)>,
+    /// By [`TransferClass::to_number`], which is how the receiver ranks claims to its space: after `NoSpace`, only
+    /// payloads below this size are offered.
+    space_limits: [Option<u64>; TransferClass::Spare.to_number() as usize + 1],
     offer_entry_limit: usize,
     /// A priority and a window that the outstanding transfers are known to fill.
     full_window: Option<(Priority, u64)>,
@@ -261,7 +262,7 @@ impl SendQueue {
     }
 
     pub fn retry_deferred(&mut self, now: Timestamp) {
-        self.space_limit = None;
+        self.space_limits.fill(None);
         for mut ranked in std::mem::take(&mut self.deferred) {
             (ranked.transfer.ranked_at, ranked.transfer.eligible_at) = (now, Some(now));
             self.push_ranked(ranked);
@@ -340,9 +341,8 @@ impl SendQueue {
             if !is_needed(transfer) {
                 continue;
             }
-            if self.space_limit.is_some_and(|(class, limit)| {
-                transfer.priority.class >= class && u64::from(transfer.item.size_bytes) >= limit
-            }) {
+            let space_limit = self.space_limits[usize::from(transfer.priority.class.to_number())];
+            if space_limit.is_some_and(|limit| u64::from(transfer.item.size_bytes) >= limit) {
                 self.deferred.push(ranked);
             } else if link_bytes > limits.max_transfer_bytes.max(get_link_bytes(CHUNK_BYTES)) {
                 self.push_split(transfer, limits.max_transfer_bytes / 4);
@@ -394,10 +394,10 @@ impl SendQueue {
                 Verdict::Held => held.push(ranked.transfer),
                 Verdict::Busy => self.deferred.push(ranked),
                 Verdict::NoSpace => {
-                    let class = self
-                        .space_limit
-                        .map_or(ranked.transfer.priority.class, |(class, _)| class.min(ranked.transfer.priority.class));
-                    self.space_limit = Some((class, reply.free_bytes));
+                    // No lower class displaces more.
+                    for limit in &mut self.space_limits[usize::from(ranked.transfer.priority.class.to_number())..] {
+                        *limit = Some(limit.map_or(reply.free_bytes, |bytes| bytes.min(reply.free_bytes)));
+                    }
                     self.deferred.push(ranked);
                 }
             }

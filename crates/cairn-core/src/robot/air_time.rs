@@ -100,6 +100,8 @@ impl AirTime {
             _ if link.queue().is_reply_overdue(now) => 0.5,
             (true, true) if !receiver.is_offer_worth(price) => max_upload_share,
             _ if is_relaying && has_spare_copy && (has_download || !has_upload) => RELAY_UPLOAD_SHARE,
+            // The copies may be of unsaved observations, which endless downloads must not starve.
+            (false, true) if has_spare_copy && !inventory.custody().is_empty() => 0.5,
             (_, true) => MIN_UPLOAD_SHARE.max(budget.compute_min_share()),
             // Until the peer has answered the demand, both directions carry control messages.
             _ if now - link.opened_at() < START_MS => 0.5,

@@ -8,6 +8,7 @@ mod claims;
 mod loader;
 mod placement;
 mod reachability;
+mod redundant;
 mod relay;
 mod replication;
 mod upload_request;
@@ -35,14 +36,14 @@ use self::candidates::CandidateLoader;
 use self::loader::{LoadPurpose, Loader};
 use self::placement::{HolderReport, Horizon, Placement, PlacementView, is_holder_report};
 use self::reachability::{has_live_remote_station, list_remote_stations};
+use self::redundant::RedundantLoads;
 use self::relay::planner::Relay;
 use self::relay::request::RelayRequester;
 use self::replication::Replication;
 use self::upload_request::UploadRequester;
 use crate::admission::eviction::{SpaceRequest, SpaceStatus, Tier};
 use crate::admission::offers::{OfferDecision, OfferLimits};
-use crate::contacts::{compute_staging_horizon_ms, iter_coming_contacts, list_served_robots};
-use crate::delivery::ranking::DeliveryView;
+use crate::contacts::{compute_staging_horizon_ms, iter_coming_contacts};
 use crate::driver::{Action, Intent, RequestId, RetiredRequest};
 use crate::durability::archive::{Archive, RestoredArchive};
 use crate::forwarding::{MAX_SPARE_COUNT, create_archive_candidate, list_partials};
@@ -53,7 +54,6 @@ use crate::link::connection::Link;
 use crate::persistence::EntryKey;
 use crate::planner::bookings::Bookings;
 use crate::planner::flood::FloodOrder;
-use crate::planner::requests::RequestedPayloads;
 use crate::planner::strategy::{Staging, get_strategy};
 use crate::records::spec::RECENT_CYCLES;
 use crate::records::table::get_robot_subjects;
@@ -85,6 +85,7 @@ pub struct Station {
     bookings: Bookings,
     flood_order: FloodOrder,
     placement: Placement,
+    redundant_loads: RedundantLoads,
     activity: ActivityPublisher,
     upload_requester: UploadRequester,
 }
@@ -119,6 +120,7 @@ impl Station {
             bookings: Bookings::default(),
             flood_order: FloodOrder::default(),
             placement: Placement::default(),
+            redundant_loads: RedundantLoads::default(),
             activity: ActivityPublisher::new(services.context.now),
             upload_requester: UploadRequester::default(),
         }
@@ -166,14 +168,7 @@ impl Station {
         };
         let Services { context, inventory, records, links, .. } = services;
         let link = &mut links[peer];
-        let demands = list_served_robots(context, peer).into_iter().filter_map(|robot| records.get_demand(robot));
-        let requests: Vec<_> = demands
-            .map(|demand| (RequestedPayloads::decode(demand.payload_request.clone()), demand.min_score))
-            .collect();
-        let is_held = &|alias| link.holdings().contains(alias);
-        let pass_bytes = link.budget().get_planning_bytes(context.now);
-        let view = DeliveryView { context, index: inventory.index(), arrivals: None, is_held, pass_bytes };
-        view.append_redundant(&mut plan, requests.iter().map(|(request, min_score)| (request, *min_score)));
+        self.redundant_loads.append_load(context, inventory.index(), records, link, &mut plan);
         link.scheduler_mut().submit(plan, context.now, eligible_at);
     }
 
@@ -226,6 +221,7 @@ impl Station {
         }
         self.relay.remove_link(link.peer());
         self.loader.remove_link(link.peer());
+        self.redundant_loads.remove_link(link.peer());
         let Services { context, inventory, links, .. } = services;
         if link.is_backbone() {
             replication::broadcast_neighbors(context, &self.backbone, links);
@@ -519,6 +515,7 @@ impl RoleHandler for Station {
         self.archive.handle_fleet_change(&services.create_archive_view());
         if has_new_values {
             self.flood_order = FloodOrder::default();
+            self.redundant_loads = RedundantLoads::default();
             self.placement.clear_layers();
             self.candidates.start_loading(&services.inventory);
         }

@@ -48,6 +48,17 @@ fn payload_that_the_peer_holds_is_offered_only_in_a_class_that_protects_it() {
 }
 
 #[test]
+fn refused_copy_for_a_neighbor_does_not_hold_back_uploads() {
+    let mut link = Link::new(&create_context(ROBOT), SATELLITE, Role::Satellite);
+    link.scheduler_mut().submit([create_candidate(1, TransferClass::Requested)], START, None);
+    flush_messages(&mut link, START);
+    link.scheduler_mut().apply_reply(&Reply { verdicts: vec![Verdict::NoSpace.into()], ..Reply::default() }).unwrap();
+    let candidates = [create_candidate(0, TransferClass::Archive), create_candidate(2, TransferClass::Spare)];
+    link.scheduler_mut().submit(candidates, START, None);
+    assert!(flush_messages(&mut link, START) == [Message::Offer(create_offer(0))]);
+}
+
+#[test]
 fn evicted_payload_is_not_offered() {
     let mut link = Link::new(&create_context(SATELLITE), ROBOT, Role::Robot);
     link.scheduler_mut().submit([create_candidate(EVICTED_SEQUENCE, TransferClass::Delivery)], START, None);
