@@ -262,3 +262,10 @@ Judged from the diffs and the journal. A change made before a test's first commi
 | 37c6125 | Region reads are compared with the scan only inside the region. | Yes, for the new contract of clipped items. |
 | 78d067c | Promise 4 for a robot with a download budget rests on the sender's own report. | Only such robots, which are new. It leaves their deliveries without an independent check. |
 | Others | Renames, moves between crates, new fields, error texts, the dashboard's selectors, a sixth policy, and the replaced planner's unit tests. | Yes. The frozen encodings changed only in their imports. |
+
+## Without the clock excuses
+
+The check of ages had excused every node with a wrong clock, and any time after two equal errors, which hid the faults of the
+[clock vote](clocks.md). It is now exact on every node. The first runs after that found one further fault: a listing that was read in
+the milliseconds after a quarantine lacked the payload and was not `partial`, because the flag came from a snapshot taken before the
+read. A listing now asks the state machine after it has read its page.

@@ -7,7 +7,7 @@ from itertools import pairwise
 
 from .checks import Verdicts
 from .history import History
-from .record import DISK_FAULTS, STOP_FAULTS, Exchange, Fault, Json
+from .record import DISK_FAULTS, STOP_FAULTS, Exchange, Json
 from .scenario import (
     AREA_DEGREES,
     AREA_WEST_EDGES,

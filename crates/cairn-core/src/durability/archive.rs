@@ -190,7 +190,7 @@ impl Archive {
     }
 
     pub fn is_catching_up(&self) -> bool {
-        self.completeness.is_catching_up()
+        self.completeness.is_catching_up() || !self.unannounced_losses.is_empty()
     }
 
     pub fn has_compared_with_peer(&self) -> bool {

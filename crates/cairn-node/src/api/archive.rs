@@ -9,14 +9,23 @@ use cairn_model::fleet::Fleet;
 use cairn_model::grid::Position;
 
 use super::problem::{ApiError, ApiResult};
-use crate::Snapshot;
+use crate::{NodeHandle, Snapshot};
 
 pub const DEFAULT_PAGE_SIZE: usize = 1000;
 pub const MAX_PAGE_SIZE: usize = 10_000;
 
 /// Fails while a station is catching up.
 pub fn check_caught_up(snapshot: &Snapshot) -> ApiResult<()> {
-    if snapshot.is_catching_up {
+    refuse_partial_listing(snapshot.is_catching_up)
+}
+
+/// Returns whether a page that has just been read may lack payloads. A snapshot shows a quarantine only later.
+pub async fn is_page_partial(node: &NodeHandle) -> ApiResult<bool> {
+    Ok(node.inspect_node(|node| node.is_catching_up()).await?)
+}
+
+pub fn refuse_partial_listing(is_partial: bool) -> ApiResult<()> {
+    if is_partial {
         let detail = "this station is catching up, so its listing could be incomplete; ask another station, or list \
                       what it holds with GET /v1/observations?partial=true or cairn export --partial";
         return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, detail));

@@ -8,8 +8,8 @@ use cairn_store::{ListingFilter, Store};
 
 use super::Api;
 use super::archive::{
-    DEFAULT_PAGE_SIZE, MAX_PAGE_SIZE, check_caught_up, convert_bbox, is_retracted, parse_interval, parse_numbers,
-    parse_parameter,
+    DEFAULT_PAGE_SIZE, MAX_PAGE_SIZE, check_caught_up, convert_bbox, is_page_partial, is_retracted, parse_interval,
+    parse_numbers, parse_parameter, refuse_partial_listing,
 };
 use super::area_filter::list_area;
 use super::convert::{build_feature, list_successor_ids};
@@ -52,7 +52,7 @@ pub async fn list_observations(api: Api, Parameters(parameters): Parameters<List
         let ids = page.envelopes.iter().map(|envelope| envelope.id());
         let corrections = store.find_corrections(ids.clone())?;
         let successors = ids.map(|id| (id, list_successor_ids(&corrections, id))).filter(|(_, ids)| !ids.is_empty());
-        let response = Json(Page {
+        ApiResult::Ok(Page {
             r#type: GeoJsonType::FeatureCollection,
             features: page.envelopes.iter().map(|envelope| build_feature(envelope, |header| header)).collect(),
             retracted_ids: retracted.map(|envelope| envelope.id().to_string()).collect(),
@@ -61,10 +61,12 @@ pub async fn list_observations(api: Api, Parameters(parameters): Parameters<List
             resume_cursor,
             partial: snapshot.is_catching_up,
             missing_count,
-        });
-        Ok(response.into_response())
+        })
     };
-    api.node.run_on_store(read_page).await?
+    let mut page = api.node.run_on_store(read_page).await??;
+    page.partial |= is_page_partial(&api.node).await?;
+    refuse_partial_listing(page.partial && parameters.partial != Some(true))?;
+    Ok(api.node.run_on_store(move |_| Json(page).into_response()).await?)
 }
 
 fn find_node(fleet: &Fleet, name: &str) -> anyhow::Result<NodeId> {

@@ -64,6 +64,13 @@ fn holds_header(facts: Facts<'_>, recorder: &NodeRecorder, observation: u32, tim
     let tolerance_s = facts.settings.get_tolerance_s();
     let is_kept = |arrived: Time| {
         let arrived_s = arrived.to_seconds();
+        // A retraction deletes the header, and undoing it cannot restore one whose payload no node has.
+        let (scenario, row) = (facts.scenario, &facts.scenario.observations[observation as usize]);
+        let mut retractions = scenario.faults.iter().filter(|fault| matches!(fault.kind, FaultKind::Retract { .. }));
+        if retractions.any(|fault| fault.start_s <= time_s && scenario.is_retracted(row, fault.start_s.max(arrived_s)))
+        {
+            return false;
+        }
         let mut stops = faults.iter().filter(|fault| fault.stops_node() && fault.start_s <= time_s);
         !stops
             .any(|fault| fault.can_destroy(arrived_s, tolerance_s) || (fault.start_s - arrived_s).abs() <= tolerance_s)

@@ -17,7 +17,8 @@ use super::item::{Item, build_item};
 use super::{GEOJSON, JSON, Link, Origin, format_collection_path};
 use crate::api::Api;
 use crate::api::archive::{
-    DEFAULT_PAGE_SIZE, MAX_PAGE_SIZE, check_caught_up, convert_bbox, parse_numbers, parse_parameter,
+    DEFAULT_PAGE_SIZE, MAX_PAGE_SIZE, check_caught_up, convert_bbox, is_page_partial, parse_numbers, parse_parameter,
+    refuse_partial_listing,
 };
 use crate::api::extract::{JsonBody, Parameters, Segment};
 use crate::api::observations::build_not_held_error;
@@ -183,7 +184,9 @@ async fn run_search(
         Ok(encode_geojson(ItemCollection { r#type, item_count, features, links }))
     };
     let _permits = api.limits.scans.admit_request().await?;
-    api.node.run_on_store(read_page).await?
+    let response = api.node.run_on_store(read_page).await?;
+    refuse_partial_listing(is_page_partial(&api.node).await?)?;
+    response
 }
 
 /// The validated filters of a [`Search`].
