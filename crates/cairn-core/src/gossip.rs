@@ -19,7 +19,9 @@ use crate::link::table::LinkTable;
 use crate::records::spec::{self, RecordSpec, Storage};
 use crate::records::table::{ReceivedRecord, RecordTable, get_robot_subjects};
 
+/// About 6 KB, so that the peer can request the first records while the rest are announced.
 const ANNOUNCEMENT_ENTRY_COUNT: usize = 256;
+/// Bounds a demand's list of streams at 8 KB.
 pub const MAX_OPEN_STREAM_COUNT: usize = 1024;
 /// The kinds that every robot and satellite carries.
 pub const FLEET_KINDS: [RecordKind; 4] =

@@ -30,7 +30,7 @@ use crate::context::Context;
 use crate::durability::ledger::ReceiptLedger;
 use crate::inventory::Inventory;
 use crate::link::candidate::TransferCandidate;
-use crate::link::connection::Link;
+use crate::link::connection::{Link, MAX_STREAM_COUNT};
 use crate::planner::score::get_reference_score;
 use crate::records::table::RecordTable;
 use crate::relay_order::{EPOCHS_PER_CYCLE, RelayWindow, compute_age_cycles, create_relay_candidate};
@@ -51,7 +51,6 @@ const MAX_REVIEW_PERIOD_MS: i64 = 300_000;
 const MAX_AGE_CYCLES: i64 = 24;
 /// A robot lists at most this many observations at once, the newest.
 const MAX_LISTED_COUNT: usize = 16_384;
-const MAX_PEER_STREAM_COUNT: usize = 1 << 18;
 
 /// The stations that the current requests name.
 #[derive(Default)]
@@ -203,7 +202,7 @@ impl RobotRelay {
         state.pending.insert_all(aliases);
         let peer_copies = state.peer_copies.get_or_insert_default();
         peer_copies.insert_all(aliases);
-        ProtocolError::check_limit("relayed_stream_count", peer_copies.count_streams(), MAX_PEER_STREAM_COUNT)
+        ProtocolError::check_limit("relayed_stream_count", peer_copies.count_streams(), MAX_STREAM_COUNT)
     }
 
     /// Handles a hub's invitation or answer, or a robot's statement that its uplink has been idle.

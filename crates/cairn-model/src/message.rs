@@ -28,7 +28,7 @@ pub enum ProtocolError {
     Record(#[from] RecordError),
     #[error(transparent)]
     InvalidRange(#[from] FieldError),
-    #[error("a reply with {0} verdicts matches no outstanding offer")]
+    #[error("a reply with {0} statuses matches no outstanding offer")]
     UnexpectedReply(usize),
     #[error("{name} {value} exceeds the limit of {limit}")]
     LimitExceeded { name: &'static str, value: usize, limit: usize },
@@ -211,7 +211,7 @@ impl OfferEntry {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
 #[repr(i32)]
-pub enum Verdict {
+pub enum OfferStatus {
     /// Another transfer of the item is in progress. Offer it again later.
     Busy = 0,
     Granted = 1,
@@ -221,11 +221,11 @@ pub enum Verdict {
     NoSpace = 4,
 }
 
-/// Answers the oldest unanswered offer, with one verdict per entry.
+/// Answers the oldest unanswered offer, with one status per entry.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct Reply {
-    #[prost(enumeration = "Verdict", repeated, tag = "1")]
-    pub verdicts: Vec<i32>,
+    #[prost(enumeration = "OfferStatus", repeated, tag = "1")]
+    pub statuses: Vec<i32>,
     /// Sorted by `index`.
     #[prost(message, repeated, tag = "2")]
     pub ranges: Vec<GrantedRange>,

@@ -3,7 +3,7 @@
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::Role;
 use cairn_model::item::ByteRange;
-use cairn_model::message::{OfferEntry, Verdict};
+use cairn_model::message::{OfferEntry, OfferStatus};
 use cairn_model::storage::{StorageClass, get_allocated_bytes};
 use cairn_model::transfer::TransferClass;
 
@@ -48,14 +48,14 @@ impl OfferDecision {
         matches!(self, Self::Granted | Self::GrantedInPart(_))
     }
 
-    pub fn to_verdict(&self) -> Verdict {
+    pub fn to_status(&self) -> OfferStatus {
         match self {
-            Self::Granted => Verdict::Granted,
-            Self::GrantedInPart(_) => Verdict::GrantedInPart,
-            // Only this verdict ends the sender's retries. From a robot it starts no lease.
-            Self::Held | Self::Declined => Verdict::Held,
-            Self::InProgress | Self::Postponed => Verdict::Busy,
-            Self::NoSpace | Self::Throttled => Verdict::NoSpace,
+            Self::Granted => OfferStatus::Granted,
+            Self::GrantedInPart(_) => OfferStatus::GrantedInPart,
+            // Only this status ends the sender's retries. From a robot it starts no lease.
+            Self::Held | Self::Declined => OfferStatus::Held,
+            Self::InProgress | Self::Postponed => OfferStatus::Busy,
+            Self::NoSpace | Self::Throttled => OfferStatus::NoSpace,
         }
     }
 }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use cairn_model::alias::{AliasSet, StreamId};
 use cairn_model::fleet::{NodeId, Role};
-use cairn_model::message::{Inventory, Message, ProtocolError, Reply, Verdict};
+use cairn_model::message::{Inventory, Message, OfferStatus, ProtocolError, Reply};
 use cairn_model::record::{Record, RecordKind};
 use cairn_model::transfer::TransferClass;
 
@@ -281,7 +281,7 @@ fn apply_reply(
     peer: NodeId,
     reply: &Reply,
 ) -> Result<(), ProtocolError> {
-    if reply.verdicts.contains(&Verdict::NoSpace.into()) {
+    if reply.statuses.contains(&OfferStatus::NoSpace.into()) {
         role.handle_link_event(services, peer, LinkEvent::OfferRefused);
     }
     for transfer in services.links[peer].scheduler_mut().apply_reply(reply)? {

@@ -1,7 +1,7 @@
 //! Answering the peers' offers: make space, decide each entry, and reserve what is granted.
 
 use cairn_model::fleet::NodeId;
-use cairn_model::message::{GrantedRange, Message, Offer, Reply, Verdict};
+use cairn_model::message::{GrantedRange, Message, Offer, OfferStatus, Reply};
 
 use crate::admission::eviction::SpaceStatus;
 use crate::admission::offers::{
@@ -56,12 +56,12 @@ fn answer_offer(services: &mut Services, peer: NodeId, offer: &Offer, mut limits
     for (index, entry) in (0..).zip(&offer.entries) {
         let view = create_view(services, peer, limits);
         let decision = decide_offer(&view, entry);
-        let verdict = decision.to_verdict();
-        if verdict == Verdict::NoSpace {
+        let status = decision.to_status();
+        if status == OfferStatus::NoSpace {
             reply.free_bytes = compute_size_limit(&view, &services.eviction, entry);
             services.counters.refused_offer_count += 1;
         }
-        if is_custody(entry, services.context.role) && (decision.is_grant() || verdict == Verdict::NoSpace) {
+        if is_custody(entry, services.context.role) && (decision.is_grant() || status == OfferStatus::NoSpace) {
             services.admission.set_full(decision == OfferDecision::NoSpace);
         }
         match &decision {
@@ -82,7 +82,7 @@ fn answer_offer(services: &mut Services, peer: NodeId, offer: &Offer, mut limits
             let link_bytes = get_link_bytes(entry.range().len() as u32);
             limits.grantable_bytes = limits.grantable_bytes.map(|bytes| bytes - link_bytes);
         }
-        reply.verdicts.push(verdict.into());
+        reply.statuses.push(status.into());
         decisions.push(decision);
     }
     tracing::trace!(peer = peer.0, ?decisions, "answered an offer");

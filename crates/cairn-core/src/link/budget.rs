@@ -23,6 +23,7 @@ const MIN_RATE_SHARE: f64 = 0.01;
 const THROUGHPUT_MEASUREMENT_MS: i64 = 2000;
 /// A higher throughput replaces the expected rate from this factor on, which bounds the number of new plans.
 const MIN_RATE_INCREASE: f64 = 1.5;
+/// The MTU of a planned link.
 const PACKET_BYTES: f64 = 1500.0;
 /// A message waits for the packet that is on the air, and arrives at the end of its own.
 const QUEUED_BYTES: f64 = 2.0 * PACKET_BYTES;

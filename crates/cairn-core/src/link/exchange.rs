@@ -9,10 +9,13 @@ use rustc_hash::FxHashMap;
 
 use crate::timer::Timer;
 
+/// Bounds the memory that a peer's announcements take. A fleet of 4,000 robots has about 100,000 live records.
 const MAX_ANNOUNCED_COUNT: usize = 1 << 22;
 /// A scan for records to announce costs time in proportion to their number, so its period does too.
 const PERIOD_PER_RECORD_MS: i64 = 250;
+/// One tick.
 const MIN_PERIOD_MS: i64 = 1000;
+/// Below the shortest pass, so that every pass has a second announcement.
 const MAX_PERIOD_MS: i64 = 120_000;
 
 /// Why an announcement is due.

@@ -7,7 +7,7 @@ use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::frame::validate_range;
 use cairn_model::item::CHUNK_BYTES;
-use cairn_model::message::{Offer, OfferEntry, ProtocolError, Reply, Verdict};
+use cairn_model::message::{Offer, OfferEntry, OfferStatus, ProtocolError, Reply};
 use cairn_model::priority_queue::PriorityQueue;
 use cairn_model::transfer::{Deadline, Priority, TransferClass};
 
@@ -24,6 +24,8 @@ pub const MAX_OUTSTANDING_OFFER_COUNT: usize = 16;
 const MAX_OVERTAKING_MS: i64 = 1500;
 /// The first offer of a link is this short, so that its reply returns quickly. Each next one may be twice as long.
 const FIRST_OFFER_ENTRY_COUNT: usize = 32;
+/// After this many replies without a grant, one offer covers about an hour of the link.
+const MAX_WINDOW_DOUBLING_COUNT: u32 = 10;
 
 /// Orders transfers so that the greatest leaves first.
 struct Ranked {
@@ -375,15 +377,15 @@ impl SendQueue {
     pub fn apply_reply(&mut self, reply: &Reply) -> Result<Vec<Transfer>, ProtocolError> {
         self.full_window = None;
         let batch =
-            self.offered.pop_front().map(|offer| offer.batch).filter(|batch| batch.len() == reply.verdicts.len());
-        let batch = batch.ok_or(ProtocolError::UnexpectedReply(reply.verdicts.len()))?;
+            self.offered.pop_front().map(|offer| offer.batch).filter(|batch| batch.len() == reply.statuses.len());
+        let batch = batch.ok_or(ProtocolError::UnexpectedReply(reply.statuses.len()))?;
         let mut held = Vec::new();
         let mut ranges = reply.ranges.iter().peekable();
         let previous_grant_count = self.granted.len();
-        for ((index, ranked), verdict) in (0..).zip(batch).zip(&reply.verdicts) {
-            match Verdict::try_from(*verdict).unwrap_or_default() {
-                Verdict::Granted => self.granted.push(ranked),
-                Verdict::GrantedInPart => {
+        for ((index, ranked), status) in (0..).zip(batch).zip(&reply.statuses) {
+            match OfferStatus::try_from(*status).unwrap_or_default() {
+                OfferStatus::Granted => self.granted.push(ranked),
+                OfferStatus::GrantedInPart => {
                     while let Some(part) = ranges.next_if(|part| part.index == index) {
                         let offered = &ranked.transfer.range;
                         let range = part.start.max(offered.start)..part.end.min(offered.end);
@@ -391,9 +393,9 @@ impl SendQueue {
                         self.granted.push(ranked.with_range(range));
                     }
                 }
-                Verdict::Held => held.push(ranked.transfer),
-                Verdict::Busy => self.deferred.push(ranked),
-                Verdict::NoSpace => {
+                OfferStatus::Held => held.push(ranked.transfer),
+                OfferStatus::Busy => self.deferred.push(ranked),
+                OfferStatus::NoSpace => {
                     // No lower class displaces more.
                     for limit in &mut self.space_limits[usize::from(ranked.transfer.priority.class.to_number())..] {
                         *limit = Some(limit.map_or(reply.free_bytes, |bytes| bytes.min(reply.free_bytes)));
@@ -404,9 +406,12 @@ impl SendQueue {
         }
         let has_new_grant = self.granted.len() > previous_grant_count;
         // After refusals for lack of space, a wider window would reserve all that becomes free for minutes of sending.
-        let is_peer_full = reply.verdicts.contains(&Verdict::NoSpace.into());
-        self.declined_offer_count =
-            if has_new_grant || is_peer_full { 0 } else { (self.declined_offer_count + 1).min(10) };
+        let is_peer_full = reply.statuses.contains(&OfferStatus::NoSpace.into());
+        self.declined_offer_count = if has_new_grant || is_peer_full {
+            0
+        } else {
+            (self.declined_offer_count + 1).min(MAX_WINDOW_DOUBLING_COUNT)
+        };
         Ok(held)
     }
 

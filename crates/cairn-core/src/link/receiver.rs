@@ -16,6 +16,7 @@ const RACE_DELAY_MS: i64 = 3000;
 /// The peer is asked this long after a failed write to send the payload again. While no write succeeds, the delay
 /// doubles up to [`MAX_RETRY_DOUBLING_COUNT`] times, so that a broken disk wastes little of the link.
 const RETRY_DELAY_MS: i64 = 4000;
+/// The longest delay is about one pass.
 const MAX_RETRY_DOUBLING_COUNT: u32 = 6;
 /// Far above what a link carries during one read of the index.
 const MAX_DEFERRED_BYTES: usize = 64 << 20;

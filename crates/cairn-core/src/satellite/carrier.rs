@@ -21,6 +21,7 @@ use crate::link::connection::Link;
 use crate::link::table::LinkTable;
 use crate::relay_order::create_relay_candidate;
 
+/// A station answers each part at once, so it need not wait for a long inventory.
 const INVENTORY_PART_BYTES: usize = 8192;
 /// The share of a half-duplex link for the direction that has payloads for stations.
 const BACKLOG_AIR_TIME_SHARE: f64 = 0.9;

@@ -6,10 +6,11 @@
 use cairn_model::Timestamp;
 use cairn_model::fleet::NodeId;
 
+use crate::link::scheduler::OFFER_RETRY_MS;
 use crate::timer::has_elapsed;
 
-/// A sender retries every 8 s, so one that has not for this long no longer waits.
-const EXPIRY_MS: i64 = 12_000;
+/// A sender that has missed its retry no longer waits.
+const EXPIRY_MS: i64 = OFFER_RETRY_MS * 3 / 2;
 /// At most this fraction of the capacity is held back for the waiting senders.
 const HELD_BACK_DIVISOR: u64 = 16;
 /// A payload above this fraction of the capacity gets no turn, because it could keep many smaller ones waiting.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cairn_model::item::Item;
-use cairn_model::message::{Message, Verdict};
+use cairn_model::message::{Message, OfferStatus};
 use cairn_model::record::{Record, RecordKind};
 use cairn_model::storage::StorageClass;
 
@@ -70,9 +70,9 @@ fn station_with_a_slow_link_to_another_grants_every_offer() {
     station.advance_clock(1000);
     station.open_link(SATELLITE);
     (1..=2).for_each(|sequence| station.pass_message(SATELLITE, Message::Offer(create_offer(sequence))));
-    let verdicts = station.sent.iter().flat_map(|message| match message {
-        Message::Reply(reply) => reply.verdicts().collect(),
+    let statuses = station.sent.iter().flat_map(|message| match message {
+        Message::Reply(reply) => reply.statuses().collect(),
         _ => Vec::new(),
     });
-    assert_eq!(verdicts.collect::<Vec<_>>(), [Verdict::Granted; 2]);
+    assert_eq!(statuses.collect::<Vec<_>>(), [OfferStatus::Granted; 2]);
 }

@@ -4,7 +4,7 @@ use cairn_model::alias::{AliasSet, EncodedStream, StreamId};
 use cairn_model::claim::{Incarnations, Receipt};
 use cairn_model::fleet::NodeId;
 use cairn_model::item::CHUNK_BYTES;
-use cairn_model::message::{Message, Verdict};
+use cairn_model::message::{Message, OfferStatus};
 use cairn_model::record::{Record, RecordKind};
 use cairn_model::record_body::LeaseRenewal;
 use cairn_model::storage::StorageClass;
@@ -199,10 +199,10 @@ fn satellite_keeps_a_range_until_a_station_holds_it_and_then_forwards_the_rest()
     let mut satellite = Harness::new(SATELLITE);
     satellite.store_range(0, 0..CHUNK_BYTES, StorageClass::Custody, Some(ROBOT));
     satellite.open_link(STATION);
-    satellite.pass_verdict(STATION, Verdict::Granted);
+    satellite.pass_reply(STATION, OfferStatus::Granted);
     assert_eq!(satellite.list_custody(), [0]);
     satellite.reopen_link(STATION, 1000);
-    satellite.pass_verdict(STATION, Verdict::Held);
+    satellite.pass_reply(STATION, OfferStatus::Held);
     assert!(satellite.list_custody().is_empty());
     satellite.sent.clear();
     satellite.store_range(0, CHUNK_BYTES..SIZE_BYTES, StorageClass::Custody, Some(ROBOT));
@@ -214,7 +214,7 @@ fn satellite_repeats_a_cut_transfer_once_per_report_that_it_is_missing() {
     let (mut satellite, mut transfers) = (Harness::new(SATELLITE), Vec::new());
     satellite.store_in_custody(0);
     satellite.open_link(STATION);
-    satellite.pass_verdict(STATION, Verdict::Granted);
+    satellite.pass_reply(STATION, OfferStatus::Granted);
     satellite.node.poll_transfers(satellite.now, STATION, 1, 0, &mut transfers);
     satellite.reopen_link(STATION, 1000);
     (0..3).for_each(|_| satellite.pass_message(STATION, Message::Missing(satellite.held.to_encoded())));
@@ -324,9 +324,9 @@ fn satellite_that_crashes_in_mid_pass_remembers_a_full_batch_of_deliveries() {
     satellite.open_link(STATION);
     while !satellite.sent.is_empty() {
         if let Message::Offer(offer) = satellite.sent.remove(0) {
-            let verdicts = vec![Verdict::Held.into(); offer.entries.len()];
+            let statuses = vec![OfferStatus::Held.into(); offer.entries.len()];
             satellite
-                .pass_message(STATION, Message::Reply(cairn_model::message::Reply { verdicts, ..Default::default() }));
+                .pass_message(STATION, Message::Reply(cairn_model::message::Reply { statuses, ..Default::default() }));
         }
     }
     satellite.restart_node();

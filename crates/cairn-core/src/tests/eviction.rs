@@ -1,6 +1,6 @@
 use cairn_model::fleet::NodeId;
 use cairn_model::item::CHUNK_BYTES;
-use cairn_model::message::{Message, Offer, OfferEntry, Reply, Verdict};
+use cairn_model::message::{Message, Offer, OfferEntry, OfferStatus, Reply};
 use cairn_model::storage::{RestoredState, StorageClass, get_allocated_bytes, get_capacity_bytes};
 use cairn_model::transfer::TransferClass;
 
@@ -43,9 +43,9 @@ fn pass_offer(harness: &mut Harness, peer: NodeId, entry: OfferEntry) -> Reply {
     messages.find_map(|message| if let Message::Reply(reply) = message { Some(reply) } else { None }).unwrap()
 }
 
-fn offer_item(harness: &mut Harness, peer: NodeId, sequence: u32, class: TransferClass) -> Verdict {
+fn offer_item(harness: &mut Harness, peer: NodeId, sequence: u32, class: TransferClass) -> OfferStatus {
     let entry = OfferEntry::new(create_alias(sequence), SIZE_BYTES, &(0..SIZE_BYTES), class);
-    pass_offer(harness, peer, entry).verdicts().next().unwrap()
+    pass_offer(harness, peer, entry).statuses().next().unwrap()
 }
 
 #[test]
@@ -74,9 +74,9 @@ fn refusal_states_the_size_that_eviction_would_admit() {
 #[test]
 fn relayed_item_displaces_relayed_ranges_and_receipted_items_only() {
     for (end, is_receipted, expected) in [
-        (CHUNK_BYTES, false, Verdict::Granted),
-        (SIZE_BYTES, true, Verdict::Granted),
-        (SIZE_BYTES, false, Verdict::NoSpace),
+        (CHUNK_BYTES, false, OfferStatus::Granted),
+        (SIZE_BYTES, true, OfferStatus::Granted),
+        (SIZE_BYTES, false, OfferStatus::NoSpace),
     ] {
         let mut satellite = create_small_node(SATELLITE, STATION);
         for sequence in 0..20 {
@@ -118,7 +118,7 @@ fn full_robot_declines_what_it_evicted_until_its_intents_change() {
         let mut item = create_item(sequence);
         std::sync::Arc::make_mut(&mut item).alias.stream = stream;
         let entry = OfferEntry::new(item.alias, SIZE_BYTES, &(0..SIZE_BYTES), TransferClass::Delivery);
-        let is_granted = pass_offer(robot, SATELLITE, entry).verdicts().eq([Verdict::Granted]);
+        let is_granted = pass_offer(robot, SATELLITE, entry).statuses().eq([OfferStatus::Granted]);
         if is_granted {
             let (range, class) = (0..SIZE_BYTES, StorageClass::Cache);
             robot.pass_event(Event::Stored { item, range, is_complete: true, class, sender: Some(SATELLITE) });
@@ -165,14 +165,14 @@ fn delivery_does_not_take_the_space_that_pinned_payloads_gave_up_for_puts() {
     robot.pass_event(Event::Pinned { aliases: robot.held.clone() });
     robot.pass_event(Event::PutRequested { request: 1, size_bytes: SIZE_BYTES });
     let is_granted =
-        |sequence: &u32| offer_item(&mut robot, SATELLITE, *sequence, TransferClass::Delivery) == Verdict::Granted;
+        |sequence: &u32| offer_item(&mut robot, SATELLITE, *sequence, TransferClass::Delivery) == OfferStatus::Granted;
     (item_count + 1..2 * item_count).take_while(is_granted).for_each(drop);
-    assert_eq!(offer_item(&mut robot, SATELLITE, item_count, TransferClass::Delivery), Verdict::NoSpace);
+    assert_eq!(offer_item(&mut robot, SATELLITE, item_count, TransferClass::Delivery), OfferStatus::NoSpace);
     let status = robot.node.get_status();
     let free_bytes = status.capacity_bytes - status.cache_bytes - status.partial_bytes;
     assert!(free_bytes >= status.capacity_bytes / 16, "{status:?}");
     robot.advance_clock(120_000);
-    assert_eq!(offer_item(&mut robot, SATELLITE, item_count, TransferClass::Delivery), Verdict::Granted);
+    assert_eq!(offer_item(&mut robot, SATELLITE, item_count, TransferClass::Delivery), OfferStatus::Granted);
 }
 
 #[test]
@@ -199,14 +199,14 @@ fn put_cancels_as_few_downloads_as_it_needs_and_none_if_it_cannot_fit() {
     for (item_count, expected_cancelled_count, expected_refused_count) in [(1, 1, 0), (3, 3, 0), (30, 0, 1)] {
         let mut robot = create_small_node(ROBOT, SATELLITE);
         for sequence in 0..20 {
-            assert_eq!(offer_item(&mut robot, SATELLITE, sequence, TransferClass::Delivery), Verdict::Granted);
+            assert_eq!(offer_item(&mut robot, SATELLITE, sequence, TransferClass::Delivery), OfferStatus::Granted);
         }
         robot.pass_event(Event::PutRequested { request: 1, size_bytes: item_count * SIZE_BYTES });
         let counters = robot.node.get_status().counters;
         let actual = (counters.evicted_partial_count, counters.refused_put_count);
         assert_eq!(actual, (expected_cancelled_count, expected_refused_count));
         // The driver would discard it again.
-        assert_ne!(offer_item(&mut robot, SATELLITE, 19, TransferClass::Delivery), Verdict::Granted);
+        assert_ne!(offer_item(&mut robot, SATELLITE, 19, TransferClass::Delivery), OfferStatus::Granted);
     }
 }
 

@@ -9,7 +9,7 @@ use cairn_model::alias::{AliasSet, EncodedStream};
 use cairn_model::claim::{Incarnations, Receipt};
 use cairn_model::fleet::{Member, NodeId, Role};
 use cairn_model::item::{ByteRange, Item};
-use cairn_model::message::{Message, Offer, OfferEntry, RecordList, Reply, Verdict};
+use cairn_model::message::{Message, Offer, OfferEntry, OfferStatus, RecordList, Reply};
 use cairn_model::record::{Record, RecordKey, RecordKind};
 use cairn_model::storage::{RestoredState, StorageClass};
 use cairn_model::transfer::TransferClass;
@@ -148,8 +148,8 @@ impl Harness {
         self.advance_clock(400_000);
     }
 
-    pub fn pass_verdict(&mut self, peer: NodeId, verdict: Verdict) {
-        self.pass_message(peer, Message::Reply(Reply { verdicts: vec![verdict.into()], ..Reply::default() }));
+    pub fn pass_reply(&mut self, peer: NodeId, status: OfferStatus) {
+        self.pass_message(peer, Message::Reply(Reply { statuses: vec![status.into()], ..Reply::default() }));
     }
 
     pub fn store_range(&mut self, sequence: u32, range: ByteRange, class: StorageClass, sender: Option<NodeId>) {

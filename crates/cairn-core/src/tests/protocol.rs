@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use cairn_model::fleet::{Fleet, Member, NodeId, Role};
 use cairn_model::message::MAX_MESSAGE_BYTES;
-use cairn_model::message::{Inventory, Message, Offer, OfferEntry, RecordVersion, Reply, Verdict};
+use cairn_model::message::{Inventory, Message, Offer, OfferEntry, OfferStatus, RecordVersion, Reply};
 use cairn_model::record::{Record, RecordKind};
 use cairn_model::record_body::Demand;
 use cairn_model::transfer::TransferClass;
@@ -81,11 +81,13 @@ fn postdated_demand_travels_back_to_its_robot() {
 fn second_sender_of_an_item_waits_and_then_races_if_it_has_nothing_else() {
     let mut station = Harness::new(STATION);
     [ROBOT, SATELLITE].into_iter().for_each(|peer| station.open_link(peer));
-    for (peer, expected) in [(ROBOT, Verdict::Granted), (SATELLITE, Verdict::Busy), (SATELLITE, Verdict::Granted)] {
+    for (peer, expected) in
+        [(ROBOT, OfferStatus::Granted), (SATELLITE, OfferStatus::Busy), (SATELLITE, OfferStatus::Granted)]
+    {
         station.advance_clock(8000);
         station.sent.clear();
         station.pass_message(peer, Message::Offer(create_offer(0)));
-        assert_eq!(station.sent, [Message::Reply(Reply { verdicts: vec![expected.into()], ..Reply::default() })]);
+        assert_eq!(station.sent, [Message::Reply(Reply { statuses: vec![expected.into()], ..Reply::default() })]);
     }
 }
 
@@ -94,7 +96,7 @@ fn restarted_satellite_offers_what_it_has_delivered_only_on_request() {
     let mut harness = Harness::new(SATELLITE);
     harness.store_in_custody(0);
     harness.open_link(STATION);
-    harness.pass_verdict(STATION, Verdict::Held);
+    harness.pass_reply(STATION, OfferStatus::Held);
     // Incomplete at the end of the contact, and therefore not delivered.
     harness.store_range(1, 0..cairn_model::item::CHUNK_BYTES, cairn_model::storage::StorageClass::Custody, Some(ROBOT));
     harness.pass_event(Event::LinkClosed { peer: STATION });
@@ -119,7 +121,7 @@ fn robot_grants_a_payload_to_one_other_robot_while_their_link_is_open() {
         let entry = OfferEntry::new(create_alias(0), SIZE_BYTES, &(0..SIZE_BYTES), TransferClass::Delivery);
         robot.sent.clear();
         robot.pass_message(peer, Message::Offer(Offer { entries: vec![entry], ..Offer::default() }));
-        robot.sent.contains(&Message::Reply(Reply { verdicts: vec![Verdict::Granted.into()], ..Reply::default() }))
+        robot.sent.contains(&Message::Reply(Reply { statuses: vec![OfferStatus::Granted.into()], ..Reply::default() }))
     };
     assert_eq!([ROBOT, third_robot, third_robot].map(|peer| is_granted(&mut robot, peer)), [true, false, false]);
     robot.pass_event(Event::LinkClosed { peer: ROBOT });

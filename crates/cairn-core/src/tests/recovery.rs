@@ -7,7 +7,7 @@ use cairn_model::alias::{AliasSet, EncodedStream};
 use cairn_model::claim::{DiskHistory, EarlierIncarnation, Incarnations, Receipt};
 use cairn_model::fleet::{Area, NodeId};
 use cairn_model::grid::{Region, Tile};
-use cairn_model::message::{Message, RecordList, RecordVersion, Verdict};
+use cairn_model::message::{Message, OfferStatus, RecordList, RecordVersion};
 use cairn_model::record::{Record, RecordKind};
 use cairn_model::record_body::Demand;
 use cairn_model::transfer::TransferClass;
@@ -103,7 +103,7 @@ fn robot_offers_again_what_its_peer_could_not_store() {
     let mut robot = Harness::new(ROBOT);
     robot.store_in_custody(0);
     robot.open_link(SATELLITE);
-    robot.pass_verdict(SATELLITE, Verdict::Granted);
+    robot.pass_reply(SATELLITE, OfferStatus::Granted);
     robot.node.poll_transfers(robot.now, SATELLITE, 1, 0, &mut Vec::new());
     robot.sent.clear();
     robot.advance_clock(10_000);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::NodeId;
 use cairn_model::item::Item;
-use cairn_model::message::{Inventory, Message, RelayNeed, Reply, Verdict};
+use cairn_model::message::{Inventory, Message, OfferStatus, RelayNeed, Reply};
 use cairn_model::plan::{Contact, ContactPlan};
 
 use cairn_model::record_body::{Demand, EncodedTarget, Forecast, encode_region};
@@ -74,8 +74,8 @@ fn list_relayed(sender: NodeId, receiver: NodeId, item_count: u32) -> Vec<Alias>
             {
                 let relayed = offer.entries.iter().filter(|entry| entry.get_class() == TransferClass::Replication);
                 offered.extend(relayed.map(|entry| entry.alias()));
-                let verdicts = vec![Verdict::Held.into(); offer.entries.len()];
-                station.handle_event(now, to_event(Message::Reply(Reply { verdicts, ..Reply::default() })));
+                let statuses = vec![OfferStatus::Held.into(); offer.entries.len()];
+                station.handle_event(now, to_event(Message::Reply(Reply { statuses, ..Reply::default() })));
             }
         }
     }

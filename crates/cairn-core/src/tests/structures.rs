@@ -7,7 +7,7 @@ use cairn_model::alias::{Alias, AliasSet, AliasSetError, EncodedStream, SEQUENCE
 use cairn_model::fleet::{Area, Areas, NodeId};
 use cairn_model::grid::{Position, Resolution};
 use cairn_model::item::{CHUNK_BYTES, Item};
-use cairn_model::message::{Reply, Verdict};
+use cairn_model::message::{OfferStatus, Reply};
 use cairn_model::plan::{Contact, ContactPlan};
 use cairn_model::priority_queue::PriorityQueue;
 use cairn_model::storage::{StorageClass, get_allocated_bytes};
@@ -76,9 +76,9 @@ fn drain_queue(queue: &mut SendQueue, is_held: impl Fn(Alias) -> bool) -> (Vec<T
     let (mut sent, mut offer_count) = (Vec::new(), 0);
     while queue.count_waiting() > 0 || queue.has_grants() {
         if let Some(offer) = queue.build_offer(0, LIMITS, |_| true) {
-            let to_verdict = |alias| if is_held(alias) { Verdict::Held } else { Verdict::Granted };
-            let verdicts = offer.entries.iter().map(|entry| to_verdict(entry.alias()).into()).collect();
-            queue.apply_reply(&Reply { verdicts, ..Reply::default() }).unwrap();
+            let to_status = |alias| if is_held(alias) { OfferStatus::Held } else { OfferStatus::Granted };
+            let statuses = offer.entries.iter().map(|entry| to_status(entry.alias()).into()).collect();
+            queue.apply_reply(&Reply { statuses, ..Reply::default() }).unwrap();
             offer_count += 1;
         }
         sent.extend(queue.pop_granted(10_000, u64::MAX, |_| true));
@@ -274,8 +274,8 @@ fn offers_of_small_items_double_in_length_once_per_reply() {
     for entry_count in [32, 64, 128] {
         assert_eq!(queue.build_offer(0, LIMITS, |_| true).unwrap().entries.len(), entry_count);
         assert!(queue.build_offer(0, LIMITS, |_| true).is_none());
-        let verdicts = vec![Verdict::Granted.into(); entry_count];
-        queue.apply_reply(&Reply { verdicts, ..Reply::default() }).unwrap();
+        let statuses = vec![OfferStatus::Granted.into(); entry_count];
+        queue.apply_reply(&Reply { statuses, ..Reply::default() }).unwrap();
     }
 }
 
@@ -283,7 +283,7 @@ fn create_granted_queue() -> SendQueue {
     let mut queue = SendQueue::default();
     queue.push(create_transfer(&create_item(0), 0, 1000, TransferClass::Delivery, 1.0));
     queue.build_offer(0, LIMITS, |_| true).unwrap();
-    queue.apply_reply(&Reply { verdicts: vec![Verdict::Granted.into()], ..Reply::default() }).unwrap();
+    queue.apply_reply(&Reply { statuses: vec![OfferStatus::Granted.into()], ..Reply::default() }).unwrap();
     queue
 }
 

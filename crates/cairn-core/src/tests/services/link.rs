@@ -1,6 +1,6 @@
 use cairn_model::Timestamp;
 use cairn_model::fleet::Role;
-use cairn_model::message::{Message, Reply, Verdict};
+use cairn_model::message::{Message, OfferStatus, Reply};
 use cairn_model::transfer::{Priority, TransferClass};
 
 use super::create_context;
@@ -33,7 +33,9 @@ fn transfer_leaves_only_after_its_offer_is_granted() {
     let mut transfers = Vec::new();
     link.scheduler_mut().poll_transfers(START, u64::MAX, 0, |_| true, &mut transfers);
     assert!(transfers.is_empty());
-    link.scheduler_mut().apply_reply(&Reply { verdicts: vec![Verdict::Granted.into()], ..Reply::default() }).unwrap();
+    link.scheduler_mut()
+        .apply_reply(&Reply { statuses: vec![OfferStatus::Granted.into()], ..Reply::default() })
+        .unwrap();
     link.scheduler_mut().poll_transfers(START, u64::MAX, 0, |_| true, &mut transfers);
     assert_eq!(transfers.len(), 1);
 }
@@ -52,7 +54,9 @@ fn refused_copy_for_a_neighbor_does_not_hold_back_uploads() {
     let mut link = Link::new(&create_context(ROBOT), SATELLITE, Role::Satellite);
     link.scheduler_mut().submit([create_candidate(1, TransferClass::Requested)], START, None);
     flush_messages(&mut link, START);
-    link.scheduler_mut().apply_reply(&Reply { verdicts: vec![Verdict::NoSpace.into()], ..Reply::default() }).unwrap();
+    link.scheduler_mut()
+        .apply_reply(&Reply { statuses: vec![OfferStatus::NoSpace.into()], ..Reply::default() })
+        .unwrap();
     let candidates = [create_candidate(0, TransferClass::Archive), create_candidate(2, TransferClass::Spare)];
     link.scheduler_mut().submit(candidates, START, None);
     assert!(flush_messages(&mut link, START) == [Message::Offer(create_offer(0))]);
