@@ -1,6 +1,6 @@
 //! How many robots each satellite serves over time.
 
-use super::windows::Window;
+use super::windows::{Window, WindowTable};
 
 /// A contact occupies a channel for every slot that it touches.
 const SLOT_S: i32 = 10;
@@ -18,9 +18,12 @@ fn get_slots(window: &Window) -> std::ops::Range<usize> {
 }
 
 impl ChannelLoads {
-    pub fn new(satellite_count: usize, duration_s: i32, channel_count: usize) -> Self {
-        let counts = (0..satellite_count).map(|_| vec![0; (duration_s / SLOT_S + 1) as usize]).collect();
-        Self { counts, air_time_s: vec![0.0; satellite_count], channel_count }
+    /// `booked` has each robot's contacts.
+    pub fn new(table: &WindowTable, channel_count: usize, booked: &[Vec<Window>]) -> Self {
+        let counts = table.satellites.iter().map(|_| vec![0; (table.duration_s / SLOT_S + 1) as usize]).collect();
+        let mut loads = Self { counts, air_time_s: vec![0.0; table.satellites.len()], channel_count };
+        booked.iter().for_each(|contacts| loads.add_contacts(contacts));
+        loads
     }
 
     pub fn add_contacts(&mut self, contacts: &[Window]) {

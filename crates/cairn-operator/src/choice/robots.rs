@@ -9,7 +9,7 @@ use super::groups::Group;
 use super::limits::Limits;
 use super::sequence::{Candidate, Pacing, choose_sequence};
 use super::template::{Alignment, Template};
-use super::trimming::{find_long_gap, trim_air_time};
+use super::trimming::trim_air_time;
 use super::windows::{Window, WindowTable};
 
 /// A robot that changes groups keeps all its contacts for this long, while the revision travels to it. Afterwards it
@@ -36,7 +36,7 @@ pub(super) fn schedule_robots(
     let limits = Limits { robot_duty_cycle: duty_cycle, ..problem.limits };
     let pacing = Pacing::new(limits, table.duration_s, 1.0);
     let availability = Availability::new(problem, table, pacing);
-    let mut loads = ChannelLoads::new(table.satellites.len(), table.duration_s, limits.robot_channels);
+    let mut loads = ChannelLoads::new(table, limits.robot_channels, &[]);
     booked.iter_mut().for_each(|contacts| contacts.retain(|contact| loads.try_add_contact(contact)));
     for group in groups {
         let template = loads.ignore_contacts(group.members.iter().map(|robot| &booked[*robot]), |loads| {
@@ -71,16 +71,6 @@ pub(super) fn schedule_robots(
                 loads.remove_contacts(&booked[robot]);
                 if !contacts.iter().all(|contact| loads.has_channel(contact)) {
                     contacts = plan_member(robot, &loads);
-                }
-                // A reservation that keeps the limits is better than a plan with a long gap.
-                let has_long_gap = |contacts: &[Window]| {
-                    find_long_gap(&limits, table.duration_s, &table.robots[robot].windows, contacts).is_some()
-                };
-                if has_long_gap(&contacts) {
-                    trim_air_time(&Pacing::new(problem.limits, table.duration_s, 1.0), &mut booked[robot], &[]);
-                    if !has_long_gap(&booked[robot]) {
-                        contacts = booked[robot].clone();
-                    }
                 }
                 loads.add_contacts(&contacts);
                 booked[robot] = contacts;

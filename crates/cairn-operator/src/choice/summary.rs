@@ -52,8 +52,7 @@ pub(super) struct Schedule<'a> {
 
 impl Schedule<'_> {
     pub fn summarize_groups(&self, groups: &[Group]) -> Vec<GroupSummary> {
-        let mut loads = ChannelLoads::new(self.table.satellites.len(), self.table.duration_s, 0);
-        self.contacts.iter().for_each(|contacts| loads.add_contacts(contacts));
+        let loads = ChannelLoads::new(self.table, self.problem.limits.robot_channels, self.contacts);
         groups.iter().map(|group| self.summarize_group(group, &loads)).collect()
     }
 

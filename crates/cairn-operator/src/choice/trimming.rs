@@ -38,15 +38,11 @@ fn trim_period(
         ..contacts.partition_point(|contact| contact.start_s < period_s.end);
     let get_overlap_s =
         |contact: &Window| (contact.end_s.min(period_s.end) - contact.start_s.max(period_s.start)).max(0);
-    let get_free_period_s = |contacts: &[Window], index: usize| {
-        index.checked_sub(1).map_or(0, |previous| contacts[previous].end_s)
-            ..contacts.get(index + 1).map_or(pacing.duration_s, |next| next.start_s)
-    };
     let original = contacts[indexes.clone()].to_vec();
     let mut excess_s = original.iter().map(get_overlap_s).sum::<i32>() - max_air_time_s;
     // Returns the air time saved: one second, or none.
     let trim_contact = |contacts: &mut [Window], index: usize| {
-        let (contact, free_s) = (contacts[index], get_free_period_s(contacts, index));
+        let (contact, free_s) = (contacts[index], get_free_period_s(contacts, index, pacing.duration_s));
         if contact.get_duration_s() <= min_contact_s {
             return 0;
         }
@@ -69,7 +65,13 @@ fn trim_period(
         }
     }
     contacts[indexes.clone()].copy_from_slice(&original);
-    indexes.min_by_key(|index| get_free_period_s(contacts, *index).len())
+    indexes.min_by_key(|index| get_free_period_s(contacts, *index, pacing.duration_s).len())
+}
+
+/// Returns the gap that removing `contacts[index]` would leave.
+pub(super) fn get_free_period_s(contacts: &[Window], index: usize, duration_s: i32) -> Range<i32> {
+    let start_s = index.checked_sub(1).map_or(0, |previous| contacts[previous].end_s);
+    start_s..contacts.get(index + 1).map_or(duration_s, |next| next.start_s)
 }
 
 /// Returns the first gap between `contacts` that exceeds the limit although one of `windows` opens in it.
