@@ -9,7 +9,7 @@ pub const MAX_DURATION_S: f64 = 4_000_000.0;
 /// In any period of this length, a robot's air time is at most [`BURST_FACTOR`] times its duty cycle.
 pub(super) const BURST_PERIOD_S: i32 = 21_600;
 pub(super) const BURST_FACTOR: f64 = 1.35;
-/// In each half of the plan, a robot's air time is at most this many times its duty cycle.
+/// In the second half of the plan, a robot's air time is at most this many times its duty cycle.
 pub(super) const HALF_FACTOR: f64 = 1.08;
 
 #[derive(Clone, Copy, Debug, clap::Args)]

@@ -47,7 +47,9 @@ pub(super) fn select_satellites(
 impl Search<'_> {
     /// Returns the lowest cost found, and the indexes of the candidates of its satellites.
     fn anneal_selection(&self, seed: u64, step_count: u32) -> (f64, Vec<usize>) {
-        let min_count = MIN_SATELLITE_COUNT;
+        // A plan of a few hours has too few passes for that many satellites.
+        let pass_count = self.pacing.get_budget_s() / (2.0 * self.pacing.limits.min_contact_s);
+        let min_count = MIN_SATELLITE_COUNT.min(pass_count.ceil() as usize);
         if self.by_satellite.len() <= min_count {
             return (0.0, (0..self.candidates.len()).collect());
         }

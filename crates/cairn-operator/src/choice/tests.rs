@@ -193,6 +193,14 @@ fn neighbors_share_the_passes_of_few_satellites_and_use_their_air_time() {
 }
 
 #[test]
+fn plans_of_a_few_hours_use_their_air_time() {
+    for hour_count in [2.0, 3.0, 6.0] {
+        let groups = Survey::new().choose_checked(0.0..hour_count * HOUR_S, &[]).groups;
+        assert!(groups.iter().all(|group| group.mean_duty_cycle > 0.21), "{hour_count}: {groups:?}");
+    }
+}
+
+#[test]
 fn scarce_channels_are_shared_among_all_robots() {
     let mut survey = Survey::new();
     survey.limits.robot_channels = 1;
