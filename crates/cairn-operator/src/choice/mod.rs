@@ -42,6 +42,7 @@ use self::windows::{Window, WindowTable};
 use crate::contacts::ContactRow;
 use crate::sites::Site;
 
+/// Smaller groups separate more neighbours. Larger ones load few satellites heavily, and share each pass less exactly.
 const PREFERRED_GROUP_SIZE: usize = 120;
 
 pub struct Problem<'a> {

@@ -11,8 +11,9 @@ use super::sequence::{Candidate, Pacing, Progress};
 
 /// With this many, a group keeps about 0.6 of its air time when it loses its four busiest satellites.
 pub(super) const MIN_SATELLITE_COUNT: usize = 12;
-/// The cost of each further satellite, as a share of the air time budget.
-const SATELLITE_COST: f64 = 0.06;
+/// The cost of each further satellite, as a share of the air time budget. It loses as much recall as 17 s more of mean wait
+/// for the next contact.
+const SATELLITE_COST: f64 = 0.015;
 const RESTART_COUNT: u64 = 4;
 /// As shares of the air time budget.
 const INITIAL_TEMPERATURE: f64 = 0.05;

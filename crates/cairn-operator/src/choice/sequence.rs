@@ -12,9 +12,9 @@ pub(super) const LOST_AIR_TIME_COST: f64 = 2.0;
 const PREVIOUS_CONTACT_COST: f64 = -6.0;
 const LONG_GAP_COST: f64 = 1e5;
 /// Each contact loses time to its handshake, its forecast, and the transfer that its end cuts off.
-const CONTACT_COST: f64 = 10.0;
+const CONTACT_COST: f64 = 20.0;
 /// The cost of each second of air time that is earned in a gap of the longest length. Shorter gaps cost proportionally less.
-const GAP_COST: f64 = 0.5;
+const GAP_COST: f64 = 1.0;
 /// The same for air time that is earned while the bucket is full or empty.
 const IMBALANCE_COST: f64 = 0.2;
 /// The search keeps one sequence for each of this many levels of credit.

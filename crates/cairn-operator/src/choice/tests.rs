@@ -175,10 +175,10 @@ fn neighbors_share_the_passes_of_few_satellites_and_use_their_air_time() {
             );
         }
         assert!(
-            group.main_satellite_count <= 13 && group.surviving_share > 0.55 && group.worst_outage_s < 5.0 * HOUR_S,
+            group.main_satellite_count <= 16 && group.surviving_share > 0.55 && group.worst_outage_s < 5.0 * HOUR_S,
             "{group:?}"
         );
-        assert!((600.0..3600.0).contains(&group.save_latency_s.unwrap()), "{group:?}");
+        assert!((300.0..1800.0).contains(&group.save_latency_s.unwrap()), "{group:?}");
     }
     // Stations prefer the satellites that serve robots, and neglect none.
     let mut feeder_times_s = [Vec::new(), Vec::new()];
@@ -289,7 +289,11 @@ fn revision_replaces_the_passes_of_lost_satellites() {
     let revised = survey.choose_checked(0.0..DAY_S, &original);
     let surviving: Vec<_> = original.iter().filter(|row| !survey.lost_satellites.contains(&row.node_b)).collect();
     let kept_count = surviving.iter().filter(|row| revised.contacts.contains(row)).count();
-    assert!(kept_count * 100 >= surviving.len() * 98, "{kept_count} of {}", surviving.len());
+    // The others are shortened, to keep the duty cycle.
+    assert!(
+        surviving.iter().all(|row| compute_shared_share(&[**row], &list_rows(&revised.contacts, row.node_a.0)) > 0.4)
+    );
+    assert!(kept_count * 100 >= surviving.len() * 97, "{kept_count} of {}", surviving.len());
     assert!(revised.long_gaps.is_empty());
     assert!(
         revised.groups.iter().all(|group| group.min_duty_cycle > 0.215 && group.shared_share > 0.9),
@@ -306,7 +310,7 @@ fn later_plan_continues_the_previous_one_on_the_same_satellites() {
     assert!(previous.iter().filter(|row| row.start_s >= 0.5 * DAY_S).all(|row| next.contacts.contains(row)));
     assert!(next.long_gaps.is_empty());
     assert!(
-        next.groups.iter().all(|group| group.min_duty_cycle > 0.215 && group.main_satellite_count <= 13),
+        next.groups.iter().all(|group| group.min_duty_cycle > 0.215 && group.main_satellite_count <= 16),
         "{:?}",
         next.groups
     );
