@@ -62,3 +62,21 @@ station's loss could have arrived. Without that condition, the rule would forbid
 
 The first version of the answer check reported an answer that lacked the second best observation of a cell, whose best turned out to be
 corrupt when it was fetched. We first took those 3% of seeds for wrong clocks. A client asks again after a failed fetch, so such queries are skipped.
+
+## What a node could know
+
+The first rule B counted every copy that led nowhere as free. In four scenarios that differ only in which of two carriers fails, a
+satellite has room for one of two observations, and the station cannot know which: any choice broke the rule in one of them. The first
+rule A started at a save of which the holder could not know, which rewarded delaying saves. Both rules now use the earliest arrival of receipts.
+
+| Computing that arrival | Verdict |
+| --- | --- |
+| One search per copy | 12 searches for each of millions of observations. Not run. |
+| One search per station and hundredth of a cycle | A route that closes within the interval makes it wrong by up to a cycle. Not run. |
+| **One sweep over the contacts per station, which keeps each node's routes that no other dominates** | Exact; a lookup is a binary search. A test compares it with the searches. |
+
+Stays are summed only for nodes that could come near their quota. Without any change to the nodes, seeds 0 to 1,999 had 4 violations.
+
+The search's thin links then showed a fault of the checker. It spread each transfer over its duration at the wire rate, 4 to 10% less than
+it took, so a busy link seemed idle before each transfer of over ten intervals (seed 1930). It now spreads it at the rate that the contact offers.
+A partial payload in a cache takes the space of the whole, but no event records it, so it still counts as free.

@@ -33,6 +33,8 @@ pub enum EntryKey {
     LostId(Alias),
     /// What a satellite has sent to a station and still has in custody.
     Delivered,
+    /// What a robot carries for stranded robots, and has not uploaded.
+    Carried,
     /// A station's last signing round, and the state of its recovery and of its restorations.
     Archive,
     /// When a robot or satellite heard of each station's last loss.
@@ -59,6 +61,7 @@ impl EntryKey {
             Self::Lost => b"x".to_vec(),
             Self::LostId(alias) => [&b"y"[..], &alias.stream.0.to_be_bytes(), &alias.sequence.to_be_bytes()].concat(),
             Self::Delivered => b"d".to_vec(),
+            Self::Carried => b"K".to_vec(),
             Self::Archive => b"a".to_vec(),
             Self::StationLosses => b"w".to_vec(),
             Self::Conflicts => b"C".to_vec(),
@@ -83,6 +86,7 @@ impl EntryKey {
                 Self::LostId(Alias { stream: StreamId(bytes.try_get_u64().ok()?), sequence: bytes.try_get_u32().ok()? })
             }
             b'd' => Self::Delivered,
+            b'K' => Self::Carried,
             b'a' => Self::Archive,
             b'w' => Self::StationLosses,
             b'C' => Self::Conflicts,

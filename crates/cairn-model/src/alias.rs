@@ -175,7 +175,8 @@ impl AliasSet {
     }
 }
 
-fn list_runs(sequences: &RoaringBitmap) -> Vec<Range<u32>> {
+/// Returns the maximal runs of consecutive `sequences`, in order.
+pub fn list_runs(sequences: &RoaringBitmap) -> Vec<Range<u32>> {
     let span = u64::from(sequences.max().unwrap_or(0) - sequences.min().unwrap_or(0));
     let mut members = sequences.iter();
     // `next_range` searches for the end of a run, which pays only if runs are long.
@@ -214,7 +215,7 @@ fn build_run_container(runs: &[Range<u32>]) -> Option<RoaringBitmap> {
 }
 
 /// `runs` are ascending and not empty.
-fn build_bitmap(runs: &[Range<u32>]) -> RoaringBitmap {
+pub fn build_bitmap(runs: &[Range<u32>]) -> RoaringBitmap {
     let mut sequences = RoaringBitmap::new();
     for runs in runs.chunk_by(|left, right| left.start >> 16 == (right.end - 1) >> 16) {
         if runs.len() <= MAX_CONTAINER_RUN_COUNT {

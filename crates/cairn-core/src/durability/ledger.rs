@@ -4,9 +4,10 @@
 //! it, as does every record that conflicts with that one. No later record undoes a revocation. Only valid receipts count here.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use bytes::Bytes;
-use cairn_model::alias::{Alias, AliasSet, StreamId};
+use cairn_model::alias::{Alias, AliasSet, StreamId, build_bitmap, list_runs};
 use cairn_model::claim::{Incarnations, Receipt};
 use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::record::{Record, RecordKey, RecordKind};
@@ -43,34 +44,65 @@ pub struct ReceiptSummary {
     changed_stations: SmallVec<[NodeId; 8]>,
 }
 
+/// How many receipts list each sequence, up to [`Self::MAX`]. Roaring's own operations search or shift once per run, and
+/// with hundreds of runs took a quarter of a satellite's time.
+#[derive(Default)]
+struct ReceiptCounts {
+    /// By ascending sequence: each sequence at which the count changes, and the count from there on.
+    steps: Vec<(u32, u8)>,
+}
+
+impl ReceiptCounts {
+    const MAX: u8 = 3;
+
+    /// Counts one more receipt, which lists `runs`. Returns the lowest previous count among its sequences.
+    fn add_runs(&mut self, runs: &[Range<u32>]) -> u8 {
+        let previous = std::mem::replace(&mut self.steps, Vec::with_capacity(4 * runs.len()));
+        let (mut step_index, mut bound_index) = (0, 0);
+        let (mut previous_count, mut count, mut lowest_count) = (0, 0, Self::MAX);
+        while step_index < previous.len() || bound_index < 2 * runs.len() {
+            let (step, step_count) = previous.get(step_index).copied().unwrap_or((u32::MAX, 0));
+            let bound = runs.get(bound_index / 2).map_or(u32::MAX, |run| [run.start, run.end][bound_index % 2]);
+            if step <= bound {
+                previous_count = step_count;
+                step_index += 1;
+            }
+            bound_index += usize::from(bound <= step);
+            let is_listed = bound_index % 2 == 1;
+            if is_listed {
+                lowest_count = lowest_count.min(previous_count);
+            }
+            let next_count = Self::MAX.min(previous_count + u8::from(is_listed));
+            if std::mem::replace(&mut count, next_count) != next_count {
+                self.steps.push((step.min(bound), count));
+            }
+        }
+        lowest_count
+    }
+
+    fn collect_at_least(&self, min_count: u8) -> RoaringBitmap {
+        let mut is_inside = false;
+        let changes =
+            self.steps.iter().filter(|(_, count)| std::mem::replace(&mut is_inside, *count >= min_count) != is_inside);
+        let bounds: Vec<_> = changes.map(|(sequence, _)| *sequence).collect();
+        build_bitmap(&Vec::from_iter(bounds.chunks_exact(2).map(|run| run[0]..run[1])))
+    }
+}
+
 impl ReceiptSummary {
     fn from_receipts(mut receipts: Vec<(NodeId, RoaringBitmap)>) -> Self {
-        // Roaring combines a run container with any other kind one element at a time.
-        if receipts.iter().any(|(_, sequences)| sequences.statistics().n_array_containers > 0 && sequences.len() > 64) {
-            receipts.iter_mut().for_each(|(_, sequences)| _ = sequences.remove_run_compression());
-        }
         receipts.sort_by_cached_key(|(_, sequences)| std::cmp::Reverse(sequences.len()));
-        let mut summary = Self::default();
-        // The sizes of `receipted` plus `saved`, and of `redundant`, before the next receipt.
-        let mut covered_count = 0;
-        let mut redundant_count = 0;
+        let (mut summary, mut counts) = (Self::default(), ReceiptCounts::default());
         for (station, sequences) in receipts {
-            if sequences.len() <= redundant_count && sequences.is_subset(&summary.redundant) {
-                continue;
-            }
-            summary.redundant |= &summary.saved & &sequences;
-            summary.saved |= &summary.receipted & &sequences;
-            summary.receipted |= &sequences;
-            let is_covering = summary.receipted.len() + summary.saved.len() > covered_count;
-            if is_covering {
+            let lowest_count = counts.add_runs(&list_runs(&sequences));
+            if lowest_count < 2 {
                 summary.covering_stations.push(station);
             }
-            if is_covering || summary.redundant.len() > redundant_count {
+            if lowest_count < ReceiptCounts::MAX {
                 summary.contributions.push((station, sequences));
             }
-            covered_count = summary.receipted.len() + summary.saved.len();
-            redundant_count = summary.redundant.len();
         }
+        [summary.receipted, summary.saved, summary.redundant] = [1, 2, 3].map(|count| counts.collect_at_least(count));
         summary
     }
 }

@@ -8,10 +8,11 @@
 use std::collections::BTreeMap;
 
 use cairn_model::Timestamp;
-use cairn_model::alias::{Alias, AliasSet, StreamId};
+use cairn_model::alias::{Alias, AliasSet, EncodedAliasSet, StreamId};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::message::{Hello, MAX_LEASE_CYCLES, Offer};
 use cairn_model::transfer::TransferClass;
+use prost::Message as _;
 
 use crate::admission::offers::OfferDecision;
 use crate::context::Context;
@@ -113,6 +114,15 @@ impl Carrying {
         &self.carried
     }
 
+    pub fn encode_entry(&self) -> Option<Vec<u8>> {
+        (!self.carried.is_empty()).then(|| self.carried.to_encoded().encode_to_vec())
+    }
+
+    pub fn restore_entry(&mut self, value: &[u8], now: Timestamp) {
+        self.carried = EncodedAliasSet::decode(value).unwrap_or_default().to_set().unwrap_or_default();
+        self.carried_streams = self.carried.iter_streams().map(|(stream, _)| (stream, now)).collect();
+    }
+
     pub fn remove_expired(&mut self, context: &Context) {
         for (stream, _) in
             self.carried_streams.extract_if(.., |_, time| !context.is_within_cycles(*time, RECEIPT_CYCLES))
@@ -136,13 +146,13 @@ pub fn compute_carried_bytes(context: &Context, inventory: &Inventory, link: &Li
         .saturating_sub(link.queue().compute_bytes_ahead(TransferClass::Delivery).saturating_sub(deferrable_bytes))
 }
 
-/// Returns the best of `candidates` that together fit in `budget_bytes`.
+/// Returns the best of `candidates`, until they reach `budget_bytes`. The last one may take several passes.
 pub fn select_best(mut candidates: Vec<TransferCandidate>, mut budget_bytes: u64) -> Vec<TransferCandidate> {
     candidates.sort_by_key(|candidate| std::cmp::Reverse(candidate.priority));
     candidates.retain(|candidate| {
-        let remaining_bytes = budget_bytes.checked_sub(candidate.range.len() as u64);
-        budget_bytes = remaining_bytes.unwrap_or(budget_bytes);
-        remaining_bytes.is_some()
+        let has_budget = budget_bytes > 0;
+        budget_bytes = budget_bytes.saturating_sub(candidate.range.len() as u64);
+        has_budget
     });
     candidates
 }

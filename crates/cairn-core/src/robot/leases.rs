@@ -102,6 +102,17 @@ impl Leases {
         item: &Item,
         range: &ByteRange,
     ) -> bool {
+        if !self.record_range(item, range) {
+            return false;
+        }
+        let lease_id = *self.open_ids.entry(link.peer()).or_insert_with(|| entropy.generate_nonce());
+        let duration_ms = i64::from(link.peer_state().hello.lease_s) * 1000 + context.cycle_ms() / 2;
+        self.extend_lease(lease_id, link.peer(), context.now, duration_ms).aliases.insert(item.alias);
+        true
+    }
+
+    /// Notes that some peer durably holds `range` of `item`. Returns whether all of it has now been acknowledged.
+    pub fn record_range(&mut self, item: &Item, range: &ByteRange) -> bool {
         let whole = 0..item.size_bytes;
         if *range != whole {
             let chunks = self.acknowledged_chunks.entry(item.alias).or_default();
@@ -111,9 +122,6 @@ impl Leases {
             }
         }
         self.acknowledged_chunks.remove(&item.alias);
-        let lease_id = *self.open_ids.entry(link.peer()).or_insert_with(|| entropy.generate_nonce());
-        let duration_ms = i64::from(link.peer_state().hello.lease_s) * 1000 + context.cycle_ms() / 2;
-        self.extend_lease(lease_id, link.peer(), context.now, duration_ms).aliases.insert(item.alias);
         true
     }
 

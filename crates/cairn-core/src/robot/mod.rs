@@ -161,6 +161,18 @@ impl Robot {
         }
     }
 
+    /// Tells the stranded `sender` that `item` is stored, and when this robot has no space to carry more.
+    fn confirm_carried(&self, services: &mut Services, sender: Option<NodeId>, &Item { alias, size_bytes, .. }: &Item) {
+        services.persistence.write_entry(EntryKey::Carried);
+        let link = sender.and_then(|sender| services.links.get_mut(sender));
+        let Some(link) = link.filter(|link| link.peer_role() == Role::Robot) else { return };
+        link.send_acknowledgement(OfferEntry::new(alias, size_bytes, &(0..size_bytes), TransferClass::Archive));
+        let hello = self.carrying.build_hello(&services.context, &services.inventory);
+        if hello.lease_s == 0 {
+            link.send_urgent(Message::Hello(hello));
+        }
+    }
+
     fn supply_neighbor(&mut self, services: &mut Services, peer: NodeId, demand: Demand) {
         let Some(pass) =
             self.passes.get_mut(&peer).filter(|pass| pass.neighbor_demand_count < MAX_NEIGHBOR_DEMAND_COUNT)
@@ -303,16 +315,19 @@ impl Robot {
 
     fn confirm_upload(&mut self, services: &mut Services, peer: NodeId, alias: Alias, range: &ByteRange) {
         let link = &services.links[peer];
-        let is_last_range = services.inventory.get_item(alias).is_some_and(|item| range.end == item.size_bytes);
-        if link.peer_role() != Role::Robot && is_last_range {
+        let Some(item) = services.inventory.get_item(alias) else { return };
+        if link.peer_role() != Role::Robot
+            && self.carrying.carried().contains(alias)
+            && self.leases.record_range(item, range)
+        {
             self.carrying.remove_carried(alias);
+            services.persistence.write_entry_later(EntryKey::Carried);
         }
-        if self.carrying.uses_carrier(&services.context, link) && is_last_range {
+        if self.carrying.uses_carrier(&services.context, link) && range.end == item.size_bytes {
             self.carrying.record_handover(link, alias);
         }
         if link.peer_role() != Role::Robot
             && services.inventory.custody().contains(alias)
-            && let Some(item) = services.inventory.get_item(alias)
             && self.leases.record_acknowledgement(&services.context, &mut services.entropy, link, item, range)
         {
             self.air_time.add_upload(&services.context, link, item.size_bytes);
@@ -427,6 +442,7 @@ impl RoleHandler for Robot {
                 self.download_budget =
                     DownloadBudget::new(config.download_budget, StoredDownloads::decode(value).ok(), *now);
             }
+            EntryKey::Carried => self.carrying.restore_entry(&value, services.context.now),
             EntryKey::Lease(lease_id) => self.leases.restore_entry(lease_id, &value, services.inventory.custody()),
             _ => _ = self.custody.restore_entry(&key, &value),
         }
@@ -436,6 +452,7 @@ impl RoleHandler for Robot {
         match key {
             EntryKey::Intent(name) => self.intents.encode_entry(name),
             EntryKey::Downloads => Some(self.download_budget.to_stored().encode_to_vec()),
+            EntryKey::Carried => self.carrying.encode_entry(),
             EntryKey::Lease(lease_id) => self.leases.encode_entry(*lease_id),
             _ => self.custody.encode_entry(key),
         }
@@ -479,6 +496,7 @@ impl RoleHandler for Robot {
                 services.persistence.write_entry_later(EntryKey::Downloads);
                 if link.peer_role() != Role::Robot {
                     self.leases.finish_link(link, services.inventory.custody());
+                    services.links.list_peers().into_iter().for_each(|peer| self.offer_to_carry(services, peer));
                     services.persistence.flush_entries();
                 }
             }
@@ -530,18 +548,8 @@ impl RoleHandler for Robot {
     fn handle_inventory_change(&mut self, services: &mut Services, change: InventoryChange) {
         match change {
             InventoryChange::Stored { stored, is_new } => {
-                if let Some(link) = stored.sender.and_then(|sender| services.links.get_mut(sender))
-                    && link.peer_role() == Role::Robot
-                    && is_new
-                    && self.carrying.carried().contains(stored.item.alias)
-                {
-                    let Item { alias, size_bytes, .. } = *stored.item;
-                    link.send_acknowledgement(OfferEntry::new(
-                        alias,
-                        size_bytes,
-                        &(0..size_bytes),
-                        TransferClass::Archive,
-                    ));
+                if is_new && self.carrying.carried().contains(stored.item.alias) {
+                    self.confirm_carried(services, stored.sender, &stored.item);
                 }
                 match stored.sender {
                     _ if !is_new => {}

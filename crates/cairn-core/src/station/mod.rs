@@ -145,11 +145,11 @@ impl Station {
         self.relay.apply_booking(&services.context, record);
     }
 
-    /// Ranks what goes onto the satellite `peer`: for remote stations first, and then for robots.
-    fn plan_satellite(&mut self, services: &mut Services, peer: NodeId, eligible_at: Option<Timestamp>) {
-        let subject = get_booking_subject(&services.links[peer]);
+    /// Books what the satellite `peer` has so far, and selects what else it takes to remote stations.
+    fn plan_relay(&mut self, services: &mut Services, peer: NodeId, eligible_at: Option<Timestamp>) {
         if let Some(booking) = self.relay.build_booking(&services.links[peer]) {
-            self.publish_booking(services, RELAY_SUBJECT_BIT | subject, &booking);
+            let subject = RELAY_SUBJECT_BIT | get_booking_subject(&services.links[peer]);
+            self.publish_booking(services, subject, &booking);
         }
         let remote_stations = list_remote_stations(services, &self.backbone);
         let load = self.relay.plan_link(services, &self.backlog, peer, &remote_stations);
@@ -158,6 +158,14 @@ impl Station {
             let link = &mut services.links[peer];
             let partials = list_partials(&services.context, &services.inventory, link, TransferClass::Replication);
             link.scheduler_mut().submit(partials, services.context.now, eligible_at);
+        }
+    }
+
+    /// Ranks what goes onto the satellite `peer`: for remote stations first, and then for robots.
+    fn plan_satellite(&mut self, services: &mut Services, peer: NodeId, eligible_at: Option<Timestamp>) {
+        let subject = get_booking_subject(&services.links[peer]);
+        if !self.relay.is_saturated(&services.context, &services.links[peer]) {
+            self.plan_relay(services, peer, eligible_at);
         }
         let load = Load::new(&services.links[peer], services.context.now, eligible_at);
         let mut plan = match get_strategy(services.context.config.policy).get_staging() {

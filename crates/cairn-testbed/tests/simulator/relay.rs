@@ -93,6 +93,20 @@ fn peer_saves_the_observations_of_a_stranded_robot_best_first_and_returns_the_re
 }
 
 #[test]
+fn carrier_uploads_after_each_restart_and_in_ranges_what_exceeds_a_pass() {
+    let mut restarting = build_stranded_scenario();
+    for start_s in (0..8).map(|cycle| f64::from(cycle) * 1000.0 + 400.0) {
+        restarting = add_fault(restarting, ROVER, start_s..start_s + 1.0, FaultKind::Kill);
+    }
+    let mut large = build_stranded_scenario();
+    large.observations = vec![build_observation(0, 5_000_000)];
+    large.contacts.iter_mut().filter(|contact| contact.node_a == ROVER).for_each(|pass| pass.rate_ab_bps = 300_000);
+    for scenario in [restarting, large] {
+        assert!(simulate_valid(&scenario).run.outcomes.iter().all(|outcome| outcome.saved < Time::NEVER));
+    }
+}
+
+#[test]
 fn carrier_that_is_short_of_space_refuses_none_of_its_own_captures() {
     let mut scenario = build_stranded_scenario();
     scenario.nodes[ROVER.index()].storage_bytes = 13_000_000;

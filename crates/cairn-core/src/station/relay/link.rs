@@ -22,6 +22,8 @@ pub struct RelayLink {
     pub(super) is_relaying: bool,
     /// Whether a terrestrial link leads to such a station, and so cannot keep up.
     pub(super) has_slow_link: bool,
+    /// Whether the last plan ranked only a part of the backlog.
+    pub(super) is_limited: bool,
     /// What the satellite has taken in the replication class, and therefore protects from eviction.
     pub(super) carried: AliasSet,
     /// What the satellite has brought.

@@ -60,6 +60,13 @@ impl Relay {
         self.links.get(&peer).is_some_and(|link| link.is_relaying)
     }
 
+    /// Returns whether the last plan for `link` chose from an overload, and still fills the pass, so that another gains little.
+    pub fn is_saturated(&self, context: &Context, link: &Link) -> bool {
+        self.links.get(&link.peer()).is_some_and(|state| state.is_limited)
+            && link.queue().get_waiting_class_bytes(TransferClass::Replication)
+                > link.budget().get_planning_bytes(context.now)
+    }
+
     /// Notes that a peer has been granted `alias` in a class other than the archive class.
     pub fn add_relayed(&mut self, alias: Alias) {
         if self.schedule.is_some() {
@@ -127,7 +134,7 @@ impl Relay {
             let max_count = MAX_RANKED_PASS_COUNT * (state.pass_bytes / state.mean_item_bytes + 1);
             state.window = collect_targets(&services.context, &services.records).window;
             let mut aliases = missing.difference(&state.carried);
-            let is_limited = aliases.len() > max_count;
+            state.is_limited = aliases.len() > max_count;
             aliases = groups.select_for_relay(state.window, &aliases, max_count);
             let to_backlog = |(&station, receipted)| Backlog { station, missing: aliases.difference(receipted) };
             let backlogs: Vec<_> = running.iter().map(to_backlog).collect();
@@ -138,7 +145,7 @@ impl Relay {
             }
             self.rank_backlogs(services, peer, &mut state, &backlogs, &unreplicated, &aliases.difference(&unsaved));
             // The ranking counts on booked carriers, which can fail, and on later passes, which under overload have no room.
-            if !(is_limited || state.has_slow_link || state.window.is_overloaded()) {
+            if !(state.is_limited || state.has_slow_link || state.window.is_overloaded()) {
                 aliases = groups.select_for_relay(state.window, &aliases, MAX_SPARE_COUNT);
             }
             state.add_redundant(&aliases);
