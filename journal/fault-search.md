@@ -173,3 +173,6 @@ The rule "not recovered at a station" took those caches for sources. It now leav
 A later seed left two unsaved observations on an idle robot for 60 cycles. Their carrier was wiped, and no later upload proved that the
 ground segment worked, so they went only as spare copies, which a half-duplex link with a full satellite hardly carried. Letting
 leases lapse after a fixed time would fill the satellites with duplicates during an outage. One observation per 12 cycles now goes as a probe.
+
+Another seed kept one 11 MB observation unsaved for 30 cycles. A backlog that small makes downloads cheap, so on a half-duplex link it got
+5% of every pass. Uploads now get half once none has finished for two cycles.

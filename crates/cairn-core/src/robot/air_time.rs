@@ -20,12 +20,17 @@ const START_MS: i64 = 1000;
 const MIN_UPLOAD_SHARE: f64 = 0.05;
 /// The least share while copies wait to be relayed to a running station: all the air time that promise 5 counts on.
 const RELAY_UPLOAD_SHARE: f64 = 0.85;
+/// Uploads get at least half of a link once none has finished for this many cycles. A small backlog sets a low price, so
+/// endless downloads would otherwise keep one large observation unsaved for days.
+const STALLED_UPLOAD_CYCLES: i64 = 2;
 
 #[derive(Default)]
 pub struct AirTime {
     allowance: UploadAllowance,
     /// What waits for its first upload.
     backlog_bytes: u64,
+    /// Since when an upload has waited on half-duplex links, and none has finished.
+    waiting_since: Option<Timestamp>,
     /// By peer, for open half-duplex links: until when their air time has been counted.
     counted_until: BTreeMap<NodeId, Timestamp>,
 }
@@ -48,6 +53,7 @@ impl AirTime {
             tuning.neighbor_allowance_share
         };
         self.allowance.record_upload(size_bytes, share);
+        self.waiting_since = None;
         self.backlog_bytes = self.backlog_bytes.saturating_sub(size_bytes.into());
     }
 
@@ -95,6 +101,8 @@ impl AirTime {
         let has_upload = link.queue().has_class(TransferClass::Archive) || link.awaits_acknowledgement();
         let has_spare_copy = link.queue().has_class(TransferClass::Spare)
             || link.queue().get_waiting_class_bytes(TransferClass::Spare) > 0;
+        let is_stalled =
+            has_upload && !context.is_within_cycles(*self.waiting_since.get_or_insert(now), STALLED_UPLOAD_CYCLES);
         let share = match (has_upload, has_download) {
             // The smaller share of a slow link cannot carry offers or replies.
             _ if link.queue().is_reply_overdue(now) => 0.5,
@@ -102,6 +110,7 @@ impl AirTime {
             _ if is_relaying && has_spare_copy && (has_download || !has_upload) => RELAY_UPLOAD_SHARE,
             // The copies may be of unsaved observations, which endless downloads must not starve.
             (false, true) if has_spare_copy && !inventory.custody().is_empty() => 0.5,
+            (true, true) if is_stalled => 0.5,
             (_, true) => MIN_UPLOAD_SHARE.max(budget.compute_min_share()),
             // Until the peer has answered the demand, both directions carry control messages.
             _ if now - link.opened_at() < START_MS => 0.5,
