@@ -85,8 +85,14 @@ impl<'a> ReadyTimes<'a> {
         let rate_factor = availability.get_rate_factor(contact, period.clone());
         let bytes_per_s = contact.get_rate_bps(link.sender) as f64 / 8.0 * usable_share * rate_factor;
         let get_limit_s = |ready_s: f64| (ready_s + FIRST_PAYLOAD_LIMIT_S).min(first_payload_s);
-        let compute_free_bytes =
-            |ready_s: f64| self.compute_free_bytes(contact.get_peer(link.sender), ready_s..get_limit_s(ready_s));
+        let receiver = contact.get_peer(link.sender);
+        let is_loading =
+            [link.sender, receiver].map(|node| scenario.get_role(node)) == [Role::Station, Role::Satellite];
+        let relayed_bytes =
+            if is_loading && !pending.is_empty() { self.sum_relayed_bytes(receiver, period) } else { 0 };
+        let compute_free_bytes = |ready_s: f64| {
+            self.compute_free_bytes(receiver, ready_s..get_limit_s(ready_s)).saturating_sub(relayed_bytes)
+        };
         // A whole backlog is ready at the start of the period, and a full receiver excludes all of it.
         let initial_free_bytes = compute_free_bytes(period.start);
         let first_index = pending.partition_point(|entry| {
@@ -106,6 +112,19 @@ impl<'a> ReadyTimes<'a> {
                     && footprint_bytes <= compute_free_bytes(*ready_s)
             })
             .map(|(entry, ready_s)| (ready_s, Some(entry.observation)))
+    }
+
+    /// Returns the scaled space of the copies that `satellite` may still be relaying between stations in `period`. Promise 5
+    /// needs them, so no delivery displaces them.
+    fn sum_relayed_bytes(&self, satellite: NodeId, period: &Range<f64>) -> u64 {
+        let Facts { scenario, settings, timelines, outcomes, .. } = self.facts;
+        let relayed = timelines[satellite.index()].copies.iter().filter(|copy| {
+            let replicated_s = outcomes[copy.observation as usize].replicated.to_seconds();
+            let until_s = copy.removed.to_seconds().min(replicated_s + scenario.settings.get_replication_limit_s());
+            copy.stored.to_seconds() < period.end && period.start < until_s
+        });
+        let sizes = relayed.map(|copy| scenario.observations[copy.observation as usize].size_bytes);
+        sizes.map(|size_bytes| get_allocated_bytes(settings.scale_size(size_bytes))).sum()
     }
 
     /// Returns the scaled space that `receiver` could certainly grant throughout `period`.
