@@ -35,7 +35,9 @@ The server allows half-closed connections, so it never read during a request, an
 places for up to 50 s. Forbidding half-closed connections would have cancelled puts from `nc` and similar clients. The socket
 wrapper now peeks for the end of input, and a waiting watch then returns early, which is harmless to a client that still reads.
 
-## Not covered
+## A wrong guess
 
-A capture time that stops being in the future changes the answer without a commit. The watched view then keeps entries
-that a new query would hide, which is the safe direction.
+An answer also depends on two things outside the index: the payloads whose eviction waits for a pin, and the time, which decides
+what is dated in the future. We reasoned that ignoring both could only repeat a report. The audit showed otherwise: a payload that was
+being evicted at the cursor, and was then downloaded again, looked held both times, and stayed pending in the watched view for good.
+A comparison of two states is only right if the earlier state is exact, so the cursor now names both.

@@ -33,6 +33,7 @@ def main() -> None:
         for status in diagnostics.status:
             assert (status.level == DiagnosticStatus.OK) == (status.message == "OK")
             state[status.name] = status.message
+            state.update({entry.key: entry.value for entry in status.values})
 
     def spin_until_stopped() -> None:
         while not stop_requested.is_set():

@@ -110,6 +110,19 @@ def test_a_robot_shows_its_unsaved_data_before_any_pass(page: Page, endpoints: d
     expect(page.locator("#nodes tbody tr", has_text="offline")).to_contain_text(expected_text)
 
 
+def test_a_robot_shows_what_waiting_would_add(page: Page, endpoints: dict[str, Endpoint]) -> None:
+    client = endpoints["offline"].create_client()
+    client.put_intent("next", area="alder", expected_at=START + timedelta(hours=1))
+    try:
+        open_dashboard(page, endpoints["offline"])
+        expect(page.locator("#intents")).to_have_text("Intent next: no station has confirmed it, recall unknown")
+        passes = [{"start_at": "2027-07-01T00:40:00Z", "expected_gain": 0.25}]
+        edit_responses(page, "intents/next/progress", lambda body: body.update(estimated_recall=0.5, passes=passes))
+        expect(page.locator("#intents")).to_contain_text("recall 50.0%, +25.0% at 00:40")
+    finally:
+        client.delete_intent("next")
+
+
 def test_robots_without_a_report_never_count_as_empty(page: Page, station: Endpoint) -> None:
     open_dashboard(page, station)
     expect(page.locator("#figures div", has_text="Unsaved on robots")).to_contain_text(", 2 unknown")

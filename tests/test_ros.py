@@ -141,6 +141,7 @@ def test_another_robots_hole_appears_and_its_correction_and_retraction_clear_it(
     robot.wait_for_status("answer", "OK")
     robot.wait_for_state(costs=[0])
     wait_until(lambda: len(rover.list_intents()) == 1)
+    wait_until(lambda: "is_known_to_station" in robot.send_request())
     route = rover.get_intent("ros-path").route
     position = rover.get_status().position
     assert route

@@ -118,6 +118,13 @@ void check_area(Client& client, const std::string& area) {
     for (const auto& [reason, kind] : shortfalls) {
         std::cout << "do not enter " << area << " yet: " << reason << ' ' << kind << '\n';
     }
+    const json progress = json::parse(client.send_request("GET", "/v1/intents/next-leg/progress"));
+    for (const json& pass : progress.at("passes")) {
+        const json& gain = pass.at("expected_gain");
+        if (gain.is_number() && gain > 0) {
+            std::cout << "waiting until " << pass.at("end_at") << " should add " << gain << " to the recall\n";
+        }
+    }
     // These include the hazards whose payloads are not on board, and exclude those that have been corrected.
     for (const json& header : cairn::list_current_headers(answer)) {
         const std::string position = header.at("lat").dump() + ", " + header.at("lon").dump();

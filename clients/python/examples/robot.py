@@ -38,6 +38,9 @@ def check_area(client: Client, area: str) -> None:
         print(f"enter {area}, around its hazards")
     else:
         print(f"do not enter {area} yet: {result}")
+    for coming in client.get_intent_progress("next-leg", timeout_s=10).passes:
+        if coming.expected_gain:
+            print(f"waiting until {coming.end_at} should add {coming.expected_gain:.2f} to the recall")
     pending_ids = {header.id for header in answer.pending_observations}
     # These include the hazards whose payloads are not on board, and exclude those that have been corrected.
     for header in answer.current_observations:

@@ -51,6 +51,11 @@ async fn check_area(client: &Client, area: &str) -> Result<(), Error> {
         Ok(()) => println!("enter {area}, around its hazards"),
         Err(shortfalls) => println!("do not enter {area} yet: {shortfalls}"),
     }
+    for pass in client.get_intent_progress("next-leg").await?.passes {
+        if let Some(gain) = pass.expected_gain.filter(|gain| *gain > 0.0) {
+            println!("waiting until {} should add {gain:.2} to the recall", pass.end_at);
+        }
+    }
     // These include the hazards whose payloads are not on board, and exclude those that have been corrected.
     for header in answer.iter_current().map(|entry| &entry.header).filter(|header| header.kind == "thaw_hole") {
         println!("avoid {} m around {}, {}", header.radius_m, header.lat, header.lon);

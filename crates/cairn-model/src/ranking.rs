@@ -129,11 +129,10 @@ pub fn rank_items(
 /// `corrections` are those of unretracted successors that name one of the candidates.
 pub fn rank_candidates(candidates: Candidates, corrections: &[Correction]) -> Ranking {
     let members = Members::new(candidates, corrections);
-    Ranking { coverage: members.compute_coverage(), ..members.rank_items() }
+    Ranking { coverage: members.candidates.compute_coverage(), ..members.rank_items() }
 }
 
-/// The candidates, once it is decided which of them belong in the answer. Its two results are independent, so two threads
-/// can compute them.
+/// The candidates, once it is decided which of them belong in the answer.
 pub struct Members<'a> {
     candidates: Candidates<'a>,
     corrections: &'a [Correction],
@@ -156,15 +155,6 @@ impl<'a> Members<'a> {
         // The selection then reads the entries almost sequentially.
         candidates.entries.sort_unstable_by(|left, right| left.with_own_value().cmp(&right.with_own_value()));
         Self { candidates, corrections, do_required_fit }
-    }
-
-    pub fn count_candidates(&self) -> usize {
-        self.candidates.entries.len()
-    }
-
-    /// Returns [`Ranking::coverage`].
-    pub fn compute_coverage(&self) -> Vec<KindCoverage> {
-        self.candidates.compute_coverage()
     }
 
     /// Returns the ranking without its `coverage`.

@@ -29,6 +29,8 @@ export function isNearlyFull({ health }) {
  * @param {FleetNode} node
  * @param {string} now
  */
-export function hasExpiredPlan({ health }, now) {
-  return Boolean(health?.plan_expires_at && computeAgeS(health.plan_expires_at, now) > 0);
+export function hasExpiredPlan({ health, role }, now) {
+  if (!health) return false;
+  // A station needs no passes if it has terrestrial links.
+  return health.plan_expires_at ? computeAgeS(health.plan_expires_at, now) > 0 : role !== "station";
 }

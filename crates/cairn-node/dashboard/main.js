@@ -4,6 +4,7 @@
 import { AnswerPanel } from "./answer.js";
 import { fetchJson, hasToken } from "./api.js";
 import { createElement, findElement, findInput } from "./dom.js";
+import { refreshIntents } from "./intents.js";
 import { FleetMap } from "./map.js";
 import { NodeTable } from "./nodes.js";
 import { pollNode } from "./poll.js";
@@ -76,6 +77,7 @@ async function refreshFleet() {
     if (map.drawAreas(features, nodes)) drawnManifestNumber = status.manifest_number;
   }
   map.drawRobots(nodes, status.time);
+  if (status.role === "robot") await refreshIntents();
   map.drawCoverage((await fetchJson("coverage")).newest_captured_at, status.time);
 }
 

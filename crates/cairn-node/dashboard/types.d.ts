@@ -98,6 +98,12 @@ export interface Answer {
   pending: { properties: RankedHeader }[];
 }
 
+export interface IntentProgress {
+  is_known_to_station: boolean;
+  estimated_recall: number | null;
+  passes: { start_at: string; expected_gain: number | null }[];
+}
+
 /** By path below `/v1`. */
 export interface Responses {
   status: Status;
@@ -106,4 +112,5 @@ export interface Responses {
   schedule: Schedule;
   coverage: { newest_captured_at: Record<string, string> };
   query: Answer;
+  intents: { intents: { name: string; expected_at: string }[] };
 }

@@ -12,7 +12,7 @@ use cairn_model::grid::Tile;
 use cairn_model::item::Item;
 use cairn_model::observation::ObservationId;
 use cairn_model::query_area::{Matcher, QueryArea};
-use cairn_model::value::ValueModel;
+use cairn_model::value::{KindId, ValueModel};
 use rusqlite::Connection;
 use rustc_hash::FxHashSet;
 
@@ -32,13 +32,20 @@ const MAX_STEPPED_ROW_COUNT: i64 = 6;
 pub struct ScanFilter<'a> {
     /// The earliest `captured_at` to read.
     pub captured_since: Option<Timestamp>,
-    /// Those whose corrections do not count. The default is those of the store's fleet.
+    /// The only kinds to read.
+    pub kinds: Option<&'a [KindId]>,
+    /// Without them, retracted observations are offered too, and those of the store's fleet decide the corrections.
     pub retractions: Option<&'a Retractions>,
     /// Payloads that count as deleted already, so that their headers are offered instead.
     pub deleted_payloads: Option<&'a AliasSet>,
 }
 
 impl ScanFilter<'_> {
+    fn excludes_row(&self, row: &ItemRow, model: &ValueModel) -> bool {
+        self.kinds.is_some_and(|kinds| row.find_kind(model).is_none_or(|kind| !kinds.contains(&kind)))
+            || self.retractions.is_some_and(|retractions| row.is_retracted(retractions))
+    }
+
     fn is_deleted(&self, alias: Alias) -> bool {
         self.deleted_payloads.is_some_and(|aliases| aliases.contains(alias))
     }
@@ -122,7 +129,7 @@ impl<F: FnMut(&Item, Footprint, Holding) -> bool> Scanner<'_, F> {
         }
         self.item_row.load(row)?;
         let id_prefix = self.item_row.id_prefix();
-        if !self.decided_ids.insert(id_prefix) {
+        if self.filter.excludes_row(&self.item_row, self.model) || !self.decided_ids.insert(id_prefix) {
             return Ok(());
         }
         let Some((item, outline)) = self.item_row.to_matching_item(self.model, &mut self.matcher)? else {

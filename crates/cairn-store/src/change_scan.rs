@@ -1,14 +1,18 @@
 //! The reads behind a watch: the observations whose entries in an answer may have changed since a cursor.
 //!
-//! The scan starts from what has arrived, was deleted, or was retracted or restored. It adds the observations that decide
-//! whether those are listed, or depend on them: chains of corrections, and overlapping scans. Ranking the result as it was
-//! at the cursor and as it is now gives every change of the whole answer, without reading the area's history.
+//! The scan starts from what has arrived, was deleted, retracted or restored, or is no longer dated in the future.
+//! It adds the observations that decide whether those are listed, or depend on them: chains of corrections, and
+//! overlapping scans. Ranking the result as it was at the cursor and as it is now gives every change of the whole answer,
+//! without reading the area's history.
 
 mod neighbourhood;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
+use cairn_model::Timestamp;
 use cairn_model::alias::AliasSet;
+use cairn_model::clock::CLOCK_TOLERANCE_MS;
 use cairn_model::envelope::{Envelope, find_header_bytes};
 use cairn_model::fleet::{Fleet, Retractions};
 use cairn_model::footprint::{Footprint, Outline, get_search_margin_m};
@@ -24,6 +28,7 @@ use crate::area_scan::{AreaScan, ScannedRow, read_last_arrival};
 use crate::error::Result;
 use crate::index::corrections::{StoredCorrection, find_corrections, find_corrections_through, list_predecessors};
 use crate::index::item_row::ItemRow;
+use crate::index::row::find_row;
 use crate::index::tiles::{Holding, decode_keys, list_search_keys};
 use crate::removal_log::Removal;
 use crate::store::Store;
@@ -34,6 +39,8 @@ const MAX_CHECKED_ARRIVAL_COUNT: usize = 10_000;
 const MAX_CHANGED_COUNT: usize = 20_000;
 /// Around more scans than this, every scan of the area counts as a neighbour.
 const MAX_NEIGHBOURHOOD_COUNT: usize = 1024;
+
+const ALL_TIMES: RangeInclusive<Timestamp> = Timestamp::MIN..=Timestamp::MAX;
 
 /// The question that a watch asks again and again.
 pub struct WatchedArea {
@@ -58,6 +65,10 @@ pub struct ChangeRequest<'a> {
     pub earlier_retractions: Option<&'a Retractions>,
     /// Payloads that count as deleted already.
     pub deleted_payloads: &'a AliasSet,
+    /// The same at `cursor`.
+    pub earlier_deleted_payloads: &'a AliasSet,
+    /// The node's time at `cursor`, and now.
+    pub times: [Timestamp; 2],
 }
 
 /// A matching observation, with what the store held of it at the cursor and holds now.
@@ -92,6 +103,12 @@ struct StoredRow {
     deleted_envelope: Option<Envelope>,
 }
 
+impl StoredRow {
+    fn is_payload_in(&self, aliases: &AliasSet) -> bool {
+        self.holding == Holding::Payload && aliases.contains(self.item_row.alias())
+    }
+}
+
 struct ChangeScanner<'a> {
     snapshot: &'a Connection,
     request: ChangeRequest<'a>,
@@ -116,17 +133,18 @@ impl ChangeScanner<'_> {
         &self,
         holding: Holding,
         keys: impl IntoIterator<Item = &'k Tile>,
+        captured: RangeInclusive<Timestamp>,
         arrived_after: i64,
         mut visit: impl FnMut(&ItemRow),
     ) -> Result<()> {
         let mut statement = self.snapshot.prepare_cached(&format!(
-            "SELECT item, captured_at FROM {} WHERE tile = ? AND captured_at >= ? AND arrival > ?",
+            "SELECT item, captured_at FROM {} WHERE tile = ? AND captured_at BETWEEN ? AND ? AND arrival > ?",
             holding.get_table_name()
         ))?;
+        let min_captured_at = self.request.query.since.unwrap_or(Timestamp::MIN).max(*captured.start());
         let mut item_row = ItemRow::default();
         for key in keys {
-            let mut rows =
-                statement.query([key.0 as i64, self.request.query.since.unwrap_or(i64::MIN), arrived_after])?;
+            let mut rows = statement.query([key.0 as i64, min_captured_at, *captured.end(), arrived_after])?;
             while let Some(row) = rows.next()? {
                 item_row.load(row)?;
                 visit(&item_row);
@@ -135,8 +153,14 @@ impl ChangeScanner<'_> {
         Ok(())
     }
 
-    fn visit_area_rows(&self, arrived_after: i64, mut visit: impl FnMut(&ItemRow)) -> Result<()> {
-        let visit_table = |holding| self.visit_rows(holding, &self.request.watched.keys, arrived_after, &mut visit);
+    fn visit_area_rows(
+        &self,
+        captured: RangeInclusive<Timestamp>,
+        arrived_after: i64,
+        mut visit: impl FnMut(&ItemRow),
+    ) -> Result<()> {
+        let visit_table =
+            |holding| self.visit_rows(holding, &self.request.watched.keys, captured.clone(), arrived_after, &mut visit);
         [Holding::Payload, Holding::Header].into_iter().try_for_each(visit_table)
     }
 
@@ -155,7 +179,7 @@ impl ChangeScanner<'_> {
                 ids.push(row.get::<_, i64>(0)? as u64);
             }
         }
-        self.visit_area_rows(self.cursor, |row| ids.push(row.id_prefix()))?;
+        self.visit_area_rows(ALL_TIMES, self.cursor, |row| ids.push(row.id_prefix()))?;
         Ok(ids)
     }
 
@@ -191,7 +215,7 @@ impl ChangeScanner<'_> {
         let both_retractions = [earlier, &self.request.fleet.retractions];
         let mut area_ids = Vec::new();
         let mut changed_ids = Vec::new();
-        self.visit_area_rows(0, |row| {
+        self.visit_area_rows(ALL_TIMES, 0, |row| {
             area_ids.push(row.id_prefix());
             let [was_retracted, is_retracted] = both_retractions.map(|retractions| row.is_retracted(retractions));
             changed_ids.extend((was_retracted != is_retracted).then_some(row.id_prefix()));
@@ -201,6 +225,20 @@ impl ChangeScanner<'_> {
         });
         changed_ids.extend(earlier?.symmetric_difference(&present?).map(|correction| correction.predecessor_prefix));
         Ok(changed_ids)
+    }
+
+    /// Returns the ids whose eviction has begun or ended, and those that are dated in the future at only one of the times.
+    fn list_uncommitted_changes(&self) -> Result<Vec<u64>> {
+        let ChangeRequest { deleted_payloads: present, earlier_deleted_payloads: earlier, times, .. } = self.request;
+        let mut ids = Vec::new();
+        for alias in present.difference(earlier).iter().chain(earlier.difference(present).iter()) {
+            ids.extend(find_row(self.snapshot, alias)?.map(|row| row.id_prefix));
+        }
+        let [first, second] = times.map(|time| time.saturating_add(CLOCK_TOLERANCE_MS));
+        if first != second {
+            self.visit_area_rows(first.min(second)..=first.max(second), 0, |row| ids.push(row.id_prefix()))?;
+        }
+        Ok(ids)
     }
 
     fn read_rows(&self, id_prefix: u64) -> Result<Vec<StoredRow>> {
@@ -231,11 +269,10 @@ impl ChangeScanner<'_> {
     fn load_candidate(&mut self, id_prefix: u64) -> Result<Option<Vec<u64>>> {
         let mut rows = self.read_rows(id_prefix)?;
         rows.extend(self.deleted_rows.remove(&id_prefix).unwrap_or_default());
-        let is_held = |row: &StoredRow| {
-            let is_evicted =
-                row.holding == Holding::Payload && self.request.deleted_payloads.contains(row.item_row.alias());
-            row.deleted_envelope.is_none() && !is_evicted
-        };
+        let is_held =
+            |row: &StoredRow| row.deleted_envelope.is_none() && !row.is_payload_in(self.request.deleted_payloads);
+        let was_held =
+            |row: &&StoredRow| row.arrival <= self.cursor && !row.is_payload_in(self.request.earlier_deleted_payloads);
         let Some(row) = rows.iter().min_by_key(|row| (!is_held(row), row.holding)) else { return Ok(None) };
         let matched = row.item_row.to_matching_item(&self.request.fleet.model, &mut self.matcher)?;
         let Some((item, outline)) = matched.filter(|(item, _)| self.request.query.matches_item(item)) else {
@@ -259,7 +296,7 @@ impl ChangeScanner<'_> {
             item,
             radius_m: row.item_row.get_radius_m(),
             outline,
-            earlier_holding: rows.iter().filter(|row| row.arrival <= self.cursor).map(|row| row.holding).min(),
+            earlier_holding: rows.iter().filter(was_held).map(|row| row.holding).min(),
             holding: is_held(row).then_some(row.holding),
         });
         Ok(Some(predecessors))
@@ -295,7 +332,7 @@ impl ChangeScanner<'_> {
             .collect();
         let mut ids = Vec::new();
         if neighbourhoods.len() > MAX_NEIGHBOURHOOD_COUNT {
-            self.visit_rows(Holding::Payload, &self.request.watched.keys, 0, |row| {
+            self.visit_rows(Holding::Payload, &self.request.watched.keys, ALL_TIMES, 0, |row| {
                 ids.extend((!model.is_distinct(row.find_kind(model))).then_some(row.id_prefix()));
             })?;
             return self.load_with_corrections(ids);
@@ -307,7 +344,7 @@ impl ChangeScanner<'_> {
             }
         }
         for (key, neighbourhoods) in &neighbourhoods_by_key {
-            self.visit_rows(Holding::Payload, [key], 0, |row| {
+            self.visit_rows(Holding::Payload, [key], ALL_TIMES, 0, |row| {
                 let own =
                     Neighbourhood::new(row.find_kind(model), row.position(), row.get_radius_m(), model.resolution);
                 ids.extend(neighbourhoods.iter().any(|other| other.overlaps(&own)).then_some(row.id_prefix()));
@@ -319,6 +356,7 @@ impl ChangeScanner<'_> {
     fn scan_changes(mut self, removals: Vec<Removal>) -> Result<Option<ChangeScan>> {
         let mut ids = self.add_removals(removals);
         ids.extend(self.list_arrivals()?);
+        ids.extend(self.list_uncommitted_changes()?);
         if let Some(earlier) = self.request.earlier_retractions {
             ids.extend(self.list_retraction_changes(earlier)?);
         }

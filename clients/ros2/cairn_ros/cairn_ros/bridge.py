@@ -154,14 +154,16 @@ class Bridge:
     def _send_reports(self) -> DiagnosticStatus:
         failures = [self._path_failure, *(recorder.failure for recorder in self._recorders)]
         fix = self._get_recent_fix()
+        values: dict[str, object] = {}
         try:
             if fix and time.monotonic() - self._position_sent_at_s >= POSITION_INTERVAL_S:
                 self._client.put_position(lat=fix.latitude, lon=fix.longitude, timeout_s=self.settings.timeout_s)
                 self._position_sent_at_s = time.monotonic()
             self._intent.synchronize_intent()
+            values = self._intent.fetch_progress()
         except CairnError as error:
             failures.append(f"the position or the intent was not stored: {error}")
-        return self._build_status("reports", [failure for failure in failures if failure], {})
+        return self._build_status("reports", [failure for failure in failures if failure], values)
 
     def _build_status(self, name: str, failures: list[str], values: dict[str, object]) -> DiagnosticStatus:
         return DiagnosticStatus(

@@ -5,7 +5,7 @@ from datetime import datetime, timedelta, timezone
 from itertools import accumulate, pairwise
 from math import dist
 
-from cairn_client import Client, Route
+from cairn_client import Client, NotFoundError, Route
 from shapely.geometry import LineString
 
 from .map_frame import MAX_EDGE_M, MapFrame
@@ -47,6 +47,23 @@ class PathIntent:
             self._corridor = self.path.buffer(self._settings.route_buffer_m / 2)
             self._declared_at_s = time.monotonic()
         self._is_synchronized = True
+
+    def fetch_progress(self) -> dict[str, object]:
+        """Return the diagnostic values that say whether waiting would help; none without an intent."""
+        if self._corridor.is_empty:
+            return {}
+        try:
+            progress = self._client.get_intent_progress(self._settings.intent_name, timeout_s=self._settings.timeout_s)
+        except NotFoundError:
+            # The intent has expired, or the node has lost it, so the next synchronization declares it again.
+            self._corridor = LineString()
+            self._is_synchronized = False
+            return {}
+        values: dict[str, object] = {"is_known_to_station": progress.is_known_to_station}
+        for index, coming in enumerate(progress.passes):
+            values[f"passes.{index}.end_at"] = coming.end_at
+            values[f"passes.{index}.expected_gain"] = coming.expected_gain
+        return values
 
     def _put_intent(self) -> None:
         settings = self._settings

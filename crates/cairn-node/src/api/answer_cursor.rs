@@ -1,32 +1,41 @@
-//! The cursors of answers and watches: a listing's cursor, and the version of the rules by which the answer was made.
+//! The cursors of answers and watches: a listing's cursor, and everything outside the index that an answer depends on.
 //!
-//! The *rules* are the parts of the manifest that decide what an answer lists: the kinds, retractions and areas.
+//! Those are the time, the payloads that were being evicted, and the *rules*: the manifest's kinds, retractions and areas.
+//! A cursor names the last two by version numbers, of which the node remembers the recent ones.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::{Arc, Weak};
 
+use cairn_model::Timestamp;
+use cairn_model::alias::AliasSet;
 use cairn_model::fleet::{Area, Fleet};
 use cairn_store::Store;
 use geo::CoordsIter;
 use parking_lot::Mutex;
 
 use super::cursor::{format_cursor, resolve_cursor};
+use super::matches::Matches;
 use super::problem::ApiResult;
 
 /// A watch with a cursor from before this many changes of the rules gets the whole answer again.
 const MAX_RULES_COUNT: usize = 8;
+/// The same for the payloads that were being evicted.
+const MAX_EXCLUSION_COUNT: usize = 256;
 
 /// The state of the node when it made an answer.
 #[derive(Clone)]
 pub struct AnswerCursor {
     pub last_arrival: u64,
     pub rules: Arc<Rules>,
+    /// As in [`Matches`].
+    pub excluded_payloads: Arc<AliasSet>,
+    pub ranked_at: Timestamp,
 }
 
 pub struct Rules {
     /// Counts from the start of the process.
-    version: u64,
+    version: i64,
     /// Without nodes and areas.
     pub fleet: Fleet,
     /// By area name.
@@ -46,19 +55,30 @@ fn hash_geometry(area: &Area) -> u64 {
 }
 
 impl AnswerCursor {
-    pub fn format_text(&self, store: &Store) -> ApiResult<String> {
-        Ok(format!("{}_{}", format_cursor(store, self.last_arrival)?, self.rules.version))
+    pub fn new(matches: &Matches, rules: Arc<Rules>) -> Self {
+        let Matches { scan, excluded_payloads, ranked_at, .. } = matches;
+        Self {
+            last_arrival: scan.last_arrival,
+            rules,
+            excluded_payloads: excluded_payloads.clone(),
+            ranked_at: *ranked_at,
+        }
     }
 }
 
-/// The recent rules, oldest first, each with the last manifest that had them.
+/// What recent cursors refer to, oldest first.
 #[derive(Default)]
-pub struct RulesHistory(Mutex<VecDeque<(Weak<Fleet>, Arc<Rules>)>>);
+pub struct CursorHistory {
+    /// Each with the last manifest that had them.
+    rules: Mutex<VecDeque<(Weak<Fleet>, Arc<Rules>)>>,
+    /// Each with its version. Version 0 is the empty set, which is never stored.
+    exclusions: Mutex<VecDeque<(i64, Arc<AliasSet>)>>,
+}
 
-impl RulesHistory {
+impl CursorHistory {
     /// Returns the same allocation for manifests with equal rules.
     pub fn get_rules(&self, fleet: &Arc<Fleet>) -> Arc<Rules> {
-        let mut history = self.0.lock();
+        let mut history = self.rules.lock();
         let manifest = Arc::downgrade(fleet);
         if let Some((_, rules)) = history.iter().find(|(last_manifest, _)| last_manifest.ptr_eq(&manifest)) {
             return rules.clone();
@@ -88,13 +108,44 @@ impl RulesHistory {
         rules
     }
 
+    fn register_exclusion(&self, aliases: &Arc<AliasSet>) -> i64 {
+        if aliases.is_empty() {
+            return 0;
+        }
+        let mut history = self.exclusions.lock();
+        if let Some((version, _)) = history.iter().rfind(|(_, known)| known == aliases) {
+            return *version;
+        }
+        let version = history.back().map_or(1, |(version, _)| version + 1);
+        if history.len() == MAX_EXCLUSION_COUNT {
+            history.pop_front();
+        }
+        history.push_back((version, aliases.clone()));
+        version
+    }
+
+    pub fn format_cursor(&self, store: &Store, cursor: &AnswerCursor) -> ApiResult<String> {
+        let listing_text = format_cursor(store, cursor.last_arrival)?;
+        let exclusion_version = self.register_exclusion(&cursor.excluded_payloads);
+        Ok(format!("{listing_text}_{}_{exclusion_version}_{}", cursor.rules.version, cursor.ranked_at))
+    }
+
     /// Returns `None` for a valid cursor whose state the node no longer knows, as after a restart.
     pub fn resolve_cursor(&self, store: &Store, text: &str) -> ApiResult<Option<AnswerCursor>> {
-        let (listing_text, version) = text.split_once('_').unwrap_or((text, ""));
+        let (listing_text, numbers) = text.split_once('_').unwrap_or((text, ""));
         let last_arrival = resolve_cursor(store, listing_text)?;
         let is_from_this_start = format_cursor(store, last_arrival)? == listing_text;
-        let history = self.0.lock();
-        let known = history.iter().find(|(_, rules)| is_from_this_start && version.parse() == Ok(rules.version));
-        Ok(known.map(|(_, rules)| AnswerCursor { last_arrival, rules: rules.clone() }))
+        Ok(self.find_cursor(last_arrival, numbers).filter(|_| is_from_this_start))
+    }
+
+    fn find_cursor(&self, last_arrival: u64, numbers: &str) -> Option<AnswerCursor> {
+        let numbers: Vec<i64> = numbers.split('_').map(str::parse).collect::<Result<_, _>>().ok()?;
+        let [rules_version, exclusion_version, ranked_at] = numbers.try_into().ok()?;
+        let rules = self.rules.lock().iter().find(|(_, rules)| rules.version == rules_version)?.1.clone();
+        let excluded_payloads = match exclusion_version {
+            0 => Arc::default(),
+            _ => self.exclusions.lock().iter().find(|(version, _)| *version == exclusion_version)?.1.clone(),
+        };
+        Some(AnswerCursor { last_arrival, rules, excluded_payloads, ranked_at })
     }
 }

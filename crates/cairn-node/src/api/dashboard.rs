@@ -44,6 +44,7 @@ const FILES: &[(&str, &str, &str)] = &[
     embed_file!("footprints.js", SCRIPT),
     embed_file!("format.js", SCRIPT),
     embed_file!("health.js", SCRIPT),
+    embed_file!("intents.js", SCRIPT),
     embed_file!("map.js", SCRIPT),
     embed_file!("nodes.js", SCRIPT),
     embed_file!("patch.js", SCRIPT),

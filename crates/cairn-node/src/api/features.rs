@@ -53,7 +53,7 @@ impl FeatureEncoder {
     /// Returns the elements of one JSON array. `indexes` are into [`Matches::keys`].
     fn iter_batches(self: Arc<Self>, indexes: Range<usize>) -> impl Iterator<Item = Vec<u8>> {
         indexes.clone().step_by(BATCH_FEATURE_COUNT).map(move |start| {
-            let Matches { ranking, scan, keys, ranked_at } = &self.matches;
+            let Matches { ranking, scan, keys, ranked_at, .. } = &self.matches;
             let batch = start..indexes.end.min(start + BATCH_FEATURE_COUNT);
             let mut buffer = Vec::with_capacity(batch.len() * TYPICAL_FEATURE_BYTES);
             scan.headers.prefetch_headers(&keys[batch.clone()]);

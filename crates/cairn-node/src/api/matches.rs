@@ -8,18 +8,15 @@ use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::Fleet;
 use cairn_model::known_coverage::{KindAmounts, KnownCoverage};
 use cairn_model::query_area::QueryArea;
-use cairn_model::ranking::{Candidates, Correction, Members, Query, Ranking};
+use cairn_model::ranking::{Candidates, Correction, Query, Ranking, rank_candidates};
 use cairn_store::{AreaScan, HeaderKey, Holding, ScanFilter, StoredCorrection};
 
 use super::problem::{ApiError, ApiResult};
-use super::query_threads::run_both;
 use crate::NodeHandle;
 
 /// These two bound the memory of one query on a station.
 const MAX_CANDIDATE_COUNT: usize = 2_000_000;
 pub const MAX_FEATURE_COUNT: usize = 200_000;
-/// With fewer candidates, the coverage takes less time than the start of a thread for it.
-const MIN_PARALLEL_COUNT: usize = 500;
 
 pub struct Matches {
     pub ranking: Ranking,
@@ -28,6 +25,8 @@ pub struct Matches {
     pub keys: Vec<HeaderKey>,
     /// The time of the ranking.
     pub ranked_at: Timestamp,
+    /// The payloads that counted as deleted, although the index may still have had them.
+    pub excluded_payloads: Arc<AliasSet>,
 }
 
 /// Pins the listed payloads. Also returns, by kind, what the fleet is known to have of the area.
@@ -43,6 +42,7 @@ pub fn find_matches(
     loop {
         let filter = ScanFilter {
             captured_since: query.since,
+            kinds: query.kinds.as_deref(),
             retractions: Some(&fleet.retractions),
             deleted_payloads: Some(&excluded),
         };
@@ -66,19 +66,11 @@ pub fn find_matches(
             let detail = format!("more observations match than the limit {MAX_CANDIDATE_COUNT}; set since");
             return Err(ApiError::new(StatusCode::BAD_REQUEST, detail).with_field("since", None));
         }
-        let corrections = convert_corrections(&scan.corrections);
-        let members = Members::new(candidates, &corrections);
-        let list_items = || load_matches(node, members.rank_items(), scan, &earlier_deletions, now);
-        let compute_coverage = || {
-            node.store().visit_summaries(area.region(), |summary| known.add_summary(&summary, query.since))?;
-            Ok((members.compute_coverage(), known.into_amounts()))
-        };
-        let is_parallel = members.count_candidates() >= MIN_PARALLEL_COUNT;
-        let (matches, (coverage, amounts)) = run_both(is_parallel, list_items, compute_coverage)?;
-        match matches {
-            Ok(mut matches) => {
-                matches.ranking.coverage = coverage;
-                return Ok((matches, amounts));
+        let ranking = rank_candidates(candidates, &convert_corrections(&scan.corrections));
+        match load_matches(node, ranking, scan, &earlier_deletions, now)? {
+            Ok(matches) => {
+                node.store().visit_summaries(area.region(), |summary| known.add_summary(&summary, query.since))?;
+                return Ok((Matches { excluded_payloads: excluded.into(), ..matches }, known.into_amounts()));
             }
             // The items that these made redundant now add value.
             Err(missing) => excluded.insert_all(&missing),
@@ -116,7 +108,8 @@ pub fn load_matches(
         missing.insert(row.alias);
     }
     let keys = keys.into_iter().flatten().collect();
-    Ok(if missing.is_empty() { Ok(Matches { ranking, scan, keys, ranked_at }) } else { Err(missing) })
+    let matches = Matches { ranking, scan, keys, ranked_at, excluded_payloads: earlier_deletions.clone() };
+    Ok(if missing.is_empty() { Ok(matches) } else { Err(missing) })
 }
 
 /// Returns those of `listed` whose eviction preceded the pin. They were read from the index after `earlier_deletions`.

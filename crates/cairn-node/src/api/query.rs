@@ -51,8 +51,7 @@ fn compute_answer(context: &Context, request: &QueryRequest) -> ApiResult<Respon
 
     let mut contact_starts =
         snapshot.plan.iter_contacts(node.id(), now, Timestamp::MAX).map(|contact| contact.start_at);
-    let cursor =
-        AnswerCursor { last_arrival: matches.scan.last_arrival, rules: context.rules_history.get_rules(fleet) };
+    let cursor = AnswerCursor::new(&matches, context.cursor_history.get_rules(fleet));
     let summary = Answer {
         r#type: GeoJsonType::FeatureCollection,
         answered_at: convert_time(now),
@@ -63,7 +62,7 @@ fn compute_answer(context: &Context, request: &QueryRequest) -> ApiResult<Respon
         catching_up: snapshot.is_catching_up,
         last_contact_at: snapshot.get_last_contact_at(now).map(convert_time),
         next_contact_at: contact_starts.find(|start_at| *start_at > now).map(convert_time),
-        cursor: cursor.format_text(node.store())?,
+        cursor: context.cursor_history.format_cursor(node.store(), &cursor)?,
         features: Vec::new(),
         pending: Vec::new(),
     };

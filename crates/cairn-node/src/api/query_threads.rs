@@ -32,7 +32,7 @@ impl QueryThreads {
         let idle_sender = self.idle_senders.lock().pop();
         let job_sender = match idle_sender {
             Some(job_sender) => job_sender,
-            None => spawn_thread().map_err(convert_spawn_error)?,
+            None => spawn_thread().map_err(|error| fail(format!("cannot start a thread for the query: {error}")))?,
         };
         let (result_sender, result_receiver) = oneshot::channel();
         let idle_senders = self.idle_senders.clone();
@@ -46,26 +46,6 @@ impl QueryThreads {
         job_sender.send(Box::new(job)).expect("a thread runs while it has a sender");
         result_receiver.await.map_err(|_| fail("the query panicked; see the node's log".into()))?
     }
-}
-
-/// Returns the results of both operations. If `is_parallel`, the second runs on a thread of its own.
-pub fn run_both<A, B: Send>(
-    is_parallel: bool,
-    first: impl FnOnce() -> ApiResult<A>,
-    second: impl FnOnce() -> ApiResult<B> + Send,
-) -> ApiResult<(A, B)> {
-    if !is_parallel {
-        return Ok((first()?, second()?));
-    }
-    thread::scope(|scope| {
-        let builder = thread::Builder::new().name(API_THREAD_NAME.into());
-        let handle = builder.spawn_scoped(scope, second).map_err(convert_spawn_error)?;
-        Ok((first()?, handle.join().unwrap_or_else(|payload| std::panic::resume_unwind(payload))?))
-    })
-}
-
-fn convert_spawn_error(error: std::io::Error) -> ApiError {
-    ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, format!("cannot start a thread for the query: {error}"))
 }
 
 fn spawn_thread() -> std::io::Result<mpsc::Sender<Job>> {

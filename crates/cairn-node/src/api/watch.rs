@@ -31,8 +31,9 @@ use super::{Api, Context};
 const DEFAULT_TIMEOUT_S: f64 = 25.0;
 /// Bounds the rate at which one watch reads the index on a station, which commits hundreds of times a second.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(20);
-/// A manifest can take effect after its commit, and then nothing wakes a watch.
+/// The time, a manifest and the start of an eviction change an answer without a commit.
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_TIME_STEP_MS: u64 = 500;
 
 /// Wait for the answer of an area or a route to change
 ///
@@ -112,10 +113,12 @@ impl Watch {
         let store = context.node.store();
         let fleet = context.node.get_snapshot().fleet.clone();
         let cursor = match &request.cursor {
-            Some(text) => context.rules_history.resolve_cursor(store, text)?,
+            Some(text) => context.cursor_history.resolve_cursor(store, text)?,
             None => Some(AnswerCursor {
                 last_arrival: store.read_last_arrival()?,
-                rules: context.rules_history.get_rules(&fleet),
+                excluded_payloads: context.node.get_snapshot().pending_deletions.clone(),
+                ranked_at: context.node.now(),
+                rules: context.cursor_history.get_rules(&fleet),
             }),
         };
         let query = Query {
@@ -133,7 +136,7 @@ impl Watch {
     fn check_for_changes(mut self, context: &Context) -> ApiResult<Check> {
         let node = &context.node;
         let fleet = node.get_snapshot().fleet.clone();
-        let rules = context.rules_history.get_rules(&fleet);
+        let rules = context.cursor_history.get_rules(&fleet);
         if let Some(name) = &self.request.area {
             self.cursor.take_if(|cursor| !cursor.rules.has_same_area(&rules, name));
             if !Arc::ptr_eq(&fleet, &self.fleet) {
@@ -141,15 +144,13 @@ impl Watch {
                 self.fleet = fleet;
             }
         }
-        let finder = ChangeFinder {
-            node,
-            watched: &self.ground.watched,
-            query: &self.query,
-            fleet: &rules.fleet,
-            now: node.now(),
-        };
+        // Each step of the time costs a search under every key of the area.
+        let now = node.now();
+        let cursor_time = self.cursor.as_ref().map(|cursor| cursor.ranked_at);
+        let now = cursor_time.filter(|time| time.abs_diff(now) < MIN_TIME_STEP_MS).unwrap_or(now);
+        let finder = ChangeFinder { node, watched: &self.ground.watched, query: &self.query, fleet: &rules.fleet, now };
         let changes = finder.find_changes(self.cursor.as_ref())?;
-        let cursor = self.cursor.insert(AnswerCursor { last_arrival: changes.matches.scan.last_arrival, rules });
-        Ok(Check { cursor_text: cursor.format_text(node.store())?, watch: self, changes })
+        let cursor = self.cursor.insert(AnswerCursor::new(&changes.matches, rules));
+        Ok(Check { cursor_text: context.cursor_history.format_cursor(node.store(), cursor)?, watch: self, changes })
     }
 }

@@ -35,13 +35,26 @@ fn scan_matches(store: &Store, filter: ScanFilter<'_>) -> Vec<(u32, Holding)> {
 type Change = (u32, Option<Holding>, Option<Holding>);
 
 fn scan_changes(disk: &Disk, store: &Store, cursor: u64, deleted_payloads: &AliasSet) -> Option<Vec<Change>> {
+    scan_between_states(disk, store, cursor, [&AliasSet::new(), deleted_payloads], [0; 2])
+}
+
+/// `deleted_payloads` and `times` are those at `cursor`, and now.
+fn scan_between_states(
+    disk: &Disk,
+    store: &Store,
+    cursor: u64,
+    deleted_payloads: [&AliasSet; 2],
+    times: [i64; 2],
+) -> Option<Vec<Change>> {
     let request = ChangeRequest {
         watched: &WatchedArea::new(create_area()),
         query: &Query::default(),
         fleet: &disk.config.fleet,
         cursor,
         earlier_retractions: None,
-        deleted_payloads,
+        earlier_deleted_payloads: deleted_payloads[0],
+        deleted_payloads: deleted_payloads[1],
+        times,
     };
     let candidates = store.scan_changes(request).unwrap()?.candidates.into_iter();
     let mut changes: Vec<_> =
@@ -111,6 +124,26 @@ fn an_arrival_whose_payload_is_being_evicted_is_offered_as_a_header() {
     assert_eq!(scan_matches(&store, filter), [(0, HeaderOnly), (1, Payload)]);
     let expected = [(0, None, Some(HeaderOnly)), (1, None, Some(Payload))];
     assert_eq!(scan_changes(&disk, &store, cursor, &evicted).unwrap(), expected);
+}
+
+#[test]
+fn a_pending_eviction_and_the_time_are_part_of_the_state_at_a_cursor() {
+    let disk = Disk::new(SATELLITE);
+    let store = disk.open_store();
+    let sample = Sample::new(0, 9);
+    receive_header(&store, &sample);
+    receive_sample(&store, &sample).unwrap();
+    let cursor = store.read_last_arrival().unwrap();
+    let scan_states =
+        |deleted_payloads, times| scan_between_states(&disk, &store, cursor, deleted_payloads, times).unwrap();
+    let (empty, evicted) = (&AliasSet::new(), &create_set([0]));
+    assert_eq!(scan_states([empty, evicted], [START; 2]), [(0, Some(Payload), Some(HeaderOnly))]);
+    assert_eq!(scan_states([evicted, evicted], [START, START + 1000]), []);
+    assert_eq!(scan_states([empty, empty], [START - 3_600_000, START]), [(0, Some(Payload), Some(Payload))]);
+
+    delete_aliases(&store, evicted.clone()).unwrap();
+    receive_sample(&store, &sample).unwrap();
+    assert_eq!(scan_states([evicted, empty], [START; 2]), [(0, Some(HeaderOnly), Some(Payload))]);
 }
 
 #[test]

@@ -150,6 +150,24 @@ async fn a_retraction_ends_a_waiting_watch() {
 }
 
 #[tokio::test]
+async fn a_correction_takes_effect_when_its_time_is_no_longer_in_the_future() {
+    let node = TestNode::start_robot();
+    let client = node.build_client(Scope::Write);
+    let id = client.put_observation(&build_parameters("hole", 1), "text/plain", "original").await.unwrap().id;
+    let captured_at = cairn_client::Timestamp::now() + Duration::from_secs(122);
+    let correction = PutParameters { captured_at, ..build_parameters("hole", 0) }.with_supersedes(&[id]);
+    client.put_observation(&correction, "text/plain", "correction").await.unwrap();
+    let query = QueryRequest::for_area("valley");
+    let mut view = client.query_area(&query).await.unwrap();
+    // On a slow machine, the query may already be late enough.
+    if view.features.len() == 2 {
+        view.apply_changes(client.watch_area(&WatchRequest::after_answer(&query, &view)).await.unwrap());
+    }
+    let [remaining] = &view.features[..] else { panic!("expected only the correction: {view:?}") };
+    assert!(!remaining.properties.captured_in_future);
+}
+
+#[tokio::test]
 async fn a_watch_ends_when_its_client_goes_away() {
     let node = TestNode::start_robot();
     let client = node.build_client(Scope::Read);

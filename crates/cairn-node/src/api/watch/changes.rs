@@ -1,7 +1,9 @@
 //! The difference between the answer at a cursor and the answer now.
 
 use cairn_model::Timestamp;
+use cairn_model::clock::is_in_future;
 use cairn_model::fleet::Fleet;
+use cairn_model::item::Item;
 use cairn_model::observation::ObservationId;
 use cairn_model::ranking::{Candidates, Members, Query, Ranking};
 use cairn_store::{ChangeCandidate, ChangeRequest, ChangeScan, Holding, StoredCorrection, WatchedArea};
@@ -58,18 +60,27 @@ impl ChangeFinder<'_> {
             cursor: cursor.last_arrival,
             earlier_retractions: (!std::ptr::eq(earlier_fleet, self.fleet)).then_some(&earlier_fleet.retractions),
             deleted_payloads: &deletions,
+            earlier_deleted_payloads: &cursor.excluded_payloads,
+            times: [cursor.ranked_at, self.now],
         };
         let Some(ChangeScan { mut scan, candidates, earlier_corrections }) = self.node.store().scan_changes(request)?
         else {
             return Ok(None);
         };
-        let earlier =
-            self.rank_state(&candidates, |candidate| candidate.earlier_holding, earlier_fleet, &earlier_corrections);
-        let mut ranking = self.rank_state(&candidates, |candidate| candidate.holding, self.fleet, &scan.corrections);
+        let earlier = self.rank_state(
+            &candidates,
+            |candidate| candidate.earlier_holding,
+            earlier_fleet,
+            cursor.ranked_at,
+            &earlier_corrections,
+        );
+        let mut ranking =
+            self.rank_state(&candidates, |candidate| candidate.holding, self.fleet, self.now, &scan.corrections);
         let [earlier_lists, lists] = [&earlier, &ranking].map(|ranking| find_lists(ranking, candidates.len()));
         let is_changed = |index: usize| {
-            let id_prefix = candidates[index].item.id_prefix;
+            let Item { id_prefix, captured_at, .. } = candidates[index].item;
             earlier_lists[index] != lists[index]
+                || is_in_future(captured_at, cursor.ranked_at) != is_in_future(captured_at, self.now)
                 || iter_successors(&earlier_corrections, id_prefix).ne(iter_successors(&scan.corrections, id_prefix))
         };
         ranking.items.retain(|ranked| is_changed(ranked.index));
@@ -89,12 +100,13 @@ impl ChangeFinder<'_> {
         candidates: &[ChangeCandidate],
         get_holding: impl Fn(&ChangeCandidate) -> Option<Holding>,
         fleet: &Fleet,
+        now: Timestamp,
         corrections: &[StoredCorrection],
     ) -> Ranking {
         if candidates.is_empty() {
             return Ranking::default();
         }
-        let mut ranked = Candidates::for_area(&self.watched.area, fleet, self.query, self.now);
+        let mut ranked = Candidates::for_area(&self.watched.area, fleet, self.query, now);
         for candidate in candidates {
             match get_holding(candidate) {
                 Some(Holding::Payload) => ranked.add_item(&candidate.item, candidate.get_footprint()),
