@@ -94,7 +94,8 @@ def test_an_empty_answer_reports_no_coverage(robot: Client) -> None:
 def test_an_intent_keeps_its_probability(robot: Client) -> None:
     robot.put_intent("evening", area="alder", probability=0.35, expected_at=START + timedelta(hours=12))
     assert robot.get_intent("evening").probability == 0.35
-    assert robot.get_intent_progress("evening").passes[0].peer
+    progress = robot.get_intent_progress("evening")
+    assert (progress.is_known_to_station, progress.passes) == (False, [])
     robot.delete_intent("evening")
 
 
