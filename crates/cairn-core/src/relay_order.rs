@@ -15,7 +15,9 @@ use crate::link::candidate::TransferCandidate;
 
 /// Deadlines are rounded to an *epoch*, within which scores decide.
 pub const EPOCHS_PER_CYCLE: i64 = 4;
-/// While replication keeps up, the window starts at this age. Few observations of that age have reached every station.
+pub const DEADLINE_CYCLES: f32 = 2.0;
+/// The window starts two cycles below the oldest observation without a receipt. Receipts can be cycles late, so while
+/// replication keeps up, it starts at this age at most.
 const USUAL_AGE_CYCLES: f32 = 1.5;
 /// Under overload, it starts this far below the lag. That exceeds two cycles because the very oldest observations are
 /// about to arrive, and so cannot be late by a route that starts now.
@@ -49,11 +51,16 @@ pub fn compute_age_cycles(context: &Context, item: &Item) -> f32 {
 pub struct RelayWindow {
     /// The age of the oldest observation that some station is known to lack.
     pub lag_cycles: f32,
+    /// The age of the oldest observation that lacks a receipt.
+    pub max_lag_cycles: f32,
 }
 
 impl RelayWindow {
-    pub fn get_best_age_cycles(self) -> f32 {
-        (self.lag_cycles - LAG_MARGIN_CYCLES).max(USUAL_AGE_CYCLES)
+    /// Its best age is beyond that of any observation.
+    pub const OLDEST_FIRST: Self = Self { lag_cycles: 1000.0, max_lag_cycles: 1000.0 };
+
+    fn get_best_age_cycles(self) -> f32 {
+        (self.lag_cycles - LAG_MARGIN_CYCLES).max((self.max_lag_cycles - DEADLINE_CYCLES).clamp(0.0, USUAL_AGE_CYCLES))
     }
 
     pub fn is_overloaded(self) -> bool {
@@ -72,5 +79,22 @@ impl RelayWindow {
         let offset_cycles = age_cycles - self.get_best_age_cycles();
         let slope = if self.is_overloaded() && offset_cycles < 0.0 { 8.0 } else { 1.0 };
         1.0 / (1.0 + slope * offset_cycles.abs())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn window_follows_the_receipts_up_to_the_usual_age_and_then_only_a_known_lag() {
+        for (lag_cycles, max_lag_cycles, expected) in
+            [(0.5, 1.0, 0.0), (0.0, 3.0, 1.0), (2.0, 9.0, 1.5), (7.0, 9.0, 4.0)]
+        {
+            let window = RelayWindow { lag_cycles, max_lag_cycles };
+            let has_deadline =
+                [-0.1, 0.1, 1.3].map(|offset| window.compute_deadline(expected + offset) != Deadline::None);
+            assert_eq!(has_deadline, [false, true, false], "{window:?}");
+        }
     }
 }

@@ -68,8 +68,10 @@ pub fn collect_targets(context: &Context, records: &RecordTable) -> Targets {
             let nodes = request.stations.into_iter().filter_map(|id| u16::try_from(id).ok()).map(NodeId);
             targets.stations.extend(nodes.filter(|node| context.fleet().get_role(*node) == Some(Role::Station)));
             targets.has_running_station |= !request.running_stations.is_empty();
-            targets.window.lag_cycles =
-                targets.window.lag_cycles.max(request.lag_epochs as f32 / EPOCHS_PER_CYCLE as f32);
+            let [lag_cycles, max_lag_cycles] =
+                [request.lag_epochs, request.max_lag_epochs].map(|epochs| epochs as f32 / EPOCHS_PER_CYCLE as f32);
+            targets.window.lag_cycles = targets.window.lag_cycles.max(lag_cycles);
+            targets.window.max_lag_cycles = targets.window.max_lag_cycles.max(max_lag_cycles);
         }
     }
     targets

@@ -55,6 +55,9 @@ pub struct RelayRequest {
     /// known to lack.
     #[prost(uint32, tag = "4")]
     pub lag_epochs: u32,
+    /// The same for the oldest that only lacks a receipt.
+    #[prost(uint32, tag = "5")]
+    pub max_lag_epochs: u32,
 }
 
 /// What a robot needs.

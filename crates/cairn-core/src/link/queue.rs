@@ -379,6 +379,7 @@ impl SendQueue {
         let batch =
             self.offered.pop_front().map(|offer| offer.batch).filter(|batch| batch.len() == reply.statuses.len());
         let batch = batch.ok_or(ProtocolError::UnexpectedReply(reply.statuses.len()))?;
+        let is_replication = batch[0].transfer.priority.class == TransferClass::Replication;
         let mut held = Vec::new();
         let mut ranges = reply.ranges.iter().peekable();
         let previous_grant_count = self.granted.len();
@@ -404,13 +405,15 @@ impl SendQueue {
                 }
             }
         }
-        let has_new_grant = self.granted.len() > previous_grant_count;
+        let grant_count = self.granted.len() - previous_grant_count;
         // After refusals for lack of space, a wider window would reserve all that becomes free for minutes of sending.
         let is_peer_full = reply.statuses.contains(&OfferStatus::NoSpace.into());
-        self.declined_offer_count = if has_new_grant || is_peer_full {
-            0
-        } else {
-            (self.declined_offer_count + 1).min(MAX_WINDOW_DOUBLING_COUNT)
+        self.declined_offer_count = match grant_count {
+            _ if is_peer_full => 0,
+            0 => (self.declined_offer_count + 1).min(MAX_WINDOW_DOUBLING_COUNT),
+            // Other routes bring most of a long backlog, and the rest must still fill the window.
+            _ if is_replication => (held.len() / grant_count + 1).ilog2().min(MAX_WINDOW_DOUBLING_COUNT),
+            _ => 0,
         };
         Ok(held)
     }

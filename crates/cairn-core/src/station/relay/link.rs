@@ -11,7 +11,7 @@ use rustc_hash::FxBuildHasher;
 
 use super::schedule::{Urgency, to_gain};
 use crate::context::Context;
-use crate::relay_order::{RelayWindow, compute_age_cycles};
+use crate::relay_order::{DEADLINE_CYCLES, RelayWindow, compute_age_cycles, compute_capture_deadline};
 
 /// An item of under half the mean size costs little, so it counts as if it gained eight times as much.
 const SMALL_ITEM_BONUS: Urgency = 12;
@@ -36,6 +36,8 @@ pub struct RelayLink {
     /// What the link could carry at its first plan.
     pub(super) pass_bytes: u64,
     pub(super) window: RelayWindow,
+    /// The oldest items of the last plan, which newer ones must not keep passing.
+    pub(super) oldest: AliasSet,
     /// This node's index among the stations, at the last plan.
     pub(super) station_index: u64,
     pub(super) station_count: u64,
@@ -87,12 +89,8 @@ impl RelayLink {
         let is_last = FxBuildHasher.hash_one(item.alias).checked_rem(self.station_count)? == self.station_index;
         let fraction = if is_last { 0.0 } else { 0.5 } + f32::from(hash.as_bytes()[0]) / 512.0;
         let score = to_gain(f32::from(self.find_rank(item)?) + fraction) / self.mean_item_bytes as f32;
-        let deadline = if self.window.is_overloaded() {
-            // The ranking has already left out the older items that have probably arrived.
-            self.window.compute_deadline(compute_age_cycles(context, item).min(self.window.get_best_age_cycles()))
-        } else {
-            Deadline::None
-        };
+        let is_overdue = self.oldest.contains(item.alias) && compute_age_cycles(context, item) >= DEADLINE_CYCLES;
+        let deadline = if is_overdue { compute_capture_deadline(context, item) } else { Deadline::None };
         Some(Priority { class: TransferClass::Replication, deadline, score })
     }
 }

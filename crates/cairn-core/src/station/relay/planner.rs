@@ -17,6 +17,7 @@ use crate::context::Context;
 use crate::forwarding::MAX_SPARE_COUNT;
 use crate::link::connection::Link;
 use crate::planner::bookings::{decode_aliases, encode_delivery};
+use crate::relay_order::RelayWindow;
 use crate::robot_relay::collect_targets;
 use crate::services::Services;
 use crate::station::backlog::ReplicationBacklog;
@@ -24,6 +25,9 @@ use crate::station::reachability::is_presumed_alive;
 
 /// One plan ranks at most the items that would fill this many passes like the present one.
 const MAX_RANKED_PASS_COUNT: u64 = 16;
+/// This many of the oldest items go ahead of the ranking. Most old items lack only a receipt, and all of them would fill
+/// the passes that others depend on.
+const OLDEST_COUNT: u64 = 64;
 
 /// What one plan of a link loads.
 pub struct RelayLoad {
@@ -134,6 +138,7 @@ impl Relay {
             let max_count = MAX_RANKED_PASS_COUNT * (state.pass_bytes / state.mean_item_bytes + 1);
             state.window = collect_targets(&services.context, &services.records).window;
             let mut aliases = missing.difference(&state.carried);
+            state.oldest = groups.select_for_relay(RelayWindow::OLDEST_FIRST, &aliases, OLDEST_COUNT);
             state.is_limited = aliases.len() > max_count;
             aliases = groups.select_for_relay(state.window, &aliases, max_count);
             let to_backlog = |(&station, receipted)| Backlog { station, missing: aliases.difference(receipted) };
@@ -149,6 +154,7 @@ impl Relay {
                 aliases = groups.select_for_relay(state.window, &aliases, MAX_SPARE_COUNT);
             }
             state.add_redundant(&aliases);
+            state.add_redundant(&state.oldest.clone());
         } else {
             self.schedule = None;
             self.relayed = AliasSet::new();

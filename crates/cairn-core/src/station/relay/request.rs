@@ -30,14 +30,17 @@ pub struct RelayRequester {
     remote_since: Option<Timestamp>,
 }
 
-/// Returns the age of the oldest upload that `station` probably still lacks. What it lacked when its last news left was
-/// younger by the age of that news, and it may have caught up by as much again.
-fn compute_lag_epochs(services: &Services, backlog: &ReplicationBacklog, station: NodeId) -> u32 {
+/// Raises the lags in `request` to those of `station`. What it lacked when its last news left was younger by the age of
+/// that news, and it may have caught up by as much again.
+fn add_lag(request: &mut RelayRequest, services: &Services, backlog: &ReplicationBacklog, station: NodeId) {
     let Services { context, records, ledger, .. } = services;
-    let Some(health) = records.get_singleton(RecordKind::HEALTH, station) else { return 0 };
-    let news_age_ms = context.now.saturating_sub(health.received_at.min(health.record.version as Timestamp)).max(0);
-    let lag_epochs = backlog.find_lag_epochs(&ledger.collect_receipted(|author| author == station));
-    (lag_epochs - news_age_ms / get_epoch_ms(context) * 2).max(0) as u32
+    let max_lag_epochs = backlog.find_lag_epochs(&ledger.collect_receipted(|author| author == station));
+    request.max_lag_epochs = request.max_lag_epochs.max(max_lag_epochs as u32);
+    if let Some(health) = records.get_singleton(RecordKind::HEALTH, station) {
+        let news_age_ms = context.now.saturating_sub(health.received_at.min(health.record.version as Timestamp)).max(0);
+        let lag_epochs = (max_lag_epochs - news_age_ms / get_epoch_ms(context) * 2).max(0);
+        request.lag_epochs = request.lag_epochs.max(lag_epochs as u32);
+    }
 }
 
 impl RelayRequester {
@@ -56,13 +59,15 @@ impl RelayRequester {
             return None;
         }
         let stations = self.list_targets(services, backbone);
-        let encode_ids = |stations: &[NodeId]| stations.iter().map(|station| station.0.into()).collect();
-        let running: Vec<_> =
-            stations.iter().copied().filter(|station| is_presumed_alive(services, *station)).collect();
-        let lag_epochs =
-            running.iter().map(|station| compute_lag_epochs(services, backlog, *station)).max().unwrap_or(0);
-        let body = RelayRequest { stations: encode_ids(&stations), running_stations: encode_ids(&running), lag_epochs }
-            .encode_to_vec();
+        let mut request = RelayRequest::default();
+        for &station in &stations {
+            request.stations.push(station.0.into());
+            if is_presumed_alive(services, station) {
+                request.running_stations.push(station.0.into());
+                add_lag(&mut request, services, backlog, station);
+            }
+        }
+        let body = request.encode_to_vec();
         let is_active = !stations.is_empty();
         let is_outdated =
             services.records.get_singleton(RecordKind::RELAY_REQUEST, context.id()).map_or(is_active, |current| {
