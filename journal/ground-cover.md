@@ -15,7 +15,8 @@ Of 40 adjacent 30 m strips, an answer listed one per cell, 10, and reported `cov
 
 Only a scan that cells call redundant is examined, and it is left out only when that is proven. One whose proof needs over
 1,024 squares is listed. With that bound alone, 3,000 nearly identical discs of the largest radius took 480 ms, and as polygons
-760 ms, so the search also gives up below 1/512 of a footprint's size. All of those are then listed, where cells listed 24.
+760 ms, so the search also gives up below 1/512 of a footprint's size. We did not time that change by itself, and that
+query remains the worst case, at 0.4 and 1.3 s: all 3,000 are listed, where cells listed 24, and the share then follows each boundary.
 
 Answers grow: 2,180 in place of 2,002 in the benchmark's dense valley, and 10,750 in place of 4,309 of 100,000 scans of one valley.
 

@@ -182,7 +182,7 @@ def test_pending_headers_completeness_and_corrections_are_shown(page: Page, stat
     expect(page.locator("#pending").get_by_title("Download")).to_have_count(0)
     expect(page.locator("#map-observations .pending")).to_have_count(1)
     expect(page.locator("#on-board .warning")).to_have_text("Superseded by abc")
-    expect(page.locator("#coverage")).to_contain_text("0 s ago at south")
+    expect(page.get_by_title("At south").first).to_have_text("0 s ago")
     expect(page.locator("#coverage")).to_contain_text("Not on board: 5 kB, with 25.0% of the known value")
     expect(page.locator("#answer")).to_contain_text(re.compile(r"Estimated recall: \d"))
     expect(page.get_by_text("Captures before 2027-06-23 00:00 UTC may be missing: thaw_hole.")).to_be_visible()

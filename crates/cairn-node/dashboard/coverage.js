@@ -55,7 +55,9 @@ function createCoverageRow(kind, coverage, now) {
     formatCount(observation_count),
     formatCount(pending_count),
     newest_age_s === null ? "–" : `${formatDuration(newest_age_s)} ago`,
-    complete_through ? `${formatAge(complete_through, now)} at ${complete_station}` : knownAge,
+    complete_through
+      ? createElement("span", { title: `At ${complete_station}` }, formatAge(complete_through, now))
+      : knownAge,
   ]);
 }
 
