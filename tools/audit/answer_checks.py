@@ -16,7 +16,6 @@ from .scenario import (
     CYCLE_S,
     DISTINCT_KIND,
     END_S,
-    PIN_DURATION_S,
     ROBOTS,
     SATELLITES,
     SPEED,
@@ -126,55 +125,46 @@ def check_final_completeness(history: History) -> Verdicts:
             yield through_s > survey.start_s - 2 * CYCLE_S, (survey.node, survey.start_s, survey.subject, coverage)
 
 
-def is_followed_by_kill(history: History, answer: Exchange) -> bool:
-    """Returns whether a kill could undo the evictions that `answer` anticipated, which wait for their pins."""
-    kills = history.list_faults(answer.node, answer.start_s, answer.end_s + PIN_DURATION_S + SPEED, ("kill",))
-    return any(kill.start_s > answer.start_s for kill in kills)
+def index_entries(answer: Exchange) -> dict[str, str]:
+    """Returns, by observation id, the list of `answer` that has it."""
+    return {key: member for member in ("ids", "pending_ids") for key in answer.response[member]}
+
+
+def check_area_watches(history: History, exchanges: list[Exchange]) -> Verdicts:
+    """`exchanges` are the surveys and watches of one node and area, in order."""
+    # By cursor: when it was requested, and the entries that its client then had.
+    states: dict[str, tuple[float, dict[str, str]]] = {}
+    for before, current, after in zip(exchanges, exchanges[1:], exchanges[2:], strict=False):
+        if current.operation == "survey_again" and current.status == 200:
+            states.setdefault(current.response["cursor"], (current.start_s, index_entries(current)))
+        if current.operation != "watch":
+            continue
+        cursor_s, entries = states[current.request["cursor"]]
+        if current.status != 200:
+            disk_faults = history.list_faults(current.node, cursor_s, current.end_s, DISK_FAULTS)
+            if not history.was_stopped(current):
+                yield current.status == 410 and bool(disk_faults), current
+            continue
+        changes, removed_ids = index_entries(current), set(current.response["removed"])
+        kept = {} if current.response["reset"] else {key: entries[key] for key in entries.keys() - removed_ids}
+        entries = kept | changes
+        states[current.response["cursor"]] = (current.start_s, entries)
+        if after.status == 200:
+            earlier, later = index_entries(before), index_entries(after)
+            wrong_ids = {key for key in {*entries, *later} if earlier.get(key) == later.get(key) != entries.get(key)}
+            if before.response["cursor"] != after.response["cursor"]:
+                # An entry may have changed just before the watch, and back just after it.
+                wrong_ids -= changes.keys() | removed_ids
+            yield not wrong_ids, (current.node, current.subject, current.start_s, wrong_ids)
 
 
 def check_watches(history: History) -> Verdicts:
-    """A watch from an answer's cursor reports each distinct observation, and each payload, that the next answer gained.
-
-    It may omit what is being evicted, so only what the following answer still has counts, unless that arrived anew.
-    A rollback restores observations that are no arrivals.
-    """
+    """An answer, with each later watch applied, has the entries on which the queries around the last watch agree."""
     by_area: dict[tuple[str, str], list[Exchange]] = defaultdict(list)
-    for exchange in history.record.select_exchanges("survey", "watch"):
-        if exchange.operation == "watch" or "cursor" in exchange.response:
-            by_area[exchange.node, exchange.subject].append(exchange)
-    for (node, area), exchanges in by_area.items():
-        # Each survey but the first is followed by its watch.
-        surveys, watches = exchanges[:1] + exchanges[1::2], exchanges[2::2]
-        for previous, survey, watch, next_survey, next_watch in zip(
-            surveys, surveys[1:], watches, surveys[2:], watches[1:], strict=False
-        ):
-            if history.was_stopped(watch):
-                continue
-            disk_faults = history.list_faults(node, previous.start_s, watch.end_s, DISK_FAULTS)
-            if watch.status != 200:
-                yield watch.status == 410 and bool(disk_faults), watch
-                continue
-            if next_watch.status != 200:
-                continue
-            kept_ids = set(next_survey.response["ids"]) - set(next_watch.response["ids"])
-            known_ids = collect_ids(next_survey) - collect_ids(next_watch)
-            missed_ids = kept_ids.intersection(survey.response["ids"]) - {*previous.response["ids"]}
-            missed_ids -= {*watch.response["ids"]}
-            if any(is_followed_by_kill(history, answer) for answer in (previous, watch)):
-                missed_ids.clear()
-            missed_ids |= {
-                observation_id
-                for observation_id in (collect_ids(survey) & known_ids) - collect_ids(previous) - collect_ids(watch)
-                if history.puts[observation_id].request["kind"] == DISTINCT_KIND
-            }
-            restored_s = max((fault.start_s - (fault.value or math.inf) for fault in disk_faults), default=-math.inf)
-            missed_ids = {
-                observation_id
-                for observation_id in missed_ids
-                if history.puts[observation_id].start_s > restored_s
-                and not history.list_losses(node, observation_id, survey.start_s, watch.end_s)
-            }
-            yield not missed_ids, (node, area, watch.start_s, missed_ids)
+    for exchange in history.record.select_exchanges("survey", "watch", "survey_again"):
+        by_area[exchange.node, exchange.subject].append(exchange)
+    for exchanges in by_area.values():
+        yield from check_area_watches(history, exchanges)
 
 
 def check_ages(history: History) -> Verdicts:

@@ -23,7 +23,7 @@ from .scenario import END_S, LOAD_END_S, NODES, ROBOTS, SATELLITES, SPEED, START
 REQUEST_TIMEOUT_REAL_S = 6
 PUT_PARAMETERS = ("kind", "lat", "lon", "captured_at", "radius_m", "importance")
 HEADER_FIELDS = (*PUT_PARAMETERS, "id", "source", "size_bytes", "payload_hash")
-ID_OPERATIONS = ("survey", "survey_since", "watch", "list_partial")
+ID_OPERATIONS = ("survey", "survey_again", "survey_since", "watch", "list_partial")
 """Their responses are large, so the record keeps only the ids."""
 CAPTURE_ERRORS_S = {0: 86400, 50: 600, 100: -30 * 86400}
 """The errors of the capture times of three in 150 puts."""
@@ -184,19 +184,25 @@ class Clients:
             page = self.send_request(node, "list", "GET /v1/observations?" + urlencode({"cursor": cursor}))
             cursor = "" if page.status == 410 else page.response.get("resume_cursor", cursor)
 
-    def survey_areas(self, node: str, _: Random) -> None:
-        """Queries each area in turn without limits, and then watches from the area's previous answer."""
+    def survey_areas(self, node: str, random: Random) -> None:
+        """Queries each area in turn without limits, watches it, and queries it again."""
         cursors: dict[str, str] = {}
         # Pins last three real seconds, or 45 of the scenario's. If they covered a full satellite's whole cache, an
         # upload would wait that long for space, which says nothing about the 20 s of a real pass.
         areas = list(scenario.AREA_WEST_EDGES)[: 1 if node in SATELLITES else None]
         for area, _time_s in zip(cycle(areas), self.iterate_until(END_S, 20)):
-            answer = self.send_request(node, "survey", "POST /v1/query", area, {"area": area, "select": "all"})
-            if "cursor" in answer.response:
+            query = {"area": area, "select": "all"}
+            answer = self.send_request(node, "survey", "POST /v1/query", area, query)
+            # Release 0.2.0 has no `estimated_recall`, and its watches report only arrivals.
+            if "estimated_recall" in answer.response:
+                changes: Json = {}
                 if area in cursors:
-                    request = {"area": area, "select": "all", "cursor": cursors[area], "timeout_s": 0}
-                    self.send_request(node, "watch", "POST /v1/watch", area, request)
-                cursors[area] = answer.response["cursor"]
+                    watch_request = query | {"cursor": cursors[area], "timeout_s": 0}
+                    changes = self.send_request(node, "watch", "POST /v1/watch", area, watch_request).response
+                answer = self.send_request(node, "survey_again", "POST /v1/query", area, query)
+                latest = changes if "cursor" in changes and random.random() < 0.8 else answer.response
+                if "cursor" in latest:
+                    cursors[area] = latest["cursor"]
             if node in ROBOTS:
                 request = {"area": area, "select": "all", "since": format_time(0)}
                 self.send_request(node, "survey_since", "POST /v1/query", area, request)
