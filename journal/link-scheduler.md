@@ -69,7 +69,7 @@ a wrong clock, and passes since the clock vote was removed or the scheduler adde
 
 ## Speed
 
-Eight hours of `reference`, one thread.
+Eight hours of `reference`, one thread, one run each.
 
 - **Batched offers between stations gained nothing, and were not kept.** The guess was one offer for each item. Holding offers for
   4 s cut the messages between stations only from 4.25 to 4.02 million, and 10 s to 3.90 million, because items already arrive in
