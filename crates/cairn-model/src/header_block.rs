@@ -152,6 +152,11 @@ impl HeaderBlock {
         self.get_member_bits() & !self.summary_bits
     }
 
+    /// Returns the members, except the summaries of kinds that have become distinct.
+    pub fn get_sufficient_bits(&self, distinct_kinds: KindSet) -> u64 {
+        self.get_member_bits() & !(self.summary_bits & self.select_kind_bits(distinct_kinds))
+    }
+
     pub fn iter_kinds(&self) -> impl Iterator<Item = (KindId, u64)> {
         (0..).map(KindId).zip(self.kind_bits.iter().copied()).filter(|(_, bits)| *bits != 0)
     }

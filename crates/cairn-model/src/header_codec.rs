@@ -7,7 +7,7 @@
 mod header_rows;
 mod summary_rows;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::collections::BTreeMap;
 

@@ -102,7 +102,7 @@ pub struct HeaderRequest {
     /// The same inside `declared_zones`.
     #[prost(uint64, optional, tag = "7")]
     pub max_declared_age_ms: Option<u64>,
-    /// The most that a robot with a download budget accepts in answer to this request.
+    /// The most that the requester's table and download budget accept in answer to this request.
     #[prost(uint64, optional, tag = "8")]
     pub max_bytes: Option<u64>,
     #[prost(message, optional, tag = "9")]

@@ -35,7 +35,8 @@ pub struct HeaderQuota {
 impl HeaderQuota {
     pub fn new(role: Role, storage_bytes: u64) -> Self {
         let reserved_bytes = (storage_bytes - get_capacity_bytes(storage_bytes)) / 4;
-        let carrier_bytes = if role == Role::Robot { 0 } else { (storage_bytes / 50).min(MAX_CARRIER_HEADER_BYTES) };
+        let carrier_bytes =
+            if role == Role::Robot { 0 } else { (storage_bytes / 100 * 3).min(MAX_CARRIER_HEADER_BYTES) };
         Self {
             reserved_bytes,
             max_bytes: (storage_bytes / 10).min(ROBOT_HEADER_BYTES).max(carrier_bytes).max(reserved_bytes),

@@ -10,7 +10,7 @@ use crate::Timestamp;
 use crate::alias::Alias;
 use crate::clock::is_in_future;
 use crate::fleet::{Fleet, NodeId};
-use crate::grid::{CellMask, Coverage, Region, TILE_CELL_COUNT, Tile};
+use crate::grid::{Coverage, Region, TILE_CELL_COUNT, Tile};
 use crate::header_codec::Summary;
 use crate::item::Item;
 use crate::value::KindId;
@@ -142,7 +142,7 @@ impl<'a> KnownCoverage<'a> {
                 values.floor = values.floor.merge(added);
             } else if values.floor.merge(added) != values.floor {
                 values.cells.resize(TILE_CELL_COUNT, BestValues::default());
-                for offset in CellMask::iter(&(mask & *region_mask)).map(usize::from) {
+                for offset in (mask & *region_mask).iter().map(usize::from) {
                     values.cells[offset] = values.cells[offset].merge(added);
                 }
             }
@@ -168,13 +168,62 @@ impl<'a> KnownCoverage<'a> {
 
 /// Returns the estimated entry recall, or `None` if the node cannot tell.
 ///
-/// `knowledge_age_ms` is the time since the oldest claim that covers the queried kinds, or `None` if one has no claim.
-/// Without a claim, a node that knows of nothing missing may only be uninformed.
-pub fn estimate_recall(amounts: &[KindAmounts], knowledge_age_ms: Option<i64>) -> Option<f64> {
+/// `has_claims` says whether a claim covers each queried kind. Without that, a node that knows of nothing missing may
+/// only be uninformed.
+pub fn estimate_recall(amounts: &[KindAmounts], has_claims: bool) -> Option<f64> {
     let known_gain: f64 = amounts.iter().map(|kind| kind.known.value - kind.own_value).sum();
     let held_gain: f64 = amounts.iter().map(|kind| kind.on_board.value - kind.own_value).sum();
-    if knowledge_age_ms.is_none() && held_gain >= known_gain {
+    if !has_claims && held_gain >= known_gain {
         return None;
     }
     Some(if known_gain > 0.0 { held_gain.max(0.0) / known_gain } else { 1.0 })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::alias::StreamId;
+    use crate::grid::{Position, Resolution, compute_coverage};
+    use crate::header_codec::tests::create_fleet;
+
+    fn create_item(source: u16, radius_m: f64, importance: f32) -> Item {
+        Item {
+            alias: Alias { stream: StreamId::new(NodeId(source), 1), sequence: 0 },
+            id_prefix: u64::from(source) << 48,
+            captured_at: 0,
+            kind: Some(KindId(0)),
+            is_correction: false,
+            patch_id: None,
+            importance,
+            size_bytes: 1024,
+            position: Position::default(),
+            cells: compute_coverage(Position::default(), radius_m, Resolution::Ten),
+        }
+    }
+
+    #[test]
+    fn recall_is_the_share_on_board_of_what_others_add_and_retracted_summaries_add_nothing() {
+        let mut fleet = create_fleet();
+        fleet.model.kinds[0].is_distinct = false;
+        let [own, held, missing] = [create_item(0, 0.0, 0.25), create_item(1, 0.0, 1.0), create_item(2, 5000.0, 0.5)];
+        let region: Region = compute_coverage(Position::default(), 300.0, Resolution::Ten).iter().collect();
+        let compute_amounts = |fleet: &Fleet| {
+            let mut known = KnownCoverage::new(&region, fleet, NodeId(0), 0);
+            known.add_item(&held, true);
+            [&own, &held, &missing]
+                .into_iter()
+                .for_each(|item| known.add_summary(&Summary::from_item(item).unwrap(), None));
+            known.into_amounts()
+        };
+        let (amounts, cell_count) = (compute_amounts(&fleet), region.count_cells());
+        let value = 1.0 + 0.5 * (cell_count - 1) as f64;
+        assert_eq!(amounts[0].known, Amount { observation_count: 3, size_bytes: 3072, cell_count, value });
+        assert_eq!(estimate_recall(&amounts, false), Some(0.75 / (value - 0.25)));
+
+        fleet.retractions.id_prefixes.insert(missing.id_prefix);
+        assert_eq!(
+            [true, false].map(|has_claims| estimate_recall(&compute_amounts(&fleet), has_claims)),
+            [Some(1.0), None]
+        );
+    }
 }

@@ -17,13 +17,12 @@ use cairn_model::header_storage::{HeaderWrite, MAX_TILE_COPY_COUNT, WrittenHeade
 use cairn_model::item::Item;
 use cairn_model::observation::ObservationId;
 use cairn_model::record::Signer;
-use cairn_model::zone::list_zones_of_tiles;
 use prost::Message as _;
 
 use crate::change::Change;
 use crate::error::Result;
 use crate::index::corrections::find_corrections;
-use crate::index::header_blocks::{BlockInsertion, visit_zone_summaries};
+use crate::index::header_blocks::{BlockInsertion, find_block, visit_tile_summaries};
 use crate::index::headers::{HeaderChange, HeaderRows, find_envelopes_by_prefix, read_completeness};
 use crate::store::Store;
 
@@ -186,7 +185,8 @@ impl Store {
         Ok(insertion.into_change())
     }
 
-    /// Returns the whole payloads in `tiles` that lie in no retracted period, and the corrections of those.
+    /// Returns the whole payloads in `tiles` that lie in no retracted period, and the corrections of those, unless the
+    /// table has them already.
     fn collect_history(&self, tiles: &[Tile], fleet: &Fleet, result: &mut WrittenHeaders) -> Result<AliasSet> {
         let region = Region { tiles: tiles.iter().map(|tile| (*tile, CellMask::FULL)).collect() };
         let is_retracted = |item: &Item| {
@@ -207,21 +207,26 @@ impl Store {
         for correction in self.read_index(|connection| find_corrections(connection, id_prefixes, &fleet.retractions))? {
             aliases.insert_all(&self.find_aliases(correction.successor)?);
         }
+        let mut keys: Vec<_> = aliases.iter().map(BlockKey::from_alias).collect();
+        keys.dedup();
+        for key in keys {
+            let block = self.read_index(|connection| find_block(connection, key))?.unwrap_or_default();
+            let stored = key.to_word(block.get_sufficient_bits(fleet.model.get_distinct_kinds()));
+            stored.iter().for_each(|alias| _ = aliases.remove(alias));
+        }
         Ok(aliases)
     }
 
     /// Passes each summary that covers a cell of `region` to `visit`.
     pub fn visit_summaries(&self, region: &Region, mut visit: impl FnMut(Summary)) -> Result<()> {
-        let fleet = self.volume().get_fleet();
-        let zones = list_zones_of_tiles(&Vec::from_iter(region.tiles.keys().copied()), fleet.model.resolution);
+        let (fleet, tiles) = (self.volume().get_fleet(), Vec::from_iter(region.tiles.keys().copied()));
         let mut visit_match = |summary: Summary| {
             if summary.cells.overlaps(region) {
                 visit(summary);
             }
         };
         self.read_index(|connection| {
-            let snapshot = connection.unchecked_transaction()?;
-            zones.iter().try_for_each(|zone| visit_zone_summaries(&snapshot, *zone, &fleet, &mut visit_match))
+            visit_tile_summaries(&*connection.unchecked_transaction()?, &tiles, &fleet, &mut visit_match)
         })
     }
 

@@ -160,6 +160,9 @@ impl LinkDemand {
         let elapsed_s = (context.now - self.received_at).clamp(0, LONG_LINK_PERIOD_MS) as f32 / 1000.0;
         let mut plan = view.rank_by_forecast(&self.demand, elapsed_s);
         view.append_unplanned(&mut plan, &view.rank_redundant([(&self.demand.request, self.demand.encoded.min_score)]));
+        if plan.is_empty() && !link.scheduler().has_sent_payload() && queued.is_empty() {
+            plan.extend(view.find_best_declared(&self.demand, elapsed_s));
+        }
         tracing::debug!(robot = link.peer().0, candidate_count = plan.len(), "ranked deliveries");
         plan
     }

@@ -69,8 +69,28 @@ pub fn create_named_candidate(context: &Context, item: &Arc<Item>) -> TransferCa
 impl DeliveryView<'_> {
     /// Returns what adds most to the holdings in the forecast of `demand`, `elapsed_s` after it was written. Best first.
     pub fn rank_by_forecast(&self, demand: &DecodedDemand, elapsed_s: f32) -> Vec<TransferCandidate> {
-        let Self { context, index, arrivals, .. } = *self;
         let DecodedDemand { encoded, forecast, .. } = demand;
+        let selected = self
+            .iter_by_gain(forecast, elapsed_s)
+            .take_while(|candidate| candidate.priority.score > encoded.min_score)
+            .filter(|candidate| {
+                candidate.priority.score > encoded.min_predicted_score || !forecast.is_speculative(&candidate.item)
+            });
+        self.limit_to_pass(selected).collect()
+    }
+
+    /// Returns the best payload of a declared area, if `demand` has a price. A pass that is otherwise empty carries it, so
+    /// a download budget that has bytes left slows such an area, but never stops it.
+    pub fn find_best_declared(&self, demand: &DecodedDemand, elapsed_s: f32) -> Option<TransferCandidate> {
+        if demand.encoded.min_score <= 0.0 || demand.encoded.min_score.is_infinite() {
+            return None;
+        }
+        self.iter_by_gain(&demand.forecast, elapsed_s)
+            .find(|candidate| !demand.forecast.is_speculative(&candidate.item))
+    }
+
+    fn iter_by_gain(&self, forecast: &RobotDemand, elapsed_s: f32) -> impl Iterator<Item = TransferCandidate> {
+        let Self { context, index, arrivals, .. } = *self;
         let mut builder =
             SelectionBuilder::for_receiver(&context.config, context.now, arrivals.unwrap_or(index), u64::MAX);
         let held = HeldItems { index: arrivals.and(Some(index)), contains: self.is_held };
@@ -78,11 +98,7 @@ impl DeliveryView<'_> {
             let weights = forecast.iter_weights(tile, elapsed_s);
             builder.add_tile(tile, &held, |need| forecast.describe_need(need, tile, weights));
         }
-        let selected = builder
-            .build()
-            .take_while(|selected| selected.score > encoded.min_score)
-            .filter(|selected| selected.score > encoded.min_predicted_score || !forecast.is_speculative(selected.item));
-        self.limit_to_pass(selected.map(|selected| create_delivery(selected.item, selected.score))).collect()
+        builder.build().map(|selected| create_delivery(selected.item, selected.score))
     }
 
     /// Returns the distinct payloads of the requested areas, best first. Each request has the `min_score` of its demand.

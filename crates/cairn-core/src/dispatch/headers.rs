@@ -17,7 +17,7 @@ pub fn open_link(services: &mut Services, peer: NodeId) {
     if context.tuning().use_headers && get_strategy(context.config.policy).is_speculative() {
         let link = &links[peer];
         let relayed_bytes = link.budget().get_planning_bytes(context.now) as f64 * context.tuning().header_relay_share;
-        headers.open_link(peer, link.peer_role(), relayed_bytes as u64);
+        headers.open_link(peer, link.peer_role(), relayed_bytes as u64, context.now);
     }
 }
 

@@ -123,8 +123,13 @@ impl StationClaims {
     }
 
     pub fn record_omission(&mut self, kinds: KindSet, captured_at: Timestamp) {
-        self.omissions.record_omission(kinds, captured_at);
+        self.record_distant_omission(kinds, captured_at);
         self.clear_history();
+    }
+
+    /// As [`Self::record_omission`], for a header that touches no tile whose history has been copied.
+    pub fn record_distant_omission(&mut self, kinds: KindSet, captured_at: Timestamp) {
+        self.omissions.record_omission(kinds, captured_at);
     }
 
     pub fn has_history(&self, tile: Tile) -> bool {

@@ -48,7 +48,9 @@ pub fn select_victims(
         if let Some(source) = source {
             let limit = limits.entry(source).or_default();
             limit.speculative = limit.speculative.max(Some(block.latest_at));
-            limit.declared = limit.declared.max((priority == Priority::Declared).then_some(block.latest_at));
+            // A satellite does not know which zones a station sends as history, and would delete them again at once.
+            let is_declared = priority == Priority::Declared || scope.zones().is_none();
+            limit.declared = limit.declared.max(is_declared.then_some(block.latest_at));
         }
     }
     victims

@@ -83,9 +83,9 @@ impl HeaderIndex {
         stream.blocks.get(stream.find_position(key.index).ok()?)
     }
 
-    /// Returns the members of `block`, except the summaries of kinds that have become distinct.
+    /// See [`HeaderBlock::get_sufficient_bits`].
     pub fn get_sufficient_bits(&self, block: &HeaderBlock) -> u64 {
-        block.get_member_bits() & !(block.summary_bits & block.select_kind_bits(self.distinct_kinds))
+        block.get_sufficient_bits(self.distinct_kinds)
     }
 
     /// Returns whether the table has the header of `alias`, or a summary where that is sufficient.

@@ -29,6 +29,8 @@ use crate::driver::Action;
 /// Bounds what waits for the peer's reply. What exceeds this waits for the next request.
 const MAX_UNANNOUNCED_COUNT: usize = 16_384;
 const MAX_REQUEST_BYTES: usize = 32 << 20;
+/// About how much of the table's capacity each byte of a batch takes.
+const STORED_BYTES_PER_WIRE_BYTE: u64 = 8;
 /// With less than this left of its download budget, a robot requests only its declared and occupied ground.
 const MIN_ALLOWANCE_BYTES: u64 = 32 << 10;
 
@@ -203,9 +205,13 @@ impl HeaderLink {
     ) {
         self.receiver.start_request(request_id, now);
         let retention_start = (self.settings.role != Role::Robot).then(|| rules.get_retention_start(now));
+        let budget_bytes = if let RequestLimit::MaxBytes(bytes) = self.request_limit { bytes } else { u64::MAX };
+        // Only a node that speaks first, to a peer that says when it has reached the limit, can ask for the rest.
+        let can_continue = !self.settings.replies_to_requests() && self.peer_encoding == BatchEncoding::Compact;
+        let space_bytes = if can_continue { table.get_free_bytes() / STORED_BYTES_PER_WIRE_BYTE } else { u64::MAX };
         let request = HeaderRequest {
             lists_needed: self.settings.replies_to_requests(),
-            max_bytes: if let RequestLimit::MaxBytes(bytes) = self.request_limit { Some(bytes) } else { None },
+            max_bytes: Some(budget_bytes.min(space_bytes)).filter(|bytes| *bytes < u64::MAX),
             retraction_digest: rules.compute_retraction_digest(),
             ..describe_request(table, &self.get_requested_scope(table), retention_start, self.peer_encoding, now)
         };
@@ -252,7 +258,11 @@ impl HeaderLink {
             queue.limit_relayed_bytes(node, max_relayed_bytes);
         }
         queue.add_arrivals(table.index(), &self.unannounced.take().unwrap_or_default());
-        self.sender = Some(HeaderSender::new(request_id, part.retraction_digest, queue, part.max_bytes));
+        if let Some(previous) =
+            self.sender.replace(HeaderSender::new(request_id, part.retraction_digest, queue, part.max_bytes))
+        {
+            self.set_history_tiles(previous.history_tiles().to_vec(), table.index(), rules);
+        }
         Ok(())
     }
 

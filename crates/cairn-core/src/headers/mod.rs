@@ -29,6 +29,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_model::Timestamp;
 use cairn_model::alias::AliasSet;
+use cairn_model::completeness::KindSince;
 use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::grid::Tile;
 use cairn_model::header_block::get_header_allocated_bytes;
@@ -46,10 +47,14 @@ pub use self::scope::HeaderInterest;
 use self::scope::Scope;
 use self::table::{HeaderTable, TableChange};
 use crate::driver::Action;
-use crate::timer::Timer;
+use crate::timer::{Timer, has_elapsed};
 
 /// After a restart, a station reads the envelopes of the payloads that it stored since the last checkpoint.
 const CHECKPOINT_PERIOD_MS: i64 = 3_600_000;
+/// A robot whose newest claim is older than this many cycles takes the stations to be out of reach.
+const MAX_CLAIM_AGE_CYCLES: i64 = 3;
+/// What a robot relays per pass while stations supply the satellites. More raises header recall by 0.0002.
+const SUPPLIED_RELAY_BYTES: u64 = 8192;
 const HISTORY_PERIOD_MS: i64 = 3000;
 /// Bounds the memory of the received batches that wait for the store.
 const MAX_UNWRITTEN_BYTES: u64 = 128 << 20;
@@ -133,6 +138,22 @@ impl HeaderExchange {
         self.invalidate_requests();
         self.received_history.clear();
         self.table.apply_rules(&previous, &self.rules, held)
+    }
+
+    /// Returns whether this robot cannot count on satellites to supply an area's headers when it gets there: it has no
+    /// recent claim, or none that reaches half as far back as it should. It must then gather and relay them itself.
+    pub fn is_unsupplied(&self, now: Timestamp) -> bool {
+        let Claims::Robot(marks) = self.table.claims() else { return false };
+        let starts = self.rules.list_speculation_starts(now);
+        let reaches_back = |entry: &KindSince| {
+            !self.rules.distinct_kinds().contains_index(entry.kind as usize)
+                || entry.since <= starts[entry.kind as usize].midpoint(now)
+        };
+        let is_recent = |through| !has_elapsed(now, through, MAX_CLAIM_AGE_CYCLES * self.settings.cycle_ms);
+        let speculative = marks.marks().iter().filter(|mark| mark.history_tiles.is_empty());
+        !speculative
+            .max_by_key(|mark| mark.through)
+            .is_some_and(|mark| is_recent(mark.through) && mark.kinds.iter().all(reaches_back))
     }
 
     /// Sets the ground whose headers this robot requests. It requests none before the first call.
@@ -219,7 +240,9 @@ impl HeaderExchange {
     }
 
     /// `max_relayed_bytes` bounds what a robot sends of other robots' headers to a satellite or station.
-    pub fn open_link(&mut self, peer: NodeId, peer_role: Role, max_relayed_bytes: u64) {
+    pub fn open_link(&mut self, peer: NodeId, peer_role: Role, max_relayed_bytes: u64, now: Timestamp) {
+        let max_relayed_bytes =
+            max_relayed_bytes.min(if self.is_unsupplied(now) { u64::MAX } else { SUPPLIED_RELAY_BYTES });
         let HeaderSettings { node, role, cycle_ms, .. } = self.settings;
         let request_period_ms = if role == Role::Station { cycle_ms } else { cycle_ms / 8 };
         let settings = LinkSettings { node, role, peer, peer_role, request_period_ms, max_relayed_bytes };

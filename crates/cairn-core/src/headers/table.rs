@@ -28,6 +28,8 @@ use super::scope::{Priority, Scope};
 use crate::timer::{Timer, has_elapsed};
 
 const COPY_TILE_COUNT: usize = 16;
+/// The blocks that one write deletes. That takes the store about 0.1 s, during which it commits no payload.
+const DELETION_BLOCK_COUNT: usize = 64;
 const EXPIRY_PERIOD_MS: i64 = 12 * 3_600_000;
 const RETRY_MS: i64 = 10_000;
 
@@ -256,10 +258,19 @@ impl HeaderTable {
         }
         if source == PayloadSource::Upload || item.captured_at >= rules.get_retention_start(now) {
             self.copies.add_payload(item.alias, source);
-        } else {
-            // The item may date from before a manifest that has added its kind.
-            let kinds = item.kind.map_or(rules.get_all_kinds(), |kind| KindSet::from_iter([kind]));
-            self.record_omission(kinds, item.captured_at);
+        } else if let Claims::Station(claims) = &mut self.claims {
+            // An origin with a slow clock sends old captures all the time. They must not void any area's history.
+            let is_copied = |tile| {
+                claims.has_history(tile)
+                    || matches!(&self.write_in_progress, Some(LocalWrite::CopyTiles { tiles, .. }) if tiles.contains(&tile))
+            };
+            if item.is_correction || item.cells.iter_tiles().any(|(tile, _)| is_copied(tile)) {
+                self.copies.add_payload(item.alias, PayloadSource::Upload);
+            } else {
+                // The item may date from before a manifest that has added its kind.
+                let kinds = item.kind.map_or(rules.get_all_kinds(), |kind| KindSet::from_iter([kind]));
+                claims.record_distant_omission(kinds, item.captured_at);
+            }
         }
     }
 
@@ -433,7 +444,9 @@ impl HeaderTable {
         let mut change = TableChange::default();
         let (local, write) = if std::mem::take(&mut self.needs_update) {
             // A peer may have sent some of them again since they left the index.
-            let deletions = std::mem::take(&mut self.pending_deletions);
+            let deletions =
+                self.pending_deletions.split_off(self.pending_deletions.len().saturating_sub(DELETION_BLOCK_COUNT));
+            self.needs_update = !self.pending_deletions.is_empty();
             change.invalidates_requests = self.remove_from_index(&deletions, rules);
             (LocalWrite::Update { deletions: deletions.clone() }, self.build_update(deletions, rules))
         } else if may_copy && self.copies.has_waiting() {

@@ -47,6 +47,8 @@ pub struct LinkScheduler {
     is_driver_waiting: bool,
     /// Whether the driver has yet to report [`crate::driver::Event::HeadersSent`].
     has_unsent_headers: bool,
+    /// Whether the driver has polled a transfer in this pass, since the last read that failed.
+    has_sent_payload: bool,
     uses_tail_range: bool,
     retry_timer: Timer,
     grant_timer: Timer,
@@ -65,6 +67,7 @@ impl LinkScheduler {
             plan_timer: PlanTimer::default(),
             is_driver_waiting: true,
             has_unsent_headers: false,
+            has_sent_payload: false,
             uses_tail_range: context.tuning().use_tail_ranges && context.role == Role::Robot,
             retry_timer: Timer::started_at(context.now),
             grant_timer: Timer::started_at(context.now),
@@ -81,6 +84,10 @@ impl LinkScheduler {
 
     pub fn holdings(&self) -> &AliasSet {
         &self.holdings
+    }
+
+    pub fn has_sent_payload(&self) -> bool {
+        self.has_sent_payload
     }
 
     pub fn free_bytes(&self) -> u64 {
@@ -167,12 +174,14 @@ impl LinkScheduler {
     /// Forgets the peer's holdings, which on a long link its evictions have made wrong.
     pub fn clear_holdings(&mut self) {
         self.holdings = AliasSet::new();
+        self.has_sent_payload = false;
     }
 
     /// Withdraws a payload that this node has lost. A transfer counts as sent before its read fails, so the peer may not
     /// have it after all, and the plan may have left out others as redundant beside it.
     pub fn record_lost_payload(&mut self, alias: Alias, now: Timestamp) {
         self.queue.cancel_grant(alias);
+        self.has_sent_payload = false;
         self.holdings.remove(alias);
         self.expire_plan(now);
     }
@@ -227,6 +236,7 @@ impl LinkScheduler {
             // The plan was made for a slower link, and will soon run out.
             self.expire_plan(now);
         }
+        self.has_sent_payload |= link_bytes > 0;
         self.budget.record_poll(now, unsent_bytes, link_bytes, self.queue.has_grants());
         self.free_bytes = self.free_bytes.saturating_sub(link_bytes);
         self.is_driver_waiting |= link_bytes == 0;

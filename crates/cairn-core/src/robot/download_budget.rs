@@ -1,10 +1,11 @@
 //! A robot's daily limit on the wire bytes that it receives, and the price that spreads them over the day.
 //!
 //! The limit is hard: a payload is charged when it is granted, and is not granted unless it fits beside the control
-//! traffic that the rest of the day will bring. Headers are control traffic, so they come first, but a request for them states
-//! what is left. The price is soft: the
-//! robot states it in its demand, and is offered nothing that scores less. It rises when the robot has spent more than
-//! the elapsed share of its budgets, and as the day's remainder shrinks.
+//! traffic that the rest of the day will bring. Headers are control traffic, so they come first.
+//!
+//! The price is soft: the robot states it in its demand, and is offered nothing that scores less. It rises when the robot
+//! has spent more than the elapsed share of its budgets, and as the day's remainder shrinks. It saves bytes for the
+//! day's later areas, so while the budget has a *surplus* beyond their need, declared areas have no price.
 
 use cairn_model::Timestamp;
 use cairn_model::record_body::StoredDownloads;
@@ -32,6 +33,10 @@ const MAX_CREDIT_STEP_COUNT: f64 = 8.0;
 const MIN_CONTROL_SHARE: f64 = 0.03;
 /// Headers leave this much for a day's other control traffic, but at most a quarter of the budget.
 const DAILY_LINK_CONTROL_BYTES: u64 = 4_000_000;
+/// The rest of a day may need these multiples of its share of today's spending so far, or of the previous day's. Without
+/// this reserve, the first declared areas take the whole budget: see journal/budget-surplus.md.
+const RESERVE_FACTOR: f64 = 3.0;
+const PREVIOUS_RESERVE_FACTOR: f64 = 8.0;
 /// A crash loses at most this share of a budget's charges.
 const UNSAVED_SHARE: f64 = 0.01;
 
@@ -113,7 +118,9 @@ impl DownloadBudget {
             self.state.previous_bytes += wire_bytes;
         }
         if self.get_limit().is_some() {
-            self.state.credit_bytes -= wire_bytes as f64;
+            // The surplus would be lost at the end of the day, so spending it uses up credit, but makes no debt.
+            let min_credit_bytes = if self.has_surplus(now) { self.state.credit_bytes.min(0.0) } else { f64::MIN };
+            self.state.credit_bytes = (self.state.credit_bytes - wire_bytes as f64).max(min_credit_bytes);
         }
         self.unsaved_bytes += wire_bytes;
     }
@@ -155,6 +162,16 @@ impl DownloadBudget {
             used_bytes = used_bytes.max(state.previous_bytes);
         }
         limit_bytes.saturating_sub(used_bytes)
+    }
+
+    /// Returns whether more is available for payloads than the rest of the day is likely to need.
+    pub fn has_surplus(&self, now: Timestamp) -> bool {
+        let state = self.compute_state(now);
+        let payload_bytes = state.received_bytes.saturating_sub(state.control_bytes) as f64;
+        let previous_payload_bytes = state.previous_bytes.saturating_sub(state.previous_control_bytes) as f64;
+        let daily_bytes = (RESERVE_FACTOR * payload_bytes).max(PREVIOUS_RESERVE_FACTOR * previous_payload_bytes);
+        let reserved_bytes = daily_bytes * self.get_remaining_ms(now) as f64 / DAY_MS as f64;
+        self.compute_available_bytes(now + OPENING_DELAY_MS, now) as f64 > reserved_bytes
     }
 
     /// Returns the lowest score, in reference scores, that is worth its bytes now. It is zero without a limit.
@@ -272,6 +289,19 @@ mod tests {
             day_ends_at,
         };
         assert_eq!(budget.get_status(now), expected);
+    }
+
+    #[test]
+    fn an_unused_budget_is_a_surplus_at_once_and_what_is_left_becomes_one_as_the_day_ends() {
+        let mut budget = DownloadBudget::new(CONFIG, None, START_AT);
+        let spent_shares = [1, 12, 23].map(|hour| {
+            let now = START_AT + hour * HOUR_MS;
+            while budget.has_surplus(now) {
+                budget.record_traffic(Traffic::Payload, 1_000_000, now, now);
+            }
+            100 * budget.get_status(now).received_bytes / LIMIT_BYTES
+        });
+        assert_eq!(spent_shares, [24, 39, 88]);
     }
 
     #[test]

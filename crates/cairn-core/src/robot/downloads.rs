@@ -21,7 +21,8 @@ const MESSAGE_OVERHEAD_BYTES: u64 = 120;
 const ACKNOWLEDGEMENT_SHARE: f64 = 0.006;
 /// Keep-alive packets and their acknowledgements, in one second.
 const IDLE_BYTES: u64 = 120;
-/// The price is fixed for a pass, which can carry more than a small budget. So grants end at this fraction of it.
+/// The price is fixed for a pass, which can carry more than a small budget. So grants end at this fraction of
+/// it, or with the surplus if that is larger.
 const PASS_DIVISOR: u64 = 6;
 
 /// One thing that arrives on a link.
@@ -99,7 +100,7 @@ impl DownloadMeter {
     pub fn compute_grantable_bytes(&self, context: &Context, link: &Link, budget: &DownloadBudget) -> Option<u64> {
         let limit_bytes = budget.get_limit()?;
         let metered = self.0.get(&link.peer())?;
-        if metered.granted_bytes > limit_bytes / PASS_DIVISOR {
+        if metered.granted_bytes > limit_bytes / PASS_DIVISOR && !budget.has_surplus(context.now) {
             return Some(0);
         }
         Some((budget.compute_available_bytes(link.opened_at(), context.now) as f64 / metered.wire_factor) as u64)

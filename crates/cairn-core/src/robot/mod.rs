@@ -260,15 +260,17 @@ impl Robot {
         let price = self.download_budget.compute_price(context.tuning().typical_size_bytes, context.now)
             * get_reference_score(&context.config);
         let targets = list_targets(services, &self.intents, downloads);
-        let demand = Demand {
+        let declared_price = if self.download_budget.has_surplus(context.now) { 0.0 } else { price };
+        let mut demand = Demand {
             min_score: self
                 .cache
                 .get_admission_score(context, &services.inventory, &self.intents)
-                .max(price)
+                .max(declared_price)
                 .max(stranded_price),
             open_streams,
             ..build_demand(services, &self.intents, peer, &targets)
         };
+        demand.min_predicted_score = demand.min_predicted_score.max(price);
         if pass.last_demand.is_none()
             && let Some(opening) = build_opening_demand(services, &targets, &demand)
         {

@@ -21,6 +21,9 @@ use crate::services::Services;
 const EXPECTED_STAY_S: f32 = 3600.0;
 /// This many of the likeliest predicted areas get headers of any age, as a declared one does.
 const HISTORY_AREA_COUNT: usize = 2;
+/// While no station is in reach, or satellites keep too few headers, a robot requests this radius and its whole forecast.
+/// Without that, header recall falls by 0.008 in an outage of all stations.
+const RELAY_RADIUS_M: f64 = 40_000.0;
 
 /// An area that the robot is in.
 struct OccupiedArea {
@@ -106,12 +109,16 @@ pub fn build_header_interest(services: &Services, intents: &Intents, targets: &[
     declared_tiles.extend(position.map(|position| Cell::from_position(position, fleet.model.resolution).split().0));
     declared_tiles.sort_unstable();
     declared_tiles.dedup();
-    let predicted = targets.iter().filter(|target| target.is_predicted).take(context.tuning().header_area_count);
+    let (mut radius_m, mut area_count) = (context.tuning().header_radius_m, context.tuning().header_area_count);
+    if services.headers.is_unsupplied(context.now) {
+        (radius_m, area_count) = (radius_m.max(RELAY_RADIUS_M), usize::MAX);
+    }
+    let predicted = targets.iter().filter(|target| target.is_predicted).take(area_count);
     let mut predicted_tiles =
         predicted.filter_map(|target| Some(list_search_tiles(fleet, target.area, target.get_region(fleet)?)));
     HeaderInterest {
         position,
-        radius_m: context.tuning().header_radius_m,
+        radius_m,
         declared_tiles,
         likely_tiles: predicted_tiles.by_ref().take(HISTORY_AREA_COUNT).flatten().collect(),
         predicted_tiles: predicted_tiles.flatten().collect(),

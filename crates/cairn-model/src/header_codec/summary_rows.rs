@@ -25,8 +25,8 @@ const IS_NEW_TILE: u64 = 1;
 const HAS_NEXT_TILE: u64 = 2;
 /// A tile with more cells than this is encoded as a bit mask of this many bytes, or as nothing if it is full.
 const MASK_BYTES: usize = TILE_CELL_COUNT.div_ceil(8);
-/// Far above the tiles of the largest footprint.
-const MAX_TILE_COUNT: usize = 1024;
+/// Over twice the tiles of the largest footprint.
+const MAX_TILE_COUNT: usize = 384;
 
 /// What the fleet learns ahead of the payload of an observation whose kind is not distinct: enough to compute its value.
 /// A summary is not signed, and no answer lists it.

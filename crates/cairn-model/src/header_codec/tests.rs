@@ -24,7 +24,7 @@ impl Signer for HashSigner {
     }
 }
 
-fn create_fleet() -> Fleet {
+pub fn create_fleet() -> Fleet {
     Fleet {
         created_at: 0,
         cycle_ms: 1,

@@ -30,7 +30,7 @@ pub fn build_coverage(
     let (fleet, now) = (&snapshot.fleet, matches.ranked_at);
     let tiles: Vec<_> = area.search_region().tiles.keys().copied().collect();
     let marks = AreaMarks::new(&matches.scan.completeness, &tiles, fleet);
-    let (mut by_kind, mut queried_amounts, mut known_at) = (BTreeMap::new(), Vec::new(), Some(now));
+    let (mut by_kind, mut queried_amounts, mut has_claims) = (BTreeMap::new(), Vec::new(), true);
     for coverage in &matches.ranking.coverage {
         let kind_index = usize::from(coverage.kind.0);
         let (kind, KindAmounts { known, on_board, .. }) = (&fleet.model.kinds[kind_index], amounts[kind_index]);
@@ -40,7 +40,7 @@ pub fn build_coverage(
             _ => marks.find_completeness(coverage.kind, query_since),
         };
         queried_amounts.push(amounts[kind_index]);
-        known_at = known_at.min(claim.map(|claim| claim.through));
+        has_claims &= claim.is_some();
         let header_claim = claim.filter(|_| kind.is_distinct);
         let converted = KindCoverage {
             distinct: kind.is_distinct,
@@ -67,5 +67,5 @@ pub fn build_coverage(
         };
         by_kind.insert(kind.name.clone(), converted);
     }
-    AnswerCoverage { by_kind, estimated_recall: estimate_recall(&queried_amounts, known_at.map(|time| now - time)) }
+    AnswerCoverage { by_kind, estimated_recall: estimate_recall(&queried_amounts, has_claims) }
 }

@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, StreamId};
 use cairn_model::fleet::Fleet;
+use cairn_model::grid::Tile;
 use cairn_model::header_block::{BlockKey, HeaderBlock, HeaderEntry};
 use cairn_model::header_codec::{CompactBlock, Group, Part, Summary};
-use cairn_model::zone::Zone;
+use cairn_model::zone::{Zone, list_zones_of_tiles};
 use prost::Message;
 use rusqlite::{Connection, Params};
 
@@ -120,15 +121,26 @@ pub fn list_block_summaries(connection: &Connection, key: BlockKey, zone: Zone, 
     Ok(summaries)
 }
 
-pub fn visit_zone_summaries(
+/// Returns the value of the column `tile_filter`: one bit per tile, chosen by Fibonacci hashing.
+fn build_tile_filter(tiles: impl Iterator<Item = Tile>) -> i64 {
+    tiles.fold(0, |filter, tile| filter | 1 << (tile.0.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 58))
+}
+
+/// Passes to `visit` every summary that covers a cell of `tiles`, and some others.
+pub fn visit_tile_summaries(
     connection: &Connection,
-    zone: Zone,
+    tiles: &[Tile],
     fleet: &Fleet,
-    visit: &mut impl FnMut(Summary),
+    mut visit: impl FnMut(Summary),
 ) -> Result<()> {
-    let mut statement = connection.prepare_cached("SELECT content FROM header_summaries WHERE zone = ?")?;
-    let mut blocks = statement.query_and_then([zone.0.cast_signed()], decode_column)?;
-    blocks.try_for_each(|block| visit_summaries(&block?, fleet, visit))
+    let mut statement =
+        connection.prepare_cached("SELECT content FROM header_summaries WHERE zone = ? AND tile_filter & ? != 0")?;
+    let tile_filter = build_tile_filter(tiles.iter().copied());
+    for zone in list_zones_of_tiles(tiles, fleet.model.resolution) {
+        let mut blocks = statement.query_and_then([zone.0.cast_signed(), tile_filter], decode_column)?;
+        blocks.try_for_each(|block| visit_summaries(&block?, fleet, &mut visit))?;
+    }
+    Ok(())
 }
 
 /// Returns all that the table then has of the block. The caller inserts the rows of the headers themselves.
@@ -158,12 +170,14 @@ pub fn insert_block(
         added.entry(entry.zone).or_default().push(summary);
     }
     for (zone, summaries) in added {
-        let mut content = CompactBlock::new(key);
-        content.summary_parts =
-            Part::from_summaries(list_block_summaries(connection, key, zone, fleet)?.iter().chain(summaries));
-        let sql =
-            "INSERT INTO header_summaries VALUES (?, ?, ?, ?) ON CONFLICT DO UPDATE SET content = excluded.content";
-        connection.prepare_cached(sql)?.execute((zone.0.cast_signed(), stream, index, content.encode_to_vec()))?;
+        let stored = list_block_summaries(connection, key, zone, fleet)?;
+        let (summaries, mut content) = (stored.iter().chain(summaries), CompactBlock::new(key));
+        let tile_filter =
+            build_tile_filter(summaries.clone().flat_map(|summary| summary.cells.iter_tiles()).map(|(tile, _)| tile));
+        content.summary_parts = Part::from_summaries(summaries);
+        let mut statement =
+            connection.prepare_cached("INSERT OR REPLACE INTO header_summaries VALUES (?, ?, ?, ?, ?)")?;
+        statement.execute((zone.0.cast_signed(), stream, index, tile_filter, content.encode_to_vec()))?;
     }
     write_block(connection, key, &block)?;
     Ok(block)

@@ -144,3 +144,23 @@ async fn an_answer_counts_the_scans_that_are_not_on_board_and_lists_their_correc
     rover.wait_until_stored(&scan_ids).await;
     assert!(query_area(rover).await.estimated_recall > Some(0.9));
 }
+
+#[tokio::test]
+async fn a_budget_withholds_neither_old_scans_nor_hazard_headers_from_a_declared_area() {
+    let fleet = start_fleet_with_scans().await;
+    let [scout, rover] = fleet.get_nodes();
+    let set_budget = async |bytes_per_day| {
+        rover.get_client().put_download_budget(Some(bytes_per_day)).await.unwrap();
+    };
+    set_budget(1_000_000_000).await;
+    let mut old_scan = create_scan(0);
+    old_scan.parameters.captured_at -= jiff::SignedDuration::from_hours(40 * 24);
+    let scan_id = scout.put_capture(old_scan).await.unwrap().id;
+    rover.declare_intent().await;
+    rover.wait_until_stored(&[scan_id]).await;
+
+    set_budget(1).await;
+    wait_until_pending(rover, &scout.put_captures(1..2).await[0]).await;
+    let warnings = rover.get_status().await.warnings;
+    assert!(warnings.iter().any(|warning| warning.contains("exceeds the download budget")), "{warnings:?}");
+}

@@ -80,3 +80,29 @@ fn a_retraction_frees_the_table_and_restores_the_claim_and_its_undoing_withdraws
     assert_eq!(fleet.get_node(ROVER).headers.len(), 20_020);
     assert!(fleet.find_completeness(ROVER, 0, HOLE).is_some());
 }
+
+#[test]
+fn old_captures_that_keep_arriving_do_not_withhold_the_history_of_a_declared_area() {
+    let mut fleet = TestFleet::new();
+    fleet.get_node(SCOUT).clock_offset_ms = -30 * DAY_MS;
+    fleet.set_interest(ROVER, 0, Some(0));
+    fleet.open_link(STATION, ROVER);
+    let mut holes = Vec::new();
+    for index in 0..40 {
+        holes.push(fleet.capture_observation(SCOUT, HOLE, index as u32 % 2));
+        fleet.store_payload(STATION, holes[index], PayloadSource::Other);
+        fleet.run_seconds(1);
+    }
+    assert!(holes[..30].iter().step_by(2).all(|alias| fleet.has_header(ROVER, *alias)));
+    assert!(!fleet.find_completeness(ROVER, 0, HOLE).unwrap().lacks_history(None));
+}
+
+#[test]
+fn a_full_satellite_does_not_fetch_the_history_that_it_has_deleted() {
+    let mut fleet = TestFleet::new();
+    fleet.set_capacity(SATELLITE, 2000);
+    fleet.set_interest(ROVER, 0, Some(0));
+    flood_station(&mut fleet);
+    fleet.run_pass(STATION, SATELLITE, 120);
+    assert!(fleet.traffic[&(STATION, SATELLITE)].header_count < 4000, "{:?}", fleet.traffic[&(STATION, SATELLITE)]);
+}

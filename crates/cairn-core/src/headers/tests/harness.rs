@@ -243,7 +243,8 @@ impl TestFleet {
 
     pub fn open_link(&mut self, left: NodeId, right: NodeId) {
         for (node, peer) in [(left, right), (right, left)] {
-            self.get_node(node).exchange.open_link(peer, ROLES[peer.index()], u64::MAX);
+            let now = self.get_clock(node);
+            self.get_node(node).exchange.open_link(peer, ROLES[peer.index()], u64::MAX, now);
             self.messages.insert((node, peer), VecDeque::new());
             self.traffic.insert((node, peer), Traffic::default());
         }

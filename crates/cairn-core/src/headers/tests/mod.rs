@@ -302,6 +302,24 @@ fn a_peer_of_the_previous_release_gets_headers_and_neither_summaries_nor_claims(
     assert_eq!(fleet.find_completeness(ROVER, 0, HOLE), None);
 }
 
+#[test]
+fn a_robot_is_unsupplied_without_a_recent_claim_that_reaches_back() {
+    let mut fleet = TestFleet::new();
+    let is_unsupplied = |fleet: &TestFleet| fleet.nodes[ROVER.index()].exchange.is_unsupplied(fleet.now);
+    assert!(is_unsupplied(&fleet));
+    relay_through_station(&mut fleet);
+    assert!(!is_unsupplied(&fleet));
+    fleet.now += DAY_MS / 4;
+    assert!(is_unsupplied(&fleet));
+
+    fleet.set_capacity(SECOND_SATELLITE, 200);
+    (0..1000).for_each(|_| _ = fleet.capture_observation(SCOUT, HOLE, 0));
+    relay_through_station(&mut fleet);
+    fleet.run_pass(STATION, SECOND_SATELLITE, 100);
+    fleet.run_pass(SECOND_SATELLITE, ROVER, 10);
+    assert!(fleet.find_completeness(ROVER, 0, HOLE).unwrap().through > fleet.now - 60_000 && is_unsupplied(&fleet));
+}
+
 /// Applies one random capture, link change, fault or jump of time.
 fn apply_random_step(fleet: &mut TestFleet, random: &mut ChaCha8Rng) {
     let [node, peer] = [(); 2].map(|()| NodeId(random.random_range(0..ROLES.len() as u16)));

@@ -15,11 +15,14 @@ CREATE TABLE header_groups (
     UNIQUE (stream, block, bits)
 );
 
--- The summaries of one block in one zone.
+-- The summaries of one block in one zone. `tile_filter` is a Bloom filter of their tiles, with which a query skips
+-- most rows of its zones.
 CREATE TABLE header_summaries (
     zone INTEGER NOT NULL,
     stream INTEGER NOT NULL,
     block INTEGER NOT NULL,
+    tile_filter INTEGER NOT NULL,
     content BLOB NOT NULL,
-    UNIQUE (zone, stream, block)
+    UNIQUE (stream, block, zone)
 );
+CREATE INDEX header_summaries_by_zone ON header_summaries (zone, tile_filter);

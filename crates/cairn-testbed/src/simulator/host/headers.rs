@@ -206,9 +206,9 @@ impl Host<'_> {
             }
         }
         let marks = self.find_area_marks(region);
-        let claims = (0..fleet.model.kinds.len() as u8).map(|kind| marks.find_completeness(KindId(kind), None));
-        let known_at = claims.map(|found| Some(found?.through)).min().flatten();
-        estimate_recall(&known.into_amounts(), known_at.map(|time| self.clock - time))
+        let has_claims =
+            (0..fleet.model.kinds.len() as u8).all(|kind| marks.find_completeness(KindId(kind), None).is_some());
+        estimate_recall(&known.into_amounts(), has_claims)
     }
 
     /// Returns the observations in `region` whose headers the table has, except those in `answered`.
