@@ -244,7 +244,8 @@ impl HeaderExchange {
         let max_relayed_bytes =
             max_relayed_bytes.min(if self.is_unsupplied(now) { u64::MAX } else { SUPPLIED_RELAY_BYTES });
         let HeaderSettings { node, role, cycle_ms, .. } = self.settings;
-        let request_period_ms = if role == Role::Station { cycle_ms } else { cycle_ms / 8 };
+        // Stations forward new headers to each other, and also copy them from payloads, so comparing rarely finds any.
+        let request_period_ms = if role == Role::Station { 8 * cycle_ms } else { cycle_ms / 8 };
         let settings = LinkSettings { node, role, peer, peer_role, request_period_ms, max_relayed_bytes };
         self.links.insert(peer, HeaderLink::new(settings));
         self.is_copy_due = true;
