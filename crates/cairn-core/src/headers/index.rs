@@ -34,7 +34,16 @@ struct StreamBlocks {
 
 impl StreamBlocks {
     fn find_position(&self, index: u32) -> Result<usize, usize> {
-        self.blocks.binary_search_by_key(&index, |block| block.index)
+        // The latest blocks are usually consecutive, and a search misses the processor's cache at each step.
+        let Some(distance) = self.blocks.back().and_then(|last| last.index.checked_sub(index)) else {
+            return Err(self.blocks.len());
+        };
+        let guess = self.blocks.len().saturating_sub(1 + distance as usize);
+        if self.blocks[guess].index == index {
+            Ok(guess)
+        } else {
+            self.blocks.binary_search_by_key(&index, |block| block.index)
+        }
     }
 }
 
@@ -109,7 +118,7 @@ impl HeaderIndex {
         sequences: Range<u32>,
     ) -> impl Iterator<Item = (BlockKey, &IndexedBlock)> {
         let later = self.streams.get(&stream).into_iter().flat_map(move |own| {
-            own.blocks.range(own.blocks.partition_point(|block| block.index < sequences.start / WORD_BITS)..)
+            own.blocks.range(own.find_position(sequences.start / WORD_BITS).unwrap_or_else(|position| position)..)
         });
         let overlapping = later.take_while(move |block| block.index * WORD_BITS < sequences.end);
         overlapping.map(move |block| (BlockKey { stream, index: block.index }, block))
