@@ -27,8 +27,6 @@ const FORECAST_BUDGET_BYTES: f64 = 163_840.0;
 const MAX_FORECAST_MS: f64 = 5000.0;
 /// An intent that is further off counts as this far off.
 const MAX_DELAY_MS: i64 = 86_400_000;
-/// The `prefetch` baseline asks for this many of the nearest areas.
-const NEAREST_AREA_COUNT: usize = 16;
 /// See [`crate::planner::prediction::Predictor::predict_targets`]. Waiting is worth more where downloads are scarce.
 const SHARPNESS: f32 = 1.25;
 const SCARCE_SHARPNESS: f32 = 1.75;
@@ -75,7 +73,7 @@ pub fn list_targets(services: &Services, intents: &Intents, downloads: Downloads
         DemandScope::Nothing => targets.clear(),
         DemandScope::Intents => {}
         DemandScope::Nearest => {
-            let mut nearest = predictor.list_nearest_targets(fleet, NEAREST_AREA_COUNT);
+            let mut nearest = predictor.list_nearest_targets(fleet, context.tuning().predicted_area_count);
             nearest.retain(|target| targets.iter().all(|declared| declared.area != target.area));
             targets.append(&mut nearest);
         }
