@@ -50,10 +50,11 @@ async fn check_node(release: &str, name: &str, expected_partial_count: usize) {
             let is_saved = |observation: &Observation| observation.state == cairn_client::State::Saved;
             assert_eq!(is_saved(&actual), is_saved(observation), "{}", actual.header.id);
             client.get_payload(&actual.header).await.unwrap();
-            let is_listed = listed.iter().any(|feature| feature.id == actual.header.id);
+            let entry = listed.iter().find(|feature| feature.id == actual.header.id);
             let is_superseded =
                 listed.iter().any(|feature| feature.properties.header.supersedes.contains(&actual.header.id));
-            assert!(is_listed || is_superseded || actual.header.kind == "unknown_kind", "{}", actual.header.id);
+            let is_marked = entry.map(|feature| !feature.properties.superseded_by.is_empty());
+            assert!(is_marked == Some(is_superseded) || actual.header.kind == "unknown_kind", "{}", actual.header.id);
         }
     }
     let log = fs::read_to_string(bundle.join("node.log")).unwrap();
