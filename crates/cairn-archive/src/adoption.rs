@@ -1,5 +1,6 @@
 //! Indexing the packs of a station's own archive that its local index lacks. It reads their indexes, and no payloads.
 
+use std::collections::HashSet;
 use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -8,6 +9,7 @@ use anyhow::{Context, Result};
 use cairn_store::{PackEntry, Store, StoredPack, scan_pack};
 
 use crate::bucket::{Bucket, BucketError};
+use crate::damage_markers::list_marked_packs;
 use crate::objects::{ListedPack, format_index_name, list_packs};
 use crate::pack_index::decode_index;
 use crate::reader::BucketReader;
@@ -26,9 +28,10 @@ pub fn adopt_packs(reader: &BucketReader, store: &Store) -> Result<()> {
             packs.push(pack);
         }
     }
+    let marked_hashes: HashSet<_> = list_marked_packs(bucket)?.into_iter().collect();
     let prepare_pack = |pack: &ListedPack| {
-        let (stored, entries) =
-            read_entries(bucket, pack).with_context(|| format!("cannot index {}", pack.get_name()))?;
+        let (stored, entries) = read_entries(bucket, pack, marked_hashes.contains(&pack.hash))
+            .with_context(|| format!("cannot index {}", pack.get_name()))?;
         anyhow::Ok(store.prepare_pack(stored, entries))
     };
     thread::scope(|scope| {
@@ -67,14 +70,16 @@ pub fn adopt_packs(reader: &BucketReader, store: &Store) -> Result<()> {
     })
 }
 
-/// A pack without an intact index is scanned instead, and the scrub later writes its index again.
-fn read_entries(bucket: &Bucket, pack: &ListedPack) -> Result<(StoredPack, Vec<PackEntry>)> {
+/// A pack without an intact index is scanned instead, and the scrub later writes its index again. One that
+/// `is_damaged` is always scanned, so that its damaged records cannot displace their replacements in another pack.
+fn read_entries(bucket: &Bucket, pack: &ListedPack, is_damaged: bool) -> Result<(StoredPack, Vec<PackEntry>)> {
     let size_bytes = pack.size_bytes.unwrap_or(0);
+    let scan_entries = || bucket.read_object(&pack.get_name()).map(|bytes| scan_pack(&bytes).entries);
     for index_hash in &pack.index_hashes {
         let name = format_index_name(&pack.hash, index_hash);
         match bucket.read_object(&name) {
             Ok(bytes) if blake3::hash(&bytes) == *index_hash => {
-                let mut entries = decode_index(bytes)?;
+                let mut entries = if is_damaged { scan_entries()? } else { decode_index(bytes)? };
                 // The pack may have been truncated.
                 entries.retain(|entry| {
                     entry.get_payload_offset() + u64::from(entry.envelope.header().size_bytes) <= size_bytes
@@ -86,5 +91,5 @@ fn read_entries(bucket: &Bucket, pack: &ListedPack) -> Result<(StoredPack, Vec<P
         }
     }
     let stored = StoredPack { hash: pack.hash, index_hash: [0; 32].into(), size_bytes };
-    Ok((stored, scan_pack(&bucket.read_object(&pack.get_name())?).entries))
+    Ok((stored, scan_entries()?))
 }

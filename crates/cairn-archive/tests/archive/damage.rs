@@ -146,3 +146,20 @@ fn a_second_upload_of_a_released_payload_frees_nothing_twice() {
     station.store.record_upload(&plan, &late_upload, stored).unwrap();
     assert_eq!(station.store.find_releasable_pack_after(0).unwrap(), None);
 }
+
+#[test]
+fn a_rebuild_takes_the_intact_record_although_the_damaged_pack_is_newer() {
+    let (disk, objects) = (Disk::new(STATION), create_objects());
+    let station = Station::open(&disk, &objects);
+    station.receive_samples(0..4);
+    station.pack_everything();
+    let name = list_names(&objects.inner, ".pack").remove(0);
+    edit_object(&objects.inner, &name, |bytes| *bytes.last_mut().unwrap() ^= 1);
+    station.verify_packs().unwrap();
+    station.receive_samples(list_corrupted(&disk));
+    station.pack_everything();
+    // Moving or restoring an archive gives its objects new modification times, in any order.
+    std::thread::sleep(Duration::from_millis(2));
+    edit_object(&objects.inner, &name, |_| {});
+    Station::open(&Disk::new(STATION), &objects).check_samples(0..4);
+}
