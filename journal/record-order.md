@@ -44,6 +44,8 @@ A station that knows exactly what it has lost still needs only one peer.
 Three more members of that kind were found by reading:
 
 - A relay that has just started can forward a station's summary before its receipts. The summary now has a count that the reader must reach.
+  The first version let a pending restoration count towards it. With two wiped stations in a chain, the holder revived its streams for
+  the first and had none left to restore to the second, which listed 0 of 40 in 5 of 8 runs. Only receipts and payloads count now.
 - A wiped station starts from the manifest of its enrolment. It now waits for the announced manifest pages, and requests again the
   records of authors that it had not known.
 - A restored station ignored an own record of a start that its disk lacked, unless it also received a receipt of that start.

@@ -135,24 +135,23 @@ impl Completeness {
     ) -> bool {
         self.compared_stations.extend(exchange.linked_station);
         let known_count = LazyCell::new(count_known);
-        for report in reports {
-            // A summary that names this start is recent. It normally travels behind its author's receipts, but a relay
-            // that has just started can forward it before it has those.
-            if !self.compared_stations.contains(&report.station)
-                && own.is_named_by(report)
-                && report.summary.as_ref().is_some_and(|summary| summary.min_item_count <= *known_count)
-            {
-                self.compared_stations.insert(report.station);
-            }
-        }
+        // A summary that names this start is recent, and normally travels behind its author's receipts.
+        self.compared_stations.extend(reports.iter().filter(|report| own.is_named_by(report)).map(|it| it.station));
+        // A relay that has just started can forward it before those, and retired streams have none until their revival.
+        let is_known = |report: &StationReport| {
+            report.summary.as_ref().is_none_or(|summary| summary.min_item_count <= *known_count)
+        };
         let is_compared = |report: &StationReport| self.compared_stations.contains(&report.station);
         let is_informed = |report: &StationReport| report.summary.as_ref().is_some_and(|it| !it.is_uncompared);
-        let is_complete = reports.iter().all(is_compared)
+        let has_enough_stations = reports.iter().all(is_compared)
             || (!self.has_unknown_loss && reports.iter().any(|report| is_compared(report) && is_informed(report)));
-        let has_completed = is_complete && self.needs_station_comparison;
+        let is_complete = self.needs_station_comparison
+            && has_enough_stations
+            && self.restoring_item_count.is_none()
+            && reports.iter().filter(|report| is_compared(report)).all(is_known);
         self.needs_station_comparison &= !is_complete;
         self.has_unknown_loss &= !is_complete;
-        has_completed
+        is_complete
     }
 
     /// Takes the other stations' reports whenever one of them, or this station's own record, has changed.
@@ -189,5 +188,27 @@ impl OwnDisk<'_> {
         peers.any(|peer| {
             peer.station == u32::from(self.station.0) && Some(peer.incarnation) == self.record.get_current()
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cairn_model::claim::PeerSummary;
+
+    use super::*;
+
+    #[test]
+    fn comparison_ends_only_once_the_receipts_of_revived_streams_have_arrived() {
+        let record = Incarnations { valid: vec![7], ..Incarnations::default() };
+        let own = OwnDisk { station: NodeId(0), record: &record };
+        let exchange = Exchange { linked_station: None, is_awaiting_station: false };
+        let mut completeness = Completeness::new(true, true);
+        for (retired_item_count, known_count, expected) in [(40, 0, false), (0, 0, false), (0, 40, true)] {
+            let peers = vec![PeerSummary { station: 0, incarnation: 7, complete_round: None }];
+            let summary = ArchiveSummary { retired_item_count, peers, is_uncompared: false, min_item_count: 40 };
+            let reports = [StationReport { station: NodeId(1), summary: Some(summary) }];
+            completeness.review_summaries(&reports, own);
+            assert_eq!(completeness.record_exchange(exchange, &reports, own, || known_count), expected);
+        }
     }
 }

@@ -64,9 +64,7 @@ impl Archive {
             self.completeness.record_peer_comparison();
         }
         let own = OwnDisk { station: view.context.id(), record: self.incarnations.get_record() };
-        let (retired_count, restoring_count) =
-            (self.streams.count_retired_items(), self.completeness.get_restoring_item_count());
-        let count_known = || view.held.len() + view.collect_missing().len() + retired_count.max(restoring_count);
+        let count_known = || view.held.len() + view.collect_missing().len() + self.streams.count_retired_items();
         if self.completeness.record_exchange(exchange, &view.list_reports(), own, count_known) {
             self.completeness.record_missing(&view.collect_missing());
             self.needs_summary_review = true;
