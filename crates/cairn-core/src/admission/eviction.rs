@@ -30,9 +30,11 @@ pub enum Tier {
     Unreserved,
     /// A station loaded it onto this satellite for a coming pass.
     Staged,
-    /// A station on this satellite's way has not receipted it.
+    /// Some station has not receipted it. Robots or other satellites may take it there.
     Unreplicated,
-    StagedAndUnreplicated,
+    /// A station on this satellite's way has not.
+    Undelivered,
+    StagedAndUndelivered,
     /// It was loaded for such a station, or no station has it.
     Relayed,
     /// A query has just listed it.

@@ -25,6 +25,8 @@ pub struct Protection {
     /// When a station last requested relays, or offered a whole item for another station.
     relay_needed_at: Option<Timestamp>,
     /// At the last review: the cache that some station on this satellite's way has not receipted.
+    undelivered: AliasSet,
+    /// The same for the other stations.
     unreplicated: AliasSet,
 }
 
@@ -57,18 +59,18 @@ impl Protection {
     pub fn review_cache(&mut self, context: &Context, ledger: &ReceiptLedger, cache: &AliasSet) {
         self.rotate_sets(context);
         self.unreplicated = AliasSet::new();
+        self.undelivered = AliasSet::new();
         if !self.is_relaying(context) {
             return;
         }
         let contacts = iter_coming_contacts(context, context.id(), Role::Station, RELAY_CYCLES * context.cycle_ms());
-        let mut stations: BTreeSet<_> = contacts.map(|contact| contact.get_peer(context.id())).collect();
-        if stations.is_empty() {
-            stations.extend(context.fleet().iter_role(Role::Station));
+        let stations: BTreeSet<_> = contacts.map(|contact| contact.get_peer(context.id())).collect();
+        for station in context.fleet().iter_role(Role::Station) {
+            let is_on_way = stations.is_empty() || stations.contains(&station);
+            let missing = if is_on_way { &mut self.undelivered } else { &mut self.unreplicated };
+            missing.insert_all(&cache.difference(&ledger.collect_receipted(|author| author == station)));
         }
-        for station in stations {
-            self.unreplicated.insert_all(&cache.difference(&ledger.collect_receipted(|author| author == station)));
-        }
-        let delivered = cache.difference(&self.unreplicated);
+        let delivered = cache.difference(&self.undelivered);
         self.relayed.iter_mut().for_each(|relayed| relayed.remove_all(&delivered));
     }
 
@@ -76,9 +78,10 @@ impl Protection {
         if self.relayed.iter().any(|set| set.contains(alias)) {
             return Tier::Relayed;
         }
-        match (self.staged.iter().any(|set| set.contains(alias)), self.unreplicated.contains(alias)) {
-            (true, true) => Tier::StagedAndUnreplicated,
-            (false, true) => Tier::Unreplicated,
+        match (self.staged.iter().any(|set| set.contains(alias)), self.undelivered.contains(alias)) {
+            (true, true) => Tier::StagedAndUndelivered,
+            (false, true) => Tier::Undelivered,
+            _ if self.unreplicated.contains(alias) => Tier::Unreplicated,
             (true, false) => Tier::Staged,
             (false, false) => Tier::Unreserved,
         }
