@@ -63,7 +63,7 @@ use crate::role::{InventoryChange, LinkEvent, MessageStatus, Request, RoleHandle
 use crate::services::{RecordChange, Services};
 use crate::staging::{Load, StagingView};
 use crate::status::Health;
-use crate::timer::Timer;
+use crate::timer::{Timer, has_elapsed};
 
 /// Set in the subject of a booking for stations, so that it does not replace the booking of the same pass for robots.
 const RELAY_SUBJECT_BIT: u64 = 1 << 48;
@@ -71,6 +71,9 @@ const RELAY_SUBJECT_BIT: u64 = 1 << 48;
 const MAX_REPORT_BYTES: usize = MAX_RECORD_BYTES - 1024;
 /// How often the station reviews what robots can upload, and how full they are.
 const UPLOAD_REVIEW_PERIOD_MS: i64 = 60_000;
+/// A new terrestrial link has compared holdings within this time. Later comparisons also list what other stations are
+/// about to send, which is no repair however old its captures are.
+const FIRST_COMPARISON_MS: i64 = 60_000;
 
 pub struct Station {
     archive: Archive,
@@ -310,7 +313,9 @@ impl Station {
     fn enqueue_loaded(&mut self, services: &mut Services, peer: NodeId, key: Option<GroupKey>, items: &[Arc<Item>]) {
         let Services { context, ledger, links, robot_relay, .. } = services;
         let Some(link) = links.get_mut(peer) else { return };
-        if key.is_some_and(|key| self.backlog.is_old(key)) && context.is_within_cycles(link.opened_at(), 1) {
+        if key.is_some_and(|key| self.backlog.is_old(key))
+            && !has_elapsed(context.now, link.opened_at(), FIRST_COMPARISON_MS)
+        {
             self.backbone.start_repair(peer);
         }
         for item in items {
