@@ -441,7 +441,12 @@ impl RoleHandler for Station {
     fn handle_message(&mut self, services: &mut Services, peer: NodeId, message: Message) -> Result<(), ProtocolError> {
         match message {
             _ if !services.links[peer].is_backbone() => {}
-            Message::Digest(digest) => self.replication.receive_digest(services, peer, &digest),
+            Message::Digest(digest) => {
+                if !self.backbone.is_behind(peer) {
+                    replication::promote_waiting(&services.context, &mut services.links[peer]);
+                }
+                self.replication.receive_digest(services, peer, &digest)
+            }
             Message::Inventory(inventory) => {
                 let listed = inventory.aliases.to_set()?;
                 let mut missing = replication::collect_missing(services.inventory.held(), inventory.bucket, &listed);

@@ -6,7 +6,7 @@ use cairn_model::alias::{AliasSet, EncodedAliasSet, StreamId};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::message::{self, Digest, Message, Neighbors};
 use cairn_model::record::{Record, SIGNATURE_BYTES};
-use cairn_model::transfer::TransferClass;
+use cairn_model::transfer::{Deadline, Priority, TransferClass};
 use prost::Message as _;
 use smallvec::SmallVec;
 
@@ -19,6 +19,7 @@ use crate::link::connection::Link;
 use crate::link::table::LinkTable;
 use crate::records::table::RecordTable;
 use crate::services::Services;
+use crate::timer::has_elapsed;
 
 const BUCKET_COUNT: usize = 64;
 
@@ -123,6 +124,16 @@ pub fn collect_missing(held: &AliasSet, bucket: u32, listed: &AliasSet) -> Alias
 pub fn list_unserved_stations(links: &LinkTable, sender: Option<NodeId>) -> SmallVec<[NodeId; 16]> {
     let served = sender.and_then(|sender| links.get(sender)).map_or(&[][..], |link| &link.peer_state().neighbors);
     links.iter_peers(Role::Station).filter(|peer| Some(*peer) != sender && !served.contains(peer)).collect()
+}
+
+/// Moves the transfers that have a deadline, and have waited for a third of a cycle, to the archive class. New items take that
+/// class on a link that is not behind, and after a long outage they keep it busy for days.
+pub fn promote_waiting(context: &Context, link: &mut Link) {
+    link.scheduler_mut().rerank(context.now, |transfer| {
+        let is_due = transfer.priority.deadline != Deadline::None
+            && has_elapsed(context.now, transfer.ranked_at, context.cycle_ms() / 3);
+        Some(if is_due { Priority { class: TransferClass::Archive, ..transfer.priority } } else { transfer.priority })
+    });
 }
 
 pub fn list_link_loads(links: &LinkTable) -> Vec<LinkLoad> {
