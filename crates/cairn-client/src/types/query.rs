@@ -88,6 +88,7 @@ pub struct WatchRequest {
     pub route: Option<Route>,
     pub kinds: Option<Vec<String>>,
     pub since: Option<Timestamp>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub select: Option<Select>,
     /// The `cursor` of an earlier answer or watch from the same node. By default the watch starts now.
     pub cursor: Option<String>,
