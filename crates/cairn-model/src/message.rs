@@ -105,6 +105,11 @@ impl Message {
         Container { message: Some(self) }.encode_to_vec().into()
     }
 
+    /// Returns whether `bytes` encode a [`Self::OpeningDemand`], without decoding them.
+    pub fn is_opening_demand(mut bytes: &[u8]) -> bool {
+        prost::encoding::decode_key(&mut bytes).is_ok_and(|(tag, _)| tag == 75)
+    }
+
     /// Returns `None` for a message type of a later release.
     pub fn parse(bytes: Bytes) -> Result<Option<Self>, ProtocolError> {
         if bytes.len() > MAX_MESSAGE_BYTES {

@@ -29,8 +29,8 @@ use crate::timer::has_elapsed;
 
 /// While a link has something to send, arrivals are ranked together this often.
 const BUSY_BATCH_MS: i64 = 20_000;
-/// Arrivals are ranked this often for an idle link in mid-pass.
-const IDLE_BATCH_MS: i64 = 8000;
+/// Arrivals are ranked this often for an idle link in mid-pass. On a thin link the offer needs the rest of 20 s.
+const IDLE_BATCH_MS: i64 = 3000;
 
 /// The latest demand that a robot has sent on its open link.
 struct LinkDemand {

@@ -10,7 +10,7 @@ use cairn_core::driver::Event;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::frame::{FRAME_PREFIX_BYTES, Frame};
 use cairn_model::item::CHUNK_BYTES;
-use cairn_model::message::MAX_MESSAGE_BYTES;
+use cairn_model::message::{MAX_MESSAGE_BYTES, Message};
 use cairn_store::{ReceptionWriter, StoreError, StoredPayload};
 use tokio::io::AsyncReadExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -60,7 +60,8 @@ async fn receive_messages(link: &Arc<Link>, handle: &NodeHandle, stream: Ordered
     let (bulk_sender, mut bulk_messages) = mpsc::unbounded_channel::<ReceivedMessage>();
     let submit_bulk_messages = async {
         while let Some(message) = bulk_messages.recv().await {
-            let planning_permit = match is_robot && message.bytes.len() >= MIN_DEMAND_BYTES {
+            let is_demand = message.bytes.len() >= MIN_DEMAND_BYTES || Message::is_opening_demand(&message.bytes);
+            let planning_permit = match is_robot && is_demand {
                 true => link.planning_limit.clone().acquire_owned().await.ok(),
                 false => None,
             };
@@ -92,7 +93,8 @@ async fn read_messages(
         }
         let permit = queue_limit.clone().acquire_many_owned(length.max(MIN_MESSAGE_COST_BYTES) as u32).await?;
         let message = ReceivedMessage { bytes: std::mem::take(buffer), _permit: permit };
-        if flags == 0 {
+        // The plans for many opening demands must not delay the replies to offers.
+        if flags == 0 && !Message::is_opening_demand(&message.bytes) {
             submit_message(link, handle, message, None);
         } else {
             bulk_sender.send(message)?;
