@@ -76,3 +76,12 @@ seed 1 and to entries that lack over a quarter of the value; smaller shortfalls 
 
 That is 69% and 40%, where the goals were 80% and 50%.
 The gain depends on what that one satellite happens to hold, so no rule on the robot alone is likely to do much better.
+
+## The rival's best setting
+
+| Areas that `prefetch` asks for | 8 | 16 | 48 | 96 | Cairn |
+| --- | --- | --- | --- | --- | --- |
+| `field` | 0.761 | 0.845 | **0.881** | 0.878 | 0.937 |
+| `half-duplex` | 0.769 | 0.783 | **0.786** | not run | 0.887 |
+
+It had 16, and now has 48.
