@@ -41,3 +41,20 @@ An answer also depends on two things outside the index: the payloads whose evict
 what is dated in the future. We reasoned that ignoring both could only repeat a report. The audit showed otherwise: a payload that was
 being evicted at the cursor, and was then downloaded again, looked held both times, and stayed pending in the watched view for good.
 A comparison of two states is only right if the earlier state is exact, so the cursor now names both.
+
+## Results
+
+Real processes on an 8-core virtual machine, with 100,000 observations in one valley:
+
+| | Before | After |
+| --- | --- | --- |
+| Processor time per put of a hole, with one watch | 35 ms | 7 ms |
+| The same for a scan, where scans lie 28 deep | 30 ms | 41 ms |
+| A query of empty ground beside 64 watches | 343 ms | 2 ms |
+| The slowest query while 64 watches of 1,000 km routes start | 2.5 s | 0.03 s |
+
+The scans first took 238 ms. Each ring had a margin of two cells, where one cell radius suffices, and each test of a
+neighbour used trigonometry.
+
+One run gave 44 ms for the holes. The same peak appeared without any watch: the robot copied the headers of the preceding
+burst of puts only at its next tick. It now starts as soon as they fill one write.

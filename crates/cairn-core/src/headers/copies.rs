@@ -69,7 +69,12 @@ impl PayloadCopies {
 
     /// Returns whether only uploads wait, and fewer than one write takes.
     pub fn has_only_few_uploads(&self) -> bool {
-        self.others.is_empty() && self.uploads.len() < COPY_ALIAS_COUNT as u64
+        self.others.is_empty() && !self.has_full_write()
+    }
+
+    /// Returns whether the waiting uploads fill one write.
+    pub fn has_full_write(&self) -> bool {
+        self.uploads.len() >= COPY_ALIAS_COUNT as u64
     }
 
     /// Returns the latest time at which the table reflected every held payload.

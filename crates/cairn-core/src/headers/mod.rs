@@ -428,7 +428,9 @@ impl HeaderExchange {
     /// Appends the store's writes, and the acknowledgements of batches.
     pub fn poll_actions(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
         actions.append(&mut self.actions);
-        if let Some((write, change)) = self.table.start_write(&self.rules, self.is_copy_due, now) {
+        // After a burst of puts, waiting for the tick would only let the copies pile up.
+        let may_copy = self.is_copy_due || (self.settings.role == Role::Robot && self.table.copies().has_full_write());
+        if let Some((write, change)) = self.table.start_write(&self.rules, may_copy, now) {
             self.apply_change(change, None);
             actions.push(Action::WriteHeaders { id: self.generate_id(), write });
         }
