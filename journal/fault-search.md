@@ -176,3 +176,7 @@ leases lapse after a fixed time would fill the satellites with duplicates during
 
 Another seed kept one 11 MB observation unsaved for 30 cycles. A backlog that small makes downloads cheap, so on a half-duplex link it got
 5% of every pass. Uploads now get half once none has finished for two cycles.
+
+Seed 7401 leaves a range of a destroyed origin in the custody of a satellite whose only station is revoked. Releasing it once another
+satellite holds it fixed that seed, and broke invariant I4 on 2 of 13,000 others, where a satellite's plan showed no coming station. That
+was reverted: the range only takes space.

@@ -25,7 +25,6 @@ use self::protection::Protection;
 use self::turns::Turns;
 use crate::admission::eviction::{SpaceRequest, SpaceStatus, Tier, Victim, get_batch_bytes, sum_allocated_bytes};
 use crate::admission::offers::{OfferDecision, OfferLimits, get_eviction_class, is_custody};
-use crate::context::Context;
 use crate::forwarding::MAX_SPARE_COUNT;
 use crate::gossip::{FLEET_KINDS, list_versions};
 use crate::inventory::{Inventory, StoredRange};
@@ -256,15 +255,6 @@ fn publish_delivery(services: &mut Services, link: &Link) {
     }
 }
 
-/// Returns whether a range may leave custody once the peer of `link` holds it. A satellite that meets no station can
-/// only rely on one that does, because no receipt ever covers the ranges of a destroyed origin.
-fn can_confirm_ranges(context: &Context, link: &Link) -> bool {
-    link.peer_role() == Role::Station
-        || (link.peer_role() == Role::Satellite
-            && link.peer_state().hello.station_delay_s.is_some()
-            && build_hello(context, false).station_delay_s.is_none())
-}
-
 impl RoleHandler for Satellite {
     fn restore_entry(&mut self, _services: &mut Services, key: EntryKey, value: Bytes) {
         match key {
@@ -351,7 +341,7 @@ impl RoleHandler for Satellite {
                     services.persistence.write_entry(EntryKey::Delivered);
                 }
             }
-            LinkEvent::RangeConfirmed { alias, range } if can_confirm_ranges(context, &links[peer]) => {
+            LinkEvent::RangeConfirmed { alias, range } if links[peer].peer_role() == Role::Station => {
                 let is_confirmed = self.custody.confirm_range(inventory, alias, &range);
                 if is_confirmed {
                     self.release_custody(services, &AliasSet::from_iter([alias]));
