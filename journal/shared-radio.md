@@ -45,7 +45,8 @@ A dock of 100 Mbit/s carries 91%. An operator can still publish a contact for a 
 ## Few enough peers
 
 A fixed set of four peers would split a camp into groups that never meet, and a robot sends only what its peer asks for. So links take turns. An idle camp would then
-shake hands for ever, so a pair that has had its turn displaces nothing for 20 minutes. We considered reserving a slot when a probe is echoed, but robots probe
+shake hands for ever, so at first a pair that had had its turn displaced nothing for 20 minutes. The audit showed that to be wrong: a robot that restarted in a camp of six found
+every slot taken by idle links, and its new hazard reached nobody. Now such a pair only waits for a link that has been idle for 30 s, and a link that fails costs no turn. We considered reserving a slot when a probe is echoed, but robots probe
 whether or not they have room, and full robots would hold the last free slots. The slot is reserved by the dial.
 
 ## A cable beside a radio

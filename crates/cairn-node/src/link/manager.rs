@@ -121,7 +121,7 @@ impl LinkManager {
                 Some(Ok(link)) = self.link_tasks.join_next() => {
                     if self.links.get(&link.peer).is_some_and(|current| Arc::ptr_eq(current, &link)) {
                         self.links.remove(&link.peer);
-                        self.neighbors.remove_link(link.peer, Instant::now());
+                        self.neighbors.remove_link(link.peer);
                     }
                     wake_at = Instant::now();
                 }

@@ -4,7 +4,7 @@
 //! links with at most [`MAX_ROBOT_LINK_COUNT`] others, and the rest take turns. A peer that is heard at a second address,
 //! for example once a cable is plugged in, is tried there, and the faster path is kept.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -17,8 +17,8 @@ const HANDSHAKE_DURATION: Duration = Duration::from_secs(3);
 /// A link gives way to a waiting robot after this long without data, or after [`MAX_TURN_DURATION`] in any case.
 const IDLE_DURATION: Duration = Duration::from_secs(4);
 const MAX_TURN_DURATION: Duration = Duration::from_secs(300);
-/// A robot whose turn has ended displaces no link for this long, which bounds the handshakes of an idle camp.
-const TURN_INTERVAL: Duration = Duration::from_secs(1200);
+/// The same for a robot that has already given way itself. It bounds the handshakes of an idle camp.
+const LONG_IDLE_DURATION: Duration = Duration::from_secs(30);
 /// A path with a shorter round trip is neither slow nor full, so no other is tried.
 const MIN_SLOW_RTT: Duration = Duration::from_millis(5);
 /// A path is measured for this long before it is compared with another.
@@ -47,8 +47,8 @@ struct OpenLink {
 }
 
 impl OpenLink {
-    fn has_finished_turn(&self, now: Instant) -> bool {
-        now >= self.active_at + IDLE_DURATION || now >= self.opened_at + MAX_TURN_DURATION
+    fn has_finished_turn(&self, idle_duration: Duration, now: Instant) -> bool {
+        now >= self.active_at + idle_duration || now >= self.opened_at + MAX_TURN_DURATION
     }
 }
 
@@ -56,7 +56,8 @@ impl OpenLink {
 pub struct Neighbors {
     links: HashMap<NodeId, OpenLink>,
     handshake_started_at: HashMap<NodeId, Instant>,
-    turn_ended_at: HashMap<NodeId, Instant>,
+    /// The robots whose last link was closed for another robot.
+    displaced: HashSet<NodeId>,
 }
 
 impl Neighbors {
@@ -69,8 +70,8 @@ impl Neighbors {
         let handshakes = self.handshake_started_at.iter();
         let handshake_count =
             handshakes.filter(|(peer, started_at)| **peer != robot && now < **started_at + HANDSHAKE_DURATION).count();
-        let is_waiting = self.turn_ended_at.get(&robot).is_none_or(|ended_at| now >= *ended_at + TURN_INTERVAL);
-        let can_displace = is_waiting && self.iter_turns().any(|(_, link)| link.has_finished_turn(now));
+        let idle_duration = if self.displaced.contains(&robot) { LONG_IDLE_DURATION } else { IDLE_DURATION };
+        let can_displace = self.iter_turns().any(|(_, link)| link.has_finished_turn(idle_duration, now));
         self.links.contains_key(&robot)
             || self.iter_turns().count() + handshake_count < MAX_ROBOT_LINK_COUNT + usize::from(can_displace)
     }
@@ -87,16 +88,19 @@ impl Neighbors {
     /// Records a new link, which replaces any other with `peer`. Returns the robot whose link must close for it.
     pub fn add_link(&mut self, peer: NodeId, address: SocketAddr, takes_turns: bool, now: Instant) -> Option<NodeId> {
         self.handshake_started_at.remove(&peer);
+        self.displaced.remove(&peer);
         let mut earlier_peak_rates = HashMap::new();
         if let Some(replaced) = self.links.remove(&peer) {
             earlier_peak_rates = replaced.earlier_peak_rates;
             earlier_peak_rates.insert(replaced.address, replaced.peak_rate);
         }
         let is_over_limit = takes_turns && self.iter_turns().count() >= MAX_ROBOT_LINK_COUNT;
-        let least_active = self.iter_turns().min_by_key(|(_, link)| (!link.has_finished_turn(now), link.active_at));
+        let least_active =
+            self.iter_turns().min_by_key(|(_, link)| (!link.has_finished_turn(IDLE_DURATION, now), link.active_at));
         let displaced = least_active.map(|(robot, _)| *robot).filter(|_| is_over_limit);
         if let Some(robot) = displaced {
-            self.remove_link(robot, now);
+            self.links.remove(&robot);
+            self.displaced.insert(robot);
         }
         let link = OpenLink {
             address,
@@ -112,9 +116,8 @@ impl Neighbors {
         displaced
     }
 
-    pub fn remove_link(&mut self, peer: NodeId, now: Instant) {
+    pub fn remove_link(&mut self, peer: NodeId) {
         self.links.remove(&peer);
-        self.turn_ended_at.insert(peer, now);
     }
 
     /// Call it about once a second for each open link.
@@ -162,14 +165,19 @@ mod tests {
         assert!(!neighbors.has_turn_for(NodeId(4), to_instant(10)));
         assert!(neighbors.has_turn_for(NodeId(4), to_instant(11)));
         assert_eq!(neighbors.add_link(NodeId(4), build_address(4), true, to_instant(11)), Some(NodeId(2)));
+        assert!(!neighbors.has_turn_for(NodeId(2), to_instant(38)), "it has had its turn");
+        assert!(neighbors.has_turn_for(NodeId(2), to_instant(39)));
 
         for index in [0, 1, 3, 4] {
             neighbors.record_traffic(NodeId(index), TrafficTotals { stream_frame_count: 2, ..busy }, to_instant(299));
         }
         assert!(!neighbors.has_turn_for(NodeId(5), to_instant(299)));
         assert!(neighbors.has_turn_for(NodeId(5), to_instant(300)));
-        assert!(!neighbors.has_turn_for(NodeId(2), to_instant(300)), "it has had its turn");
-        assert!(neighbors.has_turn_for(NodeId(2), to_instant(1211)));
+        assert!(neighbors.has_turn_for(NodeId(2), to_instant(300)));
+
+        neighbors.remove_link(NodeId(0));
+        neighbors.add_link(NodeId(5), build_address(5), true, to_instant(290));
+        assert!(neighbors.has_turn_for(NodeId(0), to_instant(294)), "a restart costs no turn");
     }
 
     #[test]
