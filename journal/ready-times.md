@@ -16,3 +16,6 @@ The first rule for stations excused only an observation that was itself on its w
 there, so the rule now works by cell, and those seeds pass.
 
 Seed 882 showed the opposite fault: the ready observation was corrupt, which its holder finds only by reading it. A copy that ends as lost now stops counting at its node's first `corrupt` fault.
+
+Three more of about 18,000 seeds showed that the checker overstated the receiver's room. In 3867 and 5953 a satellite was full of copies that a station still lacked, which no delivery may
+displace. In 1114542 a robot's space was taken by incomplete downloads. Both now count as occupied.

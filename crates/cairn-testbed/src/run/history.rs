@@ -69,6 +69,8 @@ pub(super) enum EventKind {
     Lost,
     /// A robot sent it to any node, or a satellite sent it to a station.
     Forwarded,
+    /// A range that leaves a cached payload incomplete.
+    CachedInPart,
 }
 
 /// A change to one observation at one node, in 8 bytes.
@@ -85,7 +87,7 @@ impl StoreEvent {
 
     pub fn kind(self) -> EventKind {
         use EventKind::*;
-        [StoredInCustody, StoredInCache, MovedToCustody, MovedToCache, Deleted, Lost, Forwarded]
+        [StoredInCustody, StoredInCache, MovedToCustody, MovedToCache, Deleted, Lost, Forwarded, CachedInPart]
             [self.observation_and_kind as usize & 15]
     }
 }
@@ -182,7 +184,7 @@ impl NodeRecorder {
             (true, StorageClass::Custody) => self.push_event(time_s, observation, EventKind::StoredInCustody),
             (true, StorageClass::Cache) => self.push_event(time_s, observation, EventKind::StoredInCache),
             (false, StorageClass::Custody) => self.push_event(time_s, observation, EventKind::MovedToCustody),
-            (false, StorageClass::Cache) => {}
+            (false, StorageClass::Cache) => self.push_event(time_s, observation, EventKind::CachedInPart),
         }
     }
 

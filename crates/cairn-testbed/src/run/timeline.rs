@@ -49,9 +49,11 @@ impl Timeline {
             forwardings: Vec::new(),
             releases: Vec::new(),
             custody_periods: Vec::new(),
+            partial_periods: Vec::new(),
         };
         for events in events.chunk_by(|left, right| left.observation() == right.observation()) {
             replay.replay_observation(events);
+            replay.add_partial_periods(events);
         }
         let occupancy = replay.compute_occupancy();
         let Replay { mut copies, custody_copies, custody_periods, forwardings, releases, .. } = replay;
@@ -95,6 +97,8 @@ struct Replay<'a> {
     forwardings: Vec<(u32, Time)>,
     releases: Vec<(u32, Time)>,
     custody_periods: Vec<(u32, Range<Time>)>,
+    /// When a cached payload was incomplete. It then takes the space of the whole one.
+    partial_periods: Vec<(u32, Range<Time>)>,
 }
 
 impl Replay<'_> {
@@ -151,6 +155,17 @@ impl Replay<'_> {
         self.forwardings.extend(forwarding.map(|event| (observation, event.time)));
     }
 
+    fn add_partial_periods(&mut self, events: &[StoreEvent]) {
+        use EventKind::*;
+        let is_end = |event: &StoreEvent| matches!(event.kind(), StoredInCustody | StoredInCache | Deleted | Lost);
+        for events in events.split_inclusive(is_end) {
+            if let Some(begin) = events.iter().find(|event| event.kind() == CachedInPart) {
+                let end = events.last().filter(|event| is_end(event)).map_or(self.end, |event| event.time);
+                self.partial_periods.push((begin.observation(), begin.time..end.min(self.find_erasure(begin.time))));
+            }
+        }
+    }
+
     /// Returns the start of the first wipe or rollback that erases a write made at `time`.
     fn find_erasure(&self, time: Time) -> Time {
         // `time` is rounded to milliseconds, so a write that lands during the crash may seem to follow it.
@@ -190,13 +205,13 @@ impl Replay<'_> {
     }
 
     fn compute_occupancy(&self) -> Gauge {
-        let (copies, custody_periods) = if self.role == Role::Satellite {
+        let (copies, other_periods) = if self.role == Role::Satellite {
             (&[][..], &self.custody_periods[..])
         } else {
-            (&self.copies[..], &[][..])
+            (&self.copies[..], &self.partial_periods[..])
         };
         let periods = copies.iter().map(|copy| (copy.observation, copy.stored..copy.removed));
-        let footprints = periods.chain(custody_periods.iter().cloned()).map(|(observation, period)| {
+        let footprints = periods.chain(other_periods.iter().cloned()).map(|(observation, period)| {
             let size_bytes = self.scenario.observations[observation as usize].size_bytes;
             (get_allocated_bytes(self.settings.scale_size(size_bytes)), period)
         });
