@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use cairn_model::Timestamp;
-use cairn_model::alias::{Alias, AliasSet, EncodedAliasSet, StreamId};
+use cairn_model::alias::{Alias, AliasSet, EncodedAliasSet, EncodedStream, StreamId};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::message::{Hello, MAX_LEASE_CYCLES, Offer};
 use cairn_model::transfer::TransferClass;
@@ -114,13 +114,21 @@ impl Carrying {
         &self.carried
     }
 
+    /// A stream of which everything has been uploaded has no runs.
     pub fn encode_entry(&self) -> Option<Vec<u8>> {
-        (!self.carried.is_empty()).then(|| self.carried.to_encoded().encode_to_vec())
+        let encode_stream =
+            |stream| EncodedStream::new(stream, &self.carried.get_stream(stream).cloned().unwrap_or_default());
+        let streams: Vec<_> = self.iter_streams().map(encode_stream).collect();
+        (!streams.is_empty()).then(|| EncodedAliasSet { streams }.encode_to_vec())
     }
 
-    pub fn restore_entry(&mut self, value: &[u8], now: Timestamp) {
-        self.carried = EncodedAliasSet::decode(value).unwrap_or_default().to_set().unwrap_or_default();
-        self.carried_streams = self.carried.iter_streams().map(|(stream, _)| (stream, now)).collect();
+    /// Forgets the streams of which nothing is `held` any more.
+    pub fn restore_entry(&mut self, value: &[u8], held: &AliasSet, now: Timestamp) {
+        let encoded = EncodedAliasSet::decode(value).unwrap_or_default();
+        let streams = encoded.streams.iter().map(|stream| StreamId(stream.stream));
+        self.carried_streams =
+            streams.filter(|stream| held.get_stream(*stream).is_some()).map(|stream| (stream, now)).collect();
+        self.carried = encoded.to_set().unwrap_or_default().intersection(held);
     }
 
     pub fn remove_expired(&mut self, context: &Context) {

@@ -325,7 +325,7 @@ impl Robot {
             self.carrying.remove_carried(alias);
             services.persistence.write_entry_later(EntryKey::Carried);
         }
-        if self.carrying.uses_carrier(&services.context, link) && range.end == item.size_bytes {
+        if self.carrying.uses_carrier(&services.context, link) && *range == (0..item.size_bytes) {
             self.carrying.record_handover(link, alias);
         }
         if link.peer_role() != Role::Robot
@@ -444,7 +444,7 @@ impl RoleHandler for Robot {
                 self.download_budget =
                     DownloadBudget::new(config.download_budget, StoredDownloads::decode(value).ok(), *now);
             }
-            EntryKey::Carried => self.carrying.restore_entry(&value, services.context.now),
+            EntryKey::Carried => self.carrying.restore_entry(&value, services.inventory.held(), services.context.now),
             EntryKey::Lease(lease_id) => self.leases.restore_entry(lease_id, &value, services.inventory.custody()),
             _ => _ = self.custody.restore_entry(&key, &value),
         }

@@ -102,7 +102,7 @@ fn carrier_uploads_after_each_restart_and_in_ranges_what_exceeds_a_pass() {
     large.observations = vec![build_observation(0, 5_000_000)];
     large.contacts.iter_mut().filter(|contact| contact.node_a == ROVER).for_each(|pass| pass.rate_ab_bps = 300_000);
     for scenario in [restarting, large] {
-        assert!(simulate_valid(&scenario).run.outcomes.iter().all(|outcome| outcome.saved < Time::NEVER));
+        assert!(simulate_valid(&scenario).run.outcomes.iter().all(|outcome| outcome.released < Time::NEVER));
     }
 }
 
