@@ -28,7 +28,7 @@ the price. The first day then banked over half a budget, and the second day's pr
 | Multiples 2 and 8 | 0.879 |
 
 We chose 3 and 8, between those two. An unused budget then gives a quarter at once, and all of it by midnight. The need and the measure disagree here:
-recall prefers to withhold, because an old scan has almost no value.
+recall prefers to withhold, because an old scan has almost no value. At full size, seed 11, entry recall is 0.8681, against 0.8716 at 051559b.
 
 ## An empty pass
 

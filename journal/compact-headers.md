@@ -48,7 +48,10 @@ path between satellites. So a robot returns to the first row when it has no rece
 ## Memory and restarts
 
 The index has one entry per block of 64 aliases, with a mask per kind and per zone, and the store keeps the same entry as a row. A start reads those 190,000 rows, not six million headers.
-Known aliases are runs that are updated in place, so a request no longer visits every block.
+Known aliases are runs that are updated in place, so a request no longer visits every block. A real satellite with eight days of 400 robots' headers
+(`examples/fill_headers.rs`) starts in 0.3 s, or 0.85 s with a cold page cache, and takes 80 MB.
+
+Headers still took 12% of the processor samples in 20 s of full-size `reference`, because summaries double the entries. A fifth of that was the search for a block, which now starts with a guess.
 
 ## What failed
 
