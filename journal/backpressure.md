@@ -48,3 +48,9 @@ captures, where 75d6e7e refused about 300.
 
 Two more exemptions are gone. Any link with nothing else to bring races a slower one, not only a link without a grant. And the first download
 respects the reserve for puts.
+
+## Repairs and deadlines
+
+Rule B requires a link to send what an outage held back before newer items. So new items join the replication class while a link repairs, which also stops them from
+pacing. After a week's outage every replica is old, so a later comparison would have looked like a repair; only a link's first one counts. With 20 robots and an outage of 48 hours,
+3 of 187,807 observations then waited behind the archive class past their deadline. Each comparison now promotes what has waited for a third of a cycle, and none is late.

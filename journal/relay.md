@@ -166,3 +166,57 @@ the satellite or the pass was full of custody and other relayed copies, some of 
 In a 30 s sample with a first version of the new relay, planning the load of a satellite took 39%, half of it `Schedule::rank_items`, and
 summarizing fragmented receipts 8%. Building alias sets one alias at a time was the largest single cost. Relay bookkeeping took 30%, because each link
 recomputed the hub's backlog every 5 s; the hub now does that once for all its links, and every 2 minutes when the backlog is large.
+
+## Relaying under the revised rules
+
+The [revised rule B](promise-checker.md#what-a-node-could-know) excuses a route if one of its links was full of needed copies that are at
+most two cycles newer. Every route through a robot crosses its uplink, which has a sixth of its air time to spare. So robots fill that, and their downlinks
+stay free for prefetch. This removed the three-cycle delay, the distinction of distant stations, the two modes at 1,024 items, and the scores that satellites kept for stations.
+
+The difficulty is the order. Oldest first wastes the link, since a satellite gets receipts up to 4.5 cycles after it could have. Newest first passes older
+observations. We estimated, and did not build, robots that carry all receipts: 0.3 MB a pass for `no-backbone`, but 6 MB for `slow-backbone`.
+
+### `no-backbone`
+
+Simulated at full size; each row includes those above it. The checker stops near 1,000.
+
+| Change | Seed, hours | Late: rule A, rule B | Recall |
+| --- | --- | --- | --- |
+| None | 1, 48 | 0, over 1,000 | 0.944 |
+| Robots relay all needed copies of up to two cycles first, copies for neighbours among them | 1, 48 | 0, 670 | 0.959 |
+| Copies for neighbours get a tenth of a pass ahead of uploads; they had taken up to half | 2 and 3, 24 | 0, 241; 0, 325 | 0.925; 0.895 |
+| The window is 1.5 to 2.75 cycles, and the share an eighth. An overloaded station loads old items first. | 2 and 3, 24; 1, 26 | 0, 0; 0, 55; over 1,000, 0 | 0.932; 0.900; 0.908 |
+| Only 64 old items override a station's ranking | 1, 26 | 20, 0 | 0.908 |
+| The same | 31 to 33, 48 | 4, 0; 0, 0; 0, 5 | 0.968; 0.950; 0.966 |
+| (Not kept: rank 64 passes' worth, not 16) | 1, 26 | 21, 0 | 0.908 |
+
+Once a day one station is 5.4 cycles from the others. Fresh copies for neighbours then passed observations three cycles older, hence the lower bound of the window.
+The report of that lag arrived after it had ended, and stations then filled a 250 s pass, the only route for hours, with items that had arrived.
+The late ones under rule A still depend on that pass. We guessed that the limit of one plan left them out, which was wrong. The old items that still go first
+are the next suspect. With 400 robots and no links at all, which is far overloaded, rule B is broken over 1,000 times.
+
+### `slow-backbone`
+
+| Finding | Change |
+| --- | --- |
+| Routes counted on the slow links, so satellites seemed to gain nothing, and prefetch took a third of their uplinks. | Routes ignore terrestrial links while one is slow, and any needed copy precedes prefetch. |
+| Comparisons queued what a peer lacked in the order of aliases. | The backlog is kept in groups by age, and a slow link reads a third of a cycle ahead. |
+| In the first cycles, replication takes a fraction of a cycle, so copies aged 1.5 cycles had arrived. | The window starts two cycles below the oldest missing receipt. |
+| Where most offers were declined, a link idled between replies. | The offer window grows with the share declined. |
+
+The last two rows, not measured apart, cut the late observations of 8 hours of seed 1 from over 1,000 to 546 of 465,000. **Rule B stays broken there.** The
+earliest ones cross a station uplink in the first cycle, which carried items that had arrived since the last receipts: a linked station signs most streams only every 16 minutes.
+Signing each round while a link is slow is the next thing to try. Scaled fleets misled us: at a tenth of the rate a transfer outlasts its grant, and most violations were such duplicates.
+
+| CPU time | Share | Change |
+| --- | --- | --- |
+| A satellite compared each robot's list with the receipts every 5 s | 21% | Once per list: 3% |
+| Summarizing receipts with Roaring's operations on runs | 20 to 26% | One linear merge per receipt |
+| Relay plans | 18 to 22% | Rank 16 passes' worth, and keep a plan that still fills the pass |
+
+### The fault search
+
+Its station links carried a whole trial's data in seconds, so no ranking ever mattered. A fifth of the trials now have thin links, and 3% a backlog of 1,500.
+Of 10,000 unused seeds, none breaks rule A and 11 break rule B. Of 11 other such seeds that we traced, all had satellites of under 40 MB, and 9 an observation of 11 MB,
+whose partial copies take the space of the whole. Letting spare copies evict partial ones cleared 6 of 14 seeds, no more than any other perturbation did, and was not kept.
+Seed 1728 of the earlier search is of that kind, and still has a late observation.

@@ -24,9 +24,7 @@ use crate::station::backlog::ReplicationBacklog;
 use crate::station::reachability::is_presumed_alive;
 
 /// One plan ranks at most the items that would fill this many passes like the present one.
-const MAX_RANKED_PASS_COUNT: u64 = 64;
-/// The same where slow terrestrial links bring the receipts promptly, so that few of the items have already arrived.
-const MAX_LINKED_RANKED_PASS_COUNT: u64 = 16;
+const MAX_RANKED_PASS_COUNT: u64 = 16;
 /// This many of the oldest items go ahead of the ranking. Most old items lack only a receipt, and all of them would fill
 /// the passes that others depend on.
 const OLDEST_COUNT: u64 = 64;
@@ -137,8 +135,7 @@ impl Relay {
             state.mean_item_bytes = services.inventory.held_bytes() / (held.len() + 1) + 1;
             state.pass_bytes =
                 state.pass_bytes.max(services.links[peer].budget().get_planning_bytes(services.context.now));
-            let pass_count = if state.has_slow_link { MAX_LINKED_RANKED_PASS_COUNT } else { MAX_RANKED_PASS_COUNT };
-            let max_count = pass_count * (state.pass_bytes / state.mean_item_bytes + 1);
+            let max_count = MAX_RANKED_PASS_COUNT * (state.pass_bytes / state.mean_item_bytes + 1);
             state.window = collect_targets(&services.context, &services.records).window;
             let mut aliases = missing.difference(&state.carried);
             state.oldest = groups.select_for_relay(RelayWindow::OLDEST_FIRST, &aliases, OLDEST_COUNT);
