@@ -180,3 +180,8 @@ Another seed kept one 11 MB observation unsaved for 30 cycles. A backlog that sm
 Seed 7401 leaves a range of a destroyed origin in the custody of a satellite whose only station is revoked. Releasing it once another
 satellite holds it fixed that seed, and broke invariant I4 on 2 of 13,000 others, where a satellite's plan showed no coming station. That
 was reverted: the range only takes space.
+
+| Seed | Bug | Fix |
+| --- | --- | --- |
+| 2002634 | A saved probe counted as the end of an outage, which extends the other leases. Each probe so freed only itself. | They lapse when the probe is saved. |
+| 2005089 | Both stations were wiped. The holders took custody again, but postponed their uploads for "the remaining station", and were wiped in turn. | What no valid receipt lists is not postponed. |

@@ -51,6 +51,8 @@ pub struct Leases {
     interrupted: AliasSet,
     /// When an upload was last seen to be saved.
     last_saved_at: Option<Timestamp>,
+    /// The observation of the last [`Self::release_probe`], until it leaves custody.
+    probe: Option<Alias>,
 }
 
 impl Leases {
@@ -177,6 +179,18 @@ impl Leases {
         lease.aliases.insert_all(returned);
     }
 
+    /// Ends the postponement of what no valid receipt lists: no station remains that could repair the loss.
+    pub fn resume_unreceipted(&mut self, context: &Context, ledger: &mut ReceiptLedger) {
+        for (lease_id, lease) in self.by_id.iter_mut().filter(|(_, lease)| lease.holder == context.id()) {
+            let mut receipted = AliasSet::new();
+            for (stream, sequences) in lease.aliases.iter_streams() {
+                receipted.insert_stream(stream, sequences & &ledger.get_summary(stream).receipted);
+            }
+            self.changed_ids.extend((receipted.len() < lease.aliases.len()).then_some(*lease_id));
+            lease.aliases = receipted;
+        }
+    }
+
     /// Ends the leases of what has left `custody`, and lets lapse those that had expired before a now saved upload began.
     /// That proves that the ground segment works, so an outage of all of it causes no retransmission. Returns how many
     /// leases have lapsed.
@@ -191,7 +205,12 @@ impl Leases {
                 lease.aliases = unsaved;
             }
         }
-        if proven_at.is_some() && self.last_saved_at.replace(now).is_none_or(|time| now - time > 3 * cycle_ms) {
+        // An idle robot gets no second proof, so the leases must lapse at this one.
+        let is_probe_saved = self.probe.take_if(|alias| !custody.contains(*alias)).is_some();
+        if proven_at.is_some()
+            && self.last_saved_at.replace(now).is_none_or(|time| now - time > 3 * cycle_ms)
+            && !is_probe_saved
+        {
             // After an outage, holders need time to deliver their backlog or renew.
             let overdue = self.by_id.values_mut().filter(|lease| lease.expires_at < now);
             overdue.for_each(|lease| lease.expires_at = now + cycle_ms);
@@ -229,6 +248,7 @@ impl Leases {
             && let Some(alias) = custody.iter().next()
         {
             self.by_id.values_mut().for_each(|lease| _ = lease.aliases.remove(alias));
+            self.probe = Some(alias);
         }
     }
 

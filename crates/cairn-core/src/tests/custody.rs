@@ -133,6 +133,21 @@ fn idle_robot_probes_with_one_first_transmission_long_after_its_leases_expired()
     let mut robot = create_leased_robot();
     robot.reopen_link(SATELLITE, 14 * CYCLE_MS);
     assert_eq!(robot.list_offered(), [(0, Archive), (1, Spare)]);
+    robot.pass_message(SATELLITE, Message::Acknowledge(create_offer(0)));
+    save_observation(&mut robot, 0);
+    robot.reopen_link(SATELLITE, 1000);
+    assert_eq!(robot.list_offered(), [(1, Archive)]);
+}
+
+#[test]
+fn origin_uploads_at_once_when_no_receipt_remains() {
+    let mut robot = create_leased_robot();
+    save_observation(&mut robot, 1);
+    for (station, expected) in [(STATION, &[][..]), (SECOND_STATION, &[(1, Archive)])] {
+        robot.pass_record(SATELLITE, &sign_incarnations(station, 2, &[2], &[1]));
+        robot.reopen_link(SATELLITE, 1000);
+        assert_eq!(robot.list_offered(), expected);
+    }
 }
 
 #[test]
