@@ -61,11 +61,34 @@ exemption had hidden that such a downlink carried nothing after its first second
 | Seed 1005628 | A satellite sent the last range of a payload, and the station took it to hold the whole. |
 | Seed 2175 | A full satellite refused a copy for a neighbour. That class leaves first, so the refusal also held back uploads, which could have evicted. |
 | Seed 2117 | On a half-duplex link, endless downloads left 5% of the air time for an overdue upload. Such copies now get half. |
-| `small-satellites`, 19.5 s | Probably offers of payloads that had been evicted since the plan, one window for each round trip. They are no longer offered. |
+| `small-satellites`, 19.5 s | Probably offers of payloads that had been evicted since the plan, one window for each round trip. They are no longer offered. The cause is unconfirmed: another seed had 11.5 s before the fix. |
 | Seeds 704024 and 707893 | The checker: the ready observation was corrupt. |
 
 Seeds 704421, 708176, 708277 and 709955 also have mass corruption at the sender, and pass since the fix of 2002. Seed 705298 has
 a wrong clock, and passes since the clock vote was removed or the scheduler added; they were not run apart.
+
+Seeds 3867, 5953 and 1114542 still fail. In each, the receiver has under 10 KB free and refuses the offer, where the checker
+counts protected relay copies or partial payloads as room.
+
+## Real processes
+
+**`cluster-1000` still misses.** Four hosts of 8 cores ran it at speed 5 and scale 0.01, with load averages of 8 to 28. 27 of 8,310 first
+payloads were late (p99 14.0 s, worst 38 s); the earlier count, on other machines, was 246. All were downloads at the start of a pass, and 26
+came from three satellites in the last ten minutes. The cause was not found. The saved share was 0.702, against 0.780 simulated. At
+that scale control messages keep their size, and uploads carried 10% less payload. The run preceded the two changes below.
+
+**A crowded pass became slower, and recovered only in part.** 160 robots pass under one satellite with 185,000 observations for 15 s, all on
+one machine of 8 cores. With 6 or 30 robots, goodput equalled that of 051559b.
+
+| | Uplink used | First upload, median of the first run | Satellite |
+| --- | --- | --- | --- |
+| 051559b, four runs | 95.9 to 97.3% | 0.22 s | 217 to 232 MB |
+| With lanes and compact headers, two runs | 86 to 89% | | 279 to 281 MB |
+| Opening demands wait for the limit on queued plans, three runs | 89 to 90% | 0.52 s | 279 to 284 MB |
+| Headers use at most two blocking threads, three runs | 93.6 to 95.1% | 0.53 s | 234 to 245 MB |
+
+The first guess was the driver's queue, but the driver had only 6% of the samples. Reading and writing headers had 31%, on the six
+blocking threads that payloads also need. The old pacing had spread that work over the pass. The remaining 0.3 s at the start is unexplained.
 
 ## Speed
 

@@ -12,7 +12,7 @@ use cairn_model::alias::AliasSet;
 use cairn_model::fleet::NodeId;
 use cairn_model::storage::Transaction;
 use cairn_store::StoreError;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 
 use crate::area_intents::list_moved_intents;
 use crate::capacity::TieredBytes;
@@ -32,6 +32,9 @@ const STARTING_PERIOD_MS: i64 = 1000;
 const LINKED_TICK_INTERVAL_MS: i64 = 1000;
 const IDLE_TICK_INTERVAL_MS: i64 = 20_000;
 const MIN_REAL_TICK_INTERVAL: Duration = Duration::from_millis(10);
+/// Headers use at most this many blocking threads. Payloads share the pool, and must not queue behind a message of
+/// headers for each link.
+const MAX_HEADER_JOB_COUNT: usize = 2;
 
 pub(crate) type Command = Box<dyn FnOnce(&mut Driver) + Send>;
 type Reply = oneshot::Sender<Result<Option<Admission>, RequestError>>;
@@ -43,6 +46,7 @@ pub(crate) struct Driver {
     assembler: Assembler,
     /// Runs index reads on its blocking threads.
     runtime: tokio::runtime::Handle,
+    header_job_limit: Arc<Semaphore>,
     links: HashMap<NodeId, Arc<Link>>,
     /// The peers of `links` that have not sent a message yet.
     unaccepted_peers: HashSet<NodeId>,
@@ -61,6 +65,7 @@ impl Driver {
             handle,
             assembler,
             runtime,
+            header_job_limit: Arc::new(Semaphore::new(MAX_HEADER_JOB_COUNT)),
             links: HashMap::new(),
             unaccepted_peers: HashSet::new(),
             replies: HashMap::new(),
@@ -232,12 +237,12 @@ impl Driver {
             Action::SendHeaders { peer, aliases, message } => {
                 if let Some(link) = self.links.get(&peer).cloned() {
                     let handle = self.handle.clone();
-                    self.runtime.spawn_blocking(move || send_headers(&handle, &link, &aliases, message));
+                    self.spawn_header_job(move || send_headers(&handle, &link, &aliases, message));
                 }
             }
             Action::WriteHeaders { id, write } => {
                 let handle = self.handle.clone();
-                self.runtime.spawn_blocking(move || write_headers(&handle, id, write));
+                self.spawn_header_job(move || write_headers(&handle, id, write));
             }
             Action::TransfersReady { peer } => {
                 if let Some(link) = self.links.get(&peer) {
@@ -284,6 +289,14 @@ impl Driver {
                 }
             }
         }
+    }
+
+    fn spawn_header_job(&self, job: impl FnOnce() + Send + 'static) {
+        let limit = self.header_job_limit.clone();
+        self.runtime.spawn(async move {
+            let _permit = limit.acquire().await;
+            tokio::task::spawn_blocking(job).await
+        });
     }
 
     fn send_reply(&mut self, request: RequestId, result: Result<Option<Admission>, RequestError>) {
