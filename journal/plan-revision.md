@@ -22,6 +22,24 @@ the coupled allocation, so that a seed still gives the scenario that the publish
 time, which at the mission's load is a backlog that never drains. Trimmed time now accumulates, and is replaced as soon
 as it is worth a contact.
 
+## With chosen passes
+
+The allocation above was replaced by the chooser of plan-choice.md, in which robots depend on each other by design. Clustering anew at each revision
+was not tried, because one flipped border would move dozens of robots. The previous groups are read from the passes that robots
+share, so no state is stored, and a robot moves only to a group to which it has twice the affinity.
+
+| Revision one day later; 400 robots, Iridium, 178,478 coming contacts | Changed | Removed |
+| --- | --- | --- |
+| Nothing has moved | 66 | 81 |
+| Every robot has moved by up to 45 km | 11,209 (6.3%) | 695 |
+| Four satellites are lost | 66 | 8,943 (5.0%) |
+
+**A fault found by a week of daily revisions.** Up to 45% of the contacts changed in a day. The rest of a plan can exceed the duty cycle by
+a few minutes, and trimming took that evenly, a second from each contact. It now shortens as few kept contacts as it can: at most 1% change, and
+at most 2.4% are removed.
+
+The duty cycle holds for each plan. Seven revisions spliced together exceeded it by up to 93 s in the week.
+
 ## Re-entry
 
 After a re-entry, SGP4 reports no error: its drag polynomial raises the orbit again, and the satellite appeared to hang
