@@ -185,3 +185,7 @@ was reverted: the range only takes space.
 | --- | --- | --- |
 | 2002634 | A saved probe counted as the end of an outage, which extends the other leases. Each probe so freed only itself. | They lapse when the probe is saved. |
 | 2005089 | Both stations were wiped. The holders took custody again, but postponed their uploads for "the remaining station", and were wiped in turn. | What no valid receipt lists is not postponed. |
+
+At a38246a, 22 of seeds 2010000 to 2019999 fail: 15 by promise 5, 5 by promise 4, and 2 by "no copy left". In those two (2010572 and 2010730),
+both stations lose a saved observation, and its origin's own copy is destroyed three to four cycles later, before a new upload has finished. The
+likely cause is that an origin ranks such a last copy like any unsaved observation, behind its backlog or an overdue lease. No fix was tried.
