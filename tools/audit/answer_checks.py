@@ -134,6 +134,7 @@ def check_area_watches(history: History, exchanges: list[Exchange]) -> Verdicts:
     """`exchanges` are the surveys and watches of one node and area, in order."""
     # By cursor: when it was requested, and the entries that its client then had.
     states: dict[str, tuple[float, dict[str, str]]] = {}
+    first_wrong_ids: set[str] = set()
     for before, current, after in zip(exchanges, exchanges[1:], exchanges[2:], strict=False):
         if current.operation == "survey_again" and current.status == 200:
             states.setdefault(current.response["cursor"], (current.start_s, index_entries(current)))
@@ -152,10 +153,12 @@ def check_area_watches(history: History, exchanges: list[Exchange]) -> Verdicts:
         if after.status == 200:
             earlier, later = index_entries(before), index_entries(after)
             wrong_ids = {key for key in {*entries, *later} if earlier.get(key) == later.get(key) != entries.get(key)}
-            if before.response["cursor"] != after.response["cursor"]:
-                # An entry may have changed just before the watch, and back just after it.
-                wrong_ids -= changes.keys() | removed_ids
-            yield not wrong_ids, (current.node, current.subject, current.start_s, wrong_ids)
+            if before.operation == "survey":
+                first_wrong_ids = wrong_ids
+            else:
+                # Around one watch, an entry can arrive and be evicted again, so it must be wrong after both.
+                wrong_ids &= first_wrong_ids
+                yield not wrong_ids, (current.node, current.subject, current.start_s, wrong_ids)
 
 
 def check_watches(history: History) -> Verdicts:

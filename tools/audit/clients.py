@@ -185,7 +185,7 @@ class Clients:
             cursor = "" if page.status == 410 else page.response.get("resume_cursor", cursor)
 
     def survey_areas(self, node: str, random: Random) -> None:
-        """Queries each area in turn without limits, watches it, and queries it again."""
+        """Queries each area in turn without limits, and then twice watches and queries it again."""
         cursors: dict[str, str] = {}
         # Pins last three real seconds, or 45 of the scenario's. If they covered a full satellite's whole cache, an
         # upload would wait that long for space, which says nothing about the 20 s of a real pass.
@@ -195,14 +195,15 @@ class Clients:
             answer = self.send_request(node, "survey", "POST /v1/query", area, query)
             # Release 0.2.0 has no `estimated_recall`, and its watches report only arrivals.
             if "estimated_recall" in answer.response:
-                changes: Json = {}
-                if area in cursors:
-                    watch_request = query | {"cursor": cursors[area], "timeout_s": 0}
-                    changes = self.send_request(node, "watch", "POST /v1/watch", area, watch_request).response
-                answer = self.send_request(node, "survey_again", "POST /v1/query", area, query)
-                latest = changes if "cursor" in changes and random.random() < 0.8 else answer.response
-                if "cursor" in latest:
-                    cursors[area] = latest["cursor"]
+                for follows_watch in (True, random.random() < 0.8):
+                    changes: Json = {}
+                    if area in cursors:
+                        watch_request = query | {"cursor": cursors[area], "timeout_s": 0}
+                        changes = self.send_request(node, "watch", "POST /v1/watch", area, watch_request).response
+                    answer = self.send_request(node, "survey_again", "POST /v1/query", area, query)
+                    latest = changes if follows_watch and "cursor" in changes else answer.response
+                    if "cursor" in latest:
+                        cursors[area] = latest["cursor"]
             if node in ROBOTS:
                 request = {"area": area, "select": "all", "since": format_time(0)}
                 self.send_request(node, "survey_since", "POST /v1/query", area, request)
