@@ -192,8 +192,8 @@ Simulated at full size; each row includes those above it. The checker stops near
 
 Once a day one station is 5.4 cycles from the others. Fresh copies for neighbours then passed observations three cycles older, hence the lower bound of the window.
 The report of that lag arrived after it had ended, and stations then filled a 250 s pass, the only route for hours, with items that had arrived.
-The late ones under rule A still depend on that pass. We guessed that the limit of one plan left them out, which was wrong. The old items that still go first
-are the next suspect. With 400 robots and no links at all, which is far overloaded, rule B is broken over 1,000 times.
+The late ones under rule A still depend on that pass. We guessed that the limit of one plan left them out, which was wrong. Without the 64 old items that go first,
+2 are late in place of 20. That was not tried on the fault search, for whose small satellites they go first. With 400 robots and no links at all, which is far overloaded, rule B is broken over 1,000 times.
 
 ### `slow-backbone`
 
@@ -213,6 +213,8 @@ Signing each round while a link is slow is the next thing to try. Scaled fleets 
 | A satellite compared each robot's list with the receipts every 5 s | 21% | Once per list: 3% |
 | Summarizing receipts with Roaring's operations on runs | 20 to 26% | One linear merge per receipt |
 | Relay plans | 18 to 22% | Rank 16 passes' worth, and keep a plan that still fills the pass |
+
+The whole day still takes over 50 minutes on three threads, against 8.5 for a day of `reference`.
 
 ### The fault search
 
