@@ -273,7 +273,7 @@ read. A listing now asks the state machine after it has read its page.
 ## Sixth audit
 
 It covers the changes from 0.2.0 (051559b) to 0.3.0, on real processes. No audit run lost or altered an observation, or released one early.
-Of the product's six faults below, the random audit found one, and directed tests the others.
+One run of the last build failed: see [Runs](#runs). Of the product's six faults below, the random audit found one, and directed tests the others.
 
 | Finding | Evidence | State |
 | --- | --- | --- |
@@ -330,6 +330,13 @@ Seeds 901 to 906 have no, all and two terrestrial links; 902 has object storage,
 | 42c90e3 | Two runs per 8 otherwise idle cores, as below | All six failed `watches`, and nothing else. |
 | 4ac2d8b | | Four passed. 903 and 904 had three wrong watches, attributed to the check. |
 | 396f087 | | All six passed. |
+| 3a959f6, new seeds 911 to 916 | | Five passed. **913, an upgrade, failed `final_archive` and `final_status`. This is open.** |
+
+In 913, a satellite was rolled back just after it had taken six uploads, one cycle before the robots stopped capturing. Six cycles later they were still `in_transit`
+at their origins, and at no station. By the code, a lease lapses only once a later upload is saved, full satellites refuse spare copies, and an idle robot
+probes only after 12 cycles (`PROBE_CYCLES`). So saving is presumably delayed, not stopped, but the run ended before it could show that.
+
+At 3a959f6, 46 of the 47 reproductions of earlier faults pass. In a camp of 30 robots, goodput was just under the limit of 25%, with 56 deliveries; 42c90e3 had 62.
 
 `watches` was replaced twice. The old check started each watch from the cursor of a query, so it took an eviction between the two for a
 missed arrival, and it ignored removals. The first replacement compares a client's map with the queries around each watch. But a full table stores
