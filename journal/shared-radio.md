@@ -49,6 +49,9 @@ shake hands for ever, so at first a pair that had had its turn displaced nothing
 every slot taken by idle links, and its new hazard reached nobody. Now such a pair only waits for a link that has been idle for 30 s, and a link that fails costs no turn. We considered reserving a slot when a probe is echoed, but robots probe
 whether or not they have room, and full robots would hold the last free slots. The slot is reserved by the dial.
 
+After that change, and with one sender per payload and the scans' summaries added, four links gave 30 robots only 23, 31 and 38%. We did not isolate which change cost that.
+Three links, run side by side, gave 53, 55 and 55%, so the limit is three.
+
 ## A cable beside a radio
 
 | Option | Why not, or result |

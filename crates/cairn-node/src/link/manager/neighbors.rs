@@ -11,7 +11,8 @@ use std::time::Duration;
 use cairn_model::fleet::NodeId;
 use tokio::time::Instant;
 
-const MAX_ROBOT_LINK_COUNT: usize = 4;
+/// With two, a camp would form rings. With four, thirty robots lose almost half of their goodput.
+const MAX_ROBOT_LINK_COUNT: usize = 3;
 /// A handshake counts as a link for this long.
 const HANDSHAKE_DURATION: Duration = Duration::from_secs(3);
 /// A link gives way to a waiting robot after this long without data, or after [`MAX_TURN_DURATION`] in any case.
@@ -154,10 +155,10 @@ mod tests {
     fn waiting_robot_displaces_only_an_idle_or_long_link() {
         let (mut neighbors, start) = (Neighbors::default(), Instant::now());
         let to_instant = |time_s| start + Duration::from_secs(time_s);
-        let reservations = [0, 1, 2, 3, 4].map(|index| neighbors.reserve_turn(NodeId(index), start));
-        assert_eq!(reservations, [true, true, true, true, false]);
+        let reservations = [0, 1, 2, 4].map(|index| neighbors.reserve_turn(NodeId(index), start));
+        assert_eq!(reservations, [true, true, true, false]);
         let busy = TrafficTotals { byte_count: 1000, stream_frame_count: 1 };
-        for (index, active_s) in (0..).zip([9, 9, 7, 9]) {
+        for (index, active_s) in (0..).zip([9, 9, 7]) {
             assert_eq!(neighbors.add_link(NodeId(index), build_address(index), true, start), None);
             neighbors.record_traffic(NodeId(index), busy, to_instant(active_s));
         }
@@ -168,7 +169,7 @@ mod tests {
         assert!(!neighbors.has_turn_for(NodeId(2), to_instant(38)), "it has had its turn");
         assert!(neighbors.has_turn_for(NodeId(2), to_instant(39)));
 
-        for index in [0, 1, 3, 4] {
+        for index in [0, 1, 4] {
             neighbors.record_traffic(NodeId(index), TrafficTotals { stream_frame_count: 2, ..busy }, to_instant(299));
         }
         assert!(!neighbors.has_turn_for(NodeId(5), to_instant(299)));
