@@ -335,8 +335,10 @@ Seeds 901 to 906 have no, all and two terrestrial links; 902 has object storage,
 In 913, a satellite was rolled back just after it had taken six uploads, one cycle before the robots stopped capturing. Six cycles later they were still `in_transit`
 at their origins, and at no station. By the code, a lease lapses only once a later upload is saved, full satellites refuse spare copies, and an idle robot
 probes only after 12 cycles (`PROBE_CYCLES`). So saving is presumably delayed, not stopped, but the run ended before it could show that.
+The same seed leaves 7 unsaved on 0.2.0 alone and 10 on 3a959f6 alone, so it is neither a regression nor caused by the upgrade.
 
 At 3a959f6, 46 of the 47 reproductions of earlier faults pass. In a camp of 30 robots, goodput was just under the limit of 25%, with 56 deliveries; 42c90e3 had 62.
+That figure varies widely: two further runs gave 31% and 43%, and two of 396f087, before the fix for restarts in a camp, 22% and 49%.
 
 `watches` was replaced twice. The old check started each watch from the cursor of a query, so it took an eviction between the two for a
 missed arrival, and it ignored removals. The first replacement compares a client's map with the queries around each watch. But a full table stores
