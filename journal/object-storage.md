@@ -36,7 +36,7 @@ rebuild scanned for ever. 3,000 seeds pass since the fix.
 
 ## Speed
 
-[The benchmarks](../docs/benchmarks.md#object-storage) have the figures, all from a machine under heavy other load.
+[The benchmarks](benchmarks-0.2.0.md#object-storage) have the figures, all from a machine under heavy other load.
 
 A cold payload first needed a request for its head and one for its bytes. The envelope now comes from the row, and the
 chunk hashes arrive with the first chunks.
@@ -57,3 +57,10 @@ Tiering has run under kills, and on crash images of the local disk before each d
 Growth from 5 to 50 million observations was not measured. By design, a start reads nothing per packed payload. What should
 break first at 550 million is the one SQLite index: its insertions by id are random, and a rebuild of it keeps the station
 from answering for hours.
+
+## From 5 to 50 million, measured later
+
+At cd34fc9, packs were written directly and indexed by the rebuild path, on btrfs over loop devices, with MinIO on a second machine. Each 5 million took 234 to 427 s, and the index
+reached 25.5 GB. [docs/benchmarks.md](../docs/benchmarks.md#object-storage) has the figures. Memory grew 1.25 times, and a query of three days not at all. Two of three starts were as fast as
+before; the first took 321 ms. A query without `since` took eight times as long, as its answer is eight times as large, which misses the target of 1.5. The rate of imports
+doubled only because the small archive was measured while the large one was being filled. Samples with a cold page cache did not finish.
