@@ -70,5 +70,6 @@ lagged by at most 41 ms. So small hosts were not the whole cause. At speed 12 th
 | 2002634 | An intent is starved. |
 | Audit seed 913 | Six uploads stay unsaved at their origins: see [the audit](audit.md). |
 | The test `full_stores_archive_the_most_valuable_observation_first_and_the_least_valuable_too` | Failed once in a full run: the satellite did not send the most valuable observation first. 746 further runs, many under load, did not reproduce it. |
+| The test `sender_backs_off_on_a_link_at_a_tenth_of_its_published_rate` | Failed once in a full run, with 1,023 overflowed packets against a limit of 1,000. In 80 runs under load, the median was 448 and the worst 1,304; 051559b has 429 and 1,245. So the rate estimator sometimes backs off late in both. |
 
 The two stored scenarios are not among the tests, because they fail.
