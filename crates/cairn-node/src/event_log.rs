@@ -1,6 +1,7 @@
 //! The optional log of what a node sent, stored and removed: one JSON object per line, appended across restarts.
 //!
 //! Each event reaches the kernel in one `write` call, so it survives `kill -9`. Only a synced log survives a power loss.
+//! An event is written just after it takes effect, so a crash in between omits it.
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Write};

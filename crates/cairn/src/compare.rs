@@ -21,7 +21,7 @@ pub struct Arguments {
     /// The HTML file to write
     #[arg(long, value_name = "FILE", default_value = "comparison.html")]
     output: PathBuf,
-    /// The policies to simulate, separated by commas [default: all five, or none with --run]
+    /// The policies to simulate, separated by commas [default: all, or none with --run]
     #[arg(long = "policy", value_name = "POLICY", value_delimiter = ',')]
     policies: Vec<Policy>,
     /// Include an existing run of the scenario, from the simulator or a cluster; repeatable
