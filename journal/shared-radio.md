@@ -61,3 +61,7 @@ Three links, run side by side, gave 53, 55 and 55%, so the limit is three.
 | Try each new path once, and remember each path's peak rate | Chosen. 20 MB that need 13 minutes on the radio arrived 4.5 s after the cable came up; 051559b had not finished after 90 s. A full cable tries a newly heard radio once, for about 4 s. |
 
 The dial says that it takes another path than the plan's, so that neither end holds the cable to the radio's published rate.
+
+That was tested only between robots without a plan. With a published radio contact it had two faults. A link that is paced at its published rate builds no queue, so it never
+looked full, and the cable was tried only after 56 s, by chance. And every new manifest compared the cable with the radio's contact, and closed it. A published rate now counts
+as a limit, and a link remembers which path it takes.

@@ -33,12 +33,23 @@ def namespaces() -> Iterator[list[str]]:
 
 
 @pytest.fixture
-def run_client(namespaces: list[str], tmp_path: Path) -> Iterator[Callable[..., str]]:
+def is_dock() -> bool:
+    """Whether the second node is a station, whose radio contact is in the plan."""
+    return False
+
+
+@pytest.fixture
+def run_client(namespaces: list[str], tmp_path: Path, is_dock: bool) -> Iterator[Callable[..., str]]:
     """Starts both robots, and yields a function that runs a `cairn` command against the one that it names first."""
     fleet = tmp_path / "fleet"
     run_command(CAIRN, "fleet", "init", "--fleet", fleet)
-    for robot in ROBOTS:
-        run_command(CAIRN, "fleet", "add", robot, "--role", "robot", "--storage-gb", "0.1", "--fleet", fleet)
+    for name, role in zip(ROBOTS, ["robot", "station" if is_dock else "robot"], strict=True):
+        run_command(CAIRN, "fleet", "add", name, "--role", role, "--storage-gb", "0.1", "--fleet", fleet)
+    if is_dock:
+        contacts = tmp_path / "contacts.csv"
+        contacts.write_text("start_s,end_s,node_a,node_b,rate_ab_bps,rate_ba_bps\n0,3600,scout,rover,200000,200000\n")
+        start = datetime.now(UTC).isoformat()
+        run_command(CAIRN, "plan", "publish", contacts, "--start", start, "--offline", "--fleet", fleet)
 
     def run_client(robot: str, *arguments: str | Path) -> str:
         namespace = namespaces[ROBOTS.index(robot)]
@@ -50,7 +61,9 @@ def run_client(namespaces: list[str], tmp_path: Path) -> Iterator[Callable[..., 
             with (bundle / "node.toml").open("a") as file:
                 file.write('\n[link.discovery]\ninterfaces = ["mesh0", "cable0"]\n')
             command = ["ip", "netns", "exec", namespace, CAIRN, "node", str(bundle), "--exit-on-stdin-close"]
-            process = stack.enter_context(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+            log = stack.enter_context((tmp_path / f"{robot}.log").open("w"))
+            process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log)
+            stack.enter_context(process)
             assert process.stdout
             assert process.stdout.readline()
         yield run_client
@@ -102,3 +115,24 @@ def test_transfer_moves_from_a_slow_radio_to_a_cable(
     wait_until(lambda: list_ids("pending") == put_output.split())
     connect_interface(namespaces, "cable0")
     wait_until(lambda: list_ids("features") == put_output.split())
+
+
+@pytest.mark.parametrize("is_dock", [True])
+def test_cable_beside_a_planned_radio_outlasts_a_new_manifest(
+    namespaces: list[str], run_client: Callable[..., str], tmp_path: Path
+) -> None:
+    connect_interface(namespaces, "mesh0", "200kbit")
+    wait_until(lambda: list_open_links(run_client) == ["rover"])
+    (tmp_path / "hole").write_bytes(os.urandom(20_000_000))
+    put_output = run_client("scout", "put", tmp_path / "hole", "--kind", "thaw_hole", "--lat", "68", "--lon", "20")
+    connect_interface(namespaces, "cable0")
+    started_s = time.monotonic()
+    wait_until(lambda: put_output.strip() in run_client("rover", "export", "--format", "csv", "--partial"))
+    assert time.monotonic() - started_s < 20
+
+    run_command(CAIRN, "fleet", "add", "third", "--role", "robot", "--storage-gb", "0.1", "--fleet", tmp_path / "fleet")
+    run_client("rover", "fleet", "publish", "--fleet", tmp_path / "fleet")
+    # A node compares its links with the manifest once a second.
+    time.sleep(2)
+    assert "link opened" in (log := (tmp_path / "rover.log").read_text())
+    assert "the plan changed the contact" not in log

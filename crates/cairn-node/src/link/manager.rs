@@ -145,11 +145,16 @@ impl LinkManager {
         }
     }
 
+    /// Returns whether a handshake with `peer` may start. Only robots that meet outside the plan wait for a turn.
+    fn admit_handshake(&mut self, peer: NodeId) -> bool {
+        !self.directory.is_encounter(peer) || self.neighbors.reserve_turn(peer, Instant::now())
+    }
+
     /// The claimed dialer only selects timers and buffer sizes. The certificate decides who the peer is.
     async fn accept_dial(&mut self, incoming: Incoming) {
         let source = incoming.remote_address();
         let Some((peer, path_kind)) = find_claimed_dialer(&incoming) else { return incoming.ignore() };
-        if self.directory.is_encounter(peer) && !self.neighbors.reserve_turn(peer, Instant::now()) {
+        if !self.admit_handshake(peer) {
             return incoming.refuse();
         }
         let profile = self.directory.build_profile(self.directory.find_hint(peer, path_kind), source);
@@ -184,6 +189,7 @@ impl LinkManager {
             connection,
             opened_at: Instant::now(),
             contact,
+            path_kind,
             profile,
             planning_limit: self.planning_limit.clone(),
             discarded: Default::default(),
@@ -200,8 +206,12 @@ impl LinkManager {
         Ok(())
     }
 
+    /// Measures the links for which [`Neighbors`] decides. Without discovery, those are only the ones that take turns.
     fn sample_traffic(&mut self) {
         for link in self.links.values() {
+            if !self.discovery.is_enabled() && !self.neighbors.is_taking_turns(link.peer) {
+                continue;
+            }
             let stats = link.connection.stats();
             let totals = TrafficTotals {
                 byte_count: stats.udp_tx.bytes + stats.udp_rx.bytes,
@@ -232,7 +242,7 @@ impl LinkManager {
         // A peer may have a new address.
         self.search_timers = SearchTimers::default();
         for link in self.links.values() {
-            let hint = self.directory.find_hint(link.peer, PathKind::Primary);
+            let hint = self.directory.find_hint(link.peer, link.path_kind);
             if let Err(error) = authenticate_connection(&link.connection, &self.handle.keyring) {
                 link.close(&error.to_string());
             } else if hint != PlanHint::Unplanned

@@ -26,6 +26,7 @@ use std::time::Duration;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::NodeId;
 use cairn_model::plan::Contact;
+use endpoint::PathKind;
 pub(crate) use manager::{LinkManager, LinkSettings};
 use outbox::Outbox;
 use profile::LinkProfile;
@@ -52,6 +53,7 @@ pub(crate) struct Link {
     opened_at: tokio::time::Instant,
     /// The pair's contact that was nearest in time when the link opened.
     contact: Option<Contact>,
+    path_kind: PathKind,
     profile: LinkProfile,
     /// Shared by the node's links. It bounds the plans in the driver's queue, behind which every link's offers wait.
     planning_limit: Arc<Semaphore>,

@@ -68,7 +68,7 @@ pub fn publish_plan(arguments: PublishArguments) -> Result<()> {
     let is_undialable = |pair: &[NodeId; 2]| pair.iter().all(|node| operator.get_address(*node).is_none());
     if let Some(pair) = contacts.iter().map(|contact| [contact.node_a, contact.node_b]).find(is_undialable) {
         let [name_a, name_b] = pair.map(|node| &fleet.nodes[node.index()].name);
-        eprintln!("warning: nodes without an address cannot link to each other, such as {name_a:?} and {name_b:?}");
+        eprintln!("warning: {name_a:?} and {name_b:?} have no address, so they link only through discovery");
     }
     let now = Timestamp::now().as_millisecond();
     let Some(draft) = review_plan(&operator, &fleet, &contacts, &arguments, now)? else { return Ok(()) };

@@ -67,6 +67,7 @@ impl LinkManager {
     /// Makes the attempts that are due, and returns when to run again.
     pub(super) fn follow_schedule(&mut self) -> Instant {
         self.refresh_snapshot();
+        self.sample_traffic();
         let (clock, node, plan) =
             (self.handle.reporter.clock.clone(), self.handle.id, self.directory.snapshot.plan.clone());
         let (now, real_now) = (clock.now(), Instant::now());
@@ -159,7 +160,7 @@ impl LinkManager {
         let addresses = self.directory.list_addresses(peer);
         let listed_address = addresses.get(attempt.dial_count as usize % addresses.len().max(1));
         let address = attempt.heard_address.take().or(listed_address.copied())?;
-        if self.directory.is_encounter(peer) && !self.neighbors.reserve_turn(peer, Instant::now()) {
+        if !self.admit_handshake(peer) {
             return None;
         }
         let is_listed = addresses.contains(&address) || self.directory.list_previous_addresses(peer).contains(&address);
@@ -169,6 +170,7 @@ impl LinkManager {
         if profile.is_lossy() {
             self.endpoint.duplicate_handshake(address);
         }
+        let attempt = self.attempts.entry(peer).or_default();
         attempt.next_dial_at = Some(Instant::now() + profile.get_dial_interval());
         attempt.dial_count += 1;
         // A link that is much slower than published answers only the long dials.

@@ -20,8 +20,6 @@ const IDLE_DURATION: Duration = Duration::from_secs(4);
 const MAX_TURN_DURATION: Duration = Duration::from_secs(300);
 /// The same for a robot that has already given way itself. It bounds the handshakes of an idle camp.
 const LONG_IDLE_DURATION: Duration = Duration::from_secs(30);
-/// A path with a shorter round trip is neither slow nor full, so no other is tried.
-const MIN_SLOW_RTT: Duration = Duration::from_millis(5);
 /// A path is measured for this long before it is compared with another.
 const MIN_TRIAL_DURATION: Duration = Duration::from_secs(3);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(900);
@@ -64,6 +62,10 @@ pub struct Neighbors {
 impl Neighbors {
     fn iter_turns(&self) -> impl Iterator<Item = (&NodeId, &OpenLink)> {
         self.links.iter().filter(|(_, link)| link.takes_turns)
+    }
+
+    pub fn is_taking_turns(&self, peer: NodeId) -> bool {
+        self.links.get(&peer).is_some_and(|link| link.takes_turns)
     }
 
     /// Returns whether a handshake with `robot` may start.
@@ -134,11 +136,11 @@ impl Neighbors {
         (link.totals, link.sampled_at) = (totals, now);
     }
 
-    /// Returns whether to replace the link with `peer`, whose round-trip time is `rtt`, by one to `address`.
-    pub fn is_path_worth_trying(&self, peer: NodeId, rtt: Duration, address: SocketAddr, now: Instant) -> bool {
+    /// Returns whether to replace the link with `peer`, which limits its traffic, by one to `address`.
+    pub fn is_path_worth_trying(&self, peer: NodeId, address: SocketAddr, now: Instant) -> bool {
         self.links.get(&peer).is_some_and(|link| {
             let may_be_faster = link.earlier_peak_rates.get(&address).is_none_or(|rate| *rate > 2.0 * link.peak_rate);
-            address != link.address && rtt > MIN_SLOW_RTT && now >= link.opened_at + MIN_TRIAL_DURATION && may_be_faster
+            address != link.address && now >= link.opened_at + MIN_TRIAL_DURATION && may_be_faster
         })
     }
 }
@@ -193,7 +195,7 @@ mod tests {
                 let (byte_count, other) = if current == radio { (100_000, cable) } else { (40_000_000, radio) };
                 totals.byte_count += byte_count;
                 neighbors.record_traffic(peer, totals, now);
-                if neighbors.is_path_worth_trying(peer, Duration::from_millis(100), other, now) {
+                if neighbors.is_path_worth_trying(peer, other, now) {
                     (current, totals) = (other, TrafficTotals::default());
                     neighbors.add_link(peer, current, false, now);
                 }

@@ -17,6 +17,8 @@ const SWEEP_MS_PER_PEER: i64 = 200;
 /// The longest interval between sweeps while links open on schedule, and while they do not.
 const MAX_SWEEP_INTERVAL_MS: i64 = 60_000;
 const MAX_OFF_SCHEDULE_SWEEP_INTERVAL_MS: i64 = 8000;
+/// A path with a shorter round trip is neither slow nor full.
+const MIN_SLOW_RTT: Duration = Duration::from_millis(5);
 
 /// When each kind of search is next due. `None` means at once.
 #[derive(Default)]
@@ -29,9 +31,6 @@ impl LinkManager {
     /// Sends the beacons that are due, and returns when to run again.
     pub(super) fn search_for_peers(&mut self, now: Timestamp) -> Instant {
         let real_now = Instant::now();
-        if self.discovery.is_enabled() {
-            self.sample_traffic();
-        }
         let sweep_at = match self.search_timers.sweep_at {
             Some(sweep_at) if sweep_at > real_now => sweep_at,
             _ => real_now + self.sweep_peers(now),
@@ -98,8 +97,11 @@ impl LinkManager {
         if !self.discovery.is_own_fleet(&challenge) || lacks_turn {
             return;
         }
-        let rtt = self.links.get(&sender).map(|link| link.connection.rtt());
-        let is_worth_dialing = rtt.is_none_or(|rtt| self.neighbors.is_path_worth_trying(sender, rtt, source, now));
+        let is_worth_dialing = self.links.get(&sender).is_none_or(|link| {
+            // A link that is paced at a published rate builds no queue, however much data waits.
+            let is_limited = link.contact.is_some() || link.connection.rtt() > MIN_SLOW_RTT;
+            is_limited && self.neighbors.is_path_worth_trying(sender, source, now)
+        });
         if !self.directory.is_dialer(sender) {
             if matches!(kind, BeaconKind::Probe(_)) {
                 self.endpoint.send_beacon(BeaconKind::Echo(challenge), source);
