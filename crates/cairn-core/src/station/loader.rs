@@ -46,6 +46,8 @@ struct LinkBacklog {
     last_copies: AliasSet,
     /// No earlier group of the replication backlog has a member of `unloaded`.
     first_key: Option<GroupKey>,
+    /// Whether `unloaded` may have payloads that are in the queue of a terrestrial link. Finding them reads the whole queue.
+    may_be_queued: bool,
 }
 
 impl LinkBacklog {
@@ -94,6 +96,7 @@ impl Loader {
         backlog.unloaded.insert_all(missing);
         backlog.last_copies.insert_all(last_copies);
         backlog.first_key = Some(GroupKey::OLDEST);
+        backlog.may_be_queued = true;
     }
 
     /// Adds a new payload, which is in the group of `key`, for the station `peer`.
@@ -144,8 +147,10 @@ impl Loader {
             .iter_mut()
             .filter(|(peer, backlog)| !backlog.unloaded.is_empty() && needs_refill(context, &links[**peer]));
         if let Some((&peer, backlog)) = backlogs.min_by_key(|(peer, _)| count_waiting(peer)) {
-            // A payload that is queued only as a delivery still needs the higher class.
-            backlog.unloaded.remove_all(&links[peer].queue().collect_aliases_except(Some(TransferClass::Delivery)));
+            if std::mem::take(&mut backlog.may_be_queued) || !links[peer].is_backbone() {
+                // A payload that is queued only as a delivery still needs the higher class.
+                backlog.unloaded.remove_all(&links[peer].queue().collect_aliases_except(Some(TransferClass::Delivery)));
+            }
             let (key, source) = if links[peer].is_backbone() {
                 backlog.select_for_station(groups)
             } else {
