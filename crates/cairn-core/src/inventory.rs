@@ -17,6 +17,7 @@ use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
 
 use crate::context::Context;
+use crate::item_set::ItemSet;
 use crate::planner::index::TileIndex;
 
 /// Returns the maximal byte ranges that `chunks` cover in a payload of `size_bytes`.
@@ -111,7 +112,7 @@ pub struct Inventory {
     /// The totals over the members of `items` that are in `custody`.
     backlog: Backlog,
     /// The items of `held`.
-    items: FxHashMap<Alias, Arc<Item>>,
+    items: ItemSet,
     /// The members of `items` whose kind the manifest lacked when they were made.
     unknown_kinds: AliasSet,
     partials: BTreeMap<Alias, Partial>,
@@ -280,12 +281,12 @@ impl Inventory {
 
     /// Returns the items of the held payloads, in no particular order.
     pub fn iter_all_items(&self) -> impl Iterator<Item = &Arc<Item>> {
-        self.items.values()
+        self.items.iter()
     }
 
     /// Returns the items of the held payloads outside custody, in no particular order.
     pub fn iter_cached_items(&self) -> impl Iterator<Item = &Arc<Item>> {
-        self.items.iter().filter(|(alias, _)| !self.custody.contains(**alias)).map(|(_, item)| item)
+        self.items.iter().filter(|item| !self.custody.contains(item.alias))
     }
 
     /// Returns the aliases of [`Self::iter_cached_items`].
@@ -400,7 +401,7 @@ impl Inventory {
             if self.custody.contains(item.alias) {
                 self.backlog.add_item(item);
             }
-            self.items.insert(item.alias, item.clone());
+            self.items.insert(item.clone());
             self.unknown_kinds.extend(item.kind.is_none().then_some(item.alias));
         }
     }
@@ -527,12 +528,12 @@ impl Inventory {
     pub fn replace_items(&mut self, items: impl IntoIterator<Item = Arc<Item>>, fleet: &Fleet) -> bool {
         let mut has_changed = false;
         for item in items {
-            if let Some(own) = self.items.get_mut(&item.alias).filter(|own| **own != item) {
+            if self.items.get(&item.alias).is_some_and(|own| *own != item) {
                 match item.kind {
                     Some(_) => self.unknown_kinds.remove(item.alias),
                     None => self.unknown_kinds.insert(item.alias),
                 };
-                *own = item;
+                self.items.insert(item);
                 has_changed = true;
             }
         }

@@ -34,6 +34,7 @@ mod gossip;
 mod headers;
 mod intents;
 mod inventory;
+mod item_set;
 mod link;
 mod location;
 mod node;

@@ -20,8 +20,8 @@ use self::candidate::{CandidateList, Scoring};
 use super::level::LevelScale;
 use crate::timer::Timer;
 
-/// A list of candidates is collapsed after one to two of these periods without use. A robot has a pass in each.
-const COLLAPSE_PERIOD_MS: i64 = 3_600_000;
+/// A list of candidates is collapsed after one to two of these periods without a read. One is about a pass.
+const COLLAPSE_PERIOD_MS: i64 = 300_000;
 const MIN_PRUNED_LENGTH: usize = 128;
 /// An item that is dated in the future ranks as this many half-lives old, so that it displaces no recent item.
 const FUTURE_AGE_HALF_LIVES: f64 = 4.0;
@@ -188,28 +188,21 @@ impl TileIndex {
         let scoring = get_scoring(&self.scoring);
         for tile in iter_tiles(item) {
             let entry = self.tiles.entry(tile).or_default();
-            let candidates = entry.candidates.expand_mut(tile, scoring);
-            let length = candidates.len();
-            if length == candidates.capacity() {
-                candidates.reserve_exact(4 + length / 2);
-            }
-            candidates.push(Candidate::new(item.clone(), tile, scoring, ranked_at));
+            let length = entry.candidates.len();
+            entry.candidates.push(item.clone(), tile, scoring, ranked_at);
             self.candidate_count += 1;
             if length >= MIN_PRUNED_LENGTH.max(entry.pruned_length * 5 / 4) {
+                let candidates = entry.candidates.expand_mut(tile, scoring);
                 let mut dominated = remove_dominated(tile, candidates);
                 entry.pruned_length = candidates.len();
                 self.candidate_count -= dominated.len();
                 let best = BestPatches::new(candidates.iter().chain(&dominated), fleet);
                 dominated.retain(|candidate| candidate.is_requestable(fleet) && best.accepts(candidate, fleet));
                 self.candidate_count += dominated.len();
-                if !dominated.is_empty() {
-                    let list = entry.dominated.expand_mut(tile, scoring);
-                    if list.capacity() - list.len() < dominated.len() {
-                        // A wide item is in 80 tiles, so doubling their vectors would be costly.
-                        list.reserve_exact(dominated.len() + list.len() / 8);
-                    }
-                    list.append(&mut dominated);
+                if !self.future_items.is_empty() {
+                    entry.dominated.expand_mut(tile, scoring);
                 }
+                entry.dominated.append(dominated);
             }
         }
     }

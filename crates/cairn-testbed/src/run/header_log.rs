@@ -2,6 +2,7 @@
 
 use cairn_model::fleet::{NodeId, Role};
 
+use super::packed_log::PackedLog;
 use super::{Time, find_rows};
 
 /// A header that arrived without its payload, and was new to the receiver: a row of `headers.csv`.
@@ -15,41 +16,51 @@ pub struct HeaderArrival {
 
 /// The headers that one node received.
 pub(super) struct HeaderLog {
-    /// `None` on a satellite, which receives every header of the fleet and about which no figure asks.
-    times: Option<Vec<(u32, Time)>>,
+    /// The observation and time of each arrival. `None` on a satellite, which receives every header of the fleet and about
+    /// which no figure asks.
+    log: Option<PackedLog<2>>,
+    /// What [`Self::select_times`] has taken from `log`, ascending.
+    times: Vec<(u32, Time)>,
     /// `None` unless the run is traced.
     arrivals: Option<Vec<HeaderArrival>>,
 }
 
 impl HeaderLog {
     pub fn new(role: Role, is_traced: bool) -> Self {
-        Self { times: (role != Role::Satellite).then(Vec::new), arrivals: is_traced.then(Vec::new) }
+        Self {
+            log: (role != Role::Satellite).then(PackedLog::default),
+            times: Vec::new(),
+            arrivals: is_traced.then(Vec::new),
+        }
     }
 
     /// Returns whether [`Self::add_arrival`] keeps anything.
     pub fn is_recording(&self) -> bool {
-        self.times.is_some() || self.arrivals.is_some()
+        self.log.is_some() || self.arrivals.is_some()
     }
 
     pub fn add_arrival(&mut self, arrival: HeaderArrival) {
         let time = Time::from_seconds(arrival.time_s);
-        if let Some(times) = &mut self.times {
-            times.push((arrival.observation, time));
+        if let Some(log) = &mut self.log {
+            log.push([arrival.observation, time.0]);
         }
         if let Some(arrivals) = &mut self.arrivals {
             arrivals.push(HeaderArrival { time_s: time.to_seconds(), ..arrival });
         }
     }
 
-    /// Must precede [`Self::iter_times`].
-    pub fn sort_times(&mut self) {
-        self.times.iter_mut().for_each(|times| times.sort_unstable());
+    /// Must precede [`Self::iter_times`], which then knows only the observations that are selected.
+    pub fn select_times(&mut self, is_selected: impl Fn(u32) -> bool) {
+        let log = self.log.take().unwrap_or_default();
+        let selected = log.iter().filter(|[observation, _]| is_selected(*observation));
+        self.times = selected.map(|[observation, time_ms]| (observation, Time(time_ms))).collect();
+        self.times.shrink_to_fit();
+        self.times.sort_unstable();
     }
 
     /// Returns the times at which the header of `observation` arrived, earliest first.
     pub fn iter_times(&self, observation: u32) -> impl Iterator<Item = Time> {
-        let times = self.times.as_deref().unwrap_or_default();
-        find_rows(times, observation, |(index, _)| *index).iter().map(|(_, time)| *time)
+        find_rows(&self.times, observation, |(index, _)| *index).iter().map(|(_, time)| *time)
     }
 
     pub fn take_arrivals(&mut self) -> Vec<HeaderArrival> {

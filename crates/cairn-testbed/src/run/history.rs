@@ -101,7 +101,7 @@ pub(super) struct Traffic {
     pub first_payload_s: Option<f64>,
 }
 
-/// An [`Arrival`] at a robot, or from a station at a satellite other than for replication, in 16 bytes.
+/// An [`Arrival`] at a robot, or from a station at a satellite other than for replication.
 #[derive(Clone, Copy)]
 pub(super) struct Delivery {
     pub sender: NodeId,
@@ -126,7 +126,8 @@ pub struct NodeRecorder {
     pub(super) mismatches: Vec<Mismatch>,
     pub(super) downtime: Vec<Range<f64>>,
     pub(super) final_contents: Option<RoaringBitmap>,
-    pub(super) deliveries: Vec<Delivery>,
+    /// The fields of each [`Delivery`], with both nodes in the first.
+    deliveries: PackedLog<4>,
     /// By visit of this robot: the time of each forecast, and the share of its probability that the visit's area had.
     pub(super) forecasts: FxHashMap<u32, Vec<(Time, f32)>>,
     /// By contact and sender: the receiver, for the directions whose arrivals are deliveries.
@@ -166,7 +167,7 @@ impl NodeRecorder {
             mismatches: Vec::new(),
             downtime: Vec::new(),
             final_contents: None,
-            deliveries: Vec::new(),
+            deliveries: PackedLog::default(),
             forecasts: own_visits.map(|(index, _)| (index, Vec::new())).collect(),
             delivery_receivers: delivery_receivers.collect(),
             clock_steps_s: skews.flat_map(|fault| [fault.start_s, fault.get_period().end]).collect(),
@@ -237,8 +238,9 @@ impl NodeRecorder {
         if class != TransferClass::Replication
             && let Some(&receiver) = self.delivery_receivers.get(&(contact, sender))
         {
-            let (started, size_bytes) = (Time::from_seconds(arrival.start_s), arrival.range.len() as u32);
-            self.deliveries.push(Delivery { sender, receiver, observation, started, size_bytes });
+            let nodes = u32::from(receiver.0) << 16 | u32::from(sender.0);
+            let started = Time::from_seconds(arrival.start_s);
+            self.deliveries.push([nodes, observation, started.0, arrival.range.len() as u32]);
         }
         if let Some(arrivals) = &mut self.arrivals {
             arrivals.push(arrival);
@@ -312,6 +314,16 @@ impl NodeRecorder {
     fn push_event(&mut self, time_s: f64, observation: u32, kind: EventKind) {
         let observation_and_kind = observation << 4 | kind as u32;
         self.events.push([observation_and_kind, Time::from_seconds(time_s).0]);
+    }
+
+    pub(super) fn iter_deliveries(&self) -> impl Iterator<Item = Delivery> {
+        self.deliveries.iter().map(|[nodes, observation, started_ms, size_bytes]| Delivery {
+            sender: NodeId(nodes as u16),
+            receiver: NodeId((nodes >> 16) as u16),
+            observation,
+            started: Time(started_ms),
+            size_bytes,
+        })
     }
 
     pub(super) fn take_events(&mut self) -> Vec<StoreEvent> {

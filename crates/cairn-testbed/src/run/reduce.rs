@@ -3,9 +3,10 @@
 use cairn_model::fleet::{NodeId, Role};
 use rayon::prelude::*;
 use roaring::{MultiOps, RoaringBitmap};
+use rustc_hash::FxHashSet;
 
 use super::completeness::list_false_statements;
-use super::coverage::CoverageIndex;
+use super::coverage::{AreaCoverage, CoverageIndex};
 use super::facts::Facts;
 use super::history::{NodeRecorder, Traffic};
 use super::loads::compute_loads;
@@ -22,7 +23,6 @@ impl History {
             .with_max_len(1)
             .map(|recorder| Timeline::replay(scenario, &settings, recorder))
             .collect();
-        recorders.par_iter_mut().for_each(|recorder| recorder.headers.sort_times());
         let mut header_arrivals: Vec<_> =
             recorders.iter_mut().flat_map(|recorder| recorder.headers.take_arrivals()).collect();
         header_arrivals.par_sort_by(|left, right| left.time_s.total_cmp(&right.time_s));
@@ -39,6 +39,7 @@ impl History {
         let availability = Availability::new(scenario, &downtime);
         let (outcomes, first_archived) = compute_outcomes(scenario, &recorders, &timelines);
         let coverages = CoverageIndex::new(scenario, &outcomes).compute_visited_coverages();
+        recorders.par_iter_mut().with_max_len(1).for_each(|recorder| select_headers(scenario, &coverages, recorder));
         let mut run = Run {
             settings,
             answers,
@@ -70,6 +71,15 @@ impl History {
         run.transfers = run.settings.is_traced.then(|| merge_arrivals(scenario, &run.settings, recorders));
         run
     }
+}
+
+/// Unpacks the header arrivals about which a figure asks: all of a station's, and a robot's in the areas that it visits.
+fn select_headers(scenario: &Scenario, coverages: &[AreaCoverage], recorder: &mut NodeRecorder) {
+    let visits = scenario.visits.iter().filter(|visit| visit.robot == recorder.node);
+    let covering = visits.flat_map(|visit| coverages[visit.area].iter_observations());
+    let visited: FxHashSet<_> = covering.map(|(observation, ..)| observation).collect();
+    let is_station = scenario.get_role(recorder.node) == Role::Station;
+    recorder.headers.select_times(|observation| is_station || visited.contains(&observation));
 }
 
 /// Returns a mismatch for each observation in `answer` that the robot had not stored by the time of the reply.

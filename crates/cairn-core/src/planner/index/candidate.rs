@@ -120,14 +120,23 @@ fn compute_offsets(item: &Item, tile: Tile) -> SmallVec<[u16; 16]> {
     item.cells.get_mask(tile).iter().collect()
 }
 
+/// Grows `list` by a quarter at a time. A node has thousands of these lists, so doubling would waste much memory.
+fn append_values<T>(list: &mut Vec<T>, values: impl IntoIterator<Item = T, IntoIter: ExactSizeIterator>) {
+    let values = values.into_iter();
+    if list.capacity() - list.len() < values.len() {
+        list.reserve_exact(values.len() + 3 + list.len() / 4);
+    }
+    list.extend(values);
+}
+
 /// Candidates of one tile. Most ground is not in any forecast, so a list can be *collapsed* to its items, which take a
-/// sixth of the memory. Any use expands it again, to the same candidates.
+/// seventh of the memory. A read expands it again, to the same candidates. An insertion does not.
 #[derive(Default)]
 pub(super) struct CandidateList {
     /// Valid while `expanded` is unset.
     items: Vec<Arc<Item>>,
     expanded: OnceLock<Vec<Candidate>>,
-    /// Since the last [`Self::collapse_if_unused`].
+    /// Whether it was read since the last [`Self::collapse_if_unused`].
     is_used: AtomicBool,
 }
 
@@ -142,9 +151,26 @@ impl CandidateList {
     }
 
     pub fn expand_mut(&mut self, tile: Tile, scoring: Scoring<'_>) -> &mut Vec<Candidate> {
-        self.expand(tile, scoring);
-        self.items = Vec::new();
+        let items = std::mem::take(&mut self.items);
+        self.expanded.get_or_init(|| items.iter().map(|item| scoring.create_candidate(item, tile)).collect());
         self.expanded.get_mut().expect("the list has just been expanded")
+    }
+
+    /// Appends `item`, which ranks as if it had been captured at `ranked_at`.
+    pub fn push(&mut self, item: Arc<Item>, tile: Tile, scoring: Scoring<'_>, ranked_at: Timestamp) {
+        if self.expanded.get().is_none() && ranked_at == item.captured_at {
+            append_values(&mut self.items, [item]);
+        } else {
+            append_values(self.expand_mut(tile, scoring), [Candidate::new(item, tile, scoring, ranked_at)]);
+        }
+    }
+
+    /// If the list is collapsed, each of `candidates` must rank by its capture time.
+    pub fn append(&mut self, candidates: Vec<Candidate>) {
+        match self.expanded.get_mut() {
+            Some(expanded) => append_values(expanded, candidates),
+            None => append_values(&mut self.items, candidates.into_iter().map(|candidate| candidate.item)),
+        }
     }
 
     /// Every candidate must rank by its capture time.

@@ -78,9 +78,9 @@ pub(super) fn measure_unused_shares(scenario: &Scenario, run: &Run, recorders: &
     // Robots come first, because a used downlink transfer is what makes a satellite's copy used.
     [Role::Robot, Role::Satellite].map(|role| {
         let (mut total_bytes, mut unused_bytes) = (0.0, 0.0);
-        let deliveries = recorders.iter().flat_map(|recorder| &recorder.deliveries);
+        let deliveries = recorders.iter().flat_map(NodeRecorder::iter_deliveries);
         for delivery in deliveries.filter(|delivery| scenario.get_role(delivery.receiver) == role) {
-            let Delivery { sender, receiver, observation, started, size_bytes } = *delivery;
+            let Delivery { sender, receiver, observation, started, size_bytes } = delivery;
             total_bytes += f64::from(size_bytes);
             if last_uses[receiver.index()].get(&observation).is_some_and(|used| started <= *used) {
                 record_use(&mut last_uses, sender, observation, started);
