@@ -7,9 +7,10 @@ use cairn_model::storage::{get_allocated_bytes, get_capacity_bytes};
 use rustc_hash::FxHashMap;
 
 use super::facts::Facts;
+use super::gauge::{Gauge, subtract_periods};
 use super::history::NodeRecorder;
 use super::pending::{DeliveryLists, Pending, PendingLists};
-use super::{LinkRow, Time};
+use super::{LinkRow, Time, find_rows};
 use crate::check::FIRST_PAYLOAD_LIMIT_S;
 
 /// An observation must fit in this share of a link's volume. The rest allows for packet overhead and safety margins.
@@ -23,12 +24,21 @@ pub(super) struct ReadyTimes<'a> {
     facts: Facts<'a>,
     lists: PendingLists<'a>,
     deliveries: DeliveryLists<'a>,
+    /// By satellite. See [`compute_loading_occupancy`].
+    loading_occupancies: FxHashMap<NodeId, Gauge>,
 }
 
 impl<'a> ReadyTimes<'a> {
     /// `links` are all of the run, with their byte counts.
     pub fn new<'l>(facts: Facts<'a>, links: impl Iterator<Item = &'l LinkRow>) -> Self {
-        Self { facts, lists: PendingLists::new(facts), deliveries: DeliveryLists::new(facts, links) }
+        let satellites = facts.scenario.iter_role(Role::Satellite);
+        let loading_occupancies = satellites.map(|node| (node, compute_loading_occupancy(facts, node))).collect();
+        Self {
+            facts,
+            lists: PendingLists::new(facts),
+            deliveries: DeliveryLists::new(facts, links),
+            loading_occupancies,
+        }
     }
 
     /// Sets `ready_s` and `ready_observation` of `links`, whose sender is the node of `recorder`.
@@ -43,9 +53,9 @@ impl<'a> ReadyTimes<'a> {
         for link in links {
             let (contact, receiver) = (get_contact(link), get_contact(link).get_peer(sender));
             let periods = self.facts.availability.list_usable_periods(contact, sender);
-            let reported = link.first_payload_s.map(|time_s| {
-                get_reported_time(recorder, link.contact, &periods, time_s, self.facts.settings.get_tolerance_s())
-            });
+            let reported = link
+                .first_payload_s
+                .map(|time_s| get_reported_time(self.facts, recorder, link.contact, &periods, time_s));
             let is_earliest_possible = reported.is_some_and(|(ready_s, _)| ready_s <= contact.start_s);
             let pending: &[Pending] = match (scenario.get_role(sender), scenario.get_role(receiver)) {
                 _ if is_earliest_possible => &[],
@@ -86,13 +96,8 @@ impl<'a> ReadyTimes<'a> {
         let bytes_per_s = contact.get_rate_bps(link.sender) as f64 / 8.0 * usable_share * rate_factor;
         let get_limit_s = |ready_s: f64| (ready_s + FIRST_PAYLOAD_LIMIT_S).min(first_payload_s);
         let receiver = contact.get_peer(link.sender);
-        let is_loading =
-            [link.sender, receiver].map(|node| scenario.get_role(node)) == [Role::Station, Role::Satellite];
-        let relayed_bytes =
-            if is_loading && !pending.is_empty() { self.sum_relayed_bytes(receiver, period) } else { 0 };
-        let compute_free_bytes = |ready_s: f64| {
-            self.compute_free_bytes(receiver, ready_s..get_limit_s(ready_s)).saturating_sub(relayed_bytes)
-        };
+        let compute_free_bytes =
+            |ready_s: f64| self.compute_free_bytes(link.sender, receiver, ready_s..get_limit_s(ready_s));
         // A whole backlog is ready at the start of the period, and a full receiver excludes all of it.
         let initial_free_bytes = compute_free_bytes(period.start);
         let first_index = pending.partition_point(|entry| {
@@ -114,42 +119,53 @@ impl<'a> ReadyTimes<'a> {
             .map(|(entry, ready_s)| (ready_s, Some(entry.observation)))
     }
 
-    /// Returns the scaled space of the copies that `satellite` may still be relaying between stations in `period`. Promise 5
-    /// needs them, so no delivery displaces them.
-    fn sum_relayed_bytes(&self, satellite: NodeId, period: &Range<f64>) -> u64 {
-        let Facts { scenario, settings, timelines, outcomes, .. } = self.facts;
-        let relayed = timelines[satellite.index()].copies.iter().filter(|copy| {
-            let replicated_s = outcomes[copy.observation as usize].replicated.to_seconds();
-            let until_s = copy.removed.to_seconds().min(replicated_s + scenario.settings.get_replication_limit_s());
-            copy.stored.to_seconds() < period.end && period.start < until_s
-        });
-        let sizes = relayed.map(|copy| scenario.observations[copy.observation as usize].size_bytes);
-        sizes.map(|size_bytes| get_allocated_bytes(settings.scale_size(size_bytes))).sum()
-    }
-
-    /// Returns the scaled space that `receiver` could certainly grant throughout `period`.
-    fn compute_free_bytes(&self, receiver: NodeId, period: Range<f64>) -> u64 {
+    /// Returns the scaled space that `receiver` could certainly grant to `sender` throughout `period`.
+    fn compute_free_bytes(&self, sender: NodeId, receiver: NodeId, period: Range<f64>) -> u64 {
         // Space that is granted in `period` shows in the store only when its payload has arrived.
         let period = period.start..period.end + FIRST_PAYLOAD_LIMIT_S;
         let Facts { scenario, settings, timelines, .. } = self.facts;
         let storage_bytes = scenario.nodes[receiver.index()].storage_bytes as f64 * settings.payload_scale;
         let capacity_bytes = (get_capacity_bytes(storage_bytes as u64) as f64 * USABLE_CAPACITY_SHARE) as u64;
-        capacity_bytes.saturating_sub(timelines[receiver.index()].occupancy.get_peak_bytes(period))
+        let occupancy = match [sender, receiver].map(|node| scenario.get_role(node)) {
+            [Role::Station, Role::Satellite] => &self.loading_occupancies[&receiver],
+            _ => &timelines[receiver.index()].occupancy,
+        };
+        capacity_bytes.saturating_sub(occupancy.get_peak_bytes(period))
     }
+}
+
+/// Returns the scaled space of `satellite` that no delivery displaces: its custody, and the cached copies that it may
+/// still be relaying between stations, which promise 5 needs. A copy that is both counts once.
+fn compute_loading_occupancy(facts: Facts<'_>, satellite: NodeId) -> Gauge {
+    let Facts { scenario, settings, timelines, outcomes, .. } = facts;
+    let timeline = &timelines[satellite.index()];
+    let relayed = timeline.copies.iter().flat_map(|copy| {
+        let replicated_s = outcomes[copy.observation as usize].replicated.to_seconds();
+        let until = copy.removed.min(Time::from_seconds(replicated_s + scenario.settings.get_replication_limit_s()));
+        let size_bytes = settings.scale_size(scenario.observations[copy.observation as usize].size_bytes);
+        let custody = find_rows(&timeline.custody_periods, copy.observation, |(observation, _)| *observation);
+        let cached = subtract_periods(copy.stored..until, custody.iter().map(|(_, period)| period));
+        cached.map(move |period| (get_allocated_bytes(size_bytes), period))
+    });
+    timeline.occupancy.with_contributions(relayed)
 }
 
 /// Returns the sender's own account: when the first of the transfers that it sent became eligible, but not before the
 /// working period of the first payload began.
 fn get_reported_time(
+    facts: Facts<'_>,
     recorder: &NodeRecorder,
     contact: u32,
     periods: &[Range<f64>],
     first_payload_s: f64,
-    tolerance_s: f64,
 ) -> (f64, Option<u32>) {
     let period = periods.iter().rfind(|period| period.start <= first_payload_s);
     // A node with a full file system may still take a small payload, outside any usable period.
-    let period = period.filter(|period| first_payload_s <= period.end + tolerance_s);
+    let period = period.filter(|period| first_payload_s <= period.end + facts.settings.get_tolerance_s());
+    // After an outage that is shorter than the tolerance, the payload belongs to a later connection.
+    let working = facts.availability.list_working_periods(&facts.scenario.contacts[contact as usize]);
+    let period =
+        period.filter(|period| !working.iter().any(|next| (period.end..=first_payload_s).contains(&next.start)));
     // An earlier connection ended before any of its departures reached the wire.
     let connections = recorder.send_orders.get(&contact).map_or(&[][..], |order| &order.first_eligible);
     let connection = connections.iter().rfind(|(time_s, _)| *time_s <= first_payload_s).or(connections.first());

@@ -1,6 +1,7 @@
 //! `ready_s` against senders that stay idle, or that claim to have had nothing to send.
 
 use cairn_model::fleet::NodeId;
+use cairn_model::storage::StorageClass;
 use cairn_testbed::check::{Promise, check_run};
 use cairn_testbed::run::Departure;
 
@@ -108,6 +109,40 @@ fn idle_satellite_is_ready_for_a_declared_intent() {
         builder.store_observation(103.0, RELAY, 0);
         builder.store_observation(103.0, ROVER, 1);
         assert_eq!(compute_ready_s(builder, RELAY_ROVER, RELAY), expected, "{edit:?} {policy}");
+    }
+}
+
+#[test]
+fn idle_station_is_ready_to_load_a_satellite_whose_custody_counts_once() {
+    // Each quota has room for the hole's 200 KB beside one scan of 300 KB, or beside none.
+    for (storage_bytes, released_s, expected) in [
+        ("800000", 4000.0, Some(300.0)),
+        ("800000", 310.0, Some(300.0)),
+        ("550000", 4000.0, None),
+        ("550000", 200.0, None),
+    ] {
+        let mut builder = HistoryBuilder::new(&[
+            ("nodes.csv", "70000000", storage_bytes),
+            ("visits.csv", "500,990", "0,990"),
+            ("contacts.csv", "100,200,scout,relay,1000000,1000000,full,5,0.01", "10,40,relay,rover,9,9,full,5,0"),
+            ("contacts.csv", "300,400,", "50,90,relay,north,9,9,full,5,0\n300,400,"),
+        ]);
+        builder.store_observation(95.0, NORTH, 0);
+        builder.store_observation(103.0, RELAY, 1);
+        builder.get_recorder(RELAY).record_class_change(released_s, 1, StorageClass::Cache);
+        assert_eq!(compute_ready_s(builder, RELAY_NORTH + 1, NORTH), expected, "{storage_bytes} {released_s}");
+    }
+}
+
+#[test]
+fn payload_after_a_short_restart_does_not_date_from_the_period_before_it() {
+    for (has_restart, expected) in [(false, 300.0), (true, 350.6)] {
+        let restart = if has_restart { "350,350.5,wipe,north,," } else { "" };
+        let mut builder = HistoryBuilder::new(&[add_fault("350,,disk_full,north,,0"), add_fault(restart)]);
+        builder.send_observation(350.6, RELAY_NORTH, RELAY, 0);
+        let departure = Departure { eligible_s: None, ..create_departure(350.6, RELAY_NORTH, 0) };
+        builder.get_recorder(RELAY).record_departure(departure);
+        assert_eq!(compute_ready_s(builder, RELAY_NORTH, RELAY), Some(expected));
     }
 }
 
