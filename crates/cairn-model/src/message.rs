@@ -43,7 +43,7 @@ impl ProtocolError {
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Container {
-    #[prost(oneof = "Message", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 21, 30, 31, 40, 50, 75")]
+    #[prost(oneof = "Message", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 21, 30, 31, 32, 40, 50, 75")]
     message: Option<Message>,
 }
 
@@ -98,6 +98,9 @@ pub enum Message {
     /// The sender received these transfers and could not store them. The receiver offers them again.
     #[prost(message, tag = "31")]
     Unstored(EncodedAliasSet),
+    /// Between satellites: a station holds these offered ranges, which no receipt covers.
+    #[prost(message, tag = "32")]
+    Archived(Offer),
 }
 
 impl Message {
@@ -141,6 +144,9 @@ pub struct Hello {
     /// Time within which it will deliver what it acknowledges, or else renew the lease.
     #[prost(uint32, tag = "2")]
     pub lease_s: u32,
+    /// Random, and new whenever it may have lost custody: at every start, and after corruption. 0.2.0 sends none.
+    #[prost(fixed32, tag = "4")]
+    pub custody_id: u32,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

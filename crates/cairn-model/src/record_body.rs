@@ -13,6 +13,9 @@ pub struct LeaseRenewal {
     pub aliases: EncodedAliasSet,
     #[prost(uint32, tag = "2")]
     pub lease_s: u32,
+    /// See [`crate::message::Hello::custody_id`].
+    #[prost(fixed32, tag = "3")]
+    pub custody_id: u32,
 }
 
 /// What a satellite is expected to deliver, or has delivered. Tags 3 and 4 are reserved.
@@ -287,6 +290,8 @@ pub struct StoredLease {
     pub expires_at: Timestamp,
     #[prost(message, required, tag = "4")]
     pub aliases: EncodedAliasSet,
+    #[prost(fixed32, tag = "5")]
+    pub custody_id: u32,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

@@ -22,6 +22,8 @@ use crate::link::connection::Link;
 
 /// A carrier asks for the receipts of a stream for this long after it last took one of its observations.
 const RECEIPT_CYCLES: i64 = 4 * MAX_LEASE_CYCLES;
+/// A carrier has normally uploaded what it took, and has the receipts, within this many cycles.
+const OVERDUE_CYCLES: i64 = 3;
 /// A carrier takes no more once it carries this fraction of its capacity, which leaves it a cache of its own.
 const CAPACITY_DIVISOR: u64 = 4;
 /// Carried observations overtake a carrier's own only while its custody is below this fraction of its capacity.
@@ -87,12 +89,22 @@ impl Carrying {
         }
     }
 
-    /// Returns the members of `custody` that no carrier has taken recently.
-    pub fn filter_unsent(&mut self, context: &Context, custody: &AliasSet) -> AliasSet {
+    /// Returns the members of `custody` that no carrier has taken recently. Once there are none, it returns those whose
+    /// carriers have brought no receipts for [`OVERDUE_CYCLES`], and may have lost them.
+    pub fn filter_unsent(&mut self, context: &Context, link: &Link, custody: &AliasSet) -> AliasSet {
         self.handovers.retain(|handover| context.is_within_cycles(handover.link_opened_at, MAX_LEASE_CYCLES));
-        let mut unsent = custody.clone();
-        self.handovers.iter().for_each(|handover| unsent.remove_all(&handover.aliases));
-        unsent
+        let (mut unsent, mut overdue) = (custody.clone(), custody.clone());
+        for handover in &self.handovers {
+            let is_overdue = !context.is_within_cycles(handover.link_opened_at, OVERDUE_CYCLES);
+            // This carrier declines what it still holds, so the offer costs no payload unless it has lost some.
+            if !(is_overdue && handover.carrier == link.peer()) {
+                unsent.remove_all(&handover.aliases);
+            }
+            if !is_overdue {
+                overdue.remove_all(&handover.aliases);
+            }
+        }
+        if unsent.is_empty() { overdue } else { unsent }
     }
 
     /// Takes on what a robot has offered on `link` in the archive class, if this one holds it or will.

@@ -9,21 +9,24 @@ use cairn_model::chunk::get_chunk_indexes;
 use cairn_model::fleet::NodeId;
 use cairn_model::item::{ByteRange, Item};
 use cairn_model::message::MAX_LEASE_CYCLES;
-use cairn_model::record_body::StoredLease;
+use cairn_model::record_body::{LeaseRenewal, StoredLease};
 use prost::Message as _;
 use roaring::RoaringBitmap;
 
 use crate::context::Context;
 use crate::durability::ledger::ReceiptLedger;
 use crate::entropy::Entropy;
+use crate::inventory::Inventory;
 use crate::link::connection::Link;
 
-/// See [`Leases::release_probe`].
-const PROBE_CYCLES: i64 = 12;
+/// The id of the entry that stores [`Leases::lapsed`]. Those of leases are random.
+const LAPSED_ID: u64 = 0;
 
 struct Lease {
     /// The robot itself, for observations that a revocation returned to custody.
     holder: NodeId,
+    /// The holder's [`cairn_model::message::Hello::custody_id`] at the time.
+    custody_id: u32,
     granted_at: Timestamp,
     expires_at: Timestamp,
     /// Those still unsaved.
@@ -43,6 +46,11 @@ pub struct Leases {
     by_id: BTreeMap<u64, Lease>,
     /// By peer: the lease that collects the acknowledgements of its open link.
     open_ids: BTreeMap<NodeId, u64>,
+    /// What has been uploaded before and must go again. It may have been saved and lost since, whether or not the robot
+    /// heard of the save, so this may be its last copy.
+    lapsed: AliasSet,
+    /// What has entered `lapsed` since the last [`Self::take_newly_lapsed`].
+    newly_lapsed: AliasSet,
     /// The leases whose entries must be written.
     changed_ids: Vec<u64>,
     /// The acknowledged chunks of items that go up in ranges. An item gets its lease with its last range.
@@ -71,6 +79,29 @@ impl Leases {
         self.collect_aliases(|lease| {
             context.now < lease.expires_at + context.cycle_ms() && !lease.is_postdated(context)
         })
+    }
+
+    pub fn lapsed(&self) -> &AliasSet {
+        &self.lapsed
+    }
+
+    pub fn take_newly_lapsed(&mut self) -> AliasSet {
+        std::mem::take(&mut self.newly_lapsed).intersection(&self.lapsed)
+    }
+
+    fn add_lapsed(&mut self, aliases: &AliasSet) {
+        if !aliases.is_empty() {
+            let unleased = aliases.difference(&self.collect_leased());
+            self.lapsed.insert_all(&unleased);
+            self.newly_lapsed.insert_all(&unleased);
+            self.changed_ids.push(LAPSED_ID);
+        }
+    }
+
+    fn remove_lapsed(&mut self, aliases: &AliasSet) {
+        let previous_count = self.lapsed.len();
+        self.lapsed.remove_all(aliases);
+        self.changed_ids.extend((self.lapsed.len() < previous_count).then_some(LAPSED_ID));
     }
 
     pub fn iter_holders(&self, alias: Alias) -> impl Iterator<Item = NodeId> {
@@ -108,8 +139,12 @@ impl Leases {
             return false;
         }
         let lease_id = *self.open_ids.entry(link.peer()).or_insert_with(|| entropy.generate_nonce());
-        let duration_ms = i64::from(link.peer_state().hello.lease_s) * 1000 + context.cycle_ms() / 2;
-        self.extend_lease(lease_id, link.peer(), context.now, duration_ms).aliases.insert(item.alias);
+        let hello = link.peer_state().hello;
+        let duration_ms = i64::from(hello.lease_s) * 1000 + context.cycle_ms() / 2;
+        let lease = self.extend_lease(lease_id, link.peer(), context.now, duration_ms);
+        lease.custody_id = hello.custody_id;
+        lease.aliases.insert(item.alias);
+        self.changed_ids.extend(self.lapsed.remove(item.alias).then_some(LAPSED_ID));
         true
     }
 
@@ -129,7 +164,7 @@ impl Leases {
 
     fn extend_lease(&mut self, lease_id: u64, holder: NodeId, now: Timestamp, duration_ms: i64) -> &mut Lease {
         self.changed_ids.push(lease_id);
-        let new_lease = Lease { holder, granted_at: now, expires_at: now, aliases: AliasSet::new() };
+        let new_lease = Lease { holder, custody_id: 0, granted_at: now, expires_at: now, aliases: AliasSet::new() };
         let lease = self.by_id.entry(lease_id).or_insert(new_lease);
         lease.expires_at = now + duration_ms;
         lease
@@ -156,8 +191,9 @@ impl Leases {
         entropy: &mut Entropy,
         holder: NodeId,
         renewed: AliasSet,
-        lease_s: u32,
+        renewal: &LeaseRenewal,
     ) {
+        self.remove_lapsed(&renewed);
         let mut granted_at = context.now;
         self.by_id.retain(|lease_id, lease| {
             if lease.holder == holder {
@@ -167,8 +203,9 @@ impl Leases {
             }
             !lease.aliases.is_empty()
         });
-        let duration_ms = i64::from(lease_s) * 1000 + context.cycle_ms();
+        let duration_ms = i64::from(renewal.lease_s) * 1000 + context.cycle_ms();
         let lease = self.extend_lease(entropy.generate_nonce(), holder, context.now, duration_ms);
+        lease.custody_id = renewal.custody_id;
         lease.granted_at = granted_at;
         lease.aliases = renewed;
     }
@@ -181,14 +218,29 @@ impl Leases {
 
     /// Ends the postponement of what no valid receipt lists: no station remains that could repair the loss.
     pub fn resume_unreceipted(&mut self, context: &Context, ledger: &mut ReceiptLedger) {
-        for (lease_id, lease) in self.by_id.iter_mut().filter(|(_, lease)| lease.holder == context.id()) {
-            let mut receipted = AliasSet::new();
+        self.lapse_unreceipted(ledger, |lease| lease.holder == context.id());
+    }
+
+    /// Handles the `Hello` on `link`. A satellite with a new `custody_id` may have lost what it had acknowledged. An offer
+    /// finds that out, and renews the lease of what it still holds.
+    pub fn check_holder(&mut self, link: &Link, ledger: &mut ReceiptLedger) {
+        let custody_id = link.peer_state().hello.custody_id;
+        self.lapse_unreceipted(ledger, |lease| lease.holder == link.peer() && lease.custody_id != custody_id);
+    }
+
+    /// Takes what no valid receipt lists out of the leases for which `is_selected` holds.
+    fn lapse_unreceipted(&mut self, ledger: &mut ReceiptLedger, is_selected: impl Fn(&Lease) -> bool) {
+        let mut lapsed = AliasSet::new();
+        for (lease_id, lease) in self.by_id.iter_mut().filter(|(_, lease)| is_selected(lease)) {
+            let mut unreceipted = AliasSet::new();
             for (stream, sequences) in lease.aliases.iter_streams() {
-                receipted.insert_stream(stream, sequences & &ledger.get_summary(stream).receipted);
+                unreceipted.insert_stream(stream, sequences - &ledger.get_summary(stream).receipted);
             }
-            self.changed_ids.extend((receipted.len() < lease.aliases.len()).then_some(*lease_id));
-            lease.aliases = receipted;
+            self.changed_ids.extend((!unreceipted.is_empty()).then_some(*lease_id));
+            lease.aliases.remove_all(&unreceipted);
+            lapsed.insert_all(&unreceipted);
         }
+        self.add_lapsed(&lapsed);
     }
 
     /// Ends the leases of what has left `custody`, and lets lapse those that had expired before a now saved upload began.
@@ -197,6 +249,7 @@ impl Leases {
     pub fn review_leases(&mut self, context: &Context, custody: &AliasSet, ledger: &mut ReceiptLedger) -> u64 {
         let now = context.now;
         let cycle_ms = context.cycle_ms();
+        self.remove_lapsed(&self.lapsed.difference(custody));
         let mut proven_at = None;
         for lease in self.by_id.values_mut() {
             let unsaved = lease.aliases.intersection(custody);
@@ -215,7 +268,7 @@ impl Leases {
             let overdue = self.by_id.values_mut().filter(|lease| lease.expires_at < now);
             overdue.for_each(|lease| lease.expires_at = now + cycle_ms);
         }
-        let mut lapsed_count = 0;
+        let (mut lapsed, mut lapsed_count) = (AliasSet::new(), 0);
         self.by_id.retain(|lease_id, lease| {
             let has_lapsed = proven_at.is_some_and(|proven_at| {
                 let overdue_ms = proven_at - lease.expires_at;
@@ -226,6 +279,7 @@ impl Leases {
             });
             if has_lapsed && !lease.aliases.is_empty() {
                 tracing::debug!(holder = lease.holder.0, item_count = lease.aliases.len(), "a lease has lapsed");
+                lapsed.insert_all(&lease.aliases);
                 lapsed_count += 1;
             }
             let has_ended = has_lapsed || lease.aliases.is_empty();
@@ -234,36 +288,45 @@ impl Leases {
             }
             !has_ended
         });
+        self.add_lapsed(&lapsed);
         lapsed_count
     }
 
-    /// Makes one observation a first transmission again, if all of `custody` has leases that expired [`PROBE_CYCLES`] ago.
+    /// Makes the smallest observation a first transmission again, if all of the custody has leases and all have expired.
     ///
     /// A robot that has stopped capturing has no later upload to prove that the ground segment works, and full caches
-    /// may refuse its spare copies for ever. During an outage, this costs one upload in that time.
-    pub fn release_probe(&mut self, context: &Context, custody: &AliasSet) {
-        let is_recent = |lease: &Lease| context.is_within_cycles(lease.expires_at, PROBE_CYCLES);
-        if !self.by_id.values().any(is_recent)
-            && custody.difference(&self.collect_leased()).is_empty()
-            && let Some(alias) = custody.iter().next()
+    /// may refuse its spare copies for ever. During an outage, this costs one small upload per lease.
+    pub fn release_probe(&mut self, context: &Context, inventory: &Inventory) {
+        let is_current = |lease: &Lease| context.now <= lease.expires_at && !lease.is_postdated(context);
+        if !self.by_id.values().any(is_current)
+            && inventory.custody().difference(&self.collect_leased()).is_empty()
+            && let Some(item) = inventory.iter_items(inventory.custody()).min_by_key(|item| item.size_bytes)
         {
-            self.by_id.values_mut().for_each(|lease| _ = lease.aliases.remove(alias));
-            self.probe = Some(alias);
+            self.by_id.values_mut().for_each(|lease| _ = lease.aliases.remove(item.alias));
+            self.probe = Some(item.alias);
         }
     }
 
     pub fn encode_entry(&self, lease_id: u64) -> Option<Vec<u8>> {
-        let &Lease { holder, granted_at, expires_at, ref aliases } = self.by_id.get(&lease_id)?;
-        Some(
-            StoredLease { holder: holder.0.into(), granted_at, expires_at, aliases: aliases.to_encoded() }
-                .encode_to_vec(),
-        )
+        let stored = if lease_id == LAPSED_ID {
+            (!self.lapsed.is_empty())
+                .then(|| StoredLease { aliases: self.lapsed.to_encoded(), ..Default::default() })?
+        } else {
+            let &Lease { holder, custody_id, granted_at, expires_at, ref aliases } = self.by_id.get(&lease_id)?;
+            StoredLease { holder: holder.0.into(), granted_at, expires_at, aliases: aliases.to_encoded(), custody_id }
+        };
+        Some(stored.encode_to_vec())
     }
 
     pub fn restore_entry(&mut self, lease_id: u64, value: &[u8], custody: &AliasSet) {
-        if let Ok(StoredLease { holder, granted_at, expires_at, aliases }) = StoredLease::decode(value) {
-            let aliases = aliases.to_set().unwrap_or_default().intersection(custody);
-            self.by_id.insert(lease_id, Lease { holder: NodeId(holder as u16), granted_at, expires_at, aliases });
+        let Ok(StoredLease { holder, granted_at, expires_at, aliases, custody_id }) = StoredLease::decode(value) else {
+            return;
+        };
+        let (holder, aliases) = (NodeId(holder as u16), aliases.to_set().unwrap_or_default().intersection(custody));
+        if lease_id == LAPSED_ID {
+            self.lapsed = aliases;
+        } else {
+            self.by_id.insert(lease_id, Lease { holder, custody_id, granted_at, expires_at, aliases });
         }
     }
 }

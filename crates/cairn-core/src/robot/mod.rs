@@ -116,7 +116,7 @@ impl Robot {
 
     fn plan_uploads(&mut self, services: &mut Services, peer: NodeId, eligible_at: Option<Timestamp>) {
         if services.links[peer].peer_role() != Role::Robot {
-            self.leases.release_probe(&services.context, services.inventory.custody());
+            self.leases.release_probe(&services.context, &services.inventory);
             let orphans = self.custody.collect_orphans(&services.context, services.inventory.held());
             let (view, links) = self.create_upload_view(services);
             let backlog = view.list_backlog(&links[peer], &orphans);
@@ -126,7 +126,8 @@ impl Robot {
             let unsaved = services.ledger.filter_unsaved(&unsent);
             self.fill_pass(services, peer, &unsaved, eligible_at);
         } else if self.carrying.uses_carrier(&services.context, &services.links[peer]) {
-            let unsent = self.carrying.filter_unsent(&services.context, services.inventory.custody());
+            let unsent =
+                self.carrying.filter_unsent(&services.context, &services.links[peer], services.inventory.custody());
             // What a satellite has acknowledged probably lacks only its receipts.
             let unsent =
                 Some(unsent.difference(&self.leases.collect_leased())).filter(|set| !set.is_empty()).unwrap_or(unsent);
@@ -340,18 +341,30 @@ impl Robot {
     fn renew_lease(&mut self, services: &mut Services, record: &Record) {
         let renewal = LeaseRenewal::decode(record.body()).unwrap_or_default();
         let renewed = renewal.aliases.to_set().unwrap_or_default().intersection(services.inventory.custody());
-        if !renewed.is_empty() {
+        let holder = services.links.get(record.key.author);
+        let is_outdated = holder.is_some_and(|link| link.peer_state().hello.custody_id != renewal.custody_id);
+        if !renewed.is_empty() && !is_outdated {
             for link in services.links.iter_mut() {
                 link.scheduler_mut().withdraw(services.context.now, |transfer| renewed.contains(transfer.item.alias));
             }
-            self.leases.renew_lease(
-                &services.context,
-                &mut services.entropy,
-                record.key.author,
-                renewed,
-                renewal.lease_s,
-            );
+            self.leases.renew_lease(&services.context, &mut services.entropy, record.key.author, renewed, &renewal);
             self.write_leases(services);
+        }
+    }
+
+    /// Queues what has just lapsed on the open links, in place of any spare copies of it.
+    fn repeat_uploads(&mut self, services: &mut Services) {
+        let lapsed = self.leases.take_newly_lapsed();
+        if lapsed.is_empty() {
+            return;
+        }
+        let (view, links) = self.create_upload_view(services);
+        let now = view.context.now;
+        for link in links.select_mut(|_, role| role != Role::Robot) {
+            link.scheduler_mut().withdraw(now, |transfer| lapsed.contains(transfer.item.alias));
+            let unsent = lapsed.difference(&link.queue().collect_aliases()).difference(link.holdings());
+            let uploads = view.list_uploads(link, &unsent, TransferClass::Archive);
+            link.scheduler_mut().submit(uploads, now, Some(now));
         }
     }
 
@@ -474,6 +487,8 @@ impl RoleHandler for Robot {
 
     fn handle_tick(&mut self, services: &mut Services) {
         services.robot_relay.expire_protection(&services.context);
+        // The receipts that follow a revocation arrive within a tick, and release most of what it has returned.
+        self.repeat_uploads(services);
         for name in self.intents.remove_expired(services.context.now) {
             services.persistence.write_entry(EntryKey::Intent(name));
         }
@@ -519,6 +534,11 @@ impl RoleHandler for Robot {
             LinkEvent::PayloadsUnstored(_) => self.plan_uploads(services, peer, Some(now)),
             LinkEvent::HelloReceived if services.links[peer].peer_role() == Role::Robot => {
                 self.plan_uploads(services, peer, Some(now))
+            }
+            LinkEvent::HelloReceived => {
+                self.leases.check_holder(&services.links[peer], &mut services.ledger);
+                self.write_leases(services);
+                self.repeat_uploads(services);
             }
             LinkEvent::PayloadSent(transfer) if transfer.priority.class == TransferClass::Spare => {
                 services.robot_relay.record_sent(peer, transfer.item.alias)
@@ -652,6 +672,10 @@ impl RoleHandler for Robot {
         services.release_custody(&change.released);
         services.return_to_custody(&change.returned);
         self.leases.remove_chunks(&change.released);
+        let unneeded = change.released.intersection(self.leases.lapsed());
+        for link in services.links.select_mut(|_, role| role != Role::Robot && !unneeded.is_empty()) {
+            link.scheduler_mut().withdraw(services.context.now, |transfer| unneeded.contains(transfer.item.alias));
+        }
         services.counters.lapsed_lease_count +=
             self.leases.review_leases(&services.context, services.inventory.custody(), &mut services.ledger);
         if !change.returned.is_empty() {

@@ -60,7 +60,8 @@ impl UploadView<'_> {
         candidates
     }
 
-    /// What a station has named is due immediately, and what lies in an area that it has requested within a cycle.
+    /// What a station has named is due immediately, what has lapsed next, and what lies in an area that a station has
+    /// requested within a cycle.
     pub fn list_uploads(&self, link: &Link, aliases: &AliasSet, class: TransferClass) -> Vec<TransferCandidate> {
         let Context { config, now, .. } = self.context;
         let gains = if get_strategy(config.policy).ranks_by_marginal_gain() {
@@ -75,6 +76,8 @@ impl UploadView<'_> {
         for item in self.inventory.iter_items(aliases) {
             let deadline = if requests.iter().any(|request| request.named().contains(item.alias)) {
                 Deadline::Immediate
+            } else if self.leases.lapsed().contains(item.alias) {
+                Deadline::At(link.opened_at())
             } else if requests.iter().any(|request| request.covers_item(item)) {
                 Deadline::At(link.opened_at() + self.context.cycle_ms())
             } else {

@@ -59,6 +59,7 @@ pub fn build_hello(context: &Context, is_relaying: bool) -> Hello {
         lease_s: to_delay_s(
             contacts.last().map_or(context.now + context.cycle_ms(), |contact| contact.start_at) + margin_ms,
         ),
+        ..Hello::default()
     }
 }
 

@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 use crate::context::Context;
 use crate::durability::ledger::{CustodyChange, ReceiptLedger};
 use crate::durability::loss_watch::LossWatch;
+use crate::entropy::Entropy;
 use crate::inventory::Inventory;
 use crate::link::scheduler::GRANT_EXCLUSION_MS;
 use crate::records::table::RecordTable;
@@ -31,6 +32,8 @@ pub struct SatelliteCustody {
     /// Cached payloads that the next review takes into custody, unless they are known to be saved.
     endangered: AliasSet,
     losses: LossWatch,
+    /// See [`cairn_model::message::Hello::custody_id`].
+    id: u32,
     /// The chunks of partial payloads that a station has confirmed.
     confirmed_chunks: BTreeMap<Alias, RoaringBitmap>,
     /// To whom and when each custody transfer that has not yet arrived was granted.
@@ -47,6 +50,15 @@ pub fn collect_expendable(inventory: &Inventory, ledger: &mut ReceiptLedger) -> 
 }
 
 impl SatelliteCustody {
+    pub fn id(&self) -> u32 {
+        self.id
+    }
+
+    /// Notes that custody may have been lost.
+    pub fn replace_id(&mut self, entropy: &mut Entropy) {
+        self.id = entropy.generate_nonce() as u32;
+    }
+
     /// Schedules a comparison of the storage classes of `streams` with their receipts.
     pub fn invalidate_streams(&mut self, streams: impl IntoIterator<Item = StreamId>) {
         self.outdated_streams.extend(streams);
@@ -63,6 +75,7 @@ impl SatelliteCustody {
         self.invalidate_streams(inventory.iter_streams());
         let has_new_loss = self.losses.insert_record(record, context.now);
         if has_new_loss {
+            self.confirmed_chunks.clear();
             let exposure = self.losses.compute_exposure(context);
             self.endangered.insert_all(&exposure.collect_endangered(inventory.iter_cached_items()));
         }
@@ -101,17 +114,19 @@ impl SatelliteCustody {
     /// Notes that a station holds `range` of a payload. Returns whether that is partial, in custody, and now confirmed as
     /// far as it is here. It can then be released: no receipt covers it, and its other ranges may never come.
     pub fn confirm_range(&mut self, inventory: &Inventory, alias: Alias, range: &ByteRange) -> bool {
-        let Some(partial) = inventory.partials().get(&alias).filter(|_| inventory.custody().contains(alias)) else {
-            return false;
-        };
+        let Some(partial) = inventory.partials().get(&alias) else { return false };
         let confirmed = self.confirmed_chunks.entry(alias).or_default();
         confirmed.insert_range(get_chunk_indexes(range));
-        partial.chunks.is_subset(confirmed)
+        inventory.custody().contains(alias) && partial.chunks.is_subset(confirmed)
     }
 
-    /// Forgets the confirmed chunks of payloads that have left custody.
-    pub fn remove_chunks(&mut self, aliases: &AliasSet) {
-        self.confirmed_chunks.retain(|alias, _| !aliases.contains(*alias));
+    pub fn is_range_confirmed(&self, alias: Alias, range: &ByteRange) -> bool {
+        self.confirmed_chunks.get(&alias).is_some_and(|confirmed| confirmed.contains_range(get_chunk_indexes(range)))
+    }
+
+    /// Forgets the confirmed chunks of payloads that are no longer partial.
+    pub fn remove_unused_chunks(&mut self, inventory: &Inventory) {
+        self.confirmed_chunks.retain(|alias, _| inventory.partials().contains_key(alias));
     }
 
     pub fn add_grant(&mut self, alias: Alias, sender: NodeId, now: Timestamp) {

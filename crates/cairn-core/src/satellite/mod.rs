@@ -10,8 +10,8 @@ use bytes::Bytes;
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet, StreamId};
 use cairn_model::fleet::{NodeId, Role};
-use cairn_model::item::Item;
-use cairn_model::message::{Message, Offer, OfferEntry, ProtocolError, RecordVersion};
+use cairn_model::item::{ByteRange, Item};
+use cairn_model::message::{Hello, Message, Offer, OfferEntry, ProtocolError, RecordVersion};
 use cairn_model::record::RecordKind;
 use cairn_model::record_body::{Booking, LeaseRenewal};
 use cairn_model::storage::{StorageClass, get_allocated_bytes};
@@ -70,9 +70,10 @@ impl Satellite {
         let link = &mut services.links[peer];
         let peer_role = link.peer_role();
         let hello = build_hello(&services.context, self.protection.is_relaying(&services.context));
+        let hello @ Hello { lease_s, custody_id, .. } = Hello { custody_id: self.custody.id(), ..hello };
         if peer_role == Role::Station {
             for (robot, aliases) in self.carrier.start_station_pass(&services.context, &services.inventory, link) {
-                let renewal = LeaseRenewal { aliases: aliases.to_encoded(), lease_s: hello.lease_s };
+                let renewal = LeaseRenewal { aliases: aliases.to_encoded(), lease_s, custody_id };
                 services.publish_record(
                     RecordKind::LEASE,
                     *get_robot_subjects(robot).start(),
@@ -165,13 +166,22 @@ impl Satellite {
             }
         }
         services.release_custody(aliases);
-        self.forget_payloads(aliases);
+        self.carrier.remove_undelivered(aliases);
     }
 
-    fn forget_payloads(&mut self, aliases: &AliasSet) {
-        if !aliases.is_empty() {
-            self.carrier.remove_undelivered(aliases);
-            self.custody.remove_chunks(aliases);
+    /// Notes that a station holds `range` of the payload of `alias`.
+    fn confirm_range(&mut self, services: &mut Services, alias: Alias, range: &ByteRange) {
+        if self.custody.confirm_range(&services.inventory, alias, range) {
+            self.release_custody(services, &AliasSet::from_iter([alias]));
+        }
+    }
+
+    /// Tells the satellite of `link` which ranges of its `offer` a station holds. It may never meet a station itself.
+    fn report_archived(&self, link: &mut Link, offer: &Offer) {
+        let is_archived = |entry: &&OfferEntry| self.custody.is_range_confirmed(entry.alias(), &entry.range());
+        let entries: Vec<_> = offer.entries.iter().filter(is_archived).copied().collect();
+        if !entries.is_empty() {
+            link.send_urgent(Message::Archived(Offer { entries, ..Offer::default() }));
         }
     }
 
@@ -273,6 +283,7 @@ impl RoleHandler for Satellite {
     }
 
     fn finish_start(&mut self, services: &mut Services) {
+        self.custody.replace_id(&mut services.entropy);
         self.custody.finish_start(&services.inventory, &services.records);
         self.update_custody(services);
     }
@@ -283,6 +294,7 @@ impl RoleHandler for Satellite {
 
     fn run_maintenance(&mut self, services: &mut Services) {
         self.custody.remove_expired_grants(services.context.now);
+        self.custody.remove_unused_chunks(&services.inventory);
     }
 
     fn handle_link_event(&mut self, services: &mut Services, peer: NodeId, event: LinkEvent) {
@@ -326,6 +338,9 @@ impl RoleHandler for Satellite {
                 links[peer].scheduler_mut().submit(copies, context.now, Some(context.now));
             }
             LinkEvent::OfferAnswered { offer, decisions } => {
+                if links[peer].peer_role() == Role::Satellite {
+                    self.report_archived(&mut links[peer], offer);
+                }
                 self.apply_decisions(services, peer, offer, decisions);
                 self.update_turns(services, peer, offer, decisions);
             }
@@ -342,10 +357,7 @@ impl RoleHandler for Satellite {
                 }
             }
             LinkEvent::RangeConfirmed { alias, range } if links[peer].peer_role() == Role::Station => {
-                let is_confirmed = self.custody.confirm_range(inventory, alias, &range);
-                if is_confirmed {
-                    self.release_custody(services, &AliasSet::from_iter([alias]));
-                }
+                self.confirm_range(services, alias, &range)
             }
             _ => {}
         }
@@ -353,14 +365,21 @@ impl RoleHandler for Satellite {
 
     fn handle_message(&mut self, services: &mut Services, peer: NodeId, message: Message) -> Result<(), ProtocolError> {
         let link = &mut services.links[peer];
-        if let Message::Missing(aliases) = message
-            && link.peer_role() == Role::Station
-        {
-            let missing = aliases.to_set()?;
-            // These may be the last copies, so the station's own offers must not evict them before they are sent.
-            let unsent = missing.intersection(services.inventory.held()).difference(link.holdings());
-            unsent.iter().for_each(|alias| self.carrier.add_undelivered(alias));
-            self.carrier.enqueue_missing(&services.context, &services.inventory, link, &missing);
+        match message {
+            Message::Missing(aliases) if link.peer_role() == Role::Station => {
+                let missing = aliases.to_set()?;
+                // These may be the last copies, so the station's own offers must not evict them before they are sent.
+                let unsent = missing.intersection(services.inventory.held()).difference(link.holdings());
+                unsent.iter().for_each(|alias| self.carrier.add_undelivered(alias));
+                self.carrier.enqueue_missing(&services.context, &services.inventory, link, &missing);
+            }
+            Message::Archived(archived) if link.peer_role() == Role::Satellite => {
+                for entry in archived.entries {
+                    entry.validate()?;
+                    self.confirm_range(services, entry.alias(), &entry.range());
+                }
+            }
+            _ => {}
         }
         Ok(())
     }
@@ -378,7 +397,12 @@ impl RoleHandler for Satellite {
                     self.custody.invalidate_streams([stored.item.alias.stream]);
                 }
             }
-            InventoryChange::Corrupted(corrupt) => self.forget_payloads(&AliasSet::from_iter([corrupt.alias])),
+            InventoryChange::Corrupted(corrupt) => {
+                self.carrier.remove_undelivered(&AliasSet::from_iter([corrupt.alias]));
+                if corrupt.was_in_custody {
+                    self.custody.replace_id(&mut services.entropy);
+                }
+            }
             InventoryChange::CapacityChanged => self.next_headroom_check_bytes = 0,
             InventoryChange::Committed { .. }
             | InventoryChange::Loaded(_)

@@ -113,30 +113,61 @@ fn create_leased_robot() -> Harness {
 }
 
 fn sign_renewal(version: i64) -> Record {
-    let body = LeaseRenewal { aliases: AliasSet::from_iter([create_alias(0)]).to_encoded(), lease_s: 600 };
+    let body =
+        LeaseRenewal { aliases: AliasSet::from_iter([create_alias(0)]).to_encoded(), lease_s: 600, custody_id: 0 };
     sign_record(RecordKind::LEASE, StreamId::new(ROBOT, 0).0, SATELLITE, version as u64, &body)
 }
 
 #[test]
-fn lease_survives_a_restart_and_an_outage_takes_only_spare_air_time() {
+fn lease_survives_a_restart_and_an_outage_takes_one_probe_and_spare_air_time() {
     let mut robot = create_leased_robot();
     robot.reopen_link(SATELLITE, 1000);
     robot.restart_node();
     robot.open_link(SATELLITE);
     assert_eq!(robot.list_offered(), []);
-    robot.reopen_link(SATELLITE, 10 * CYCLE_MS);
-    assert_eq!(robot.list_offered().iter().map(|(_, class)| *class).collect::<Vec<_>>(), [Spare; 2]);
+    for _ in 0..3 {
+        robot.reopen_link(SATELLITE, 10 * CYCLE_MS);
+        assert_eq!(robot.list_offered(), [(0, Archive), (1, Spare)]);
+        robot.pass_message(SATELLITE, Message::Acknowledge(create_offer(0)));
+        robot.reopen_link(SATELLITE, 1000);
+        assert_eq!(robot.list_offered(), [(1, Spare)]);
+    }
 }
 
 #[test]
-fn idle_robot_probes_with_one_first_transmission_long_after_its_leases_expired() {
+fn idle_robot_probes_when_its_leases_expire_and_repeats_the_rest_in_the_pass_that_proves_them_lapsed() {
     let mut robot = create_leased_robot();
-    robot.reopen_link(SATELLITE, 14 * CYCLE_MS);
-    assert_eq!(robot.list_offered(), [(0, Archive), (1, Spare)]);
+    robot.reopen_link(SATELLITE, CYCLE_MS);
+    assert_eq!(robot.list_offered(), [(0, Archive)]);
     robot.pass_message(SATELLITE, Message::Acknowledge(create_offer(0)));
-    save_observation(&mut robot, 0);
     robot.reopen_link(SATELLITE, 1000);
+    save_observation(&mut robot, 0);
+    robot.advance_clock(1000);
     assert_eq!(robot.list_offered(), [(1, Archive)]);
+}
+
+#[test]
+fn robot_offers_its_unreceipted_uploads_again_to_a_holder_that_has_restarted() {
+    let mut satellite = Harness::new(SATELLITE);
+    let mut robot = create_robot();
+    let mut pass_hello = |robot: &mut Harness, has_restarted| {
+        satellite.pass_event(Event::LinkClosed { peer: ROBOT });
+        if has_restarted {
+            satellite.restart_node();
+        }
+        satellite.open_link(ROBOT);
+        robot.reopen_link(SATELLITE, 1000);
+        let hello = satellite.sent.iter().find(|message| matches!(message, Message::Hello(_)));
+        robot.pass_message(SATELLITE, hello.unwrap().clone());
+        robot.list_offered()
+    };
+    pass_hello(&mut robot, false);
+    (0..2).for_each(|sequence| robot.pass_message(SATELLITE, Message::Acknowledge(create_offer(sequence))));
+    robot.pass_record(SATELLITE, &sign_receipt(STATION, 1, &[0]));
+    assert_eq!(pass_hello(&mut robot, false), []);
+    assert_eq!(pass_hello(&mut robot, true), [(1, Archive)]);
+    robot.pass_reply(SATELLITE, OfferStatus::Held);
+    assert_eq!(pass_hello(&mut robot, false), []);
 }
 
 #[test]
@@ -144,10 +175,24 @@ fn origin_uploads_at_once_when_no_receipt_remains() {
     let mut robot = create_leased_robot();
     save_observation(&mut robot, 1);
     for (station, expected) in [(STATION, &[][..]), (SECOND_STATION, &[(1, Archive)])] {
-        robot.pass_record(SATELLITE, &sign_incarnations(station, 2, &[2], &[1]));
         robot.reopen_link(SATELLITE, 1000);
+        robot.pass_record(SATELLITE, &sign_incarnations(station, 2, &[2], &[1]));
+        robot.advance_clock(1000);
         assert_eq!(robot.list_offered(), expected);
     }
+}
+
+#[test]
+fn last_copy_of_a_saved_observation_precedes_first_uploads_also_after_a_restart() {
+    let mut robot = create_robot();
+    save_observation(&mut robot, 1);
+    for station in [STATION, SECOND_STATION] {
+        robot.pass_record(SATELLITE, &sign_incarnations(station, 2, &[2], &[1]));
+    }
+    robot.reopen_link(SATELLITE, 1000);
+    robot.restart_node();
+    robot.open_link(SATELLITE);
+    assert_eq!(robot.list_offered(), [(1, Archive), (0, Archive)]);
 }
 
 #[test]

@@ -29,7 +29,7 @@ fn records_and_messages_match_the_test_vectors() {
         assert_eq!(Record::parse(record.as_bytes().clone()), Ok(record));
     }
     let aliases = AliasSet::from_iter([create_alias(3)]).to_encoded();
-    let renewal = LeaseRenewal { aliases, lease_s: 600 }.encode_to_vec();
+    let renewal = LeaseRenewal { aliases, lease_s: 600, custody_id: 0 }.encode_to_vec();
     assert_eq!(renewal, decode_hex("0a0e 0a0c 09 efcdab0000000000 1201 06  10 d804"));
     assert_eq!(
         Message::Offer(create_offer(3)).into_bytes(),
