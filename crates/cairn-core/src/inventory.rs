@@ -12,6 +12,7 @@ use cairn_model::alias::{Alias, AliasSet, StreamId};
 use cairn_model::chunk::get_chunk_indexes;
 use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::item::{ByteRange, CHUNK_BYTES, Item};
+use cairn_model::sequence_set::SequenceSet;
 use cairn_model::storage::{RestoredState, StorageClass, get_allocated_bytes};
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
@@ -254,7 +255,7 @@ impl Inventory {
     }
 
     /// Adds the payloads of a stream that a station had retired. Their space is already counted.
-    pub fn revive_stream(&mut self, stream: StreamId, sequences: RoaringBitmap) {
+    pub fn revive_stream(&mut self, stream: StreamId, sequences: SequenceSet) {
         self.held.insert_stream(stream, sequences);
         self.held_generation += 1;
     }
@@ -297,11 +298,6 @@ impl Inventory {
     /// Returns the streams that have a held payload or one in custody. A stream may appear twice.
     pub fn iter_streams(&self) -> impl Iterator<Item = StreamId> {
         self.held.iter_streams().chain(self.custody.iter_streams()).map(|(stream, _)| stream)
-    }
-
-    /// Converts the held sequences of `stream` to their most compact form.
-    pub fn compact_stream(&mut self, stream: StreamId) {
-        self.held.compact_stream(stream);
     }
 
     /// Returns `None` unless the payload is held.

@@ -10,10 +10,9 @@ mod ancestry;
 
 use std::collections::BTreeSet;
 
-use roaring::RoaringBitmap;
-
 pub use self::ancestry::Ancestry;
 use crate::alias::{EncodedAliasSet, EncodedStream, StreamId};
+use crate::sequence_set::SequenceSet;
 
 /// Everything of one stream that a station has verified and synced. The subject is the stream.
 #[derive(Clone, PartialEq, prost::Message)]
@@ -108,7 +107,7 @@ impl Incarnations {
     }
 
     /// Returns the sequences of `stream` for which `receipt` counts, or `None` if it is void or malformed.
-    pub fn count_receipt(&self, stream: StreamId, receipt: &Receipt) -> Option<RoaringBitmap> {
+    pub fn count_receipt(&self, stream: StreamId, receipt: &Receipt) -> Option<SequenceSet> {
         let Some(history) = self.history.as_ref().filter(|_| self.get_current() != Some(receipt.incarnation)) else {
             let is_valid = self.valid.contains(&receipt.incarnation) && !self.revoked.contains(&receipt.incarnation);
             return receipt.sequences.to_bitmap().ok().filter(|_| is_valid);

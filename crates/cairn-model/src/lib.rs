@@ -29,6 +29,7 @@ pub mod ranking;
 pub mod record;
 pub mod record_body;
 pub mod route;
+pub mod sequence_set;
 pub mod shape;
 pub mod storage;
 pub mod transfer;

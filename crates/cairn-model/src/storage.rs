@@ -9,6 +9,7 @@ use crate::alias::{Alias, AliasSet, StreamId};
 use crate::fleet::{Member, Role};
 use crate::header_storage::RestoredHeaders;
 use crate::item::Item;
+use crate::sequence_set::SequenceSet;
 use crate::transfer::TransferClass;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -110,7 +111,7 @@ pub struct RetiredStream {
     pub number: u64,
     pub stream: StreamId,
     /// The whole payloads held at the retirement.
-    pub sequences: RoaringBitmap,
+    pub sequences: SequenceSet,
     /// Opaque to the store.
     pub receipts: Bytes,
 }

@@ -27,9 +27,8 @@ impl Store {
             let mut decoder = ItemDecoder::new(&fleet.model);
             let mut items = Vec::new();
             for (stream, sequences) in aliases.iter_streams() {
-                let mut sequences = sequences.iter();
-                while let Some(run) = sequences.next_range() {
-                    let parameters = (stream.0 as i64, run.start(), run.end());
+                for run in sequences.list_runs() {
+                    let parameters = (stream.0 as i64, run.start, run.end - 1);
                     for item in statement.query_and_then(parameters, |row| decoder.decode_item(row))? {
                         items.push(Arc::new(item?));
                     }

@@ -24,9 +24,9 @@ use cairn_model::alias::{Alias, AliasSet, StreamId};
 use cairn_model::claim::{ArchiveSummary, Incarnations, Receipt, SigningRound};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::record::{Record, RecordKey, RecordKind};
+use cairn_model::sequence_set::SequenceSet;
 use cairn_model::storage::{RetiredSelection, RetiredStream, Transaction};
 use prost::Message as _;
-use roaring::RoaringBitmap;
 
 use super::completeness::Completeness;
 use super::incarnations::IncarnationLog;
@@ -56,7 +56,7 @@ pub struct ArchiveView<'a> {
 }
 
 impl ArchiveView<'_> {
-    fn get_held(&self, stream: StreamId) -> RoaringBitmap {
+    fn get_held(&self, stream: StreamId) -> SequenceSet {
         self.held.get_stream(stream).cloned().unwrap_or_default()
     }
 
@@ -66,7 +66,7 @@ impl ArchiveView<'_> {
     }
 
     /// Returns the sequences of `stream` for which a receipt of `station` counts.
-    fn count_receipt(&self, stream: StreamId, station: NodeId) -> Option<RoaringBitmap> {
+    fn count_receipt(&self, stream: StreamId, station: NodeId) -> Option<SequenceSet> {
         Some(self.ledger.iter_receipts(stream, |author| author == station).next()?.1)
     }
 
@@ -410,7 +410,7 @@ impl Archive {
         let counted = receipt.as_ref().and_then(|receipt| record.count_receipt(stream, receipt));
         // Nodes of the first release count only the incarnations in `valid`.
         let is_valid = receipt.as_ref().is_some_and(|receipt| record.valid.contains(&receipt.incarnation));
-        let is_exact = is_valid && counted.as_ref().is_some_and(|counted| counted.symmetric_difference_len(&held) == 0);
+        let is_exact = is_valid && counted.as_ref().is_some_and(|counted| *counted == held);
         if !is_exact && (receipt.is_some() || !held.is_empty()) {
             self.issuer.mark_outdated(stream);
         }
@@ -429,7 +429,7 @@ impl Archive {
     }
 
     /// Returns the held sequences of `stream`, less the unverified ones that no earlier receipt of this station counts.
-    fn collect_signable(&self, view: &ArchiveView, stream: StreamId) -> RoaringBitmap {
+    fn collect_signable(&self, view: &ArchiveView, stream: StreamId) -> SequenceSet {
         let Some(unverified) = self.unverified.get_stream(stream) else { return view.get_held(stream) };
         view.get_held(stream) - (unverified - view.count_receipt(stream, view.context.id()).unwrap_or_default())
     }

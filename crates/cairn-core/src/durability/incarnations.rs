@@ -6,8 +6,8 @@
 use cairn_model::alias::{Alias, AliasSet, StreamId};
 use cairn_model::claim::{Ancestry, DiskHistory, EarlierIncarnation, Incarnations, Receipt, SigningRound};
 use cairn_model::record::Record;
+use cairn_model::sequence_set::SequenceSet;
 use prost::Message as _;
-use roaring::RoaringBitmap;
 
 /// The length of each of the record's three lists of incarnations.
 const MAX_INCARNATION_COUNT: usize = 64;
@@ -135,7 +135,7 @@ impl IncarnationLog {
 
     /// Compares a receipt in this station's name with `held`, its present sequences of `stream`. Returns whether that
     /// started the incarnation `nonce`.
-    pub fn check_receipt(&mut self, stream: StreamId, receipt: &Receipt, held: &RoaringBitmap, nonce: u64) -> bool {
+    pub fn check_receipt(&mut self, stream: StreamId, receipt: &Receipt, held: &SequenceSet, nonce: u64) -> bool {
         if let Some(counted) = self.record.count_receipt(stream, receipt) {
             let mut missing = AliasSet::new();
             missing.insert_stream(stream, counted - held);
@@ -264,7 +264,7 @@ mod tests {
 
     fn list_counted(log: &mut IncarnationLog, receipt: &Receipt) -> Vec<u32> {
         log.take_changed_record();
-        log.get_record().count_receipt(STREAM, receipt).into_iter().flatten().collect()
+        log.get_record().count_receipt(STREAM, receipt).unwrap_or_default().iter().collect()
     }
 
     fn is_counted_by_first_release(log: &IncarnationLog, receipt: &Receipt) -> bool {

@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 use cairn_model::Timestamp;
 use cairn_model::alias::{EncodedStream, StreamId};
 use cairn_model::record::{MAX_RECORD_BYTES, Record};
+use cairn_model::sequence_set::SequenceSet;
 use prost::Message as _;
-use roaring::RoaringBitmap;
 
 use crate::timer::{Timer, has_elapsed};
 
@@ -142,14 +142,12 @@ impl ReceiptIssuer {
 ///
 /// A stream of up to 2^20 observations always fits. In a longer one with over 500,000 gaps, the lowest sequences are
 /// left out until the gaps are filled, so that new observations are still saved.
-pub fn encode_sequences(stream: StreamId, sequences: &RoaringBitmap) -> EncodedStream {
+pub fn encode_sequences(stream: StreamId, sequences: &SequenceSet) -> EncodedStream {
     let mut encoded = EncodedStream::new(stream, sequences);
     let mut first_rank = 0;
     while encoded.encoded_len() > MAX_SEQUENCES_BYTES {
-        first_rank += (sequences.len() as u32 - first_rank).div_ceil(8);
-        let mut latest = sequences.clone();
-        latest.remove_smallest(first_rank.into());
-        encoded = EncodedStream::new(stream, &latest);
+        first_rank += (sequences.len() - first_rank).div_ceil(8);
+        encoded = EncodedStream::new(stream, &(sequences - sequences.select_lowest(first_rank)));
     }
     encoded
 }
@@ -160,7 +158,7 @@ mod tests {
 
     #[test]
     fn receipt_of_a_stream_with_a_million_gaps_fits_and_lists_the_latest_sequences() {
-        let sequences: RoaringBitmap = (0..2_400_000).step_by(2).collect();
+        let sequences: SequenceSet = (0..2_400_000).step_by(2).collect();
         let encoded = encode_sequences(StreamId(1), &sequences);
         let listed = encoded.to_bitmap().unwrap();
         assert!(encoded.encoded_len() <= MAX_SEQUENCES_BYTES && listed.len() > 900_000);

@@ -4,15 +4,14 @@
 //! it, as does every record that conflicts with that one. No later record undoes a revocation. Only valid receipts count here.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
 use bytes::Bytes;
-use cairn_model::alias::{Alias, AliasSet, StreamId, build_bitmap, list_runs};
+use cairn_model::alias::{Alias, AliasSet, StreamId};
 use cairn_model::claim::{Incarnations, Receipt};
 use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::record::{Record, RecordKey, RecordKind};
+use cairn_model::sequence_set::SequenceSet;
 use prost::Message;
-use roaring::{MultiOps, RoaringBitmap};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -31,78 +30,35 @@ pub struct CustodyChange {
 #[derive(Default)]
 pub struct ReceiptSummary {
     /// Sequences with at least one receipt.
-    pub receipted: RoaringBitmap,
+    pub receipted: SequenceSet,
     /// Sequences with receipts from at least two stations.
-    pub saved: RoaringBitmap,
+    pub saved: SequenceSet,
     /// Sequences with receipts from at least three stations.
-    pub redundant: RoaringBitmap,
+    pub redundant: SequenceSet,
     /// A few stations whose receipts together prove `receipted` and `saved`.
     pub covering_stations: SmallVec<[NodeId; 8]>,
     /// The decoded receipts that prove all three sets. The others add nothing.
-    contributions: Vec<(NodeId, RoaringBitmap)>,
+    contributions: Vec<(NodeId, SequenceSet)>,
     /// The stations whose receipts have changed since the summary was computed.
     changed_stations: SmallVec<[NodeId; 8]>,
 }
 
-/// How many receipts list each sequence, up to [`Self::MAX`]. Roaring's own operations search or shift once per run, and
-/// with hundreds of runs took a quarter of a satellite's time.
-#[derive(Default)]
-struct ReceiptCounts {
-    /// By ascending sequence: each sequence at which the count changes, and the count from there on.
-    steps: Vec<(u32, u8)>,
-}
-
-impl ReceiptCounts {
-    const MAX: u8 = 3;
-
-    /// Counts one more receipt, which lists `runs`. Returns the lowest previous count among its sequences.
-    fn add_runs(&mut self, runs: &[Range<u32>]) -> u8 {
-        let previous = std::mem::replace(&mut self.steps, Vec::with_capacity(4 * runs.len()));
-        let (mut step_index, mut bound_index) = (0, 0);
-        let (mut previous_count, mut count, mut lowest_count) = (0, 0, Self::MAX);
-        while step_index < previous.len() || bound_index < 2 * runs.len() {
-            let (step, step_count) = previous.get(step_index).copied().unwrap_or((u32::MAX, 0));
-            let bound = runs.get(bound_index / 2).map_or(u32::MAX, |run| [run.start, run.end][bound_index % 2]);
-            if step <= bound {
-                previous_count = step_count;
-                step_index += 1;
-            }
-            bound_index += usize::from(bound <= step);
-            let is_listed = bound_index % 2 == 1;
-            if is_listed {
-                lowest_count = lowest_count.min(previous_count);
-            }
-            let next_count = Self::MAX.min(previous_count + u8::from(is_listed));
-            if std::mem::replace(&mut count, next_count) != next_count {
-                self.steps.push((step.min(bound), count));
-            }
-        }
-        lowest_count
-    }
-
-    fn collect_at_least(&self, min_count: u8) -> RoaringBitmap {
-        let mut is_inside = false;
-        let changes =
-            self.steps.iter().filter(|(_, count)| std::mem::replace(&mut is_inside, *count >= min_count) != is_inside);
-        let bounds: Vec<_> = changes.map(|(sequence, _)| *sequence).collect();
-        build_bitmap(&Vec::from_iter(bounds.chunks_exact(2).map(|run| run[0]..run[1])))
-    }
-}
-
 impl ReceiptSummary {
-    fn from_receipts(mut receipts: Vec<(NodeId, RoaringBitmap)>) -> Self {
+    fn from_receipts(mut receipts: Vec<(NodeId, SequenceSet)>) -> Self {
         receipts.sort_by_cached_key(|(_, sequences)| std::cmp::Reverse(sequences.len()));
-        let (mut summary, mut counts) = (Self::default(), ReceiptCounts::default());
+        let mut summary = Self::default();
         for (station, sequences) in receipts {
-            let lowest_count = counts.add_runs(&list_runs(&sequences));
-            if lowest_count < 2 {
+            if sequences.is_subset(&summary.redundant) {
+                continue;
+            }
+            if !sequences.is_subset(&summary.saved) {
                 summary.covering_stations.push(station);
             }
-            if lowest_count < ReceiptCounts::MAX {
-                summary.contributions.push((station, sequences));
-            }
+            summary.redundant |= &summary.saved & &sequences;
+            summary.saved |= &summary.receipted & &sequences;
+            summary.receipted |= &sequences;
+            summary.contributions.push((station, sequences));
         }
-        [summary.receipted, summary.saved, summary.redundant] = [1, 2, 3].map(|count| counts.collect_at_least(count));
         summary
     }
 }
@@ -170,7 +126,7 @@ impl ReceiptLedger {
     }
 
     /// Returns the sequences of a receipt, unless it is malformed or not valid.
-    fn decode_receipt(&self, stream: StreamId, author: NodeId, body: &[u8]) -> Option<RoaringBitmap> {
+    fn decode_receipt(&self, stream: StreamId, author: NodeId, body: &[u8]) -> Option<SequenceSet> {
         let incarnations = self.incarnations.get(&author).filter(|_| self.stations.contains(&author))?;
         let receipt = Receipt::decode(body).ok()?;
         let mut conflicts = self.conflicts.iter().filter(|(station, _)| *station == author);
@@ -188,7 +144,7 @@ impl ReceiptLedger {
         &self,
         stream: StreamId,
         is_selected: impl Fn(NodeId) -> bool,
-    ) -> impl Iterator<Item = (NodeId, RoaringBitmap)> {
+    ) -> impl Iterator<Item = (NodeId, SequenceSet)> {
         let bodies = self.bodies.get(&stream).into_iter().flatten().filter(move |(author, _)| is_selected(*author));
         bodies.filter_map(move |(author, body)| Some((*author, self.decode_receipt(stream, *author, body)?)))
     }
@@ -244,9 +200,9 @@ impl ReceiptLedger {
         let mut unreplicated = AliasSet::new();
         for (stream, sequences) in aliases.iter_streams() {
             let receipts: Vec<_> = self.iter_receipts(stream, |_| true).map(|(_, sequences)| sequences).collect();
-            let replicated =
-                if receipts.len() == self.stations.len() { receipts.intersection() } else { RoaringBitmap::new() };
-            unreplicated.insert_stream(stream, sequences - replicated);
+            let has_all_stations = receipts.len() == self.stations.len();
+            let replicated = receipts.into_iter().reduce(|left, right| left & right).filter(|_| has_all_stations);
+            unreplicated.insert_stream(stream, sequences - replicated.unwrap_or_default());
         }
         unreplicated
     }

@@ -11,9 +11,9 @@ use bytes::Bytes;
 use cairn_model::alias::{AliasSet, StreamId};
 use cairn_model::claim::{Incarnations, PeerSummary, SigningRound};
 use cairn_model::fleet::NodeId;
+use cairn_model::sequence_set::SequenceSet;
 use cairn_model::storage::{RetiredSelection, RetiredStream};
 use prost::Message as _;
-use roaring::RoaringBitmap;
 
 use super::retirement::RetiredReceipts;
 
@@ -137,7 +137,7 @@ impl Restoration {
 
     /// Drops what the stations have receipted, and ends each restoration that is complete. `get_unreceipted` returns
     /// the sequences of a stream that this station holds and the given one has no valid receipt for.
-    pub fn update_progress(&mut self, mut get_unreceipted: impl FnMut(NodeId, StreamId) -> RoaringBitmap) {
+    pub fn update_progress(&mut self, mut get_unreceipted: impl FnMut(NodeId, StreamId) -> SequenceSet) {
         for (station, peer) in &mut self.peers {
             let Some(progress) = &mut peer.progress else { continue };
             let mut unreceipted = AliasSet::new();

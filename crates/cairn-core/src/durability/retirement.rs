@@ -16,9 +16,9 @@ use cairn_model::alias::{Alias, AliasSet, StreamId};
 use cairn_model::claim::PeerSummary;
 use cairn_model::fleet::NodeId;
 use cairn_model::record::Record;
+use cairn_model::sequence_set::SequenceSet;
 use cairn_model::storage::{RetiredStream, Transaction};
 use prost::Message as _;
-use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
 
 use crate::timer::has_elapsed;
@@ -55,7 +55,7 @@ pub struct Revival {
     /// See [`RetiredStream::number`].
     pub number: u64,
     /// Those held at the retirement, less those lost since.
-    pub sequences: RoaringBitmap,
+    pub sequences: SequenceSet,
     pub receipts: Vec<Record>,
 }
 

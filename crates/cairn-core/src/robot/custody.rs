@@ -157,7 +157,7 @@ impl RobotCustody {
                 continue;
             }
             change.returned.insert_stream(stream, held - &summary.saved - custody);
-            for sequence in get_sequences(&self.lost) & &summary.receipted {
+            for sequence in (get_sequences(&self.lost) & &summary.receipted).iter() {
                 let alias = Alias { stream, sequence };
                 self.lost.remove(alias);
                 self.lost_id_prefixes.remove(&alias);

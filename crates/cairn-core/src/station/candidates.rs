@@ -9,8 +9,8 @@ use std::sync::Arc;
 use cairn_model::Timestamp;
 use cairn_model::alias::{AliasSet, StreamId};
 use cairn_model::item::Item;
+use cairn_model::sequence_set::SequenceSet;
 use cairn_model::storage::{RetiredSelection, RetiredStream};
-use roaring::RoaringBitmap;
 use rustc_hash::FxHashSet;
 
 use crate::context::Context;
@@ -42,10 +42,10 @@ struct RetiredCursor {
 #[derive(Default)]
 pub struct CandidateLoader {
     /// The sequences that remain of each stream.
-    unread: VecDeque<(StreamId, RoaringBitmap)>,
+    unread: VecDeque<(StreamId, SequenceSet)>,
     /// The older sequences of the streams in the batch in progress. `None` if there is no such batch, or it is from
     /// before the last [`Self::start_loading`].
-    batch_remainder: Option<Vec<(StreamId, RoaringBitmap)>>,
+    batch_remainder: Option<Vec<(StreamId, SequenceSet)>>,
     cursor: Option<RetiredCursor>,
     /// The cursor's number at the read of retired streams in progress.
     page_number: Option<u64>,
@@ -63,7 +63,7 @@ impl CandidateLoader {
     }
 
     /// Schedules a stream whose row, of `number`, is deleted before the cursor has reached it.
-    pub fn add_revived(&mut self, stream: StreamId, number: u64, sequences: &RoaringBitmap) {
+    pub fn add_revived(&mut self, stream: StreamId, number: u64, sequences: &SequenceSet) {
         if self.cursor.as_mut().is_some_and(|cursor| number < cursor.number && cursor.live_streams.insert(stream)) {
             self.unread.push_back((stream, sequences.clone()));
         }
@@ -75,11 +75,10 @@ impl CandidateLoader {
         let mut remainder = Vec::new();
         let mut item_count = 0;
         while item_count < BATCH_ITEM_COUNT
-            && let Some((stream, mut older)) = self.unread.pop_front()
+            && let Some((stream, unread)) = self.unread.pop_front()
         {
-            let mut newest = older.clone();
-            newest.remove_smallest(older.len().saturating_sub(BATCH_ITEM_COUNT));
-            older.remove_biggest(newest.len());
+            let older = unread.select_lowest(unread.len().saturating_sub(BATCH_ITEM_COUNT));
+            let newest = unread - &older;
             item_count += newest.len();
             aliases.insert_stream(stream, newest);
             if !older.is_empty() {

@@ -142,7 +142,6 @@ fn apply_change(services: &mut Services, candidates: &mut CandidateLoader, chang
             services.publish_record(kind, 0, &body).expect("incarnations and summaries are far below the size limit");
         }
         ArchiveChange::ReceiptSynced(record) => {
-            services.inventory.compact_stream(StreamId(record.key.subject));
             if is_newer(services, &record) {
                 services.accept_record(&record, None);
             }

@@ -183,7 +183,9 @@ fn station_signs_for_an_unverified_payload_only_if_it_had_before() {
     let [mut station, mut other] = [STATION, SECOND_STATION].map(Harness::new);
     let mut list_receipted = |station: &mut Harness| {
         run_contact(station, &mut other);
-        Vec::from_iter(station.find_own_record::<Receipt>(RecordKind::RECEIPT).unwrap().sequences.to_bitmap().unwrap())
+        Vec::from_iter(
+            station.find_own_record::<Receipt>(RecordKind::RECEIPT).unwrap().sequences.to_bitmap().unwrap().iter(),
+        )
     };
     station.store_in_custody(0);
     assert_eq!(list_receipted(&mut station), [0]);

@@ -15,7 +15,6 @@ use cairn_model::transfer::{Priority, TransferClass};
 use geo::Rect;
 use proptest::collection::{btree_set, vec};
 use proptest::prelude::*;
-use roaring::RoaringBitmap;
 
 use super::harness::*;
 use crate::context::Context;
@@ -105,12 +104,12 @@ proptest! {
 
     #[test]
     fn encoding_preserves_many_runs(start in 60_000..66_000_u32, runs in vec((0..40_u32, 1..150_u32), 0..600), gap_factor in 1..9_u32) {
-        let (mut sequences, mut end) = (RoaringBitmap::new(), start);
+        let (mut sequences, mut end) = (BTreeSet::new(), start);
         for (gap, length) in runs {
             end += gap * gap_factor + length;
             sequences.extend(end - length..end);
         }
-        prop_assert!(EncodedStream::new(StreamId(1), &sequences).to_bitmap().unwrap().iter().eq(&sequences));
+        prop_assert!(EncodedStream::new(StreamId(1), &sequences.iter().collect()).to_bitmap().unwrap().iter().eq(sequences));
     }
 
     #[test]

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use cairn_model::alias::{AliasSet, SEQUENCE_LIMIT, StreamId};
+use cairn_model::sequence_set::SequenceSet;
 use parking_lot::Mutex;
-use roaring::RoaringBitmap;
 use rusqlite::Connection;
 
 use super::file::IndexFile;
@@ -53,7 +53,7 @@ pub fn read_alias_set(connection: &Connection, column: &str) -> Result<AliasSet>
 pub fn select_alias_set(connection: &Connection, sql: &str, parameters: impl rusqlite::Params) -> Result<AliasSet> {
     let mut statement = connection.prepare_cached(sql)?;
     let mut rows = statement.query(parameters)?;
-    let (mut set, mut stream, mut sequences) = (AliasSet::new(), StreamId(0), RoaringBitmap::new());
+    let (mut set, mut stream, mut sequences) = (AliasSet::new(), StreamId(0), SequenceSet::new());
     while let Some(row) = rows.next()? {
         let (row_stream, word, bits): (i64, u32, i64) = row.try_into()?;
         if word >= SEQUENCE_LIMIT / 64 {
@@ -63,11 +63,7 @@ pub fn select_alias_set(connection: &Connection, sql: &str, parameters: impl rus
             set.insert_stream(stream, std::mem::take(&mut sequences));
             stream = StreamId(row_stream as u64);
         }
-        if bits == -1 {
-            sequences.insert_range(word * 64..(word + 1) * 64);
-        } else {
-            sequences.extend((0..64).filter(|bit| bits >> bit & 1 == 1).map(|bit| word * 64 + bit));
-        }
+        sequences.insert_word(word, bits.cast_unsigned());
     }
     set.insert_stream(stream, sequences);
     Ok(set)

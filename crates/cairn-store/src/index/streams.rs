@@ -4,7 +4,8 @@
 //! Retirement changes no row of `payloads` or `alias_words`.
 
 use bytes::Bytes;
-use cairn_model::alias::{AliasSet, StreamId};
+use cairn_model::alias::{AliasSet, SEQUENCE_LIMIT, StreamId};
+use cairn_model::sequence_set::SequenceSet;
 use cairn_model::storage::{RetiredSelection, RetiredStream};
 use roaring::RoaringBitmap;
 use rusqlite::{Connection, Params};
@@ -33,11 +34,21 @@ pub fn revive_stream(connection: &Connection, stream: StreamId) -> Result<()> {
     mark_live(connection, stream)
 }
 
+/// The column `sequences` has the portable format of a Roaring bitmap.
+fn decode_sequences(bytes: &[u8]) -> Result<SequenceSet> {
+    let bitmap = RoaringBitmap::deserialize_from(bytes).map_err(StoreError::from_index_damage)?;
+    let mut members = bitmap.range(..SEQUENCE_LIMIT);
+    let runs = std::iter::from_fn(|| members.next_range());
+    Ok(SequenceSet::from_runs(runs.map(|run| *run.start()..run.end() + 1)))
+}
+
 pub fn retire_stream(connection: &Connection, retired: &RetiredStream) -> Result<()> {
     revive_stream(connection, retired.stream)?;
     let stream = retired.stream.0.cast_signed();
     let mut sequence_bytes = Vec::new();
-    retired.sequences.serialize_into(&mut sequence_bytes)?;
+    let mut bitmap = RoaringBitmap::new();
+    retired.sequences.list_runs().into_iter().for_each(|run| _ = bitmap.insert_range(run));
+    bitmap.serialize_into(&mut sequence_bytes)?;
     let item_count = retired.sequences.len().cast_signed();
     connection
         .prepare_cached("INSERT INTO retired_streams (stream, item_count, sequences, receipts) VALUES (?, ?, ?, ?)")?
@@ -45,8 +56,7 @@ pub fn retire_stream(connection: &Connection, retired: &RetiredStream) -> Result
     // A write or a quarantine may have been committed after the state machine built this transaction.
     let stored =
         select_alias_set(connection, "SELECT stream, word, stored FROM alias_words WHERE stream = ?", [stream])?;
-    if stored.get_stream(retired.stream).is_some_and(|stored| stored.symmetric_difference_len(&retired.sequences) == 0)
-    {
+    if stored.get_stream(retired.stream) == Some(&retired.sequences) {
         connection.prepare_cached("DELETE FROM live_streams WHERE stream = ?")?.execute([stream])?;
     }
     Ok(())
@@ -92,7 +102,7 @@ fn select_retired(connection: &Connection, clauses: &str, parameters: impl Param
         Ok(RetiredStream {
             number: number.cast_unsigned(),
             stream: StreamId(stream.cast_unsigned()),
-            sequences: RoaringBitmap::deserialize_from(&sequence_bytes[..]).map_err(StoreError::from_index_damage)?,
+            sequences: decode_sequences(&sequence_bytes)?,
             receipts: Bytes::from(receipts),
         })
     };

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_model::alias::StreamId;
+use cairn_model::sequence_set::SequenceSet;
 use cairn_model::storage::{RetiredSelection, RetiredStream};
-use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
 
 #[derive(Clone, Default)]
@@ -18,9 +18,9 @@ pub struct RetiredStreams {
 
 impl RetiredStreams {
     /// `stored_sequences` are the whole and partial payloads that the store has of the stream.
-    pub fn retire_stream(&mut self, retired: RetiredStream, stored_sequences: &RoaringBitmap) {
+    pub fn retire_stream(&mut self, retired: RetiredStream, stored_sequences: &SequenceSet) {
         self.revive_stream(retired.stream);
-        if retired.sequences.symmetric_difference_len(stored_sequences) > 0 {
+        if retired.sequences != *stored_sequences {
             self.changed.insert(retired.stream);
         }
         self.last_number += 1;

@@ -49,7 +49,7 @@ fn generate_operation(model: &SimulatedStore, role: Role, random: &mut ChaCha8Rn
             let [to_cache, to_custody, deletions] =
                 [0.5, 0.2, 0.3].map(|share| create_set(movable.clone().filter(|_| random.random_bool(share))));
             let stream = create_alias(0).stream;
-            let sequences = model.list_intact();
+            let sequences = model.list_intact().iter().collect();
             let retired = RetiredStream { number: 0, stream, sequences, receipts: end.to_string().into() };
             let is_retiring = role == Role::Station && !retired.sequences.is_empty() && random.random_bool(0.5);
             Operation::Commit(Transaction {

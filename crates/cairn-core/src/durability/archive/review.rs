@@ -6,9 +6,9 @@ use cairn_model::alias::{AliasSet, StreamId};
 use cairn_model::claim::{ArchiveSummary, PeerSummary};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::record::RecordKind;
+use cairn_model::sequence_set::SequenceSet;
 use cairn_model::storage::RetiredStream;
 use prost::Message as _;
-use roaring::{MultiOps, RoaringBitmap};
 
 use super::{Archive, ArchiveChange, ArchiveView};
 use crate::durability::completeness::{Exchange, OwnDisk, StationReport};
@@ -21,8 +21,12 @@ const MAX_RETIRED_STREAM_COUNT: usize = 16_384;
 
 impl ArchiveView<'_> {
     /// Returns what the valid receipts of the active stations list of `stream`, and this station lacks.
-    fn find_missing(&self, stream: StreamId) -> RoaringBitmap {
-        self.ledger.iter_receipts(stream, |_| true).map(|(_, sequences)| sequences).union() - self.get_held(stream)
+    fn find_missing(&self, stream: StreamId) -> SequenceSet {
+        self.ledger
+            .iter_receipts(stream, |_| true)
+            .map(|(_, sequences)| sequences)
+            .fold(SequenceSet::new(), |all, sequences| all | sequences)
+            - self.get_held(stream)
     }
 
     fn collect_missing(&self) -> AliasSet {
@@ -32,9 +36,10 @@ impl ArchiveView<'_> {
     /// Returns whether every active station has a valid receipt for exactly what this one holds of `stream`.
     pub fn is_settled(&self, stream: StreamId) -> bool {
         let Some(held) = self.held.get_stream(stream) else { return false };
-        self.context.fleet().iter_role(Role::Station).all(|station| {
-            self.count_receipt(stream, station).is_some_and(|counted| counted.symmetric_difference_len(held) == 0)
-        })
+        self.context
+            .fleet()
+            .iter_role(Role::Station)
+            .all(|station| self.count_receipt(stream, station).is_some_and(|counted| counted == *held))
     }
 
     fn list_reports(&self) -> Vec<StationReport> {
