@@ -4,6 +4,8 @@
 //! are atomic, and a crash may lose the latest ones, but never an earlier write while keeping a later one. Results are
 //! reported in the order in which the writes took effect.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 
 use crate::Timestamp;
@@ -74,7 +76,7 @@ pub enum HeaderWrite {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct WrittenHeaders {
     /// All that the table now has of each block that the write touched.
-    pub blocks: Vec<(BlockKey, HeaderBlock)>,
+    pub blocks: Vec<(BlockKey, Arc<HeaderBlock>)>,
     /// The headers that the write inserted, or found in the table. Summaries are not listed.
     pub headers: Vec<AliasWord>,
     /// After `Receive`: whether some of the content was invalid.

@@ -149,7 +149,11 @@ impl Store {
     ) {
         match self.prepare_header_change(write, node, signer) {
             Ok((change, written)) => self.submit_change(Change::Headers(change), move |result| {
-                callback(result.map(|outcome| WrittenHeaders { blocks: outcome.header_blocks, ..written }))
+                let to_shared = |(key, block)| (key, Arc::new(block));
+                callback(result.map(|outcome| WrittenHeaders {
+                    blocks: outcome.header_blocks.into_iter().map(to_shared).collect(),
+                    ..written
+                }))
             }),
             Err(error) => callback(Err(error)),
         }

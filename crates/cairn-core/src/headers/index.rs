@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
+use std::sync::Arc;
 
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, StreamId};
@@ -18,7 +19,8 @@ const SPAN_LENGTH: u32 = 8 * WORD_BITS;
 
 pub struct IndexedBlock {
     index: u32,
-    pub content: HeaderBlock,
+    /// Immutable, so that simulated nodes can share it.
+    pub content: Arc<HeaderBlock>,
     /// Aliases that this node lacks, and leaves out of its requests on a peer's advice. That keeps its runs long.
     pub skipped_bits: u64,
     /// The time by which the block is ordered for deletion.
@@ -136,7 +138,7 @@ impl HeaderIndex {
 
     /// Sets the block `key` to `content`, which has all of its earlier members. Returns the members that are new, or
     /// whose header has replaced a summary.
-    pub fn insert_block(&mut self, key: BlockKey, content: HeaderBlock, retained_from: Timestamp) -> u64 {
+    pub fn insert_block(&mut self, key: BlockKey, content: Arc<HeaderBlock>, retained_from: Timestamp) -> u64 {
         let sufficient_bits = self.get_sufficient_bits(&content);
         let stream = self.streams.entry(key.stream).or_default();
         let found = stream.find_position(key.index);
@@ -145,8 +147,7 @@ impl HeaderIndex {
             if stream.blocks.len() == stream.blocks.capacity() {
                 stream.blocks.reserve_exact(1 + stream.blocks.len() / 8);
             }
-            let empty =
-                IndexedBlock { index: key.index, content: HeaderBlock::default(), skipped_bits: 0, retained_from };
+            let empty = IndexedBlock { index: key.index, content: Arc::default(), skipped_bits: 0, retained_from };
             stream.blocks.insert(position, empty);
             position
         });
@@ -185,7 +186,7 @@ impl HeaderIndex {
         self.known = known;
     }
 
-    pub fn remove_block(&mut self, key: BlockKey) -> Option<HeaderBlock> {
+    pub fn remove_block(&mut self, key: BlockKey) -> Option<Arc<HeaderBlock>> {
         let stream = self.streams.get_mut(&key.stream)?;
         let removed = stream.blocks.remove(stream.find_position(key.index).ok()?)?.content;
         stream.allocated_bytes -= removed.get_allocated_bytes();

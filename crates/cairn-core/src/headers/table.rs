@@ -4,6 +4,7 @@
 //! with the marks and state that match them, copies of held payloads' headers, and copies of a tile's history.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use cairn_model::Timestamp;
 use cairn_model::alias::{AliasSet, EncodedAliasSet};
@@ -143,7 +144,7 @@ impl HeaderTable {
         let mut index = HeaderIndex::new(rules.distinct_kinds());
         for (key, block) in restored.blocks {
             let (skipped_bits, retained_from) = (known.select_bits(key) & !block.get_member_bits(), block.latest_at);
-            index.insert_block(key, block, retained_from);
+            index.insert_block(key, Arc::new(block), retained_from);
             if skipped_bits != 0 {
                 index.insert_skipped(key.to_word(skipped_bits));
             }
@@ -345,7 +346,7 @@ impl HeaderTable {
     /// Takes blocks that the store has written, and trims the table if it is then nearly full.
     pub fn insert_blocks(
         &mut self,
-        blocks: Vec<(BlockKey, HeaderBlock)>,
+        blocks: Vec<(BlockKey, Arc<HeaderBlock>)>,
         rules: &HeaderRules,
         now: Timestamp,
     ) -> TableChange {

@@ -106,7 +106,7 @@ fn headers_and_marks_survive_a_restart_and_never_count_as_held() {
     drop(store);
 
     let (store, restored) = disk.restore_store();
-    assert_eq!(restored.headers.blocks, written.blocks[..1]);
+    assert_eq!(restored.headers.blocks, [(written.blocks[0].0, (*written.blocks[0].1).clone())]);
     assert_eq!((restored.headers.marks, restored.headers.state), (marks, Bytes::from("state")));
     assert_eq!(list_stored_sequences(&store), [0, 2]);
     assert!(restored.held.is_empty());

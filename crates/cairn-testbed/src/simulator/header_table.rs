@@ -1,6 +1,9 @@
 //! A simulated node's table of headers, following [`cairn_model::header_storage`]. A table holds only bits, and the
 //! run's catalog has what they stand for.
 
+use std::num::{NonZeroU8, NonZeroU16};
+use std::sync::Arc;
+
 use bytes::{Buf, BufMut, Bytes};
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, StreamId};
@@ -14,7 +17,7 @@ use cairn_model::header_message::AliasWord;
 use cairn_model::record::SIGNATURE_BYTES;
 use cairn_model::value::KindId;
 use cairn_model::zone::Zone;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 
 /// The length of a row, as the real encoder writes it: first in its part, and after the previous row of its kind.
@@ -30,9 +33,9 @@ struct CatalogHeader {
     captured_at: Timestamp,
     observation: u32,
     kind: KindId,
-    /// The offset of the first member of the first group in which its origin has signed it.
-    group: Option<u8>,
-    envelope_bytes: u16,
+    /// One more than the offset of the first member of the first group in which its origin has signed it.
+    group: Option<NonZeroU8>,
+    envelope_bytes: NonZeroU16,
     header_row: RowBytes,
     summary_row: RowBytes,
 }
@@ -58,7 +61,7 @@ pub struct BlockBits {
 /// The rows of one part of a batch.
 struct PartSize {
     /// The group, or `None` for summaries and separately signed headers.
-    group: Option<u8>,
+    group: Option<NonZeroU8>,
     kind: KindId,
     /// `None` for summaries.
     zone: Option<Zone>,
@@ -70,11 +73,19 @@ struct PartSize {
 pub struct HeaderCatalog {
     /// By the origin's node index.
     origins: Vec<RwLock<FxHashMap<StreamId, StreamHeaders>>>,
+    /// By the origin's node index: the versions of each block that some node's index had at the block's last change.
+    versions: Vec<Mutex<FxHashMap<BlockKey, Vec<BlockVersion>>>>,
 }
+
+/// A block with its [`BlockBits::headers`] and [`BlockBits::summaries`].
+type BlockVersion = ([u64; 2], Arc<HeaderBlock>);
 
 impl HeaderCatalog {
     pub fn new(node_count: usize) -> Self {
-        Self { origins: (0..node_count).map(|_| RwLock::default()).collect() }
+        Self {
+            origins: (0..node_count).map(|_| RwLock::default()).collect(),
+            versions: (0..node_count).map(|_| Mutex::default()).collect(),
+        }
     }
 
     /// `header` is the encoded header of `summary`.
@@ -98,6 +109,9 @@ impl HeaderCatalog {
             append_rows(&header, &summary)
         };
         let (first, later) = (measure_rows(None), measure_rows(stream.latest.get(&kind)));
+        if stream.headers.len() == stream.headers.capacity() {
+            stream.headers.reserve_exact(64 + stream.headers.len() / 8);
+        }
         stream.headers.resize(stream.headers.len().max(alias.sequence as usize + 1), None);
         stream.headers[alias.sequence as usize] = Some(CatalogHeader {
             zone,
@@ -105,7 +119,8 @@ impl HeaderCatalog {
             observation,
             kind,
             group: None,
-            envelope_bytes: get_envelope_bytes(header.len()) as u16,
+            envelope_bytes: NonZeroU16::new(get_envelope_bytes(header.len()) as u16)
+                .expect("an envelope has a signature"),
             header_row: RowBytes { first: first.0, later: later.0 },
             summary_row: RowBytes { first: first.1, later: later.1 },
         });
@@ -132,7 +147,7 @@ impl HeaderCatalog {
         let mut streams = self.origins[stream.source().index()].write();
         for alias in word.iter() {
             if let Some(header) = &mut streams.entry(stream).or_default().headers[alias.sequence as usize] {
-                header.group.get_or_insert(word.bits.trailing_zeros() as u8);
+                header.group = header.group.or(NonZeroU8::new(1 + word.bits.trailing_zeros() as u8));
             }
         }
     }
@@ -141,10 +156,25 @@ impl HeaderCatalog {
         let mut block = HeaderBlock::default();
         self.visit_word(key.to_word(stored.headers | stored.summaries), |alias, header| {
             let is_summary = AliasWord::from_alias(alias).bits & stored.summaries != 0;
-            let encoded_bytes = if is_summary { header.summary_row.first } else { header.envelope_bytes };
+            let encoded_bytes = if is_summary { header.summary_row.first } else { header.envelope_bytes.get() };
             let CatalogHeader { zone, kind, captured_at, .. } = *header;
             block.insert_entry(&HeaderEntry { alias, zone, kind, captured_at, is_summary, encoded_bytes });
         });
+        block
+    }
+
+    /// As [`Self::build_block`]. The nodes that have the same members of a block share one copy of it.
+    pub fn intern_block(&self, key: BlockKey, stored: BlockBits) -> Arc<HeaderBlock> {
+        let mut blocks = self.versions[key.stream.source().index()].lock();
+        let (versions, members) = (blocks.entry(key).or_default(), [stored.headers, stored.summaries]);
+        if let Some((_, block)) = versions.iter().rfind(|(other, _)| *other == members) {
+            return block.clone();
+        }
+        if versions.len() == versions.capacity() {
+            versions.retain(|(_, block)| Arc::strong_count(block) > 1);
+        }
+        let block = Arc::new(self.build_block(key, stored));
+        versions.push((members, block.clone()));
         block
     }
 
@@ -170,7 +200,7 @@ impl HeaderCatalog {
                 }
             }
         });
-        let get_group_bit = |part: &PartSize| part.group.map_or(0, |group| 1_u64 << group);
+        let get_group_bit = |part: &PartSize| part.group.map_or(0, |group| 1_u64 << (group.get() - 1));
         let (mut sent_bits, mut sent_groups, mut size_bytes) = (0, 0, BLOCK_FRAME_BYTES);
         for part in parts.iter().filter(|part| part.bits & requested_bits != 0) {
             sent_bits |= part.bits;

@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+const MIN_SHRUNK_CAPACITY: usize = 2048;
+
 /// Values leave in time order, and those of equal time in the order pushed.
 ///
 /// A node has a few pending values per link, so a sorted deque is short.
@@ -32,7 +34,12 @@ impl<T> TimeQueue<T> {
 
     /// Removes the first value if it is due at or before `now_s`.
     pub fn pop_due(&mut self, now_s: f64) -> Option<T> {
-        self.0.pop_front_if(|(time_s, _)| *time_s <= now_s).map(|(_, value)| value)
+        let (_, value) = self.0.pop_front_if(|(time_s, _)| *time_s <= now_s)?;
+        // A robot's planned events begin with all of its puts.
+        if self.0.capacity() > MIN_SHRUNK_CAPACITY.max(2 * self.0.len()) {
+            self.0.shrink_to(self.0.len() + self.0.len() / 4);
+        }
+        Some(value)
     }
 }
 

@@ -384,7 +384,7 @@ impl TestFleet {
             let key = BlockKey::from_alias(entries[0].alias);
             let block = node.blocks.entry(key).or_default();
             entries.iter().for_each(|entry| _ = block.insert_entry(entry));
-            written.blocks.push((key, block.clone()));
+            written.blocks.push((key, block.clone().into()));
         }
         let headers = entries.iter().filter(|entry| !entry.is_summary).map(|entry| entry.alias);
         node.headers.extend(headers.clone());

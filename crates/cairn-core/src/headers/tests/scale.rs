@@ -33,7 +33,11 @@ fn with_ten_million_items_a_request_is_small_and_only_the_difference_is_queued()
                 latest_at: START,
                 encoded_bytes: 32 * 200,
             };
-            index.insert_block(BlockKey { stream: StreamId::new(NodeId(node), 1), index: block_index }, block, START);
+            index.insert_block(
+                BlockKey { stream: StreamId::new(NodeId(node), 1), index: block_index },
+                block.into(),
+                START,
+            );
         }
     }
     let mut known = index.known().clone();

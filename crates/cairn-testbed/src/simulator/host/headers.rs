@@ -114,7 +114,7 @@ impl Host<'_> {
     fn insert_block(&mut self, key: BlockKey, added: BlockBits, written: &mut WrittenHeaders) {
         if added.headers | added.summaries != 0 {
             let stored = self.store.headers_mut().insert_bits(key, added);
-            written.blocks.push((key, self.environment.header_catalog.build_block(key, stored)));
+            written.blocks.push((key, self.environment.header_catalog.intern_block(key, stored)));
             written.headers.push(key.to_word(added.headers));
         }
     }
