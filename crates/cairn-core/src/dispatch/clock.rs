@@ -32,6 +32,7 @@ pub fn receive_reading(services: &mut Services, peer: NodeId, reading: ClockRead
 /// Tells the planner's index the time, which decides the observations that it treats as dated in the future.
 pub fn update_index_time(services: &mut Services, role: &mut dyn RoleHandler) {
     let Services { context, inventory, .. } = services;
+    inventory.index_mut().collapse_unused(context.role, context.now);
     match inventory.index_mut().set_time(context.now, context.fleet()) {
         TimeChange::None => {}
         TimeChange::CandidatesRaised => services.links.iter_mut().for_each(|link| link.invalidate_plan(context.now)),

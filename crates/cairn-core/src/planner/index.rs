@@ -9,7 +9,7 @@ use std::sync::Arc;
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::clock::{is_in_future, is_plausible_time};
-use cairn_model::fleet::Fleet;
+use cairn_model::fleet::{Fleet, Role};
 use cairn_model::grid::{TILE_CELL_COUNT, Tile};
 use cairn_model::item::Item;
 use cairn_model::value::ValueModel;
@@ -20,8 +20,10 @@ use self::candidate::{CandidateList, Scoring};
 use super::level::LevelScale;
 use crate::timer::Timer;
 
-/// A list of candidates is collapsed after one to two of these periods without a read. One is about a pass.
-const COLLAPSE_PERIOD_MS: i64 = 300_000;
+/// A list of candidates is collapsed after one to two of these periods without a read. One is longer than a pass.
+const COLLAPSE_PERIOD_MS: i64 = 600_000;
+/// The same on a robot, which reads the same lists at each pass, and has one in each period.
+const ROBOT_COLLAPSE_PERIOD_MS: i64 = 2_400_000;
 const MIN_PRUNED_LENGTH: usize = 128;
 /// An item that is dated in the future ranks as this many half-lives old, so that it displaces no recent item.
 const FUTURE_AGE_HALF_LIVES: f64 = 4.0;
@@ -117,9 +119,6 @@ impl TileIndex {
     }
 
     pub fn set_time(&mut self, now: Timestamp, fleet: &Fleet) -> TimeChange {
-        if self.collapse_timer.poll(now, COLLAPSE_PERIOD_MS) {
-            self.collapse_unused();
-        }
         let previous = std::mem::replace(&mut self.now, is_plausible_time(now).then_some(now));
         if self.now.is_some() && previous.is_none_or(|previous| is_in_future(previous, now)) {
             return TimeChange::SteppedBack;
@@ -138,7 +137,12 @@ impl TileIndex {
         TimeChange::CandidatesRaised
     }
 
-    fn collapse_unused(&mut self) {
+    /// Frees most of the memory of the lists that a node of `role` has not read for a while.
+    pub fn collapse_unused(&mut self, role: Role, now: Timestamp) {
+        let period_ms = if role == Role::Robot { ROBOT_COLLAPSE_PERIOD_MS } else { COLLAPSE_PERIOD_MS };
+        if !self.collapse_timer.poll(now, period_ms) {
+            return;
+        }
         let future_tiles: BTreeSet<_> = self.future_items.values().flat_map(|item| iter_tiles(item)).collect();
         for (_, entry) in self.tiles.iter_mut().filter(|(tile, _)| !future_tiles.contains(tile)) {
             entry.candidates.collapse_if_unused();

@@ -131,7 +131,12 @@ fn unused_candidates_are_the_same_after_hours_and_can_be_removed() {
     let items = create_scans(&[[(0.0, 3000.0, 0.6, 100)].as_slice(), &[(0.0, 0.0, 0.5, 1000); 200]].concat());
     let mut used = TileIndex::from_items(&items, &fleet);
     let mut unused = TileIndex::from_items(&items, &fleet);
-    (0..4).for_each(|hours| _ = unused.set_time(START + hours * 3_600_000, &fleet));
+    (0..4).for_each(|hours| unused.collapse_unused(cairn_model::fleet::Role::Robot, START + hours * 3_600_000));
+    // These exceed the length at which a list is pruned again.
+    let later_items = &create_scans(&[(0.0, 0.0, 0.4, 900); 400])[201..];
+    for index in [&mut used, &mut unused] {
+        later_items.iter().for_each(|item| index.insert(item, &fleet));
+    }
     let describe_index = |index: &mut TileIndex| {
         index.remove(&items[1..50]);
         let tiles = index.list_tiles();

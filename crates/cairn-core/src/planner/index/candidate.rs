@@ -33,6 +33,13 @@ impl Scoring<'_> {
     fn create_candidate(self, item: &Arc<Item>, tile: Tile) -> Candidate {
         Candidate::new(item.clone(), tile, self, item.captured_at)
     }
+
+    fn create_candidates(self, items: &[Arc<Item>], tile: Tile) -> Vec<Candidate> {
+        // A loop that only reads the items overlaps their cache misses. An atomic increment would wait for each.
+        let read_item = |item: &Arc<Item>| Arc::strong_count(item) ^ item.cells.len() ^ item.size_bytes as usize;
+        std::hint::black_box(items.iter().map(read_item).fold(0, usize::wrapping_add));
+        items.iter().map(|item| self.create_candidate(item, tile)).collect()
+    }
 }
 
 /// An item in one tile, with what scoring needs inline, so that a scan of a tile reads contiguous memory.
@@ -147,12 +154,12 @@ impl CandidateList {
 
     pub fn expand(&self, tile: Tile, scoring: Scoring<'_>) -> &[Candidate] {
         self.is_used.store(true, Ordering::Relaxed);
-        self.expanded.get_or_init(|| self.items.iter().map(|item| scoring.create_candidate(item, tile)).collect())
+        self.expanded.get_or_init(|| scoring.create_candidates(&self.items, tile))
     }
 
     pub fn expand_mut(&mut self, tile: Tile, scoring: Scoring<'_>) -> &mut Vec<Candidate> {
         let items = std::mem::take(&mut self.items);
-        self.expanded.get_or_init(|| items.iter().map(|item| scoring.create_candidate(item, tile)).collect());
+        self.expanded.get_or_init(|| scoring.create_candidates(&items, tile));
         self.expanded.get_mut().expect("the list has just been expanded")
     }
 
