@@ -182,9 +182,12 @@ fn write_host_directories(arguments: PrepareArguments) -> Result<()> {
 #[tokio::main]
 async fn run_share(scenario: Scenario, options: ClusterOptions) -> Result<()> {
     let result = run_until_signal(async {
-        eprintln!("Starting this host's nodes, and waiting for --start-at.");
         let cluster = Cluster::start(scenario, options).await?;
-        eprintln!("{} nodes run from scenario second {:.0}.", cluster.get_nodes().len(), cluster.get_time_s());
+        eprintln!(
+            "Starting {} nodes, to run from scenario second {:.0}.",
+            cluster.get_nodes().len(),
+            cluster.get_time_s()
+        );
         tokio::select! {
             result = cluster.run_share() => result,
             never = show_progress(&cluster) => never,

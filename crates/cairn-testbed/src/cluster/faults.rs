@@ -9,7 +9,7 @@ use anyhow::Result;
 use cairn_model::fleet::NodeId;
 use futures_util::future::try_join_all;
 
-use super::{Cluster, ClusterNode};
+use super::{Cluster, ClusterNode, start_nodes};
 use crate::scenario::{Availability, Fault, FaultKind};
 
 /// Returns when a rollback's snapshot is taken, and its name.
@@ -26,16 +26,15 @@ impl Cluster {
         try_join_all(self.nodes.iter().map(|node| self.inject_node_faults(node, &availability))).await.map(drop)
     }
 
-    /// Kills the nodes that a fault had stopped when their host failed, before any client can reach them.
-    pub(super) fn kill_faulted_nodes(&self) {
-        let Some(interrupted_s) = self.interrupted_s else { return };
-        for fault in
-            self.scenario.faults.iter().filter(|fault| fault.stops_node() && self.emulator.is_local(fault.node))
-        {
-            if fault.get_period().contains(&interrupted_s) {
-                self.get_node_by_id(fault.node).kill();
-            }
-        }
+    /// Starts the nodes of a host's share, except those that a fault had stopped when the host failed.
+    pub(super) async fn start_share(&self) -> Result<()> {
+        let availability = Availability::new(&self.scenario, &[]);
+        self.nodes.iter().for_each(|node| self.update_rate_factors(node.get_id(), &availability, self.ready_s));
+        let is_active = |fault: &Fault| self.interrupted_s.is_some_and(|time_s| fault.get_period().contains(&time_s));
+        let is_stopped =
+            |node| availability.get_faults(node).iter().any(|fault| fault.stops_node() && is_active(fault));
+        start_nodes(self.nodes.iter().filter(|node| !is_stopped(node.get_id())).collect()).await?;
+        self.write_endpoints()
     }
 
     async fn inject_node_faults(self: &Arc<Self>, node: &ClusterNode, availability: &Availability<'_>) -> Result<()> {

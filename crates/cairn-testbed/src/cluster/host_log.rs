@@ -38,8 +38,6 @@ pub(super) enum HostRecord {
         identity: ShareIdentity,
         disk_id: u64,
     },
-    /// All nodes of the host run, and its links and clients start.
-    Ready,
     /// `wire_bytes` holds a contact, a sender and the bytes since the last heartbeat. `fidelity` is the launcher's total.
     Heartbeat {
         wire_bytes: Vec<(u32, NodeId, u64)>,

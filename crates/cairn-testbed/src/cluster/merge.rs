@@ -86,7 +86,6 @@ impl FleetLog {
                     let is_wiped = last_disk_id.replace(disk_id).is_some_and(|last| last != disk_id);
                     self.add_outage(nodes, last_line_s..time_s, is_wiped);
                 }
-                HostRecord::Ready => nodes.iter().for_each(|node| self.nodes[node.index()].end_downtime(time_s)),
                 HostRecord::Heartbeat { wire_bytes, fidelity } => {
                     self.wire_bytes.extend(wire_bytes);
                     last_fidelity = fidelity;

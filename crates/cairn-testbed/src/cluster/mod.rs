@@ -38,7 +38,7 @@ pub use catalog::{Catalog, generate_payload};
 pub use demo::build_demo_scenario;
 pub use directory::{ENDPOINTS_FILE, StateLocation};
 use directory::{StateDirectory, estimate_disk_bytes};
-use host_log::{HostLog, HostRecord, ShareIdentity};
+use host_log::{HostLog, ShareIdentity};
 use hosts::{BUNDLES_DIRECTORY, load_disk_id};
 pub use hosts::{HostShare, prepare_hosts};
 pub use merge::merge_hosts;
@@ -111,6 +111,11 @@ fn to_real_us(time: SystemTime) -> Result<i64> {
     Ok(time.duration_since(UNIX_EPOCH)?.as_micros() as i64)
 }
 
+async fn start_nodes(nodes: Vec<&ClusterNode>) -> Result<()> {
+    let concurrency = 2 * std::thread::available_parallelism()?.get();
+    stream::iter(nodes).map(Ok).try_for_each_concurrent(concurrency, ClusterNode::start).await
+}
+
 /// A value of `endpoints.json`, whose keys are node names.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Endpoint {
@@ -139,7 +144,8 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Starts every node, and then the scenario clock. Returns at scenario time zero, or later on a host that is late.
+    /// Starts every node, and then the scenario clock. Returns at scenario time zero. With [`ClusterOptions::host`] it
+    /// returns at once, and [`Self::run_share`] starts the nodes.
     pub async fn start(scenario: Scenario, options: ClusterOptions) -> Result<Arc<Self>> {
         let (settings, node_count, start_at) =
             (options.to_run_settings()?, scenario.nodes.len(), scenario.settings.start_at);
@@ -179,24 +185,20 @@ impl Cluster {
         let real_start_us = options.host.as_ref().map(|host| to_real_us(host.anchor)).transpose()?;
         let mut clock_setting = ClockSetting { scenario_start: start_at, real_start_us, offset_ms: 0 };
         nodes.iter().try_for_each(|node| node.write_clock(clock_setting))?;
-        let start_links = |anchor| {
-            let clock = ScenarioClock { start_at, anchor, speed: options.speed };
-            emulator.start_clock(clock);
-            clock
+        let anchor = if let Some(host) = &options.host {
+            host.anchor
+        } else {
+            let is_started =
+                |name: &str| options.started_nodes.as_ref().is_none_or(|names| names.contains(&name.into()));
+            start_nodes(nodes.iter().filter(|node| is_started(node.get_name())).collect()).await?;
+            let anchor = SystemTime::now() + CLOCK_START_DELAY + CLOCK_START_DELAY_PER_NODE * nodes.len() as u32;
+            clock_setting.real_start_us = Some(to_real_us(anchor)?);
+            nodes.iter().try_for_each(|node| node.write_clock(clock_setting))?;
+            anchor
         };
-        // On a host that resumes, each node counts as running from its own start, so its links must work by then.
-        let host_clock = options.host.as_ref().map(|host| start_links(host.anchor));
-        let concurrency = 2 * std::thread::available_parallelism()?.get();
-        let is_started = |name: &str| options.started_nodes.as_ref().is_none_or(|names| names.contains(&name.into()));
-        let started_nodes: Vec<_> = nodes.iter().filter(|node| is_started(node.get_name())).collect();
-        stream::iter(started_nodes).map(Ok).try_for_each_concurrent(concurrency, ClusterNode::start).await?;
-
-        let earliest_anchor = SystemTime::now() + CLOCK_START_DELAY + CLOCK_START_DELAY_PER_NODE * nodes.len() as u32;
-        let clock = host_clock.unwrap_or_else(|| start_links(earliest_anchor));
-        clock_setting.real_start_us = Some(to_real_us(clock.anchor)?);
-        nodes.iter().try_for_each(|node| node.write_clock(clock_setting))?;
+        let clock = ScenarioClock { start_at, anchor, speed: options.speed };
+        emulator.start_clock(clock);
         let ready_s = clock.to_time_s(cairn_node::emulation::get_real_time_us());
-        log.append(HostRecord::Ready);
         let interrupted_s = log.interrupted_us.map(|real_us| clock.to_time_s(real_us));
         let answer_sender = broadcast::Sender::new(64);
         let cluster = Self {
@@ -212,9 +214,10 @@ impl Cluster {
             ready_s,
             directory,
         };
-        cluster.kill_faulted_nodes();
-        cluster.sleep_until(0.0).await;
-        cluster.write_endpoints()?;
+        if options.host.is_none() {
+            cluster.sleep_until(0.0).await;
+            cluster.write_endpoints()?;
+        }
         Ok(Arc::new(cluster))
     }
 

@@ -74,6 +74,10 @@ impl Cluster {
     /// As [`Self::run_scenario`] for this host's nodes, but only writes the logs from which the run is evaluated.
     pub async fn run_share(self: &Arc<Self>) -> Result<()> {
         let inject_faults = async {
+            // The clients already run, because each node counts as running from its own start.
+            if self.log.is_synced {
+                self.start_share().await?;
+            }
             tokio::select! {
                 Err(error) = self.inject_faults() => return Err(error),
                 () = self.sleep_until(self.scenario.settings.duration_s) => self.emulator.close_links(),
