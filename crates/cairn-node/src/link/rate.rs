@@ -71,6 +71,8 @@ impl LineFit {
 struct Round {
     started_at: Instant,
     duration: Duration,
+    /// From its end until the next round. Packets leave in bursts, and the last one's air time reaches into this.
+    gap: Duration,
     /// The estimate when the round started, and the rate that the sender was allowed.
     estimate: f64,
     rate: f64,
@@ -98,10 +100,12 @@ impl Sample {
         (self.delivered_share / expected_share).min(1.0) / self.stretch
     }
 
-    /// A sender that had little to send proves no more than it sent, and disproves nothing unless packets suffered.
-    fn compute_supported_rate(&self, expected_share: f64) -> f64 {
+    /// A sender that had little to send proves no more than it sent. It also disproves nothing, so the rest of its
+    /// estimate stands, unless the link `is_overloaded`.
+    fn compute_supported_rate(&self, expected_share: f64, is_overloaded: bool) -> f64 {
         let carried_share = self.compute_carried_share(expected_share);
-        (self.allowed_rate * carried_share).min(self.estimate).max(self.sent_rate * carried_share)
+        let assumed_rate = if is_overloaded { 0.0 } else { (self.allowed_rate * carried_share).min(self.estimate) };
+        assumed_rate.max(self.sent_rate * carried_share)
     }
 }
 
@@ -171,12 +175,16 @@ impl RateEstimator {
         if self.open_rounds.len() == MAX_OPEN_ROUND_COUNT {
             self.open_rounds.pop_front();
         }
+        if let Some(round) = self.open_rounds.back_mut() {
+            round.gap = now.saturating_duration_since(round.started_at + round.duration).min(round.duration);
+        }
         let rate = self.compute_next_rate();
         let is_cycling = !self.is_at_max_rate() && !self.is_growing;
         self.cycle_index = if is_cycling { (self.cycle_index + 1) % CYCLE_GAINS.len() } else { 0 };
         self.open_rounds.push_back(Round {
             started_at: now,
             duration: Duration::from_secs_f64(ROUND_BYTES / self.estimate).max(self.limits.min_round_duration),
+            gap: Duration::ZERO,
             estimate: self.estimate,
             rate,
             wire_bytes: 0.0,
@@ -218,7 +226,7 @@ impl RateEstimator {
         let sample = Sample {
             estimate: round.estimate,
             allowed_rate: round.rate,
-            sent_rate: round.wire_bytes / duration_s,
+            sent_rate: round.wire_bytes / (round.duration + round.gap).as_secs_f64(),
             delivered_share: (round.acknowledged_bytes as f64 / round.data_bytes as f64).min(1.0),
             stretch: 1.0 + round.delays.compute_slope(duration_s / 10.0).max(0.0),
         };
@@ -257,7 +265,8 @@ impl RateEstimator {
         let mean_share =
             self.samples.iter().map(|sample| sample.delivered_share).sum::<f64>() / self.samples.len() as f64;
         self.expected_share = self.expected_share.max(mean_share).max(1.0 - MAX_RANDOM_LOSS);
-        let rates = self.samples.iter().map(|sample| sample.compute_supported_rate(self.expected_share));
+        let is_overloaded = self.samples.iter().any(|sample| sample.delivered_share < 1.0 - MAX_RANDOM_LOSS);
+        let rates = self.samples.iter().map(|sample| sample.compute_supported_rate(self.expected_share, is_overloaded));
         let supported_rate = rates.fold(self.limits.min_rate, f64::max).min(self.limits.max_rate);
         let may_be_noise = self.samples.len() < 3 && (0.5..1.0).contains(&(supported_rate / self.estimate));
         if !may_be_noise {

@@ -136,6 +136,22 @@ fn rate_follows_a_slow_link_and_recovers_with_it() {
 }
 
 #[test]
+fn round_with_little_to_send_does_not_delay_the_back_off() {
+    let (mut model, slow) = (Model::new(PUBLISHED_RATE, 1), Conditions { capacity_factor: 0.1, ..CLEAN });
+    for _ in 0..7 {
+        model.estimator.record_send(model.origin, 1472, PACKET_BYTES);
+        assert!(model.transmit_packet(model.origin, slow, 60.0));
+    }
+    for (arrival_ms, sent_times) in std::mem::take(&mut model.acknowledgements) {
+        let now = model.origin + Duration::from_millis(arrival_ms);
+        sent_times.into_iter().for_each(|sent_at| model.estimator.record_acknowledgement(now, sent_at, 1472));
+    }
+    model.elapsed_ms = 1000;
+    model.measure_load(slow, 2);
+    assert!(model.estimator.get_rate() < 0.2 * PUBLISHED_RATE, "rate {}", model.estimator.get_rate());
+}
+
+#[test]
 fn link_without_a_published_rate_is_filled_within_seconds() {
     for capacity_factor in [0.1, 1.0, 50.0] {
         for (loss, rtt_ms) in [(0.0, 2), (0.1, 100)] {
