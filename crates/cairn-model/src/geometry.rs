@@ -266,9 +266,14 @@ pub fn crosses_antimeridian(path: &LineString) -> bool {
     path.lines().any(|edge| edge.dx().abs() > 180.0 && edge.dx().abs() < 360.0)
 }
 
-fn check_size(polygons: &MultiPolygon, resolution: Resolution) -> Result<(), GeometryError> {
+/// Returns the surface of `polygons` in cells of the mean size.
+pub fn estimate_cell_count(polygons: &MultiPolygon, resolution: Resolution) -> u64 {
     let equal_area = polygons.map_coords(|Coord { x, y }| Coord { x: x.to_radians(), y: y.to_radians().sin() });
-    let cell_count = (equal_area.unsigned_area() * EARTH_RADIUS_M.powi(2) / resolution.area_m2()) as u64;
+    (equal_area.unsigned_area() * EARTH_RADIUS_M.powi(2) / resolution.area_m2()) as u64
+}
+
+fn check_size(polygons: &MultiPolygon, resolution: Resolution) -> Result<(), GeometryError> {
+    let cell_count = estimate_cell_count(polygons, resolution);
     if cell_count > MAX_CELL_COUNT {
         return Err(GeometryError::TooManyCells(cell_count));
     }

@@ -1,6 +1,6 @@
 //! The thread that owns the state machine: it passes events in and performs the actions that come out.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -9,7 +9,8 @@ use cairn_core::driver::{Action, Event, RequestError, RequestId, Transfer};
 use cairn_core::status::DriverReport;
 use cairn_model::Timestamp;
 use cairn_model::alias::AliasSet;
-use cairn_model::fleet::NodeId;
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::geometry::estimate_cell_count;
 use cairn_model::storage::Transaction;
 use cairn_store::StoreError;
 use tokio::sync::{Semaphore, oneshot};
@@ -35,9 +36,20 @@ const MIN_REAL_TICK_INTERVAL: Duration = Duration::from_millis(10);
 /// Headers use at most this many blocking threads. Payloads share the pool, and must not queue behind a message of
 /// headers for each link.
 const MAX_HEADER_JOB_COUNT: usize = 2;
+/// About 150 km² at resolution 10. A demand includes the cells of a larger area.
+const MAX_PREPARED_CELL_COUNT: u64 = 10_000;
 
 pub(crate) type Command = Box<dyn FnOnce(&mut Driver) + Send>;
 type Reply = oneshot::Sender<Result<Option<Admission>, RequestError>>;
+
+/// The messages that cause a plan, most urgent first. When hundreds of robots arrive at once, their plans take seconds,
+/// so they wait while any other command does. A link's first payload then waits for no other robot's whole demand.
+#[derive(Clone, Copy)]
+pub(crate) enum Deferral {
+    OpeningDemand,
+    /// Any bulk message of a robot, so that they stay in order.
+    BulkMessage,
+}
 
 pub(crate) struct Driver {
     pub node: Node,
@@ -50,6 +62,8 @@ pub(crate) struct Driver {
     links: HashMap<NodeId, Arc<Link>>,
     /// The peers of `links` that have not sent a message yet.
     unaccepted_peers: HashSet<NodeId>,
+    /// By [`Deferral`].
+    deferred_commands: [VecDeque<Command>; 2],
     replies: HashMap<RequestId, Reply>,
     next_request: RequestId,
     missed_passes: MissedPassCounter,
@@ -68,11 +82,13 @@ impl Driver {
             header_job_limit: Arc::new(Semaphore::new(MAX_HEADER_JOB_COUNT)),
             links: HashMap::new(),
             unaccepted_peers: HashSet::new(),
+            deferred_commands: Default::default(),
             replies: HashMap::new(),
             next_request: 0,
         };
         driver.perform_actions();
         driver.update_area_intents();
+        driver.prepare_areas();
         driver
     }
 
@@ -81,13 +97,18 @@ impl Driver {
         while !self.is_stopping {
             let interval = self.get_tick_interval();
             let get_tick_delay = || ticked_at.map_or(Duration::ZERO, |time| interval.saturating_sub(time.elapsed()));
-            let first = commands.recv_timeout(get_tick_delay());
+            let is_idle = self.deferred_commands.iter().all(VecDeque::is_empty);
+            let first = commands.recv_timeout(if is_idle { get_tick_delay() } else { Duration::ZERO });
             let started_at = Instant::now();
             for command in first.into_iter().chain(commands.try_iter()) {
                 command(&mut self);
                 if started_at.elapsed() >= MAX_BATCH_DURATION {
                     break;
                 }
+            }
+            if let Some(command) = self.deferred_commands.iter_mut().find_map(VecDeque::pop_front) {
+                self.perform_actions();
+                command(&mut self);
             }
             if get_tick_delay().is_zero() {
                 ticked_at = Some(Instant::now());
@@ -96,6 +117,11 @@ impl Driver {
             }
             self.perform_actions();
         }
+    }
+
+    /// One deferred command runs after each batch of the others.
+    pub fn defer_command(&mut self, deferral: Deferral, command: Command) {
+        self.deferred_commands[deferral as usize].push_back(command);
     }
 
     pub fn update_driver_report(&mut self) {
@@ -349,6 +375,7 @@ impl Driver {
             self.update_snapshot(|snapshot, _| (snapshot.fleet, snapshot.manifest_number) = (fleet.clone(), number));
             self.handle_event(Event::FleetChanged { fleet });
             self.update_area_intents();
+            self.prepare_areas();
         }
         if let Some(plan) = plan {
             let number = self.assembler.get_plan_number();
@@ -363,6 +390,25 @@ impl Driver {
         for intent in list_moved_intents(self.node.list_intents(), &self.handle.get_snapshot().fleet) {
             self.handle_event(Event::IntentDeclared { request: RequestId::MAX, intent });
         }
+    }
+
+    /// A satellite computes the cells of the small named areas in the background, because a crowd of robots names
+    /// hundreds of them at the start of one pass.
+    fn prepare_areas(&self) {
+        let fleet = self.handle.get_snapshot().fleet.clone();
+        if fleet.get_role(self.handle.id) != Some(Role::Satellite) {
+            return;
+        }
+        // One area at a time, so that a stopping node waits for no more.
+        self.runtime.spawn(async move {
+            for index in 0..fleet.areas.len() {
+                if estimate_cell_count(&fleet.areas[index].geometry, fleet.model.resolution) <= MAX_PREPARED_CELL_COUNT
+                {
+                    let fleet = fleet.clone();
+                    let _ = tokio::task::spawn_blocking(move || fleet.areas[index].get_region().clone()).await;
+                }
+            }
+        });
     }
 
     fn update_snapshot(&self, update: impl FnOnce(&mut Snapshot, Timestamp)) {

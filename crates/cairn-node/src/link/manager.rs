@@ -16,7 +16,7 @@ use cairn_model::Timestamp;
 use cairn_model::fleet::NodeId;
 use quinn::{Connection, Incoming};
 use tokio::runtime;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -39,7 +39,6 @@ use crate::handle::NodeHandle;
 const MAX_QUEUED_BEACON_COUNT: usize = 1024;
 /// Bounds the rate of beacons on an accelerated clock.
 const MIN_REAL_INTERVAL: Duration = Duration::from_millis(100);
-const MAX_QUEUED_PLAN_COUNT: usize = 4;
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(200);
 
 pub struct LinkSettings {
@@ -62,7 +61,6 @@ pub struct LinkManager {
     attempts: HashMap<NodeId, Attempt>,
     neighbors: Neighbors,
     link_tasks: JoinSet<Arc<Link>>,
-    planning_limit: Arc<Semaphore>,
     started_at: Timestamp,
     search_timers: SearchTimers,
     was_last_link_scheduled: bool,
@@ -85,7 +83,6 @@ impl LinkManager {
             attempts: HashMap::new(),
             neighbors: Neighbors::default(),
             link_tasks: JoinSet::new(),
-            planning_limit: Arc::new(Semaphore::new(MAX_QUEUED_PLAN_COUNT)),
             search_timers: SearchTimers::default(),
             was_last_link_scheduled: true,
         })
@@ -191,7 +188,6 @@ impl LinkManager {
             contact,
             path_kind,
             profile,
-            planning_limit: self.planning_limit.clone(),
             discarded: Default::default(),
         });
         self.links.insert(peer, link.clone());

@@ -33,7 +33,7 @@ use profile::LinkProfile;
 use quinn::Connection;
 pub(crate) use socket::bind_sockets;
 pub(crate) use tls::TlsConfigs;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 
 use crate::handle::NodeHandle;
 
@@ -55,8 +55,6 @@ pub(crate) struct Link {
     contact: Option<Contact>,
     path_kind: PathKind,
     profile: LinkProfile,
-    /// Shared by the node's links. It bounds the plans in the driver's queue, behind which every link's offers wait.
-    planning_limit: Arc<Semaphore>,
     /// The aliases whose incoming transfers are not stored.
     discarded: watch::Sender<AliasSet>,
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
 use cairn_core::driver::Event;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::frame::{FRAME_PREFIX_BYTES, Frame};
@@ -13,12 +14,13 @@ use cairn_model::item::CHUNK_BYTES;
 use cairn_model::message::{MAX_MESSAGE_BYTES, Message};
 use cairn_store::{ReceptionWriter, StoreError, StoredPayload};
 use tokio::io::AsyncReadExt;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::Semaphore;
 
 use super::outbox::{FRAGMENT_FLAG, LAST_FRAGMENT_FLAG};
 use super::profile::{LinkProfile, TIMER_RESOLUTION};
 use super::reassembly::{OrderedStream, ReceiveWindow};
 use super::{CHUNK_FOLLOWS, Link, TRANSFER_ABORTED};
+use crate::driver::{Deferral, Driver};
 use crate::emulation::get_real_time_us;
 use crate::event_log::NodeEvent;
 use crate::handle::NodeHandle;
@@ -29,8 +31,6 @@ const BLOCK_DURATION_S: f64 = 0.02;
 const MAX_BLOCK_BYTES: usize = 512 << 10;
 /// What the smallest message counts against a link's limit of bytes that wait for the driver.
 const MIN_MESSAGE_COST_BYTES: usize = 16 << 10;
-/// A robot's bulk message of at least this size is probably a demand, for which the driver makes a plan.
-const MIN_DEMAND_BYTES: usize = 1024;
 
 /// Returns when the connection has closed. A protocol error closes it.
 pub async fn receive_streams(link: &Arc<Link>, handle: &NodeHandle) {
@@ -48,36 +48,9 @@ pub async fn receive_streams(link: &Arc<Link>, handle: &NodeHandle) {
     });
 }
 
-/// A control message, with its part of the link's limit of bytes that wait for the driver.
-struct ReceivedMessage {
-    bytes: Vec<u8>,
-    _permit: OwnedSemaphorePermit,
-}
-
-/// Urgent messages overtake the bulk ones that wait for the node's `planning_limit`.
-async fn receive_messages(link: &Arc<Link>, handle: &NodeHandle, stream: OrderedStream) -> Result<Infallible> {
+/// Reassembles the control messages, and submits them to the driver.
+async fn receive_messages(link: &Arc<Link>, handle: &NodeHandle, mut stream: OrderedStream) -> Result<Infallible> {
     let is_robot = handle.get_snapshot().fleet.get_role(link.peer) == Some(Role::Robot);
-    let (bulk_sender, mut bulk_messages) = mpsc::unbounded_channel::<ReceivedMessage>();
-    let submit_bulk_messages = async {
-        while let Some(message) = bulk_messages.recv().await {
-            let is_demand = message.bytes.len() >= MIN_DEMAND_BYTES || Message::is_opening_demand(&message.bytes);
-            let planning_permit = match is_robot && is_demand {
-                true => link.planning_limit.clone().acquire_owned().await.ok(),
-                false => None,
-            };
-            submit_message(link, handle, message, planning_permit);
-        }
-    };
-    tokio::join!(read_messages(link, handle, stream, bulk_sender), submit_bulk_messages).0
-}
-
-/// Submits the urgent messages to the driver, and reassembles the others for `bulk_sender`.
-async fn read_messages(
-    link: &Arc<Link>,
-    handle: &NodeHandle,
-    mut stream: OrderedStream,
-    bulk_sender: mpsc::UnboundedSender<ReceivedMessage>,
-) -> Result<Infallible> {
     let queue_limit = Arc::new(Semaphore::new(MAX_MESSAGE_BYTES));
     let (mut urgent_buffer, mut bulk_buffer) = (Vec::new(), Vec::new());
     loop {
@@ -92,30 +65,23 @@ async fn read_messages(
             continue;
         }
         let permit = queue_limit.clone().acquire_many_owned(length.max(MIN_MESSAGE_COST_BYTES) as u32).await?;
-        let message = ReceivedMessage { bytes: std::mem::take(buffer), _permit: permit };
-        // The plans for many opening demands must not delay the replies to offers.
-        if flags == 0 && !Message::is_opening_demand(&message.bytes) {
-            submit_message(link, handle, message, None);
-        } else {
-            bulk_sender.send(message)?;
-        }
+        // A record keeps the allocation of its message.
+        let (link, bytes) = (link.clone(), Bytes::from(std::mem::take(buffer).into_boxed_slice()));
+        let deferral = match flags {
+            0 => Message::is_opening_demand(&bytes).then_some(Deferral::OpeningDemand),
+            _ => is_robot.then_some(Deferral::BulkMessage),
+        };
+        let handle_message = move |driver: &mut Driver| {
+            if driver.is_current(&link) {
+                driver.handle_event(Event::Message { peer: link.peer, bytes });
+            }
+            drop(permit);
+        };
+        handle.reporter.submit_command(move |driver| match deferral {
+            Some(deferral) => driver.defer_command(deferral, Box::new(handle_message)),
+            None => handle_message(driver),
+        });
     }
-}
-
-fn submit_message(
-    link: &Arc<Link>,
-    handle: &NodeHandle,
-    mut message: ReceivedMessage,
-    planning_permit: Option<OwnedSemaphorePermit>,
-) {
-    // A record keeps the allocation of its message.
-    let (link, bytes) = (link.clone(), std::mem::take(&mut message.bytes).into_boxed_slice().into());
-    handle.reporter.submit_command(move |driver| {
-        if driver.is_current(&link) {
-            driver.handle_event(Event::Message { peer: link.peer, bytes });
-        }
-        drop((message, planning_permit));
-    });
 }
 
 async fn receive_payloads(link: &Link, handle: &NodeHandle, window: Arc<ReceiveWindow>) -> Result<Infallible> {

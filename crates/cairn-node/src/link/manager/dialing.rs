@@ -8,7 +8,6 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cairn_model::Timestamp;
 use cairn_model::fleet::NodeId;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -38,8 +37,6 @@ pub struct Attempt {
     dial_interrupt: Option<(Instant, oneshot::Sender<()>)>,
     /// A beacon interrupts one dial per link at most, so that a slow link, or forged beacons, cannot prevent all.
     pub was_dial_interrupted: bool,
-    /// The start of the latest contact for which the state machine was asked to prepare.
-    prepared_for: Option<Timestamp>,
 }
 
 impl Attempt {
@@ -74,15 +71,14 @@ impl LinkManager {
         // Running at least once a second also catches steps of the machine's clock, and new plans.
         let mut wake_at = self.search_for_peers(now).min(real_now + Duration::from_secs(1));
         let horizon = now + CONTACT_LEAD_MS + (clock.speed() * 1000.0) as i64;
+        let mut is_contact_imminent = false;
         for contact in plan.iter_contacts(node, now, horizon) {
             let (peer, wait_ms) = (contact.get_peer(node), contact.start_at - now);
             let is_covered = |link: &Arc<Link>| link.contact.is_none_or(|linked| linked.end_at > contact.start_at);
             if self.links.get(&peer).is_some_and(is_covered) {
                 continue;
             }
-            if self.attempts.entry(peer).or_default().prepared_for.replace(contact.start_at) != Some(contact.start_at) {
-                self.handle.reporter.submit_command(|driver| driver.node.prepare_forecast());
-            }
+            is_contact_imminent |= wait_ms > 0;
             let is_dialer = self.directory.is_dialer(peer);
             let first_attempt_ms = match (is_dialer, contact.start_at <= self.started_at) {
                 (true, _) => wait_ms - CONTACT_LEAD_MS,
@@ -101,6 +97,10 @@ impl LinkManager {
                 (false, false) => None,
             };
             wake_at = wake_at.min(next_at.unwrap_or(wake_at));
+        }
+        // Each time, because a new position or intent names other areas.
+        if is_contact_imminent {
+            self.handle.reporter.submit_command(|driver| driver.node.prepare_forecast());
         }
         wake_at
     }
