@@ -723,9 +723,11 @@ impl RoleHandler for Robot {
     }
 
     fn prepare_forecast(&self, services: &Services) {
-        for target in list_targets(services, &self.intents, Downloads::Ample) {
+        let targets = list_targets(services, &self.intents, Downloads::Ample);
+        for target in &targets {
             target.iter_tiles(services.context.fleet()).next();
         }
+        requests::build_header_interest(services, &self.intents, &targets);
     }
 
     fn list_lost(&self, services: &Services) -> Vec<(Alias, Option<u64>)> {
