@@ -116,6 +116,34 @@ fn traversal_is_a_visit_and_a_short_incursion_is_not() {
     assert_eq!(driver.predictor.list_visited_areas(), [0]);
 }
 
+/// Returns a robot at `start` among valleys of 8 km by 1 km. Each has its south-west corner, and whether it runs east.
+fn create_valley_driver(valleys: &[((f64, f64), bool)], start: (f64, f64)) -> Driver {
+    let create_valley = |&((east_m, north_m), runs_east): &((f64, f64), bool)| {
+        let (width_m, height_m) = if runs_east { (8000.0, 1000.0) } else { (1000.0, 8000.0) };
+        let [first, last] = [(east_m, north_m), (east_m + width_m, north_m + height_m)]
+            .map(|(east_m, north_m)| to_coord(create_position(east_m, north_m)));
+        Area::new(String::new(), Rect::new(first, last).to_polygon().into(), create_fleet().model.resolution)
+    };
+    let mut driver = Driver::new(&[], start);
+    Arc::make_mut(&mut driver.fleet).areas = valleys.iter().map(create_valley).collect();
+    driver
+}
+
+#[test]
+fn robot_is_expected_at_the_end_of_a_valley_and_crosses_one_that_it_meets_from_the_side() {
+    let valleys = [((3000.0, -4000.0), false), ((6000.0, -500.0), true), ((15_000.0, -8500.0), false)];
+    let mut driver = create_valley_driver(&valleys, (-4000.0, 0.0));
+    for east_m in [2000.0, 3500.0] {
+        driver.drive_to((east_m, 0.0));
+        assert!(driver.find_timing(1).probability > 5.0 * driver.find_timing(0).probability, "at {east_m} m");
+    }
+    // Half of a valley's length is a shortcut, and all of it a visit.
+    driver.drive_to((10_500.0, 0.0));
+    assert_eq!(driver.predictor.list_visited_areas(), [0_u32; 0]);
+    driver.drive_to((14_000.0, 0.0));
+    assert_eq!(driver.predictor.list_visited_areas(), [1]);
+}
+
 /// Returns a robot that has repeated `route` over the grid `lap_count` times.
 fn drive_laps(route: &[usize], lap_count: usize) -> Driver {
     let centres = list_grid_centres();

@@ -1,31 +1,33 @@
 //! The features of the areas among which a robot chooses, at one moment.
 
-use std::f64::consts::TAU;
-
-use cairn_model::fleet::{Area, Fleet};
+use cairn_model::fleet::Fleet;
 use cairn_model::grid::Position;
 use cairn_model::record_body::Activity;
-use geo::{Coord, CoordsIter, Vector2DOps};
+use geo::{Coord, Vector2DOps};
 
-use super::choice::{Feature, Features};
+use super::choice::{Feature, Features, RECENT_FEATURES};
+use super::outline::Outline;
 use super::visits::VisitLog;
 use crate::planner::catalog::AreaCatalog;
 use crate::planner::track::{Course, LocalFrame, to_coord};
 
 /// A robot chooses among this many of the nearest areas.
 pub const CANDIDATE_COUNT: usize = 64;
-const MAX_OUTLINE_VERTEX_COUNT: usize = 32;
 /// An area that no robot has visited counts as having this many visits.
-const PRIOR_VISIT_COUNT: f32 = 0.5;
+const PRIOR_VISIT_COUNT: f32 = 2.0;
 /// Detours are measured once the robot is this far from its last visit.
 const MIN_PROGRESS_M: f64 = 300.0;
+/// Robots enter within about this distance of [`Outline::find_entrance`].
+const ENTRANCE_RADIUS_M: f64 = 500.0;
+/// The scale of [`Feature::Arrival`].
+const ARRIVAL_M: f64 = 2000.0;
 
 pub struct Candidate {
     pub area: u32,
     pub features: Features,
     /// In metres east and north of the robot.
     pub centre: Coord,
-    /// The length of the straight path to the area, through the rest of the present one.
+    /// The length of the straight path to the area's entrance, through the rest of the present area.
     pub path_m: f64,
 }
 
@@ -40,41 +42,40 @@ pub struct Observations<'a> {
 }
 
 pub fn list_candidates(observations: &Observations<'_>) -> Vec<Candidate> {
-    let Observations { fleet, catalog, visits, position, course, .. } = *observations;
+    let Observations { fleet, catalog, activity, visits, position, course } = *observations;
     let frame = LocalFrame::new(position);
     let departure = visits.find_departure(fleet, catalog, &frame, course);
+    let mut visited = visits.get_areas().to_vec();
+    visited.extend(departure.map(|departure| departure.area));
+    visited.dedup();
+    // The path to the next area began at `origin`, or will begin there. `start` is the robot's next position on it.
     let start = departure.map_or(Coord::zero(), |departure| departure.offset);
-    let origin = visits.get_origin().map_or(Coord::zero(), |origin| frame.project(to_coord(origin)));
+    let origin = visits.get_origin().filter(|_| departure.is_none());
+    let origin = origin.map_or(start, |origin| frame.project(to_coord(origin)));
+    let progress_m = (start - origin).magnitude();
     let describe_area = |key: u32| {
         let area = catalog.get_area(fleet, key)?;
-        let outline = project_outline(&frame, area);
+        let outline = Outline::new(&frame, area);
         let centre = frame.project(area.bounds.center());
-        let is_inside = visits.is_inside(key);
-        let distance_m = compute_outline_distance_m(&outline, start);
-        let mut features = describe_history(observations, key);
-        set_distances(&mut features, (centre - start).magnitude(), distance_m);
-        features[Feature::Inside] = f32::from(is_inside);
-        if departure.is_some_and(|departure| departure.area == key) {
-            features[Feature::Current] = 1.0;
+        let entrance = outline.find_entrance(origin);
+        let remaining_m = (entrance - start).magnitude();
+        let mut features = describe_history(activity, &visited, key);
+        set_distances(&mut features, (centre - start).magnitude(), remaining_m);
+        features[Feature::Inside] = f32::from(visits.is_inside(key));
+        // The heading of a robot that is working follows its area, and says nothing about the next.
+        if let Some(course) = course.filter(|_| departure.is_none()) {
+            set_headings(&mut features, entrance, course);
+            features[Feature::Arrival] = (-remaining_m / ARRIVAL_M).exp() as f32;
         }
-        if let Some(course) = course {
-            // The heading of a robot that is working follows its area, and says little about the next.
-            let relevance = if departure.is_some() { 0.3 } else { 1.0 };
-            let confidence = relevance * course.straight_m / (course.straight_m + 200.0);
-            let likelihood = if is_inside { 2.0 } else { compute_heading_likelihood(&outline, course) };
-            let cosine = centre.try_normalize().map_or(0.0, |bearing| bearing.dot_product(course.heading));
-            features[Feature::ExactHeading] = (confidence * (0.05 + likelihood).ln()) as f32;
-            features[Feature::RoughHeading] = (confidence * cosine) as f32;
-        }
-        let progress_m = origin.magnitude();
         if progress_m > MIN_PROGRESS_M {
-            let remaining_m = if is_inside { 0.0 } else { compute_outline_distance_m(&outline, Coord::zero()) };
-            let extra_m = (progress_m + remaining_m - compute_outline_distance_m(&outline, origin)).max(0.0);
+            let extra_m = (progress_m + remaining_m - (entrance - origin).magnitude()).max(0.0);
             features[Feature::Detour] = (extra_m / (progress_m + 1000.0)) as f32;
             features[Feature::SmallDetour] = (extra_m / (progress_m + remaining_m + 1000.0)).sqrt() as f32;
+            let distance_m = if visits.is_inside(key) { 0.0 } else { outline.compute_distance_m(start) };
+            let extra_m = (progress_m + distance_m - outline.compute_distance_m(origin)).max(0.0);
+            features[Feature::OutlineDetour] = (extra_m / (progress_m + distance_m + 1000.0)).sqrt() as f32;
         }
-        let path_m = if is_inside { 0.0 } else { start.magnitude() + distance_m };
-        Some(Candidate { area: key, features, centre, path_m })
+        Some(Candidate { area: key, features, centre, path_m: start.magnitude() + remaining_m })
     };
     catalog.find_nearest(fleet, position, CANDIDATE_COUNT).into_iter().filter_map(describe_area).collect()
 }
@@ -88,71 +89,50 @@ pub fn describe_transition(visits: &VisitLog, from: &Candidate, to: &Candidate) 
     features[Feature::Popularity] = to.features[Feature::Popularity];
     features[Feature::OwnVisits] = to.features[Feature::OwnVisits];
     if from.features[Feature::OwnVisits] > 0.0 && to.features[Feature::OwnVisits] > 0.0 {
-        features[Feature::OwnTransitions] = describe_transitions(visits, from.area, to.area);
+        features[Feature::OwnTransitions] = count_transitions(visits.get_areas(), from.area, to.area).ln_1p();
     }
-    // By then, the present visits are less recent.
-    features[Feature::Recency] = 0.7 * to.features[Feature::Recency];
     if from.area == to.area {
-        features[Feature::Recency] = 1.0;
         features[Feature::Current] = 1.0;
+    } else {
+        // By then, each visit is one further back.
+        RECENT_FEATURES.windows(2).for_each(|pair| features[pair[1]] = to.features[pair[0]]);
     }
     features
 }
 
-fn set_distances(features: &mut Features, centre_distance_m: f64, outline_distance_m: f64) {
+fn set_distances(features: &mut Features, centre_distance_m: f64, entrance_distance_m: f64) {
     features[Feature::Distance] = centre_distance_m as f32 / 10_000.0;
-    features[Feature::LogDistance] = (1.0 + outline_distance_m as f32 / 1000.0).ln();
+    features[Feature::LogDistance] = (1.0 + entrance_distance_m as f32 / 1000.0).ln();
 }
 
-fn describe_history(observations: &Observations<'_>, area: u32) -> Features {
-    let visited = observations.visits.get_areas();
+fn set_headings(features: &mut Features, entrance: Coord, course: &Course) {
+    let confidence = course.straight_m / (course.straight_m + 200.0);
+    let angle = course.heading.wedge_product(entrance).atan2(course.heading.dot_product(entrance));
+    // A winding path has only short straight runs, and so a wide spread.
+    let heading_spread = 0.02 + 0.6 / (1.0 + (course.straight_m / 500.0).powi(2));
+    let spread = heading_spread + ENTRANCE_RADIUS_M / (entrance.magnitude() + 200.0);
+    // Student's t distribution with three degrees of freedom, over the uniform one.
+    let likelihood = (1.0 + (angle / spread).powi(2) / 3.0).powi(-2) * 2.3 / spread;
+    features[Feature::ExactHeading] = (confidence * (0.05 + likelihood).ln()) as f32;
+    features[Feature::RoughHeading] = (confidence * angle.cos()) as f32;
+}
+
+/// `visited` are the keys of the robot's areas, oldest first.
+fn describe_history(activity: &Activity, visited: &[u32], area: u32) -> Features {
     let own_count = visited.iter().filter(|key| **key == area).count() as f32;
-    let fleet_count = observations.activity.find_area(area).map_or(0.0, |activity| activity.visit_count as f32);
+    let fleet_count = activity.find_area(area).map_or(0.0, |activity| activity.visit_count as f32);
     let mut features = Features::default();
     features[Feature::Popularity] = (PRIOR_VISIT_COUNT + (fleet_count - own_count).max(0.0)).ln();
     features[Feature::OwnVisits] = own_count.ln_1p();
-    if let Some(rank) = visited.iter().rev().position(|key| *key == area) {
-        features[Feature::Recency] = 1.0 / (1.0 + (rank as f32 / 4.0).powi(4));
-        features[Feature::Current] = f32::from(rank == 0);
+    if let Some((_, feature)) = visited.iter().rev().zip(RECENT_FEATURES).find(|(key, _)| **key == area) {
+        features[feature] = 1.0;
     }
-    if let Some(last) = visited.back() {
-        features[Feature::OwnTransitions] = describe_transitions(observations.visits, *last, area);
+    if let Some(last) = visited.last() {
+        features[Feature::OwnTransitions] = count_transitions(visited, *last, area).ln_1p();
     }
     features
 }
 
-fn describe_transitions(visits: &VisitLog, from: u32, to: u32) -> f32 {
-    let pairs = visits.get_areas().iter().zip(visits.get_areas().iter().skip(1));
-    (pairs.filter(|pair| *pair == (&from, &to)).count() as f32).ln_1p()
-}
-
-fn project_outline(frame: &LocalFrame, area: &Area) -> Vec<Coord> {
-    let step = area.geometry.coords_count().div_ceil(MAX_OUTLINE_VERTEX_COUNT).max(1);
-    area.geometry.exterior_coords_iter().step_by(step).map(|vertex| frame.project(vertex)).collect()
-}
-
-fn compute_outline_distance_m(outline: &[Coord], point: Coord) -> f64 {
-    use geo::{Distance, Euclidean, Line};
-    let edges = outline.iter().zip(outline.iter().cycle().skip(1));
-    // The bound keeps the features finite for an area without vertices.
-    edges.map(|(start, end)| Euclidean.distance(point, &Line::new(*start, *end))).fold(1e8, f64::min)
-}
-
-/// Returns how much likelier `course` is if the robot is bound for `outline` than if its heading says nothing.
-fn compute_heading_likelihood(outline: &[Coord], course: &Course) -> f64 {
-    let mut lowest = f64::MAX;
-    let mut highest = f64::MIN;
-    let mut nearest = f64::MAX;
-    for vertex in outline {
-        let bearing = course.heading.wedge_product(*vertex).atan2(course.heading.dot_product(*vertex));
-        lowest = lowest.min(bearing);
-        highest = highest.max(bearing);
-        nearest = nearest.min(bearing.abs());
-    }
-    let is_ahead = lowest <= 0.0 && highest >= 0.0 && highest - lowest < TAU / 2.0;
-    let miss = if is_ahead { 0.0 } else { nearest };
-    // A winding path has only short straight runs, and so a wide spread.
-    let spread = 0.02 + 0.6 / (1.0 + (course.straight_m / 500.0).powi(2));
-    let width = (highest - lowest).clamp(0.0, TAU / 4.0);
-    (1.0 + (miss / spread).powi(2) / 3.0).powi(-2) * TAU / (width + 2.7 * spread)
+fn count_transitions(visited: &[u32], from: u32, to: u32) -> f32 {
+    visited.windows(2).filter(|pair| *pair == [from, to]).count() as f32
 }

@@ -12,37 +12,55 @@ use std::collections::VecDeque;
 pub enum Feature {
     /// From the robot's next departure to the area's centre, in units of 10 km.
     Distance,
-    /// `ln(1 + km)` from that departure to the area's outline.
+    /// `ln(1 + km)` from that departure to the area's entrance.
     LogDistance,
     /// The logarithm of the other robots' recent visits.
     Popularity,
-    /// About 1 for the robot's last three areas, and about 0 beyond its last six.
-    Recency,
     /// `ln(1 + n)` for the robot's own `n` visits.
     OwnVisits,
     /// `ln(1 + n)` for the `n` times that the area followed the robot's last one.
     OwnTransitions,
-    /// The log-likelihood of the robot's heading, if it drives straight to the area.
+    /// The log-likelihood of the robot's heading, if it drives straight to the entrance.
     ExactHeading,
-    /// The cosine of the angle between the heading and the bearing of the area.
+    /// The cosine of the angle between the heading and the bearing of the entrance.
     RoughHeading,
-    /// The extra length of the path to the area since the last visit, over the distance covered.
+    /// The extra length of the path to the entrance since the last visit, over the distance covered.
     Detour,
     /// The square root of that extra length over the whole path, which separates small detours.
     SmallDetour,
+    /// The same for the nearest point of the area, for fleets that enter anywhere.
+    OutlineDetour,
+    /// 1 at the entrance, and about 0 beyond a few kilometres.
+    Arrival,
     /// 1 if the robot is inside the area.
     Inside,
     /// 1 for the area that the robot is working in, or last worked in.
     Current,
+    /// 1 if the robot's last visit to the area was this many visits before the current one.
+    OneVisitAgo,
+    TwoVisitsAgo,
+    ThreeVisitsAgo,
+    FourVisitsAgo,
 }
 
-const FEATURE_COUNT: usize = Feature::Current as usize + 1;
-/// The mean and the variance of each weight before any visit, in the order of [`Feature`].
+const FEATURE_COUNT: usize = Feature::FourVisitsAgo as usize + 1;
+/// Newest first.
+pub const RECENT_FEATURES: [Feature; 5] =
+    [Feature::Current, Feature::OneVisitAgo, Feature::TwoVisitsAgo, Feature::ThreeVisitsAgo, Feature::FourVisitsAgo];
+/// The features that depend on the robot's course.
+pub const COURSE_FEATURES: [Feature; 5] =
+    [Feature::ExactHeading, Feature::RoughHeading, Feature::Detour, Feature::SmallDetour, Feature::OutlineDetour];
+/// The mean and the variance of each weight before any visit, in the order of [`Feature`]. Robots differ more in
+/// their habits than in how they drive.
 const PRIOR_WEIGHTS: [f32; FEATURE_COUNT] =
-    [-1.05, -0.77, 0.85, -2.44, 1.12, 0.79, 0.22, 0.64, -0.65, -2.46, -3.25, -3.09];
-const PRIOR_VARIANCES: [f32; FEATURE_COUNT] = [0.15, 0.1, 0.05, 2.0, 0.5, 1.0, 0.15, 0.3, 0.5, 2.0, 0.5, 1.0];
-/// Older examples are dropped, so the model follows a change of habit within about 16 visits.
+    [-0.85, -0.2, 1.45, 0.8, 1.2, 0.25, 0.85, -0.95, -4.5, 0.3, 0.9, -1.0, -3.8, -3.3, -3.3, -1.1, -0.3];
+const PRIOR_VARIANCES: [f32; FEATURE_COUNT] =
+    [0.03, 0.02, 0.02, 0.5, 1.0, 0.04, 0.08, 0.12, 0.5, 0.25, 0.12, 0.12, 1.0, 2.0, 2.0, 2.0, 2.0];
+/// Older examples are dropped, so the model follows a change of habit within about 300 km.
 const MAX_EXAMPLE_COUNT: usize = 96;
+/// Below 1, because the examples of one approach are not independent. It is the same for all: equal weights per visit would
+/// favour short paths, and so near areas.
+const EXAMPLE_WEIGHT: f32 = 0.3;
 /// The Newton steps after a visit, and after a change of the prior.
 const ITERATION_COUNT: usize = 12;
 const PRIOR_ITERATION_COUNT: usize = 2;
@@ -73,8 +91,6 @@ impl std::ops::IndexMut<Feature> for Features {
 pub struct Example {
     pub candidates: Vec<Features>,
     pub chosen_index: usize,
-    /// Below 1, because the examples of one approach are not independent.
-    pub weight: f32,
 }
 
 fn parse_weights(weights: &[f32]) -> Option<[f32; FEATURE_COUNT]> {
@@ -166,8 +182,8 @@ impl ChoiceModel {
                 }
             }
             for (index, chosen) in example.candidates[example.chosen_index].0.iter().enumerate() {
-                gradients[index] += example.weight * (chosen - means[index]);
-                curvatures[index] += example.weight * (mean_squares[index] - means[index] * means[index]).max(0.0);
+                gradients[index] += EXAMPLE_WEIGHT * (chosen - means[index]);
+                curvatures[index] += EXAMPLE_WEIGHT * (mean_squares[index] - means[index] * means[index]).max(0.0);
             }
         }
         for (index, weight) in self.weights.0.iter_mut().enumerate() {

@@ -8,6 +8,7 @@ mod candidates;
 mod choice;
 mod ground;
 mod intents;
+mod outline;
 mod visits;
 
 use std::collections::VecDeque;
@@ -23,7 +24,7 @@ use geo::{Coord, Vector2DOps};
 pub use self::candidates::CANDIDATE_COUNT;
 use self::candidates::{Candidate, Observations, describe_transition, list_candidates};
 pub use self::choice::average_weights;
-use self::choice::{ChoiceModel, Example, Feature};
+use self::choice::{COURSE_FEATURES, ChoiceModel, Example, Feature};
 pub use self::intents::DeclaredEntry;
 use self::intents::{AreaEstimate, combine_intents};
 use self::visits::{Visit, VisitLog};
@@ -42,10 +43,8 @@ const MAX_LEARNED_AREA_COUNT: usize = 4 * CANDIDATE_COUNT;
 const PREPARED_AREA_COUNT: usize = CANDIDATE_COUNT;
 const PREPARED_BATCH_COUNT: usize = 4;
 /// The candidates are kept as a future example after each this much path, and this many times between two visits.
-const SAMPLE_SPACING_M: f64 = 2000.0;
+const SAMPLE_SPACING_M: f64 = 3000.0;
 const MAX_SAMPLE_COUNT: usize = 24;
-/// One visit yields at most this many examples, which together weigh as much as two independent ones.
-const VISIT_EXAMPLE_COUNT: usize = 6;
 /// The rate of later entries is the mean over this many entries after the next.
 const LATER_ENTRY_COUNT: usize = 3;
 /// The share of their later entries that is left to undeclared areas, however many intents there are.
@@ -90,7 +89,7 @@ impl Predictor {
 
     /// Returns the keys of the areas that the robot has worked in, oldest first.
     pub fn list_visited_areas(&self) -> Vec<u32> {
-        self.visits.get_areas().iter().copied().collect()
+        self.visits.get_areas().to_vec()
     }
 
     pub fn list_choice_weights(&self) -> Vec<f32> {
@@ -144,14 +143,12 @@ impl Predictor {
 
     fn learn_visit(&mut self, visit: &Visit) {
         let sample_count = self.samples.iter().take_while(|(time, _)| *time < visit.entered_at).count();
-        let stride = sample_count.div_ceil(VISIT_EXAMPLE_COUNT).max(1);
-        let weight = 2.0 / sample_count.div_ceil(stride).max(2) as f32;
         let to_example = |(_, candidates): (Timestamp, Vec<Candidate>)| {
             let chosen_index = candidates.iter().position(|candidate| candidate.area == visit.area)?;
             let candidates = candidates.iter().map(|candidate| candidate.features).collect();
-            Some(Example { candidates, chosen_index, weight })
+            Some(Example { candidates, chosen_index })
         };
-        self.model.learn_examples(self.samples.drain(..sample_count).rev().step_by(stride).filter_map(to_example));
+        self.model.learn_examples(self.samples.drain(..sample_count).filter_map(to_example));
     }
 
     fn list_candidates(&self, fleet: &Fleet, position: Position, course: Option<&Course>) -> Vec<Candidate> {
@@ -231,7 +228,7 @@ impl Predictor {
     fn estimate_next_entry(&self, candidates: &[Candidate], speed_m_per_s: f32) -> Vec<AreaEstimate> {
         let mut features: Vec<_> = candidates.iter().map(|candidate| candidate.features).collect();
         let probabilities = self.model.compute_probabilities(&features);
-        for feature in [Feature::ExactHeading, Feature::RoughHeading, Feature::Detour, Feature::SmallDetour] {
+        for feature in COURSE_FEATURES {
             features.iter_mut().for_each(|features| features[feature] = 0.0);
         }
         let to_estimate = |((candidate, probability), prior_probability): ((&Candidate, f32), f32)| {
@@ -269,7 +266,7 @@ impl Predictor {
         let duration_s = (path_m * PATH_FACTOR + LATER_ENTRY_COUNT as f32 * WORK_PATH_M) / speed_m_per_s;
         let next_delay_s: f32 = timings.iter().map(|timing| timing.probability * timing.delay_s).sum();
         // The chain has no memory, but an area that is entered next is recent afterwards.
-        let repeat_factor = self.model.get_weight(Feature::Recency).exp().min(1.0);
+        let repeat_factor = self.model.get_weight(Feature::OneVisitAgo).exp().min(1.0);
         for (timing, entry_count) in timings.iter_mut().zip(entry_counts) {
             let share = 1.0 - timing.probability * (1.0 - repeat_factor);
             timing.later_rate_per_hour = share * entry_count * 3600.0 / duration_s;

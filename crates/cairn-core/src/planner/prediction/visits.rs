@@ -1,19 +1,23 @@
 //! Which areas a robot has worked in, as its path shows. Crossing an area on the way to another is not a visit.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use cairn_model::Timestamp;
 use cairn_model::fleet::{Area, Fleet};
 use cairn_model::grid::Position;
 use geo::{Coord, Vector2DOps};
 
+use super::outline::Outline;
 use crate::planner::catalog::AreaCatalog;
 use crate::planner::track::{Course, LocalFrame, to_coord};
 
 const MAX_VISIT_COUNT: usize = 24;
-/// A path inside an area is a visit from this share of the area's diagonal, or from this length in a large area.
-const VISIT_SHARE: f64 = 0.45;
-const MAX_VISIT_PATH_M: f64 = 6000.0;
+/// A path inside an area is a visit from the first share of a compact area's length, from the second of an elongated
+/// area's, and from this length in a large area.
+const VISIT_SHARES: [f64; 2] = [0.6, 0.8];
+const MAX_VISIT_PATH_M: f64 = 7000.0;
+/// A robot that has entered further than this share of the area's length from an entrance is taken to be crossing it.
+const ENTRANCE_SHARE: f64 = 0.2;
 /// A robot has left an area after this many waypoints outside it.
 const MAX_ABSENT_COUNT: u32 = 4;
 /// A straight run that began this far outside an area is crossing it.
@@ -26,7 +30,27 @@ struct Presence {
     path_m: f64,
     /// Waypoints outside the area since the last one inside.
     absent_count: u32,
+    /// The value of `path_m` from which it is a visit.
+    visit_path_m: f64,
+    has_used_entrance: bool,
     is_visit: bool,
+}
+
+impl Presence {
+    fn new(entrance: Position, entered_at: Timestamp, area: &Area) -> Self {
+        let outline = Outline::new(&LocalFrame::new(entrance), area);
+        let length_m = outline.compute_length_m();
+        let visit_share = VISIT_SHARES[0] + (VISIT_SHARES[1] - VISIT_SHARES[0]) * outline.get_elongation();
+        Self {
+            entrance,
+            entered_at,
+            path_m: 0.0,
+            absent_count: 0,
+            visit_path_m: (visit_share * length_m).min(MAX_VISIT_PATH_M),
+            has_used_entrance: outline.find_entrance(Coord::zero()).magnitude() <= ENTRANCE_SHARE * length_m,
+            is_visit: false,
+        }
+    }
 }
 
 /// A visit that the robot's path has just shown.
@@ -46,7 +70,7 @@ pub struct Departure {
 pub struct VisitLog {
     presences: BTreeMap<u32, Presence>,
     /// Area keys, oldest first.
-    areas: VecDeque<u32>,
+    areas: Vec<u32>,
     /// The robot's last waypoint in a visit, or else its first one.
     origin: Option<Position>,
 }
@@ -65,21 +89,17 @@ impl VisitLog {
             presence.absent_count <= MAX_ABSENT_COUNT
         });
         self.origin.get_or_insert(position);
-        let frame = LocalFrame::new(position);
         let mut visits = Vec::new();
         for &(key, area) in containing {
-            let new_presence =
-                Presence { entrance: position, entered_at: time, path_m: 0.0, absent_count: 0, is_visit: false };
-            let presence = self.presences.entry(key).or_insert(new_presence);
+            let presence = self.presences.entry(key).or_insert_with(|| Presence::new(position, time, area));
             presence.path_m += step_m;
             presence.absent_count = 0;
-            let diagonal_m = (frame.project(area.bounds.max()) - frame.project(area.bounds.min())).magnitude();
-            if presence.path_m < (VISIT_SHARE * diagonal_m).min(MAX_VISIT_PATH_M) {
+            if presence.path_m < presence.visit_path_m {
                 continue;
             }
             self.origin = Some(position);
-            if !std::mem::replace(&mut presence.is_visit, true) && self.areas.back() != Some(&key) {
-                self.areas.push_back(key);
+            if !std::mem::replace(&mut presence.is_visit, true) && self.areas.last() != Some(&key) {
+                self.areas.push(key);
                 visits.push(Visit { area: key, entered_at: presence.entered_at });
             }
         }
@@ -88,7 +108,7 @@ impl VisitLog {
     }
 
     /// Returns the keys of the visited areas, oldest first.
-    pub fn get_areas(&self) -> &VecDeque<u32> {
+    pub fn get_areas(&self) -> &[u32] {
         &self.areas
     }
 
@@ -108,8 +128,10 @@ impl VisitLog {
         frame: &LocalFrame,
         course: Option<&Course>,
     ) -> Option<Departure> {
-        let is_crossing =
-            |presence: &Presence| course.is_some_and(|course| course.straight_m > presence.path_m + CROSSING_MARGIN_M);
+        let is_crossing = |presence: &Presence| {
+            !(presence.has_used_entrance || presence.is_visit)
+                || course.is_some_and(|course| course.straight_m > presence.path_m + CROSSING_MARGIN_M)
+        };
         let inside = self.presences.iter().filter(|(_, presence)| presence.absent_count <= 1 && !is_crossing(presence));
         let (&area, presence) = inside.max_by(|left, right| left.1.path_m.total_cmp(&right.1.path_m))?;
         let entrance = frame.project(to_coord(presence.entrance));
