@@ -7,6 +7,7 @@
 //! 4. [`stations`] points the stations' antennas at the satellites that have just served robots, or soon will.
 
 mod availability;
+mod carryover;
 mod channels;
 mod file;
 mod groups;

@@ -4,6 +4,7 @@ use rayon::prelude::*;
 
 use super::Problem;
 use super::availability::Availability;
+use super::carryover::AirTimeLimit;
 use super::channels::ChannelLoads;
 use super::groups::Group;
 use super::limits::Limits;
@@ -50,7 +51,7 @@ pub(super) fn schedule_robots(
             let shared = template.list_shared_windows(&candidates);
             if duty_cycle < problem.limits.robot_duty_cycle {
                 let ready_s = kept.last().map_or(0, |last| last.end_s + limits.get_slew_s());
-                let contacts = choose_contacts(&pacing, &template, &candidates, &shared, &[]);
+                let contacts = choose_contacts(&pacing, &template, &candidates, &shared, &[], &[]);
                 kept.extend(contacts.into_iter().filter(|contact| contact.start_s >= ready_s));
                 return kept;
             }
@@ -61,7 +62,7 @@ pub(super) fn schedule_robots(
             } else if !site.has_changed && kept == site.kept {
                 candidates.retain(|candidate| needs_contact(&limits, &kept, candidate.contact.start_s));
             }
-            choose_contacts(&pacing, &template, &candidates, &shared, &kept)
+            choose_contacts(&pacing, &template, &candidates, &shared, &kept, &site.carried_limits)
         };
         for batch in group.members.chunks(BATCH_SIZE) {
             let drafts: Vec<_> = loads.ignore_contacts(batch.iter().map(|robot| &booked[*robot]), |loads| {
@@ -94,6 +95,7 @@ fn choose_contacts(
     candidates: &[Candidate],
     shared: &[Window],
     kept: &[Window],
+    carried: &[AirTimeLimit],
 ) -> Vec<Window> {
     let mut contacts = Vec::new();
     for share in AIR_TIME_SHARES {
@@ -104,7 +106,7 @@ fn choose_contacts(
         let aligned = candidates.iter().map(|candidate| template.align_candidate(candidate, cutoff_s));
         contacts = choose_sequence(&reduced, aligned.chain(kept.iter().map(Candidate::from_previous)).collect());
         let chosen_count = contacts.len();
-        trim_air_time(pacing, &mut contacts, kept);
+        trim_air_time(pacing, &mut contacts, kept, carried);
         if contacts.len() == chosen_count {
             break;
         }

@@ -65,7 +65,10 @@ fn close_gaps(problem: &Problem<'_>, table: &WindowTable, contacts: &mut [Vec<Wi
         }
     }
     let pacing = Pacing::new(*limits, duration_s, 1.0);
-    contacts.iter_mut().zip(&table.robots).for_each(|(contacts, site)| trim_air_time(&pacing, contacts, &site.kept));
+    contacts
+        .iter_mut()
+        .zip(&table.robots)
+        .for_each(|(contacts, site)| trim_air_time(&pacing, contacts, &site.kept, &site.carried_limits));
 }
 
 /// Removes a contact that holds a channel for all of `period`, and whose robot has no gap above `max_gap_s` without it.

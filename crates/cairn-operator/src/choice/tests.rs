@@ -317,6 +317,27 @@ fn later_plan_continues_the_previous_one_on_the_same_satellites() {
 }
 
 #[test]
+fn spliced_revisions_keep_the_duty_cycle_and_the_limit_on_bursts() {
+    let mut survey = Survey::new();
+    let (mut previous, mut spliced) = (Vec::new(), Vec::new());
+    for start_s in [0.0, 0.25 * DAY_S, 0.5 * DAY_S, 0.75 * DAY_S] {
+        previous = survey.choose_checked(start_s..DAY_S, &previous).contacts;
+        let end_s = start_s + 0.25 * DAY_S;
+        let followed = previous.iter().filter(|row| row.start_s < end_s);
+        spliced.extend(followed.map(|row| ContactRow { end_s: row.end_s.min(end_s), ..*row }));
+        survey.robots.iter_mut().for_each(|robot| robot.location += Point::new(1.0, 0.3));
+    }
+    let duty_cycle = survey.limits.robot_duty_cycle;
+    for rows in survey.robots.iter().map(|robot| list_rows(&spliced, robot.node.0)) {
+        let share = sum_air_time_s(&rows, 0.0..DAY_S) / (duty_cycle * DAY_S);
+        assert!((0.95..=1.0).contains(&share), "{share} of the air time");
+        for burst_s in rows.iter().map(|row| row.start_s..row.start_s + 6.0 * HOUR_S) {
+            assert!(sum_air_time_s(&rows, burst_s.clone()) <= 1.35 * duty_cycle * 6.0 * HOUR_S, "{burst_s:?}");
+        }
+    }
+}
+
+#[test]
 fn satellite_that_is_always_visible_gets_even_robot_contacts_and_one_feeder_contact() {
     let survey = Survey::new();
     let build_window = |node| ContactRow {

@@ -2,22 +2,28 @@
 
 use std::ops::Range;
 
+use super::carryover::AirTimeLimit;
 use super::limits::{BURST_FACTOR, BURST_PERIOD_S, HALF_FACTOR, Limits};
 use super::sequence::Pacing;
 use super::windows::{Window, find_same_pass};
 
-/// Shortens `contacts` until they keep the duty cycle over the plan, its second half, and any burst period. New
-/// contacts are shortened evenly, and then as few of `kept` as possible. Where that is not enough, contacts are removed.
-pub(super) fn trim_air_time(pacing: &Pacing, contacts: &mut Vec<Window>, kept: &[Window]) {
+/// Shortens `contacts` until they keep the duty cycle over the plan, its second half, and any burst period, and
+/// the `carried` limits. New contacts are shortened evenly, and then as few of `kept` as possible. Where that is
+/// not enough, contacts are removed.
+pub(super) fn trim_air_time(pacing: &Pacing, contacts: &mut Vec<Window>, kept: &[Window], carried: &[AirTimeLimit]) {
     let Pacing { limits, duration_s, .. } = *pacing;
     let second_half = (duration_s / 2..duration_s, HALF_FACTOR);
     // A period's air time peaks where it starts with a contact.
     let bursts: Vec<_> =
         contacts.iter().map(|first| (first.start_s..first.start_s + BURST_PERIOD_S, BURST_FACTOR)).collect();
-    for (period_s, factor) in bursts.into_iter().chain([second_half, (0..duration_s, 1.0)]) {
+    let to_limit = |(period_s, factor): (Range<i32>, f64)| {
         let max_air_time_s = (factor * limits.robot_duty_cycle * period_s.len() as f64 - 1e-6) as i32;
         // A duty cycle too small for one contact in a part of the plan applies only to the whole.
-        let max_air_time_s = if factor > 1.0 { max_air_time_s.max(limits.get_min_contact_s()) } else { max_air_time_s };
+        (period_s, if factor > 1.0 { max_air_time_s.max(limits.get_min_contact_s()) } else { max_air_time_s })
+    };
+    let periods = bursts.into_iter().chain([second_half, (0..duration_s, 1.0)]).map(to_limit);
+    for (period_s, max_air_time_s) in periods.chain(carried.iter().map(|limit| (0..limit.end_s, limit.max_air_time_s)))
+    {
         while let Some(index) = trim_period(pacing, contacts, kept, &period_s, max_air_time_s) {
             contacts.remove(index);
         }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use cairn_model::fleet::{MAX_NODE_COUNT, NodeId};
 
 use super::Problem;
+use super::carryover::{AirTimeLimit, list_carried_limits};
 use crate::contacts::ContactRow;
 
 /// A period in which a site sees a satellite, or the part of it that is chosen as a contact.
@@ -71,6 +72,8 @@ pub(super) struct SiteWindows {
     pub kept: Vec<Window>,
     /// Whether any of its contacts in the previous plan was moved or lost.
     pub has_changed: bool,
+    /// Empty for a station.
+    pub carried_limits: Vec<AirTimeLimit>,
 }
 
 pub(super) struct WindowTable {
@@ -122,6 +125,7 @@ impl WindowTable {
         let sites = list_by_site(problem.windows).into_iter().zip(list_by_site(problem.previous));
         let mut robots: Vec<_> = sites.map(|(windows, previous)| keep_contacts(problem, windows, &previous)).collect();
         let stations = robots.split_off(problem.robots.len());
+        robots.iter_mut().zip(list_carried_limits(problem)).for_each(|(robot, limits)| robot.carried_limits = limits);
         let ground_links = problem.windows.iter().copied().filter(|row| find_ends(row).is_none()).collect();
         Self { robots, stations, satellites, ground_links, duration_s: (end_s - origin_s) as i32 }
     }
@@ -151,5 +155,5 @@ fn keep_contacts(problem: &Problem<'_>, windows: Vec<Window>, previous: &[Window
         kept.clear();
     }
     kept.sort_by_key(|contact| contact.start_s);
-    SiteWindows { windows, has_changed: has_changed || kept.len() < previous.len(), kept }
+    SiteWindows { windows, has_changed: has_changed || kept.len() < previous.len(), kept, carried_limits: Vec::new() }
 }

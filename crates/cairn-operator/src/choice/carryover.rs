@@ -1,0 +1,59 @@
+//! The air time that a robot has used before a revision starts. Without it, each revision would forgive what the previous
+//! plan had taken in advance, and the revisions together would exceed the duty cycle.
+
+use std::ops::Range;
+
+use rustc_hash::FxHashMap;
+
+use super::Problem;
+use super::limits::{BURST_FACTOR, BURST_PERIOD_S};
+
+/// The most air time that a robot may have from the start of the plan until `end_s`.
+#[derive(Clone, Copy)]
+pub(super) struct AirTimeLimit {
+    pub end_s: i32,
+    pub max_air_time_s: i32,
+}
+
+fn sum_overlaps_s(contacts_s: &[Range<f64>], period_s: Range<f64>) -> f64 {
+    contacts_s
+        .iter()
+        .map(|contact_s| (contact_s.end.min(period_s.end) - contact_s.start.max(period_s.start)).max(0.0))
+        .sum()
+}
+
+/// Returns, for each of [`Problem::robots`], the limits that follow from its contacts before the plan.
+pub(super) fn list_carried_limits(problem: &Problem<'_>) -> Vec<Vec<AirTimeLimit>> {
+    let (origin_s, duty_cycle) = (problem.period_s.start, problem.limits.robot_duty_cycle);
+    let duration_s = problem.period_s.end - origin_s;
+    let mut by_robot: FxHashMap<_, _> = problem.robots.iter().map(|robot| (robot.node, Vec::new())).collect();
+    let mut previous_end_s: f64 = 0.0;
+    for row in problem.previous {
+        for node in [row.node_a, row.node_b] {
+            let Some(contacts_s) = by_robot.get_mut(&node) else { continue };
+            contacts_s.push(row.start_s - origin_s..row.end_s - origin_s);
+            previous_end_s = previous_end_s.max(row.end_s - origin_s);
+        }
+    }
+    if previous_end_s + problem.limits.max_gap_s >= duration_s {
+        previous_end_s = duration_s;
+    }
+    let burst_s = f64::from(BURST_PERIOD_S);
+    let list_limits = |contacts_s: &[Range<f64>]| {
+        let starts_s =
+            contacts_s.iter().map(|contact_s| contact_s.start).filter(|start_s| (-burst_s..0.0).contains(start_s));
+        let mut limits = Vec::from_iter(starts_s.map(|start_s| {
+            (start_s + burst_s, BURST_FACTOR * duty_cycle * burst_s - sum_overlaps_s(contacts_s, start_s..0.0))
+        }));
+        // The rest of the previous plan lacks what has been taken in advance, also under plans before that one.
+        let debt_s = duty_cycle * previous_end_s - sum_overlaps_s(contacts_s, 0.0..previous_end_s);
+        let max_debt_s = ((BURST_FACTOR - 1.0) * duty_cycle * burst_s).min(sum_overlaps_s(contacts_s, f64::MIN..0.0));
+        limits.push((duration_s, duty_cycle * duration_s - debt_s.clamp(0.0, max_debt_s)));
+        let to_limit = |(end_s, max_air_time_s): (f64, f64)| AirTimeLimit {
+            end_s: end_s.ceil() as i32,
+            max_air_time_s: (max_air_time_s + 1e-6).max(0.0) as i32,
+        };
+        limits.into_iter().map(to_limit).collect()
+    };
+    problem.robots.iter().map(|robot| list_limits(&by_robot[&robot.node])).collect()
+}
