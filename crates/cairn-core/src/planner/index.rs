@@ -196,6 +196,7 @@ impl TileIndex {
             entry.candidates.push(item.clone(), tile, scoring, ranked_at);
             self.candidate_count += 1;
             if length >= MIN_PRUNED_LENGTH.max(entry.pruned_length * 5 / 4) {
+                let was_collapsed = entry.candidates.is_collapsed();
                 let candidates = entry.candidates.expand_mut(tile, scoring);
                 let mut dominated = remove_dominated(tile, candidates);
                 entry.pruned_length = candidates.len();
@@ -207,6 +208,9 @@ impl TileIndex {
                     entry.dominated.expand_mut(tile, scoring);
                 }
                 entry.dominated.append(dominated);
+                if was_collapsed {
+                    entry.candidates.collapse();
+                }
             }
         }
     }

@@ -131,6 +131,16 @@ impl Coverage {
         mask.unwrap_or_default()
     }
 
+    /// Returns the members of [`Self::get_mask`], ascending.
+    pub fn list_offsets(&self, tile: Tile) -> SmallVec<[u16; 16]> {
+        match &self.0 {
+            Representation::Inline { tile: own, cell_count, offsets } if *own == tile => {
+                SmallVec::from_slice(&offsets[..usize::from(*cell_count)])
+            }
+            _ => self.get_mask(tile).iter().collect(),
+        }
+    }
+
     /// Returns the cells in ascending order.
     pub fn iter(&self) -> impl Iterator<Item = Cell> + '_ {
         self.iter_tiles().flat_map(|(tile, mask)| mask.iter().map(move |offset| tile.join(offset)))

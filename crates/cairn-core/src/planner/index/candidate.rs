@@ -11,7 +11,6 @@ use cairn_model::fleet::Fleet;
 use cairn_model::grid::Tile;
 use cairn_model::item::Item;
 use cairn_model::value::ValueModel;
-use smallvec::SmallVec;
 
 use crate::planner::level::compute_key;
 use crate::planner::score::compute_priority;
@@ -64,7 +63,7 @@ impl Candidate {
     pub(super) fn new(item: Arc<Item>, tile: Tile, scoring: Scoring<'_>, ranked_at: Timestamp) -> Self {
         let kind_index = item.kind.expect("only items of known kinds are candidates").0;
         let kind = &scoring.model.kinds[usize::from(kind_index)];
-        let (all_offsets, mut offsets) = (compute_offsets(&item, tile), [0; INLINE_CELL_COUNT]);
+        let (all_offsets, mut offsets) = (item.cells.list_offsets(tile), [0; INLINE_CELL_COUNT]);
         offsets.iter_mut().zip(&all_offsets).for_each(|(target, offset)| *target = *offset);
         let span_flag = if all_offsets.len() < item.cells.len() { SPANS_TILES } else { 0 };
         Self {
@@ -119,12 +118,8 @@ impl Candidate {
     #[inline]
     pub fn get_offsets(&self, tile: Tile) -> Cow<'_, [u16]> {
         let inline = self.offsets.get(..usize::from(self.offset_count & COUNT_MASK));
-        inline.map_or_else(|| compute_offsets(&self.item, tile).into_vec().into(), Cow::Borrowed)
+        inline.map_or_else(|| self.item.cells.list_offsets(tile).into_vec().into(), Cow::Borrowed)
     }
-}
-
-fn compute_offsets(item: &Item, tile: Tile) -> SmallVec<[u16; 16]> {
-    item.cells.get_mask(tile).iter().collect()
 }
 
 /// Grows `list` by a quarter at a time. A node has thousands of these lists, so doubling would waste much memory.
@@ -165,7 +160,7 @@ impl CandidateList {
 
     /// Appends `item`, which ranks as if it had been captured at `ranked_at`.
     pub fn push(&mut self, item: Arc<Item>, tile: Tile, scoring: Scoring<'_>, ranked_at: Timestamp) {
-        if self.expanded.get().is_none() && ranked_at == item.captured_at {
+        if self.is_collapsed() && ranked_at == item.captured_at {
             append_values(&mut self.items, [item]);
         } else {
             append_values(self.expand_mut(tile, scoring), [Candidate::new(item, tile, scoring, ranked_at)]);
@@ -184,9 +179,20 @@ impl CandidateList {
     pub fn collapse_if_unused(&mut self) {
         if std::mem::take(self.is_used.get_mut()) {
             self.items = Vec::new();
-        } else if let Some(mut candidates) = self.expanded.take() {
+        } else {
+            self.collapse();
+        }
+    }
+
+    /// Every candidate must rank by its capture time.
+    pub fn collapse(&mut self) {
+        if let Some(mut candidates) = self.expanded.take() {
             self.items = candidates.drain(..).map(|candidate| candidate.item).collect();
         }
+    }
+
+    pub fn is_collapsed(&self) -> bool {
+        self.expanded.get().is_none()
     }
 
     /// It leaves a collapsed list collapsed, and returns how many candidates it has removed.
