@@ -266,6 +266,9 @@ impl Node {
         let now = services.context.now;
         if self.maintenance_timer.poll(now, MAINTENANCE_PERIOD_MS) {
             services.remove_expired_records();
+            if services.links.is_empty() {
+                services.ledger.clear_summaries();
+            }
             services.inventory.cancel_reservations(|_, reservation| {
                 reservation.sender.is_some() && has_elapsed(now, reservation.granted_at, GRANT_TIMEOUT_MS)
             });

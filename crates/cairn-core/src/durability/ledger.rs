@@ -165,6 +165,11 @@ impl ReceiptLedger {
         aliases
     }
 
+    /// Frees what [`Self::get_summary`] has computed. After an outage, that is 100 KB per stream.
+    pub fn clear_summaries(&mut self) {
+        self.summaries.clear();
+    }
+
     pub fn get_summary(&mut self, stream: StreamId) -> &ReceiptSummary {
         if self.summaries.get(&stream).is_none_or(|previous| !previous.changed_stations.is_empty()) {
             let updated = self.summaries.remove(&stream).and_then(|previous| self.update_summary(stream, previous));

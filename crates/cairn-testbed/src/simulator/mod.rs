@@ -9,6 +9,7 @@ mod group;
 mod header_table;
 mod host;
 mod queue;
+mod record_pool;
 mod retired;
 mod scheduler;
 mod signer;
@@ -32,6 +33,7 @@ use self::connection::{Connection, list_connections};
 pub use self::defect::Defect;
 use self::header_table::HeaderCatalog;
 use self::host::{Host, OperatorView, create_hosts};
+use self::record_pool::RecordPool;
 use self::signer::TagSigner;
 use self::store::SimulatedStore;
 pub use self::summary::{NodeSummary, Traffic};
@@ -104,6 +106,7 @@ struct Environment<'a> {
     connections: Vec<Connection>,
     catalog: Catalog,
     header_catalog: HeaderCatalog,
+    record_pool: RecordPool,
     /// By observation: whether a station has ever synced any of it.
     is_at_station: Vec<AtomicBool>,
 }
@@ -119,6 +122,7 @@ impl<'a> Environment<'a> {
             options,
             catalog: Catalog::new(scenario.nodes.len(), scenario.observations.len(), fleet.model.resolution),
             header_catalog: HeaderCatalog::new(scenario.nodes.len()),
+            record_pool: RecordPool::new(),
             is_at_station: scenario.observations.iter().map(|_| AtomicBool::new(false)).collect(),
             fleet: Arc::new(fleet),
             plan: Arc::new(scenario.to_published_plan()),

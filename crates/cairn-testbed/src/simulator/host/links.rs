@@ -206,7 +206,7 @@ impl<'a> Host<'a> {
         }
         let empty = PendingMessages { receiver: peer, is_bulk, batch: MessageBatch::default() };
         let batch = &mut self.pending_messages.get_or_insert(empty).batch;
-        batch.messages.push(bytes);
+        batch.messages.push(self.environment.record_pool.intern_message(bytes));
         batch.stream_bytes += stream_bytes;
         Ok(())
     }
