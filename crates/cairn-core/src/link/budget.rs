@@ -117,6 +117,10 @@ impl LinkBudget {
         self.end_at
     }
 
+    pub fn drained_at(&self) -> Timestamp {
+        self.drained_at
+    }
+
     pub fn is_half_duplex(&self) -> bool {
         self.is_half_duplex
     }

@@ -200,6 +200,10 @@ impl SendQueue {
         self.offered.iter().flat_map(|offer| &offer.batch).chain(&self.granted)
     }
 
+    pub fn sum_outstanding_bytes(&self) -> u64 {
+        self.iter_outstanding().map(Ranked::get_link_bytes).sum()
+    }
+
     /// Returns the aliases of every transfer that has not left yet.
     pub fn collect_aliases(&self) -> AliasSet {
         self.collect_aliases_except(None)

@@ -94,6 +94,12 @@ impl LinkScheduler {
         self.free_bytes
     }
 
+    /// Returns the time until the waiting, outstanding and polled transfers will have left.
+    pub fn compute_backlog_ms(&self, now: Timestamp) -> f64 {
+        let queued_bytes = self.queue.get_waiting_bytes() + self.queue.sum_outstanding_bytes();
+        queued_bytes as f64 / self.budget.get_rate() + (self.budget.drained_at() - now).max(0) as f64
+    }
+
     /// Returns whether the driver has run out of transfers.
     pub fn is_idle(&self) -> bool {
         self.is_driver_waiting

@@ -23,6 +23,9 @@ const AMPLE_HOLD_DIVISOR: i64 = 16;
 pub const MAX_BACKLOG_CYCLES: f64 = 0.25;
 /// A slow link recovers with a backlog below this many cycles.
 const RECOVERED_BACKLOG_CYCLES: f64 = 0.0625;
+/// A link *lags* once it needs this much longer than the station's quickest link to send what it has, and until it is level.
+/// The neighbours then start within the 20 s of promise 4.
+const MAX_LAG_MS: f64 = 6000.0;
 /// The rate of an ample link, as a multiple of one station's share of the robots' upload capacity.
 const AMPLE_RATE_FACTOR: f64 = 2.0;
 /// The upload capacity is the plan's mean over this many cycles.
@@ -39,6 +42,8 @@ pub struct LinkLoad {
     pub waiting_bytes: u64,
     /// The part of `waiting_bytes` that is in the archive class. The rest repairs a peer, and paces nothing.
     pub archive_bytes: u64,
+    /// The time that it needs for all that it has, the transfers under way included.
+    pub backlog_ms: f64,
 }
 
 #[derive(Default)]
@@ -47,6 +52,7 @@ struct Link {
     /// When its rate was last ample.
     ample_at: Option<Timestamp>,
     is_slow: bool,
+    is_lagging: bool,
     /// Whether it still sends what its peer missed before it opened.
     is_repairing: bool,
     /// When the first copies that were assigned to it will have left.
@@ -88,11 +94,12 @@ impl Backbone {
         self.has_full_robot = custody_shares.any(|share| share > MAX_ROBOT_CUSTODY_SHARE);
     }
 
-    /// Takes the load of every open link to a station. Returns whether any link has become slow or has recovered.
+    /// Takes the load of every open link to a station. Returns whether any has become slow or lagging, or has recovered.
     pub fn update_links(&mut self, loads: &[LinkLoad], now: Timestamp, cycle_ms: i64) -> bool {
         self.links.retain(|peer, _| loads.iter().any(|load| load.peer == *peer));
         self.is_pacing = false;
         let mut has_changed = false;
+        let min_backlog_ms = loads.iter().map(|load| load.backlog_ms).fold(f64::INFINITY, f64::min);
         for load in loads {
             let link = self.links.entry(load.peer).or_default();
             let to_cycles = |size_bytes: u64| size_bytes as f64 / load.rate / cycle_ms as f64;
@@ -102,7 +109,10 @@ impl Backbone {
             let is_ample = link.ample_at.is_some_and(|time| !has_elapsed(now, time, cycle_ms / AMPLE_HOLD_DIVISOR));
             let limit_cycles = if link.is_slow { RECOVERED_BACKLOG_CYCLES } else { MAX_BACKLOG_CYCLES };
             let is_slow = !is_ample && to_cycles(load.waiting_bytes) > limit_cycles;
-            has_changed |= is_slow != link.is_slow;
+            let max_lag_ms = if link.is_lagging { MAX_LAG_MS / 6.0 } else { MAX_LAG_MS };
+            let is_lagging = load.backlog_ms - min_backlog_ms > max_lag_ms;
+            has_changed |= (is_slow, is_lagging) != (link.is_slow, link.is_lagging);
+            link.is_lagging = is_lagging;
             link.is_slow = is_slow;
             link.rate = load.rate;
             self.is_pacing |= is_ample && !self.has_full_robot && to_cycles(load.archive_bytes) > MAX_BACKLOG_CYCLES;
@@ -113,6 +123,11 @@ impl Backbone {
 
     pub fn is_slow(&self, peer: NodeId) -> bool {
         self.links.get(&peer).is_some_and(|link| link.is_slow)
+    }
+
+    /// Returns whether `peer` gets a new item about as soon as the other stations do, so that they need not forward it.
+    pub fn serves_promptly(&self, peer: NodeId) -> bool {
+        self.links.get(&peer).is_none_or(|link| !link.is_slow && !link.is_lagging)
     }
 
     /// Notes that the link to `peer` has queued old items in the replication class.
@@ -177,7 +192,13 @@ mod tests {
 
     fn create_load(peer: NodeId, rate: f64, backlog_cycles: f64) -> LinkLoad {
         let waiting_bytes = (rate * backlog_cycles * CYCLE_MS as f64) as u64;
-        LinkLoad { peer, rate, waiting_bytes, archive_bytes: waiting_bytes }
+        LinkLoad {
+            peer,
+            rate,
+            waiting_bytes,
+            archive_bytes: waiting_bytes,
+            backlog_ms: backlog_cycles * CYCLE_MS as f64,
+        }
     }
 
     #[test]
@@ -208,6 +229,23 @@ mod tests {
             backbone.update_links(&[create_load(PEER, THIN_RATE, backlog_cycles)], START, CYCLE_MS)
         });
         assert_eq!(changes, [true, false, true]);
+    }
+
+    #[test]
+    fn link_that_lags_behind_the_others_is_not_prompt_until_it_is_level() {
+        let mut backbone = create_backbone(0.0);
+        for (backlogs_s, expected) in
+            [([60.0, 55.0], true), ([60.0, 50.0], false), ([5.0, 0.0], false), ([0.5, 0.0], true)]
+        {
+            let loads = [(PEER, backlogs_s[0]), (OTHER_PEER, backlogs_s[1])]
+                .map(|(peer, backlog_s)| create_load(peer, AMPLE_RATE, backlog_s * 1000.0 / CYCLE_MS as f64));
+            backbone.update_links(&loads, START, CYCLE_MS);
+            assert_eq!(
+                [PEER, OTHER_PEER].map(|peer| backbone.serves_promptly(peer)),
+                [expected, true],
+                "{backlogs_s:?}"
+            );
+        }
     }
 
     #[test]

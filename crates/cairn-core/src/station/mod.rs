@@ -301,7 +301,11 @@ impl Station {
             let custody_shares = healths.map(|health| health.backlog_bytes as f64 / health.capacity_bytes as f64);
             self.backbone.update_fleet(context.fleet(), &context.config.plan, custody_shares, context.now);
         }
-        if self.backbone.update_links(&replication::list_link_loads(links), context.now, context.cycle_ms()) {
+        if self.backbone.update_links(
+            &replication::list_link_loads(links, context.now),
+            context.now,
+            context.cycle_ms(),
+        ) {
             replication::broadcast_neighbors(context, &self.backbone, links);
             // A link that has recovered has not queued the replicas that arrived while it was slow.
             let is_fast = |peer, role| role == Role::Station && !self.backbone.is_slow(peer);

@@ -2,6 +2,7 @@
 //! comparison of digests repairs whatever that misses.
 
 use bytes::Bytes;
+use cairn_model::Timestamp;
 use cairn_model::alias::{AliasSet, EncodedAliasSet, StreamId};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::message::{self, Digest, Message, Neighbors};
@@ -136,19 +137,20 @@ pub fn promote_waiting(context: &Context, link: &mut Link) {
     });
 }
 
-pub fn list_link_loads(links: &LinkTable) -> Vec<LinkLoad> {
+pub fn list_link_loads(links: &LinkTable, now: Timestamp) -> Vec<LinkLoad> {
     let to_load = |link: &Link| LinkLoad {
         peer: link.peer(),
         rate: link.budget().get_rate(),
         waiting_bytes: link.queue().get_waiting_bytes(),
         archive_bytes: link.queue().get_waiting_class_bytes(TransferClass::Archive),
+        backlog_ms: link.scheduler().compute_backlog_ms(now),
     };
     links.iter().filter(|link| link.is_backbone()).map(to_load).collect()
 }
 
-/// Tells each linked station of the others. It leaves out slow links, so that the neighbours forward to their peers too.
+/// Tells each linked station of the others. It leaves out slow and lagging links, so that the neighbours forward there too.
 pub fn broadcast_neighbors(context: &Context, backbone: &Backbone, links: &mut LinkTable) {
-    let peers = links.iter_peers(Role::Station).filter(|peer| !backbone.is_slow(*peer));
+    let peers = links.iter_peers(Role::Station).filter(|peer| backbone.serves_promptly(*peer));
     let neighbors = Neighbors { stations: peers.map(|peer| peer.0.into()).collect() };
     for link in links.iter_mut() {
         if link.is_backbone() {
