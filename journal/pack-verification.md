@@ -40,8 +40,12 @@ leaves a receipt without bytes.
 An empty mount point looks like a new archive. A command to initialise archives would remove the ambiguity, but breaks the documented first start.
 Marking the directory in `init-disk` fails for a new station that sets `[archive]` first. So the archive's name is copied into the bundle, which
 outlasts a disk. With a read-only or restored bundle the station still claims the mount point. It then changes to the real archive by itself
-while all its payloads are local, and otherwise reports an outage, which `declare-lost` ends. An unconditional change would be dangerous: the
-next unmount would show the stray claim, and void every receipt.
+if all its payloads are local, or if that archive has more packs than its index. An unconditional change would be dangerous: the
+next unmount would show the stray claim, and void every receipt. We first required `declare-lost` for any station with a pack. Ordering the two
+claims by age would rest on a clock, and a list of abandoned claims is lost with the disk; the count of packs needs no state, and only ever grows.
+
+A location whose claim and indexed packs are all gone was an outage too, as after restoring a disk that is older than an expiry rule. If it
+has any other pack it is no empty mount point, so that is now a loss. A location without any pack still looks exactly like an unmounted one.
 
 ## Migrations
 

@@ -132,9 +132,15 @@ pub fn connect_location(
     let connection = match (read_claim(bucket), expected_id) {
         (Ok(Some(claim)), _) => {
             check_claim(&claim, owner)?;
-            // This lets a station that has claimed an empty mount point change to the archive once that is mounted.
-            let is_all_local = state.is_synchronized && state.packed_count == 0;
-            if expected_id.is_some_and(|id| id != claim.id) && !is_all_local {
+            // A station that has claimed an empty mount point changes to the archive once that is mounted. It changes only
+            // to the larger of the two, so a mount that comes and goes cannot void its receipts again.
+            let may_change = || {
+                let indexed_count = store.find_last_pack()?.map_or(0, |pack| pack.number as usize);
+                let is_larger =
+                    || Ok::<_, ClaimError>(is_known && count_packs(bucket, indexed_count + 1)? > indexed_count);
+                Ok::<_, ClaimError>(state.is_synchronized && (state.packed_count == 0 || is_larger()?))
+            };
+            if expected_id.is_some_and(|id| id != claim.id) && !may_change()? {
                 return Err(describe_wrong_archive(binding));
             }
             if is_known {
@@ -152,9 +158,9 @@ pub fn connect_location(
                 write_claim(bucket, owner, id).unwrap_or_else(|error| substitute_claim(id, pack_name, &error))
             }
             None if !is_known => return Err(describe_wrong_archive(binding)),
-            // An index without packs can lose none, but an empty directory may be a mount point.
-            None if store.find_pack_after(0)?.is_none()
-                && (matches!(bucket.get_location(), Location::S3 { .. }) || has_packs(bucket)?) =>
+            // A location with other packs is no empty mount point, and an index without packs can lose none.
+            None if count_packs(bucket, 1)? > 0
+                || (matches!(bucket.get_location(), Location::S3 { .. }) && store.find_pack_after(0)?.is_none()) =>
             {
                 write_claim(bucket, owner, id)?
             }
@@ -212,15 +218,16 @@ fn find_listed_pack(bucket: &Bucket, store: &Store) -> Result<Option<String>, Cl
     Ok(hashes.iter().map(format_pack_name).find(|name| bucket.read_range(name, 0..1).is_ok()))
 }
 
-fn has_packs(bucket: &Bucket) -> Result<bool, ClaimError> {
-    let mut has_packs = false;
-    let result = bucket.visit_objects(PACK_DIRECTORY, |_| {
-        has_packs = true;
-        false
+/// Stops counting at `max_count`.
+fn count_packs(bucket: &Bucket, max_count: usize) -> Result<usize, ClaimError> {
+    let mut pack_count = 0;
+    let result = bucket.visit_objects(PACK_DIRECTORY, |object| {
+        pack_count += usize::from(parse_pack_name(object.location.as_ref()).is_some());
+        pack_count < max_count
     });
     match result {
         Err(BucketError::Refused(cause)) if cause.contains("NoSuchBucket") => Err(BucketError::NotFound(cause).into()),
-        result => Ok(result.map(|()| has_packs)?),
+        result => Ok(result.map(|()| pack_count)?),
     }
 }
 
@@ -234,7 +241,7 @@ fn check_unclaimed(bucket: &Bucket, is_known: bool) -> Result<(), ClaimError> {
             return Err(ClaimError::Misconfigured(format!("it is inside the archive {}", ancestor.display())));
         }
     }
-    if !is_known && has_packs(bucket)? {
+    if !is_known && count_packs(bucket, 1)? > 0 {
         let reason = format!("it holds packs but no {CLAIM_OBJECT}; use an empty location, and `cairn import` these");
         return Err(ClaimError::Misconfigured(reason));
     }

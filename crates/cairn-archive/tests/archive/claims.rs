@@ -72,6 +72,35 @@ fn a_new_disk_finds_its_archive_in_any_order_of_mounting() {
 }
 
 #[test]
+fn a_station_that_has_filled_the_mount_point_changes_to_its_larger_archive_and_never_back() {
+    let (root, old_disk, disk) = (tempfile::tempdir().unwrap(), Disk::new(STATION), Disk::new(STATION));
+    let [mount_point, unmounted, hidden] = ["archive", "unmounted", "hidden"].map(|name| root.path().join(name));
+    let replace_directory = |previous: &Path, next: &Path| {
+        fs::rename(&mount_point, previous).unwrap();
+        fs::rename(next, &mount_point).unwrap();
+    };
+    [&mount_point, &hidden].into_iter().for_each(|path| fs::create_dir(path).unwrap());
+    connect_directory(&old_disk, &mount_point, "north").unwrap().pack_separately(0..3);
+    replace_directory(&unmounted, &hidden);
+    let station = connect_directory(&disk, &mount_point, "north").unwrap();
+    station.pack_separately(3..5);
+
+    replace_directory(&hidden, &unmounted);
+    station.connect_archive().unwrap();
+    station.verify_packs().unwrap();
+    station.check_samples(0..3);
+    assert_eq!(list_corrupted(&disk), [3, 4]);
+
+    replace_directory(&unmounted, &hidden);
+    station.connect_archive().unwrap_err();
+    station.verify_packs().unwrap_err();
+    replace_directory(&hidden, &unmounted);
+    station.connect_archive().unwrap();
+    station.check_samples(0..3);
+    assert!(list_corrupted(&disk).is_empty());
+}
+
+#[test]
 fn an_invalid_location_is_refused_without_repeating_a_secret() {
     for (text, endpoint, expected) in [
         ("s3://bucket/north", None, "whole bucket"),

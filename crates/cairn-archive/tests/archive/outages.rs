@@ -33,6 +33,20 @@ fn an_expiry_rule_that_deletes_the_claim_and_the_oldest_packs_is_a_loss() {
 }
 
 #[test]
+fn a_restored_disk_whose_packs_and_claim_are_gone_has_a_loss_if_later_packs_remain() {
+    for has_later_pack in [true, false] {
+        let (restored_disk, later_disk, objects) = (Disk::new(STATION), Disk::new(STATION), create_objects());
+        let station = Station::open(&restored_disk, &objects);
+        let names = station.pack_separately(0..2);
+        Station::open(&later_disk, &objects).pack_separately(has_later_pack.then_some(2));
+        names.iter().chain([&CLAIM.into()]).for_each(|name| delete_object(&objects.inner, name));
+        assert_eq!(station.archive.connect_location().is_ok(), has_later_pack);
+        assert_eq!(station.verify_packs().is_ok(), has_later_pack);
+        assert_eq!(list_corrupted(&restored_disk), if has_later_pack { vec![0, 1] } else { vec![] });
+    }
+}
+
+#[test]
 fn a_pack_that_stays_unreadable_is_lost_and_a_refused_one_only_by_declaration() {
     for error in [IO_ERROR].into_iter().chain(REFUSALS) {
         let (disk, objects) = (Disk::new(STATION), create_objects());
