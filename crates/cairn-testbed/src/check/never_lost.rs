@@ -1,6 +1,7 @@
 //! Promise 2: a saved observation is never lost, altered or returned in part.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use cairn_model::fleet::{NodeId, Role};
 
@@ -97,12 +98,42 @@ fn find_avoidable_removal<'a>(input: &Input<'_>, copies: &'a [StoredCopy]) -> Op
             let is_station = input.scenario.get_role(holder.node) == Role::Station;
             let from = if is_station { lost.removed.max(saved) } else { lost_at };
             input.deadlines.find_missed_deadline(copies, lost.node, from, holder.removed).is_some()
+                && could_hear_of_loss(input, lost, holder)
         })
     };
     let mut survivors = elsewhere.into_iter().filter(|holder| holder.removed > lost_at);
     survivors
         .find(|holder| (holder.state == CopyState::Deleted && could_know(holder)) || is_overdue(holder))
         .or_else(|| at_stations.iter().copied().find(|holder| is_overdue(holder)))
+}
+
+/// Returns whether any chain of working contacts could have told the node of `holder` that `lost` is gone, 20 s before `holder`
+/// was. Every node passes the news on at once, and keeps it until a wipe or rollback erases it.
+fn could_hear_of_loss(input: &Input<'_>, lost: &StoredCopy, holder: &StoredCopy) -> bool {
+    let until_s = holder.removed.to_seconds() - FIRST_PAYLOAD_LIMIT_S;
+    // Each entry is a node and a period in which it knows.
+    let mut informed = vec![(lost.node, lost.removed.to_seconds()..until_s)];
+    let mut index = 0;
+    while let Some((node, known_s)) = informed.get(index).cloned() {
+        index += 1;
+        let contacts = input.scenario.contacts.iter().filter(|row| row.has_node(node) && row.start_s < known_s.end);
+        for contact in contacts {
+            let peer = contact.get_peer(node);
+            for period in input.availability.list_working_periods(contact) {
+                let heard_s = period.start.max(known_s.start);
+                let faults = input.availability.get_faults(peer).iter();
+                let erasures = faults.filter(|fault| fault.erases_writes() && fault.can_destroy(heard_s, 0.0));
+                let peer_known_s = heard_s..erasures.map(|fault| fault.start_s).fold(until_s, f64::min);
+                let is_covered = |(other, other_s): &(NodeId, Range<f64>)| {
+                    *other == peer && other_s.start <= heard_s && peer_known_s.end <= other_s.end
+                };
+                if heard_s < period.end.min(known_s.end) && !informed.iter().any(is_covered) {
+                    informed.push((peer, peer_known_s));
+                }
+            }
+        }
+    }
+    informed.iter().any(|(node, _)| *node == holder.node)
 }
 
 /// A saved observation that a station lost must be intact there again, if the run left enough time.

@@ -144,6 +144,37 @@ fn last_copy_at_a_station_must_be_repeated_before_a_much_later_fault_whatever_th
 }
 
 #[test]
+fn last_copy_is_overdue_only_if_news_of_the_other_loss_could_have_reached_its_station() {
+    // `south` is wiped at 800 s. Only `relay` can tell `north`, at 2,500 s. It could have repaired the loss at 900 s.
+    let contacts = "850,880,relay,north,8000000,4000000,full,5,0\n900,950,relay,south,8000000,4000000,full,5,0\n\
+                    2500,2600,relay,north,8000000,4000000,full,5,0";
+    for (relay_fault, wiped_s, is_violation) in [
+        ("", 2530, true),
+        ("", 2510, false),
+        ("2400,2410,kill,relay,,", 2530, true),
+        ("2400,2410,wipe,relay,,", 2530, false),
+    ] {
+        let faults = ["scout", "rover", "relay", "south"].map(|node| format!("800,810,wipe,{node},,\n")).concat();
+        let north_fault = format!("700,,link_down,north,south,\n{wiped_s},{wiped_s},wipe,north,,");
+        let mut builder = HistoryBuilder::with_saved_observation(&[
+            add_fault("0,,kill,island,,"),
+            add_fault(&faults),
+            add_fault(&north_fault),
+            add_fault(relay_fault),
+            (
+                "contacts.csv",
+                "900,950.5,relay,island,8000000,4000000,half,5,0\n1500,5000,south,island,7000000,7000000,full,20,0",
+                contacts,
+            ),
+        ]);
+        builder.contents.iter_mut().for_each(Vec::clear);
+        let (scenario, run) = builder.finish_with_answer(&[]);
+        let is_found = check_run(&scenario, &run).count_violations().contains_key(FINAL_LOSS_RULE);
+        assert_eq!(is_found, is_violation, "{relay_fault:?} {wiped_s}");
+    }
+}
+
+#[test]
 fn unread_stores_are_reported_as_unchecked() {
     let builder = HistoryBuilder::with_replicated_observation(&[]);
     let verdicts = check_run(&builder.scenario, &builder.history.finish(&builder.scenario));
