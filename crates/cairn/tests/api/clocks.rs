@@ -1,7 +1,9 @@
 //! Puts with wrong times and positions.
 
 use cairn_client::{Client, Position, PutParameters, QueryRequest};
+use cairn_model::record::Record;
 use cairn_node::config::Scope;
+use jiff::ToSpan;
 use serde_json::json;
 
 use crate::fixture::{TestNode, build_parameters};
@@ -26,6 +28,22 @@ async fn future_capture_warns_is_flagged_and_hides_no_older_scan() {
         assert!(answer.coverage["scan"].newest_age_s >= Some(3600.0), "{:?}", answer.coverage);
         node.restart_daemon();
     }
+}
+
+/// The node's clock is behind the capture's, as after a restart in 1970 or beside a robot whose clock is fast.
+#[tokio::test]
+async fn since_and_a_retracted_period_take_the_signed_time_of_a_capture_in_the_nodes_future() {
+    let mut node = TestNode::start_robot();
+    let (client, parameters) = (node.build_client(Scope::Admin), build_parameters("hole", -YEAR_HOURS));
+    let id = client.put_observation(&parameters, "text/plain", "payload").await.unwrap().id;
+    let query = QueryRequest { since: Some(parameters.captured_at - 1.minute()), ..QueryRequest::for_area("valley") };
+    let features = client.query_area(&query).await.unwrap().features;
+    assert!(features.iter().map(|feature| &feature.id).eq([&id]));
+
+    let captured_at = parameters.captured_at.as_millisecond();
+    node.operator.retract_period(&features[0].properties.header.source, captured_at - 1..captured_at + 1).unwrap();
+    client.publish_records(node.operator.list_records().iter().map(Record::as_bytes)).await.unwrap();
+    assert!(client.query_area(&query).await.unwrap().features.is_empty());
 }
 
 #[tokio::test]
