@@ -297,6 +297,10 @@ pub enum Action {
     Load {
         aliases: AliasSet,
     },
+    /// Read those of these payloads that the store has, and report `Corrupted` for each that is damaged.
+    VerifyPayloads {
+        aliases: AliasSet,
+    },
     /// Read these retired streams from a station's index, then report `RetiredLoaded`.
     LoadRetired {
         request: RetiredRequest,

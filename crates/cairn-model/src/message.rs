@@ -306,6 +306,9 @@ pub struct RelayNeed {
 pub struct Neighbors {
     #[prost(uint32, repeated, tag = "1")]
     pub stations: Vec<u32>,
+    /// The stations to which its link lags behind its others.
+    #[prost(uint32, repeated, tag = "2")]
+    pub lagging: Vec<u32>,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

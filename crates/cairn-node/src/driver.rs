@@ -301,6 +301,13 @@ impl Driver {
                     handle.reporter.report_event(Event::Loaded { items: items.unwrap_or_default() });
                 });
             }
+            Action::VerifyPayloads { aliases } => {
+                let store = self.handle.store.clone();
+                self.runtime.spawn_blocking(move || {
+                    crate::scrub::verify_payloads(&store, &aliases)
+                        .unwrap_or_else(|error| tracing::error!(%error, "cannot verify payloads"))
+                });
+            }
             Action::LoadRetired { request, selection } => {
                 let handle = self.handle.clone();
                 self.runtime.spawn_blocking(move || {

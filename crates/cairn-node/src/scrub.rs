@@ -1,4 +1,7 @@
-//! The schedule of the scrub.
+//! The schedule of the scrub, and verification ahead of it.
+
+use cairn_model::alias::AliasSet;
+use cairn_store::{PayloadReader, Store, StoreError};
 
 use crate::handle::NodeHandle;
 
@@ -27,4 +30,15 @@ pub async fn scrub_periodically(handle: NodeHandle, storage_bytes: u64) {
             SCRUB_STEP_INTERVAL_MS
         };
     }
+}
+
+/// Reads those of `aliases` that `store` holds. The store quarantines and reports each that is corrupt.
+pub fn verify_payloads(store: &Store, aliases: &AliasSet) -> Result<(), StoreError> {
+    for item in store.load_items(aliases)? {
+        match store.open_payload(item.alias, 0..item.size_bytes).and_then(PayloadReader::verify_range) {
+            Ok(_) | Err(StoreError::NotHeld(_) | StoreError::Corrupt(_)) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
 }

@@ -37,6 +37,8 @@ pub enum Tier {
     StagedAndUndelivered,
     /// It was loaded for such a station, or no station has it.
     Relayed,
+    /// A station has lost data, and only one has receipted this. Its origin may have deleted it.
+    Endangered,
     /// A query has just listed it.
     Pinned,
 }

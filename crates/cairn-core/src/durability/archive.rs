@@ -410,11 +410,12 @@ impl Archive {
         let counted = receipt.as_ref().and_then(|receipt| record.count_receipt(stream, receipt));
         // Nodes of the first release count only the incarnations in `valid`.
         let is_valid = receipt.as_ref().is_some_and(|receipt| record.valid.contains(&receipt.incarnation));
-        let is_exact = is_valid && counted.as_ref().is_some_and(|counted| *counted == held);
+        let listed = receipt.as_ref().and_then(|receipt| receipt.sequences.to_bitmap().ok()).unwrap_or_default();
+        // A named loss makes the receipt count correctly, but only a new one revives the stream at the other stations.
+        let is_exact = is_valid && listed == held && counted.is_some_and(|counted| counted == held);
         if !is_exact && (receipt.is_some() || !held.is_empty()) {
             self.issuer.mark_outdated(stream);
         }
-        let listed = receipt.and_then(|receipt| receipt.sequences.to_bitmap().ok()).unwrap_or_default();
         self.unannounced_losses.insert_stream(stream, listed - held);
     }
 

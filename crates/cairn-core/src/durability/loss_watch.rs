@@ -112,6 +112,10 @@ impl LossWatch {
 }
 
 impl Exposure {
+    pub fn has_loss(&self) -> bool {
+        self.unnamed_count > 0 || !self.named.is_empty()
+    }
+
     /// Returns the aliases of those `items` that some station may have lost.
     pub fn collect_suspect<'a>(&self, items: impl Iterator<Item = &'a Arc<Item>>) -> AliasSet {
         items.filter(|item| self.count_losses(item) > 0).map(|item| item.alias).collect()

@@ -33,6 +33,8 @@ pub struct PeerState {
     pub custody_streams: BTreeSet<StreamId>,
     /// The stations to which a station has links.
     pub neighbors: Vec<NodeId>,
+    /// Those of `neighbors` to which it sends a new item as promptly as to any.
+    pub prompt_neighbors: Vec<NodeId>,
 }
 
 pub struct Link {

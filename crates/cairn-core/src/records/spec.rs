@@ -103,7 +103,7 @@ impl RecordSpec {
                 robot_relevance: RobotRelevance::Never,
                 ..base
             },
-            RecordKind::RELAY_REQUEST => Self { authors: STATIONS, ..base },
+            RecordKind::RELAY_REQUEST => Self { authors: STATIONS, storage: Storage::Deferred, ..base },
             RecordKind::UPLOAD_REQUEST => Self { authors: STATIONS, storage: Storage::Urgent, ..base },
             RecordKind::OPERATOR => Self { authors: Authors::Operator, storage: Storage::Urgent, ..base },
             RecordKind::ACTIVITY => Self { authors: STATIONS, lifetime: Lifetime::LimitedOnSatellites, ..base },

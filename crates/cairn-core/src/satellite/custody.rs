@@ -54,6 +54,10 @@ impl SatelliteCustody {
         self.id
     }
 
+    pub fn losses(&self) -> &LossWatch {
+        &self.losses
+    }
+
     /// Notes that custody may have been lost.
     pub fn replace_id(&mut self, entropy: &mut Entropy) {
         self.id = entropy.generate_nonce() as u32;

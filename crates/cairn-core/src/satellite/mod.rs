@@ -35,7 +35,7 @@ use crate::planner::score::to_score;
 use crate::planner::strategy::{Staging, get_strategy};
 use crate::records::spec::RECENT_CYCLES;
 use crate::records::table::get_robot_subjects;
-use crate::relay_order::create_relay_candidate;
+use crate::relay_order::{compute_age_cycles, create_relay_candidate};
 use crate::robot_relay::collect_targets;
 use crate::role::{InventoryChange, LinkEvent, RoleHandler};
 use crate::services::{RecordChange, Services};
@@ -169,6 +169,12 @@ impl Satellite {
         self.carrier.remove_undelivered(aliases);
     }
 
+    fn review_relay_requests(&mut self, services: &Services) {
+        if !collect_targets(&services.context, &services.records).stations.is_empty() {
+            self.protection.record_relay_need(services.context.now);
+        }
+    }
+
     /// Notes that a station holds `range` of the payload of `alias`.
     fn confirm_range(&mut self, services: &mut Services, alias: Alias, range: &ByteRange) {
         if self.custody.confirm_range(&services.inventory, alias, range) {
@@ -185,21 +191,29 @@ impl Satellite {
         }
     }
 
-    fn rank_victims(&mut self, services: &Services, class: TransferClass) -> Vec<Victim> {
-        let Services { context, inventory, .. } = services;
+    fn rank_victims(&mut self, services: &mut Services, class: TransferClass) -> Vec<Victim> {
+        let exposure = self.custody.losses().compute_exposure(&services.context);
+        self.protection.review_losses(&services.context, &mut services.ledger, &services.inventory, &exposure);
+        let Services { context, inventory, .. } = &*services;
         let strategy = get_strategy(context.config.policy);
         let cache = inventory.collect_cache();
-        self.protection.review_cache(context, &services.ledger, &cache);
+        self.protection.review_cache(context, &services.ledger, inventory, &cache);
         // A satellite that is nearly full of custody evicts for most offers, and each time takes all of its cache.
         let needs_gains = strategy.ranks_by_marginal_gain() && inventory.get_cache_bytes() > get_batch_bytes(inventory);
         let gains = needs_gains
             .then(|| services.collect_fleet_demand().compute_cache_gains(context, inventory.index(), &cache));
         let compute_score = |item: &Item| match &gains {
+            // The origin is likelier still to have a younger one, and stations repair the oldest first.
+            _ if self.protection.is_endangered(item.alias) => compute_age_cycles(context, item),
             Some(gains) => to_score(gains.get(&item.alias).copied().unwrap_or(0.0), item.size_bytes),
             None => strategy.compute_standalone_score(&context.config, item, context.now),
         };
         let get_tier = |alias| {
-            let tier = if self.carrier.is_undelivered(alias) { Tier::Relayed } else { self.protection.get_tier(alias) };
+            let tier = match alias {
+                _ if self.protection.is_endangered(alias) => Tier::Endangered,
+                _ if self.carrier.is_undelivered(alias) => Tier::Relayed,
+                _ => self.protection.get_tier(alias),
+            };
             (!self.custody.expects_custody(alias, context.now)).then_some(tier)
         };
         services.eviction.rank_victims(inventory, class, context.now, compute_score, get_tier)
@@ -283,6 +297,7 @@ impl RoleHandler for Satellite {
     }
 
     fn finish_start(&mut self, services: &mut Services) {
+        self.review_relay_requests(services);
         self.custody.replace_id(&mut services.entropy);
         self.custody.finish_start(&services.inventory, &services.records);
         self.update_custody(services);
@@ -420,9 +435,7 @@ impl RoleHandler for Satellite {
                     services.persistence.write_entry(EntryKey::StationLosses);
                 }
             }
-            RecordKind::RELAY_REQUEST if !collect_targets(&services.context, &services.records).stations.is_empty() => {
-                self.protection.record_relay_need(services.context.now)
-            }
+            RecordKind::RELAY_REQUEST => self.review_relay_requests(services),
             RecordKind::RECEIPT => self.custody.invalidate_streams([StreamId(record.key.subject)]),
             _ => {}
         }

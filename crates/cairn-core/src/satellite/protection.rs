@@ -11,10 +11,26 @@ use crate::admission::eviction::Tier;
 use crate::contacts::iter_coming_contacts;
 use crate::context::Context;
 use crate::durability::ledger::ReceiptLedger;
+use crate::durability::loss_watch::Exposure;
+use crate::inventory::Inventory;
 use crate::timer::Timer;
 
 /// A satellite relays for this long after a relay request or an offer in the replication class, to the stations that it meets as soon.
 const RELAY_CYCLES: i64 = 8;
+
+/// Returns the old members of `cache` whose streams have no receipt here. Stations announce every live receipt to a
+/// satellite that relays, so they have retired those streams, and all hold them. No receipt would end their protection.
+fn collect_retired(context: &Context, ledger: &ReceiptLedger, inventory: &Inventory, cache: &AliasSet) -> AliasSet {
+    let mut unreceipted = AliasSet::new();
+    for (stream, sequences) in cache.iter_streams() {
+        if ledger.iter_receipts(stream, |_| true).next().is_none() {
+            unreceipted.insert_stream(stream, sequences.clone());
+        }
+    }
+    let old =
+        inventory.iter_items(&unreceipted).filter(|item| !context.is_within_cycles(item.captured_at, RELAY_CYCLES));
+    old.map(|item| item.alias).collect()
+}
 
 #[derive(Default)]
 pub struct Protection {
@@ -28,6 +44,8 @@ pub struct Protection {
     undelivered: AliasSet,
     /// The same for the other stations.
     unreplicated: AliasSet,
+    /// See [`Tier::Endangered`].
+    endangered: AliasSet,
 }
 
 impl Protection {
@@ -56,7 +74,7 @@ impl Protection {
     }
 
     /// Finds the members of `cache` that a station on a relaying satellite's way lacks. The others need no protection.
-    pub fn review_cache(&mut self, context: &Context, ledger: &ReceiptLedger, cache: &AliasSet) {
+    pub fn review_cache(&mut self, context: &Context, ledger: &ReceiptLedger, inventory: &Inventory, cache: &AliasSet) {
         self.rotate_sets(context);
         self.unreplicated = AliasSet::new();
         self.undelivered = AliasSet::new();
@@ -65,13 +83,33 @@ impl Protection {
         }
         let contacts = iter_coming_contacts(context, context.id(), Role::Station, RELAY_CYCLES * context.cycle_ms());
         let stations: BTreeSet<_> = contacts.map(|contact| contact.get_peer(context.id())).collect();
+        let unsettled = cache.difference(&collect_retired(context, ledger, inventory, cache));
         for station in context.fleet().iter_role(Role::Station) {
             let is_on_way = stations.is_empty() || stations.contains(&station);
             let missing = if is_on_way { &mut self.undelivered } else { &mut self.unreplicated };
-            missing.insert_all(&cache.difference(&ledger.collect_receipted(|author| author == station)));
+            missing.insert_all(&unsettled.difference(&ledger.collect_receipted(|author| author == station)));
         }
-        let delivered = cache.difference(&self.undelivered);
+        let delivered = unsettled.difference(&self.undelivered);
         self.relayed.iter_mut().for_each(|relayed| relayed.remove_all(&delivered));
+    }
+
+    /// Finds the payloads that a loss has left at one station. Only a satellite that relays knows all their receipts.
+    pub fn review_losses(
+        &mut self,
+        context: &Context,
+        ledger: &mut ReceiptLedger,
+        inventory: &Inventory,
+        exposure: &Exposure,
+    ) {
+        self.endangered = AliasSet::new();
+        if self.is_relaying(context) && exposure.has_loss() {
+            let unsaved = ledger.filter_unsaved(&exposure.collect_suspect(inventory.iter_cached_items()));
+            self.endangered = unsaved.iter().filter(|alias| ledger.is_receipted(*alias)).collect();
+        }
+    }
+
+    pub fn is_endangered(&self, alias: Alias) -> bool {
+        self.endangered.contains(alias)
     }
 
     pub fn get_tier(&self, alias: Alias) -> Tier {

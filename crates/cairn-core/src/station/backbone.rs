@@ -125,9 +125,9 @@ impl Backbone {
         self.links.get(&peer).is_some_and(|link| link.is_slow)
     }
 
-    /// Returns whether `peer` gets a new item about as soon as the other stations do, so that they need not forward it.
-    pub fn serves_promptly(&self, peer: NodeId) -> bool {
-        self.links.get(&peer).is_none_or(|link| !link.is_slow && !link.is_lagging)
+    /// Returns the peers that get a new item clearly later than another station does.
+    pub fn iter_lagging(&self) -> impl Iterator<Item = NodeId> {
+        self.links.iter().filter(|(_, link)| link.is_lagging).map(|(peer, _)| *peer)
     }
 
     /// Notes that the link to `peer` has queued old items in the replication class.
@@ -241,7 +241,7 @@ mod tests {
                 .map(|(peer, backlog_s)| create_load(peer, AMPLE_RATE, backlog_s * 1000.0 / CYCLE_MS as f64));
             backbone.update_links(&loads, START, CYCLE_MS);
             assert_eq!(
-                [PEER, OTHER_PEER].map(|peer| backbone.serves_promptly(peer)),
+                [PEER, OTHER_PEER].map(|peer| backbone.iter_lagging().all(|lagging| lagging != peer)),
                 [expected, true],
                 "{backlogs_s:?}"
             );

@@ -20,6 +20,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::claim::Incarnations;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::item::Item;
 use cairn_model::message::{Message, ProtocolError, RecordVersion};
@@ -105,6 +106,13 @@ fn publish_report(services: &mut Services, report: Option<HolderReport>) {
     if services.links.iter_peers(Role::Station).next().is_some() && body.len() <= MAX_REPORT_BYTES {
         services.publish_record(RecordKind::BOOKING, report.subject, &body);
     }
+}
+
+/// `record` is one of this station's that its disk lacks. The backup may have restored the copies that it names as corrupt.
+fn verify_named_losses(services: &mut Services, record: &Record) {
+    let history = Incarnations::decode(record.body()).ok().and_then(|incarnations| incarnations.history);
+    let lost = history.and_then(|history| history.lost.to_set().ok()).filter(|lost| !lost.is_empty());
+    services.actions.extend(lost.map(|aliases| Action::VerifyPayloads { aliases }));
 }
 
 impl Station {
@@ -529,6 +537,9 @@ impl RoleHandler for Station {
             RecordChange::Accepted { record } => claims::handle_record(&mut self.archive, services, &record),
             RecordChange::OwnClaimReceived { record, is_newer } => {
                 self.archive.handle_own_record(&services.create_archive_view(), &record, is_newer);
+                if is_newer && record.key.kind == RecordKind::INCARNATIONS {
+                    verify_named_losses(services, &record);
+                }
             }
         }
     }

@@ -123,7 +123,8 @@ pub fn collect_missing(held: &AliasSet, bucket: u32, listed: &AliasSet) -> Alias
 
 /// Returns the linked stations that the `sender` of a new item does not reach itself.
 pub fn list_unserved_stations(links: &LinkTable, sender: Option<NodeId>) -> SmallVec<[NodeId; 16]> {
-    let served = sender.and_then(|sender| links.get(sender)).map_or(&[][..], |link| &link.peer_state().neighbors);
+    let served =
+        sender.and_then(|sender| links.get(sender)).map_or(&[][..], |link| &link.peer_state().prompt_neighbors);
     links.iter_peers(Role::Station).filter(|peer| Some(*peer) != sender && !served.contains(peer)).collect()
 }
 
@@ -148,10 +149,14 @@ pub fn list_link_loads(links: &LinkTable, now: Timestamp) -> Vec<LinkLoad> {
     links.iter().filter(|link| link.is_backbone()).map(to_load).collect()
 }
 
-/// Tells each linked station of the others. It leaves out slow and lagging links, so that the neighbours forward there too.
+/// Tells each linked station of the others. It leaves out slow links, and marks lagging ones, so that the neighbours
+/// forward to their peers too.
 pub fn broadcast_neighbors(context: &Context, backbone: &Backbone, links: &mut LinkTable) {
-    let peers = links.iter_peers(Role::Station).filter(|peer| backbone.serves_promptly(*peer));
-    let neighbors = Neighbors { stations: peers.map(|peer| peer.0.into()).collect() };
+    let peers = links.iter_peers(Role::Station).filter(|peer| !backbone.is_slow(*peer));
+    let neighbors = Neighbors {
+        stations: peers.map(|peer| peer.0.into()).collect(),
+        lagging: backbone.iter_lagging().map(|peer| peer.0.into()).collect(),
+    };
     for link in links.iter_mut() {
         if link.is_backbone() {
             link.send_urgent(Message::Neighbors(neighbors.clone()));
@@ -163,10 +168,13 @@ pub fn broadcast_neighbors(context: &Context, backbone: &Backbone, links: &mut L
 
 pub fn receive_neighbors(context: &Context, links: &mut LinkTable, peer: NodeId, neighbors: &Neighbors) {
     let is_listed = |station: &NodeId| neighbors.stations.contains(&station.0.into());
-    let stations = context.fleet().iter_role(Role::Station).filter(is_listed).collect();
-    let previous = std::mem::replace(&mut links[peer].peer_state_mut().neighbors, stations);
-    // What the peer had not yet pushed to a neighbour that it lost must now go there from here.
-    for link in links.select_mut(|other, _| previous.contains(&other) && !is_listed(&other)) {
+    let is_prompt = |station: &NodeId| is_listed(station) && !neighbors.lagging.contains(&station.0.into());
+    let state = links[peer].peer_state_mut();
+    state.neighbors = context.fleet().iter_role(Role::Station).filter(is_listed).collect();
+    let prompt_neighbors = state.neighbors.iter().copied().filter(is_prompt).collect();
+    let previous = std::mem::replace(&mut state.prompt_neighbors, prompt_neighbors);
+    // What the peer has not yet pushed to a neighbour that it lost, or lags behind with, must now go there from here.
+    for link in links.select_mut(|other, _| previous.contains(&other) && !is_prompt(&other)) {
         link.request_reconciliation();
     }
 }

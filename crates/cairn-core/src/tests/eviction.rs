@@ -63,6 +63,23 @@ fn stations_offer_displaces_no_cached_copy_that_the_station_has_reported_missing
 }
 
 #[test]
+fn relaying_satellite_protects_no_old_copy_of_a_stream_without_any_receipt() {
+    for (age_cycles, has_receipt, expected_evicted) in [(5, false, false), (9, true, false), (9, false, true)] {
+        let mut satellite = create_small_node(SATELLITE, STATION);
+        satellite.reopen_link(STATION, age_cycles * CYCLE_MS);
+        (0..20).for_each(|sequence| satellite.store_range(sequence, 0..SIZE_BYTES, StorageClass::Cache, Some(STATION)));
+        if has_receipt {
+            satellite.pass_record(STATION, &sign_incarnations(STATION, 1, &[1], &[]));
+            satellite.pass_record(STATION, &sign_receipt(STATION, 1, &[30]));
+        }
+        offer_item(&mut satellite, STATION, 0, TransferClass::Replication);
+        offer_item(&mut satellite, STATION, 20, TransferClass::Delivery);
+        let evicted_count = satellite.node.get_status().counters.evicted_count;
+        assert_eq!(evicted_count > 0, expected_evicted, "{age_cycles} {has_receipt}");
+    }
+}
+
+#[test]
 fn refusal_states_the_size_that_eviction_would_admit() {
     let mut satellite = create_small_node(SATELLITE, ROBOT);
     (0..15).for_each(|sequence| satellite.store_in_custody(sequence));

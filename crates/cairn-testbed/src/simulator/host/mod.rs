@@ -266,6 +266,11 @@ impl<'a> Host<'a> {
             Action::Completed { request, result: Err(_) } => self.finish_put(request, PutStatus::Refused),
             Action::Commit(transaction) => self.start_disk_operation(DiskOperation::Commit(transaction)),
             Action::Load { aliases } => self.start_disk_operation(DiskOperation::Load(aliases)),
+            Action::VerifyPayloads { aliases } => {
+                for item in self.store.list_corrupt().iter().filter(|item| aliases.contains(item.alias)) {
+                    self.verify_payload(item);
+                }
+            }
             Action::LoadRetired { request, selection } => {
                 self.start_disk_operation(DiskOperation::LoadRetired { request, selection });
             }
