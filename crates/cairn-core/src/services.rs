@@ -197,10 +197,8 @@ impl Services {
         match RecordSpec::for_kind(record.key.kind).storage {
             Storage::Urgent => self.persistence.write_entry(key),
             Storage::Deferred => self.persistence.write_entry_later(key),
-            Storage::DeferredOnStations if self.context.role == Role::Station => {
-                self.persistence.write_entry_later(key)
-            }
-            Storage::DeferredOnStations | Storage::Volatile => {}
+            Storage::DeferredOn(role) if self.context.role == role => self.persistence.write_entry_later(key),
+            Storage::DeferredOn(_) | Storage::Volatile => {}
         }
         forward_record(&self.context, &mut self.links, record, sender);
         self.insert_record(record, sender.map(|sender| self.links[sender].peer_role()));

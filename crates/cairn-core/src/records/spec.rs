@@ -24,7 +24,8 @@ pub enum Storage {
     Volatile,
     /// Written with the next transaction.
     Deferred,
-    DeferredOnStations,
+    /// As `Deferred` on nodes of this role, and as `Volatile` on the others.
+    DeferredOn(Role),
     /// Written at once, and announced at once on every link.
     Urgent,
 }
@@ -91,7 +92,7 @@ impl RecordSpec {
             },
             RecordKind::ARCHIVE => Self {
                 authors: STATIONS,
-                storage: Storage::DeferredOnStations,
+                storage: Storage::DeferredOn(Role::Station),
                 robot_relevance: RobotRelevance::Never,
                 is_custody_claim: true,
                 ..base
@@ -103,13 +104,17 @@ impl RecordSpec {
                 robot_relevance: RobotRelevance::Never,
                 ..base
             },
-            RecordKind::RELAY_REQUEST => Self { authors: STATIONS, storage: Storage::Deferred, ..base },
+            RecordKind::RELAY_REQUEST => {
+                Self { authors: STATIONS, storage: Storage::DeferredOn(Role::Satellite), ..base }
+            }
             RecordKind::UPLOAD_REQUEST => Self { authors: STATIONS, storage: Storage::Urgent, ..base },
             RecordKind::OPERATOR => Self { authors: Authors::Operator, storage: Storage::Urgent, ..base },
             RecordKind::ACTIVITY => Self { authors: STATIONS, lifetime: Lifetime::LimitedOnSatellites, ..base },
-            RecordKind::HEALTH => {
-                Self { storage: Storage::DeferredOnStations, robot_relevance: RobotRelevance::IfPostdated, ..base }
-            }
+            RecordKind::HEALTH => Self {
+                storage: Storage::DeferredOn(Role::Station),
+                robot_relevance: RobotRelevance::IfPostdated,
+                ..base
+            },
             _ => base,
         }
     }
