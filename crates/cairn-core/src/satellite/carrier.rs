@@ -26,7 +26,9 @@ const INVENTORY_PART_BYTES: usize = 8192;
 /// The share of a half-duplex link for the direction that has payloads for stations.
 const BACKLOG_AIR_TIME_SHARE: f64 = 0.9;
 /// After a crash in mid-pass, up to this many delivered items are offered again, which delays the first payload.
-const DELIVERY_BATCH_COUNT: u64 = 128;
+const MIN_DELIVERY_BATCH_COUNT: u64 = 128;
+/// Each write lists the whole custody, so a pass with a long backlog has larger batches, and about this many writes.
+const MAX_DELIVERY_WRITE_COUNT: u64 = 64;
 
 /// The last inventory sent on one link.
 struct SentInventory {
@@ -40,6 +42,8 @@ pub struct Carrier {
     /// What the satellite carries towards the stations and has not yet sent to one.
     undelivered: AliasSet,
     delivered_count: u64,
+    /// The size of `undelivered` at the start of the last contact with a station.
+    backlog_count: u64,
     /// The start of the previous contact with a station, and `undelivered` then.
     previous_backlog: Option<(Timestamp, AliasSet)>,
     inventories: BTreeMap<NodeId, SentInventory>,
@@ -101,7 +105,8 @@ impl Carrier {
     pub fn record_delivery(&mut self, alias: Alias) -> bool {
         let was_undelivered = self.undelivered.remove(alias);
         self.delivered_count += u64::from(was_undelivered);
-        was_undelivered && self.delivered_count.is_multiple_of(DELIVERY_BATCH_COUNT)
+        let batch_count = MIN_DELIVERY_BATCH_COUNT.max(self.backlog_count / MAX_DELIVERY_WRITE_COUNT);
+        was_undelivered && self.delivered_count.is_multiple_of(batch_count)
     }
 
     pub fn remove_link(&mut self, peer: NodeId) {
@@ -118,6 +123,7 @@ impl Carrier {
         link: &mut Link,
     ) -> BTreeMap<NodeId, AliasSet> {
         self.enqueue_backlog(context, inventory, link);
+        self.backlog_count = self.undelivered.len();
         let overdue = match self.previous_backlog.replace((context.now, self.undelivered.clone())) {
             Some((time, backlog)) if context.is_within_cycles(time, 2) => backlog.intersection(&self.undelivered),
             _ => self.undelivered.clone(),
