@@ -131,9 +131,10 @@ impl AliasSet {
     }
 
     pub fn intersection(&self, other: &Self) -> Self {
+        let (fewer, more) = if self.0.len() <= other.0.len() { (self, other) } else { (other, self) };
         let mut result = Self::new();
-        for (&stream, own) in &self.0 {
-            result.insert_stream(stream, other.get_stream(stream).map(|shared| own & shared).unwrap_or_default());
+        for (&stream, sequences) in &fewer.0 {
+            result.insert_stream(stream, more.get_stream(stream).map(|shared| sequences & shared).unwrap_or_default());
         }
         result
     }
