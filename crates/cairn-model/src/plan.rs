@@ -3,6 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+use rustc_hash::FxHashMap;
+
 use crate::Timestamp;
 use crate::fleet::{Fleet, NodeId, Role};
 
@@ -78,24 +80,25 @@ impl Contact {
 #[derive(Clone, Debug, Default)]
 pub struct ContactPlan {
     contacts: Vec<Contact>,
+    /// One more than the highest index in `by_node`.
+    node_count: usize,
     /// Per node, by start time: the contact's index, and the latest end among this and the earlier contacts.
-    by_node: Vec<Vec<(u32, Timestamp)>>,
+    by_node: FxHashMap<NodeId, Vec<(u32, Timestamp)>>,
 }
 
 impl ContactPlan {
     /// Sorts `contacts` by start time, keeping the order of ties.
     pub fn new(mut contacts: Vec<Contact>) -> Self {
         contacts.sort_by_key(|contact| contact.start_at);
-        let node_count = contacts.iter().map(|contact| contact.node_a.max(contact.node_b).index() + 1).max();
-        let mut by_node: Vec<Vec<(u32, Timestamp)>> = vec![Vec::new(); node_count.unwrap_or(0)];
+        let mut by_node: FxHashMap<_, Vec<(u32, Timestamp)>> = FxHashMap::default();
         for (index, contact) in contacts.iter().enumerate() {
             for node in [contact.node_a, contact.node_b] {
-                let entries = &mut by_node[node.index()];
+                let entries = by_node.entry(node).or_default();
                 let latest_end = entries.last().map_or(contact.end_at, |(_, end)| contact.end_at.max(*end));
                 entries.push((index as u32, latest_end));
             }
         }
-        Self { contacts, by_node }
+        Self { contacts, node_count: by_node.keys().max().map_or(0, |node| node.index() + 1), by_node }
     }
 
     pub fn contacts(&self) -> &[Contact] {
@@ -104,7 +107,7 @@ impl ContactPlan {
 
     /// Returns the contacts of `node` that end after `from` and start at or before `until`, by start time.
     pub fn iter_contacts(&self, node: NodeId, from: Timestamp, until: Timestamp) -> impl Iterator<Item = &Contact> {
-        let entries = self.by_node.get(node.index()).map_or(&[][..], Vec::as_slice);
+        let entries = self.by_node.get(&node).map_or(&[][..], Vec::as_slice);
         entries[entries.partition_point(|(_, latest_end)| *latest_end <= from)..]
             .iter()
             .map(|(index, _)| &self.contacts[*index as usize])
@@ -119,7 +122,7 @@ impl ContactPlan {
 
     /// Returns the end of the last contact of `node`.
     pub fn get_expiry(&self, node: NodeId) -> Option<Timestamp> {
-        Some(self.by_node.get(node.index())?.last()?.1)
+        Some(self.by_node.get(&node)?.last()?.1)
     }
 
     /// Returns when the plan runs out for `node`: the end of its last pass before a gap of more than [`MAX_PLAN_GAP_MS`]
@@ -155,7 +158,7 @@ impl ContactPlan {
         sources: &[(NodeId, Timestamp)],
         until: Timestamp,
     ) -> Vec<Option<Timestamp>> {
-        let node_count = sources.iter().map(|(node, _)| node.index() + 1).fold(self.by_node.len(), usize::max);
+        let node_count = sources.iter().map(|(node, _)| node.index() + 1).fold(self.node_count, usize::max);
         let mut arrivals = vec![None; node_count];
         let mut queued_times = vec![Timestamp::MAX; node_count];
         let mut frontier: BinaryHeap<_> = sources.iter().map(|(node, time)| Reverse((*time, *node))).collect();

@@ -107,6 +107,8 @@ impl<'a> Host<'a> {
 
     /// Ends the link silently: the node learns of it after the idle timeout.
     pub(super) fn cut_link(&mut self, connection: &'a Connection) {
+        // Most nodes are now idle for long, and a pass leaves 50 KB here.
+        self.actions.shrink_to_fit();
         let Some(Link { transmitter, .. }) = self.find_link(connection) else { return };
         let interrupted = transmitter.cut_link();
         let sent = std::mem::take(&mut transmitter.sent);
