@@ -261,6 +261,11 @@ impl Archive {
         }
     }
 
+    /// Signs the changes of `streams` at the next tick, without waiting for the next round.
+    pub fn expedite_receipts(&mut self, streams: BTreeSet<StreamId>) {
+        self.issuer.expedite_streams(streams);
+    }
+
     /// Notes a record of another station that has just entered the records.
     pub fn handle_peer_record(&mut self, view: &ArchiveView, record: &Record) {
         let RecordKey { kind, subject, author } = record.key;
@@ -393,13 +398,16 @@ impl Archive {
         transaction.entries.push((EntryKey::Archive.to_bytes(), Some(stored.encode_to_vec().into())));
     }
 
-    pub fn finish_commit(&mut self, is_durable: bool, now: Timestamp) {
+    /// Returns whether the transaction has made new receipts durable.
+    pub fn finish_commit(&mut self, is_durable: bool, now: Timestamp) -> bool {
         let receipts = self.issuer.finish_commit(is_durable);
+        let has_receipts = !receipts.is_empty();
         self.changes.extend(receipts.into_iter().map(ArchiveChange::ReceiptSynced));
         let outcome = self.streams.finish_commit(is_durable, now);
         self.needs_summary_review |= !outcome.retired.is_empty();
         self.changes.extend(outcome.retired.into_iter().map(ArchiveChange::Removed));
         self.changes.extend(outcome.cancelled.into_iter().map(ArchiveChange::RetirementCancelled));
+        has_receipts
     }
 
     /// Compares this station's stored receipt of a stream with the inventory, after a start or a revival.

@@ -46,6 +46,8 @@ enum Round {
 pub struct ReceiptIssuer {
     /// Streams whose receipt differs from what is held.
     outdated_streams: BTreeSet<StreamId>,
+    /// Streams that are signed without waiting for the period.
+    expedited_streams: BTreeSet<StreamId>,
     round: Round,
     timer: Timer,
     period_ms: i64,
@@ -58,6 +60,10 @@ pub struct ReceiptIssuer {
 impl ReceiptIssuer {
     pub fn mark_outdated(&mut self, stream: StreamId) {
         self.outdated_streams.insert(stream);
+    }
+
+    pub fn expedite_streams(&mut self, streams: BTreeSet<StreamId>) {
+        self.expedited_streams.extend(streams);
     }
 
     pub fn is_outdated(&self, stream: StreamId) -> bool {
@@ -92,11 +98,14 @@ impl ReceiptIssuer {
         rank: SignerRank,
         is_live: impl Fn(StreamId) -> bool,
     ) -> Vec<StreamId> {
-        if self.outdated_streams.is_empty()
-            || !matches!(self.round, Round::Idle)
-            || !self.timer.poll(now, self.period_ms)
-        {
+        if self.outdated_streams.is_empty() || !matches!(self.round, Round::Idle) {
             return Vec::new();
+        }
+        if !self.timer.poll(now, self.period_ms) {
+            // Nothing shortens the pause after a loss.
+            let mut streams = Vec::from_iter(std::mem::take(&mut self.expedited_streams));
+            streams.retain(|stream| self.round_count > 0 && is_live(*stream) && self.outdated_streams.remove(stream));
+            return streams;
         }
         let is_full_round = self.round_count.is_multiple_of(FULL_ROUND_INTERVAL);
         self.round_count += 1;
@@ -114,7 +123,7 @@ impl ReceiptIssuer {
         let signed_bytes: usize = receipts.iter().map(|receipt| receipt.as_bytes().len()).sum();
         let usual_ms = ((signed_bytes * station_count.pow(2)) as i64 / 2).min(USUAL_MAX_SIGNING_PERIOD_MS);
         let paced_ms = ((signed_bytes / MAX_SIGNED_BYTES_PER_MS) as i64).min(cycle_ms / MIN_ROUNDS_PER_CYCLE);
-        self.period_ms = usual_ms.max(paced_ms);
+        self.period_ms = self.period_ms.max(usual_ms).max(paced_ms);
         self.round = Round::Signed(receipts);
     }
 

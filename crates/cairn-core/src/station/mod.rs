@@ -5,6 +5,7 @@ mod backbone;
 mod backlog;
 mod candidates;
 mod claims;
+mod expedited_receipts;
 mod loader;
 mod placement;
 mod reachability;
@@ -34,6 +35,7 @@ use self::activity::ActivityPublisher;
 use self::backbone::Backbone;
 use self::backlog::{GroupKey, ReplicationBacklog, Source};
 use self::candidates::CandidateLoader;
+use self::expedited_receipts::ExpeditedReceipts;
 use self::loader::{LoadPurpose, Loader};
 use self::placement::{HolderReport, Horizon, Placement, PlacementView, is_holder_report};
 use self::reachability::{has_live_remote_station, list_remote_stations};
@@ -83,6 +85,7 @@ pub struct Station {
     backbone: Backbone,
     backlog: ReplicationBacklog,
     upload_review_timer: Timer,
+    expedited_receipts: ExpeditedReceipts,
     loader: Loader,
     relay: Relay,
     relay_requester: RelayRequester,
@@ -125,6 +128,7 @@ impl Station {
             archive: Archive::new(&services.create_archive_view(), restored),
             candidates: CandidateLoader::default(),
             replication: Replication::default(),
+            expedited_receipts: ExpeditedReceipts::default(),
             loader: Loader::default(),
             relay: Relay::default(),
             relay_requester: RelayRequester::default(),
@@ -240,6 +244,7 @@ impl Station {
         }
         self.relay.remove_link(link.peer());
         self.loader.remove_link(link.peer());
+        self.expedited_receipts.remove_link(link.peer());
         self.redundant_loads.remove_link(link.peer());
         let Services { context, inventory, links, .. } = services;
         if link.is_backbone() {
@@ -479,9 +484,12 @@ impl RoleHandler for Station {
     fn handle_inventory_change(&mut self, services: &mut Services, change: InventoryChange) {
         match change {
             InventoryChange::Stored { stored, is_new } => {
-                let link = stored.sender.and_then(|sender| services.links.get(sender));
+                let link = stored.sender.and_then(|sender| services.links.get_mut(sender));
                 if let Some(link) = link.filter(|link| stored.is_complete && !link.is_backbone()) {
                     self.relay.add_received(link.peer(), stored.item.alias);
+                    if link.peer_role() == Role::Satellite {
+                        self.archive.expedite_receipts(self.expedited_receipts.add_delivery(link, &stored.item));
+                    }
                 }
                 if is_new {
                     self.add_item(services, stored);
@@ -519,7 +527,9 @@ impl RoleHandler for Station {
             }
             InventoryChange::Committed { is_durable } => {
                 self.upload_requester.finish_commit(services, is_durable);
-                self.archive.finish_commit(is_durable, services.context.now);
+                if self.archive.finish_commit(is_durable, services.context.now) {
+                    self.expedited_receipts.announce_receipts(&mut services.links);
+                }
                 self.apply_archive_changes(services);
             }
             InventoryChange::VerificationChanged { aliases, is_verified } => {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cairn_model::item::Item;
-use cairn_model::message::{Message, OfferStatus};
+use cairn_model::message::{Inventory, Message, OfferStatus};
 use cairn_model::record::{Record, RecordKind};
 use cairn_model::storage::StorageClass;
 
@@ -58,6 +58,38 @@ fn measure_signing_period(run_count: u32) -> Option<u32> {
 fn large_receipts_are_signed_less_often() {
     assert_eq!(measure_signing_period(10), Some(1));
     assert_eq!(measure_signing_period(110_000), Some(4));
+}
+
+/// A satellite with `free_bytes` delivers 200 MB, while the station signs only every few minutes. Returns whether the
+/// satellite is told of a receipt within five seconds.
+fn has_prompt_receipt(free_bytes: u64) -> bool {
+    let mut station = Harness::new(STATION);
+    station.config.storage_bytes = 1 << 40;
+    station.restart_node();
+    store_scattered_items(&mut station, 40_000);
+    station.open_link(SECOND_STATION);
+    station.finish_comparison(SECOND_STATION);
+    station.open_link(SATELLITE);
+    let inventory = Inventory { free_bytes, is_last: true, ..Inventory::default() };
+    station.pass_message(SATELLITE, Message::Inventory(inventory));
+    (0..5).for_each(|_| station.advance_clock(1000));
+    station.sent.clear();
+    let item = Arc::new(Item { size_bytes: 200_000_000, ..Item::clone(&create_item(1)) });
+    let (range, class) = (0..item.size_bytes, StorageClass::Custody);
+    station.pass_event(Event::Stored { item, range, is_complete: true, class, sender: Some(SATELLITE) });
+    (0..5).for_each(|_| station.advance_clock(1000));
+    station.sent.iter().any(|message| match message {
+        Message::Announce(announcement) => {
+            announcement.entries.iter().any(|entry| entry.key().kind == RecordKind::RECEIPT)
+        }
+        _ => false,
+    })
+}
+
+#[test]
+fn only_a_satellite_that_is_short_of_space_gets_its_receipts_at_once() {
+    assert!(has_prompt_receipt(100_000_000));
+    assert!(!has_prompt_receipt(100_000_000_000));
 }
 
 #[test]
