@@ -277,7 +277,7 @@ pub enum Action {
         peer: NodeId,
         reason: String,
     },
-    /// A put needs the space of these downloads. Until each open link closes, store none of its transfers of `aliases`,
+    /// The space of these downloads is needed. Until each open link closes, store none of its transfers of `aliases`,
     /// and free the space of those in progress at once.
     DiscardTransfers {
         aliases: AliasSet,

@@ -3,6 +3,7 @@
 mod air_time;
 mod allowance;
 mod cache;
+mod cancellation;
 mod carrying;
 mod custody;
 mod download_budget;
@@ -31,13 +32,14 @@ use prost::Message as _;
 
 use self::air_time::AirTime;
 use self::cache::RobotCache;
+use self::cancellation::{cancel_downloads, cancel_stalled_download};
 use self::carrying::{Carrying, compute_carried_bytes, select_best};
 use self::custody::RobotCustody;
 use self::download_budget::DownloadBudget;
 use self::downloads::{DownloadMeter, Reception};
 use self::forecast::{Downloads, build_demand, build_opening_demand, collect_own_demand, list_targets};
 use self::leases::Leases;
-use self::puts::{AliasAllocator, cancel_downloads};
+use self::puts::AliasAllocator;
 use self::uploads::UploadView;
 use crate::admission::eviction::{SpaceRequest, SpaceStatus};
 use crate::admission::offers::OfferLimits;
@@ -549,6 +551,7 @@ impl RoleHandler for Robot {
                 links[peer].scheduler_mut().submit(copies, now, Some(now));
             }
             LinkEvent::OfferPending(offer) => {
+                cancel_stalled_download(services, peer, offer);
                 let has_declined =
                     offer.entries.iter().any(|entry| self.cache.is_declined(&services.inventory, now, entry.alias()));
                 if has_declined {

@@ -212,6 +212,24 @@ fn robot_evicts_ahead_of_its_next_puts_only_after_a_query() {
 }
 
 #[test]
+fn first_delivery_of_a_link_takes_the_space_of_another_links_stalled_grant() {
+    let mut robot = create_small_node(ROBOT, SATELLITE);
+    for sequence in 0..20 {
+        assert_eq!(offer_item(&mut robot, SATELLITE, sequence, TransferClass::Replication), OfferStatus::Granted);
+    }
+    robot.open_link(STATION);
+    for (delay_ms, sequence, expected) in [
+        (0, 20, OfferStatus::NoSpace),
+        (3000, 20, OfferStatus::NoSpace),
+        (5000, 20, OfferStatus::Granted),
+        (8000, 21, OfferStatus::NoSpace),
+    ] {
+        robot.advance_clock(delay_ms);
+        assert_eq!(offer_item(&mut robot, STATION, sequence, TransferClass::Delivery), expected, "{delay_ms}");
+    }
+}
+
+#[test]
 fn put_cancels_as_few_downloads_as_it_needs_and_none_if_it_cannot_fit() {
     for (item_count, expected_cancelled_count, expected_refused_count) in [(1, 1, 0), (3, 3, 0), (30, 0, 1)] {
         let mut robot = create_small_node(ROBOT, SATELLITE);

@@ -134,17 +134,18 @@ impl<'a> ReadyTimes<'a> {
     }
 }
 
-/// Returns the scaled space of `satellite` that no delivery displaces: its custody, and the cached copies that it may
-/// still be relaying between stations, which promise 5 needs. A copy that is both counts once.
+/// Returns the scaled space of `satellite` that no delivery displaces: its custody, and the cached copies and ranges that it
+/// may still be relaying between stations, which promise 5 needs. A copy that is both counts once.
 fn compute_loading_occupancy(facts: Facts<'_>, satellite: NodeId) -> Gauge {
     let Facts { scenario, settings, timelines, outcomes, .. } = facts;
     let timeline = &timelines[satellite.index()];
-    let relayed = timeline.copies.iter().flat_map(|copy| {
-        let replicated_s = outcomes[copy.observation as usize].replicated.to_seconds();
-        let until = copy.removed.min(Time::from_seconds(replicated_s + scenario.settings.get_replication_limit_s()));
-        let size_bytes = settings.scale_size(scenario.observations[copy.observation as usize].size_bytes);
-        let custody = find_rows(&timeline.custody_periods, copy.observation, |(observation, _)| *observation);
-        let cached = subtract_periods(copy.stored..until, custody.iter().map(|(_, period)| period));
+    let copies = timeline.copies.iter().map(|copy| (copy.observation, copy.stored..copy.removed));
+    let relayed = copies.chain(timeline.partial_periods.iter().cloned()).flat_map(|(observation, period)| {
+        let replicated_s = outcomes[observation as usize].replicated.to_seconds();
+        let until = period.end.min(Time::from_seconds(replicated_s + scenario.settings.get_replication_limit_s()));
+        let size_bytes = settings.scale_size(scenario.observations[observation as usize].size_bytes);
+        let custody = find_rows(&timeline.custody_periods, observation, |(observation, _)| *observation);
+        let cached = subtract_periods(period.start..until, custody.iter().map(|(_, period)| period));
         cached.map(move |period| (get_allocated_bytes(size_bytes), period))
     });
     timeline.occupancy.with_contributions(relayed)

@@ -18,6 +18,8 @@ pub(super) struct Timeline {
     pub custody_copies: Vec<StoredCopy>,
     /// Each observation that was in custody, whole or in part, and when. Empty on a station.
     pub custody_periods: Vec<(u32, Range<Time>)>,
+    /// On a satellite: each observation that was incomplete, and when. It then takes the space of the whole one.
+    pub partial_periods: Vec<(u32, Range<Time>)>,
     /// The first time at which each observation was forwarded.
     pub forwardings: Vec<(u32, Time)>,
     /// When the node released or deleted an observation of its own.
@@ -56,9 +58,10 @@ impl Timeline {
             replay.add_partial_periods(events);
         }
         let occupancy = replay.compute_occupancy();
-        let Replay { mut copies, custody_copies, custody_periods, forwardings, releases, .. } = replay;
+        let Replay { mut copies, custody_copies, custody_periods, forwardings, releases, partial_periods, .. } = replay;
+        let partial_periods = if role == Role::Satellite { partial_periods } else { Vec::new() };
         copies.shrink_to_fit();
-        Self { copies, custody_copies, custody_periods, forwardings, releases, occupancy }
+        Self { copies, custody_copies, custody_periods, partial_periods, forwardings, releases, occupancy }
     }
 
     pub fn find_first_stored(&self, observation: u32) -> Time {
@@ -159,7 +162,13 @@ impl Replay<'_> {
         use EventKind::*;
         let is_end = |event: &StoreEvent| matches!(event.kind(), StoredInCustody | StoredInCache | Deleted | Lost);
         for events in events.split_inclusive(is_end) {
-            if let Some(begin) = events.iter().find(|event| event.kind() == CachedInPart) {
+            // A satellite's range enters the cache when a station has confirmed it.
+            let is_confirmed_range = |event: &StoreEvent| {
+                let is_whole = |copy: &StoredCopy| (copy.stored..=copy.removed).contains(&event.time);
+                let mut copies = self.copies.iter().rev().take_while(|copy| copy.observation == event.observation());
+                self.role == Role::Satellite && event.kind() == MovedToCache && !copies.any(is_whole)
+            };
+            if let Some(begin) = events.iter().find(|event| event.kind() == CachedInPart || is_confirmed_range(event)) {
                 let end = events.last().filter(|event| is_end(event)).map_or(self.end, |event| event.time);
                 self.partial_periods.push((begin.observation(), begin.time..end.min(self.find_erasure(begin.time))));
             }

@@ -115,11 +115,13 @@ fn idle_satellite_is_ready_for_a_declared_intent() {
 #[test]
 fn idle_station_is_ready_to_load_a_satellite_whose_custody_counts_once() {
     // Each quota has room for the hole's 200 KB beside one scan of 300 KB, or beside none.
-    for (storage_bytes, released_s, expected) in [
-        ("800000", 4000.0, Some(300.0)),
-        ("800000", 310.0, Some(300.0)),
-        ("550000", 4000.0, None),
-        ("550000", 200.0, None),
+    for (storage_bytes, is_whole, released_s, expected) in [
+        ("800000", true, 4000.0, Some(300.0)),
+        ("800000", true, 310.0, Some(300.0)),
+        ("800000", false, 310.0, Some(300.0)),
+        ("550000", true, 4000.0, None),
+        ("550000", true, 200.0, None),
+        ("550000", false, 200.0, None),
     ] {
         let mut builder = HistoryBuilder::new(&[
             ("nodes.csv", "70000000", storage_bytes),
@@ -128,7 +130,8 @@ fn idle_station_is_ready_to_load_a_satellite_whose_custody_counts_once() {
             ("contacts.csv", "300,400,", "50,90,relay,north,9,9,full,5,0\n300,400,"),
         ]);
         builder.store_observation(95.0, NORTH, 0);
-        builder.store_observation(103.0, RELAY, 1);
+        builder.get_recorder(RELAY).record_stored(103.0, 1, is_whole, StorageClass::Custody);
+        builder.contents[RELAY.index()].extend(is_whole.then_some(1));
         builder.get_recorder(RELAY).record_class_change(released_s, 1, StorageClass::Cache);
         assert_eq!(compute_ready_s(builder, RELAY_NORTH + 1, NORTH), expected, "{storage_bytes} {released_s}");
     }

@@ -1,0 +1,72 @@
+//! Cancelling the downloads whose space a full robot needs.
+
+use std::cmp::Reverse;
+
+use cairn_model::Timestamp;
+use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::fleet::NodeId;
+use cairn_model::message::Offer;
+use cairn_model::storage::get_allocated_bytes;
+use cairn_model::transfer::TransferClass;
+
+use crate::driver::Action;
+use crate::services::Services;
+use crate::timer::has_elapsed;
+
+/// Twice the time by which offers run ahead of sending.
+const STALLED_GRANT_MS: i64 = 6000;
+
+/// Cancels the fewest downloads, latest grant first, after which eviction can free `needed_bytes`. Returns false, and
+/// cancels none, if custody and other puts leave less than that.
+pub fn cancel_downloads(services: &mut Services, needed_bytes: u64) -> bool {
+    let inventory = &services.inventory;
+    let put_bytes = inventory.sum_put_reservations();
+    let required_bytes = inventory.get_custody_bytes() + put_bytes + needed_bytes;
+    if required_bytes > inventory.capacity_bytes() || services.persistence.is_failing() {
+        return false;
+    }
+    let mut downloads = inventory.list_downloads();
+    downloads.sort_unstable_by_key(|download| Reverse(*download));
+    for (_, alias) in downloads {
+        let inventory = &services.inventory;
+        let download_bytes = inventory.get_incomplete_bytes() - put_bytes;
+        if required_bytes + download_bytes > inventory.capacity_bytes() && !inventory.custody().contains(alias) {
+            cancel_download(services, alias);
+        }
+    }
+    // The last ranking also omitted the partial payloads of links that have closed since.
+    services.eviction.invalidate_exhaustion();
+    true
+}
+
+/// Cancels one stalled download of another link, if nothing else can make space for the first delivery of `offer`, which
+/// `peer` has sent. A slow link would otherwise keep a full robot's last space, and this one idle, for minutes.
+pub fn cancel_stalled_download(services: &mut Services, peer: NodeId, offer: &Offer) {
+    let Services { context, inventory, eviction, links, .. } = &*services;
+    let Some(evictable_bytes) = eviction.get_evictable_bytes(TransferClass::Delivery, context.now) else { return };
+    if links[peer].receiver().last_payload_at().is_some() || inventory.has_reservations(peer) {
+        return;
+    }
+    let deliveries = offer.entries.iter().filter(|entry| entry.get_class() == TransferClass::Delivery);
+    let sizes = deliveries.filter(|entry| !inventory.contains(entry.alias())).map(|entry| entry.size_bytes);
+    let shortfall_bytes =
+        sizes.min().map_or(0, |size_bytes| inventory.get_shortfall_bytes(get_allocated_bytes(size_bytes)));
+    let is_stalled = |(granted_at, alias): &(Timestamp, Alias)| {
+        has_elapsed(context.now, *granted_at, STALLED_GRANT_MS) && !inventory.custody().contains(*alias)
+    };
+    if shortfall_bytes > evictable_bytes
+        && let Some((_, alias)) = inventory.list_downloads().into_iter().filter(is_stalled).max()
+    {
+        cancel_download(services, alias);
+    }
+}
+
+fn cancel_download(services: &mut Services, alias: Alias) {
+    tracing::debug!(?alias, "cancelling a download");
+    services.inventory.cancel_download(alias);
+    services.persistence.delete_payload(alias);
+    services.counters.evicted_partial_count += 1;
+    let aliases = AliasSet::from_iter([alias]);
+    services.links.iter_mut().for_each(|link| link.receiver_mut().discard_transfers(&aliases));
+    services.actions.push(Action::DiscardTransfers { aliases });
+}
