@@ -51,7 +51,7 @@ pub fn answer_offers(services: &mut Services, role: &mut dyn RoleHandler, peer: 
 /// Decides and applies one entry after the other, since each grant leaves less space for the next. Sends the reply.
 fn answer_offer(services: &mut Services, peer: NodeId, offer: &Offer, mut limits: OfferLimits) -> Vec<OfferDecision> {
     let now = services.context.now;
-    let mut reply = Reply::default();
+    let mut reply = Reply { statuses: Vec::with_capacity(offer.entries.len()), ..Reply::default() };
     let mut decisions = Vec::with_capacity(offer.entries.len());
     for (index, entry) in (0..).zip(&offer.entries) {
         let view = create_view(services, peer, limits);

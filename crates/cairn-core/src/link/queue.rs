@@ -112,6 +112,8 @@ pub struct SendQueue {
     /// payloads below this size are offered.
     space_limits: [Option<u64>; TransferClass::Spare.to_number() as usize + 1],
     offer_entry_limit: usize,
+    /// The length of the last offer, which spares the next one its reallocations.
+    expected_entry_count: usize,
     /// A priority and a window that the outstanding transfers are known to fill.
     full_window: Option<(Priority, u64)>,
     /// Consecutive replies that granted nothing. Each doubles the window, so that declined items soon give way.
@@ -338,7 +340,7 @@ impl SendQueue {
             return None;
         }
         self.offer_entry_limit = (self.offer_entry_limit * 2).clamp(FIRST_OFFER_ENTRY_COUNT, MAX_OFFER_ENTRY_COUNT);
-        let mut batch = Vec::new();
+        let mut batch = Vec::with_capacity(self.waiting.len().min(self.expected_entry_count));
         while ahead_bytes >> self.declined_offer_count <= limits.window_bytes && batch.len() < self.offer_entry_limit {
             let Some(ranked) = self.waiting.pop() else { break };
             let link_bytes = ranked.get_link_bytes();
@@ -372,6 +374,7 @@ impl SendQueue {
                 OfferEntry::new(transfer.item.alias, transfer.item.size_bytes, &transfer.range, transfer.priority.class)
             })
             .collect();
+        self.expected_entry_count = batch.len() + batch.len() / 2;
         let Priority { deadline, score: top_score, .. } = batch[0].transfer.priority;
         self.offered.push_back(UnansweredOffer { sent_at: now, batch });
         Some(Offer { entries, top_score, is_immediate: deadline == Deadline::Immediate })

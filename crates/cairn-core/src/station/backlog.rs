@@ -3,9 +3,10 @@
 //!
 //! Time is counted in *epochs* of a quarter of a cycle. Their index never decreases, whatever the clock does.
 
+use std::cell::{Ref, RefCell};
 use std::collections::BTreeMap;
 
-use cairn_model::alias::AliasSet;
+use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::item::Item;
 use cairn_model::transfer::Deadline;
 
@@ -19,6 +20,8 @@ use crate::timer::Timer;
 const REPLICA_DELAY_EPOCHS: i64 = 3 * EPOCHS_PER_CYCLE / 4;
 /// Older groups are merged, so that a station that never returns costs a bounded number of sets.
 const MAX_AGE_EPOCHS: i64 = 128 * EPOCHS_PER_CYCLE;
+/// Bounds the work of one call, and the memory of [`Sets::arrivals`] at 130 KB.
+const MAX_ARRIVAL_COUNT: usize = 4096;
 
 /// How an item reached this station.
 #[derive(Clone, Copy, PartialEq)]
@@ -42,10 +45,28 @@ impl GroupKey {
 }
 
 #[derive(Default)]
-pub struct ReplicationBacklog {
+struct Sets {
     groups: BTreeMap<GroupKey, AliasSet>,
     /// The union of `groups`.
     members: AliasSet,
+    /// Not yet in the sets. While every link keeps up, those are read about once an hour, and one insertion after the
+    /// other then finds them in the processor's cache.
+    arrivals: Vec<(GroupKey, Alias)>,
+}
+
+impl Sets {
+    fn insert_arrivals(&mut self) {
+        for (key, alias) in self.arrivals.drain(..) {
+            self.groups.entry(key).or_default().insert(alias);
+            self.members.insert(alias);
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct ReplicationBacklog {
+    /// Read it with [`Self::read_sets`].
+    sets: RefCell<Sets>,
     epoch: i64,
     epoch_timer: Timer,
 }
@@ -53,8 +74,9 @@ pub struct ReplicationBacklog {
 impl ReplicationBacklog {
     /// Adds what was `unreplicated` at the start of the node.
     pub fn insert_restored(&mut self, unreplicated: AliasSet) {
-        self.members = unreplicated.clone();
-        self.groups.insert(GroupKey::OLDEST, unreplicated);
+        let sets = self.sets.get_mut();
+        sets.members = unreplicated.clone();
+        sets.groups.insert(GroupKey::OLDEST, unreplicated);
     }
 
     pub fn insert_item(&mut self, context: &Context, item: &Item, source: Source) -> GroupKey {
@@ -62,13 +84,24 @@ impl ReplicationBacklog {
             Source::Upload => self.get_current_key(),
             Source::Replica => self.compute_replica_key(context, item),
         };
-        self.groups.entry(key).or_default().insert(item.alias);
-        self.members.insert(item.alias);
+        let sets = self.sets.get_mut();
+        sets.arrivals.push((key, item.alias));
+        if sets.arrivals.len() >= MAX_ARRIVAL_COUNT {
+            sets.insert_arrivals();
+        }
         key
     }
 
-    pub fn members(&self) -> &AliasSet {
-        &self.members
+    fn read_sets(&self) -> Ref<'_, Sets> {
+        // Arrivals need `&mut self`, so no earlier result of this method is alive while there are any.
+        if !self.sets.borrow().arrivals.is_empty() {
+            self.sets.borrow_mut().insert_arrivals();
+        }
+        self.sets.borrow()
+    }
+
+    pub fn members(&self) -> Ref<'_, AliasSet> {
+        Ref::map(self.read_sets(), |sets| &sets.members)
     }
 
     pub fn get_current_key(&self) -> GroupKey {
@@ -101,19 +134,22 @@ impl ReplicationBacklog {
         if self.epoch % EPOCHS_PER_CYCLE != 0 {
             return;
         }
-        self.members = ledger.filter_unreplicated(&self.members.intersection(held));
-        for (key, group) in std::mem::take(&mut self.groups) {
-            let remaining = group.intersection(&self.members);
+        let sets = self.sets.get_mut();
+        sets.insert_arrivals();
+        sets.members = ledger.filter_unreplicated(&sets.members.intersection(held));
+        for (key, group) in std::mem::take(&mut sets.groups) {
+            let remaining = group.intersection(&sets.members);
             if !remaining.is_empty() {
                 let key = if key.saved_epoch < self.epoch - MAX_AGE_EPOCHS { GroupKey::OLDEST } else { key };
-                self.groups.entry(key).or_default().insert_all(&remaining);
+                sets.groups.entry(key).or_default().insert_all(&remaining);
             }
         }
     }
 
     /// Returns the first group from `first_key` on that has members of `aliases`, and those members.
     pub fn find_first_group(&self, first_key: GroupKey, aliases: &AliasSet) -> Option<(GroupKey, AliasSet)> {
-        let mut groups = self.groups.range(first_key..).map(|(key, group)| (*key, group.intersection(aliases)));
+        let sets = self.read_sets();
+        let mut groups = sets.groups.range(first_key..).map(|(key, group)| (*key, group.intersection(aliases)));
         groups.find(|(_, members)| !members.is_empty())
     }
 
@@ -123,7 +159,8 @@ impl ReplicationBacklog {
 
     /// Returns for how many epochs the oldest upload that is not among `receipted` has been here.
     pub fn find_lag_epochs(&self, receipted: &AliasSet) -> i64 {
-        let mut uploads = self.groups.iter().filter(|(key, _)| key.send_epoch == key.saved_epoch);
+        let sets = self.read_sets();
+        let mut uploads = sets.groups.iter().filter(|(key, _)| key.send_epoch == key.saved_epoch);
         let oldest = uploads.find(|(_, group)| !group.difference(receipted).is_empty());
         oldest.map_or(0, |(key, _)| self.get_age_epochs(*key).min(MAX_AGE_EPOCHS))
     }
@@ -133,7 +170,8 @@ impl ReplicationBacklog {
         if aliases.len() <= max_count {
             return aliases.clone();
         }
-        let mut groups = Vec::from_iter(&self.groups);
+        let sets = self.read_sets();
+        let mut groups = Vec::from_iter(&sets.groups);
         let compute_weight =
             |key: &GroupKey| window.compute_weight(self.get_age_epochs(*key) as f32 / EPOCHS_PER_CYCLE as f32);
         groups.sort_by(|left, right| compute_weight(right.0).total_cmp(&compute_weight(left.0)));

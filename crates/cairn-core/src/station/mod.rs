@@ -468,7 +468,7 @@ impl RoleHandler for Station {
                 let listed = inventory.aliases.to_set()?;
                 let mut missing = replication::collect_missing(services.inventory.held(), inventory.bucket, &listed);
                 claims::remove_settled_streams(services, &listed, &mut missing);
-                let last_copies = services.ledger.filter_unsaved(&missing.difference(self.backlog.members()));
+                let last_copies = services.ledger.filter_unsaved(&missing.difference(&self.backlog.members()));
                 self.loader.update_missing(peer, &listed, &missing, &last_copies);
             }
             Message::Neighbors(neighbors) => {

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use cairn_model::plan::DISCOVERY_INTERVAL_MS;
 use rand::RngExt;
+use smallvec::SmallVec;
 
 use super::scheduler::assign_stepped_periods;
 use crate::scenario::{Availability, ContactRow, Fault, FaultKind, Scenario};
@@ -34,7 +35,7 @@ pub struct Connection {
     /// When the last byte that still arrives leaves its sender.
     pub cut_s: f64,
     /// The periods in which packets pass, in order, each with its factor on the published rates.
-    segments: Vec<(Range<f64>, f64)>,
+    segments: SmallVec<[(Range<f64>, f64); 1]>,
 }
 
 impl Connection {

@@ -4,7 +4,8 @@
 //! event order. Links between stations, and those of a crowded satellite, would join most hosts into one group, so they
 //! are *stepped*: they deliver only on multiples of [`STEP_S`]. Groups with such links run independently within a step,
 //! and exchange inputs after it. The groups that they join form a component, which runs its epoch independently of the
-//! others. See journal/simulator-scheduling.md.
+//! others. A host without links runs ahead to the epoch of its next one, while its state is in the cache.
+//! See journal/simulator-scheduling.md.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -72,15 +73,29 @@ pub fn run_hosts(
 ) -> Result<()> {
     let (mut upcoming, mut active) = (connections.iter().peekable(), Vec::<&Connection>::new());
     let mut thread_indexes = vec![0; hosts.len()];
+    // By node index: when each of its coming connections opens, latest first.
+    let mut opens_s = vec![Vec::new(); hosts.len()];
+    for connection in connections.iter().rev() {
+        get_indexes(connection).into_iter().for_each(|index| opens_s[index].push(connection.open_s));
+    }
     for epoch in 0..=(end_s / EPOCH_S) as u32 {
         let (from_s, until_s) = (f64::from(epoch) * EPOCH_S, f64::from(epoch + 1) * EPOCH_S);
         active.retain(|connection| connection.cut_s >= from_s);
-        active.extend(std::iter::from_fn(|| upcoming.next_if(|connection| connection.open_s < until_s)));
+        while let Some(connection) = upcoming.next_if(|connection| connection.open_s < until_s) {
+            get_indexes(connection).into_iter().for_each(|index| _ = opens_s[index].pop());
+            active.push(connection);
+        }
         let (mut components, group_indexes) = form_components(hosts, &active, from_s);
         components.iter_mut().flatten().for_each(|group| group.thread_index = thread_indexes[group.anchor.1]);
         let tasks = components.iter_mut().map(|groups| (groups[0].thread_index, groups));
         run_with_affinity(tasks.collect(), |groups, _| {
-            groups[0].error = run_epoch(groups, &group_indexes, from_s).err()
+            let (connection_count, index) = groups[0].anchor;
+            groups[0].error = if connection_count == 0 {
+                let open_s = opens_s[index].last().map_or(end_s, |open_s| open_s.min(end_s));
+                groups[0].run_until(until_s.max((open_s / EPOCH_S).floor() * EPOCH_S)).err()
+            } else {
+                run_epoch(groups, &group_indexes, from_s).err()
+            }
         });
         for group in components.into_iter().flatten() {
             thread_indexes[group.anchor.1] = group.thread_index;
@@ -89,6 +104,10 @@ pub fn run_hosts(
         report_progress(until_s.min(end_s));
     }
     Ok(())
+}
+
+fn get_indexes(connection: &Connection) -> [usize; 2] {
+    [connection.contact.node_a.index(), connection.contact.node_b.index()]
 }
 
 /// Returns the components of the epoch that starts at `from_s`, and the index of each host's group in its component.
@@ -102,7 +121,7 @@ fn form_components<'h, 'a>(
     let (mut linked, mut exactly_linked) = (UnionFind::new(host_count), UnionFind::new(host_count));
     let (mut connection_counts, mut has_exact_link) = (vec![0; host_count], vec![false; host_count]);
     for connection in active {
-        let indexes = [connection.contact.node_a.index(), connection.contact.node_b.index()];
+        let indexes = get_indexes(connection);
         indexes.iter().for_each(|index| connection_counts[*index] += 1);
         linked.union(indexes[0], indexes[1]);
         if !connection.stepped_period.contains(&from_s) {
@@ -114,11 +133,10 @@ fn form_components<'h, 'a>(
     for (index, host) in hosts.iter_mut().enumerate() {
         let is_linked = connection_counts[index] > 0;
         if is_linked || host.next_s < from_s + EPOCH_S {
-            let is_in_block = host.role == Role::Robot && !has_exact_link[index];
+            let is_in_block = host.role == Role::Robot && is_linked && !has_exact_link[index];
             let key =
                 if is_in_block { host_count + index / ROBOT_BLOCK_LENGTH } else { exactly_linked.find_mut(index) };
-            let component_key = if is_linked { linked.find_mut(index) } else { key };
-            let group = components.entry(component_key).or_default().entry(key).or_default();
+            let group = components.entry(linked.find_mut(index)).or_default().entry(key).or_default();
             group.anchor = group.anchor.max((connection_counts[index], index));
             group.add_host(host);
         }

@@ -100,29 +100,31 @@ impl<'a> SimulatedStore<'a> {
     }
 
     /// Returns `item` with the kind that this node's manifest gives it, whatever its sender's did.
-    pub fn resolve_kind(&self, item: &Arc<Item>) -> Arc<Item> {
+    pub fn resolve_kind(&self, item: Arc<Item>) -> Arc<Item> {
         if item.kind.is_some_and(|kind| usize::from(kind.0) < self.kind_count) {
-            return item.clone();
+            return item;
         }
-        let kind = self.catalog.get_item(get_observation_index(item)).kind;
-        Arc::new(Item { kind: kind.filter(|kind| usize::from(kind.0) < self.kind_count), ..Item::clone(item) })
+        let kind = self.catalog.get_item(get_observation_index(&item)).kind;
+        Arc::new(Item { kind: kind.filter(|kind| usize::from(kind.0) < self.kind_count), ..Item::clone(&item) })
     }
 
     /// Makes `range` of `item` durable. Returns `None`, and changes nothing, if it exceeds the capacity.
     pub fn write_range(&mut self, item: &Arc<Item>, range: &ByteRange, class: StorageClass) -> Option<WriteOutcome> {
         let index = get_observation_index(item);
-        if !self.contains(index) {
+        let was_whole = self.whole.contains(index);
+        let is_new = !was_whole && !self.partials.contains_key(&index);
+        if is_new {
             let used_bytes = self.used_bytes + get_allocated_bytes(item.size_bytes);
             self.used_bytes = (used_bytes <= self.get_capacity_bytes()).then_some(used_bytes)?;
         }
         if class == StorageClass::Custody {
             self.custody.insert(index);
         }
-        let duplicate_bytes = self.count_held_bytes(index, range);
-        if !self.whole.contains(index) {
+        let duplicate_bytes = if is_new { 0 } else { self.count_held_bytes(index, range) };
+        if !was_whole {
             self.retired.mark_changed(item.alias.stream);
         }
-        let is_complete = *range == (0..item.size_bytes) || self.whole.contains(index) || {
+        let is_complete = *range == (0..item.size_bytes) || was_whole || {
             let chunks = self.partials.entry(index).or_default();
             chunks.insert_range(get_chunk_indexes(range));
             chunks.contains_range(get_chunk_indexes(&(0..item.size_bytes)))
@@ -187,7 +189,7 @@ impl<'a> SimulatedStore<'a> {
 
     /// Returns the items of those `aliases` whose payloads are whole.
     pub fn load_items(&self, aliases: &AliasSet) -> Vec<Arc<Item>> {
-        self.iter_whole(aliases).map(|index| self.resolve_kind(self.get_item(index))).collect()
+        self.iter_whole(aliases).map(|index| self.resolve_kind(self.get_item(index).clone())).collect()
     }
 
     pub fn load_retired_streams(&self, selection: &RetiredSelection) -> Vec<RetiredStream> {
@@ -203,7 +205,7 @@ impl<'a> SimulatedStore<'a> {
     pub fn find_items(&self, region: &Region) -> Vec<Arc<Item>> {
         (self.catalog.find_candidates(region) & &self.whole)
             .iter()
-            .map(|index| self.resolve_kind(self.get_item(index)))
+            .map(|index| self.resolve_kind(self.get_item(index).clone()))
             .collect()
     }
 
@@ -220,7 +222,7 @@ impl<'a> SimulatedStore<'a> {
     }
 
     pub fn list_corrupt(&self) -> Vec<Arc<Item>> {
-        self.corrupt.iter().map(|index| self.resolve_kind(self.get_item(index))).collect()
+        self.corrupt.iter().map(|index| self.resolve_kind(self.get_item(index).clone())).collect()
     }
 
     /// Damages up to `payload_count` whole payloads, chosen at random.
@@ -264,10 +266,14 @@ impl<'a> SimulatedStore<'a> {
             retired_item_count: self.retired.count_items(),
             changed_retired_streams: self.retired.list_changed(),
             held_allocated_bytes: items().map(|item| get_allocated_bytes(item.size_bytes)).sum(),
-            items: if includes_items { items().map(|item| self.resolve_kind(item)).collect() } else { Vec::new() },
+            items: if includes_items {
+                items().map(|item| self.resolve_kind(item.clone())).collect()
+            } else {
+                Vec::new()
+            },
             partials: (self.partials.iter())
                 .map(|(index, chunks)| PartialPayload {
-                    item: self.resolve_kind(self.get_item(*index)),
+                    item: self.resolve_kind(self.get_item(*index).clone()),
                     chunks: chunks.clone(),
                 })
                 .collect(),

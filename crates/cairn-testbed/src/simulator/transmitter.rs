@@ -9,6 +9,7 @@ use cairn_model::fleet::NodeId;
 use cairn_model::item::CHUNK_BYTES;
 use cairn_model::plan::compute_packets_per_ack;
 use rand::RngExt;
+use smallvec::SmallVec;
 
 use super::connection::{Connection, HANDSHAKE_BYTES, get_idle_timeout_s};
 
@@ -32,7 +33,7 @@ const BULK_BATCH_S: f64 = 0.05;
 /// Consecutive control messages of one lane. They share packets, and arrive together.
 #[derive(Default)]
 pub struct MessageBatch {
-    pub messages: Vec<Bytes>,
+    pub messages: SmallVec<[Bytes; 2]>,
     /// With each message's length prefix.
     pub stream_bytes: usize,
     /// Whether the sender's node waits for [`cairn_core::driver::Event::HeadersSent`].
@@ -151,6 +152,7 @@ impl<'a> Transmitter<'a> {
         }
         let mut payload_bytes = 0.0;
         let mut previous_sent_s = None;
+        self.sent.reserve(if allowed.payload > 0.0 { self.queue.len() } else { 0 });
         while allowed.payload > 0.0
             && let Some(mut head) = self.queue.pop_front()
         {

@@ -23,7 +23,7 @@ impl Host<'_> {
             && let Ok(Some(Message::Record(bytes))) = Message::parse(bytes.clone())
             && let Some(to_cache) = Record::parse(bytes).ok().and_then(|record| record.decode_receipted_aliases())
         {
-            self.complete_disk_operation(DiskOperation::Commit(Transaction { to_cache, ..Default::default() }));
+            self.complete_disk_operation(DiskOperation::Commit(Transaction { to_cache, ..Default::default() }.into()));
         }
     }
 

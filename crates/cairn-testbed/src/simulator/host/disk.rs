@@ -25,7 +25,7 @@ const SCRUB_PAUSE_S: f64 = 1800.0;
 pub enum DiskOperation {
     Put(Arc<Item>),
     Receive { item: Arc<Item>, class: StorageClass, arrival: Arrival },
-    Commit(Transaction),
+    Commit(Box<Transaction>),
     Load(AliasSet),
     LoadRetired { request: RetiredRequest, selection: RetiredSelection },
     Headers(HeaderOperation),
@@ -54,7 +54,9 @@ impl Host<'_> {
             DiskOperation::Receive { item, class, arrival } => {
                 self.write_range(item, arrival.range.clone(), class, Some(arrival))
             }
-            DiskOperation::Commit(transaction) => Event::Committed { is_durable: self.commit_transaction(transaction) },
+            DiskOperation::Commit(transaction) => {
+                Event::Committed { is_durable: self.commit_transaction(*transaction) }
+            }
             DiskOperation::Headers(operation) => self.complete_header_write(operation),
             DiskOperation::Load(_) if self.faults.has_read_errors => Event::Loaded { items: Vec::new() },
             DiskOperation::Load(aliases) => Event::Loaded { items: self.store.load_items(&aliases) },
@@ -126,14 +128,16 @@ impl Host<'_> {
             self.summary.failed_write_count += 1;
             return Event::StoreFailed { alias: item.alias, sender };
         };
-        if self.role == Role::Station {
+        if self.role == Role::Station
+            && sender.map(|sender| self.environment.scenario.get_role(sender)) != Some(Role::Station)
+        {
             self.environment.is_at_station[get_observation_index(&item) as usize].store(true, Ordering::Relaxed);
         }
         if let Some(arrival) = arrival {
             self.recorder.record_arrival(Arrival { duplicate_bytes: outcome.duplicate_bytes, ..arrival });
         }
         self.recorder.record_stored(self.now_s, get_observation_index(&item), outcome.is_complete, class);
-        Event::Stored { item: self.store.resolve_kind(&item), range, is_complete: outcome.is_complete, class, sender }
+        Event::Stored { item: self.store.resolve_kind(item), range, is_complete: outcome.is_complete, class, sender }
     }
 
     fn commit_transaction(&mut self, mut transaction: Transaction) -> bool {

@@ -141,12 +141,10 @@ impl<'a> Host<'a> {
                         batch.iter().map(|sent| sent.end_s - sent.start_s - connection.get_delay_s()).sum();
                     link.transmitter.send_acks(now_s, stream_bytes, duration_s);
                 }
-                for sent in batch {
-                    self.write_transfer(connection, sent.transfer.priority.class.get_storage_class(self.role), sent);
-                }
+                self.write_transfers(connection, None, batch);
             }
             (LinkInput::InterruptedTransfer(prefix), _) => {
-                self.write_transfer(connection, StorageClass::Cache, *prefix)
+                self.write_transfers(connection, Some(StorageClass::Cache), vec![*prefix])
             }
             (_, None) => {}
             (LinkInput::Messages(batch), Some(link)) => {
@@ -347,16 +345,24 @@ impl<'a> Host<'a> {
         get_frame_bytes(header_bytes, item.size_bytes)
     }
 
-    fn write_transfer(&mut self, connection: &Connection, storage_class: StorageClass, sent: SentTransfer) {
-        let SentTransfer { transfer: Transfer { item, range, priority, .. }, start_s, end_s } = sent;
-        let Priority { class, score, .. } = priority;
-        if self.find_link(connection).is_some_and(|link| link.discarded.contains(item.alias)) {
-            return;
+    /// `storage_class` replaces that of each transfer's class.
+    fn write_transfers(
+        &mut self,
+        connection: &Connection,
+        storage_class: Option<StorageClass>,
+        mut batch: Vec<SentTransfer>,
+    ) {
+        if let Some(link) = self.find_link(connection).filter(|link| !link.discarded.is_empty()) {
+            batch.retain(|sent| !link.discarded.contains(sent.transfer.item.alias));
         }
-        let sender = connection.contact.get_peer(self.id);
-        let (contact, observation) = (connection.contact_index, get_observation_index(&item));
-        let arrival = Arrival { contact, sender, observation, start_s, end_s, range, duplicate_bytes: 0, class, score };
-        self.start_disk_operation(DiskOperation::Receive { item, class: storage_class, arrival });
+        let (contact, sender) = (connection.contact_index, connection.contact.get_peer(self.id));
+        for SentTransfer { transfer: Transfer { item, range, priority, .. }, start_s, end_s } in batch {
+            let (Priority { class, score, .. }, observation) = (priority, get_observation_index(&item));
+            let arrival =
+                Arrival { contact, sender, observation, start_s, end_s, range, duplicate_bytes: 0, class, score };
+            let class = storage_class.unwrap_or(class.get_storage_class(self.role));
+            self.start_disk_operation(DiskOperation::Receive { item, class, arrival });
+        }
     }
 
     fn deliver_transfers(&mut self, connection: &'a Connection, batch: Vec<SentTransfer>) {

@@ -264,7 +264,7 @@ impl<'a> Host<'a> {
             }
             Action::PutAdmitted { request, alias } => self.write_put(request, alias)?,
             Action::Completed { request, result: Err(_) } => self.finish_put(request, PutStatus::Refused),
-            Action::Commit(transaction) => self.start_disk_operation(DiskOperation::Commit(transaction)),
+            Action::Commit(transaction) => self.start_disk_operation(DiskOperation::Commit(transaction.into())),
             Action::Load { aliases } => self.start_disk_operation(DiskOperation::Load(aliases)),
             Action::VerifyPayloads { aliases } => {
                 for item in self.store.list_corrupt().iter().filter(|item| aliases.contains(item.alias)) {
