@@ -44,10 +44,26 @@ one endless, and both are closed:
 
 A smaller step back can still delay a retransmission by up to 19 cycles, if the holder has also died.
 
+### When a lease is void
+
+In audit seed 913 a satellite was rolled back just after taking six uploads. The robots then stopped capturing, so no later upload proved anything, and
+they waited 12 cycles to probe. In search seeds 2010572 and 2010730 the same wait, and then a rank among the first uploads, outlasted the origin's own disk.
+
+| Option | Result |
+| --- | --- |
+| Offer every leased item again to its holder | No new field, but after a week's outage about 400 offers precede each pass's first payload. Not built. |
+| A satellite says that the ground works, and overdue items then go as custody | "Works" needs two rules, one for idle and one for busy fleets, and 0.2.0 says nothing. Not built. |
+| **The holder's `Hello` has an id that changes at each start and corruption** | Chosen. Five bytes a pass. After a mere crash the offers are answered "held". |
+| **Probe as soon as all leases have expired, with the smallest item** | Chosen. The 12 cycles guarded against a storm that one upload per lease cannot cause. |
+| **What has lapsed precedes first uploads, and is queued in the pass in which it lapses** | Chosen. A robot may never hear that an upload was saved and lost, so it cannot rank only those first. |
+
+Both search seeds pass with the three together; we did not measure them apart. A stranded robot offers an observation to the same carrier again after 3 cycles, not 16.
+
 ## Ranges on satellites
 
 No receipt covers part of a payload, so a satellite kept a range in custody for ever once its origin was wiped. It now moves the range
 to cache when a station answers "held". That equals the rule for whole items on a full satellite: one station has it, and so does the origin.
+A satellite whose only station was revoked never got that answer (seeds 7401 and 5007809). Satellites now pass it back to those that offer them the range.
 
 ## Suspects that were sound
 

@@ -189,3 +189,23 @@ was reverted: the range only takes space.
 At a38246a, 22 of seeds 2010000 to 2019999 fail: 15 by promise 5, 5 by promise 4, and 2 by "no copy left". In those two (2010572 and 2010730),
 both stations lose a saved observation, and its origin's own copy is destroyed three to four cycles later, before a new upload has finished. The
 likely cause is that an origin ranks such a last copy like any unsaved observation, behind its backlog or an overdue lease. No fix was tried.
+
+## Towards 10,000 seeds
+
+Ranking was indeed the cause of those two: see [custody.md](custody.md#when-a-lease-is-void). Failures of promise 5 are in [relay.md](relay.md).
+
+| Seed | Bug | Fix |
+| --- | --- | --- |
+| 5007196 | A station found a payload corrupt, and a rollback two seconds later restored the corrupt copy. It then told every satellite that it held it. We had suspected the satellites' evictions. | It verifies what a record of its undone future names as lost. |
+| 6005210 | A station lost the only payload of a stream twice. Its record still named the first loss, so its old receipt counted correctly and it signed no other. The other stations had retired the stream. | It signs whenever its receipt lists more than it holds. |
+| 6007164, 6007055 | After a loss, a small satellite evicted by score what only one station still had. One that restarted often also forgot that it relayed. | Those copies go last, the oldest last of all. Satellites persist relay requests. |
+| 2002634 | A wiped satellite was loaded from retired streams, whose receipts nobody announces. It protected all of its cache for stations that had it, for good. | An old copy of a stream without any receipt is unprotected. Asking for the receipts would revive a stream for each old payload that is loaded. |
+| 5002108, 5003798, 5009507 | A replica waited half a cycle beside an idle link, while the first station's own link to that peer had minutes of backlog. | That station marks a link that lags 6 s behind its quickest, and its neighbours forward. An absolute limit would be passed in every pass of `reference`. Omitting the peer from `Neighbors`, our first version, also made stations behind it remote. |
+| 6014744, 6013653 | A nearly full robot granted its last 3 MB to a half-duplex link that did not use them, and refused a second satellite for 57 s. | A link's first delivery cancels a grant that is 6 s old. |
+
+| Seed | Check | Change |
+| --- | --- | --- |
+| | `ready_s` of a load subtracted a satellite's custody twice. | Stricter: each copy counts once. |
+| 6012612, 6019874 | That uncovered that relayed *ranges* had never been subtracted. One satellite had 12 MB of them. | They count like relayed copies. |
+| 5003997 | A payload after a wipe of 0.4 s was dated from the period before it, which was within the tolerance. | A later working period ends that tolerance. |
+| 6002214 | Every node that heard of one station's wipe was wiped before it met the other. | The deadline is waived if no flood of the news, through any node, reaches the holder 20 s before its copy is destroyed. Starting the deadline at the news would have added up to a cycle for every seed. |

@@ -107,6 +107,15 @@ fn carrier_uploads_after_each_restart_and_in_ranges_what_exceeds_a_pass() {
 }
 
 #[test]
+fn stranded_robot_hands_over_again_within_four_cycles_what_its_carrier_has_lost() {
+    let mut scenario = add_fault(build_stranded_scenario(), ROVER, 1400.0..1401.0, FaultKind::Wipe);
+    scenario.settings.cycle_s = 1000.0;
+    let outcomes = simulate_valid(&scenario).run.outcomes;
+    let saved = outcomes.iter().map(|outcome| outcome.saved).max().unwrap();
+    assert!(Time(4_000_000) < saved && saved < Time(6_500_000), "{saved:?}");
+}
+
+#[test]
 fn carrier_that_is_short_of_space_refuses_none_of_its_own_captures() {
     let mut scenario = build_stranded_scenario();
     scenario.nodes[ROVER.index()].storage_bytes = 13_000_000;
