@@ -197,10 +197,12 @@ impl BitOr for CellMask {
 }
 
 impl FromIterator<u16> for CellMask {
+    #[inline]
     fn from_iter<I: IntoIterator<Item = u16>>(offsets: I) -> Self {
-        let mut mask = Self::default();
-        offsets.into_iter().for_each(|offset| mask.insert(offset));
-        mask
+        // The words stay in registers. Indexing them would stall each following read of the whole mask.
+        Self(offsets.into_iter().fold([0; 6], |words, offset| {
+            std::array::from_fn(|index| words[index] | u64::from(usize::from(offset / 64) == index) << (offset % 64))
+        }))
     }
 }
 

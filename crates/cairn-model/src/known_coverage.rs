@@ -10,7 +10,7 @@ use crate::Timestamp;
 use crate::alias::Alias;
 use crate::clock::is_in_future;
 use crate::fleet::{Fleet, NodeId};
-use crate::grid::{Coverage, Region, TILE_CELL_COUNT, Tile};
+use crate::grid::{CellMask, Coverage, Region, TILE_CELL_COUNT, Tile};
 use crate::header_codec::Summary;
 use crate::item::Item;
 use crate::value::KindId;
@@ -28,10 +28,12 @@ struct BestValues {
 
 impl BestValues {
     fn merge(self, other: Self) -> Self {
+        // Unlike `f32::max`, this is one instruction.
+        let select_max = |left: f32, right: f32| if left > right { left } else { right };
         Self {
-            known: self.known.max(other.known),
-            on_board: self.on_board.max(other.on_board),
-            own: self.own.max(other.own),
+            known: select_max(self.known, other.known),
+            on_board: select_max(self.on_board, other.on_board),
+            own: select_max(self.own, other.own),
         }
     }
 }
@@ -39,6 +41,8 @@ impl BestValues {
 /// The values of one kind in one tile.
 #[derive(Default)]
 struct TileValues {
+    /// The region's cells in the tile.
+    region_mask: CellMask,
     /// From the footprints that cover all of the region's cells in the tile, which therefore cost nothing per cell.
     floor: BestValues,
     /// By offset, or empty.
@@ -136,31 +140,35 @@ impl<'a> KnownCoverage<'a> {
             own: select_value(capture.source == self.node),
         };
         for (tile, mask) in capture.cells.iter_tiles() {
-            let Some(region_mask) = self.region.tiles.get(&tile) else { continue };
-            let values = self.tiles.entry((capture.kind, tile)).or_default();
-            if mask & *region_mask == *region_mask {
+            let values = self.tiles.entry((capture.kind, tile)).or_insert_with(|| TileValues {
+                region_mask: self.region.tiles.get(&tile).copied().unwrap_or_default(),
+                ..TileValues::default()
+            });
+            let mask = mask & values.region_mask;
+            if mask == values.region_mask {
                 values.floor = values.floor.merge(added);
             } else if values.floor.merge(added) != values.floor {
                 values.cells.resize(TILE_CELL_COUNT, BestValues::default());
-                for offset in (mask & *region_mask).iter().map(usize::from) {
-                    values.cells[offset] = values.cells[offset].merge(added);
-                }
+                mask.iter()
+                    .map(usize::from)
+                    .for_each(|offset| values.cells[offset] = values.cells[offset].merge(added));
             }
         }
     }
 
     /// Returns the amounts by [`KindId`].
     pub fn into_amounts(mut self) -> Vec<KindAmounts> {
-        for ((kind, tile), values) in &self.tiles {
-            let amounts = &mut self.amounts[usize::from(kind.0)];
-            for offset in self.region.tiles[tile].iter() {
+        for ((kind, _), values) in &self.tiles {
+            let mut amounts = self.amounts[usize::from(kind.0)];
+            values.region_mask.iter().for_each(|offset| {
                 let best = values.cells.get(usize::from(offset)).map_or(values.floor, |cell| cell.merge(values.floor));
                 for (amount, value) in [(&mut amounts.known, best.known), (&mut amounts.on_board, best.on_board)] {
                     amount.cell_count += usize::from(value > 0.0);
                     amount.value += f64::from(value);
                 }
                 amounts.own_value += f64::from(best.own);
-            }
+            });
+            self.amounts[usize::from(kind.0)] = amounts;
         }
         self.amounts
     }

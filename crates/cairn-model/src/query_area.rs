@@ -88,11 +88,21 @@ impl QueryArea {
 pub struct Matcher<'a> {
     area: &'a QueryArea,
     clipper: Clipper<'a>,
+    /// The last tile that was tested, with its cells of the area's inner region. Footprints mostly come tile by tile.
+    last_tile: Option<(Tile, CellMask)>,
 }
 
 impl<'a> Matcher<'a> {
     pub fn new(area: &'a QueryArea) -> Self {
-        Self { area, clipper: Clipper::new(&area.region, area.resolution) }
+        Self { area, clipper: Clipper::new(&area.region, area.resolution), last_tile: None }
+    }
+
+    fn covers_inner_cell(&mut self, cells: &Coverage) -> bool {
+        cells.iter_tiles().any(|(tile, mask)| {
+            self.last_tile.take_if(|(last_tile, _)| *last_tile != tile);
+            let find_mask = || (tile, self.area.inner_region.tiles.get(&tile).copied().unwrap_or_default());
+            !(mask & self.last_tile.get_or_insert_with(find_mask).1).is_empty()
+        })
     }
 
     /// Returns `None` if `footprint` does not match, and otherwise at least those of its covered cells that are in the
@@ -102,9 +112,9 @@ impl<'a> Matcher<'a> {
         let Some(cells) = known_cells else {
             let shape = footprint.to_shape();
             let cells = self.clipper.compute_cells(&shape, footprint.position);
-            return (cells.overlaps(&area.inner_region) || area.shape.intersects(&shape)).then_some(cells);
+            return (self.covers_inner_cell(&cells) || area.shape.intersects(&shape)).then_some(cells);
         };
-        if cells.overlaps(&area.inner_region) {
+        if self.covers_inner_cell(&cells) {
             return Some(cells);
         }
         // The covered cells of a disc are its touched cells.

@@ -129,7 +129,7 @@ pub fn rank_items(
 /// `corrections` are those of unretracted successors that name one of the candidates.
 pub fn rank_candidates(candidates: Candidates, corrections: &[Correction]) -> Ranking {
     let members = Members::new(candidates, corrections);
-    Ranking { coverage: members.candidates.compute_coverage(), ..members.rank_items() }
+    Ranking { coverage: members.compute_coverage(), ..members.rank_items() }
 }
 
 /// The candidates, once it is decided which of them belong in the answer.
@@ -155,6 +155,19 @@ impl<'a> Members<'a> {
         // The selection then reads the entries almost sequentially.
         candidates.entries.sort_unstable_by(|left, right| left.with_own_value().cmp(&right.with_own_value()));
         Self { candidates, corrections, do_required_fit }
+    }
+
+    /// Returns the indexes of the required candidates if the limits exclude none of them, without ranking them.
+    pub fn list_certain_indexes(&self) -> Vec<usize> {
+        let Candidates { entries, pending, query, .. } = &self.candidates;
+        let is_listed = |entry: &&Candidate| self.do_required_fit && entry.membership == Membership::Required;
+        let pending = pending.iter().filter(|_| query.is_within_limits(pending.len(), 0));
+        entries.iter().chain(pending).filter(is_listed).map(|entry| entry.index as usize).collect()
+    }
+
+    /// Returns [`Ranking::coverage`].
+    pub fn compute_coverage(&self) -> Vec<KindCoverage> {
+        self.candidates.compute_coverage()
     }
 
     /// Returns the ranking without its `coverage`.

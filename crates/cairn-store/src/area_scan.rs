@@ -7,7 +7,7 @@ use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::completeness::CompletenessMarks;
 use cairn_model::envelope::find_header_bytes;
 use cairn_model::fleet::Retractions;
-use cairn_model::footprint::Footprint;
+use cairn_model::footprint::{Footprint, Outline};
 use cairn_model::grid::Tile;
 use cairn_model::item::Item;
 use cairn_model::observation::ObservationId;
@@ -51,14 +51,37 @@ impl ScanFilter<'_> {
     }
 }
 
+/// An item that matches the area.
+pub struct ScannedItem {
+    /// It has at least those of its cells that are in the area's region.
+    pub item: Item,
+    pub holding: Holding,
+    radius_m: f64,
+    outline: Option<Outline>,
+}
+
+impl ScannedItem {
+    pub fn get_footprint(&self) -> Footprint<'_> {
+        Footprint { position: self.item.position, radius_m: self.radius_m, outline: self.outline.as_ref() }
+    }
+}
+
 /// One accepted item.
 pub struct ScannedRow {
     pub alias: Alias,
     pub holding: Holding,
     pub(crate) id_prefix: u64,
     pub(crate) arrival: i64,
-    /// The row's unverified copy of the header.
+    /// The row's copy of the header.
     pub(crate) header: Option<HeaderKey>,
+    /// [`Store::load_headers`] has found that `header` has the id.
+    pub(crate) is_verified: bool,
+}
+
+impl ScannedRow {
+    fn set_verified_header(&mut self, key: Option<HeaderKey>) {
+        (self.header, self.is_verified) = (key, key.is_some());
+    }
 }
 
 #[derive(Default)]
@@ -86,7 +109,8 @@ impl AreaScan {
             let envelope = find_header_envelope(snapshot, row.alias())?;
             header = envelope.and_then(|envelope| self.headers.insert(find_header_bytes(&envelope)?));
         }
-        self.rows.push(ScannedRow { alias: row.alias(), holding, id_prefix: row.id_prefix(), arrival, header });
+        let (alias, id_prefix) = (row.alias(), row.id_prefix());
+        self.rows.push(ScannedRow { alias, holding, id_prefix, arrival, header, is_verified: false });
         Ok(())
     }
 }
@@ -105,7 +129,7 @@ struct Scanner<'a, F> {
     scan: AreaScan,
 }
 
-impl<F: FnMut(&Item, Footprint, Holding) -> bool> Scanner<'_, F> {
+impl<F: FnMut(ScannedItem) -> bool> Scanner<'_, F> {
     fn scan_table(&mut self, holding: Holding, keys: &BTreeSet<Tile>) -> Result<()> {
         let mut statement = self.snapshot.prepare_cached(&format!(
             "SELECT item, captured_at, arrival FROM {} WHERE tile = ? AND captured_at >= ?",
@@ -135,10 +159,8 @@ impl<F: FnMut(&Item, Footprint, Holding) -> bool> Scanner<'_, F> {
         let Some((item, outline)) = self.item_row.to_matching_item(self.model, &mut self.matcher)? else {
             return Ok(());
         };
-        let footprint =
-            Footprint { position: item.position, radius_m: self.item_row.get_radius_m(), outline: outline.as_ref() };
         if (holding == Holding::Payload && self.filter.is_deleted(item.alias))
-            || !(self.accept_item)(&item, footprint, holding)
+            || !(self.accept_item)(ScannedItem { item, holding, radius_m: self.item_row.get_radius_m(), outline })
         {
             self.decided_ids.remove(&id_prefix);
             return Ok(());
@@ -153,12 +175,12 @@ pub(crate) fn read_last_arrival(connection: &Connection) -> Result<u64> {
 
 impl Store {
     /// Offers the items that match `area` to `accept_item`: first the payloads, then the headers of other ids. An
-    /// offered item has at least those of its cells that are in the area's region. An id is accepted at most once.
+    /// id is accepted at most once.
     pub fn scan_area(
         &self,
         area: &QueryArea,
         filter: ScanFilter<'_>,
-        mut accept_item: impl FnMut(&Item, Footprint, Holding) -> bool,
+        mut accept_item: impl FnMut(ScannedItem) -> bool,
     ) -> Result<AreaScan> {
         let fleet = self.volume().get_fleet();
         let keys = list_search_keys(area.search_region(), fleet.model.resolution);
@@ -207,39 +229,43 @@ impl Store {
     }
 
     /// Verifies the headers of the items at `indexes`, and returns their keys in `scan.headers`, in order. A header that
-    /// the scan did not supply is read now, and its key is `None` if the whole payload is no longer held.
+    /// the scan did not supply is read now, and its key is `None` if the whole payload is no longer held. A header is
+    /// verified only once, however often it is asked for.
     pub fn load_headers(&self, scan: &mut AreaScan, indexes: &[usize]) -> Result<Vec<Option<HeaderKey>>> {
-        let AreaScan { rows: scanned_rows, headers, .. } = scan;
-        let (mut is_listed, mut keys, mut unread) =
-            (vec![false; scanned_rows.len()], vec![None; scanned_rows.len()], Vec::new());
+        let AreaScan { rows, headers, .. } = scan;
+        let (mut is_listed, mut unread) = (vec![false; rows.len()], Vec::new());
         indexes.iter().for_each(|index| is_listed[*index] = true);
         // In the order of the scan, memory is read sequentially.
-        for ((scanned, key), _) in scanned_rows.iter().zip(&mut keys).zip(is_listed).filter(|(_, is_listed)| *is_listed)
-        {
-            *key = scanned.header.filter(|key| headers.verify_header(*key, scanned.id_prefix));
-            if key.is_none() && scanned.holding == Holding::Payload {
-                unread.push((scanned, key));
+        for (row, _) in rows.iter_mut().zip(is_listed).filter(|(row, is_listed)| *is_listed && !row.is_verified) {
+            row.set_verified_header(row.header.filter(|key| headers.verify_header(*key, row.id_prefix)));
+            if !row.is_verified && row.holding == Holding::Payload {
+                unread.push(row);
             }
         }
-        if unread.is_empty() {
-            return Ok(indexes.iter().map(|index| keys[*index]).collect());
+        if !unread.is_empty() {
+            self.read_headers(unread, headers)?;
         }
+        Ok(indexes.iter().map(|index| rows[*index].header).collect())
+    }
+
+    /// Reads and verifies the headers of the payloads of `unread`.
+    fn read_headers(&self, mut unread: Vec<&mut ScannedRow>, headers: &mut HeaderArena) -> Result<()> {
         let mut insert_header = |envelope: &[u8], id_prefix| {
             headers.insert(find_header_bytes(envelope)?).filter(|key| headers.verify_header(*key, id_prefix))
         };
         // In arrival order, consecutive reads share pages.
-        unread.sort_unstable_by_key(|(scanned, _)| scanned.arrival);
+        unread.sort_unstable_by_key(|scanned| scanned.arrival);
         self.read_index(|connection| {
             let snapshot = connection.unchecked_transaction()?;
             let mut statement = snapshot.prepare_cached("SELECT arrival, envelope FROM payloads WHERE arrival >= ?")?;
-            for mut run in unread.chunk_by_mut(|left, right| right.0.arrival - left.0.arrival <= MAX_STEPPED_ROW_COUNT)
-            {
-                let mut rows = statement.query([run[0].0.arrival])?;
-                while let Some((scanned, key)) = run.first_mut()
+            for mut run in unread.chunk_by_mut(|left, right| right.arrival - left.arrival <= MAX_STEPPED_ROW_COUNT) {
+                let mut rows = statement.query([run[0].arrival])?;
+                while let Some(scanned) = run.first_mut()
                     && let Some(row) = rows.next()?
                 {
                     if row.get::<_, i64>(0)? >= scanned.arrival {
-                        **key = insert_header(row.get_ref(1)?.as_blob().unwrap_or_default(), scanned.id_prefix);
+                        let envelope = row.get_ref(1)?.as_blob().unwrap_or_default();
+                        scanned.set_verified_header(insert_header(envelope, scanned.id_prefix));
                         run = &mut run[1..];
                     }
                 }
@@ -247,10 +273,11 @@ impl Store {
             Ok(())
         })?;
         // What remains is deleted, follows a deleted row, or has an envelope that is damaged or too long for the index.
-        for (scanned, key) in unread.into_iter().filter(|(_, key)| key.is_none()) {
+        for scanned in unread.into_iter().filter(|scanned| !scanned.is_verified) {
             let envelope = self.read_envelopes([scanned.alias])?.pop().flatten();
-            *key = envelope.and_then(|envelope| insert_header(envelope.as_bytes(), scanned.id_prefix));
+            let key = envelope.and_then(|envelope| insert_header(envelope.as_bytes(), scanned.id_prefix));
+            scanned.set_verified_header(key);
         }
-        Ok(indexes.iter().map(|index| keys[*index]).collect())
+        Ok(())
     }
 }

@@ -286,6 +286,7 @@ impl ChangeScanner<'_> {
                 id_prefix,
                 arrival: row.arrival,
                 header,
+                is_verified: false,
             });
             envelope.header().metadata.supersedes.iter().map(|id| id.to_prefix()).collect()
         } else {

@@ -62,9 +62,11 @@ impl Extent {
     }
 
     fn is_same_ground(&self, other: &Self) -> bool {
-        let tolerance_m = self.tolerance_m.min(other.tolerance_m);
-        let north_m = self.centre.lat_e7.abs_diff(other.centre.lat_e7) as f32 * METRES_PER_UNIT;
-        let east_m = self.centre.lon_e7.abs_diff(other.centre.lon_e7) as f32 * METRES_PER_UNIT * self.x_scale;
+        // Unlike `f32::min`, this is one instruction.
+        let tolerance_m = if self.tolerance_m < other.tolerance_m { self.tolerance_m } else { other.tolerance_m };
+        // The extents are of one bucket, so the differences do not overflow.
+        let north_m = self.centre.lat_e7.wrapping_sub(other.centre.lat_e7) as f32 * METRES_PER_UNIT;
+        let east_m = self.centre.lon_e7.wrapping_sub(other.centre.lon_e7) as f32 * METRES_PER_UNIT * self.x_scale;
         east_m * east_m + north_m * north_m <= tolerance_m * tolerance_m
             && (0..2).all(|axis| (self.half_size_m[axis] - other.half_size_m[axis]).abs() <= tolerance_m)
     }

@@ -127,8 +127,10 @@ pub struct TileCentres {
     degrees: OnceCell<Box<CentreDegrees>>,
 }
 
-/// The same centres in degrees, which only lines and polygons need.
+/// The same centres in degrees, which only lines and polygons need. They are sorted from south to north, so that an edge
+/// spans the latitudes of one range of them.
 pub struct CentreDegrees {
+    pub offsets: [u16; TILE_CELL_COUNT],
     pub longitudes: [f64; TILE_CELL_COUNT],
     pub latitudes: [f64; TILE_CELL_COUNT],
     pub bounds: Rect,
@@ -153,13 +155,15 @@ impl TileCentres {
     pub fn get_degrees(&self) -> &CentreDegrees {
         self.degrees.get_or_init(|| {
             let [xs, ys, zs] = &self.vectors;
-            let longitudes = std::array::from_fn(|offset| ys[offset].atan2(xs[offset]).to_degrees());
-            let latitudes = std::array::from_fn(|offset| {
-                zs[offset].atan2(compute_length([xs[offset], ys[offset], 0.0])).to_degrees()
+            let mut centres: [_; TILE_CELL_COUNT] = std::array::from_fn(|offset| {
+                (zs[offset].atan2(compute_length([xs[offset], ys[offset], 0.0])).to_degrees(), offset)
             });
+            centres.sort_unstable_by(|left, right| left.0.total_cmp(&right.0));
+            let (latitudes, offsets) = (centres.map(|centre| centre.0), centres.map(|centre| centre.1 as u16));
+            let longitudes = centres.map(|(_, offset)| ys[offset].atan2(xs[offset]).to_degrees());
             let points = std::iter::zip(longitudes, latitudes).map(|point| Rect::new(point, point));
             let bounds = points.reduce(merge_bounds).expect("a tile has cells");
-            Box::new(CentreDegrees { longitudes, latitudes, bounds })
+            Box::new(CentreDegrees { offsets, longitudes, latitudes, bounds })
         })
     }
 }

@@ -8,6 +8,7 @@ use geo::{Coord, Line};
 use super::distance::find_nearest_point;
 use super::figures::{Figure, Figures, UNITS_PER_METRE, compute_x_scale};
 use super::{compute_inverse_slope, is_crossed_by_ray};
+use crate::grid::iter_bits;
 
 /// Allows for the change of the map's scale within one square.
 const SCALE_MARGIN: f64 = 1.05;
@@ -43,6 +44,15 @@ impl Disc {
         offset.x * offset.x * f64::from(self.x_scale) * x_scale + offset.y * offset.y <= f64::from(self.radius).powi(2)
     }
 
+    #[inline]
+    fn reaches_box(self, centre: Coord, half_size: Coord, x_scale: f64) -> bool {
+        // A comparison with 0 is compiled to a branch, which is mispredicted for every other disc.
+        let clamp_gap = |gap: f64| 0.5 * (gap + gap.abs());
+        let gap = self.get_offset(centre) - half_size;
+        self.contains_offset(Coord { x: clamp_gap(gap.x), y: clamp_gap(gap.y) }, x_scale)
+    }
+
+    #[inline]
     fn get_offset(self, point: Coord) -> Coord {
         Coord { x: (point.x - f64::from(self.centre[0])).abs(), y: (point.y - f64::from(self.centre[1])).abs() }
     }
@@ -188,31 +198,32 @@ impl<'a> Quadtree<'a> {
     fn clip_layer(&mut self, layer: Layer, parent_centre: Coord, square: &Square) -> Layer {
         let start = self.clips.len();
         let half_size = square.half_size * SCALE_MARGIN;
-        for index in layer.start..layer.end {
-            let parent = &self.clips[index];
-            let clip = if parent.covers_square {
-                *parent
-            } else if let Some(disc) = parent.disc {
-                let offset = disc.get_offset(square.centre);
-                if !disc.contains_offset(offset + half_size, square.x_scale) {
-                    // Unlike `f64::max`, this is one instruction.
-                    let clamp_gap = |gap: f64| if gap > 0.0 { gap } else { 0.0 };
-                    let nearest = Coord { x: clamp_gap(offset.x - half_size.x), y: clamp_gap(offset.y - half_size.y) };
-                    // A branch here would be mispredicted for every third disc.
-                    let clip_count = self.clips.len() + usize::from(disc.contains_offset(nearest, square.x_scale));
-                    self.clips.push(*parent);
-                    self.clips.truncate(clip_count);
-                    continue;
+        let is_near = |clip: &Clip| {
+            clip.covers_square | clip.disc.is_none_or(|disc| disc.reaches_box(square.centre, half_size, square.x_scale))
+        };
+        for chunk_start in (layer.start..layer.end).step_by(64) {
+            // Most discs miss the square. A loop without branches and stores finds them several times faster.
+            let chunk = &self.clips[chunk_start..layer.end.min(chunk_start + 64)];
+            let near_bits = chunk.iter().rev().fold(0, |bits, clip| bits << 1 | u64::from(is_near(clip)));
+            for index in iter_bits(near_bits) {
+                let mut clip = self.clips[chunk_start + index];
+                match clip.disc {
+                    _ if clip.covers_square => {}
+                    Some(disc) => {
+                        clip.covers_square =
+                            disc.contains_offset(disc.get_offset(square.centre) + half_size, square.x_scale);
+                    }
+                    None => {
+                        clip = self.clip_edges(clip, layer.margin, parent_centre, square);
+                        if !clip.covers_square && clip.edge_end == clip.edge_start {
+                            continue;
+                        }
+                    }
                 }
-                Clip { covers_square: true, ..*parent }
-            } else {
-                self.clip_edges(*parent, layer.margin, parent_centre, square)
-            };
-            if clip.covers_square || clip.edge_end > clip.edge_start {
                 self.clips.push(clip);
-            }
-            if clip.covers_square {
-                return Layer { start, end: self.clips.len(), is_covered: true, ..layer };
+                if clip.covers_square {
+                    return Layer { start, end: self.clips.len(), is_covered: true, ..layer };
+                }
             }
         }
         Layer { start, end: self.clips.len(), is_covered: false, ..layer }

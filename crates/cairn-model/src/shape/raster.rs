@@ -10,7 +10,9 @@ use geo::{Coord, Intersects, Rect};
 use h3o::CellIndex;
 use rustc_hash::FxHashMap;
 
-use super::centres::{TileCentres, get_centre, get_tile_resolution, list_existing_cells, to_unit_vector};
+use super::centres::{
+    CentreDegrees, TileCentres, get_centre, get_tile_resolution, list_existing_cells, to_unit_vector,
+};
 use super::distance::{Neighbourhood, find_nearest_point};
 use super::{Part, Shape, compute_inverse_slope, is_crossed_by_ray, shift_longitude};
 use crate::grid::{Cell, CellMask, EARTH_RADIUS_M, Region, Resolution, TILE_CELL_COUNT, Tile};
@@ -117,34 +119,44 @@ impl TileCentres {
             return self.mark_disc(part.bounds.min(), reach_m, is_inside);
         }
         let degrees = self.get_degrees();
-        if !part.is_near_latitudes(degrees.bounds, reach_m) {
-            return;
+        if part.is_near_latitudes(degrees.bounds, reach_m) {
+            for (offset, is_in_part) in degrees.offsets.iter().zip(degrees.test_part(part, reach_m)) {
+                is_inside[usize::from(*offset)] |= is_in_part;
+            }
         }
+    }
+}
+
+impl CentreDegrees {
+    /// Returns, in the order of `self`, 1 for each centre that is enclosed by `part` or within `reach_m` of it.
+    fn test_part(&self, part: &Part, reach_m: f64) -> [u8; TILE_CELL_COUNT] {
+        let mut is_inside = [0; TILE_CELL_COUNT];
         let reference = part.bounds.center().x;
         let shifted_longitudes;
-        let mut longitudes = &degrees.longitudes;
-        let mut bounds = degrees.bounds;
+        let mut longitudes = &self.longitudes;
+        let mut bounds = self.bounds;
         if bounds.min().x < reference - 180.0 || bounds.max().x > reference + 180.0 {
-            shifted_longitudes = degrees.longitudes.map(|longitude| shift_longitude(longitude, reference));
+            shifted_longitudes = self.longitudes.map(|longitude| shift_longitude(longitude, reference));
             longitudes = &shifted_longitudes;
             let west = longitudes.iter().copied().fold(f64::INFINITY, f64::min);
             let east = longitudes.iter().copied().fold(f64::NEG_INFINITY, f64::max);
             bounds = Rect::new((west, bounds.min().y), (east, bounds.max().y));
         }
-        let iter_centres = || longitudes.iter().zip(&degrees.latitudes).map(|(x, y)| Coord { x: *x, y: *y });
+        let iter_centres = || longitudes.iter().zip(&self.latitudes).map(|(x, y)| Coord { x: *x, y: *y });
 
         if part.is_filled && part.bounds.intersects(&bounds) {
-            let mut parities = [0; TILE_CELL_COUNT];
             for edge in part.iter_edges_east_of(bounds) {
                 let inverse_slope = compute_inverse_slope(edge);
-                for (parity, centre) in parities.iter_mut().zip(iter_centres()) {
-                    *parity ^= u8::from(is_crossed_by_ray(edge, inverse_slope, centre));
+                let [start, end] = [edge.start.y.min(edge.end.y), edge.start.y.max(edge.end.y)]
+                    .map(|bound| self.latitudes.partition_point(|latitude| *latitude < bound));
+                let centres = longitudes[start..end].iter().zip(&self.latitudes[start..end]);
+                for (parity, (x, y)) in is_inside[start..end].iter_mut().zip(centres) {
+                    *parity ^= u8::from(is_crossed_by_ray(edge, inverse_slope, Coord { x: *x, y: *y }));
                 }
             }
-            is_inside.iter_mut().zip(parities).for_each(|(is_inside, parity)| *is_inside |= parity);
         }
         if reach_m == 0.0 {
-            return;
+            return is_inside;
         }
         let neighbourhood = Neighbourhood::new(bounds, reach_m);
         let iter_near_edges = || part.iter_edges_in(neighbourhood.bounds).map(|(_, edge)| edge);
@@ -166,6 +178,7 @@ impl TileCentres {
                 *is_inside |= u8::from(iter_near_edges().any(|edge| neighbourhood.is_within(edge, centre, reach_m)));
             }
         }
+        is_inside
     }
 }
 

@@ -7,14 +7,15 @@ use std::ops::Range;
 
 use cairn_model::Timestamp;
 use cairn_model::clock::is_in_future;
-use cairn_model::footprint::Footprint;
+use cairn_model::footprint::{Footprint, Outline};
+use cairn_model::grid::Position;
 use cairn_model::observation::{HeaderFields, ObservationId};
 use cairn_model::route::Route;
 use cairn_store::StoredCorrection;
 use jiff::fmt::temporal::DateTimePrinter;
 use serde::Serialize;
 
-use super::convert::{convert_outline, convert_time, get_width_m, list_successor_ids};
+use super::convert::{convert_time, get_width_m, list_successor_ids};
 
 /// Appends `scaled / 10^DIGIT_COUNT` exactly, which is faster than formatting a float. Returns its range in `buffer`.
 fn append_decimal<const DIGIT_COUNT: u32>(buffer: &mut Vec<u8>, scaled: i64) -> Range<usize> {
@@ -54,6 +55,36 @@ fn append_member(buffer: &mut Vec<u8>, name: &str, value: Option<impl Serialize>
         buffer.extend(part.as_bytes());
     }
     serde_json::to_writer(buffer, &value).expect("a vector takes any bytes");
+}
+
+/// Appends a JSON array with one element for each of `values`.
+fn append_array<T>(buffer: &mut Vec<u8>, values: impl IntoIterator<Item = T>, append_value: impl Fn(&mut Vec<u8>, T)) {
+    buffer.push(b'[');
+    for (index, value) in values.into_iter().enumerate() {
+        buffer.extend((index > 0).then_some(b','));
+        append_value(buffer, value);
+    }
+    buffer.push(b']');
+}
+
+/// Appends a comma and the member `footprint`.
+fn append_footprint(buffer: &mut Vec<u8>, outline: &Outline) {
+    let append_vertex = |buffer: &mut Vec<u8>, vertex: &Position| {
+        append_array(buffer, [vertex.lon_e7, vertex.lat_e7], |buffer, e7| _ = append_decimal::<7>(buffer, e7.into()));
+    };
+    match outline {
+        Outline::Line { vertices, .. } => {
+            buffer.extend(br#","footprint":{"type":"LineString","coordinates":"#);
+            append_array(buffer, vertices, append_vertex);
+        }
+        Outline::Polygon { rings } => {
+            buffer.extend(br#","footprint":{"type":"Polygon","coordinates":"#);
+            append_array(buffer, rings, |buffer, ring| {
+                append_array(buffer, ring.iter().chain(ring.first()), append_vertex);
+            });
+        }
+    }
+    buffer.push(b'}');
 }
 
 /// `header_bytes` must be a valid encoded header, and `corrections` sorted.
@@ -105,7 +136,7 @@ pub fn append_feature(
     let radius_m = f64::from(header.radius_mm) / 1000.0;
     let footprint = Footprint { position: header.position, radius_m, outline: header.outline.as_ref() };
     let route_point = route.and_then(|route| route.locate_observation(footprint));
-    append_member(buffer, "footprint", header.outline.as_ref().map(convert_outline));
+    header.outline.iter().for_each(|outline| append_footprint(buffer, outline));
     append_member(buffer, "width_m", header.outline.as_ref().and_then(get_width_m));
     append_member(buffer, "supersedes", omit_empty(header.supersedes.iter().map(ObservationId::to_string).collect()));
     append_member(buffer, "value", Some(value));
@@ -122,8 +153,6 @@ mod tests {
     use cairn_model::alias::{Alias, StreamId};
     use cairn_model::envelope::Envelope;
     use cairn_model::fleet::NodeId;
-    use cairn_model::footprint::Outline;
-    use cairn_model::grid::Position;
     use cairn_model::observation::{Header, Metadata};
     use cairn_model::record::{SIGNATURE_BYTES, Signer};
     use serde_json::Value;
@@ -168,7 +197,13 @@ mod tests {
         };
         let line = vec![(position.lon(), -0.001), (position.lon(), 0.001)].into();
         let route = Route::new(line, 1.0, Some(vec![0, 2000]), cairn_model::grid::Resolution::Ten).unwrap();
-        for (metadata, route) in [(basic, None), (extended, Some(&route))] {
+        let build_ring = |step| {
+            [(0, 0), (step, 0), (0, step)]
+                .map(|(north, east)| Position { lat_e7: north, lon_e7: position.lon_e7 + east })
+        };
+        let rings = vec![build_ring(90).into(), build_ring(7).into()];
+        let polygon = Metadata { outline: Some(Outline::Polygon { rings }), ..basic.clone() };
+        for (metadata, route) in [(basic, None), (extended, Some(&route)), (polygon, None)] {
             let header = Header::for_payload(metadata, b"payload");
             let envelope = Envelope::sign(&header, Alias { stream: StreamId(0), sequence: 0 }, &ZeroSigner).unwrap();
             let successor = ObservationId([9; 32]);

@@ -1,6 +1,6 @@
 //! Reads, ranks and pins the observations that match a query or a watch. It never waits for the state machine.
 
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
 use axum::http::StatusCode;
 use cairn_model::Timestamp;
@@ -8,15 +8,19 @@ use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::Fleet;
 use cairn_model::known_coverage::{KindAmounts, KnownCoverage};
 use cairn_model::query_area::QueryArea;
-use cairn_model::ranking::{Candidates, Correction, Query, Ranking, rank_candidates};
-use cairn_store::{AreaScan, HeaderKey, Holding, ScanFilter, StoredCorrection};
+use cairn_model::ranking::{Candidates, Correction, Members, Query, Ranking};
+use cairn_store::{AreaScan, HeaderKey, Holding, ScanFilter, ScannedItem, Store, StoredCorrection};
 
 use super::problem::{ApiError, ApiResult};
+use super::query_threads::run_in_parallel;
 use crate::NodeHandle;
 
 /// These two bound the memory of one query on a station.
 const MAX_CANDIDATE_COUNT: usize = 2_000_000;
 pub const MAX_FEATURE_COUNT: usize = 200_000;
+/// Items pass from the thread that reads them to the one that ranks them in batches.
+const BATCH_ITEM_COUNT: usize = 256;
+const MAX_QUEUED_BATCH_COUNT: usize = 4;
 
 pub struct Matches {
     pub ranking: Ranking,
@@ -48,34 +52,65 @@ pub fn find_matches(
         };
         let mut candidates = Candidates::for_area(area, fleet, query, now);
         let mut known = KnownCoverage::new(area.region(), fleet, node.id(), now);
-        let mut candidate_count = 0;
-        let scan = node.store().scan_area(area, filter, |item, footprint, holding| {
-            if !query.matches_item(item) {
-                return false;
+        let mut scan = scan_area(node.store(), area, filter, |scanned| {
+            match scanned.holding {
+                Holding::Payload => candidates.add_item(&scanned.item, scanned.get_footprint()),
+                Holding::Header => candidates.add_header(&scanned.item, scanned.get_footprint()),
             }
-            candidate_count += 1;
-            match holding {
-                _ if candidate_count > MAX_CANDIDATE_COUNT => return false,
-                Holding::Payload => candidates.add_item(item, footprint),
-                Holding::Header => candidates.add_header(item, footprint),
-            }
-            known.add_item(item, holding == Holding::Payload);
-            true
+            known.add_item(&scanned.item, scanned.holding == Holding::Payload);
         })?;
-        if candidate_count > MAX_CANDIDATE_COUNT {
-            let detail = format!("more observations match than the limit {MAX_CANDIDATE_COUNT}; set since");
-            return Err(ApiError::new(StatusCode::BAD_REQUEST, detail).with_field("since", None));
-        }
-        let ranking = rank_candidates(candidates, &convert_corrections(&scan.corrections));
+        let corrections = convert_corrections(&scan.corrections);
+        let compute_amounts = || {
+            let added = node.store().visit_summaries(area.region(), |summary| known.add_summary(&summary, query.since));
+            added.map(|()| known.into_amounts())
+        };
+        let (members, amounts) = run_in_parallel(|| Members::new(candidates, &corrections), compute_amounts)?;
+        let ranking = rank_members(node.store(), members, &mut scan)?;
         match load_matches(node, ranking, scan, &earlier_deletions, now)? {
-            Ok(matches) => {
-                node.store().visit_summaries(area.region(), |summary| known.add_summary(&summary, query.since))?;
-                return Ok((Matches { excluded_payloads: excluded.into(), ..matches }, known.into_amounts()));
-            }
+            Ok(matches) => return Ok((Matches { excluded_payloads: excluded.into(), ..matches }, amounts?)),
             // The items that these made redundant now add value.
             Err(missing) => excluded.insert_all(&missing),
         }
     }
+}
+
+/// Reads the index on this thread, while `add_item` takes each item that matches on another.
+fn scan_area(
+    store: &Store,
+    area: &QueryArea,
+    filter: ScanFilter,
+    mut add_item: impl FnMut(&ScannedItem) + Send,
+) -> ApiResult<AreaScan> {
+    let (sender, receiver) = mpsc::sync_channel::<Vec<_>>(MAX_QUEUED_BATCH_COUNT);
+    let read_items = move || {
+        let (mut batch, mut item_count) = (Vec::with_capacity(BATCH_ITEM_COUNT), 0);
+        // Sending fails only after a panic of `add_item`, which `run_in_parallel` passes on.
+        let scan = store.scan_area(area, filter, |scanned| {
+            item_count += 1;
+            batch.extend((item_count <= MAX_CANDIDATE_COUNT).then_some(scanned));
+            if batch.len() == BATCH_ITEM_COUNT {
+                _ = sender.send(std::mem::replace(&mut batch, Vec::with_capacity(BATCH_ITEM_COUNT)));
+            }
+            item_count <= MAX_CANDIDATE_COUNT
+        })?;
+        _ = sender.send(batch);
+        if item_count > MAX_CANDIDATE_COUNT {
+            let detail = format!("more observations match than the limit {MAX_CANDIDATE_COUNT}; set since");
+            return Err(ApiError::new(StatusCode::BAD_REQUEST, detail).with_field("since", None));
+        }
+        Ok(scan)
+    };
+    let add_items = move || receiver.into_iter().for_each(|batch| batch.iter().for_each(&mut add_item));
+    run_in_parallel(read_items, add_items)?.0
+}
+
+/// Orders `members`, measures their coverage and verifies their headers in `scan`, each on its own thread.
+fn rank_members(store: &Store, members: Members, scan: &mut AreaScan) -> ApiResult<Ranking> {
+    let compute_ranking = || run_in_parallel(|| members.rank_items(), || members.compute_coverage());
+    let (ranked, keys) =
+        run_in_parallel(compute_ranking, || store.load_headers(scan, &members.list_certain_indexes()))?;
+    let (ranking, coverage) = keys.map(|_| ranked)??;
+    Ok(Ranking { coverage, ..ranking })
 }
 
 pub fn convert_corrections(corrections: &[StoredCorrection]) -> Vec<Correction> {

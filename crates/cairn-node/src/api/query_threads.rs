@@ -4,6 +4,7 @@
 //! a robot 4 to 8 MB after large answers. Here the thread that became idle last runs the next operation, so successive
 //! queries share one. Callers bound how many operations run at once.
 
+use std::panic::resume_unwind;
 use std::sync::{Arc, mpsc};
 use std::thread;
 
@@ -28,11 +29,10 @@ impl QueryThreads {
         &self,
         operation: impl FnOnce() -> ApiResult<T> + Send + 'static,
     ) -> ApiResult<T> {
-        let fail = |detail: String| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, detail);
         let idle_sender = self.idle_senders.lock().pop();
         let job_sender = match idle_sender {
             Some(job_sender) => job_sender,
-            None => spawn_thread().map_err(|error| fail(format!("cannot start a thread for the query: {error}")))?,
+            None => spawn_thread().map_err(convert_spawn_error)?,
         };
         let (result_sender, result_receiver) = oneshot::channel();
         let idle_senders = self.idle_senders.clone();
@@ -44,8 +44,26 @@ impl QueryThreads {
             let _ = result_sender.send(result);
         };
         job_sender.send(Box::new(job)).expect("a thread runs while it has a sender");
-        result_receiver.await.map_err(|_| fail("the query panicked; see the node's log".into()))?
+        result_receiver
+            .await
+            .map_err(|_| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, "the query panicked; see the node's log"))?
     }
+}
+
+/// Runs `main_operation` on this thread, and meanwhile `helper_operation` on a new one.
+pub fn run_in_parallel<M, H: Send>(
+    main_operation: impl FnOnce() -> M,
+    helper_operation: impl FnOnce() -> H + Send,
+) -> ApiResult<(M, H)> {
+    thread::scope(|scope| {
+        let builder = thread::Builder::new().name(API_THREAD_NAME.into());
+        let helper = builder.spawn_scoped(scope, helper_operation).map_err(convert_spawn_error)?;
+        Ok((main_operation(), helper.join().unwrap_or_else(|panic| resume_unwind(panic))))
+    })
+}
+
+fn convert_spawn_error(error: std::io::Error) -> ApiError {
+    ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, format!("cannot start a thread for the query: {error}"))
 }
 
 fn spawn_thread() -> std::io::Result<mpsc::Sender<Job>> {
@@ -66,5 +84,13 @@ mod tests {
         assert_eq!(get_thread_id().await, first_id);
         assert!(threads.run_operation::<()>(|| panic!("a planted panic")).await.is_err());
         assert_ne!(get_thread_id().await, first_id);
+    }
+
+    #[tokio::test]
+    async fn parallel_operations_overlap_and_a_panic_of_the_helper_fails_the_query() {
+        let (sender, receiver) = mpsc::sync_channel(0);
+        assert_eq!(run_in_parallel(|| receiver.recv(), || sender.send(1)).ok(), Some((Ok(1), Ok(()))));
+        let operation = || run_in_parallel::<(), ()>(|| (), || panic!("a planted panic"));
+        assert!(QueryThreads::default().run_operation(operation).await.is_err());
     }
 }

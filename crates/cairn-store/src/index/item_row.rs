@@ -2,6 +2,7 @@
 //!
 //! The cells and the header are optional, because an observation's rows must fit the index's share of its quota.
 
+use bytes::Buf;
 use cairn_model::alias::{Alias, StreamId};
 use cairn_model::envelope::{Envelope, find_header_bytes};
 use cairn_model::fleet::Retractions;
@@ -13,6 +14,7 @@ use cairn_model::query_area::{Clipper, Matcher};
 use cairn_model::shape::Rasterizer;
 use cairn_model::value::{KindId, ValueModel};
 use prost::Message;
+use prost::encoding::{DecodeContext, decode_key, skip_field};
 
 use crate::error::{Result, StoreError};
 
@@ -55,20 +57,22 @@ pub struct ItemRow {
     is_correction: bool,
 }
 
-/// The one field of an [`ItemRow`] that tells whether the rest is needed.
-#[derive(Message)]
-struct ItemRowId {
-    #[prost(fixed64, tag = "3")]
-    id_prefix: u64,
-}
-
 /// Returns the bits at the end of a cell index that are set in every cell of `resolution`.
 pub fn count_unused_bits(resolution: Resolution) -> u8 {
     3 * (15 - u8::from(resolution))
 }
 
-pub fn decode_id_prefix(bytes: &[u8]) -> Result<u64> {
-    Ok(ItemRowId::decode(bytes).map_err(StoreError::from_index_damage)?.id_prefix)
+/// Decodes an [`ItemRow`] only up to the one field that tells whether the rest is needed.
+pub fn decode_id_prefix(mut bytes: &[u8]) -> Result<u64> {
+    const ID_PREFIX_TAG: u32 = 3;
+    while !bytes.is_empty() {
+        let (tag, wire_type) = decode_key(&mut bytes).map_err(StoreError::from_index_damage)?;
+        if tag == ID_PREFIX_TAG {
+            return bytes.try_get_u64_le().map_err(StoreError::from_index_damage);
+        }
+        skip_field(wire_type, tag, &mut bytes, DecodeContext::default()).map_err(StoreError::from_index_damage)?;
+    }
+    Ok(0)
 }
 
 impl ItemRow {

@@ -18,7 +18,7 @@ fn create_area() -> QueryArea {
 
 /// Returns the sequence number and holding of each match, in ascending order, after checking its header.
 fn scan_matches(store: &Store, filter: ScanFilter<'_>) -> Vec<(u32, Holding)> {
-    let mut scan = store.scan_area(&create_area(), filter, |_, _, _| true).unwrap();
+    let mut scan = store.scan_area(&create_area(), filter, |_| true).unwrap();
     let indexes: Vec<_> = (0..scan.rows.len()).collect();
     let keys = store.load_headers(&mut scan, &indexes).unwrap();
     let mut matches = Vec::new();

@@ -86,7 +86,7 @@ fn check_headers(node: NodeId, expected_missing: AliasSet) {
     samples.iter().for_each(|sample| drop(receive_sample(&store, sample).unwrap()));
     let area = create_area(create_metadata(0).position, 0.0);
     let mut aliases = Vec::new();
-    let accept_item = |item: &Item, _: cairn_model::footprint::Footprint, _| {
+    let accept_item = |cairn_store::ScannedItem { item, .. }| {
         (!(11..20).contains(&item.alias.sequence)).then(|| aliases.push(item.alias)).is_some()
     };
     let mut scan = store.scan_area(&area, ScanFilter::default(), accept_item).unwrap();

@@ -141,9 +141,9 @@ pub async fn measure_queries(arguments: &Arguments, executable: &Path) -> Result
     let measure_query = async |name: &str, query: QueryRequest| {
         let request = build_request(robot, Method::POST, "/v1/query").json(&query);
         let before = count_transferred_bytes().await?;
-        let initial_cpu_s = read_cpu_s(robot, "")?;
+        let initial_cpu_s = read_process_cpu_s(robot)?;
         let (timing, body) = time_request(&request, arguments.sample_count, PAUSE).await?;
-        let cpu_ms = (read_cpu_s(robot, "")? - initial_cpu_s) * 1e3 / arguments.sample_count as f64;
+        let cpu_ms = (read_process_cpu_s(robot)? - initial_cpu_s) * 1e3 / arguments.sample_count as f64;
         let after = count_transferred_bytes().await?;
         ensure!(before[0] < after[0] && before[1] < after[1], "the pass was idle: {before:?} to {after:?} bytes");
         let answer: Answer = serde_json::from_slice(&body)?;

@@ -95,6 +95,14 @@ pub fn read_peak_memory_mb(node: &ClusterNode) -> Result<f64> {
     Ok(kibibytes.context("VmHWM is missing")?.parse::<f64>()? * 1024.0 / 1e6)
 }
 
+/// Returns the CPU time of all the node's threads, those that have ended too, in steps of 10 ms.
+pub fn read_process_cpu_s(node: &ClusterNode) -> Result<f64> {
+    let stat = std::fs::read_to_string(get_process_directory(node)? + "/stat")?;
+    // `utime` and `stime` are the 12th and 13th fields after the command name.
+    let fields = stat.rsplit_once(") ").context("the command name is missing")?.1.split(' ');
+    Ok(fields.skip(11).take(2).map(str::parse::<f64>).sum::<Result<f64, _>>()? / 100.0)
+}
+
 /// Returns the CPU time of the node's existing threads whose names start with `prefix`.
 pub fn read_cpu_s(node: &ClusterNode, prefix: &str) -> Result<f64> {
     let read_thread_s = |thread: std::fs::DirEntry| {
