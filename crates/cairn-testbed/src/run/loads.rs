@@ -53,18 +53,19 @@ pub struct LoadKey {
     pub captured: Time,
 }
 
-/// The new bytes of an [`Arrival`], in 12 bytes.
+/// The new bytes of an [`Arrival`].
 #[derive(Clone, Copy)]
 struct LoggedArrival {
     /// With [`ARCHIVE_FLAG`] or [`PREFETCH_FLAG`], according to the class of the transfer.
     flagged_observation: u32,
+    start: Time,
     end: Time,
     size_bytes: u32,
 }
 
 /// The fields of each [`LoggedArrival`] in one direction of a contact. A size of zero means the whole payload.
 #[derive(Default)]
-pub(super) struct ArrivalLog(PackedLog<3>);
+pub(super) struct ArrivalLog(PackedLog<4>);
 
 impl ArrivalLog {
     /// Adds nothing if the receiver already held all of `arrival`.
@@ -75,11 +76,12 @@ impl ArrivalLog {
             TransferClass::Requested | TransferClass::Delivery => PREFETCH_FLAG,
             TransferClass::Replication | TransferClass::Spare => 0,
         };
-        let end = Time::from_seconds(arrival.end_s);
+        let [start, end] = [arrival.start_s, arrival.end_s].map(Time::from_seconds);
         // Only a payload's last range can end inside a chunk.
         let is_whole = size_bytes == arrival.range.end && !size_bytes.is_multiple_of(CHUNK_BYTES);
         if size_bytes > 0 {
-            self.0.push([arrival.observation | flag, end.0, if is_whole { 0 } else { size_bytes }]);
+            let duration_ms = end.0.saturating_sub(start.0);
+            self.0.push([arrival.observation | flag, end.0, duration_ms, if is_whole { 0 } else { size_bytes }]);
         }
     }
 }
@@ -106,8 +108,9 @@ fn list_hops(facts: Facts<'_>, recorders: &[NodeRecorder], observations: &Range<
     let mut hops = Vec::new();
     for (&(contact, sender), log) in recorders.iter().flat_map(|recorder| &recorder.arrival_logs) {
         let receiver = facts.scenario.contacts[contact as usize].get_peer(sender);
-        for [flagged_observation, end_ms, size_bytes] in log.0.iter() {
-            let logged = LoggedArrival { flagged_observation, end: Time(end_ms), size_bytes };
+        for [flagged_observation, end_ms, duration_ms, size_bytes] in log.0.iter() {
+            let logged =
+                LoggedArrival { flagged_observation, start: Time(end_ms - duration_ms), end: Time(end_ms), size_bytes };
             let hop = Hop { logged, contact, sender, receiver };
             hops.extend(observations.contains(&hop.get_observation()).then_some(hop));
         }
@@ -229,7 +232,7 @@ impl<'a> ObservationHistory<'a> {
         let mut relays: FxHashMap<NodeId, (u32, Time)> = FxHashMap::default();
         let mut paths = Vec::new();
         for hop in hops.iter().rev() {
-            let end = hop.logged.end;
+            let LoggedArrival { start, end, .. } = hop.logged;
             let is_to_station = self.is_station(hop.receiver);
             // A range is part of a first copy only if the station goes on to hold the whole observation.
             let mut is_on_path = is_to_station && self.find_copies(hop.receiver).iter().any(|copy| copy.removed >= end);
@@ -245,14 +248,14 @@ impl<'a> ObservationHistory<'a> {
                 relays.entry(hop.sender).or_insert((size_bytes, end)).0 = size_bytes;
             }
             let unscaled_bytes = f64::from(hop.logged.size_bytes) / settings.payload_scale;
-            let start = self.estimate_start(hop, unscaled_bytes);
+            let load_start = self.compute_load_start(hop, unscaled_bytes);
             let is_custody = (is_to_station && end <= self.saved)
                 || (hop.has_flag(ARCHIVE_FLAG) && start < self.find_custody_end(hop.sender));
             let is_needed = || self.iter_needed_periods(hop.receiver).any(|period| period.contains(&start));
             if is_custody {
-                totals.add_sent(hop, unscaled_bytes, start, CUSTODY_CAPTURED);
+                totals.add_sent(hop, unscaled_bytes, load_start, CUSTODY_CAPTURED);
             } else if is_to_station || is_on_path || (!hop.has_flag(PREFETCH_FLAG) && is_needed()) {
-                totals.add_sent(hop, unscaled_bytes, start, self.captured);
+                totals.add_sent(hop, unscaled_bytes, load_start, self.captured);
             }
         }
         // Every path begins at the origin, to which no hop leads.
@@ -261,9 +264,9 @@ impl<'a> ObservationHistory<'a> {
         paths
     }
 
-    /// Returns when `hop` began, if its `size_bytes` had all that the contact offers. At the wire rate, a gap would
-    /// appear before each long transfer of a busy link.
-    fn estimate_start(&self, hop: &Hop, size_bytes: f64) -> Time {
+    /// Returns from when the `size_bytes` of `hop` take all that the contact offers, so that the intervals lose exactly
+    /// those bytes. Only its real start decides whether it counts.
+    fn compute_load_start(&self, hop: &Hop, size_bytes: f64) -> Time {
         let (contact, end) = (&self.facts.scenario.contacts[hop.contact as usize], hop.logged.end);
         let faults = self.facts.availability.iter_link_faults(contact);
         let factors = faults.filter(|(period, factor)| period.contains(&end.to_seconds()) && *factor > 0.0);
