@@ -3,11 +3,14 @@
 //! A sender that knows what the station lacks sends the oldest first. Other senders learn of receipts cycles late, so the
 //! oldest of what they take to be missing has mostly arrived. They order by a [`RelayWindow`].
 
+use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
 
 use cairn_model::Timestamp;
+use cairn_model::alias::Alias;
 use cairn_model::item::Item;
 use cairn_model::transfer::{Deadline, TransferClass};
+use rustc_hash::FxBuildHasher;
 
 use crate::context::Context;
 use crate::forwarding::create_archive_candidate;
@@ -22,6 +25,7 @@ const USUAL_AGE_CYCLES: f32 = 1.5;
 /// Under overload, it starts this far below the lag. That exceeds two cycles because the very oldest observations are
 /// about to arrive, and so cannot be late by a route that starts now.
 const LAG_MARGIN_CYCLES: f32 = 3.0;
+const MIN_WINDOW_CYCLES: f32 = 0.5;
 const WINDOW_CYCLES: f32 = 1.25;
 
 pub fn get_epoch_ms(context: &Context) -> i64 {
@@ -39,6 +43,11 @@ pub fn create_relay_candidate(context: &Context, item: &Arc<Item>, class: Transf
     let mut candidate = create_archive_candidate(context, item, class);
     candidate.priority.deadline = compute_capture_deadline(context, item);
     candidate
+}
+
+/// Returns a pseudo-random number. The numbers of different `seed`s are unrelated.
+pub fn hash_alias(alias: Alias, seed: impl Hash) -> u64 {
+    FxBuildHasher.hash_one(FxBuildHasher.hash_one(alias) ^ FxBuildHasher.hash_one(seed))
 }
 
 pub fn compute_age_cycles(context: &Context, item: &Item) -> f32 {
@@ -69,7 +78,9 @@ impl RelayWindow {
 
     /// Those within the window share one deadline, so that their scores decide among them. The others have none.
     pub fn compute_deadline(self, age_cycles: f32) -> Deadline {
-        let is_within = (0.0..WINDOW_CYCLES).contains(&(age_cycles - self.get_best_age_cycles()));
+        // While replication takes under a cycle, most of a wider window has already arrived.
+        let width_cycles = (self.max_lag_cycles / 2.0).clamp(MIN_WINDOW_CYCLES, WINDOW_CYCLES);
+        let is_within = (0.0..width_cycles).contains(&(age_cycles - self.get_best_age_cycles()));
         if is_within { Deadline::At(Timestamp::MAX) } else { Deadline::None }
     }
 

@@ -9,7 +9,8 @@
 //! 3. The hub requests the needed ones that it lacks, and the robot sends them in the air time that its uploads leave.
 //! 4. The hub sends the robot needed copies until it has [`STOCK_COUNT`], so that its next uplinks are not idle either.
 //!
-//! Two robots only do steps 2 and 4. No message grows with the fleet or the archive. See journal/relay.md.
+//! Both also exchange all receipts and bookings, if those are few. Two robots only do steps 2 and 4.
+//! No message grows with the fleet or the archive. See journal/relay.md.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -19,8 +20,8 @@ use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::item::Item;
-use cairn_model::message::{Message, ProtocolError, RelayNeed};
-use cairn_model::record::RecordKind;
+use cairn_model::message::{Message, ProtocolError, RecordVersion, RelayNeed};
+use cairn_model::record::{Record, RecordKind};
 use cairn_model::record_body::RelayRequest;
 use cairn_model::transfer::{Deadline, Priority, TransferClass};
 use prost::Message as _;
@@ -28,6 +29,7 @@ use rustc_hash::FxHashMap;
 
 use crate::context::Context;
 use crate::durability::ledger::ReceiptLedger;
+use crate::gossip::to_version;
 use crate::inventory::Inventory;
 use crate::link::candidate::TransferCandidate;
 use crate::link::connection::{Link, MAX_STREAM_COUNT};
@@ -52,6 +54,13 @@ const MAX_AGE_CYCLES: i64 = 24;
 /// A robot lists at most this many observations at once, the newest.
 const MAX_LISTED_COUNT: usize = 16_384;
 
+/// Robots carry the fleet's receipts while those take at most this share of a pass.
+const MAX_RECEIPT_SHARE: f64 = 0.01;
+/// The same for relay bookings, of which a pass brings only the few that are new.
+const MAX_BOOKING_SHARE: f64 = 0.08;
+/// Set in the subject of a booking for stations, so that it does not replace the booking of the same pass for robots.
+pub const RELAY_SUBJECT_BIT: u64 = 1 << 48;
+
 /// The stations that the current requests name.
 #[derive(Default)]
 pub struct Targets {
@@ -75,6 +84,15 @@ pub fn collect_targets(context: &Context, records: &RecordTable) -> Targets {
         }
     }
     targets
+}
+
+/// Returns the versions of all `records`, or of none if they exceed `max_bytes`.
+fn list_all_within<'a>(records: impl Iterator<Item = &'a Record>, mut max_bytes: f64) -> Vec<RecordVersion> {
+    let to_entry = |record: &Record| {
+        max_bytes -= record.as_bytes().len() as f64;
+        (max_bytes >= 0.0).then(|| to_version(record))
+    };
+    records.map(to_entry).collect::<Option<_>>().unwrap_or_default()
 }
 
 fn compute_review_period_ms(item_count: u64) -> i64 {
@@ -117,6 +135,7 @@ impl HubView {
             requested: listed.difference(&self.replicated).difference(held).to_encoded(),
             replicated: listed.intersection(&self.replicated).to_encoded(),
             precedes_prefetch: self.has_running_target,
+            takes_records: false,
         }
     }
 
@@ -158,6 +177,8 @@ struct LinkState {
     has_invitation: bool,
     /// What the peer has stated in [`RelayNeed::precedes_prefetch`].
     precedes_prefetch: bool,
+    /// Whether the peer has stated [`RelayNeed::takes_records`].
+    takes_records: bool,
     /// The time of the last review, if this robot then had nothing to send to a hub.
     idle_at: Option<Timestamp>,
     /// What this robot held at its last list. `None` before the first.
@@ -207,7 +228,7 @@ impl RobotRelay {
         ProtocolError::check_limit("relayed_stream_count", peer_copies.count_streams(), MAX_STREAM_COUNT)
     }
 
-    /// Handles a hub's invitation or answer, or a robot's statement that its uplink has been idle.
+    /// Handles a hub's invitation or answer, or a robot's statement of what it takes.
     pub fn receive_need(
         &mut self,
         context: &Context,
@@ -217,6 +238,7 @@ impl RobotRelay {
     ) -> Result<(), ProtocolError> {
         let state = self.links.entry(peer).or_default();
         state.precedes_prefetch = need.precedes_prefetch;
+        state.takes_records |= need.takes_records;
         if context.fleet().get_role(peer) == Some(Role::Robot) {
             return Ok(());
         }
@@ -271,6 +293,19 @@ impl RobotRelay {
     /// Returns whether `peer` has asked that relays to it go ahead of prefetch.
     pub fn precedes_prefetch(&self, peer: NodeId) -> bool {
         self.links.get(&peer).is_some_and(|state| state.precedes_prefetch)
+    }
+
+    /// Returns the receipts and relay bookings to announce on `link`, which has a robot at one end. Robots often bring
+    /// them cycles before a satellite does, so that others stop relaying what has arrived or is on its way.
+    pub fn list_relayed_records(&self, records: &RecordTable, link: &Link) -> Vec<RecordVersion> {
+        if !self.links.get(&link.peer()).is_some_and(|state| state.takes_records) {
+            return Vec::new();
+        }
+        let pass_bytes = link.budget().get_planning_bytes(link.opened_at()) as f64;
+        let bookings = records.iter_subjects(RecordKind::BOOKING, RELAY_SUBJECT_BIT..=2 * RELAY_SUBJECT_BIT - 1);
+        let mut entries = list_all_within(records.iter_kind(RecordKind::RECEIPT), MAX_RECEIPT_SHARE * pass_bytes);
+        entries.extend(list_all_within(bookings, MAX_BOOKING_SHARE * pass_bytes));
+        entries
     }
 
     /// Fits the `copies` that a neighbour has asked for among the relays on `link`. `requested_bytes` is what the pass has
@@ -352,7 +387,9 @@ impl RobotRelay {
         if context.role != Role::Robot && link.peer_role() != Role::Robot {
             return None;
         }
-        if !self.links.entry(link.peer()).or_default().timer.poll(context.now, MIN_REVIEW_PERIOD_MS) {
+        // A list from the peer restarts the timer, and nothing else changes a hub's answer sooner than its view.
+        let period_ms = self.view.as_ref().map_or(MIN_REVIEW_PERIOD_MS, |view| view.review_period_ms);
+        if !self.links.entry(link.peer()).or_default().timer.poll(context.now, period_ms) {
             return None;
         }
         let unsent = match context.role {
@@ -380,7 +417,7 @@ impl RobotRelay {
         self.has_running_target = view.has_running_target;
         let state = self.links.get_mut(&link.peer())?;
         if !std::mem::replace(&mut state.has_invitation, true) {
-            link.send_urgent(Message::RelayNeed(RelayNeed::default()));
+            link.send_urgent(Message::RelayNeed(RelayNeed { takes_records: true, ..RelayNeed::default() }));
         }
         let listed = std::mem::take(&mut state.pending);
         if !listed.is_empty() {
@@ -415,8 +452,10 @@ impl RobotRelay {
             self.window = collect_targets(context, records).window;
             let previous = state.reviewed.replace(inventory.held().clone());
             let was_idle = context.is_within_cycles(self.idle_at.unwrap_or(context.started_at), IDLE_UPLINK_CYCLES);
-            if previous.is_none() && was_idle {
-                link.send_urgent(Message::RelayNeed(RelayNeed { precedes_prefetch: true, ..RelayNeed::default() }));
+            if previous.is_none() {
+                let takes_records = context.config.download_budget.bytes_per_day.is_none();
+                let need = RelayNeed { precedes_prefetch: was_idle, takes_records, ..RelayNeed::default() };
+                link.send_urgent(Message::RelayNeed(need));
             }
             let gained = inventory.held().difference(previous.as_ref().unwrap_or(&AliasSet::new()));
             let unlisted = select_recent(context, inventory, &gained, MAX_LISTED_COUNT);

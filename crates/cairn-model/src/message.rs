@@ -176,6 +176,9 @@ pub struct OfferEntry {
     /// Bytes of the payload after the range.
     #[prost(uint32, tag = "6")]
     suffix_bytes: u32,
+    /// The minutes since its capture, plus one, or zero if the sender does not state them.
+    #[prost(uint32, tag = "7")]
+    age_minutes: u32,
 }
 
 impl OfferEntry {
@@ -188,7 +191,17 @@ impl OfferEntry {
             class: class.to_number().into(),
             start: range.start,
             suffix_bytes: size_bytes - range.end,
+            age_minutes: 0,
         }
+    }
+
+    /// States the time since the capture, by which a full satellite chooses among copies that stations need.
+    pub fn with_age(self, age_ms: i64) -> Self {
+        Self { age_minutes: u32::try_from(age_ms.max(0) / 60_000 + 1).unwrap_or(u32::MAX), ..self }
+    }
+
+    pub fn get_age_ms(&self) -> Option<i64> {
+        Some(i64::from(self.age_minutes.checked_sub(1)?) * 60_000)
     }
 
     pub fn alias(&self) -> Alias {
@@ -296,9 +309,12 @@ pub struct RelayNeed {
     /// The listed observations that no station needs relayed.
     #[prost(message, required, tag = "2")]
     pub replicated: EncodedAliasSet,
-    /// Whether relayed copies go to the sender ahead of prefetch. A robot whose uplink has been idle sends only this.
+    /// Whether relayed copies go to the sender ahead of prefetch. A robot says so if its uplink has been idle.
     #[prost(bool, tag = "4")]
     pub precedes_prefetch: bool,
+    /// Asks for all receipts and relay bookings on the rest of this link. A robot with a download budget does not.
+    #[prost(bool, tag = "5")]
+    pub takes_records: bool,
 }
 
 /// The stations to which the sending station has open links that keep up with its new observations.

@@ -5,9 +5,11 @@
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::item::Item;
+use cairn_model::message::OfferEntry;
 use cairn_model::storage::get_allocated_bytes;
 use cairn_model::transfer::TransferClass;
 
+use crate::context::Context;
 use crate::inventory::Inventory;
 use crate::pins::PinSet;
 use crate::timer::has_elapsed;
@@ -20,10 +22,12 @@ const BATCH_DIVISOR: u64 = 16;
 const MAX_PINNED_BATCH_BYTES: u64 = 16 << 20;
 /// A ranking of fewer payloads than this costs little, so it takes nothing extra from what stations still need.
 const MIN_BATCHED_COUNT: usize = 1024;
-/// A partial payload written this recently may get further ranges, so only custody displaces it.
+/// A partial payload written this recently may get further ranges, so only what a station needs displaces it.
 const PARTIAL_IDLE_MS: i64 = 60_000;
 /// A ranking that found too little to evict is not repeated for this long, unless the cache grows.
 const EXHAUSTION_MS: i64 = 10_000;
+/// A copy that a station needs displaces one that is this much newer. Promise 5 lets it wait for those up to two cycles newer.
+const DISPLACEMENT_CYCLES: f64 = 1.75;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Tier {
@@ -46,25 +50,36 @@ pub enum Tier {
 pub struct Victim {
     pub tier: Tier,
     pub score: f32,
-    captured_at: Timestamp,
+    /// Whether only a much older payload may displace it: see [`may_displace`].
+    pub is_contested: bool,
+    pub captured_at: Timestamp,
     pub alias: Alias,
     pub size_bytes: u32,
 }
 
 impl Victim {
     fn new(&Item { alias, captured_at, size_bytes, .. }: &Item) -> Self {
-        Self { tier: Tier::Unreserved, score: 0.0, captured_at, alias, size_bytes }
+        Self { tier: Tier::Unreserved, score: 0.0, is_contested: false, captured_at, alias, size_bytes }
     }
 }
 
 /// A need for free space. As a *shortfall*, its sizes are what an eviction must free beyond the pending deletions.
 #[derive(Clone, Copy, Debug)]
-pub struct SpaceRequest {
+pub struct SpaceRequest<'a> {
     pub needed_bytes: u64,
     /// Nothing is evicted unless at least this much becomes free.
     pub min_bytes: u64,
     /// Decides which tiers may be evicted. `Archive` stands for any custody.
     pub class: TransferClass,
+    /// The offer that needs the space, and the free space that its payloads must leave.
+    pub entries: &'a [OfferEntry],
+    pub reserved_bytes: u64,
+}
+
+impl SpaceRequest<'_> {
+    pub fn for_custody(needed_bytes: u64, min_bytes: u64) -> Self {
+        Self { needed_bytes, min_bytes, class: TransferClass::Archive, entries: &[], reserved_bytes: 0 }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -81,6 +96,15 @@ struct Exhaustion {
     ranked_at: Timestamp,
     class: TransferClass,
     evictable_bytes: u64,
+    /// The capture time of the newest contested victim.
+    contested_at: Option<Timestamp>,
+}
+
+/// Returns whether the payload of `entry` may displace a contested one that was captured at `captured_at`.
+pub fn may_displace(context: &Context, entry: &OfferEntry, captured_at: Timestamp) -> bool {
+    let min_age_ms =
+        context.now.saturating_sub(captured_at).max(0) as f64 + DISPLACEMENT_CYCLES * context.cycle_ms() as f64;
+    entry.get_age_ms().is_some_and(|age_ms| age_ms as f64 > min_age_ms)
 }
 
 /// Returns the space that an eviction frees beyond what is needed.
@@ -103,6 +127,7 @@ pub fn select_victims(ranked: &[Victim], shortfall_bytes: u64, batch_bytes: u64)
     let mut freed_bytes = 0;
     let is_needed = |victim: &&Victim| {
         let extra_bytes = match victim.tier {
+            _ if victim.is_contested => 0,
             Tier::Pinned => batch_bytes.min(MAX_PINNED_BATCH_BYTES),
             tier if tier >= min_spared_tier => 0,
             _ => batch_bytes,
@@ -146,8 +171,19 @@ impl Eviction {
         is_current.then_some(exhaustion.evictable_bytes)
     }
 
+    /// Forgets a ranking that found too little, if one of `entries` may displace more than it counted.
+    pub fn review_exhaustion(&mut self, context: &Context, entries: &[OfferEntry]) {
+        let is_outdated = |time| entries.iter().any(|entry| may_displace(context, entry, time));
+        self.exhaustion.take_if(|exhaustion| exhaustion.contested_at.is_some_and(is_outdated));
+    }
+
     /// Returns `None` if `request` needs no further eviction, or a recent ranking shows that none can satisfy it.
-    pub fn find_shortfall(&self, inventory: &Inventory, request: SpaceRequest, now: Timestamp) -> Option<SpaceRequest> {
+    pub fn find_shortfall<'a>(
+        &self,
+        inventory: &Inventory,
+        request: SpaceRequest<'a>,
+        now: Timestamp,
+    ) -> Option<SpaceRequest<'a>> {
         let needed_bytes = inventory.get_shortfall_bytes(request.needed_bytes);
         let min_bytes = inventory.get_shortfall_bytes(request.min_bytes).max(1);
         let is_exhausted = self.get_evictable_bytes(request.class, now).is_some_and(|bytes| bytes < min_bytes);
@@ -156,9 +192,12 @@ impl Eviction {
 
     /// Returns whether evicting `ranked` frees the minimum of `shortfall`, and remembers it if not.
     pub fn check_ranking(&mut self, ranked: &[Victim], shortfall: SpaceRequest, now: Timestamp) -> bool {
-        let evictable_bytes = sum_allocated_bytes(ranked);
+        let (free, contested) = ranked.split_at(ranked.partition_point(|victim| !victim.is_contested));
+        let (evictable_bytes, contested_at) =
+            (sum_allocated_bytes(free), contested.first().map(|victim| victim.captured_at));
         if evictable_bytes < shortfall.min_bytes {
-            self.exhaustion = Some(Exhaustion { ranked_at: now, class: shortfall.class, evictable_bytes });
+            self.exhaustion =
+                Some(Exhaustion { ranked_at: now, class: shortfall.class, evictable_bytes, contested_at });
         }
         evictable_bytes >= shortfall.min_bytes
     }
@@ -167,12 +206,13 @@ impl Eviction {
     /// payload; a partial one scores zero. `get_tier` returns `None` for a payload that must stay.
     pub fn rank_victims(
         &self,
+        context: &Context,
         inventory: &Inventory,
         class: TransferClass,
-        now: Timestamp,
         mut compute_score: impl FnMut(&Item) -> f32,
         get_tier: impl Fn(Alias) -> Option<Tier>,
     ) -> Vec<Victim> {
+        let now = context.now;
         // A loop that only reads the items overlaps their cache misses, which otherwise take half of a ranking.
         let items: Vec<_> = inventory.iter_cached_items().collect();
         let mut victims: Vec<_> = items.iter().map(|item| Victim::new(item)).collect();
@@ -181,7 +221,8 @@ impl Eviction {
         }
         for (alias, partial) in inventory.partials() {
             let is_idle = inventory.get_reservation(*alias).is_none()
-                && (class == TransferClass::Archive || has_elapsed(now, partial.written_at, PARTIAL_IDLE_MS));
+                && (class.to_number() <= TransferClass::Replication.to_number()
+                    || has_elapsed(now, partial.written_at, PARTIAL_IDLE_MS));
             if is_idle && !inventory.custody().contains(*alias) {
                 victims.push(Victim::new(&partial.item));
             }
@@ -189,18 +230,30 @@ impl Eviction {
         victims.retain_mut(|victim| {
             let Some(tier) = get_tier(victim.alias) else { return false };
             victim.tier = if self.is_pinned(victim.alias, now) { Tier::Pinned } else { tier };
-            match class {
-                TransferClass::Archive => true,
-                // The other ranges of a partial payload may never come, and it takes the space of the whole.
-                TransferClass::Replication if inventory.partials().contains_key(&victim.alias) => true,
-                // If relayed items displaced each other, the first ones of every load would never arrive.
-                TransferClass::Replication => victim.tier < Tier::Relayed,
-                TransferClass::Requested | TransferClass::Delivery | TransferClass::Spare => {
-                    victim.tier < Tier::Unreplicated
-                }
+            let is_needed = (Tier::Unreplicated..=Tier::Relayed).contains(&victim.tier);
+            if is_needed && inventory.partials().contains_key(&victim.alias) {
+                // Its other ranges may never come, and it takes the space of the whole.
+                victim.tier = Tier::Unreplicated;
+                return class != TransferClass::Delivery;
             }
+            if is_needed {
+                // Promise 5 lets no observation give way to a much newer one.
+                victim.score = now.saturating_sub(victim.captured_at).max(1) as f32;
+            }
+            // If relayed payloads displaced each other freely, the first ones of every load would never arrive.
+            let (contested_tier, kept_tier) = match class {
+                TransferClass::Archive => return true,
+                TransferClass::Replication => (Tier::Relayed, Tier::Endangered),
+                TransferClass::Spare => (Tier::Unreplicated, Tier::Endangered),
+                TransferClass::Requested | TransferClass::Delivery => (Tier::Unreplicated, Tier::Unreplicated),
+            };
+            victim.is_contested = victim.tier >= contested_tier;
+            victim.tier < kept_tier
         });
-        victims.sort_unstable_by_key(|victim| (victim.tier, victim.score.to_bits(), victim.captured_at, victim.alias));
+        let get_rank = |victim: &Victim| if victim.is_contested { Tier::Pinned } else { victim.tier };
+        victims.sort_unstable_by_key(|victim| {
+            (get_rank(victim), victim.score.to_bits(), victim.captured_at, victim.alias)
+        });
         victims
     }
 }

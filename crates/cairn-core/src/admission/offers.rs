@@ -7,7 +7,7 @@ use cairn_model::message::{OfferEntry, OfferStatus};
 use cairn_model::storage::{StorageClass, get_allocated_bytes};
 use cairn_model::transfer::TransferClass;
 
-use super::eviction::{Eviction, SpaceRequest, get_surplus_bytes};
+use super::eviction::{Eviction, SpaceRequest, Victim, get_surplus_bytes, may_displace};
 use crate::contacts::get_link_bytes;
 use crate::context::Context;
 use crate::inventory::{Inventory, Reservation, list_missing_ranges};
@@ -99,15 +99,25 @@ impl OfferView<'_> {
             return true;
         }
         // A link with nothing else to bring races the other transfer, whose link may be far slower.
-        let may_race = || link.receiver().is_blocked(context.now) && !inventory.has_reservations(link.peer());
+        // A terrestrial link does not end with a pass, so only a first payload is worth a duplicate on it.
+        let is_terrestrial = context.role == Role::Station
+            && reservation.sender.is_some_and(|sender| context.fleet().get_role(sender) == Some(Role::Station));
+        let may_race = || {
+            link.receiver().is_blocked(context.now)
+                && !(is_terrestrial && link.receiver().last_payload_at().is_some())
+                && !inventory.has_reservations(link.peer())
+        };
+        // Between stations, a slow transfer is not yet a stalled one.
+        let transfer_ms = if link.is_backbone() { f64::from(entry.size_bytes) / link.budget().get_rate() } else { 0.0 };
+        let exclusion_ms = GRANT_EXCLUSION_MS.saturating_add((2.0 * transfer_ms) as i64);
         (reservation.sender != Some(link.peer()) || entry.is_whole())
-            && !has_elapsed(context.now, reservation.granted_at, GRANT_EXCLUSION_MS)
+            && !has_elapsed(context.now, reservation.granted_at, exclusion_ms)
             && !may_race()
     }
 }
 
 /// Returns the space to make before deciding `entries`: that of the new payloads in their most important class.
-pub fn compute_space_request(view: &OfferView, entries: &[OfferEntry]) -> Option<SpaceRequest> {
+pub fn compute_space_request<'a>(view: &OfferView, entries: &'a [OfferEntry]) -> Option<SpaceRequest<'a>> {
     let OfferView { context, inventory, .. } = view;
     let reserved_bytes = view.limits.reserved_bytes;
     let offered_bytes: u64 = entries.iter().map(|entry| get_allocated_bytes(entry.size_bytes)).sum();
@@ -122,7 +132,34 @@ pub fn compute_space_request(view: &OfferView, entries: &[OfferEntry]) -> Option
     let sizes = new_entries.iter().map(|entry| inventory.get_needed_bytes(entry.alias(), entry.size_bytes));
     let needed_bytes = sizes.clone().sum::<u64>() + reserved_bytes;
     let min_bytes = sizes.min()? + reserved_bytes;
-    (needed_bytes > inventory.get_free_bytes()).then_some(SpaceRequest { needed_bytes, min_bytes, class })
+    (needed_bytes > inventory.get_free_bytes()).then_some(SpaceRequest {
+        needed_bytes,
+        min_bytes,
+        class,
+        entries,
+        reserved_bytes,
+    })
+}
+
+/// Returns the bytes of `ranked` to evict for those entries of `request` that then fit, so that nothing is evicted for
+/// a payload that is refused anyway.
+pub fn fit_offer(context: &Context, inventory: &Inventory, request: SpaceRequest, ranked: &[Victim]) -> u64 {
+    let mut totals = vec![0];
+    ranked.iter().for_each(|victim| totals.push(totals[totals.len() - 1] + get_allocated_bytes(victim.size_bytes)));
+    let (mut needed_bytes, mut shortfall_bytes) = (request.reserved_bytes, 0);
+    for ranges in request.entries.chunk_by(|left, right| left.alias() == right.alias()) {
+        let entry = &ranges[0];
+        if inventory.held().contains(entry.alias()) || get_eviction_class(entry, context.role) != Some(request.class) {
+            continue;
+        }
+        let victim_count =
+            ranked.partition_point(|victim| !victim.is_contested || may_displace(context, entry, victim.captured_at));
+        let total_bytes = needed_bytes + inventory.get_needed_bytes(entry.alias(), entry.size_bytes);
+        if inventory.get_shortfall_bytes(total_bytes) <= totals[victim_count] {
+            (needed_bytes, shortfall_bytes) = (total_bytes, inventory.get_shortfall_bytes(total_bytes));
+        }
+    }
+    shortfall_bytes
 }
 
 pub fn decide_offer(view: &OfferView, entry: &OfferEntry) -> OfferDecision {

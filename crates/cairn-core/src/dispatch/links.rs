@@ -130,6 +130,7 @@ fn announce_records(services: &mut Services, role: &dyn RoleHandler, peer: NodeI
         role.list_records(services, peer)
     };
     let link = &mut services.links[peer];
+    entries.extend(services.robot_relay.list_relayed_records(&services.records, link));
     entries.retain(|entry| link.exchange_mut().record_announced(entry));
     if cause == AnnouncementCause::Requested || !entries.is_empty() {
         gossip::send_announcement(link, entries);
@@ -253,6 +254,9 @@ fn route_message(
         Message::Headers(message) => services.headers.handle_message(peer, message, services.context.now)?,
         Message::Relaying(aliases) => services.robot_relay.receive_list(peer, &aliases.to_set()?)?,
         Message::RelayNeed(need) => {
+            if need.takes_records {
+                link.exchange_mut().request_announcement();
+            }
             services.robot_relay.receive_need(&services.context, &services.inventory, peer, &need)?
         }
         Message::Announce(announced) => {

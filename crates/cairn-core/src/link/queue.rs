@@ -27,6 +27,11 @@ const FIRST_OFFER_ENTRY_COUNT: usize = 32;
 /// After this many replies without a grant, one offer covers about an hour of the link.
 const MAX_WINDOW_DOUBLING_COUNT: u32 = 10;
 
+/// Returns whether `transfer` may be a copy for some station, whose age decides what it displaces on a satellite.
+fn is_relayed(transfer: &Transfer) -> bool {
+    matches!(transfer.priority.class, TransferClass::Replication | TransferClass::Spare)
+}
+
 /// Orders transfers so that the greatest leaves first.
 struct Ranked {
     transfer: Transfer,
@@ -111,6 +116,8 @@ pub struct SendQueue {
     /// By [`TransferClass::to_number`], which is how the receiver ranks claims to its space: after `NoSpace`, only
     /// payloads below this size are offered.
     space_limits: [Option<u64>; TransferClass::Spare.to_number() as usize + 1],
+    /// The capture time of the oldest payload refused since then. An older relayed one may displace more.
+    oldest_refused_at: Option<Timestamp>,
     offer_entry_limit: usize,
     /// The length of the last offer, which spares the next one its reallocations.
     expected_entry_count: usize,
@@ -271,6 +278,7 @@ impl SendQueue {
 
     pub fn retry_deferred(&mut self, now: Timestamp) {
         self.space_limits.fill(None);
+        self.oldest_refused_at = None;
         for mut ranked in std::mem::take(&mut self.deferred) {
             (ranked.transfer.ranked_at, ranked.transfer.eligible_at) = (now, Some(now));
             self.push_ranked(ranked);
@@ -350,7 +358,9 @@ impl SendQueue {
                 continue;
             }
             let space_limit = self.space_limits[usize::from(transfer.priority.class.to_number())];
-            if space_limit.is_some_and(|limit| u64::from(transfer.item.size_bytes) >= limit) {
+            let is_older =
+                is_relayed(transfer) && self.oldest_refused_at.is_some_and(|time| transfer.item.captured_at < time);
+            if !is_older && space_limit.is_some_and(|limit| u64::from(transfer.item.size_bytes) >= limit) {
                 self.deferred.push(ranked);
             } else if link_bytes > limits.max_transfer_bytes.max(get_link_bytes(CHUNK_BYTES)) {
                 self.push_split(transfer, limits.max_transfer_bytes / 4);
@@ -371,7 +381,9 @@ impl SendQueue {
         let entries = batch
             .iter()
             .map(|Ranked { transfer, .. }| {
-                OfferEntry::new(transfer.item.alias, transfer.item.size_bytes, &transfer.range, transfer.priority.class)
+                let Transfer { item, range, priority, .. } = transfer;
+                let entry = OfferEntry::new(item.alias, item.size_bytes, range, priority.class);
+                if is_relayed(transfer) { entry.with_age(now.saturating_sub(item.captured_at)) } else { entry }
             })
             .collect();
         self.expected_entry_count = batch.len() + batch.len() / 2;
@@ -404,6 +416,11 @@ impl SendQueue {
                 OfferStatus::Held => held.push(ranked.transfer),
                 OfferStatus::Busy => self.deferred.push(ranked),
                 OfferStatus::NoSpace => {
+                    if is_relayed(&ranked.transfer) {
+                        let captured_at = ranked.transfer.item.captured_at;
+                        self.oldest_refused_at =
+                            Some(self.oldest_refused_at.map_or(captured_at, |time| time.min(captured_at)));
+                    }
                     // No lower class displaces more.
                     for limit in &mut self.space_limits[usize::from(ranked.transfer.priority.class.to_number())..] {
                         *limit = Some(limit.map_or(reply.free_bytes, |bytes| bytes.min(reply.free_bytes)));

@@ -137,7 +137,8 @@ impl RobotCache {
             _ if carried.contains(alias) => Some(Tier::Staged),
             _ => Some(Tier::Unreserved),
         };
-        let victims = eviction.rank_victims(inventory, class, context.now, compute_score, get_tier);
+        let mut victims = eviction.rank_victims(context, inventory, class, compute_score, get_tier);
+        victims.retain(|victim| !victim.is_contested);
         let mut batch_bytes = get_batch_bytes(inventory);
         let marginal = victims.iter().find(|victim| {
             batch_bytes = batch_bytes.saturating_sub(victim.size_bytes.into());

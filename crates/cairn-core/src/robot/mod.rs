@@ -399,7 +399,7 @@ impl Robot {
         if needed_bytes <= services.inventory.get_free_bytes() {
             return SpaceStatus::Settled;
         }
-        self.make_space(services, SpaceRequest { needed_bytes, min_bytes, class: TransferClass::Archive })
+        self.make_space(services, SpaceRequest::for_custody(needed_bytes, min_bytes))
     }
 
     /// Answers the waiting puts in order, until one must wait for an eviction.

@@ -27,6 +27,8 @@ const WRITE_DURATION_MS: i64 = 2000;
 pub struct SatelliteCustody {
     /// Streams whose receipts or holdings have changed since the last review.
     outdated_streams: BTreeSet<StreamId>,
+    /// Streams with a new receipt since the last tick. Each station's receipt arrives separately, and one review serves all.
+    receipted_streams: BTreeSet<StreamId>,
     /// What was saved at the last review.
     saved: AliasSet,
     /// Cached payloads that the next review takes into custody, unless they are known to be saved.
@@ -66,6 +68,15 @@ impl SatelliteCustody {
     /// Schedules a comparison of the storage classes of `streams` with their receipts.
     pub fn invalidate_streams(&mut self, streams: impl IntoIterator<Item = StreamId>) {
         self.outdated_streams.extend(streams);
+    }
+
+    pub fn record_receipt(&mut self, stream: StreamId) {
+        self.receipted_streams.insert(stream);
+    }
+
+    /// Schedules the comparison for the streams of [`Self::record_receipt`].
+    pub fn invalidate_receipted(&mut self) {
+        self.outdated_streams.extend(std::mem::take(&mut self.receipted_streams));
     }
 
     /// Called once, after every entry has been restored.

@@ -24,7 +24,7 @@ use self::neighbors::UnmetDemands;
 use self::protection::Protection;
 use self::turns::Turns;
 use crate::admission::eviction::{SpaceRequest, SpaceStatus, Tier, Victim, get_batch_bytes, sum_allocated_bytes};
-use crate::admission::offers::{OfferDecision, OfferLimits, get_eviction_class, is_custody};
+use crate::admission::offers::{OfferDecision, OfferLimits, fit_offer, get_eviction_class, is_custody};
 use crate::forwarding::MAX_SPARE_COUNT;
 use crate::gossip::{FLEET_KINDS, list_versions};
 use crate::inventory::{Inventory, StoredRange};
@@ -216,7 +216,7 @@ impl Satellite {
             };
             (!self.custody.expects_custody(alias, context.now)).then_some(tier)
         };
-        services.eviction.rank_victims(inventory, class, context.now, compute_score, get_tier)
+        services.eviction.rank_victims(context, inventory, class, compute_score, get_tier)
     }
 
     fn evict_payloads(&mut self, services: &mut Services, ranked: &[Victim], shortfall_bytes: u64) {
@@ -304,6 +304,7 @@ impl RoleHandler for Satellite {
     }
 
     fn handle_tick(&mut self, services: &mut Services) {
+        self.custody.invalidate_receipted();
         self.restore_headroom(services);
     }
 
@@ -436,7 +437,7 @@ impl RoleHandler for Satellite {
                 }
             }
             RecordKind::RELAY_REQUEST => self.review_relay_requests(services),
-            RecordKind::RECEIPT => self.custody.invalidate_streams([StreamId(record.key.subject)]),
+            RecordKind::RECEIPT => self.custody.record_receipt(StreamId(record.key.subject)),
             _ => {}
         }
     }
@@ -458,7 +459,9 @@ impl RoleHandler for Satellite {
     fn make_space(&mut self, services: &mut Services, request: SpaceRequest) -> SpaceStatus {
         let now = services.context.now;
         // A revocation that has just arrived must take effect before anything is chosen.
+        self.custody.invalidate_receipted();
         self.update_custody(services);
+        services.eviction.review_exhaustion(&services.context, request.entries);
         if let Some(shortfall) = services.eviction.find_shortfall(&services.inventory, request, now) {
             let mut ranked = self.rank_victims(services, request.class);
             if request.class == TransferClass::Archive && sum_allocated_bytes(&ranked) < shortfall.needed_bytes {
@@ -468,8 +471,12 @@ impl RoleHandler for Satellite {
                     ranked = self.rank_victims(services, request.class);
                 }
             }
-            if services.eviction.check_ranking(&ranked, shortfall, now) {
-                self.evict_payloads(services, &ranked, shortfall.needed_bytes);
+            ranked.retain(|victim| !(victim.is_contested && self.carrier.is_undelivered(victim.alias)));
+            let needed_bytes = fit_offer(&services.context, &services.inventory, request, &ranked);
+            if needed_bytes > 0 {
+                self.evict_payloads(services, &ranked, needed_bytes);
+            } else {
+                services.eviction.check_ranking(&ranked, shortfall, now);
             }
         }
         services.get_space_status()

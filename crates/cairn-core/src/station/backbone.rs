@@ -7,12 +7,16 @@
 //! satellites and neighbours relay around it. See journal/backpressure.md.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use cairn_model::Timestamp;
 use cairn_model::fleet::{Fleet, NodeId, Role};
+use cairn_model::item::Item;
 use cairn_model::plan::ContactPlan;
 
+use super::backlog::GroupKey;
 use crate::contacts::get_payload_rate;
+use crate::context::Context;
 use crate::timer::has_elapsed;
 
 /// A paced link's offers are answered once it has brought no payload for this long, which is within the 20 s promised.
@@ -26,6 +30,8 @@ const RECOVERED_BACKLOG_CYCLES: f64 = 0.0625;
 /// A link *lags* once it needs this much longer than the station's quickest link to send what it has, and until it is level.
 /// The neighbours then start within the 20 s of promise 4.
 const MAX_LAG_MS: f64 = 6000.0;
+/// A first copy may leave this much later than estimated, behind the transfers that are under way.
+const FIRST_COPY_MARGIN_MS: f64 = 60_000.0;
 /// The rate of an ample link, as a multiple of one station's share of the robots' upload capacity.
 const AMPLE_RATE_FACTOR: f64 = 2.0;
 /// The upload capacity is the plan's mean over this many cycles.
@@ -57,6 +63,8 @@ struct Link {
     is_repairing: bool,
     /// When the first copies that were assigned to it will have left.
     first_copies_sent_at: f64,
+    /// The newest group of the backlog that it has queued.
+    newest_key: Option<GroupKey>,
 }
 
 #[derive(Default)]
@@ -64,6 +72,8 @@ pub struct Backbone {
     links: BTreeMap<NodeId, Link>,
     /// `None` if the plan has no upload, so that no link is known to be ample.
     ample_rate: Option<f64>,
+    /// By satellite: the period around its latest pass here in which it meets no other station.
+    station_gaps: BTreeMap<NodeId, Range<Timestamp>>,
     has_full_robot: bool,
     is_pacing: bool,
 }
@@ -135,6 +145,12 @@ impl Backbone {
         self.links.entry(peer).or_default().is_repairing = true;
     }
 
+    /// Notes that the link to `peer` has queued members of the group of `key`.
+    pub fn record_group(&mut self, peer: NodeId, key: GroupKey) {
+        let link = self.links.entry(peer).or_default();
+        link.newest_key = link.newest_key.max(Some(key));
+    }
+
     /// Returns whether the link to `peer` has older items to send, behind which a new one must queue.
     pub fn is_behind(&self, peer: NodeId) -> bool {
         self.links.get(&peer).is_some_and(|link| link.is_slow || link.is_repairing)
@@ -145,16 +161,52 @@ impl Backbone {
         self.is_pacing && !has_elapsed(now, idle_since, MAX_PACING_DELAY_MS)
     }
 
-    /// Returns the link that saves a new item of `size_bytes` soonest, if every link is behind. Each link then carries
-    /// different unsaved items, so that their rates add up. Otherwise a link that is not behind saves it.
-    pub fn assign_first_copy(&mut self, size_bytes: u32, now: Timestamp) -> Option<NodeId> {
+    /// Finds when `satellite`, whose link has opened, last met another station and when it next does.
+    pub fn start_pass(&mut self, context: &Context, satellite: NodeId) {
+        let (now, mut gap) = (context.now, Timestamp::MIN..Timestamp::MAX);
+        let (from, until) = (now.saturating_sub(context.cycle_ms()), now.saturating_add(context.cycle_ms()));
+        for contact in context.config.plan.iter_contacts(satellite, from, until) {
+            let station = contact.get_peer(satellite);
+            if station == context.id() || context.fleet().get_role(station) != Some(Role::Station) {
+                continue;
+            }
+            if contact.end_at <= now {
+                gap.start = gap.start.max(contact.end_at);
+            } else {
+                gap.end = gap.end.min(contact.start_at);
+            }
+        }
+        self.station_gaps.insert(satellite, gap);
+    }
+
+    /// Returns the link that saves a new `item` soonest, if every link is behind. Each link then carries different
+    /// unsaved items, so that their rates add up. Otherwise a link that is not behind saves it.
+    ///
+    /// A link for whose newest queued group `is_overdue` holds may pass that group only to save an item. So it takes
+    /// none that the satellite `sender` may bring to a second station sooner.
+    pub fn assign_first_copy(
+        &mut self,
+        item: &Item,
+        sender: Option<NodeId>,
+        now: Timestamp,
+        is_overdue: impl Fn(GroupKey) -> bool,
+    ) -> Option<NodeId> {
         if !self.links.keys().all(|peer| self.is_behind(*peer)) {
             return None;
         }
+        let unsaved_until = match sender.and_then(|sender| self.station_gaps.get(&sender)) {
+            Some(gap) if gap.end < Timestamp::MAX && item.captured_at < gap.start => now,
+            Some(gap) => gap.end,
+            None => Timestamp::MAX,
+        };
         let compute_sent_at =
-            |link: &Link| link.first_copies_sent_at.max(now as f64) + f64::from(size_bytes) / link.rate.max(1.0);
-        let (peer, link) =
-            self.links.iter_mut().min_by(|left, right| compute_sent_at(left.1).total_cmp(&compute_sent_at(right.1)))?;
+            |link: &Link| link.first_copies_sent_at.max(now as f64) + f64::from(item.size_bytes) / link.rate.max(1.0);
+        let is_useful = |link: &Link| {
+            !link.newest_key.is_some_and(&is_overdue)
+                || compute_sent_at(link) + FIRST_COPY_MARGIN_MS < unsaved_until as f64
+        };
+        let links = self.links.iter_mut().filter(|(_, link)| is_useful(link));
+        let (peer, link) = links.min_by(|left, right| compute_sent_at(left.1).total_cmp(&compute_sent_at(right.1)))?;
         link.first_copies_sent_at = compute_sent_at(link);
         Some(*peer)
     }
@@ -165,7 +217,7 @@ mod tests {
     use cairn_model::plan::Contact;
 
     use super::*;
-    use crate::tests::harness::{CYCLE_MS, ROBOT, SATELLITE, START, create_fleet};
+    use crate::tests::harness::{CYCLE_MS, ROBOT, SATELLITE, START, create_fleet, create_item};
 
     const PEER: NodeId = NodeId(7);
     const OTHER_PEER: NodeId = NodeId(8);
@@ -252,9 +304,33 @@ mod tests {
     fn slow_links_share_first_copies_by_rate() {
         let mut backbone = create_backbone(0.0);
         backbone.update_links(&[create_load(PEER, 300.0, 1.0), create_load(OTHER_PEER, 100.0, 1.0)], START, CYCLE_MS);
-        assert_eq!((0..100).filter(|_| backbone.assign_first_copy(300_000, START) == Some(PEER)).count(), 75);
+        assert_eq!(
+            (0..100)
+                .filter(|_| backbone.assign_first_copy(&create_item(0), None, START, |_| true) == Some(PEER))
+                .count(),
+            75
+        );
         backbone.update_links(&[create_load(PEER, 300.0, 1.0), create_load(OTHER_PEER, 100.0, 0.0)], START, CYCLE_MS);
-        assert_eq!(backbone.assign_first_copy(300_000, START), None);
+        assert_eq!(backbone.assign_first_copy(&create_item(0), None, START, |_| false), None);
+    }
+
+    #[test]
+    fn overdue_link_takes_a_first_copy_only_if_the_satellite_cannot_save_it_sooner() {
+        let item = create_item(0);
+        let [earlier, later] = [item.captured_at - 1, item.captured_at + 1];
+        for (gap, is_overdue, expected) in [
+            (earlier..START + CYCLE_MS / 2, true, Some(PEER)),
+            (earlier..START + 1000, true, None),
+            (later..START + CYCLE_MS / 2, true, None),
+            (later..Timestamp::MAX, true, Some(PEER)),
+            (later..START + 1000, false, Some(PEER)),
+        ] {
+            let mut backbone = create_backbone(0.0);
+            backbone.update_links(&[create_load(PEER, THIN_RATE, 1.0)], START, CYCLE_MS);
+            backbone.record_group(PEER, GroupKey::OLDEST);
+            backbone.station_gaps.insert(SATELLITE, gap.clone());
+            assert_eq!(backbone.assign_first_copy(&item, Some(SATELLITE), START, |_| is_overdue), expected, "{gap:?}");
+        }
     }
 
     #[test]

@@ -125,6 +125,11 @@ impl ReplicationBacklog {
         key.saved_epoch < self.epoch - EPOCHS_PER_CYCLE
     }
 
+    /// Returns whether the group of `key` should have been sent over two cycles ago.
+    pub fn is_overdue(&self, key: GroupKey) -> bool {
+        key.send_epoch < self.epoch - 2 * EPOCHS_PER_CYCLE
+    }
+
     /// Advances the epoch. Once per cycle, it drops what every station has receipted or this one no longer has `held`.
     pub fn handle_tick(&mut self, context: &Context, ledger: &ReceiptLedger, held: &AliasSet) {
         if !self.epoch_timer.poll(context.now, get_epoch_ms(context)) {

@@ -61,15 +61,13 @@ use crate::planner::strategy::{Staging, get_strategy};
 use crate::records::spec::RECENT_CYCLES;
 use crate::records::table::get_robot_subjects;
 use crate::relay_order::create_relay_candidate;
-use crate::robot_relay::collect_targets;
+use crate::robot_relay::{RELAY_SUBJECT_BIT, collect_targets};
 use crate::role::{InventoryChange, LinkEvent, MessageStatus, Request, RoleHandler};
 use crate::services::{RecordChange, Services};
 use crate::staging::{Load, StagingView};
 use crate::status::Health;
 use crate::timer::{Timer, has_elapsed};
 
-/// Set in the subject of a booking for stations, so that it does not replace the booking of the same pass for robots.
-const RELAY_SUBJECT_BIT: u64 = 1 << 48;
 /// A larger report would exceed the size of a record. It takes about 500,000 scattered observations on one satellite.
 const MAX_REPORT_BYTES: usize = MAX_RECORD_BYTES - 1024;
 /// How often the station reviews what robots can upload, and how full they are.
@@ -282,8 +280,11 @@ impl Station {
         let source =
             if is_from_station || self.relay.is_relayed(item.alias) { Source::Replica } else { Source::Upload };
         let key = self.backlog.insert_item(context, item, source);
-        let first_copy_peer =
-            if source == Source::Upload { self.backbone.assign_first_copy(item.size_bytes, context.now) } else { None };
+        let is_overdue = |key| self.backlog.is_overdue(key);
+        let first_copy_peer = match source {
+            Source::Upload => self.backbone.assign_first_copy(item, sender, context.now, is_overdue),
+            Source::Replica => None,
+        };
         let whole = LazyCell::new(|| create_archive_candidate(context, item, TransferClass::Archive));
         for peer in replication::list_unserved_stations(links, sender) {
             let deadline = self.backlog.compute_deadline(context, key, item);
@@ -335,6 +336,9 @@ impl Station {
         {
             self.backbone.start_repair(peer);
         }
+        if let Some(key) = key {
+            self.backbone.record_group(peer, key);
+        }
         for item in items {
             let candidate = match link.peer_role() {
                 Role::Station => {
@@ -344,6 +348,9 @@ impl Station {
                     let mut candidate = create_archive_candidate(context, item, class);
                     candidate.priority.deadline =
                         key.map_or(Deadline::None, |key| self.backlog.compute_deadline(context, key, item));
+                    if self.backbone.is_slow(peer) {
+                        candidate.priority.score *= replication::compute_score_jitter(context, item.alias);
+                    }
                     candidate
                 }
                 Role::Satellite => match self.relay.compute_priority(context, peer, item) {
@@ -387,6 +394,7 @@ impl RoleHandler for Station {
         claims::handle_tick(&mut self.archive, services);
         self.backlog.handle_tick(&services.context, &services.ledger, services.inventory.held());
         self.review_backbone(services);
+        replication::divide_air_time(services);
         self.loader.retry_failed(&mut self.candidates, services.context.now);
         if let Some(body) = self.relay_requester.poll_request(services, &self.backbone, &self.backlog) {
             services.publish_record(RecordKind::RELAY_REQUEST, 0, &body);
@@ -413,6 +421,9 @@ impl RoleHandler for Station {
             LinkEvent::Opened if services.links[peer].is_backbone() => {
                 self.replication.send_digest(services, peer, false);
                 replication::broadcast_neighbors(&services.context, &self.backbone, &mut services.links);
+            }
+            LinkEvent::Opened if services.links[peer].peer_role() == Role::Satellite => {
+                self.backbone.start_pass(&services.context, peer)
             }
             LinkEvent::Closed(link) => self.close_link(services, link),
             LinkEvent::Refresh if services.links[peer].is_backbone() => {
@@ -594,9 +605,9 @@ impl RoleHandler for Station {
         let now = services.context.now;
         if let Some(shortfall) = services.eviction.find_shortfall(&services.inventory, request, now) {
             let ranked = services.eviction.rank_victims(
+                &services.context,
                 &services.inventory,
                 request.class,
-                now,
                 |_| 0.0,
                 |_| Some(Tier::Unreserved),
             );

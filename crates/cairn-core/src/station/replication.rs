@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use cairn_model::Timestamp;
-use cairn_model::alias::{AliasSet, EncodedAliasSet, StreamId};
+use cairn_model::alias::{Alias, AliasSet, EncodedAliasSet, StreamId};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::message::{self, Digest, Message, Neighbors};
 use cairn_model::record::{Record, SIGNATURE_BYTES};
@@ -19,10 +19,13 @@ use crate::inventory::Inventory;
 use crate::link::connection::Link;
 use crate::link::table::LinkTable;
 use crate::records::table::RecordTable;
+use crate::relay_order::hash_alias;
 use crate::services::Services;
 use crate::timer::has_elapsed;
 
 const BUCKET_COUNT: usize = 64;
+/// The share of a half-duplex link for the direction that alone has payloads.
+const BACKLOG_AIR_TIME_SHARE: f64 = 0.9;
 
 fn get_stream_bucket(stream: StreamId) -> usize {
     stream.0 as usize % BUCKET_COUNT
@@ -147,6 +150,31 @@ pub fn list_link_loads(links: &LinkTable, now: Timestamp) -> Vec<LinkLoad> {
         backlog_ms: link.scheduler().compute_backlog_ms(now),
     };
     links.iter().filter(|link| link.is_backbone()).map(to_load).collect()
+}
+
+/// Returns a factor from 1 to 2 that differs between stations. Every station sends a lagging peer the same backlog, and
+/// in one order their offers would collide, and idle the links.
+pub fn compute_score_jitter(context: &Context, alias: Alias) -> f32 {
+    1.0 + (hash_alias(alias, context.id()) >> 48) as f32 / 65_536.0
+}
+
+/// Gives most of each half-duplex terrestrial link to the direction that alone has payloads. The lower id decides.
+pub fn divide_air_time(services: &mut Services) {
+    let Services { context, inventory, links, actions, .. } = services;
+    for link in links.select_mut(|peer, role| role == Role::Station && context.id() < peer) {
+        if link.budget().is_half_duplex() {
+            let is_sending = !link.queue().is_empty() || !link.scheduler().is_idle();
+            let share = match (is_sending, inventory.has_reservations(link.peer())) {
+                (true, false) => BACKLOG_AIR_TIME_SHARE,
+                (false, true) => 1.0 - BACKLOG_AIR_TIME_SHARE,
+                _ => 0.5,
+            };
+            if let Some(action) = link.scheduler_mut().set_air_time_share(context.now, share) {
+                actions.push(action);
+                link.send_urgent(Message::AirTime(1.0 - share as f32));
+            }
+        }
+    }
 }
 
 /// Tells each linked station of the others. It leaves out slow links, and marks lagging ones, so that the neighbours

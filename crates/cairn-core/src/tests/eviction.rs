@@ -109,6 +109,41 @@ fn relayed_item_displaces_relayed_ranges_and_receipted_items_only() {
     }
 }
 
+/// Returns a satellite that is full of payloads which a station has loaded for another.
+fn create_relaying_satellite() -> Harness {
+    let mut satellite = create_small_node(SATELLITE, STATION);
+    for sequence in 0..20 {
+        offer_item(&mut satellite, STATION, sequence, TransferClass::Replication);
+        satellite.store_range(sequence, 0..SIZE_BYTES, StorageClass::Cache, Some(STATION));
+    }
+    satellite
+}
+
+#[test]
+fn relayed_item_displaces_only_those_that_are_nearly_two_cycles_newer() {
+    for class in [TransferClass::Replication, TransferClass::Spare] {
+        let mut satellite = create_relaying_satellite();
+        let held_age_ms = satellite.now - create_item(0).captured_at;
+        let statuses = [1, 2].map(|older_cycles| {
+            let entry = OfferEntry::new(create_alias(20), SIZE_BYTES, &(0..SIZE_BYTES), class);
+            pass_offer(&mut satellite, STATION, entry.with_age(held_age_ms + older_cycles * CYCLE_MS)).statuses().next()
+        });
+        assert_eq!(statuses, [Some(OfferStatus::NoSpace), Some(OfferStatus::Granted)], "{class:?}");
+        assert_eq!(satellite.node.get_status().counters.evicted_count, 1);
+    }
+}
+
+#[test]
+fn satellite_evicts_nothing_for_an_entry_that_it_refuses() {
+    let mut satellite = create_relaying_satellite();
+    satellite.open_link(ROBOT);
+    let entries = [(20, 30 * SIZE_BYTES), (21, SIZE_BYTES)].map(|(sequence, size_bytes)| {
+        OfferEntry::new(create_alias(sequence), size_bytes, &(0..size_bytes), TransferClass::Archive)
+    });
+    satellite.pass_message(ROBOT, Message::Offer(Offer { entries: entries.into(), ..Offer::default() }));
+    assert_eq!(satellite.node.get_status().counters.evicted_count, 1);
+}
+
 #[test]
 fn full_robot_declines_what_it_evicted_until_its_intents_change() {
     let mut robot = create_small_node(ROBOT, SATELLITE);

@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
 use cairn_model::alias::{Alias, AliasSet};
-use cairn_model::fleet::NodeId;
+use cairn_model::fleet::{NodeId, Role};
 use cairn_model::item::Item;
 use cairn_model::transfer::{Deadline, Priority, TransferClass};
 use rustc_hash::FxBuildHasher;
 
 use super::schedule::{Urgency, to_gain};
 use crate::context::Context;
+use crate::inventory::Inventory;
+use crate::link::connection::Link;
 use crate::relay_order::{DEADLINE_CYCLES, RelayWindow, compute_age_cycles, compute_capture_deadline};
 
 /// An item of under half the mean size costs little, so it counts as if it gained eight times as much.
@@ -22,7 +24,7 @@ pub struct RelayLink {
     pub(super) is_relaying: bool,
     /// Whether a terrestrial link leads to such a station, and so cannot keep up.
     pub(super) has_slow_link: bool,
-    /// Whether the last plan ranked only a part of the backlog.
+    /// Whether the last plan sampled an overload.
     pub(super) is_limited: bool,
     /// What the satellite has taken in the replication class, and therefore protects from eviction.
     pub(super) carried: AliasSet,
@@ -32,18 +34,32 @@ pub struct RelayLink {
     pub(super) urgencies: Vec<(Alias, Urgency)>,
     /// The same by urgency, less the levels that have been read from the index.
     unloaded: BTreeMap<Urgency, AliasSet>,
-    pub(super) mean_item_bytes: u64,
+    mean_item_bytes: u64,
     /// What the link could carry at its first plan.
-    pub(super) pass_bytes: u64,
+    pass_bytes: u64,
     pub(super) window: RelayWindow,
     /// The oldest items of the last plan, which newer ones must not keep passing.
     pub(super) oldest: AliasSet,
     /// This node's index among the stations, at the last plan.
-    pub(super) station_index: u64,
-    pub(super) station_count: u64,
+    station_index: u64,
+    station_count: u64,
 }
 
 impl RelayLink {
+    /// Reads the sizes of the items, of the pass of `link` and of the fleet for a new plan.
+    pub(super) fn update_sizes(&mut self, context: &Context, inventory: &Inventory, link: &Link) {
+        self.mean_item_bytes = inventory.held_bytes() / (inventory.held().len() + 1) + 1;
+        self.pass_bytes = self.pass_bytes.max(link.budget().get_planning_bytes(context.now));
+        let iter_stations = || context.fleet().iter_role(Role::Station);
+        self.station_index = iter_stations().filter(|station| *station < context.id()).count() as u64;
+        self.station_count = iter_stations().count() as u64;
+    }
+
+    /// Returns about how many items fill the pass.
+    pub(super) fn count_pass_items(&self) -> u64 {
+        self.pass_bytes / self.mean_item_bytes + 1
+    }
+
     /// Marks all of `urgencies` as not yet read from the index, and returns their aliases.
     pub(super) fn restart_loading(&mut self) -> AliasSet {
         self.unloaded.clear();

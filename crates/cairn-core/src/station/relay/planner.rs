@@ -13,18 +13,23 @@ use prost::Message as _;
 
 use super::link::RelayLink;
 use super::schedule::{Backlog, HORIZON_CYCLES, Holding, Pass, Schedule};
+use crate::contacts::iter_coming_contacts;
 use crate::context::Context;
 use crate::forwarding::MAX_SPARE_COUNT;
 use crate::link::connection::Link;
 use crate::planner::bookings::{decode_aliases, encode_delivery};
-use crate::relay_order::RelayWindow;
+use crate::relay_order::{RelayWindow, hash_alias};
 use crate::robot_relay::collect_targets;
 use crate::services::Services;
 use crate::station::backlog::ReplicationBacklog;
 use crate::station::reachability::is_presumed_alive;
 
-/// One plan ranks at most the items that would fill this many passes like the present one.
+/// A backlog that would fill more passes like the present one is an overload, and is sampled in place of ranked.
 const MAX_RANKED_PASS_COUNT: u64 = 16;
+/// A sample would fill this many at the mean size. Its items can be far smaller, because small ones arrive first.
+const SAMPLE_PASS_COUNT: u64 = 4;
+/// It is drawn from the items that would fill this many.
+const POOL_PASS_COUNT: u64 = 64;
 /// This many of the oldest items go ahead of the ranking. Most old items lack only a receipt, and all of them would fill
 /// the passes that others depend on.
 const OLDEST_COUNT: u64 = 64;
@@ -39,6 +44,64 @@ pub struct RelayLoad {
 fn filter_missing<'a>(held: &AliasSet, mut receipts: impl Iterator<Item = &'a AliasSet>) -> AliasSet {
     let Some(first) = receipts.next() else { return AliasSet::new() };
     held.difference(&receipts.fold(first.clone(), |common, other| common.intersection(other)))
+}
+
+/// What the choice of one satellite's load reads.
+struct LoadPlan<'a> {
+    services: &'a Services,
+    groups: &'a ReplicationBacklog,
+    satellite: NodeId,
+    /// What each running remote station has receipted.
+    receipts: &'a BTreeMap<NodeId, AliasSet>,
+}
+
+impl LoadPlan<'_> {
+    /// Selects from `aliases` by what this pass adds to the chance that they arrive in time.
+    fn rank_backlog(&self, state: &mut RelayLink, schedule: &mut Schedule, aliases: &AliasSet, unsaved: &AliasSet) {
+        let Services { context, links, .. } = self.services;
+        let to_backlog = |(&station, receipted)| Backlog { station, missing: aliases.difference(receipted) };
+        let backlogs: Vec<_> = self.receipts.iter().map(to_backlog).collect();
+        // A terrestrial link saves every item at once.
+        let is_linked = links.iter_peers(Role::Station).next().is_some();
+        let saved = if is_linked { aliases } else { &aliases.difference(unsaved) };
+        let (now, satellite) = (context.now, self.satellite);
+        let end_at = links[satellite].budget().end_at().unwrap_or(now).clamp(now, now + context.cycle_ms() / 4);
+        state.urgencies = schedule.rank_items(&context.config, &Pass { satellite, now, end_at }, &backlogs, saved);
+        // The ranking counts on booked carriers, which can fail, and on later passes, which under overload have no room.
+        let redundant_count = if state.window.is_overloaded() { u64::MAX } else { MAX_SPARE_COUNT };
+        state.oldest = self.groups.select_for_relay(RelayWindow::OLDEST_FIRST, aliases, OLDEST_COUNT);
+        let mut redundant = self.groups.select_for_relay(state.window, aliases, redundant_count);
+        redundant.insert_all(&state.oldest);
+        state.add_redundant(&redundant);
+    }
+
+    /// Selects a part of `aliases`, when the passes cannot carry them all.
+    ///
+    /// Of those near the best age, it prefers the ones that the satellite's next stations lack, and as many others as
+    /// possible. The choice among them is pseudo-random, so that other passes take other items without any booking.
+    fn sample_backlog(&self, state: &mut RelayLink, mut aliases: AliasSet) {
+        let (context, link) = (&self.services.context, &self.services.links[self.satellite]);
+        let count = SAMPLE_PASS_COUNT * state.count_pass_items();
+        if aliases.len() > count {
+            aliases.remove_all(link.holdings());
+        }
+        let mut pool = self.groups.select_for_relay(state.window, &aliases, POOL_PASS_COUNT * state.count_pass_items());
+        let passes = iter_coming_contacts(context, self.satellite, Role::Station, 2 * context.cycle_ms());
+        let stations = passes.map(|contact| contact.get_peer(self.satellite)).chain(self.receipts.keys().copied());
+        for receipted in stations.filter_map(|station| self.receipts.get(&station)) {
+            let missing = pool.difference(receipted);
+            if missing.len() >= count {
+                pool = missing;
+            }
+        }
+        let mut selected = Vec::from_iter(pool.iter());
+        if selected.len() as u64 > count {
+            let seed = (context.id(), link.opened_at());
+            selected.select_nth_unstable_by_key(count as usize, |alias| hash_alias(*alias, seed));
+        }
+        state.oldest = AliasSet::new();
+        state.add_redundant(&selected.into_iter().take(count as usize).collect());
+    }
 }
 
 #[derive(Default)]
@@ -132,29 +195,24 @@ impl Relay {
         state.is_relaying = !running.is_empty();
         state.urgencies.clear();
         if state.is_relaying {
-            state.mean_item_bytes = services.inventory.held_bytes() / (held.len() + 1) + 1;
-            state.pass_bytes =
-                state.pass_bytes.max(services.links[peer].budget().get_planning_bytes(services.context.now));
-            let max_count = MAX_RANKED_PASS_COUNT * (state.pass_bytes / state.mean_item_bytes + 1);
-            state.window = collect_targets(&services.context, &services.records).window;
-            let mut aliases = missing.difference(&state.carried);
-            state.oldest = groups.select_for_relay(RelayWindow::OLDEST_FIRST, &aliases, OLDEST_COUNT);
-            state.is_limited = aliases.len() > max_count;
-            aliases = groups.select_for_relay(state.window, &aliases, max_count);
-            let to_backlog = |(&station, receipted)| Backlog { station, missing: aliases.difference(receipted) };
-            let backlogs: Vec<_> = running.iter().map(to_backlog).collect();
+            let context = &services.context;
+            state.update_sizes(context, &services.inventory, &services.links[peer]);
+            state.window = collect_targets(context, &services.records).window;
+            let aliases = missing.difference(&state.carried);
             let mut unsaved = aliases.difference(&self.relayed);
             for receipted in running.values().chain(silent.values()) {
                 unsaved.remove_all(receipted);
                 self.relayed.remove_all(receipted);
             }
-            self.rank_backlogs(services, peer, &mut state, &backlogs, &unreplicated, &aliases.difference(&unsaved));
-            // The ranking counts on booked carriers, which can fail, and on later passes, which under overload have no room.
-            if !(state.is_limited || state.has_slow_link || state.window.is_overloaded()) {
-                aliases = groups.select_for_relay(state.window, &aliases, MAX_SPARE_COUNT);
+            let schedule = self.schedule.get_or_insert_default();
+            schedule.remove_finished(&held.difference(&unreplicated), context.now, context.cycle_ms());
+            state.is_limited = state.has_slow_link || aliases.len() > MAX_RANKED_PASS_COUNT * state.count_pass_items();
+            let plan = LoadPlan { services, groups, satellite: peer, receipts: &running };
+            if state.is_limited {
+                plan.sample_backlog(&mut state, aliases);
+            } else {
+                plan.rank_backlog(&mut state, schedule, &aliases, &unsaved);
             }
-            state.add_redundant(&aliases);
-            state.add_redundant(&state.oldest.clone());
         } else {
             self.schedule = None;
             self.relayed = AliasSet::new();
@@ -172,38 +230,9 @@ impl Relay {
         RelayLoad { required, spare }
     }
 
-    /// Sets the urgencies of `state`. Some remote station lacks each of `unreplicated`, and some probably holds each of `receipted`.
-    fn rank_backlogs(
-        &mut self,
-        services: &Services,
-        satellite: NodeId,
-        state: &mut RelayLink,
-        backlogs: &[Backlog],
-        unreplicated: &AliasSet,
-        receipted: &AliasSet,
-    ) {
-        let Services { context, inventory, links, .. } = services;
-        let held = inventory.held();
-        let now = context.now;
-        state.station_index =
-            context.fleet().iter_role(Role::Station).filter(|station| *station < context.id()).count() as u64;
-        state.station_count = context.fleet().iter_role(Role::Station).count() as u64;
-        // A terrestrial link saves every item at once.
-        let saved = if links.iter_peers(Role::Station).next().is_some() { held } else { receipted };
-        let end_at = links[satellite].budget().end_at().unwrap_or(now).clamp(now, now + context.cycle_ms() / 4);
-        let schedule = self.schedule.get_or_insert_default();
-        schedule.remove_finished(&held.difference(unreplicated), now, context.cycle_ms());
-        state.urgencies = schedule.rank_items(
-            &context.config,
-            &Pass { satellite, now, end_at, has_slow_link: state.has_slow_link },
-            backlogs,
-            saved,
-        );
-    }
-
     /// Returns the booking of what the satellite of `link` has brought and taken, so that other passes take other items.
     pub fn build_booking(&self, link: &Link) -> Option<Booking> {
-        let state = self.links.get(&link.peer()).filter(|state| state.is_relaying)?;
+        let state = self.links.get(&link.peer()).filter(|state| state.is_relaying && !state.has_slow_link)?;
         let mut aliases = state.carried.clone();
         aliases.insert_all(&state.received);
         Some(Booking {

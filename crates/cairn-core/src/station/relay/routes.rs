@@ -68,7 +68,6 @@ impl Routes {
         config: &NodeConfig,
         from: Timestamp,
         until: Timestamp,
-        uses_terrestrial_links: bool,
         is_booked: impl Fn(NodeId, Timestamp) -> bool,
     ) -> Self {
         let fleet = &config.fleet;
@@ -80,7 +79,6 @@ impl Routes {
                 let receiver = contact.get_peer(sender);
                 let is_load = match fleet.get_role(receiver) {
                     Some(Role::Robot) | None => continue,
-                    _ if !uses_terrestrial_links && contact.joins_stations(fleet) => continue,
                     Some(role) => role == Role::Satellite,
                 };
                 let samples = draw_samples(FxBuildHasher.hash_one((sender, receiver, contact.start_at)), is_load);

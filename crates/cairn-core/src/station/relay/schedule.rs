@@ -67,8 +67,6 @@ pub struct Pass {
     pub satellite: NodeId,
     pub now: Timestamp,
     pub end_at: Timestamp,
-    /// Whether a terrestrial link leads to a remote station, and so cannot keep up.
-    pub has_slow_link: bool,
 }
 
 #[derive(Default)]
@@ -113,10 +111,9 @@ impl Schedule {
         saved: &AliasSet,
     ) -> Vec<(Alias, Urgency)> {
         let horizon_ms = HORIZON_CYCLES * config.fleet.cycle_ms;
-        let routes =
-            Routes::new(config, pass.now - horizon_ms, pass.now + horizon_ms, !pass.has_slow_link, |station, time| {
-                Some(&time) <= if station == config.id { Some(&pass.end_at) } else { self.booked_until.get(&station) }
-            });
+        let routes = Routes::new(config, pass.now - horizon_ms, pass.now + horizon_ms, |station, time| {
+            Some(&time) <= if station == config.id { Some(&pass.end_at) } else { self.booked_until.get(&station) }
+        });
         let mut ranking = Ranking {
             config,
             pass,

@@ -68,10 +68,12 @@ fn ranking_omits_custody_and_puts_pinned_payloads_last() {
     let mut eviction = Eviction::default();
     eviction.pin_payloads(AliasSet::from_iter([create_alias(1)]), START);
     let list_victims = |class, now| {
+        let mut context = create_context(SATELLITE);
+        context.now = now;
         let ranked = eviction.rank_victims(
+            &context,
             &inventory,
             class,
-            now,
             |item| item.alias.sequence as f32,
             |_| Some(Tier::Unreserved),
         );
@@ -86,7 +88,7 @@ fn ranking_omits_custody_and_puts_pinned_payloads_last() {
 fn ranking_that_found_too_little_is_not_repeated_until_the_cache_grows() {
     let inventory = create_inventory(&create_context(SATELLITE), 1, &[(SIZE_BYTES, Custody)]);
     let mut eviction = Eviction::default();
-    let request = SpaceRequest { needed_bytes: 1000, min_bytes: 1000, class: TransferClass::Archive };
+    let request = SpaceRequest::for_custody(1000, 1000);
     let shortfall = eviction.find_shortfall(&inventory, request, START).unwrap();
     assert!(!eviction.check_ranking(&[], shortfall, START));
     assert!(eviction.find_shortfall(&inventory, request, START).is_none());
