@@ -6,7 +6,6 @@
 use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
 
-use cairn_model::Timestamp;
 use cairn_model::alias::Alias;
 use cairn_model::item::Item;
 use cairn_model::transfer::{Deadline, TransferClass};
@@ -81,7 +80,7 @@ impl RelayWindow {
         // While replication takes under a cycle, most of a wider window has already arrived.
         let width_cycles = (self.max_lag_cycles / 2.0).clamp(MIN_WINDOW_CYCLES, WINDOW_CYCLES);
         let is_within = (0.0..width_cycles).contains(&(age_cycles - self.get_best_age_cycles()));
-        if is_within { Deadline::At(Timestamp::MAX) } else { Deadline::None }
+        if is_within { Deadline::Undated } else { Deadline::None }
     }
 
     /// Returns a factor for the gain of a further copy, which is 1 at the start of the window. Under overload it falls

@@ -48,6 +48,8 @@ pub enum Deadline {
     /// Something already waits for it, such as a client that has named the payload.
     Immediate,
     At(Timestamp),
+    /// After all that have a time, and before those without a deadline.
+    Undated,
     #[default]
     None,
 }
@@ -104,6 +106,7 @@ mod tests {
             (TransferClass::Delivery, Deadline::At(5), 2.0),
             (TransferClass::Delivery, Deadline::At(6), 4.0),
             (TransferClass::Delivery, Deadline::At(6), 3.0),
+            (TransferClass::Delivery, Deadline::Undated, 5.0),
             (TransferClass::Delivery, Deadline::None, f32::MAX),
         ];
         let priorities = descending.map(|(class, deadline, score)| Priority { class, deadline, score });
