@@ -12,7 +12,7 @@ use cairn_model::value::KindSet;
 use prost::Message;
 use smallvec::SmallVec;
 
-use super::holdings::{Holdings, TileLevels, encode_block, encode_holdings, raise_levels};
+use super::holdings::{Holdings, Precision, TileLevels, encode_block, encode_holdings, raise_levels};
 use super::index::TileIndex;
 use super::level::{LevelScale, get_level_values};
 use super::need::TileNeed;
@@ -45,6 +45,11 @@ impl Target {
     /// Returns the weight of a delivery in the present pass.
     pub fn compute_weight(&self) -> f32 {
         self.timing.compute_weight(0.0, PASS_RESUPPLY_S)
+    }
+
+    /// Returns how exactly a forecast states the levels that the robot holds here.
+    pub fn get_precision(&self) -> Precision {
+        if self.is_predicted { Precision::for_weight(self.compute_weight()) } else { Precision::default() }
     }
 
     pub fn get_region<'a>(&'a self, fleet: &'a Fleet) -> Option<&'a Arc<Region>> {
@@ -104,8 +109,8 @@ pub fn limit_tiles(
 /// What a forecast says of one tile.
 #[derive(Clone, Default)]
 struct TileDescription {
-    /// The cells of each target, with the kinds that it needs.
-    needs: SmallVec<[(CellMask, KindSet); 1]>,
+    /// The cells of each target, with the kinds and the precision that it needs.
+    needs: SmallVec<[(CellMask, KindSet, Precision); 1]>,
     block: Vec<u8>,
 }
 
@@ -116,16 +121,17 @@ impl TileDescription {
 
     /// An encoded target has no kinds. Instead, a cell counts as holding the highest level of each kind that is not needed.
     fn encode_levels(&mut self, levels_by_kind: &mut [TileLevels]) {
-        let cells = self.needs.iter().fold(CellMask::default(), |cells, (mask, _)| cells | *mask);
+        let cells = self.needs.iter().fold(CellMask::default(), |cells, (mask, ..)| cells | *mask);
         for (kind_index, levels) in levels_by_kind.iter_mut().enumerate() {
-            let needs = self.needs.iter().filter(|(_, kinds)| kinds.contains_index(kind_index));
-            let needed = needs.fold(CellMask::default(), |needed, (mask, _)| needed | *mask);
+            let needs = self.needs.iter().filter(|(_, kinds, _)| kinds.contains_index(kind_index));
+            let needed = needs.fold(CellMask::default(), |needed, (mask, ..)| needed | *mask);
             if needed != cells {
                 let excluded = cells.iter().filter(|offset| !needed.contains(*offset));
                 excluded.for_each(|offset| levels[usize::from(offset)] = u8::MAX);
             }
         }
-        self.block = encode_block(levels_by_kind, &cells);
+        let precision = self.needs.iter().map(|(.., precision)| *precision).min().unwrap_or_default();
+        self.block = encode_block(levels_by_kind, &cells, precision);
     }
 }
 
@@ -151,7 +157,7 @@ pub fn build_forecast(
         for (tile, mask) in &region.tiles {
             let mut description = descriptions.get(tile).cloned().unwrap_or_default();
             total_bytes -= description.count_bytes();
-            description.needs.push((*mask, target.kinds));
+            description.needs.push((*mask, target.kinds, target.get_precision()));
             levels_by_kind.as_flattened_mut().fill(0);
             raise_levels(&mut levels_by_kind, *tile, index, &scale);
             description.encode_levels(&mut levels_by_kind);

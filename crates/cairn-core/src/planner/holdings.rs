@@ -1,23 +1,36 @@
 //! The best level that a node holds in each cell, and its encoding in a forecast, which is read without decoding it first.
 //!
-//! The block of a tile has one section for each kind that is held there. Cells are in groups of eight, by offset.
+//! The block of a tile is a string of bits, lowest first, with one section for each kind that is held there. A *code* is an
+//! exponential Golomb code, of order 0 unless stated.
 //!
-//! | Bytes | Content |
+//! | Bits | Content |
 //! | --- | --- |
-//! | 1 | The kind's index |
-//! | 6 | One bit for each group that has a level above zero, little-endian |
-//! | For each such group, 1 + n | One bit for each of its n cells with a level above zero, and then those levels |
+//! | 6, 2 | The kind's index; the [`Precision`] |
+//! | 8, 3 | The highest level; the order of the levels' codes |
+//! | A code | The number of cells with a level above zero, less one |
+//! | Two codes for each such cell | The cells skipped before it; how many steps its level is below the highest, rounded down |
 
-use cairn_model::grid::{CellMask, TILE_CELL_COUNT, Tile, iter_bits};
+use cairn_model::grid::{CellMask, TILE_CELL_COUNT, Tile};
 use cairn_model::record_body::EncodedHoldings;
 
+use super::bits::{BitReader, BitWriter};
 use super::index::TileIndex;
 use super::level::LevelScale;
 
-const GROUP_MASK_BYTES: usize = 6;
-
 /// The level of one kind in each cell of a tile.
 pub type TileLevels = [u8; TILE_CELL_COUNT];
+
+/// Levels are rounded up to steps of 2 to this power. A sender then never sends what the robot has, and omits only
+/// improvements of less than one step. The default is exact.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Precision(u8);
+
+impl Precision {
+    /// Returns steps of 6%, 12% or 26% of the value for a predicted target, so that `weight` times one step stays small.
+    pub fn for_weight(weight: f32) -> Self {
+        Self(1 + u8::from(weight < 0.03) + u8::from(weight < 0.01))
+    }
+}
 
 /// Raises each cell of `tile` to the level of the best item that `index` has there.
 pub fn raise_levels(levels_by_kind: &mut [TileLevels], tile: Tile, index: &TileIndex, scale: &LevelScale) {
@@ -31,25 +44,27 @@ pub fn raise_levels(levels_by_kind: &mut [TileLevels], tile: Tile, index: &TileI
 }
 
 /// Returns the block of the cells of `mask`.
-pub fn encode_block(levels_by_kind: &[TileLevels], mask: &CellMask) -> Vec<u8> {
-    let mut block = Vec::new();
+pub fn encode_block(levels_by_kind: &[TileLevels], mask: &CellMask, Precision(shift): Precision) -> Vec<u8> {
+    let mut writer = BitWriter::default();
     for (kind_index, levels) in levels_by_kind.iter().enumerate() {
         let cells = mask.select_nonzero(levels);
-        if cells.is_empty() {
+        let (mut count, mut sum, mut top_level) = (0, 0, 0);
+        cells.iter().map(|offset| u32::from(levels[usize::from(offset)])).for_each(|level| {
+            (count, sum, top_level) = (count + 1, sum + level, top_level.max(level));
+        });
+        if count == 0 {
             continue;
         }
-        let words = cells.0.map(u64::to_le_bytes);
-        let groups = words.as_flattened();
-        let group_mask = groups.iter().rev().fold(0, |bits, group| bits << 1 | u64::from(*group != 0));
-        block.reserve(1 + GROUP_MASK_BYTES + groups.len() + cells.count_cells());
-        block.push(kind_index as u8);
-        block.extend(&group_mask.to_le_bytes()[..GROUP_MASK_BYTES]);
-        for index in iter_bits(group_mask) {
-            block.push(groups[index]);
-            iter_bits(groups[index].into()).for_each(|bit| block.push(levels[8 * index + bit]));
-        }
+        let order = ((top_level - sum / count) >> shift).max(1).ilog2();
+        writer.write_bits(kind_index as u32 | u32::from(shift) << 6 | top_level << 8 | order << 16, 19);
+        writer.write_code(count - 1, 0);
+        let mut next_offset = 0;
+        cells.iter().for_each(|offset| {
+            writer.write_code(u32::from(offset - std::mem::replace(&mut next_offset, offset + 1)), 0);
+            writer.write_code((top_level - u32::from(levels[usize::from(offset)])) >> shift, order);
+        });
     }
-    block
+    writer.into_bytes()
 }
 
 /// `blocks` are ascending by tile.
@@ -87,24 +102,61 @@ impl Holdings {
     /// Raises `levels_by_kind`, which are on `scale`, to what the robot holds in `tile`. A malformed block counts up to
     /// its first error, and one that has a kind which this node does not know, up to that kind.
     pub fn raise_levels(&self, levels_by_kind: &mut [TileLevels], tile: Tile, scale: &LevelScale) {
-        let mut block = self.get_block(tile).unwrap_or_default();
-        while self.read_section(&mut block, levels_by_kind, scale).is_some() {}
+        let mut reader = BitReader::new(self.get_block(tile).unwrap_or_default());
+        while self.read_section(&mut reader, levels_by_kind, scale).is_some() {}
     }
 
-    fn read_section(&self, block: &mut &[u8], levels_by_kind: &mut [TileLevels], scale: &LevelScale) -> Option<()> {
-        let kind_index = usize::from(*block.split_off_first()?);
+    fn read_section(
+        &self,
+        reader: &mut BitReader,
+        levels_by_kind: &mut [TileLevels],
+        scale: &LevelScale,
+    ) -> Option<()> {
+        let (kind_index, shift) = (reader.read_bits(6)? as usize, reader.read_bits(2)?);
+        let (top_level, order) = (reader.read_bits(8)? as i32, reader.read_bits(3)?);
         let levels = levels_by_kind.get_mut(kind_index)?;
-        let step_count = self.scale.count_steps_to(scale, kind_index)?;
-        let mut group_mask = [0; 8];
-        group_mask[..GROUP_MASK_BYTES].copy_from_slice(block.split_off(..GROUP_MASK_BYTES)?);
-        for index in iter_bits(u64::from_le_bytes(group_mask)) {
-            let mut group = *block.split_off_first()?;
-            for held in block.split_off(..group.count_ones() as usize)? {
-                let level = levels.get_mut(8 * index + group.trailing_zeros() as usize)?;
-                *level = ((i32::from(*held) - step_count).clamp(1, 255) as u8).max(*level);
-                group &= group - 1;
-            }
+        let top_level = top_level - self.scale.count_steps_to(scale, kind_index)?;
+        let mut offset = 0;
+        for _ in 0..=reader.read_code(0)? {
+            offset += reader.read_code(0)? as usize;
+            let level = levels.get_mut(offset)?;
+            *level = ((top_level - (reader.read_code(order)? << shift) as i32).clamp(1, 255) as u8).max(*level);
+            offset += 1;
         }
         Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::tests::harness::{START, create_fleet};
+
+    fn decode_block(block: Vec<u8>) -> TileLevels {
+        let (create_scale, mut levels) = (|| LevelScale::new(&create_fleet(), START), [[0; TILE_CELL_COUNT]]);
+        let holdings = Holdings::new(encode_holdings([(Tile(1), block)].into_iter()), create_scale());
+        holdings.raise_levels(&mut levels, Tile(1), &create_scale());
+        levels[0]
+    }
+
+    #[test]
+    fn levels_are_rounded_up_by_less_than_one_step_and_malformed_blocks_are_tolerated() {
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        for case in 0..400 {
+            let (shift, held_share, min_level) = (case as u8 % 4, random.random(), random.random_range(1..=255));
+            let levels: TileLevels = std::array::from_fn(|_| {
+                if random.random_bool(held_share) { random.random_range(min_level..=255) } else { 0 }
+            });
+            let mut block = encode_block(&[levels], &CellMask::FULL, Precision(shift));
+            for (level, decoded) in levels.into_iter().zip(decode_block(block.clone())) {
+                let max_error = if level == 0 { 0 } else { (1 << shift) - 1 };
+                assert!(decoded >= level && decoded - level <= max_error, "{level} became {decoded} in case {case}");
+            }
+            block.iter_mut().skip(1).for_each(|byte| *byte &= random.random::<u8>());
+            decode_block(block);
+        }
     }
 }

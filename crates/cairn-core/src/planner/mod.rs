@@ -1,5 +1,6 @@
 //! Pure functions that decide what is worth keeping and sending.
 
+mod bits;
 pub mod bookings;
 pub mod catalog;
 pub mod demand;

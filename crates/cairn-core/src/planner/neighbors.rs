@@ -4,6 +4,8 @@
 //! demand to its weightiest targets, counts its own cache as delivered, and sends the result to the neighbours. They
 //! upload what it still lacks, and the satellite passes that on in the same pass. No station takes part.
 
+use std::collections::BTreeMap;
+
 use cairn_model::Timestamp;
 use cairn_model::fleet::Fleet;
 use cairn_model::grid::{Region, TILE_CELL_COUNT, Tile};
@@ -15,9 +17,9 @@ use super::holdings::{encode_block, encode_holdings, raise_levels};
 use super::index::TileIndex;
 use super::level::LevelScale;
 
-/// Further targets gain nothing measurable: see journal/neighbor-copies.md.
-const MAX_TARGET_COUNT: usize = 4;
-/// Bounds the message at about 80 KB for three kinds, and a neighbour's work.
+/// Further targets gain nothing measurable, and each costs 3 KB per pass: see journal/control-bytes.md.
+const MAX_TARGET_COUNT: usize = 2;
+/// Bounds the message at about 70 KB for three kinds, and a neighbour's work.
 const MAX_TILE_COUNT: usize = 64;
 /// One demand goes to at most this many neighbours, so the work per pass does not grow with the density of robots.
 pub const MAX_NEIGHBOR_COUNT: usize = 8;
@@ -41,11 +43,14 @@ impl UnmetDemand {
         weightiest.sort_by(|left, right| right.compute_weight().total_cmp(&left.compute_weight()));
         let mut targets = Vec::new();
         let mut cells = Region::default();
+        // By tile: that of its weightiest target.
+        let mut precisions = BTreeMap::new();
         for (target, region) in
             limit_tiles(weightiest.into_iter().take(MAX_TARGET_COUNT).cloned(), fleet, MAX_TILE_COUNT)
         {
             targets.push(target.encode(fleet));
             cells.insert_all(&region);
+            region.tiles.keys().for_each(|tile| _ = precisions.entry(*tile).or_insert(target.get_precision()));
         }
         if targets.is_empty() || !demand.min_score.is_finite() {
             return None;
@@ -55,7 +60,7 @@ impl UnmetDemand {
             let mut levels_by_kind = vec![[0; TILE_CELL_COUNT]; fleet.model.kinds.len()];
             forecast.holdings().raise_levels(&mut levels_by_kind, tile, &scale);
             raise_levels(&mut levels_by_kind, tile, cache, &scale);
-            (tile, encode_block(&levels_by_kind, mask))
+            (tile, encode_block(&levels_by_kind, mask, precisions[&tile]))
         }));
         let forecast = Forecast { targets, holdings }.encode_to_vec().into();
         let demand = Demand { issued_at: now, min_score: demand.min_score, forecast, ..Demand::default() };
