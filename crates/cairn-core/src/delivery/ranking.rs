@@ -110,8 +110,8 @@ impl DeliveryView<'_> {
         let Context { config, now, .. } = self.context;
         let mut ranked = Vec::new();
         for (request, min_score) in requests {
-            let items = request.rank_distinct(config, self.arrivals.unwrap_or(self.index), self.is_held, *now);
-            ranked.extend(items.into_iter().take_while(|requested| requested.score > min_score));
+            let index = self.arrivals.unwrap_or(self.index);
+            ranked.extend(request.rank_distinct(config, index, self.is_held, min_score, *now));
         }
         ranked.sort_by(|left, right| right.score.total_cmp(&left.score));
         // Neighbours request the same areas. An item's address identifies it without a cache miss.

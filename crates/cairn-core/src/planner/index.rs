@@ -86,6 +86,10 @@ fn get_scoring(stored: &Option<StoredScoring>) -> Scoring<'_> {
     Scoring { created_at: stored.created_at, model: &stored.model }
 }
 
+/// Changes whenever a candidate is added to a tile or removed from it.
+#[derive(Clone, Copy, PartialEq)]
+pub struct TileVersion(usize, Alias);
+
 /// The result of [`TileIndex::set_time`].
 pub enum TimeChange {
     None,
@@ -111,6 +115,12 @@ pub struct TileIndex {
 impl TileIndex {
     pub fn new(now: Timestamp) -> Self {
         Self { now: is_plausible_time(now).then_some(now), ..Self::default() }
+    }
+
+    /// Returns `None` if `tile` has no candidates. Unlike a read of them, it leaves their list collapsed.
+    pub fn get_version(&self, tile: Tile) -> Option<TileVersion> {
+        let candidates = &self.tiles.get(&tile)?.candidates;
+        Some(TileVersion(candidates.len(), candidates.get_last_alias()?))
     }
 
     /// Removes all candidates, and keeps the time.

@@ -164,12 +164,13 @@ impl RequestedPayloads {
     }
 
     /// Returns the distinct items and patches of `index` in the requested areas that the requester lacks, best first,
-    /// with the gain that they keep however redundant they are.
+    /// with the gain that they keep however redundant they are. It omits those that score `min_score` or less.
     pub fn rank_distinct<'a>(
         &self,
         config: &NodeConfig,
         index: &'a TileIndex,
         is_excluded: impl Fn(Alias) -> bool,
+        min_score: f32,
         now: Timestamp,
     ) -> Vec<RequestedItem<'a>> {
         let kinds = &config.fleet.model.kinds;
@@ -178,16 +179,18 @@ impl RequestedPayloads {
         let matches = Vec::from_iter(self.iter_matches(index, &config.fleet));
         let best = BestPatches::new(matches.iter().map(|(candidate, _)| *candidate), &config.fleet);
         for (candidate, cell_count) in matches {
-            if best.accepts(candidate, &config.fleet)
+            let kind = &kinds[candidate.kind_index()];
+            let level = scale.to_level(candidate.kind_index(), candidate.key);
+            let value = kind.weight as f32 * get_level_values()[usize::from(level)];
+            let share = if candidate.is_distinct(&config.fleet) { 1.0 } else { PATCH_SHARE };
+            let gain = GainRule::DISTINCT.compute_gain(value, value) * cell_count as f32;
+            let gain = gain * share * config.tuning.redundant_demand;
+            if (candidate.spans_tiles() || to_score(gain, candidate.size_bytes) > min_score)
+                && best.accepts(candidate, &config.fleet)
                 && !self.held.contains(candidate.alias())
                 && !is_excluded(candidate.alias())
             {
-                let kind = &kinds[candidate.kind_index()];
-                let level = scale.to_level(candidate.kind_index(), candidate.key);
-                let value = kind.weight as f32 * get_level_values()[usize::from(level)];
-                let gain = GainRule::DISTINCT.compute_gain(value, value) * cell_count as f32;
-                let share = if candidate.is_distinct(&config.fleet) { 1.0 } else { PATCH_SHARE };
-                gains.push((candidate, gain * share * config.tuning.redundant_demand));
+                gains.push((candidate, gain));
             }
         }
         gains.sort_unstable_by_key(|(candidate, _)| candidate.alias());
@@ -198,6 +201,7 @@ impl RequestedPayloads {
         let mut ranked: Vec<_> =
             gains.chunk_by(|left, right| left.0.alias() == right.0.alias()).map(merge_tiles).collect();
         limit_source_shares(&mut ranked, config);
+        ranked.retain(|requested| requested.score > min_score);
         ranked
     }
 

@@ -76,7 +76,7 @@ pub fn encode_payload_request(services: &Services, intents: &Intents) -> Bytes {
 pub fn raise_requested_gains(services: &Services, intents: &Intents, gains: &mut Gains) {
     let context = &services.context;
     let request = build_payload_request(services, intents);
-    for requested in request.rank_distinct(&context.config, services.inventory.index(), |_| false, context.now) {
+    for requested in request.rank_distinct(&context.config, services.inventory.index(), |_| false, 0.0, context.now) {
         let gain = gains.entry(requested.item.alias).or_default();
         *gain = requested.gain.max(*gain);
     }

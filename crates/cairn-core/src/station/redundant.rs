@@ -1,13 +1,13 @@
 //! The redundant payloads that a station loads onto a satellite for the declared and occupied areas of its coming robots.
 //!
-//! Ranking them reads the request of every such robot, and costs as much as the placement. They leave only where nothing
-//! better waits, so a busy link keeps their ranking through several plans. See journal/link-scheduler.md.
+//! Ranking them reads the request of every such robot. They leave only where nothing better waits, so a busy link omits
+//! those that score far below its plan, and keeps the ranking through several plans. See journal/control-bytes.md.
 
 use std::collections::BTreeMap;
 
 use cairn_model::fleet::NodeId;
 
-use crate::contacts::list_served_robots;
+use crate::contacts::{get_link_bytes, list_served_robots};
 use crate::context::Context;
 use crate::delivery::ranking::DeliveryView;
 use crate::link::candidate::TransferCandidate;
@@ -18,9 +18,24 @@ use crate::planner::requests::RequestedPayloads;
 use crate::records::table::RecordTable;
 use crate::timer::Timer;
 
+/// A ranking reaches down to this share of its plan's price, so that it outlasts a fall of that price.
+const MIN_PRICE_SHARE: f32 = 0.5;
+
+/// Returns the score of the first of `plan` that exceeds `pass_bytes`, or zero if all fit.
+fn compute_price(plan: &[TransferCandidate], pass_bytes: u64) -> f32 {
+    let mut total_bytes = 0;
+    let is_excess = |candidate: &&TransferCandidate| {
+        total_bytes += get_link_bytes(candidate.item.size_bytes);
+        total_bytes > pass_bytes
+    };
+    plan.iter().find(is_excess).map_or(0.0, |candidate| candidate.priority.score)
+}
+
 #[derive(Default)]
 struct Ranking {
     timer: Timer,
+    /// Lower scores were left out.
+    min_score: f32,
     candidates: Vec<TransferCandidate>,
 }
 
@@ -40,12 +55,21 @@ impl RedundantLoads {
         let is_held = &|alias| link.holdings().contains(alias);
         let pass_bytes = link.budget().get_planning_bytes(context.now);
         let view = DeliveryView { context, index, arrivals: None, is_held, pass_bytes };
+        if pass_bytes == 0 {
+            return;
+        }
+        // A link that is idle after a plan has not used it, perhaps because the satellite has no space for its items.
+        let is_idle = link.scheduler().is_idle() && self.0.contains_key(&link.peer());
+        let price = if is_idle { 0.0 } else { compute_price(plan, pass_bytes) };
         let ranking = self.0.entry(link.peer()).or_default();
-        if ranking.timer.poll(context.now, BUSY_PERIOD_MS) || link.scheduler().is_idle() {
+        if ranking.timer.poll(context.now, BUSY_PERIOD_MS) || is_idle || price < ranking.min_score {
+            ranking.min_score = MIN_PRICE_SHARE * price;
             let demands =
                 list_served_robots(context, link.peer()).into_iter().filter_map(|robot| records.get_demand(robot));
             let requests: Vec<_> = demands
-                .map(|demand| (RequestedPayloads::decode(demand.payload_request.clone()), demand.min_score))
+                .map(|demand| {
+                    (RequestedPayloads::decode(demand.payload_request.clone()), demand.min_score.max(ranking.min_score))
+                })
                 .collect();
             ranking.candidates = view.rank_redundant(requests.iter().map(|(request, min_score)| (request, *min_score)));
         }

@@ -120,7 +120,7 @@ fn request_selects_the_best_scan_of_each_part_of_a_cell() {
     let held = [&items[0], &items[300]];
     request.set_holdings(&AliasSet::new(), &TileIndex::from_items(held, &config.fleet), &config.fleet);
     let index = TileIndex::from_items(&items, &config.fleet);
-    let ranked = request.rank_distinct(&config, &index, |_| false, START);
+    let ranked = request.rank_distinct(&config, &index, |_| false, 0.0, START);
     let aliases: AliasSet = ranked.iter().map(|requested| requested.item.alias).collect();
     assert_eq!(aliases, [298, 299].map(create_alias).into_iter().collect());
 }
@@ -180,7 +180,7 @@ fn a_flood_of_wide_hazards_takes_little_of_the_link_ahead_of_a_hazard_that_it_ma
     let items: Vec<_> = flood.map(Arc::new).chain([hole.clone()]).collect();
     let (index, mut request) = (TileIndex::from_items(&items, &config.fleet), RequestedPayloads::default());
     request.add_region(&wide.cells.iter().collect(), cairn_model::value::KindSet::ALL);
-    let ranked = request.rank_distinct(&config, &index, |_| false, START);
+    let ranked = request.rank_distinct(&config, &index, |_| false, 0.0, START);
     let position = ranked.iter().position(|requested| requested.item.alias == hole.alias);
     assert!(ranked.len() == 3001 && position < Some(500), "position {position:?} of {}", ranked.len());
 }

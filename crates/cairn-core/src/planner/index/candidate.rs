@@ -147,6 +147,10 @@ impl CandidateList {
         self.expanded.get().map_or(self.items.len(), Vec::len)
     }
 
+    pub fn get_last_alias(&self) -> Option<Alias> {
+        self.expanded.get().map_or_else(|| Some(self.items.last()?.alias), |expanded| Some(expanded.last()?.alias()))
+    }
+
     pub fn expand(&self, tile: Tile, scoring: Scoring<'_>) -> &[Candidate] {
         self.is_used.store(true, Ordering::Relaxed);
         self.expanded.get_or_init(|| scoring.create_candidates(&self.items, tile))

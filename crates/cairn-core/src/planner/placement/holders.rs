@@ -7,20 +7,18 @@
 use std::collections::BTreeMap;
 
 use cairn_model::Timestamp;
-use cairn_model::alias::{Alias, AliasSet, StreamId};
+use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::NodeId;
-use cairn_model::grid::iter_bits;
+use cairn_model::header_block::BlockKey;
+use cairn_model::header_message::AliasWord;
+use cairn_model::sequence_set::SequenceSet;
 use rustc_hash::FxHashMap;
 
 /// Further satellites count as holding nothing, which costs duplicate copies and nothing else.
 pub const MAX_CARRIER_COUNT: usize = 128;
-/// Consecutive aliases share one allocation.
-const BLOCK_LENGTH: u32 = 32;
 
 /// A set of satellites, by [`Holders::get_bit_index`].
 pub type CarrierMask = u128;
-/// A stream, and a sequence number divided by [`BLOCK_LENGTH`].
-type BlockKey = (StreamId, u32);
 
 /// How one satellite's holdings have changed.
 #[derive(Default)]
@@ -34,66 +32,70 @@ struct Carrier {
     reported_at: Timestamp,
 }
 
+/// What the satellites hold of 64 consecutive aliases.
 #[derive(Default)]
 struct Block {
-    /// The union of `masks`, which is not empty.
-    any_mask: u64,
-    masks: Box<[u64; BLOCK_LENGTH as usize]>,
+    /// The satellites that hold any.
+    carriers: CarrierMask,
+    /// What each of those holds, by ascending bit index.
+    words: Vec<u64>,
 }
 
-/// The bits of 64 satellites.
+impl Block {
+    /// Returns the index in `words` that belongs to the satellite with `bit`.
+    fn count_before(&self, bit: CarrierMask) -> usize {
+        (self.carriers & (bit - 1)).count_ones() as usize
+    }
+
+    fn get_word(&self, bit: CarrierMask) -> u64 {
+        if self.carriers & bit == 0 { 0 } else { self.words[self.count_before(bit)] }
+    }
+
+    fn set_word(&mut self, bit: CarrierMask, word: u64) {
+        let index = self.count_before(bit);
+        match (self.carriers & bit != 0, word != 0) {
+            (true, true) => return self.words[index] = word,
+            (false, false) => return,
+            (true, false) => _ = self.words.remove(index),
+            (false, true) => self.words.insert(index, word),
+        }
+        self.carriers ^= bit;
+    }
+}
+
 #[derive(Default)]
-struct MaskTable(FxHashMap<BlockKey, Block>);
+struct BlockTable(FxHashMap<BlockKey, Block>);
 
-/// Returns each block that has members of `aliases`, with one bit for each of them.
-fn list_blocks(aliases: &AliasSet) -> Vec<(BlockKey, u64)> {
-    let mut blocks = Vec::new();
-    for (stream, sequences) in aliases.iter_streams() {
-        sequences.iter().for_each(|sequence| {
-            let (key, bit) = ((stream, sequence / BLOCK_LENGTH), 1 << (sequence % BLOCK_LENGTH));
-            match blocks.last_mut() {
-                Some((last_key, members)) if *last_key == key => *members |= bit,
-                _ => blocks.push((key, bit)),
-            }
-        });
-    }
-    blocks
+fn iter_words(aliases: &AliasSet) -> impl Iterator<Item = (BlockKey, u64)> {
+    aliases.iter_streams().flat_map(|(stream, sequences)| {
+        sequences.iter_words().map(move |(index, word)| (BlockKey { stream, index }, word))
+    })
 }
 
-/// The inverse of [`list_blocks`], for blocks in any order.
-fn collect_aliases(mut blocks: Vec<(BlockKey, u64)>) -> AliasSet {
-    blocks.retain(|(_, members)| *members != 0);
-    blocks.sort_unstable();
-    let iter_aliases = |((stream, index), members): (BlockKey, u64)| {
-        iter_bits(members).map(move |bit| Alias { stream, sequence: index * BLOCK_LENGTH + bit as u32 })
-    };
-    blocks.into_iter().flat_map(iter_aliases).collect()
-}
-
-impl MaskTable {
-    /// Returns how `holdings` differ from the aliases that have `bit`.
-    fn compare_holdings(&self, bit: u64, holdings: &AliasSet) -> HoldingsChange {
-        let mut added: FxHashMap<_, _> = list_blocks(holdings).into_iter().collect();
-        let mut removed = Vec::new();
-        for (key, block) in self.0.iter().filter(|(_, block)| block.any_mask & bit != 0) {
-            let known = block.masks.iter().rev().fold(0, |members, mask| members << 1 | u64::from(mask & bit != 0));
-            let held = added.get_mut(key).map_or(0, |members| std::mem::replace(members, *members & !known));
-            removed.push((*key, known & !held));
+impl BlockTable {
+    /// Returns what the satellite with `bit` holds.
+    fn collect_holdings(&self, bit: CarrierMask) -> AliasSet {
+        let held = self.0.iter().filter(|(_, block)| block.carriers & bit != 0);
+        let mut words = Vec::from_iter(held.map(|(key, block)| (*key, block.get_word(bit))));
+        words.sort_unstable();
+        let mut holdings = AliasSet::new();
+        for words in words.chunk_by(|left, right| left.0.stream == right.0.stream) {
+            let mut sequences = SequenceSet::new();
+            words.iter().for_each(|(key, word)| _ = sequences.insert_word(key.index, *word));
+            holdings.insert_stream(words[0].0.stream, sequences);
         }
-        HoldingsChange { added: collect_aliases(added.into_iter().collect()), removed: collect_aliases(removed) }
+        holdings
     }
 
-    fn apply_change(&mut self, bit: u64, change: &HoldingsChange) {
-        for (key, members) in list_blocks(&change.added) {
+    fn apply_change(&mut self, bit: CarrierMask, change: &HoldingsChange) {
+        for (key, added) in iter_words(&change.added) {
             let block = self.0.entry(key).or_default();
-            block.any_mask |= bit;
-            iter_bits(members).for_each(|index| block.masks[index] |= bit);
+            block.set_word(bit, block.get_word(bit) | added);
         }
-        for (key, members) in list_blocks(&change.removed) {
+        for (key, removed) in iter_words(&change.removed) {
             let Some(block) = self.0.get_mut(&key) else { continue };
-            iter_bits(members).for_each(|index| block.masks[index] &= !bit);
-            block.any_mask = block.masks.iter().fold(0, |any_mask, mask| any_mask | mask);
-            if block.any_mask == 0 {
+            block.set_word(bit, block.get_word(bit) & !removed);
+            if block.carriers == 0 {
                 self.0.remove(&key);
             }
         }
@@ -104,17 +106,12 @@ impl MaskTable {
 pub struct Holders {
     carriers: BTreeMap<NodeId, Carrier>,
     used_bits: CarrierMask,
-    /// The second stays empty in a fleet of up to 64 satellites.
-    tables: [MaskTable; 2],
+    table: BlockTable,
     /// The arguments of the last [`Self::record_holdings`], while the bits equal them. They spare the next call a scan.
     latest: Option<(NodeId, AliasSet)>,
 }
 
 impl Holders {
-    fn get_table(&mut self, bit_index: u8) -> (&mut MaskTable, u64) {
-        (&mut self.tables[usize::from(bit_index / 64)], 1 << (bit_index % 64))
-    }
-
     /// Notes a report on `satellite`. Returns its bit index, or `None` if none is free.
     fn refresh_carrier(&mut self, satellite: NodeId, now: Timestamp) -> Option<u8> {
         let free_index = (self.carriers.len() < MAX_CARRIER_COUNT).then_some(self.used_bits.trailing_ones() as u8);
@@ -128,14 +125,9 @@ impl Holders {
     pub fn record_holdings(&mut self, satellite: NodeId, holdings: AliasSet, now: Timestamp) -> HoldingsChange {
         let Some(bit_index) = self.refresh_carrier(satellite, now) else { return HoldingsChange::default() };
         let latest = self.latest.take().filter(|(node, _)| *node == satellite);
-        let (table, bit) = self.get_table(bit_index);
-        let change = match latest {
-            Some((_, known)) => {
-                HoldingsChange { added: holdings.difference(&known), removed: known.difference(&holdings) }
-            }
-            None => table.compare_holdings(bit, &holdings),
-        };
-        table.apply_change(bit, &change);
+        let known = latest.map_or_else(|| self.table.collect_holdings(1 << bit_index), |(_, known)| known);
+        let change = HoldingsChange { added: holdings.difference(&known), removed: known.difference(&holdings) };
+        self.table.apply_change(1 << bit_index, &change);
         self.latest = Some((satellite, holdings));
         change
     }
@@ -144,8 +136,7 @@ impl Holders {
     pub fn apply_change(&mut self, satellite: NodeId, change: &HoldingsChange, now: Timestamp) {
         self.latest.take_if(|(node, _)| *node == satellite);
         if let Some(bit_index) = self.refresh_carrier(satellite, now) {
-            let (table, bit) = self.get_table(bit_index);
-            table.apply_change(bit, change);
+            self.table.apply_change(1 << bit_index, change);
         }
     }
 
@@ -153,8 +144,10 @@ impl Holders {
     pub fn remove_before(&mut self, time: Timestamp) {
         let expired: Vec<_> = self.carriers.extract_if(.., |_, carrier| carrier.reported_at < time).collect();
         for (_, carrier) in expired {
-            let (table, bit) = self.get_table(carrier.bit_index);
-            table.apply_change(bit, &table.compare_holdings(bit, &AliasSet::new()));
+            self.table.0.retain(|_, block| {
+                block.set_word(1 << carrier.bit_index, 0);
+                block.carriers != 0
+            });
             self.used_bits &= !(1 << carrier.bit_index);
             self.latest = None;
         }
@@ -165,10 +158,12 @@ impl Holders {
     }
 
     pub fn get_mask(&self, alias: Alias) -> CarrierMask {
-        self.tables.iter().rev().fold(0, |mask, table| {
-            let block = table.0.get(&(alias.stream, alias.sequence / BLOCK_LENGTH));
-            mask << 64
-                | block.map_or(0, |block| CarrierMask::from(block.masks[(alias.sequence % BLOCK_LENGTH) as usize]))
+        let Some(block) = self.table.0.get(&BlockKey::from_alias(alias)) else { return 0 };
+        let (alias_bit, mut remaining) = (AliasWord::from_alias(alias).bits, block.carriers);
+        block.words.iter().fold(0, |mask, word| {
+            let bit = remaining & remaining.wrapping_neg();
+            remaining ^= bit;
+            mask | if word & alias_bit == 0 { 0 } else { bit }
         })
     }
 

@@ -7,17 +7,19 @@
 use std::ops::Range;
 
 use cairn_model::Timestamp;
-use cairn_model::alias::Alias;
+use cairn_model::fleet::Fleet;
 use cairn_model::grid::{TILE_CELL_COUNT, Tile};
 use cairn_model::priority_queue::PriorityQueue;
 use rustc_hash::FxHashMap;
 
 use crate::context::Context;
-use crate::planner::index::{Candidate, TileIndex};
-use crate::planner::level::get_level_values;
+use crate::planner::index::{Candidate, TileIndex, TileVersion};
+use crate::planner::level::{LevelScale, get_level_values};
 use crate::planner::score::to_score;
 
 const JOB_TILE_COUNT: usize = 16;
+/// Layers reach down to this share of the score that one plan needs, so that they serve other prices and robots too.
+const MIN_SCORE_SHARE: f32 = 0.25;
 
 /// A cell that a layer raises.
 #[derive(Clone, Copy)]
@@ -42,29 +44,28 @@ pub struct KindLayers {
     pub layers: Vec<Layer>,
 }
 
-/// Changes whenever a candidate is added to a tile or removed from it.
-#[derive(Clone, Copy, PartialEq)]
-pub struct TileVersion(usize, Option<Alias>);
-
-impl TileVersion {
-    pub fn new(candidates: &[Candidate]) -> Self {
-        Self(candidates.len(), candidates.last().map(Candidate::alias))
-    }
-}
-
 pub struct TileLayers {
-    pub version: TileVersion,
+    pub version: Option<TileVersion>,
     pub kinds: Vec<KindLayers>,
     cells: Vec<LayerCell>,
 }
 
 impl TileLayers {
-    pub fn new(tile: Tile, candidates: &[Candidate]) -> Self {
-        let mut layers = Self { version: TileVersion::new(candidates), kinds: Vec::new(), cells: Vec::new() };
-        let mut sorted: Vec<_> = candidates.iter().collect();
+    /// Omits the layers that score below `min_score` for a demand of weight 1.
+    fn new(tile: Tile, index: &TileIndex, min_score: f32, fleet: &Fleet, scale: &LevelScale) -> Self {
+        let mut layers = Self { version: index.get_version(tile), kinds: Vec::new(), cells: Vec::new() };
+        let mut sorted: Vec<_> = index.get_candidates(tile).iter().collect();
         sorted.sort_by_key(|candidate| candidate.kind_index());
         for members in sorted.chunk_by(|left, right| left.kind_index() == right.kind_index()) {
-            layers.add_kind(tile, members);
+            let kind_index = members[0].kind_index();
+            let top_key = members.iter().map(|candidate| candidate.key).max().unwrap_or(0);
+            let top_value = get_level_values()[usize::from(scale.to_level(kind_index, top_key))];
+            layers.add_kind(
+                tile,
+                members,
+                top_key,
+                min_score / (top_value * fleet.model.kinds[kind_index].weight as f32),
+            );
         }
         layers.cells.shrink_to_fit();
         layers
@@ -75,9 +76,8 @@ impl TileLayers {
     }
 
     /// Orders `members`, which are not empty and of one kind, by lazy greedy selection.
-    fn add_kind(&mut self, tile: Tile, members: &[&Candidate]) {
+    fn add_kind(&mut self, tile: Tile, members: &[&Candidate], top_key: i32, min_relative_score: f32) {
         let values = get_level_values();
-        let top_key = members.iter().map(|candidate| candidate.key).max().unwrap_or(0);
         let get_level = |candidate: &Candidate| (255 - (i64::from(top_key) - i64::from(candidate.key))).max(1) as u8;
         let offsets: Vec<_> = members.iter().map(|candidate| candidate.get_offsets(tile)).collect();
         // An observation that spans tiles is taken to gain as much per cell in the others.
@@ -94,13 +94,14 @@ impl TileLayers {
 
         let mut levels = [0; TILE_CELL_COUNT];
         // The bits of a non-negative float sort like its value.
-        let mut bounds: PriorityQueue<_> =
-            (0..members.len()).map(|index| (compute_score(index, &levels).to_bits(), index as u32)).collect();
+        let scores = (0..members.len()).map(|index| (compute_score(index, &levels), index as u32));
+        let relevant = scores.filter(|(score, _)| *score > min_relative_score);
+        let mut bounds: PriorityQueue<_> = relevant.map(|(score, index)| (score.to_bits(), index)).collect();
         let mut layers = Vec::new();
         loop {
             let evaluate = |(_, index): (u32, u32)| {
                 let score = compute_score(index as usize, &levels);
-                (score > 0.0).then_some(((score.to_bits(), index), score))
+                (score > min_relative_score).then_some(((score.to_bits(), index), score))
             };
             let Some(((_, index), relative_score)) = bounds.pop_evaluated(evaluate, |entry, next| entry.0 < next.0)
             else {
@@ -127,7 +128,17 @@ impl TileLayers {
 struct CachedLayers {
     built_at: Timestamp,
     used_at: Timestamp,
+    min_score: f32,
     layers: TileLayers,
+}
+
+/// What one plan needs of a tile's layers.
+pub struct LayerNeed {
+    pub tile: Tile,
+    /// The age below which outdated layers stay.
+    pub delay_ms: u64,
+    /// The lowest score of interest, for a demand of weight 1.
+    pub min_score: f32,
 }
 
 /// The layers of the tiles that robots have demanded.
@@ -144,20 +155,21 @@ impl LayerCache {
         &self.0[&tile].layers
     }
 
-    /// Builds the layers of `tiles` that are missing or outdated. Each tile has the age, in milliseconds, below which
-    /// its outdated layers stay.
-    pub fn refresh_tiles(&mut self, context: &Context, tiles: impl Iterator<Item = (Tile, u64)>, index: &TileIndex) {
-        let now = context.now;
-        let is_due = |(tile, delay_ms): &(Tile, u64)| {
-            let Some(cached) = self.0.get_mut(tile) else { return true };
+    /// Builds the layers that are missing, outdated or too few for `needs`.
+    pub fn refresh_tiles(&mut self, context: &Context, needs: impl Iterator<Item = LayerNeed>, index: &TileIndex) {
+        let (now, scale) = (context.now, LevelScale::new(context.fleet(), context.now));
+        let is_due = |need: &LayerNeed| {
+            let Some(cached) = self.0.get_mut(&need.tile) else { return true };
             cached.used_at = now;
-            now.abs_diff(cached.built_at) >= *delay_ms
-                && cached.layers.version != TileVersion::new(index.get_candidates(*tile))
+            need.min_score < cached.min_score
+                || (now.abs_diff(cached.built_at) >= need.delay_ms
+                    && cached.layers.version != index.get_version(need.tile))
         };
-        let due_tiles: Vec<_> = tiles.filter(is_due).map(|(tile, _)| tile).collect();
-        let build_layers = |tile: &Tile| {
-            let layers = TileLayers::new(*tile, index.get_candidates(*tile));
-            (*tile, CachedLayers { built_at: now, used_at: now, layers })
+        let due_tiles: Vec<_> = needs.filter(is_due).collect();
+        let build_layers = |need: &LayerNeed| {
+            let min_score = MIN_SCORE_SHARE * need.min_score;
+            let layers = TileLayers::new(need.tile, index, min_score, context.fleet(), &scale);
+            (need.tile, CachedLayers { built_at: now, used_at: now, min_score, layers })
         };
         let built =
             context.map_chunks(&due_tiles, JOB_TILE_COUNT, |tiles| Vec::from_iter(tiles.iter().map(build_layers)));

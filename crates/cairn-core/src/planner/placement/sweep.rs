@@ -16,11 +16,11 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::auction::{Auction, ScoredItem};
 use super::holders::Holders;
-use super::layers::{LayerCache, TileVersion};
+use super::layers::{LayerCache, LayerNeed};
 use super::receiver::{Pass, Receiver};
 use super::scoring::{TileDemand, TileScorer};
 use crate::context::Context;
-use crate::planner::index::{Candidate, TileIndex};
+use crate::planner::index::{Candidate, TileIndex, TileVersion};
 use crate::planner::level::LevelScale;
 use crate::planner::score::get_reference_score;
 
@@ -113,7 +113,7 @@ impl<'a> DueTile<'a> {
 struct ScoredTile {
     scored_at: Timestamp,
     summary: DemandSummary,
-    version: TileVersion,
+    version: Option<TileVersion>,
     /// Lower scores were left out.
     price: f32,
     scores: Vec<(f32, Candidate)>,
@@ -175,18 +175,16 @@ impl Sweep {
             let is_current = |scored: &&mut ScoredTile| {
                 scored.price <= MAX_PRICE_RATIO * self.price.unwrap_or(0.0)
                     && (now.abs_diff(scored.scored_at) < delay_ms
-                        || (scored.summary.hash == summary.hash
-                            && scored.version == TileVersion::new(index.get_candidates(tile))))
+                        || (scored.summary.hash == summary.hash && scored.version == index.get_version(tile)))
             };
             if let Some(scored) = scored.filter(is_current) {
                 scored.scores.retain(|(_, candidate)| !request.carried.contains(candidate.alias()));
                 auction.add_scores(&scored.scores);
-            } else if !index.get_candidates(tile).is_empty() {
+            } else if index.get_version(tile).is_some() {
                 due_tiles.push(DueTile { tile, groups, summary, delay_ms });
             }
         }
         due_tiles.sort_by_key(|due| Reverse(due.summary.weight.to_bits()));
-        layers.refresh_tiles(context, due_tiles.iter().map(|due| (due.tile, due.delay_ms)), index);
 
         let scale = &LevelScale::new(context.fleet(), now);
         let predicted_price = MIN_PREDICTED_PRICE * get_reference_score(&context.config);
@@ -197,6 +195,11 @@ impl Sweep {
             (batch, remaining) = remaining.split_at(batch_length.min(remaining.len()));
             batch_length = (2 * batch_length).min(MAX_BATCH_TILE_COUNT);
             let price = auction.price();
+            let to_need = |&DueTile { tile, summary, delay_ms, .. }: &DueTile<'_>| {
+                let price = if summary.is_declared { price } else { price.max(predicted_price) };
+                LayerNeed { tile, delay_ms, min_score: price / summary.weight }
+            };
+            layers.refresh_tiles(context, batch.iter().map(to_need), index);
             let scorer =
                 TileScorer { fleet: context.fleet(), holders, scale, carried: request.carried, price, predicted_price };
             let score_tile = |due: &DueTile<'_>| {
