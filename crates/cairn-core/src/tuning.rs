@@ -64,8 +64,8 @@ impl Default for Tuning {
             redundant_demand: 0.005,
             occupied_demand: 0.02,
             use_headers: true,
-            header_radius_m: 10_000.0,
-            header_area_count: 8,
+            header_radius_m: 5000.0,
+            header_area_count: 4,
             header_relay_share: 0.008,
         }
     }

@@ -10,15 +10,21 @@
 //! | Larger | [`Zone::GLOBAL`], which every node requests |
 //!
 //! The extent is at most a quarter of the zone's edge. A footprint that touches a tile therefore belongs to the zone of
-//! that tile or to a neighbour of it, and [`list_zones_of_tiles`] returns those.
+//! that tile or to a neighbour of it. [`list_zones_of_tiles`] returns those, less the fine ones that are too far away.
 
 use h3o::{CellIndex, LatLng};
 
-use crate::grid::{Coverage, Position, Resolution, Tile};
+use smallvec::SmallVec;
+
+use crate::grid::{Coverage, EARTH_RADIUS_M, Position, Resolution, Tile};
 
 const MAX_FINE_RESOLUTION: u8 = 6;
 /// A tile is three resolutions above its cells, and a fine zone is at least one above a tile.
 const MIN_FINE_STEP: u8 = 4;
+const TILE_STEP: u8 = 3;
+/// No point of a tile is farther from its centre than this many average edges of its resolution. Cells are up to 11%
+/// larger than the average, and the descendants of one reach up to 15% beyond it.
+const MAX_TILE_RADIUS_IN_EDGES: f64 = 1.3;
 const COARSE_STEP: u8 = 3;
 const MAX_EXTENT_IN_EDGES: f64 = 0.25;
 /// The centres of the cells in ring `k` around a cell are at least this many edges, times `k`, from its centre.
@@ -47,15 +53,20 @@ impl Zone {
         level.map_or(Self::GLOBAL, |level| Self(position.to_lat_lng().to_cell(*level).into()))
     }
 
-    /// Returns the zone of a summary: the smallest one that has its first tile, and has or borders all its others.
+    /// Returns the zone of a summary: the smallest one that has its first tile, and is among the zones of all its others.
     pub fn for_cells(cells: &Coverage, resolution: Resolution) -> Self {
+        let [fine, coarse] = list_levels(resolution);
         let find_zone = |level| {
-            let mut ancestors = cells.iter_tiles().filter_map(|(tile, _)| find_ancestor(tile, level));
-            let first = ancestors.next()?;
-            let is_near = |other| other == first || first.is_neighbor_with(other).unwrap_or(false);
-            ancestors.all(is_near).then(|| Self(first.into()))
+            let mut members = cells.iter_tiles().filter_map(|(tile, _)| Some((tile, find_ancestor(tile, level)?)));
+            let (_, first) = members.next()?;
+            let is_near = |(tile, own): (Tile, CellIndex)| {
+                own == first
+                    || Border::new(own, first, resolution)
+                        .is_some_and(|border| level == coarse || border.is_near(locate_tile(tile)))
+            };
+            members.all(is_near).then(|| Self(first.into()))
         };
-        list_levels(resolution).into_iter().find_map(find_zone).unwrap_or(Self::GLOBAL)
+        [fine, coarse].into_iter().find_map(find_zone).unwrap_or(Self::GLOBAL)
     }
 
     /// Returns the fine zone that contains `tile`, or `None` for an invalid tile.
@@ -86,14 +97,61 @@ fn append_disk(zones: &mut Vec<Zone>, centre: CellIndex, ring_count: u32) {
 
 /// Returns, sorted, the zone of every possible header whose footprint touches one of `tiles`.
 pub fn list_zones_of_tiles(tiles: &[Tile], resolution: Resolution) -> Vec<Zone> {
-    let mut zones = vec![Zone::GLOBAL];
-    for level in list_levels(resolution) {
-        let centres = tiles.iter().filter_map(|tile| find_ancestor(*tile, level)).collect();
-        for centre in sort_unique(centres) {
-            append_disk(&mut zones, centre, 1);
-        }
+    let ([fine, coarse], mut zones) = (list_levels(resolution), vec![Zone::GLOBAL]);
+    for centre in sort_unique(tiles.iter().filter_map(|tile| find_ancestor(*tile, coarse)).collect()) {
+        append_disk(&mut zones, centre, 1);
+    }
+    let members = sort_unique(tiles.iter().filter_map(|tile| Some((find_ancestor(*tile, fine)?, *tile))).collect());
+    for members in members.chunk_by(|left, right| left.0 == right.0) {
+        let own = members[0].0;
+        let centres: SmallVec<[_; 7]> = members.iter().map(|(_, tile)| locate_tile(*tile)).collect();
+        let is_near = |other: &CellIndex| {
+            let border = Border::new(own, *other, resolution);
+            border.is_none_or(|border| centres.iter().any(|centre| border.is_near(*centre)))
+        };
+        zones.extend(own.grid_disk::<SmallVec<[_; 7]>>(1).into_iter().filter(is_near).map(|cell| Zone(cell.into())));
     }
     sort_unique(zones)
+}
+
+/// The edge between two adjacent zones.
+struct Border {
+    /// Two, or three where it crosses an edge of the icosahedron. Each is a unit vector.
+    vertices: SmallVec<[[f64; 3]; 3]>,
+    /// In radians: how far from a tile's centre the position of a fine zone's footprint can be if it touches the tile.
+    reach: f64,
+}
+
+impl Border {
+    /// Returns `None` if the zones are not adjacent.
+    fn new(own: CellIndex, other: CellIndex, resolution: Resolution) -> Option<Self> {
+        let tile_level = Resolution::try_from(u8::from(resolution).saturating_sub(TILE_STEP)).ok()?;
+        let reach_m = MAX_EXTENT_IN_EDGES * own.resolution().edge_length_m()
+            + MAX_TILE_RADIUS_IN_EDGES * tile_level.edge_length_m();
+        let vertices = own.edge(other)?.boundary().iter().copied().map(to_vector).collect();
+        Some(Self { vertices, reach: reach_m / EARTH_RADIUS_M })
+    }
+
+    /// Returns whether a footprint from across the border can touch the tile around `centre`.
+    fn is_near(&self, centre: [f64; 3]) -> bool {
+        let multiply = |left: [f64; 3], right: [f64; 3]| (0..3).map(|axis| left[axis] * right[axis]).sum::<f64>();
+        self.vertices.windows(2).any(|ends| {
+            let [along, offset] = [ends[1], centre].map(|end| std::array::from_fn(|axis| end[axis] - ends[0][axis]));
+            let share = (multiply(offset, along) / multiply(along, along)).clamp(0.0, 1.0);
+            let gap = std::array::from_fn(|axis| offset[axis] - share * along[axis]);
+            multiply(gap, gap) <= self.reach * self.reach
+        })
+    }
+}
+
+fn to_vector(point: LatLng) -> [f64; 3] {
+    let ((lat_sin, lat_cos), (lon_sin, lon_cos)) = (point.lat_radians().sin_cos(), point.lng_radians().sin_cos());
+    [lat_cos * lon_cos, lat_cos * lon_sin, lat_sin]
+}
+
+/// `tile` is valid.
+fn locate_tile(tile: Tile) -> [f64; 3] {
+    to_vector(CellIndex::try_from(tile.join(0).0).map(LatLng::from).unwrap_or_default())
 }
 
 /// Returns, sorted, the zones of the ground within about `radius_m` of `position`. The cost grows with their number.

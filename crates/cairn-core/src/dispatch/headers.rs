@@ -4,20 +4,33 @@ use std::collections::BTreeSet;
 
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::grid::Tile;
+use cairn_model::header_codec::GROUPED_HEADER_FORMAT;
 
 use crate::contacts::list_served_robots;
+use crate::context::Context;
 use crate::driver::Action;
 use crate::headers::PayloadSource;
 use crate::inventory::StoredRange;
+use crate::planner::score::is_hazard;
 use crate::planner::strategy::get_strategy;
 use crate::services::Services;
+
+fn uses_groups(context: &Context) -> bool {
+    context.fleet().header_format >= GROUPED_HEADER_FORMAT
+}
 
 pub fn open_link(services: &mut Services, peer: NodeId) {
     let Services { context, links, headers, .. } = services;
     if context.tuning().use_headers && get_strategy(context.config.policy).is_speculative() {
         let link = &links[peer];
         let relayed_bytes = link.budget().get_planning_bytes(context.now) as f64 * context.tuning().header_relay_share;
-        headers.open_link(peer, link.peer_role(), relayed_bytes as u64, context.now);
+        headers.open_link(peer, link.peer_role(), relayed_bytes as u64);
+        if link.peer_role() == Role::Satellite
+            && uses_groups(context)
+            && let Some(end_at) = link.budget().end_at()
+        {
+            headers.set_pass_end(peer, end_at, context.now);
+        }
     }
 }
 
@@ -30,7 +43,13 @@ pub fn add_payload(services: &mut Services, stored: &StoredRange) {
         Some(sender) => sender == stored.item.alias.stream.source(),
     };
     let source = if is_upload { PayloadSource::Upload } else { PayloadSource::Other };
+    if stored.sender.is_some() && uses_groups(context) {
+        return services.headers.add_received_payload(&stored.item, source, context.now);
+    }
     services.headers.add_payload(&stored.item, source, context.now);
+    if stored.item.is_correction || is_hazard(&context.fleet().model, &stored.item) {
+        services.headers.close_group();
+    }
 }
 
 /// Follows a new manifest. A station's `held` omits the payloads of its retired streams.

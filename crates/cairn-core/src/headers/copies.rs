@@ -1,8 +1,13 @@
 //! The held payloads whose headers the table has yet to copy. A copy lets a header travel, and outlive its payload.
 
+use std::collections::VecDeque;
+
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet, EncodedAliasSet};
 use cairn_model::value::KindSet;
+
+use super::grouping::MAX_GROUP_DELAY_MS;
+use crate::timer::has_elapsed;
 
 /// The payloads whose headers one write copies. The store holds all their rows in memory, which a robot has little of.
 const COPY_ALIAS_COUNT: usize = 512;
@@ -26,6 +31,8 @@ pub struct PayloadCopy {
 pub struct PayloadCopies {
     uploads: AliasSet,
     others: AliasSet,
+    /// The payloads that wait for their groups, each with its time of arrival, oldest first.
+    postponed: VecDeque<(Timestamp, Alias, PayloadSource)>,
     is_writing: bool,
     /// The last time at which no copy was outstanding.
     completed_at: Option<Timestamp>,
@@ -38,7 +45,8 @@ pub struct PayloadCopies {
 impl PayloadCopies {
     pub fn new(held: &AliasSet, copied: EncodedAliasSet, copied_kinds: KindSet) -> Self {
         let others = held.difference(&copied.to_set().unwrap_or_default());
-        Self { uploads: AliasSet::new(), others, is_writing: false, completed_at: None, copied, copied_kinds }
+        let (uploads, postponed) = Default::default();
+        Self { uploads, others, postponed, is_writing: false, completed_at: None, copied, copied_kinds }
     }
 
     pub fn copied(&self) -> &EncodedAliasSet {
@@ -51,6 +59,29 @@ impl PayloadCopies {
 
     pub fn add_payload(&mut self, alias: Alias, source: PayloadSource) {
         self.get_waiting_mut(source).insert(alias);
+    }
+
+    pub fn postpone_payload(&mut self, alias: Alias, source: PayloadSource, now: Timestamp) {
+        self.postponed.push_back((now, alias, source));
+    }
+
+    /// Forgets the oldest postponed payloads whose headers have arrived, and schedules those that are overdue.
+    pub fn review_postponed(&mut self, has_header: impl Fn(Alias) -> bool, now: Timestamp) {
+        self.completed_at = self.get_completed_at(now);
+        while let Some(&(arrived_at, alias, source)) = self.postponed.front() {
+            if !has_header(alias) {
+                if !has_elapsed(now, arrived_at, MAX_GROUP_DELAY_MS) {
+                    return;
+                }
+                self.add_payload(alias, source);
+            }
+            self.postponed.pop_front();
+        }
+    }
+
+    /// Returns the latest time up to `now` at which no postponed payload had arrived.
+    fn limit_to_postponed(&self, now: Timestamp) -> Timestamp {
+        self.postponed.front().map_or(now, |(arrived_at, ..)| now.min(arrived_at - 1))
     }
 
     fn get_waiting_mut(&mut self, source: PayloadSource) -> &mut AliasSet {
@@ -67,9 +98,9 @@ impl PayloadCopies {
         !self.uploads.is_empty() || !self.others.is_empty()
     }
 
-    /// Returns whether only uploads wait, and fewer than one write takes.
-    pub fn has_only_few_uploads(&self) -> bool {
-        self.others.is_empty() && !self.has_full_write()
+    /// Returns whether a payload waits that is not an upload.
+    pub fn has_others(&self) -> bool {
+        !self.others.is_empty()
     }
 
     /// Returns whether the waiting uploads fill one write.
@@ -79,12 +110,14 @@ impl PayloadCopies {
 
     /// Returns the latest time at which the table reflected every held payload.
     pub fn get_completed_at(&self, now: Timestamp) -> Option<Timestamp> {
+        let now = self.limit_to_postponed(now);
         if self.is_writing || self.has_waiting() { self.completed_at.map(|time| time.min(now)) } else { Some(now) }
     }
 
     /// Notes which of `held` are copied. No copy may be in progress.
     pub fn record_checkpoint(&mut self, held: &AliasSet, all_kinds: KindSet) {
-        self.copied = held.difference(&self.others).difference(&self.uploads).to_encoded();
+        let postponed = self.postponed.iter().map(|(_, alias, _)| *alias).collect();
+        self.copied = held.difference(&self.others).difference(&self.uploads).difference(&postponed).to_encoded();
         if !self.has_waiting() {
             self.copied_kinds = all_kinds;
         }
@@ -96,7 +129,7 @@ impl PayloadCopies {
         let aliases: AliasSet = waiting.iter().take(COPY_ALIAS_COUNT).collect();
         waiting.remove_all(&aliases);
         self.is_writing = true;
-        PayloadCopy { aliases, source, completes_at: (!self.has_waiting()).then_some(now) }
+        PayloadCopy { aliases, source, completes_at: (!self.has_waiting()).then(|| self.limit_to_postponed(now)) }
     }
 
     /// A copy that is not `is_valid` is made again.

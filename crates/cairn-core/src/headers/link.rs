@@ -18,7 +18,9 @@ use prost::Message as _;
 use super::index::HeaderIndex;
 use super::queue::{Arrival, HeaderQueue, PeerAliases, PeerRequest};
 use super::receiver::HeaderReceiver;
-use super::request::{collect_scoped_aliases, decode_limits, decode_scope, describe_request, split_request};
+use super::request::{
+    RecentRequests, collect_scoped_aliases, decode_limits, decode_scope, describe_request, split_request,
+};
 use super::rules::HeaderRules;
 use super::runs::AliasRuns;
 use super::scope::{Priority, Scope};
@@ -224,12 +226,13 @@ impl HeaderLink {
         &mut self,
         message: RequestMessage,
         reply_id: u32,
+        recent: &mut RecentRequests,
         table: &HeaderTable,
         rules: &HeaderRules,
         now: Timestamp,
     ) -> Result<(), ProtocolError> {
         let RequestMessage { request_id, peer_kinds, encoding, mut part } = message;
-        let LinkSettings { node, role, peer_role, max_relayed_bytes, .. } = self.settings;
+        let LinkSettings { node, role, peer, peer_role, max_relayed_bytes, .. } = self.settings;
         self.incomplete_request_bytes += part.aliases.encoded_len();
         ProtocolError::check_limit("header_request_bytes", self.incomplete_request_bytes, MAX_REQUEST_BYTES)?;
         self.incomplete_request.streams.append(&mut part.aliases.streams);
@@ -244,7 +247,12 @@ impl HeaderLink {
         }
         // A peer that requests faster than it reads gets no further reply until the last one has left.
         if self.settings.replies_to_requests() && self.outbox.is_empty() {
-            self.enqueue_request(reply_id, &aliases.difference(table.index().known()), table, rules, now);
+            let mut needed = aliases.difference(table.index().known());
+            // No robot claims anything to this node, so it may request less than it lacks.
+            if peer_role == Role::Robot {
+                needed = recent.assign_aliases(peer, &needed, now);
+            }
+            self.enqueue_request(reply_id, &needed, table, rules, now);
         }
         let request = PeerRequest {
             aliases: if part.lists_needed { PeerAliases::Needed(aliases) } else { PeerAliases::Known(aliases) },

@@ -12,6 +12,7 @@ mod claims;
 mod copies;
 mod eviction;
 mod fair_queue;
+mod grouping;
 mod index;
 mod link;
 mod queue;
@@ -41,7 +42,10 @@ use cairn_model::value::KindSet;
 
 use self::claims::{Claims, Omissions, reconcile_clocks};
 pub use self::copies::PayloadSource;
+use self::grouping::{Grouping, MAX_GROUP_DELAY_MS};
 use self::link::{HeaderLink, LinkSettings, RequestMessage};
+use self::queue::Arrival;
+use self::request::RecentRequests;
 use self::rules::HeaderRules;
 pub use self::scope::HeaderInterest;
 use self::scope::Scope;
@@ -53,8 +57,6 @@ use crate::timer::{Timer, has_elapsed};
 const CHECKPOINT_PERIOD_MS: i64 = 3_600_000;
 /// A robot whose newest claim is older than this many cycles takes the stations to be out of reach.
 const MAX_CLAIM_AGE_CYCLES: i64 = 3;
-/// What a robot relays per pass while stations supply the satellites. More raises header recall by 0.0002.
-const SUPPLIED_RELAY_BYTES: u64 = 8192;
 const HISTORY_PERIOD_MS: i64 = 3000;
 /// Bounds the memory of the received batches that wait for the store.
 const MAX_UNWRITTEN_BYTES: u64 = 128 << 20;
@@ -100,6 +102,8 @@ pub struct HeaderExchange {
     last_id: u32,
     /// Copies of payloads' headers wait for a tick or a new link, so that one write takes several.
     is_copy_due: bool,
+    grouping: Grouping,
+    recent_requests: RecentRequests,
     checkpoint_timer: Timer,
     history_timer: Timer,
     actions: Vec<Action>,
@@ -122,6 +126,8 @@ impl HeaderExchange {
             batch_writes: BTreeMap::new(),
             last_id: 0,
             is_copy_due: false,
+            grouping: Grouping::default(),
+            recent_requests: RecentRequests::default(),
             checkpoint_timer: Timer::default(),
             history_timer: Timer::default(),
             actions: Vec::new(),
@@ -208,6 +214,25 @@ impl HeaderExchange {
         self.table.add_payload(item, source, &self.rules, now);
     }
 
+    /// As [`Self::add_payload`], for a payload from a peer in a fleet whose origins sign groups.
+    pub fn add_received_payload(&mut self, item: &Item, source: PayloadSource, now: Timestamp) {
+        if has_elapsed(now, item.captured_at, MAX_GROUP_DELAY_MS) {
+            self.add_payload(item, source, now);
+        } else {
+            self.table.postpone_copy(item.alias, source, now);
+        }
+    }
+
+    /// Lets this robot collect its own headers for groups while its link to `peer` is open, until `end_at`.
+    pub fn set_pass_end(&mut self, peer: NodeId, end_at: Timestamp, now: Timestamp) {
+        self.grouping.start_pass(peer, end_at, now);
+    }
+
+    /// Sends the headers that this robot has collected without further delay.
+    pub fn close_group(&mut self) {
+        self.grouping.close_group();
+    }
+
     /// Returns the source that uses most of the table, if its headers are being deleted for lack of space and it
     /// uses at least twice as much as any other.
     pub fn find_crowding_source(&self) -> Option<NodeId> {
@@ -240,9 +265,7 @@ impl HeaderExchange {
     }
 
     /// `max_relayed_bytes` bounds what a robot sends of other robots' headers to a satellite or station.
-    pub fn open_link(&mut self, peer: NodeId, peer_role: Role, max_relayed_bytes: u64, now: Timestamp) {
-        let max_relayed_bytes =
-            max_relayed_bytes.min(if self.is_unsupplied(now) { u64::MAX } else { SUPPLIED_RELAY_BYTES });
+    pub fn open_link(&mut self, peer: NodeId, peer_role: Role, max_relayed_bytes: u64) {
         let HeaderSettings { node, role, cycle_ms, .. } = self.settings;
         // Stations forward new headers to each other, and also copy them from payloads, so comparing rarely finds any.
         let request_period_ms = if role == Role::Station { 8 * cycle_ms } else { cycle_ms / 8 };
@@ -256,6 +279,7 @@ impl HeaderExchange {
         self.links.remove(&peer);
         self.due_peers.remove(&peer);
         self.station_neighbors.remove(&peer);
+        self.grouping.remove_link(peer);
     }
 
     /// Sets how many bytes of headers this robot may still receive from `peer`. `None` removes the limit.
@@ -272,9 +296,10 @@ impl HeaderExchange {
 
     /// `held` is the node's whole payloads.
     pub fn handle_tick(&mut self, held: &AliasSet, now: Timestamp) {
-        // Without a link, a robot lets its own headers accumulate, so that one signature covers more of them.
-        self.is_copy_due |=
-            self.settings.role != Role::Robot || !self.links.is_empty() || !self.table.copies().has_only_few_uploads();
+        self.table.review_postponed(now);
+        self.is_copy_due |= self.settings.role != Role::Robot
+            || self.grouping.poll_group(self.links.keys().copied(), now)
+            || self.table.copies().has_others();
         if self.table.is_idle() && self.checkpoint_timer.poll(now, CHECKPOINT_PERIOD_MS) {
             self.table.write_checkpoint(held, &self.rules);
         }
@@ -298,7 +323,7 @@ impl HeaderExchange {
         match body {
             Some(HeaderBody::Request(part)) => {
                 let request = RequestMessage { request_id, peer_kinds, encoding, part };
-                link.receive_request(request, new_id, &self.table, &self.rules, now)?;
+                link.receive_request(request, new_id, &mut self.recent_requests, &self.table, &self.rules, now)?;
                 self.due_peers.insert(peer);
             }
             Some(HeaderBody::Batch(batch)) => self.receive_batch(peer, request_id, peer_kinds, batch, now),
@@ -404,6 +429,10 @@ impl HeaderExchange {
         if change.arrivals.is_empty() {
             return;
         }
+        // A robot's other copies are of payloads that it has downloaded, whose headers their carriers have already.
+        let is_robot_copy = self.settings.role == Role::Robot && sender.is_none();
+        let is_own = |arrival: &&Arrival| arrival.get_source() == self.settings.node;
+        let own_copies = is_robot_copy.then(|| Vec::from_iter(change.arrivals.iter().filter(is_own).copied()));
         let served_stations = sender.and_then(|sender| self.station_neighbors.get(&sender));
         // Each station copies the headers of the payloads that it stores.
         let is_station_copy = self.settings.role == Role::Station && sender.is_none();
@@ -412,7 +441,8 @@ impl HeaderExchange {
                 || served_stations.is_some_and(|stations| stations.contains(peer))
                 || (is_station_copy && link.peer_role() == Role::Station);
             if !is_served {
-                link.add_arrivals(self.table.index(), &change.arrivals);
+                let own_copies = own_copies.as_ref().filter(|_| link.peer_role() != Role::Robot);
+                link.add_arrivals(self.table.index(), own_copies.unwrap_or(&change.arrivals));
             }
         }
     }

@@ -272,6 +272,10 @@ impl Arrival {
         let zone = block.zone_bits.iter().find(|(_, bits)| word.bits & !bits == 0).map(|(zone, _)| *zone);
         Self { word, zone }
     }
+
+    pub fn get_source(&self) -> NodeId {
+        StreamId(self.word.stream).source()
+    }
 }
 
 /// Returns, once each, the blocks that overlap the ascending `ranges`.

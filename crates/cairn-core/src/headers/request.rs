@@ -1,7 +1,7 @@
 //! Conversions between a node's table and the request that describes it.
 
 use cairn_model::Timestamp;
-use cairn_model::alias::{EncodedAliasSet, SEQUENCE_LIMIT};
+use cairn_model::alias::{AliasSet, EncodedAliasSet, SEQUENCE_LIMIT};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::header_message::{BatchEncoding, HeaderRequest, SourceLimit};
 use cairn_model::zone::Zone;
@@ -13,8 +13,11 @@ use super::rules::HeaderRules;
 use super::runs::AliasRuns;
 use super::scope::{ByPriority, Priority, Scope, decode_zones, encode_zones};
 use super::table::HeaderTable;
+use crate::timer::Timer;
 
 const REQUEST_PART_BYTES: usize = 8192;
+/// A header that one robot was asked for and has not sent is requested from another after at most this long.
+const RECENT_REQUEST_MS: i64 = 10_000;
 
 /// Returns the aliases that `robot` does not need, among its own and those in `scope`. The list then follows the
 /// robot's surroundings, however far it has travelled. In a declared zone, it needs the skipped aliases too.
@@ -30,6 +33,32 @@ pub fn collect_scoped_aliases(index: &HeaderIndex, scope: &Scope, robot: NodeId)
         aliases.set_bits(key, index.get_sufficient_bits(&block.content) | skipped_bits);
     }
     aliases
+}
+
+/// What a satellite or station has just asked its robots for. Neighbours open their links together, and have the same
+/// headers of each other, so each would otherwise send them.
+#[derive(Default)]
+pub struct RecentRequests {
+    aliases: AliasSet,
+    reset_timer: Timer,
+}
+
+impl RecentRequests {
+    /// Returns the part of `needed` to request from `robot`: its own headers, and those that no other was asked for.
+    pub fn assign_aliases(&mut self, robot: NodeId, needed: &AliasRuns, now: Timestamp) -> AliasRuns {
+        if self.reset_timer.poll(now, RECENT_REQUEST_MS) {
+            self.aliases = AliasSet::new();
+        }
+        let Ok(mut assigned) = needed.to_encoded().to_set() else { return needed.clone() };
+        let mut relayed = assigned.intersection(&self.aliases);
+        needed
+            .iter()
+            .filter(|(stream, _)| stream.source() == robot)
+            .for_each(|(own, _)| _ = relayed.remove_stream(own));
+        assigned.remove_all(&relayed);
+        self.aliases.insert_all(&assigned);
+        AliasRuns::from_encoded(&assigned.to_encoded()).unwrap_or_default()
+    }
 }
 
 /// Returns a request without aliases, for a peer that sends `encoding`. Blocks up to `retention_start` are excluded

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cairn_model::Timestamp;
-use cairn_model::alias::{AliasSet, EncodedAliasSet};
+use cairn_model::alias::{Alias, AliasSet, EncodedAliasSet};
 use cairn_model::completeness::{CompletenessMarks, KindSince};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::grid::Tile;
@@ -273,6 +273,18 @@ impl HeaderTable {
                 claims.record_distant_omission(kinds, item.captured_at);
             }
         }
+    }
+
+    /// Schedules a copy of the header of a new capture, unless its group arrives in time. A copy would
+    /// travel on with the signature of its envelope, in place of that of its group.
+    pub fn postpone_copy(&mut self, alias: Alias, source: PayloadSource, now: Timestamp) {
+        if !self.index.contains(alias) {
+            self.copies.postpone_payload(alias, source, now);
+        }
+    }
+
+    pub fn review_postponed(&mut self, now: Timestamp) {
+        self.copies.review_postponed(|alias| self.index.contains(alias), now);
     }
 
     fn record_omission(&mut self, kinds: KindSet, captured_at: Timestamp) {

@@ -22,6 +22,12 @@ pub fn compute_priority(model: &ValueModel, kind: &Kind, importance: f32) -> f32
     1.0 + (HAZARD_PRIORITY - 1.0) * (severity / HAZARD_SEVERITY).min(1.0).powi(8)
 }
 
+/// Returns whether `item` has the full priority of a hazard.
+pub fn is_hazard(model: &ValueModel, item: &Item) -> bool {
+    let kind = item.kind.and_then(|kind| model.kinds.get(usize::from(kind.0)));
+    kind.is_some_and(|kind| compute_priority(model, kind, item.importance) >= HAZARD_PRIORITY)
+}
+
 /// Returns the unit of all prices: the score of a payload of typical size whose gain is the smallest kind weight.
 pub fn get_reference_score(config: &NodeConfig) -> f32 {
     get_value_unit(config) / config.tuning.typical_size_bytes as f32

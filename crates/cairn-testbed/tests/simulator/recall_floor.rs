@@ -34,14 +34,15 @@ fn compute_costs(scenario: &Scenario, simulation: &Simulation) -> [(&'static str
 #[test]
 fn entry_recall_stays_above_its_floor_and_costs_below_their_ceilings() {
     let cases = [
-        ("--feeder-up-mbps 2", 0.84, [119_000.0, 2.17]),
-        ("--feeder-up-mbps 0.1 --duplex half", 0.59, [106_000.0, 2.52]),
+        ("--feeder-up-mbps 2", 0.84, [58_000.0, 2.04]),
+        ("--feeder-up-mbps 0.1 --duplex half", 0.59, [50_400.0, 2.33]),
     ];
     for (link_arguments, floor, measured_costs) in cases {
         let arguments = format!("generate --seed 7 --robots 30 --hours 14 --warmup-share 0.3 {link_arguments}");
         let scenario = generate_scenario(&GenerateOptions::parse_from(arguments.split(' '))).unwrap();
         let simulation = simulate_scenario(&scenario, &SimulationOptions::default()).unwrap();
         for ((name, cost), measured) in compute_costs(&scenario, &simulation).into_iter().zip(measured_costs) {
+            println!("{link_arguments}: {name} is {cost}");
             assert!(cost <= MAX_COST_GROWTH * measured, "{link_arguments}: {name} has grown from {measured} to {cost}");
         }
         let report = simulation.report;

@@ -237,14 +237,21 @@ impl TestFleet {
         node.exchange.add_payload(&item, source, now);
     }
 
+    /// As [`Self::store_payload`], for a payload that may have overtaken its group.
+    pub fn receive_payload(&mut self, id: NodeId, alias: Alias) {
+        let (now, item) = (self.get_clock(id), self.captures[&alias].to_item());
+        let node = self.get_node(id);
+        node.payloads.insert(alias);
+        node.exchange.add_received_payload(&item, PayloadSource::Other, now);
+    }
+
     pub fn list_peers(&self, node: NodeId) -> Vec<NodeId> {
         self.messages.keys().filter(|(sender, _)| *sender == node).map(|(_, peer)| *peer).collect()
     }
 
     pub fn open_link(&mut self, left: NodeId, right: NodeId) {
         for (node, peer) in [(left, right), (right, left)] {
-            let now = self.get_clock(node);
-            self.get_node(node).exchange.open_link(peer, ROLES[peer.index()], u64::MAX, now);
+            self.get_node(node).exchange.open_link(peer, ROLES[peer.index()], u64::MAX);
             self.messages.insert((node, peer), VecDeque::new());
             self.traffic.insert((node, peer), Traffic::default());
         }

@@ -1,4 +1,5 @@
 mod floods;
+mod grouping;
 mod harness;
 mod scale;
 
@@ -321,7 +322,7 @@ fn a_robot_is_unsupplied_without_a_recent_claim_that_reaches_back() {
 }
 
 /// Applies one random capture, link change, fault or jump of time.
-fn apply_random_step(fleet: &mut TestFleet, random: &mut ChaCha8Rng) {
+fn apply_random_step(fleet: &mut TestFleet, random: &mut ChaCha8Rng, uses_groups: bool) {
     let [node, peer] = [(); 2].map(|()| NodeId(random.random_range(0..ROLES.len() as u16)));
     let robot = *[SCOUT, ROVER].choose(random).unwrap();
     let site = random.random_range(0..3);
@@ -329,8 +330,10 @@ fn apply_random_step(fleet: &mut TestFleet, random: &mut ChaCha8Rng) {
         0..4 => {
             for _ in 0..random.random_range(1..80) {
                 let alias = fleet.capture_observation(robot, *[SCAN, HOLE, NOTE].choose(random).unwrap(), site);
-                if random.random_bool(0.3) {
-                    fleet.store_payload(STATION, alias, PayloadSource::Other);
+                match random.random_bool(0.3) {
+                    true if uses_groups => fleet.receive_payload(STATION, alias),
+                    true => fleet.store_payload(STATION, alias, PayloadSource::Other),
+                    false => {}
                 }
             }
         }
@@ -356,14 +359,14 @@ fn apply_random_step(fleet: &mut TestFleet, random: &mut ChaCha8Rng) {
 #[test]
 fn completeness_is_true_under_random_faults() {
     let mut statement_count = 0;
-    for seed in 0..30 {
+    for seed in 0..45 {
         let (mut fleet, mut random) = (TestFleet::new(), ChaCha8Rng::seed_from_u64(seed));
         // By station and time: the aliases whose headers or payloads it had.
         let mut snapshots =
             BTreeMap::from([STATION, SECOND_STATION].map(|station| ((station, START), AliasSet::new())));
         for _ in 0..400 {
             if random.random_bool(0.5) {
-                apply_random_step(&mut fleet, &mut random);
+                apply_random_step(&mut fleet, &mut random, seed >= 30);
             }
             fleet.run_seconds(1);
             for station in [STATION, SECOND_STATION] {

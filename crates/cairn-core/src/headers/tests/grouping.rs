@@ -1,0 +1,79 @@
+//! What a link does not carry: a signature for each header, and headers that the receiver has or is about to get.
+
+use super::harness::*;
+use crate::headers::PayloadSource;
+
+fn start_pass(fleet: &mut TestFleet, duration_ms: i64) {
+    fleet.open_link(SCOUT, SATELLITE);
+    let now = fleet.now;
+    fleet.get_node(SCOUT).exchange.set_pass_end(SATELLITE, now + duration_ms, now);
+    fleet.run_seconds(5);
+}
+
+#[test]
+fn captures_of_a_pass_leave_every_two_minutes_before_its_end_and_with_a_hazard() {
+    let mut fleet = TestFleet::new();
+    start_pass(&mut fleet, 200_000);
+    let first = fleet.capture_observation(SCOUT, NOTE, 0);
+    fleet.run_seconds(110);
+    assert!(!fleet.has_header(SATELLITE, first));
+    fleet.run_seconds(10);
+    assert!(fleet.has_header(SATELLITE, first));
+
+    let hazard = fleet.capture_observation(SCOUT, HOLE, 0);
+    fleet.get_node(SCOUT).exchange.close_group();
+    fleet.run_seconds(5);
+    assert!(fleet.has_header(SATELLITE, hazard));
+
+    let last = fleet.capture_observation(SCOUT, NOTE, 0);
+    fleet.run_seconds(60);
+    assert!(fleet.has_header(SATELLITE, last));
+}
+
+#[test]
+fn captures_leave_at_once_on_a_long_link() {
+    let mut fleet = TestFleet::new();
+    start_pass(&mut fleet, 3_600_000);
+    let note = fleet.capture_observation(SCOUT, NOTE, 0);
+    fleet.run_seconds(5);
+    assert!(fleet.has_header(SATELLITE, note));
+}
+
+#[test]
+fn a_payload_whose_group_never_arrives_gets_its_header_copied_and_no_claim_covers_it_before() {
+    let mut fleet = TestFleet::new();
+    fleet.run_seconds(10);
+    let hole = fleet.capture_observation(SCOUT, HOLE, 0);
+    let arrived_at = fleet.now;
+    fleet.receive_payload(STATION, hole);
+    fleet.run_seconds(60);
+    fleet.run_pass(STATION, ROVER, 10);
+    assert!(!fleet.has_header(ROVER, hole) && fleet.find_completeness(ROVER, 0, HOLE).unwrap().through < arrived_at);
+
+    fleet.run_seconds(70);
+    fleet.run_pass(STATION, ROVER, 10);
+    assert!(fleet.has_header(ROVER, hole) && fleet.find_completeness(ROVER, 0, HOLE).unwrap().through > arrived_at);
+}
+
+#[test]
+fn a_relayed_header_is_not_requested_while_its_origin_sends_it() {
+    let mut fleet = TestFleet::new();
+    let hole = fleet.capture_observation(SCOUT, HOLE, 0);
+    fleet.run_pass(SCOUT, ROVER, 10);
+    [SCOUT, ROVER].into_iter().for_each(|robot| fleet.open_link(robot, SATELLITE));
+    fleet.run_seconds(10);
+    assert!(fleet.has_header(ROVER, hole) && fleet.has_header(SATELLITE, hole));
+    assert_eq!([SCOUT, ROVER].map(|robot| fleet.traffic[&(robot, SATELLITE)].header_count), [1, 0]);
+}
+
+#[test]
+fn a_robot_does_not_return_the_header_of_a_download() {
+    let mut fleet = TestFleet::new();
+    let hole = fleet.capture_observation(SCOUT, HOLE, 3);
+    fleet.open_link(ROVER, SATELLITE);
+    fleet.run_seconds(5);
+    fleet.store_payload(ROVER, hole, PayloadSource::Other);
+    fleet.run_seconds(5);
+    assert!(fleet.has_header(ROVER, hole));
+    assert_eq!(fleet.traffic[&(ROVER, SATELLITE)].header_count, 0);
+}
