@@ -2,6 +2,7 @@
 
 mod candidate;
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
 use std::sync::Arc;
@@ -168,6 +169,11 @@ impl TileIndex {
 
     pub fn get_candidates(&self, tile: Tile) -> &[Candidate] {
         self.tiles.get(&tile).map_or(&[], |entry| entry.candidates.expand(tile, get_scoring(&self.scoring)))
+    }
+
+    /// As [`Self::get_candidates`], for a caller that keeps what it needs. It leaves a collapsed list collapsed.
+    pub fn read_candidates(&self, tile: Tile) -> Cow<'_, [Candidate]> {
+        self.tiles.get(&tile).map(|entry| entry.candidates.read(tile, get_scoring(&self.scoring))).unwrap_or_default()
     }
 
     /// Returns [`Self::get_candidates`], and the dominated candidates that a request by area selects.

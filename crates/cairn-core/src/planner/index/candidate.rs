@@ -156,6 +156,10 @@ impl CandidateList {
         self.expanded.get_or_init(|| scoring.create_candidates(&self.items, tile))
     }
 
+    pub fn read(&self, tile: Tile, scoring: Scoring<'_>) -> Cow<'_, [Candidate]> {
+        self.expanded.get().map_or_else(|| scoring.create_candidates(&self.items, tile).into(), Cow::from)
+    }
+
     pub fn expand_mut(&mut self, tile: Tile, scoring: Scoring<'_>) -> &mut Vec<Candidate> {
         let items = std::mem::take(&mut self.items);
         self.expanded.get_or_init(|| scoring.create_candidates(&items, tile));

@@ -54,7 +54,8 @@ impl TileLayers {
     /// Omits the layers that score below `min_score` for a demand of weight 1.
     fn new(tile: Tile, index: &TileIndex, min_score: f32, fleet: &Fleet, scale: &LevelScale) -> Self {
         let mut layers = Self { version: index.get_version(tile), kinds: Vec::new(), cells: Vec::new() };
-        let mut sorted: Vec<_> = index.get_candidates(tile).iter().collect();
+        let candidates = index.read_candidates(tile);
+        let mut sorted: Vec<_> = candidates.iter().collect();
         sorted.sort_by_key(|candidate| candidate.kind_index());
         for members in sorted.chunk_by(|left, right| left.kind_index() == right.kind_index()) {
             let kind_index = members[0].kind_index();
