@@ -11,7 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet, EncodedAliasSet};
-use cairn_model::fleet::Fleet;
+use cairn_model::fleet::{Fleet, NodeId};
 use cairn_model::grid::{CellMask, Region, Tile};
 use cairn_model::item::Item;
 use cairn_model::record_body::{EncodedTile, PayloadRequest, RequestedArea};
@@ -48,6 +48,9 @@ pub struct RequestedItem<'a> {
     pub item: &'a Arc<Item>,
     pub gain: f32,
     pub score: f32,
+    /// Copies from `item`, which is seldom in the processor's cache.
+    source: NodeId,
+    size_bytes: u32,
 }
 
 /// Sorts `items` by score, after limiting each score to a fixed gain divided by the bytes of its source's items up to
@@ -59,8 +62,8 @@ fn limit_source_shares(items: &mut [RequestedItem], config: &NodeConfig) {
     let mut bytes_by_source = BTreeMap::<_, u64>::new();
     items.sort_by(|left, right| right.score.total_cmp(&left.score));
     for requested in items.iter_mut() {
-        let link_bytes = get_link_bytes(requested.item.size_bytes);
-        let source_bytes = bytes_by_source.entry(requested.item.alias.stream.source()).or_default();
+        let link_bytes = get_link_bytes(requested.size_bytes);
+        let source_bytes = bytes_by_source.entry(requested.source).or_default();
         *source_bytes += link_bytes.max(MIN_SHARE_BYTES);
         requested.score = requested.score.min(MAX_SOURCE_PAYLOAD_COUNT * max_item_gain / *source_bytes as f32);
         requested.gain = requested.score * link_bytes as f32;
@@ -196,7 +199,8 @@ impl RequestedPayloads {
         gains.sort_unstable_by_key(|(candidate, _)| candidate.alias());
         let merge_tiles = |entries: &[(&'a Candidate, f32)]| {
             let (candidate, gain) = (entries[0].0, entries.iter().map(|(_, gain)| gain).sum());
-            RequestedItem { item: &candidate.item, gain, score: to_score(gain, candidate.size_bytes) }
+            let (source, size_bytes) = (candidate.alias().stream.source(), candidate.size_bytes);
+            RequestedItem { item: &candidate.item, gain, score: to_score(gain, size_bytes), source, size_bytes }
         };
         let mut ranked: Vec<_> =
             gains.chunk_by(|left, right| left.0.alias() == right.0.alias()).map(merge_tiles).collect();

@@ -20,6 +20,9 @@ use crate::timer::Timer;
 
 /// A ranking reaches down to this share of its plan's price, so that it outlasts a fall of that price.
 const MIN_PRICE_SHARE: f32 = 0.5;
+/// An idle link keeps its ranking this long for each request in it, so that the cost does not grow with the fleet. Up to
+/// 100 requests are then ranked at each plan.
+const IDLE_MS_PER_REQUEST: i64 = 50;
 
 /// Returns the score of the first of `plan` that exceeds `pass_bytes`, or zero if all fit.
 fn compute_price(plan: &[TransferCandidate], pass_bytes: u64) -> f32 {
@@ -36,6 +39,7 @@ struct Ranking {
     timer: Timer,
     /// Lower scores were left out.
     min_score: f32,
+    request_count: usize,
     candidates: Vec<TransferCandidate>,
 }
 
@@ -62,7 +66,9 @@ impl RedundantLoads {
         let is_idle = link.scheduler().is_idle() && self.0.contains_key(&link.peer());
         let price = if is_idle { 0.0 } else { compute_price(plan, pass_bytes) };
         let ranking = self.0.entry(link.peer()).or_default();
-        if ranking.timer.poll(context.now, BUSY_PERIOD_MS) || is_idle || price < ranking.min_score {
+        let idle_period_ms = (ranking.request_count as i64 * IDLE_MS_PER_REQUEST).min(BUSY_PERIOD_MS);
+        let period_ms = if is_idle { idle_period_ms } else { BUSY_PERIOD_MS };
+        if ranking.timer.poll(context.now, period_ms) || price < ranking.min_score {
             ranking.min_score = MIN_PRICE_SHARE * price;
             let demands =
                 list_served_robots(context, link.peer()).into_iter().filter_map(|robot| records.get_demand(robot));
@@ -71,6 +77,7 @@ impl RedundantLoads {
                     (RequestedPayloads::decode(demand.payload_request.clone()), demand.min_score.max(ranking.min_score))
                 })
                 .collect();
+            ranking.request_count = requests.len();
             ranking.candidates = view.rank_redundant(requests.iter().map(|(request, min_score)| (request, *min_score)));
         }
         view.append_unplanned(plan, &ranking.candidates);
