@@ -57,7 +57,8 @@ they waited 12 cycles to probe. In search seeds 2010572 and 2010730 the same wai
 | **Probe as soon as all leases have expired, with the smallest item** | Chosen. The 12 cycles guarded against a storm that one upload per lease cannot cause. |
 | **What has lapsed precedes first uploads, and is queued in the pass in which it lapses** | Chosen. A robot may never hear that an upload was saved and lost, so it cannot rank only those first. |
 
-Both search seeds pass with the three together; we did not measure them apart. A stranded robot offers an observation to the same carrier again after 3 cycles, not 16.
+Both search seeds pass with the three together; we did not measure them apart. So did seed 913, but not as an upgrade: the holder ran 0.2.0, and its clock was
+an hour slow, before the start of its plan, so it had promised a lease of over seven cycles. A holder whose clock differs now gets one cycle. A stranded robot offers an observation to the same carrier again after 3 cycles, not 16.
 
 ## Ranges on satellites
 

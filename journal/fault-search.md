@@ -201,6 +201,7 @@ Ranking was indeed the cause of those two: see [custody.md](custody.md#when-a-le
 | 6007164, 6007055 | After a loss, a small satellite evicted by score what only one station still had. One that restarted often also forgot that it relayed. | Those copies go last, the oldest last of all. Satellites persist relay requests. |
 | 2002634 | A wiped satellite was loaded from retired streams, whose receipts nobody announces. It protected all of its cache for stations that had it, for good. | An old copy of a stream without any receipt is unprotected. Asking for the receipts would revive a stream for each old payload that is loaded. |
 | 5002108, 5003798, 5009507 | A replica waited half a cycle beside an idle link, while the first station's own link to that peer had minutes of backlog. | That station marks a link that lags 6 s behind its quickest, and its neighbours forward. An absolute limit would be passed in every pass of `reference`. Omitting the peer from `Neighbors`, our first version, also made stations behind it remote. |
+| 6038035 | One station was wiped while the other was down. Robots relayed only what the silent one had not receipted, so a robot's copy was never requested. | A recovering station names itself as a target too. |
 | 6014744, 6013653 | A nearly full robot granted its last 3 MB to a half-duplex link that did not use them, and refused a second satellite for 57 s. | A link's first delivery cancels a grant that is 6 s old. |
 
 | Seed | Check | Change |

@@ -1,6 +1,7 @@
 //! Readings of the clock: this node's own, and those that its peers state.
 
 use cairn_model::Timestamp;
+use cairn_model::clock::CLOCK_TOLERANCE_MS;
 use cairn_model::fleet::NodeId;
 use cairn_model::message::{ClockReading, Message};
 
@@ -8,6 +9,7 @@ use crate::link::connection::Link;
 use crate::planner::index::TimeChange;
 use crate::role::RoleHandler;
 use crate::services::Services;
+use crate::timer::has_elapsed;
 
 pub fn send_reading(link: &mut Link, now: Timestamp, needs_reply: bool) {
     link.send_urgent(Message::Clock(ClockReading { time: now, needs_reply }));
@@ -24,6 +26,7 @@ pub fn set_time(services: &mut Services, now: Timestamp) {
 pub fn receive_reading(services: &mut Services, peer: NodeId, reading: ClockReading) {
     let link = &mut services.links[peer];
     services.clock.record_reading(peer, reading.time);
+    link.peer_state_mut().has_other_time = has_elapsed(services.context.now, reading.time, CLOCK_TOLERANCE_MS);
     if reading.needs_reply {
         send_reading(link, services.context.now, false);
     }

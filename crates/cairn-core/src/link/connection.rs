@@ -29,6 +29,8 @@ pub const MAX_STREAM_COUNT: usize = 1 << 18;
 #[derive(Default)]
 pub struct PeerState {
     pub hello: Hello,
+    /// Whether its last reading of the clock differed from this node's by more than the tolerance.
+    pub has_other_time: bool,
     /// The streams whose receipts a satellite needs.
     pub custody_streams: BTreeSet<StreamId>,
     /// The stations to which a station has links.

@@ -140,7 +140,9 @@ impl Leases {
         }
         let lease_id = *self.open_ids.entry(link.peer()).or_insert_with(|| entropy.generate_nonce());
         let hello = link.peer_state().hello;
-        let duration_ms = i64::from(hello.lease_s) * 1000 + context.cycle_ms() / 2;
+        // The holder reads its next contacts from the plan, at a time that may be wrong.
+        let max_lease_ms = if link.peer_state().has_other_time { context.cycle_ms() } else { i64::MAX };
+        let duration_ms = max_lease_ms.min(i64::from(hello.lease_s) * 1000) + context.cycle_ms() / 2;
         let lease = self.extend_lease(lease_id, link.peer(), context.now, duration_ms);
         lease.custody_id = hello.custody_id;
         lease.aliases.insert(item.alias);

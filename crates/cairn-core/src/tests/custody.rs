@@ -4,7 +4,7 @@ use cairn_model::alias::{AliasSet, EncodedStream, StreamId};
 use cairn_model::claim::{Incarnations, Receipt};
 use cairn_model::fleet::NodeId;
 use cairn_model::item::CHUNK_BYTES;
-use cairn_model::message::{Message, OfferStatus};
+use cairn_model::message::{ClockReading, Hello, Message, OfferStatus};
 use cairn_model::record::{Record, RecordKind};
 use cairn_model::record_body::LeaseRenewal;
 use cairn_model::storage::StorageClass;
@@ -168,6 +168,19 @@ fn robot_offers_its_unreceipted_uploads_again_to_a_holder_that_has_restarted() {
     assert_eq!(pass_hello(&mut robot, true), [(1, Archive)]);
     robot.pass_reply(SATELLITE, OfferStatus::Held);
     assert_eq!(pass_hello(&mut robot, false), []);
+}
+
+#[test]
+fn holder_whose_clock_differs_gets_a_lease_of_one_cycle_at_most() {
+    for (offset_ms, expected) in [(60_000, &[][..]), (-3_600_000, &[(0, Archive)])] {
+        let mut robot = create_robot();
+        robot.pass_message(SATELLITE, Message::Clock(ClockReading { time: robot.now + offset_ms, needs_reply: false }));
+        robot
+            .pass_message(SATELLITE, Message::Hello(Hello { lease_s: 8 * CYCLE_MS as u32 / 1000, ..Hello::default() }));
+        (0..2).for_each(|sequence| robot.pass_message(SATELLITE, Message::Acknowledge(create_offer(sequence))));
+        robot.reopen_link(SATELLITE, 2 * CYCLE_MS);
+        assert_eq!(robot.list_offered(), expected);
+    }
 }
 
 #[test]

@@ -43,6 +43,13 @@ fn add_lag(request: &mut RelayRequest, services: &Services, backlog: &Replicatio
     }
 }
 
+/// Returns whether this station has lost data, and lacks something that another has receipted.
+fn lacks_lost_payloads(Services { context, ledger, inventory, .. }: &Services) -> bool {
+    let history = ledger.get_incarnations(context.id()).and_then(|record| record.history.as_ref());
+    history.is_some_and(|history| history.is_recovering || !history.lost.streams.is_empty())
+        && !ledger.collect_receipted(|_| true).difference(inventory.held()).is_empty()
+}
+
 impl RelayRequester {
     /// Returns the body to publish if the request must be made, renewed or withdrawn.
     pub fn poll_request(
@@ -67,8 +74,12 @@ impl RelayRequester {
                 add_lag(&mut request, services, backlog, station);
             }
         }
+        if self.remote_since.is_some() && lacks_lost_payloads(services) {
+            // The stations that have signed for them may be gone, and then nobody else asks the robots for their copies.
+            request.stations.push(context.id().0.into());
+        }
         let body = request.encode_to_vec();
-        let is_active = !stations.is_empty();
+        let is_active = !request.stations.is_empty();
         let is_outdated =
             services.records.get_singleton(RecordKind::RELAY_REQUEST, context.id()).map_or(is_active, |current| {
                 current.record.body() != body || (is_active && !context.is_within_cycles(current.received_at, 1))
