@@ -26,6 +26,8 @@ pub struct NodeSummary {
     pub traffic: [Traffic; 3],
     /// The real time that its events took, with its simulated disk and links. Zero unless the run is timed.
     pub processing_time: Duration,
+    /// The events that its state machine has handled.
+    pub event_count: u64,
     /// Writes that exceeded the quota.
     pub failed_write_count: u64,
     /// Transfers of a payload that was corrupt or not in the store.
@@ -71,6 +73,7 @@ fn summarize_nodes(nodes: &[&NodeSummary]) -> Value {
     json!({
         "sent_to": sent_to.collect::<Map<_, _>>(),
         "processing_ms": sum(&|node| node.processing_time.as_micros() as u64) / 1000,
+        "event_count": sum(&|node| node.event_count),
         "failed_write_count": sum(&|node| node.failed_write_count),
         "invariant_violation_count": sum(&|node| node.invariant_violations.len() as u64),
         "failed_read_count": sum(&|node| node.failed_read_count),

@@ -14,3 +14,4 @@ mod relay;
 mod runs;
 mod search;
 mod store;
+mod work;

@@ -285,6 +285,7 @@ impl<'a> Host<'a> {
             && let Some(node) = &mut self.node
         {
             node.handle_event(self.clock, event);
+            self.summary.event_count += 1;
             self.needs_poll = true;
         }
     }
