@@ -30,6 +30,9 @@ const RECOVERED_BACKLOG_CYCLES: f64 = 0.0625;
 /// A link *lags* once it needs this much longer than the station's quickest link to send what it has, and until it is level.
 /// The neighbours then start within the 20 s of promise 4.
 const MAX_LAG_MS: f64 = 6000.0;
+/// Only a link below this share of the station's highest rate can lag. Among equal links, a longer queue holds what a
+/// comparison of holdings has found, and each change of the lag causes further comparisons.
+const MAX_LAGGING_RATE_SHARE: f64 = 0.75;
 /// A first copy may leave this much later than estimated, behind the transfers that are under way.
 const FIRST_COPY_MARGIN_MS: f64 = 60_000.0;
 /// The rate of an ample link, as a multiple of one station's share of the robots' upload capacity.
@@ -110,6 +113,7 @@ impl Backbone {
         self.is_pacing = false;
         let mut has_changed = false;
         let min_backlog_ms = loads.iter().map(|load| load.backlog_ms).fold(f64::INFINITY, f64::min);
+        let max_lagging_rate = MAX_LAGGING_RATE_SHARE * loads.iter().map(|load| load.rate).fold(0.0, f64::max);
         for load in loads {
             let link = self.links.entry(load.peer).or_default();
             let to_cycles = |size_bytes: u64| size_bytes as f64 / load.rate / cycle_ms as f64;
@@ -120,7 +124,7 @@ impl Backbone {
             let limit_cycles = if link.is_slow { RECOVERED_BACKLOG_CYCLES } else { MAX_BACKLOG_CYCLES };
             let is_slow = !is_ample && to_cycles(load.waiting_bytes) > limit_cycles;
             let max_lag_ms = if link.is_lagging { MAX_LAG_MS / 6.0 } else { MAX_LAG_MS };
-            let is_lagging = load.backlog_ms - min_backlog_ms > max_lag_ms;
+            let is_lagging = load.rate < max_lagging_rate && load.backlog_ms - min_backlog_ms > max_lag_ms;
             has_changed |= (is_slow, is_lagging) != (link.is_slow, link.is_lagging);
             link.is_lagging = is_lagging;
             link.is_slow = is_slow;
@@ -284,13 +288,20 @@ mod tests {
     }
 
     #[test]
+    fn longer_queue_on_an_equally_fast_link_changes_nothing() {
+        let loads = [create_load(PEER, AMPLE_RATE, 0.2), create_load(OTHER_PEER, 1.2 * AMPLE_RATE, 0.0)];
+        assert!(loads[0].backlog_ms > 2.0 * MAX_LAG_MS);
+        assert!(!create_backbone(0.0).update_links(&loads, START, CYCLE_MS));
+    }
+
+    #[test]
     fn link_that_lags_behind_the_others_is_not_prompt_until_it_is_level() {
         let mut backbone = create_backbone(0.0);
         for (backlogs_s, expected) in
             [([60.0, 55.0], true), ([60.0, 50.0], false), ([5.0, 0.0], false), ([0.5, 0.0], true)]
         {
-            let loads = [(PEER, backlogs_s[0]), (OTHER_PEER, backlogs_s[1])]
-                .map(|(peer, backlog_s)| create_load(peer, AMPLE_RATE, backlog_s * 1000.0 / CYCLE_MS as f64));
+            let loads = [(PEER, AMPLE_RATE, backlogs_s[0]), (OTHER_PEER, 2.0 * AMPLE_RATE, backlogs_s[1])]
+                .map(|(peer, rate, backlog_s)| create_load(peer, rate, backlog_s * 1000.0 / CYCLE_MS as f64));
             backbone.update_links(&loads, START, CYCLE_MS);
             assert_eq!(
                 [PEER, OTHER_PEER].map(|peer| backbone.iter_lagging().all(|lagging| lagging != peer)),
