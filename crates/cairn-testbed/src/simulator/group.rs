@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::time::Duration;
 
 use anyhow::Result;
 use cairn_model::fleet::NodeId;
@@ -12,6 +13,14 @@ use super::host::{Host, Transmission};
 /// A robot that starts a pass may run this far ahead of its group. An input that it overtakes, which needs a link with a
 /// shorter delay, waits for it.
 const LOOKAHEAD_S: f64 = 0.005;
+
+/// Decides which thread runs a group's next step, and how early. It affects no result.
+#[derive(Clone, Copy, Default)]
+pub struct LastRun {
+    pub thread_index: usize,
+    /// A moving average over the group's steps.
+    pub duration: Duration,
+}
 
 #[derive(Default)]
 #[repr(align(128))]
@@ -26,8 +35,7 @@ pub struct Group<'h, 'a> {
     pub incoming: Vec<Transmission<'a>>,
     /// The connections of the host that has most, which predict the group's work, and that host's node index.
     pub anchor: (usize, usize),
-    /// The thread that ran it last.
-    pub thread_index: usize,
+    pub last_run: LastRun,
     pub error: Option<anyhow::Error>,
 }
 

@@ -9,13 +9,14 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use cairn_model::fleet::Role;
 use petgraph::unionfind::UnionFind;
 
 use super::connection::Connection;
-use super::group::Group;
+use super::group::{Group, LastRun};
 use super::host::Host;
 use super::workers::run_with_affinity;
 use crate::scenario::Scenario;
@@ -24,6 +25,8 @@ const EPOCH_S: f64 = 10.0;
 /// Divides [`EPOCH_S`], and is a power of two so that its multiples are exact.
 const STEP_S: f64 = 0.5;
 const STEP_COUNT: usize = (EPOCH_S / STEP_S) as usize;
+/// A longer step has made a plan, and does not predict the next.
+const MAX_USUAL_STEP_DURATION: Duration = Duration::from_millis(2);
 /// A robot without exact links takes microseconds in a step, so those among this many nodes share a group.
 const ROBOT_BLOCK_LENGTH: usize = 32;
 /// A node is crowded during a connection that overlaps this many of its connections.
@@ -72,7 +75,7 @@ pub fn run_hosts(
     report_progress: impl Fn(f64),
 ) -> Result<()> {
     let (mut upcoming, mut active) = (connections.iter().peekable(), Vec::<&Connection>::new());
-    let mut thread_indexes = vec![0; hosts.len()];
+    let mut last_runs = vec![LastRun::default(); hosts.len()];
     // By node index: when each of its coming connections opens, latest first.
     let mut opens_s = vec![Vec::new(); hosts.len()];
     for connection in connections.iter().rev() {
@@ -86,8 +89,8 @@ pub fn run_hosts(
             active.push(connection);
         }
         let (mut components, group_indexes) = form_components(hosts, &active, from_s);
-        components.iter_mut().flatten().for_each(|group| group.thread_index = thread_indexes[group.anchor.1]);
-        let tasks = components.iter_mut().map(|groups| (groups[0].thread_index, groups));
+        components.iter_mut().flatten().for_each(|group| group.last_run = last_runs[group.anchor.1]);
+        let tasks = components.iter_mut().map(|groups| (groups[0].last_run.thread_index, groups));
         run_with_affinity(tasks.collect(), |groups, _| {
             let (connection_count, index) = groups[0].anchor;
             groups[0].error = if connection_count == 0 {
@@ -98,7 +101,7 @@ pub fn run_hosts(
             }
         });
         for group in components.into_iter().flatten() {
-            thread_indexes[group.anchor.1] = group.thread_index;
+            last_runs[group.anchor.1] = group.last_run;
             group.error.map_or(Ok(()), Err)?;
         }
         report_progress(until_s.min(end_s));
@@ -158,8 +161,13 @@ fn run_epoch(groups: &mut [Group], group_indexes: &[usize], from_s: f64) -> Resu
     let first_step = if groups.len() == 1 { STEP_COUNT } else { 1 };
     for until_s in (first_step..=STEP_COUNT).map(|step| from_s + step as f64 * STEP_S) {
         let due = groups.iter_mut().filter(|group| group.has_work(until_s));
-        run_with_affinity(due.map(|group| (group.thread_index, group)).collect(), |group, thread_index| {
-            (group.error, group.thread_index) = (group.run_until(until_s).err(), thread_index);
+        let mut tasks: Vec<_> = due.map(|group| (group.last_run.thread_index, group)).collect();
+        tasks.sort_by_key(|(_, group)| Reverse(group.last_run.duration));
+        run_with_affinity(tasks, |group, thread_index| {
+            let started_at = Instant::now();
+            group.error = group.run_until(until_s).err();
+            let duration = (group.last_run.duration + started_at.elapsed().min(MAX_USUAL_STEP_DURATION)) / 2;
+            group.last_run = LastRun { thread_index, duration };
         });
         for index in 0..groups.len() {
             groups[index].error.take().map_or(Ok(()), Err)?;
@@ -171,7 +179,7 @@ fn run_epoch(groups: &mut [Group], group_indexes: &[usize], from_s: f64) -> Resu
         }
     }
     let receivers = groups.iter_mut().filter(|group| !group.incoming.is_empty());
-    run_with_affinity(receivers.map(|group| (group.thread_index, group)).collect(), |group, _| {
+    run_with_affinity(receivers.map(|group| (group.last_run.thread_index, group)).collect(), |group, _| {
         group.receive_incoming()
     });
     Ok(())

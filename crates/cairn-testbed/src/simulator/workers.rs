@@ -12,7 +12,8 @@ use rayon::Scope;
 const CLAIMED: usize = usize::MAX;
 
 /// Calls `run_task(task, thread_index)` on the current Rayon pool for each of `tasks`, which are longest first and
-/// come with the index of their preferred thread. A thread that has finished its own takes the others' shortest.
+/// come with the index of their preferred thread. The calling thread takes the first, which then waits for no wake-up. A
+/// thread that has finished its own takes the longest of the others.
 pub fn run_with_affinity<T: Send>(tasks: Vec<(usize, &mut T)>, run_task: impl Fn(&mut T, usize) + Sync) {
     let thread_count = rayon::current_num_threads().min(tasks.len());
     if thread_count <= 1 {
@@ -20,6 +21,7 @@ pub fn run_with_affinity<T: Send>(tasks: Vec<(usize, &mut T)>, run_task: impl Fn
     }
     let (owners, tasks) = tasks.into_iter().map(|(owner, task)| (AtomicUsize::new(owner), Mutex::new(task))).unzip();
     let batch = Batch { owners, tasks, run_task };
+    batch.owners[0].store(get_thread_index(), Ordering::Relaxed);
     rayon::in_place_scope(|scope| batch.run_tasks(scope, thread_count - 1));
 }
 
@@ -41,7 +43,7 @@ impl<T: Send, F: Fn(&mut T, usize) + Sync> Batch<'_, T, F> {
         let get_owner = |index: usize| self.owners[index].load(Ordering::Relaxed);
         let indexes = 0..self.tasks.len();
         let own_indexes = indexes.clone().filter(|index| get_owner(*index) == thread_index);
-        for index in own_indexes.chain(indexes.clone().rev()) {
+        for index in own_indexes.chain(indexes.clone()) {
             if get_owner(index) == CLAIMED || self.owners[index].swap(CLAIMED, Ordering::Relaxed) == CLAIMED {
                 continue;
             }
