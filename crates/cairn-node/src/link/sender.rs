@@ -64,7 +64,7 @@ pub async fn write_bursts(link: &Arc<Link>, handle: &NodeHandle) -> Result<Infal
 /// Returns the payload bytes to keep queued: enough to cover a poll of the state machine and a disk read, and no more,
 /// because a queued transfer can no longer be overtaken by a better one.
 pub fn compute_read_ahead_bytes(profile: &LinkProfile, link_rate: f64) -> usize {
-    ((link_rate * profile.scale_duration(500, 60).as_secs_f64()) as usize).clamp(1, MAX_READ_AHEAD_BYTES)
+    ((link_rate * profile.scale_duration(200, 60).as_secs_f64()) as usize).clamp(1, MAX_READ_AHEAD_BYTES)
 }
 
 pub async fn read_transfers(link: &Arc<Link>, handle: &NodeHandle) -> Result<Infallible> {
