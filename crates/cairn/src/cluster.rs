@@ -1,6 +1,7 @@
 //! `cairn cluster run`, `up`, `prepare` and `merge`.
 
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -137,8 +138,14 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
             start_at: Some(start_at),
             ..
         }) => {
-            let options = ClusterOptions::new(std::env::current_exe()?);
-            run_share(Scenario::load(&common.scenario)?, options.for_host(&directory, start_at, &output_directory)?)
+            let options =
+                ClusterOptions::new(std::env::current_exe()?).for_host(&directory, start_at, &output_directory)?;
+            if options.speed > 1.0 && find_device(&directory) == find_device(&output_directory) {
+                eprintln!(
+                    "warning: --output is on the disk of --host-directory, where syncing the logs delays the nodes"
+                );
+            }
+            run_share(Scenario::load(&common.scenario)?, options)
         }
         Command::Run(arguments) => run_scenario(arguments),
         Command::Prepare(arguments) => write_host_directories(arguments),
@@ -177,6 +184,11 @@ fn write_host_directories(arguments: PrepareArguments) -> Result<()> {
         write_stdout(format!("Copy {}/host-{index} to {host}.\n", output_directory.display()).as_bytes())?;
     }
     Ok(())
+}
+
+/// Returns the file system of `path`, which need not exist yet.
+fn find_device(path: &Path) -> Option<u64> {
+    std::path::absolute(path).ok()?.ancestors().find_map(|ancestor| Some(ancestor.metadata().ok()?.dev()))
 }
 
 #[tokio::main]

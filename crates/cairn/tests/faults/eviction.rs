@@ -52,7 +52,7 @@ async fn full_stores_archive_the_most_valuable_observation_first_and_the_least_v
     let prefixes: Vec<_> = ids.iter().map(|id| get_id_prefix(id)).collect();
     for node in [robot, satellite] {
         let first_prefix = node.list_sent_prefixes().into_iter().find(|prefix| prefixes.contains(prefix));
-        assert_eq!(first_prefix, Some(prefixes[2]), "on {}", node.get_name());
+        assert_eq!(first_prefix, Some(prefixes[2]), "on {}: {:#?}", node.get_name(), node.list_events());
     }
 }
 
