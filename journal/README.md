@@ -64,6 +64,7 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 - [Finding a link's rate when the plan is wrong](rate-estimation.md)
 - [Finding peers that the plan does not announce](discovery.md)
 - [One scheduler per link](link-scheduler.md)
+- [The start of a crowded pass](crowded-passes.md)
 - [Many robots on one radio channel](shared-radio.md)
 - [Saving for a robot whose satellite radio has failed](stranded-robots.md)
 - [Replication without terrestrial links](relay.md)

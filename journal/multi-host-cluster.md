@@ -89,3 +89,5 @@ clocks had drifted up to about 100 real ms apart. The answer to the first dial t
 - One restart took 18 s on a busy shared disk. The launcher called `syncfs`, and now syncs only its own files.
 - A resuming host's emulator dropped every packet until its last node was up, while each node counted as running from its own
   start. Their first dials failed, which cost 6 s. The links now open first. No test covers this.
+- The clients of a resuming host had the same gap: they began when its last node was up, so a query in between was never sent, and counted against
+  promise 3. They now run while the nodes start. We found this in the code, and did not reproduce the one failed query.

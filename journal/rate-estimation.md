@@ -114,3 +114,14 @@ queue. A cycle of four rounds, not eight, gave 0.80 with two probes, but cost 0.
 
 So the guess was mostly wrong. A trace showed the cause: the first messages made a round too small to measure the rate, but its queueing delay widened the
 window fivefold, and the payload that followed buried the robot's reply. Like the first release, such a link can still miss 20 s.
+
+## A late back-off
+
+The test of a link at a tenth of its rate failed once in 80 runs under load. A trace of the rounds showed two causes.
+
+- **A round that sent little upheld its estimate** for eight rounds, although each later one lost two thirds of its packets. Now, while any of the eight has lost more than
+  random loss can explain, each supports only what it really carried.
+- **A round's rate ignored the pause after its last burst.** Twenty packets in a round of 73 ms were really sent every 88 ms, so the estimate stayed a fifth too high.
+
+They were measured only together. With 24 copies of the test on two cores, 96 runs each, the overflowed packets fell from a median of 739 and a worst of 2,428 to 360 and 918; the limit is 1,000.
+That link's goodput rose from 0.90 and 0.92 to 0.93 and 0.93. No other link of the benchmarks fell, compared with the old code on the same machine or with its published figure.
