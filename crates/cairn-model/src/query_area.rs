@@ -13,6 +13,10 @@ use crate::grid::{Cell, CellMask, Coverage, Position, Region, Resolution, Tile};
 use crate::route::Route;
 use crate::shape::{Rasterizer, Shape, get_max_tile_radius_m};
 
+/// The vectors of a query start with room for this many items. Unused room is never touched, whereas each size that a
+/// vector grows through takes memory that the allocator keeps.
+pub const RESERVED_ITEM_COUNT: usize = 1 << 15;
+
 #[derive(Clone, Debug)]
 pub struct QueryArea {
     shape: Shape,

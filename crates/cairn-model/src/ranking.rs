@@ -61,7 +61,7 @@ impl Query {
         self.since.is_none_or(|since| item.captured_at >= since) && self.includes_kind(item.kind)
     }
 
-    fn includes_kind(&self, kind: Option<KindId>) -> bool {
+    pub fn includes_kind(&self, kind: Option<KindId>) -> bool {
         self.kinds.as_ref().is_none_or(|kinds| kind.is_some_and(|kind| kinds.contains(&kind)))
     }
 
@@ -162,7 +162,9 @@ impl<'a> Members<'a> {
         let Candidates { entries, pending, query, .. } = &self.candidates;
         let is_listed = |entry: &&Candidate| self.do_required_fit && entry.membership == Membership::Required;
         let pending = pending.iter().filter(|_| query.is_within_limits(pending.len(), 0));
-        entries.iter().chain(pending).filter(is_listed).map(|entry| entry.index as usize).collect()
+        let mut indexes = Vec::with_capacity(entries.len());
+        indexes.extend(entries.iter().chain(pending).filter(is_listed).map(|entry| entry.index as usize));
+        indexes
     }
 
     /// Returns [`Ranking::coverage`].
@@ -173,9 +175,10 @@ impl<'a> Members<'a> {
     /// Returns the ranking without its `coverage`.
     pub fn rank_items(&self) -> Ranking {
         let Self { candidates, corrections, do_required_fit } = self;
+        let limit = candidates.query.limit.unwrap_or(usize::MAX);
         let mut builder = RankingBuilder {
             candidates,
-            ranking: Ranking::default(),
+            ranking: Ranking { items: Vec::with_capacity(candidates.entries.len().min(limit)), ..Ranking::default() },
             quotas: (!do_required_fit).then(|| SourceQuotas::new(candidates.query, candidates.iter_required())),
             size_bytes: 0,
             is_listed: vec![false; candidates.count_indexes()],
@@ -209,7 +212,9 @@ impl RankingBuilder<'_> {
         let mut slot_values = SlotValues::new(candidates.count_words());
         let competitors =
             candidates.entries.iter().filter(|entry| is_competitor(entry.membership) && entry.cell_value > 0.0);
-        let mut upper_bounds: PriorityQueue<_> = competitors.map(Candidate::with_own_value).collect();
+        let mut own_values = Vec::with_capacity(candidates.entries.len());
+        own_values.extend(competitors.map(Candidate::with_own_value));
+        let mut upper_bounds = PriorityQueue::from_iter(own_values);
         while !self.is_finished() {
             let evaluate = |Valued(upper_bound, candidate)| {
                 if self.quotas.as_ref().is_some_and(|quotas| !quotas.has_room(candidate)) {

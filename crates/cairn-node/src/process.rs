@@ -8,6 +8,7 @@ use std::time::Duration;
 use std::{env, panic, process, thread};
 
 use anyhow::{Context, Result};
+use cairn_model::fleet::Role;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
@@ -22,6 +23,9 @@ use crate::{Daemon, api};
 const LOG_FILTER_VARIABLE: &str = "CAIRN_LOG";
 pub(crate) const API_THREAD_NAME: &str = "cairn-api";
 const API_BLOCKING_THREAD_COUNT: usize = 8;
+/// A robot returns a larger allocation to the system as soon as it is freed. After repeated large queries that saves
+/// 10 MB, and it costs them a tenth of their time: see journal/query-stages.md.
+const ROBOT_KEPT_ALLOCATION_KIB: std::ffi::c_long = 512;
 /// How long requests in progress may delay a stop.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -46,6 +50,9 @@ pub fn run_process(bundle_directory: &Path, exits_on_stdin_close: bool) -> Resul
     #[cfg(target_os = "linux")]
     let _ = rustix::thread::disable_transparent_huge_pages(true);
     let bundle = Bundle::load(bundle_directory)?;
+    if bundle.assembler.get_fleet().get_role(bundle.id) == Some(Role::Robot) {
+        mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_immediate_size, ROBOT_KEPT_ALLOCATION_KIB);
+    }
     initialize_logging(bundle.config.log_format)?;
     exit_on_panic();
     // Each connection may wait for the object store, and none of those waits may delay a query.

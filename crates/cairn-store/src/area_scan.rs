@@ -11,7 +11,7 @@ use cairn_model::footprint::{Footprint, Outline};
 use cairn_model::grid::Tile;
 use cairn_model::item::Item;
 use cairn_model::observation::ObservationId;
-use cairn_model::query_area::{Matcher, QueryArea};
+use cairn_model::query_area::{Matcher, QueryArea, RESERVED_ITEM_COUNT};
 use cairn_model::value::{KindId, ValueModel};
 use rusqlite::Connection;
 use rustc_hash::FxHashSet;
@@ -195,7 +195,7 @@ impl Store {
                 accept_item: &mut accept_item,
                 decided_ids: FxHashSet::default(),
                 item_row: ItemRow::default(),
-                scan: AreaScan::default(),
+                scan: AreaScan { rows: Vec::with_capacity(RESERVED_ITEM_COUNT), ..AreaScan::default() },
             };
             scanner.scan_table(Holding::Payload, &keys)?;
             scanner.scan_table(Holding::Header, &keys)?;

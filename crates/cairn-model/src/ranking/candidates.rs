@@ -15,7 +15,7 @@ use crate::fleet::{Fleet, NodeId};
 use crate::footprint::Footprint;
 use crate::grid::{Cell, CellMask, Region, Tile};
 use crate::item::Item;
-use crate::query_area::QueryArea;
+use crate::query_area::{QueryArea, RESERVED_ITEM_COUNT};
 use crate::shape::cover::{GroundSample, StackedFootprint, mark_visible};
 use crate::shape::{Figures, Shape};
 use crate::value::{GainRule, KindId};
@@ -133,7 +133,13 @@ pub struct Candidates<'a> {
 impl<'a> Candidates<'a> {
     pub fn for_area(area: &'a QueryArea, fleet: &'a Fleet, query: &'a Query, now: Timestamp) -> Self {
         let ground = Ground { shape: area.shape(), figures: Figures::new(area.shape()) };
-        Self { ground: Some(ground), ..Self::for_region(area.region(), fleet, query, now) }
+        Self {
+            ground: Some(ground),
+            extents: Vec::with_capacity(RESERVED_ITEM_COUNT),
+            entries: Vec::with_capacity(RESERVED_ITEM_COUNT),
+            words: Vec::with_capacity(RESERVED_ITEM_COUNT),
+            ..Self::for_region(area.region(), fleet, query, now)
+        }
     }
 
     /// Cells alone then decide which items are redundant, and every `covered_share` is 0.
@@ -289,7 +295,8 @@ impl<'a> Candidates<'a> {
                 && !self.fleet.model.is_distinct(entry.kind)
         };
         let entries = self.entries.iter().enumerate().filter(|(_, entry)| can_be_maximum(entry));
-        let mut order: Vec<_> = entries.map(|(index, entry)| (entry.cell_value, index)).collect();
+        let mut order = Vec::with_capacity(self.entries.len());
+        order.extend(entries.map(|(index, entry)| (entry.cell_value, index)));
         order.sort_unstable_by(|left, right| {
             right.0.total_cmp(&left.0).then_with(|| self.entries[right.1].compare_per_cell(&self.entries[left.1]))
         });

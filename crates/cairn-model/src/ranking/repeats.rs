@@ -82,15 +82,17 @@ fn compute_repeat_share(better_count: usize) -> f64 {
 /// ground, which may contradict them. `extents` is by [`Candidate::index`].
 pub fn discount_repeats(candidates: &mut [Candidate], extents: &[Extent]) {
     let get_extent = |candidate: &Candidate| &extents[candidate.index as usize];
-    let mut keys: Vec<_> = (candidates.iter().zip(0_u32..))
-        .filter(|(entry, _)| entry.gain_rule == GainRule::DISTINCT && entry.membership != Membership::Superseded)
-        .map(|(entry, index)| {
-            let (size_class, row, column) = get_extent(entry).get_bucket();
-            let kind = entry.kind.map_or(0, |kind| kind.0);
-            let class = u32::from_le_bytes([size_class, kind, entry.is_in_future.into(), 0]);
-            (u64::from(class) << 40 | (row as u64 & 0xf_ffff) << 20 | column as u64 & 0xf_ffff, index)
-        })
-        .collect();
+    let mut keys = Vec::with_capacity(candidates.len());
+    keys.extend(
+        (candidates.iter().zip(0_u32..))
+            .filter(|(entry, _)| entry.gain_rule == GainRule::DISTINCT && entry.membership != Membership::Superseded)
+            .map(|(entry, index)| {
+                let (size_class, row, column) = get_extent(entry).get_bucket();
+                let kind = entry.kind.map_or(0, |kind| kind.0);
+                let class = u32::from_le_bytes([size_class, kind, entry.is_in_future.into(), 0]);
+                (u64::from(class) << 40 | (row as u64 & 0xf_ffff) << 20 | column as u64 & 0xf_ffff, index)
+            }),
+    );
     keys.sort_unstable_by_key(|(bucket, _)| *bucket);
     // Of one bucket: the extent of the most valuable report of each ground, and each report with the index of its ground.
     let mut grounds: Vec<Extent> = Vec::new();

@@ -5,6 +5,7 @@ use std::ops::Range;
 use geo::{Coord, Line};
 
 use super::{METRES_PER_DEGREE, Shape, shift_longitude};
+use crate::query_area::RESERVED_ITEM_COUNT;
 
 /// Coordinates are in 1e-7 degrees, as in headers, and distances in 1e-7 degrees of latitude.
 const UNITS_PER_DEGREE: f64 = 1e7;
@@ -41,7 +42,12 @@ pub struct Figures {
 impl Figures {
     pub fn new(ground: &Shape) -> Self {
         let origin_longitude = ground.parts.first().map_or(0.0, |part| part.bounds.center().x);
-        let mut figures = Self { origin_longitude, ground_count: 0, figures: Vec::new(), vertices: Vec::new() };
+        let mut figures = Self {
+            origin_longitude,
+            ground_count: 0,
+            figures: Vec::with_capacity(RESERVED_ITEM_COUNT),
+            vertices: Vec::with_capacity(RESERVED_ITEM_COUNT),
+        };
         figures.add_shape(ground);
         Self { ground_count: figures.figures.len() as u32, ..figures }
     }

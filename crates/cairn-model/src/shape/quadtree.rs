@@ -138,7 +138,7 @@ impl<'a> Quadtree<'a> {
         let half_size = leaf * (f64::from(level) - 1.0).exp2();
         let centre = min - Coord { x: leaf.x * ROOT_OFFSET.x, y: leaf.y * ROOT_OFFSET.y } + half_size;
 
-        let mut tree = Self { figures, clips: Vec::new(), edge_indexes: Vec::new() };
+        let mut tree = Self { figures, clips: Vec::with_capacity(figures.len()), edge_indexes: Vec::new() };
         let ground = tree.add_root_layer(0..figures.ground_count, centre, ground_margin);
         let footprints = tree.add_root_layer(footprints, centre, settings.footprint_margin_m * UNITS_PER_METRE);
         let root = Square { centre, level, half_size, x_scale: compute_x_scale(centre.y), ground, footprints };

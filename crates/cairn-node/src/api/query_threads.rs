@@ -4,16 +4,20 @@
 //! a robot 4 to 8 MB after large answers. Here the thread that became idle last runs the next operation, so successive
 //! queries share one. Callers bound how many operations run at once.
 
-use std::panic::resume_unwind;
+use std::cell::OnceCell;
+use std::fmt::Display;
 use std::sync::{Arc, mpsc};
 use std::thread;
 
 use axum::http::StatusCode;
 use parking_lot::Mutex;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::oneshot;
 
 use super::problem::{ApiError, ApiResult};
 use crate::process::API_THREAD_NAME;
+
+const HELPER_COUNT: usize = 2;
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -50,19 +54,36 @@ impl QueryThreads {
     }
 }
 
-/// Runs `main_operation` on this thread, and meanwhile `helper_operation` on a new one.
+/// Runs `main_operation` on this thread, and meanwhile `helper_operation` on one of this thread's helpers.
+/// `main_operation` may call this function once more.
 pub fn run_in_parallel<M, H: Send>(
     main_operation: impl FnOnce() -> M,
     helper_operation: impl FnOnce() -> H + Send,
 ) -> ApiResult<(M, H)> {
-    thread::scope(|scope| {
-        let builder = thread::Builder::new().name(API_THREAD_NAME.into());
-        let helper = builder.spawn_scoped(scope, helper_operation).map_err(convert_spawn_error)?;
-        Ok((main_operation(), helper.join().unwrap_or_else(|panic| resume_unwind(panic))))
+    thread_local! {
+        /// Each query thread has its own, so that no query waits for another.
+        static HELPERS: OnceCell<ThreadPool> = const { OnceCell::new() };
+    }
+    HELPERS.with(|helpers| {
+        let pool = match helpers.get() {
+            Some(pool) => pool,
+            None => {
+                let builder =
+                    ThreadPoolBuilder::new().num_threads(HELPER_COUNT).thread_name(|_| API_THREAD_NAME.into());
+                let pool = builder.build().map_err(convert_spawn_error)?;
+                helpers.get_or_init(|| pool)
+            }
+        };
+        let mut helper_result = None;
+        let main_result = pool.in_place_scope(|scope| {
+            scope.spawn(|_| helper_result = Some(helper_operation()));
+            main_operation()
+        });
+        Ok((main_result, helper_result.expect("the scope has waited for the helper")))
     })
 }
 
-fn convert_spawn_error(error: std::io::Error) -> ApiError {
+fn convert_spawn_error(error: impl Display) -> ApiError {
     ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, format!("cannot start a thread for the query: {error}"))
 }
 

@@ -109,7 +109,7 @@ pub struct Arguments {
     #[arg(long, default_value = "")]
     filter: String,
     /// Queries per row
-    #[arg(long, default_value_t = 200)]
+    #[arg(long, default_value_t = 400)]
     sample_count: usize,
 }
 
