@@ -57,7 +57,7 @@ const MAX_LISTED_COUNT: usize = 16_384;
 /// Robots carry the fleet's receipts while those take at most this share of a pass.
 const MAX_RECEIPT_SHARE: f64 = 0.01;
 /// The same for relay bookings, of which a pass brings only the few that are new.
-const MAX_BOOKING_SHARE: f64 = 0.08;
+const MAX_BOOKING_SHARE: f64 = 0.25;
 /// Set in the subject of a booking for stations, so that it does not replace the booking of the same pass for robots.
 pub const RELAY_SUBJECT_BIT: u64 = 1 << 48;
 
@@ -86,13 +86,13 @@ pub fn collect_targets(context: &Context, records: &RecordTable) -> Targets {
     targets
 }
 
-/// Returns the versions of all `records`, or of none if they exceed `max_bytes`.
-fn list_all_within<'a>(records: impl Iterator<Item = &'a Record>, mut max_bytes: f64) -> Vec<RecordVersion> {
+/// Returns the versions of all `records`, or `None` if they exceed `max_bytes`.
+fn list_all_within<'a>(records: impl Iterator<Item = &'a Record>, mut max_bytes: f64) -> Option<Vec<RecordVersion>> {
     let to_entry = |record: &Record| {
         max_bytes -= record.as_bytes().len() as f64;
         (max_bytes >= 0.0).then(|| to_version(record))
     };
-    records.map(to_entry).collect::<Option<_>>().unwrap_or_default()
+    records.map(to_entry).collect()
 }
 
 fn compute_review_period_ms(item_count: u64) -> i64 {
@@ -297,15 +297,16 @@ impl RobotRelay {
 
     /// Returns the receipts and relay bookings to announce on `link`, which has a robot at one end. Robots often bring
     /// them cycles before a satellite does, so that others stop relaying what has arrived or is on its way.
-    pub fn list_relayed_records(&self, records: &RecordTable, link: &Link) -> Vec<RecordVersion> {
-        if !self.links.get(&link.peer()).is_some_and(|state| state.takes_records) {
+    pub fn list_relayed_records(&mut self, records: &RecordTable, link: &Link) -> Vec<RecordVersion> {
+        let Some(state) = self.links.get_mut(&link.peer()).filter(|state| state.takes_records) else {
             return Vec::new();
-        }
+        };
         let pass_bytes = link.budget().get_planning_bytes(link.opened_at()) as f64;
+        let receipts = list_all_within(records.iter_kind(RecordKind::RECEIPT), MAX_RECEIPT_SHARE * pass_bytes);
+        // They will not become fewer during this pass.
+        state.takes_records = receipts.is_some();
         let bookings = records.iter_subjects(RecordKind::BOOKING, RELAY_SUBJECT_BIT..=2 * RELAY_SUBJECT_BIT - 1);
-        let mut entries = list_all_within(records.iter_kind(RecordKind::RECEIPT), MAX_RECEIPT_SHARE * pass_bytes);
-        entries.extend(list_all_within(bookings, MAX_BOOKING_SHARE * pass_bytes));
-        entries
+        receipts.into_iter().chain(list_all_within(bookings, MAX_BOOKING_SHARE * pass_bytes)).flatten().collect()
     }
 
     /// Fits the `copies` that a neighbour has asked for among the relays on `link`. `requested_bytes` is what the pass has

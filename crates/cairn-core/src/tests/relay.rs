@@ -8,6 +8,7 @@ use cairn_model::item::Item;
 use cairn_model::message::{Inventory, Message, OfferStatus, RelayNeed, Reply};
 use cairn_model::plan::{Contact, ContactPlan};
 
+use cairn_model::record::RecordKind;
 use cairn_model::record_body::{Demand, EncodedTarget, Forecast, encode_region};
 use cairn_model::storage::{RestoredState, StorageClass};
 use cairn_model::transfer::TransferClass;
@@ -92,4 +93,19 @@ fn stations_offer_different_items_of_equal_urgency_last() {
     let [first, second] = [(STATION, SECOND_STATION), (SECOND_STATION, STATION)]
         .map(|(sender, receiver)| AliasSet::from_iter(list_relayed(sender, receiver, 2000).split_off(1500)));
     assert_eq!((first.len(), second.len(), first.intersection(&second).len()), (500, 500, 0));
+}
+
+#[test]
+fn satellite_announces_the_receipts_of_other_robots_only_to_one_that_takes_them() {
+    for takes_records in [false, true] {
+        let mut satellite = Harness::new(SATELLITE);
+        satellite.open_link(STATION);
+        satellite.pass_record(STATION, &sign_incarnations(STATION, 1, &[1], &[]));
+        satellite.pass_record(STATION, &sign_receipt(STATION, 1, &[7]));
+        satellite.open_link(SECOND_ROBOT);
+        satellite.pass_message(SECOND_ROBOT, Message::RelayNeed(RelayNeed { takes_records, ..RelayNeed::default() }));
+        satellite.advance_clock(1000);
+        let has_receipt = |message: &Message| matches!(message, Message::Announce(list) if list.entries.iter().any(|it| it.key().kind == RecordKind::RECEIPT));
+        assert_eq!(satellite.sent.iter().any(has_receipt), takes_records);
+    }
 }

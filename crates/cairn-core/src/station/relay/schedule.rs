@@ -19,8 +19,8 @@ use crate::timer::has_elapsed;
 pub const HORIZON_CYCLES: i64 = 10;
 
 /// Cycles after the deadline, and the worth of arriving by then.
-const ARRIVAL_WEIGHTS: [(f32, f32); 6] =
-    [(-1.5, 0.01), (-1.0, 0.03), (-0.5, 0.1), (-0.03, 1.0), (1.0, 0.1), (HORIZON_CYCLES as f32, 0.1)];
+const ARRIVAL_WEIGHTS: [(f32, f32); 7] =
+    [(-1.5, 0.01), (-1.0, 0.03), (-0.5, 0.1), (-0.03, 0.2), (-0.005, 0.8), (1.0, 0.1), (HORIZON_CYCLES as f32, 0.1)];
 /// The further worth of arriving within a quarter of a cycle of the earliest time, if that saves the item.
 const SAVE_WEIGHT: f32 = 0.05;
 /// The chance that a copy which no booking lists, such as a robot's, saves an item before the booked ones.
