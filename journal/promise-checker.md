@@ -79,4 +79,6 @@ Stays are summed only for nodes that could come near their quota. Without any ch
 
 The search's thin links then showed a fault of the checker. It spread each transfer over its duration at the wire rate, 4 to 10% less than
 it took, so a busy link seemed idle before each transfer of over ten intervals (seed 1930). It now spreads it at the rate that the contact offers.
+A second reading against the rule found the spreading itself exact: it subtracts each byte once, from what the contact offers. But its start, up to 15% of the
+transfer before the real one, also decided whether a copy was still needed. The log now keeps the real start for that, which is stricter.
 A partial payload in a cache takes the space of the whole, but no event records it, so it still counts as free.

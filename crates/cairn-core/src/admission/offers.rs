@@ -107,11 +107,8 @@ impl OfferView<'_> {
                 && !(is_terrestrial && link.receiver().last_payload_at().is_some())
                 && !inventory.has_reservations(link.peer())
         };
-        // Between stations, a slow transfer is not yet a stalled one.
-        let transfer_ms = if link.is_backbone() { f64::from(entry.size_bytes) / link.budget().get_rate() } else { 0.0 };
-        let exclusion_ms = GRANT_EXCLUSION_MS.saturating_add((2.0 * transfer_ms) as i64);
         (reservation.sender != Some(link.peer()) || entry.is_whole())
-            && !has_elapsed(context.now, reservation.granted_at, exclusion_ms)
+            && !has_elapsed(context.now, reservation.granted_at, GRANT_EXCLUSION_MS)
             && !may_race()
     }
 }

@@ -41,6 +41,8 @@ const UNPLANNED_DURATION_MS: i64 = 300_000;
 const MAX_PLANNING_MS: i64 = 900_000;
 /// A transfer above this share of a contact goes in ranges, so that the end of the contact wastes no more.
 const MAX_TRANSFER_SHARE: f64 = 0.125;
+/// The same between stations. A longer transfer would outlast its grant, or never finish between frequent restarts.
+const MAX_TERRESTRIAL_TRANSFER_MS: f64 = 30_000.0;
 
 /// Returns the time from an offer to its reply while both directions are full.
 fn estimate_reply_delay_ms(contact: &Contact) -> f64 {
@@ -81,6 +83,7 @@ pub struct LinkBudget {
     /// Set while the link is clearly slower than published.
     measured_rate: Option<f64>,
     duration_ms: i64,
+    max_transfer_ms: f64,
     window_ms: f64,
     /// The start of the current period without an empty queue, and the bytes that the driver has had to send in it.
     busy_period: Option<(Timestamp, u64)>,
@@ -97,6 +100,8 @@ impl LinkBudget {
         let unplanned_rate = UNPLANNED_RATE_BPS as f64 / 8000.0 * config.payload_scale;
         // A link that opens late in its contact suggests a wrong clock, by which little would seem to fit.
         let is_on_time = |contact: &&Contact| now - contact.start_at < (contact.end_at - contact.start_at) / 4;
+        let duration_ms = contact.map_or(UNPLANNED_DURATION_MS, |contact| contact.end_at - contact.start_at);
+        let is_terrestrial = contact.is_some_and(|contact| contact.joins_stations(&config.fleet));
         Self {
             end_at: contact.filter(is_on_time).map(|contact| contact.end_at),
             is_half_duplex,
@@ -105,7 +110,12 @@ impl LinkBudget {
             throughput_meter: (!is_half_duplex && !contact.is_some_and(|contact| contact.is_near(now)))
                 .then_some(ThroughputMeter { started_at: now, polled_bytes: 0 }),
             measured_rate: None,
-            duration_ms: contact.map_or(UNPLANNED_DURATION_MS, |contact| contact.end_at - contact.start_at),
+            duration_ms,
+            max_transfer_ms: if is_terrestrial {
+                MAX_TERRESTRIAL_TRANSFER_MS
+            } else {
+                duration_ms as f64 * MAX_TRANSFER_SHARE
+            },
             window_ms: (MIN_REAL_WINDOW_MS * config.speed).max(OFFER_WINDOW_MS)
                 + 2.0 * contact.map_or(0.0, estimate_reply_delay_ms),
             busy_period: None,
@@ -176,9 +186,7 @@ impl LinkBudget {
         LinkLimits {
             window_bytes: (self.window_ms * self.get_rate()).max(3.0) as u64,
             remaining_bytes: self.get_remaining_bytes(now),
-            max_transfer_bytes: (self.duration_ms as f64
-                * self.measured_rate.unwrap_or(self.published_rate)
-                * MAX_TRANSFER_SHARE) as u64,
+            max_transfer_bytes: (self.max_transfer_ms * self.measured_rate.unwrap_or(self.published_rate)) as u64,
             max_spare_bytes: (self.duration_ms as f64 * self.get_rate() / 2.0) as u64,
         }
     }

@@ -266,7 +266,10 @@ impl LinkScheduler {
         if self.retry_timer.poll(context.now, OFFER_RETRY_MS) {
             self.queue.retry_deferred(context.now);
         }
-        if self.grant_timer.poll(context.now, GRANT_REVIEW_MS) {
+        // No satellite may race a terrestrial transfer, so its grant must not wait for as long as a pass lasts.
+        let is_terrestrial =
+            context.role == Role::Station && context.fleet().get_role(self.peer) == Some(Role::Station);
+        if self.grant_timer.poll(context.now, if is_terrestrial { OFFER_RETRY_MS } else { GRANT_REVIEW_MS }) {
             self.queue.return_stale_grants();
         }
     }

@@ -25,6 +25,8 @@ const MAX_PACING_DELAY_MS: i64 = 12_000;
 const AMPLE_HOLD_DIVISOR: i64 = 16;
 /// An ample link paces, and another becomes slow, with a backlog of this many cycles.
 pub const MAX_BACKLOG_CYCLES: f64 = 0.25;
+/// A slow link compares holdings early once its backlog falls below this many cycles.
+const DRAINING_BACKLOG_CYCLES: f64 = 0.2;
 /// A slow link recovers with a backlog below this many cycles.
 const RECOVERED_BACKLOG_CYCLES: f64 = 0.0625;
 /// A link *lags* once it needs this much longer than the station's quickest link to send what it has, and until it is level.
@@ -60,7 +62,11 @@ struct Link {
     rate: f64,
     /// When its rate was last ample.
     ample_at: Option<Timestamp>,
+    is_ample: bool,
     is_slow: bool,
+    /// Whether its queue has been full since [`Backbone::poll_draining`] last returned it.
+    was_full: bool,
+    backlog_cycles: f64,
     is_lagging: bool,
     /// Whether it still sends what its peer missed before it opened.
     is_repairing: bool,
@@ -127,7 +133,10 @@ impl Backbone {
             let is_lagging = load.rate < max_lagging_rate && load.backlog_ms - min_backlog_ms > max_lag_ms;
             has_changed |= (is_slow, is_lagging) != (link.is_slow, link.is_lagging);
             link.is_lagging = is_lagging;
+            link.is_ample = is_ample;
             link.is_slow = is_slow;
+            link.backlog_cycles = to_cycles(load.waiting_bytes);
+            link.was_full |= link.backlog_cycles > MAX_BACKLOG_CYCLES;
             link.rate = load.rate;
             self.is_pacing |= is_ample && !self.has_full_robot && to_cycles(load.archive_bytes) > MAX_BACKLOG_CYCLES;
             link.is_repairing &= load.waiting_bytes > load.archive_bytes;
@@ -137,6 +146,19 @@ impl Backbone {
 
     pub fn is_slow(&self, peer: NodeId) -> bool {
         self.links.get(&peer).is_some_and(|link| link.is_slow)
+    }
+
+    pub fn is_ample(&self, peer: NodeId) -> bool {
+        self.links.get(&peer).is_some_and(|link| link.is_ample)
+    }
+
+    /// Returns, once for each time, the slow links whose queue is running out. They have not queued the replicas that
+    /// arrived since their last comparison, and would idle or seem to recover before the next.
+    pub fn poll_draining(&mut self) -> impl Iterator<Item = NodeId> {
+        self.links.iter_mut().filter_map(|(peer, link)| {
+            let is_draining = link.is_slow && link.backlog_cycles < DRAINING_BACKLOG_CYCLES;
+            (is_draining && std::mem::take(&mut link.was_full)).then_some(*peer)
+        })
     }
 
     /// Returns the peers that get a new item clearly later than another station does.
@@ -309,6 +331,16 @@ mod tests {
                 "{backlogs_s:?}"
             );
         }
+    }
+
+    #[test]
+    fn slow_link_is_reported_once_each_time_that_it_drains() {
+        let mut backbone = create_backbone(0.0);
+        let counts = [0.1, 0.3, 0.19, 0.22, 0.1, 0.3, 0.1].map(|backlog_cycles| {
+            backbone.update_links(&[create_load(PEER, THIN_RATE, backlog_cycles)], START, CYCLE_MS);
+            backbone.poll_draining().count()
+        });
+        assert_eq!(counts, [0, 0, 1, 0, 0, 0, 1]);
     }
 
     #[test]

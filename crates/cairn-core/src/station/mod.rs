@@ -72,7 +72,7 @@ use crate::timer::{Timer, has_elapsed};
 const MAX_REPORT_BYTES: usize = MAX_RECORD_BYTES - 1024;
 /// How often the station reviews what robots can upload, and how full they are.
 const UPLOAD_REVIEW_PERIOD_MS: i64 = 60_000;
-/// A new terrestrial link has compared holdings within this time. Later comparisons also list what other stations are
+/// A new terrestrial link has compared holdings within this time. Later comparisons on an ample link also list what other stations are
 /// about to send, which is no repair however old its captures are.
 const FIRST_COMPARISON_MS: i64 = 60_000;
 
@@ -325,6 +325,7 @@ impl Station {
             let is_fast = |peer, role| role == Role::Station && !self.backbone.is_slow(peer);
             links.select_mut(is_fast).for_each(Link::request_reconciliation);
         }
+        self.backbone.poll_draining().for_each(|peer| links[peer].request_reconciliation());
     }
 
     /// `key` is the group of `items` in the replication backlog, if they have a deadline at the station `peer`.
@@ -332,7 +333,7 @@ impl Station {
         let Services { context, ledger, links, robot_relay, .. } = services;
         let Some(link) = links.get_mut(peer) else { return };
         if key.is_some_and(|key| self.backlog.is_old(key))
-            && !has_elapsed(context.now, link.opened_at(), FIRST_COMPARISON_MS)
+            && !(self.backbone.is_ample(peer) && has_elapsed(context.now, link.opened_at(), FIRST_COMPARISON_MS))
         {
             self.backbone.start_repair(peer);
         }

@@ -65,3 +65,16 @@ fn slow_links_save_different_observations_so_that_their_rates_add_up() {
     let saved_count = outcomes.iter().filter(|outcome| outcome.saved < Time::NEVER).count();
     assert!(saved_count > 600, "saved_count {saved_count}");
 }
+
+#[test]
+fn half_duplex_link_gives_its_air_time_to_the_direction_that_has_payloads() {
+    let mut scenario = build_steady_scenario();
+    scenario.settings.is_overloaded = true;
+    scenario.contacts.retain(|contact| !(contact.has_node(SOUTH) && contact.has_node(SATELLITE)));
+    // All of the air time carries 36 MB of the 42 MB in the run, and half of it 300 observations.
+    let link = &mut scenario.contacts[BACKBONE];
+    (link.rate_ab_bps, link.rate_ba_bps, link.is_half_duplex) = (40_000, 40_000, true);
+    let outcomes = simulate_scenario(&scenario, &SimulationOptions::default()).unwrap().run.outcomes;
+    let saved_count = outcomes.iter().filter(|outcome| outcome.saved < Time::NEVER).count();
+    assert!(saved_count > 420, "saved_count {saved_count}");
+}

@@ -85,7 +85,9 @@ impl LoadPlan<'_> {
         if aliases.len() > count {
             aliases.remove_all(link.holdings());
         }
-        let mut pool = self.groups.select_for_relay(state.window, &aliases, POOL_PASS_COUNT * state.count_pass_items());
+        // With such a backlog, the oldest items lack more than their receipts.
+        let window = RelayWindow { lag_cycles: state.window.max_lag_cycles, ..state.window };
+        let mut pool = self.groups.select_for_relay(window, &aliases, POOL_PASS_COUNT * state.count_pass_items());
         let passes = iter_coming_contacts(context, self.satellite, Role::Station, 2 * context.cycle_ms());
         let stations = passes.map(|contact| contact.get_peer(self.satellite)).chain(self.receipts.keys().copied());
         for receipted in stations.filter_map(|station| self.receipts.get(&station)) {
