@@ -18,4 +18,4 @@ that are no longer in the processor's cache.
 | Thin link-time optimization, with one code generation unit | With the row above, 400 robots for 6 hours, alternately on an idle machine: 171, 182 and 199 CPU s against 196, 201 and 209. The build takes 234 s in place of 128. Kept. |
 | Delta-coded varints for the recorder's logs of events and arrivals, and rule B's hops in batches | By their layout, about 4 bytes per entry in place of 8 and 12. Not measured by itself. Kept. |
 
-A factor of four needs fewer touches per stored copy: for example, stations that offer, store and receipt runs of one stream, not single observations. That has not been tried.
+A factor of four needs fewer touches per stored copy: for example, stations that offer, store and receipt runs of one stream, not single observations. [We then tried that](transfer-cost.md), and it was wrong.

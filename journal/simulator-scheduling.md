@@ -164,3 +164,25 @@ the next only if it still finds an unclaimed group after taking its own.
 
 The price is 17% more wall time. The chain of helpers was not measured apart from sleeping. The remaining excess over one thread
 was not profiled; Rayon yields a few dozen times before it sleeps, and groups move between cores.
+
+## No barrier, and fixed threads
+
+Six hours of `reference` took 105 s and 368 CPU s on eight threads, and 101 s and 275 on four. The work inside the groups grew with the threads, so we
+guessed, for the third time, that groups lose their caches when they move. In the design that we built, a group starts its next step as soon as its neighbours have
+finished theirs, and stays with one thread unless another has been idle for 0.3 ms. Its files were identical to the barrier's. Three hours, with both versions at the same time:
+
+| Threads | Barrier: wall s, CPU s | No barrier |
+| --- | --- | --- |
+| 1 | 85, 85 and 90, 89 | 83, 83, twice. A robot or satellite then runs two steps in a row. |
+| 4, with longer sleeps | 39, 111 | 42, 118 |
+| 4, any idle thread takes any group | 36, 103 | 33, 105 |
+| 8, on a busy machine | 95, 164 | 89, 212 |
+
+Pinning threads to cores, and polling in place of sleeping, changed the wall time by less than the noise. One run hung, probably because a thread that waited for a plan's parallel
+jobs entered the loop of steps on top of them. We dropped the design. Its one clear part stays: a host without links runs ahead to its next contact.
+
+The limit is the critical path. On one thread, the slowest group of each step adds up to a third of the work. Half of that is a station with the satellite that it receives from, which forwards to
+eleven others, and a third is a satellite with the robots whose passes start or end. So three threads reach nearly all that eight can.
+
+Groups had started in the order of their links, so that station was often claimed last. They now start by their recent duration, and the calling thread takes the longest: 3 to 6% less
+wall time in each of seven pairs. Limiting the helpers to the ratio of all work to the longest group changed nothing.
