@@ -42,7 +42,7 @@ use cairn_model::value::KindSet;
 
 use self::claims::{Claims, Omissions, reconcile_clocks};
 pub use self::copies::PayloadSource;
-use self::grouping::{Grouping, MAX_GROUP_DELAY_MS};
+use self::grouping::Grouping;
 use self::link::{HeaderLink, LinkSettings, RequestMessage};
 use self::queue::Arrival;
 use self::request::RecentRequests;
@@ -216,7 +216,7 @@ impl HeaderExchange {
 
     /// As [`Self::add_payload`], for a payload from a peer in a fleet whose origins sign groups.
     pub fn add_received_payload(&mut self, item: &Item, source: PayloadSource, now: Timestamp) {
-        if has_elapsed(now, item.captured_at, MAX_GROUP_DELAY_MS) {
+        if item.captured_at < self.rules.get_retention_start(now) {
             self.add_payload(item, source, now);
         } else {
             self.table.postpone_copy(item.alias, source, now);
@@ -297,11 +297,12 @@ impl HeaderExchange {
     /// `held` is the node's whole payloads.
     pub fn handle_tick(&mut self, held: &AliasSet, now: Timestamp) {
         self.table.review_postponed(now);
-        self.is_copy_due |= self.settings.role != Role::Robot
-            || self.grouping.poll_group(self.links.keys().copied(), now)
-            || self.table.copies().has_others();
+        self.is_copy_due |=
+            self.settings.role != Role::Robot || self.grouping.poll_group(self.links.keys().copied(), now);
         if self.table.is_idle() && self.checkpoint_timer.poll(now, CHECKPOINT_PERIOD_MS) {
             self.table.write_checkpoint(held, &self.rules);
+            // Any copy closes a robot's group, so those of its downloads wait for this or for the next link.
+            self.is_copy_due |= self.table.copies().has_others();
         }
         if self.settings.role != Role::Robot || self.interest.is_some() {
             let change = self.table.remove_expired(&self.rules, now);

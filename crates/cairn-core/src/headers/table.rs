@@ -275,7 +275,7 @@ impl HeaderTable {
         }
     }
 
-    /// Schedules a copy of the header of a new capture, unless its group arrives in time. A copy would
+    /// Schedules a copy of the header of a payload within the retention, unless its group arrives in time. A copy would
     /// travel on with the signature of its envelope, in place of that of its group.
     pub fn postpone_copy(&mut self, alias: Alias, source: PayloadSource, now: Timestamp) {
         if !self.index.contains(alias) {
