@@ -15,7 +15,7 @@ const RELOCATION_DISTANCE_M: f64 = 2000.0;
 #[derive(Default)]
 pub struct Location {
     predictor: Predictor,
-    /// The position at which [`Self::poll_relocation`] last returned true.
+    /// The position of the last forecast, or at which [`Self::poll_relocation`] last returned true.
     relocated_to: Option<Position>,
 }
 
@@ -61,6 +61,11 @@ impl Location {
             self.relocated_to = Some(position);
         }
         is_relocated
+    }
+
+    /// Notes that a forecast is made from the present position.
+    pub fn record_forecast(&mut self) {
+        self.relocated_to = self.get_position();
     }
 
     /// Takes a position that the robot's software has reported as its present one.

@@ -5,6 +5,7 @@ use bytes::Bytes;
 use crate::Timestamp;
 use crate::alias::EncodedAliasSet;
 use crate::grid::{CellMask, Position, Region, Tile};
+use crate::header_message::GridIndexList;
 
 /// A satellite's renewal of its lease on one robot's undelivered uploads. The subject is the robot's lowest stream id.
 #[derive(Clone, PartialEq, prost::Message)]
@@ -196,12 +197,11 @@ pub struct EncodedTarget {
 /// The best level that a robot holds in each cell, by tile and kind. The planner's `holdings` module has the layout.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct EncodedHoldings {
-    /// Ascending.
-    #[prost(fixed64, repeated, tag = "1")]
-    pub tiles: Vec<u64>,
-    /// By tile: the end of its block in `blocks`.
+    #[prost(message, optional, tag = "1")]
+    pub tiles: Option<GridIndexList>,
+    /// By tile: the length of its block in `blocks`.
     #[prost(uint32, repeated, tag = "2")]
-    pub block_ends: Vec<u32>,
+    pub block_lengths: Vec<u32>,
     #[prost(bytes = "bytes", tag = "3")]
     pub blocks: Bytes,
 }

@@ -24,7 +24,7 @@ pub const MAX_FORECAST_BYTES: usize = 512 * 1024;
 /// A predicted area of up to this many tiles is sent as its index. The receiver then computes its cells, which for a
 /// whole watershed would take 25 ms at the start of a pass.
 const MAX_INDEXED_TILE_COUNT: usize = 32;
-/// A tile's id and the end of its block, in [`cairn_model::record_body::EncodedHoldings`].
+/// At most what a tile's id and the length of its block take in [`cairn_model::record_body::EncodedHoldings`].
 const BLOCK_OVERHEAD_BYTES: usize = 11;
 
 /// A region that a robot may enter.

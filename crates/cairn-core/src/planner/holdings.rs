@@ -10,7 +10,9 @@
 //! | A code | The number of cells with a level above zero, less one |
 //! | Two codes for each such cell | The cells skipped before it; how many steps its level is below the highest, rounded down |
 
+use bytes::Bytes;
 use cairn_model::grid::{CellMask, TILE_CELL_COUNT, Tile};
+use cairn_model::header_message::GridIndexList;
 use cairn_model::record_body::EncodedHoldings;
 
 use super::bits::{BitReader, BitWriter};
@@ -69,34 +71,39 @@ pub fn encode_block(levels_by_kind: &[TileLevels], mask: &CellMask, Precision(sh
 
 /// `blocks` are ascending by tile.
 pub fn encode_holdings(blocks: impl Iterator<Item = (Tile, Vec<u8>)>) -> EncodedHoldings {
-    let mut encoded = EncodedHoldings::default();
-    let mut bytes = Vec::new();
+    let (mut tiles, mut block_lengths, mut bytes) = (Vec::new(), Vec::new(), Vec::new());
     for (tile, block) in blocks.filter(|(_, block)| !block.is_empty()) {
+        tiles.push(tile.0);
+        block_lengths.push(block.len() as u32);
         bytes.extend(block);
-        encoded.tiles.push(tile.0);
-        encoded.block_ends.push(bytes.len() as u32);
     }
-    EncodedHoldings { blocks: bytes.into(), ..encoded }
+    EncodedHoldings { tiles: GridIndexList::new(tiles.into_iter()), block_lengths, blocks: bytes.into() }
 }
 
 /// The levels in a robot's forecast.
 #[derive(Default)]
 pub struct Holdings {
-    encoded: EncodedHoldings,
+    /// Ascending, each with the end of its block in `blocks`.
+    tiles: Vec<(Tile, u32)>,
+    blocks: Bytes,
     /// That of the moment at which the robot wrote them.
     scale: LevelScale,
 }
 
 impl Holdings {
     pub fn new(encoded: EncodedHoldings, scale: LevelScale) -> Self {
-        Self { encoded, scale }
+        let ends = encoded.block_lengths.iter().scan(0_u32, |end, length| {
+            *end = end.checked_add(*length)?;
+            Some(*end)
+        });
+        let tiles = encoded.tiles.iter().flat_map(GridIndexList::iter).map(Tile).zip(ends).collect();
+        Self { tiles, blocks: encoded.blocks, scale }
     }
 
     fn get_block(&self, tile: Tile) -> Option<&[u8]> {
-        let EncodedHoldings { tiles, block_ends, blocks } = &self.encoded;
-        let index = tiles.binary_search(&tile.0).ok()?;
-        let end = *block_ends.get(index)?;
-        blocks.get(block_ends[..index].last().map_or(0, |start| *start as usize)..end as usize)
+        let index = self.tiles.binary_search_by_key(&tile, |(tile, _)| *tile).ok()?;
+        self.blocks
+            .get(self.tiles[..index].last().map_or(0, |(_, start)| *start as usize)..self.tiles[index].1 as usize)
     }
 
     /// Raises `levels_by_kind`, which are on `scale`, to what the robot holds in `tile`. A malformed block counts up to

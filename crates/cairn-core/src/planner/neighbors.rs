@@ -17,8 +17,8 @@ use super::holdings::{encode_block, encode_holdings, raise_levels};
 use super::index::TileIndex;
 use super::level::LevelScale;
 
-/// Further targets gain nothing measurable, and each costs 3 KB per pass: see journal/control-bytes.md.
-const MAX_TARGET_COUNT: usize = 2;
+/// Further targets gain nothing measurable, and two lose 0.006 of recall in an outage: see journal/control-bytes.md.
+const MAX_TARGET_COUNT: usize = 4;
 /// Bounds the message at about 70 KB for three kinds, and a neighbour's work.
 const MAX_TILE_COUNT: usize = 64;
 /// One demand goes to at most this many neighbours, so the work per pass does not grow with the density of robots.

@@ -35,9 +35,6 @@ const SCARCE_SHARPNESS: f32 = 1.75;
 const VALUE_EXPONENT: f32 = 0.7;
 /// With ample downloads, later entries count this many times: most of what they need is on a single satellite.
 const AMPLE_LATER_FACTOR: f32 = 2.0;
-/// A predicted target is not sent if its weight is below this multiple of `min_predicted_score`, which few of its
-/// observations would then reach. Three times this costs up to 0.002 of recall.
-const MIN_WEIGHT_PER_SCORE: f32 = 1.0;
 
 /// Whether a robot can take all that a pass offers.
 #[derive(Clone, Copy, PartialEq)]
@@ -136,6 +133,7 @@ pub fn collect_own_demand(services: &Services, intents: &Intents) -> KnownDemand
 
 /// Returns the demand to send to `peer`, and makes the exchange of headers follow it. The caller adds `min_score` and `open_streams`.
 pub fn build_demand(services: &mut Services, intents: &Intents, peer: NodeId, targets: &[Target]) -> Demand {
+    services.location.record_forecast();
     let context = &services.context;
     let predictor = services.location.predictor();
     let rate = services.links[peer].budget().get_published_rate();
@@ -143,10 +141,7 @@ pub fn build_demand(services: &mut Services, intents: &Intents, peer: NodeId, ta
         usual_bytes: (rate * FORECAST_BUDGET_MS).min(FORECAST_BUDGET_BYTES) as usize,
         max_bytes: (rate * MAX_FORECAST_MS) as usize,
     };
-    let min_weight = MIN_WEIGHT_PER_SCORE * context.tuning().min_predicted_score;
-    let is_relevant = |target: &&Target| !target.is_predicted || target.compute_weight() >= min_weight;
-    let relevant = Vec::from_iter(targets.iter().filter(is_relevant).cloned());
-    let forecast = fit_forecast(&relevant, services.inventory.index(), context.fleet(), limits, context.now);
+    let forecast = fit_forecast(targets, services.inventory.index(), context.fleet(), limits, context.now);
     services.headers.set_interest(build_header_interest(services, intents, targets));
     Demand {
         payload_request: encode_payload_request(services, intents),

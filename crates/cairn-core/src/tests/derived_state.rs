@@ -30,6 +30,12 @@ fn robot_sends_its_demand_again_after_a_first_position_a_move_a_clock_step_or_a_
         let event = Event::PositionReported { request: 0, position: Position::from_degrees(lat, -150.0).unwrap() };
         assert_eq!(sends_demand_after(&mut robot, |robot| robot.pass_event(event)), expected, "lat {lat}");
     }
+    // A move counts from the last demand, which here follows a new link.
+    for (lat, expected) in [(68.11, false), (68.12, false), (68.14, true)] {
+        let event = Event::PositionReported { request: 0, position: Position::from_degrees(lat, -150.0).unwrap() };
+        assert_eq!(sends_demand_after(&mut robot, |robot| robot.pass_event(event)), expected, "lat {lat}");
+        robot.reopen_link(SATELLITE, 1000);
+    }
     assert!(sends_demand_after(&mut robot, |robot| robot.now -= 30_000));
     let plan = robot.config.plan.clone();
     assert!(sends_demand_after(&mut robot, |robot| robot.pass_event(Event::PlanChanged { plan })));
