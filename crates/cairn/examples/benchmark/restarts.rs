@@ -20,6 +20,9 @@ use crate::support::*;
 const ROBOT_COUNT: usize = 400;
 const STARTS_PER_DAY: usize = 50;
 const BATCH_ROW_COUNT: usize = 30 * ROBOT_COUNT * STARTS_PER_DAY;
+/// The history ends this long ago. A station indexes recent captures and sends their headers, with or without restarts,
+/// which would show in the last months only.
+const HISTORY_AGE_DAYS: usize = 120;
 const SAMPLE_COUNT: usize = 3;
 const DAY_S: f64 = 86_400.0;
 /// A stream retires a cycle after its last receipt.
@@ -109,7 +112,7 @@ fn generate_history(arguments: &Arguments) -> Result<(Scenario, CaptureHistory)>
         ..samples[row % samples.len()]
     };
     scenario.observations = (0..arguments.days * ROBOT_COUNT * STARTS_PER_DAY).map(build_capture).collect();
-    scenario.settings.duration_s = arguments.days as f64 * DAY_S;
+    scenario.settings.duration_s = (arguments.days + HISTORY_AGE_DAYS) as f64 * DAY_S;
     let history = CaptureHistory::split_from(&mut scenario);
     let [satellite, station] =
         [Role::Satellite, Role::Station].map(|role| scenario.iter_role(role).next().expect("one each"));
