@@ -89,6 +89,7 @@ fn find_avoidable_removal<'a>(input: &Input<'_>, copies: &'a [StoredCopy]) -> Op
             deadlines
                 .compute_arrival(Schedule::Working, &[source], holder.node, until_ms)
                 .is_some_and(|time_ms| time_ms <= until_ms)
+                && could_hear_of_loss(input, lost, holder)
         })
     };
     let lost_at = at_stations.iter().map(|copy| copy.removed).max()?.max(saved);
@@ -127,7 +128,9 @@ fn could_hear_of_loss(input: &Input<'_>, lost: &StoredCopy, holder: &StoredCopy)
                 let is_covered = |(other, other_s): &(NodeId, Range<f64>)| {
                     *other == peer && other_s.start <= heard_s && peer_known_s.end <= other_s.end
                 };
-                if heard_s < period.end.min(known_s.end) && !informed.iter().any(is_covered) {
+                // No node dials, connects and exchanges records in less than the tolerance of the run's times.
+                let can_connect = period.end - period.start >= input.tolerance_s;
+                if can_connect && heard_s < period.end.min(known_s.end) && !informed.iter().any(is_covered) {
                     informed.push((peer, peer_known_s));
                 }
             }
