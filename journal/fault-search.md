@@ -202,6 +202,8 @@ Ranking was indeed the cause of those two: see [custody.md](custody.md#when-a-le
 | 2002634 | A wiped satellite was loaded from retired streams, whose receipts nobody announces. It protected all of its cache for stations that had it, for good. | An old copy of a stream without any receipt is unprotected. Asking for the receipts would revive a stream for each old payload that is loaded. |
 | 5002108, 5003798, 5009507 | A replica waited half a cycle beside an idle link, while the first station's own link to that peer had minutes of backlog. | That station marks a link that lags 6 s behind its quickest, and its neighbours forward. An absolute limit would be passed in every pass of `reference`. Omitting the peer from `Neighbors`, our first version, also made stations behind it remote. |
 | 6038035 | One station was wiped while the other was down. Robots relayed only what the silent one had not receipted, so a robot's copy was never requested. | A recovering station names itself as a target too. |
+| 6054133 | Both stations were wiped. The origin handed its copy to one satellite, which was wiped too, and then spent a pass on spare copies of others. | What has lost its last receipt goes to a second carrier, after the first uploads. Our first guess was a lease that outlasted a voided receipt, whose holder may have dropped the upload. That was not the cause, but is now handled too. |
+| 6043533 | On a half-duplex link at 8% of its rate, the satellite's share fell back to 5% as its first grant arrived, and the payload waited 20 s behind messages. | It keeps half for 5 s after an overdue reply, if it has sent no payload. |
 | 6014744, 6013653 | A nearly full robot granted its last 3 MB to a half-duplex link that did not use them, and refused a second satellite for 57 s. | A link's first delivery cancels a grant that is 6 s old. |
 
 | Seed | Check | Change |
@@ -210,3 +212,4 @@ Ranking was indeed the cause of those two: see [custody.md](custody.md#when-a-le
 | 6012612, 6019874 | That uncovered that relayed *ranges* had never been subtracted. One satellite had 12 MB of them. | They count like relayed copies. |
 | 5003997 | A payload after a wipe of 0.4 s was dated from the period before it, which was within the tolerance. | A later working period ends that tolerance. |
 | 6002214 | Every node that heard of one station's wipe was wiped before it met the other. | The deadline is waived if no flood of the news, through any node, reaches the holder 20 s before its copy is destroyed. Starting the deadline at the news would have added up to a cycle for every seed. |
+| 6057384 | A robot evicted a copy, and the only route for news of one loss was the last 0.4 s of a pass, after the station's restart. | The rule for deletions uses the same flood, over contacts that worked for at least the tolerance of 1 s. |

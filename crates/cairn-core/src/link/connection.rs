@@ -16,12 +16,14 @@ use super::receiver::Receiver;
 use super::scheduler::LinkScheduler;
 use crate::context::Context;
 use crate::driver::Action;
-use crate::timer::Timer;
+use crate::timer::{Timer, has_elapsed};
 
 /// On a link that outlasts a pass, a robot repeats its demand and reviews its leases this often.
 pub const LONG_LINK_PERIOD_MS: i64 = 600_000;
 /// The least time between two comparisons of holdings, when something has failed since the last one.
 const REPAIR_DELAY_MS: i64 = 10_000;
+/// With half of a slow link, the payload that an overdue reply grants has started within this time.
+const SLOW_START_MS: i64 = 5000;
 /// Bounds the memory of a set of aliases that a peer sends in parts. 4,000 robots that start 64 times have this many streams.
 pub const MAX_STREAM_COUNT: usize = 1 << 18;
 
@@ -54,6 +56,8 @@ pub struct Link {
     unacknowledged: Option<Alias>,
     /// The share of a half-duplex link that a robot peer has left to this node.
     assigned_share: f64,
+    /// When a reply was last overdue before the first payload.
+    first_reply_overdue_at: Option<Timestamp>,
     needs_reconciliation: bool,
     reconciliation_timer: Timer,
 }
@@ -73,6 +77,7 @@ impl Link {
             pending_acknowledgements: Vec::new(),
             unacknowledged: None,
             assigned_share: 0.5,
+            first_reply_overdue_at: None,
             needs_reconciliation: false,
             reconciliation_timer: Timer::started_at(now),
         }
@@ -201,9 +206,14 @@ impl Link {
     }
 
     /// Uses the assigned share. On a link far below its published rate, that share may not even carry offers, so this
-    /// direction takes half while a reply is overdue.
+    /// direction takes half while a reply is overdue, and then until its first payload is under way.
     pub fn apply_assigned_share(&mut self, now: Timestamp) -> Option<Action> {
-        let min_share = if self.queue().is_reply_overdue(now) { 0.5 } else { 0.0 };
+        let is_overdue = self.queue().is_reply_overdue(now);
+        if is_overdue && !self.scheduler.has_sent_payload() {
+            self.first_reply_overdue_at = Some(now);
+        }
+        let is_starting = self.first_reply_overdue_at.is_some_and(|time| !has_elapsed(now, time, SLOW_START_MS));
+        let min_share = if is_overdue || is_starting { 0.5 } else { 0.0 };
         self.scheduler.set_air_time_share(now, self.assigned_share.max(min_share))
     }
 

@@ -51,6 +51,10 @@ pub struct Leases {
     lapsed: AliasSet,
     /// What has entered `lapsed` since the last [`Self::take_newly_lapsed`].
     newly_lapsed: AliasSet,
+    /// What has lost its last receipt, until two carriers have it. It has no copy to spare.
+    last_copies: AliasSet,
+    /// The custody that one station had receipted at the last review.
+    receipted: AliasSet,
     /// The leases whose entries must be written.
     changed_ids: Vec<u64>,
     /// The acknowledged chunks of items that go up in ranges. An item gets its lease with its last range.
@@ -83,6 +87,14 @@ impl Leases {
 
     pub fn lapsed(&self) -> &AliasSet {
         &self.lapsed
+    }
+
+    /// Returns the last copies that one carrier has, which is not `peer`.
+    pub fn collect_second_copies(&self, peer: NodeId) -> AliasSet {
+        if self.last_copies.is_empty() {
+            return AliasSet::new();
+        }
+        self.last_copies.intersection(&self.collect_aliases(|lease| lease.holder != peer))
     }
 
     pub fn take_newly_lapsed(&mut self) -> AliasSet {
@@ -137,6 +149,9 @@ impl Leases {
     ) -> bool {
         if !self.record_range(item, range) {
             return false;
+        }
+        if self.last_copies.contains(item.alias) && self.iter_holders(item.alias).any(|holder| holder != link.peer()) {
+            self.last_copies.remove(item.alias);
         }
         let lease_id = *self.open_ids.entry(link.peer()).or_insert_with(|| entropy.generate_nonce());
         let hello = link.peer_state().hello;
@@ -218,9 +233,24 @@ impl Leases {
         lease.aliases.insert_all(returned);
     }
 
-    /// Ends the postponement of what no valid receipt lists: no station remains that could repair the loss.
-    pub fn resume_unreceipted(&mut self, context: &Context, ledger: &mut ReceiptLedger) {
-        self.lapse_unreceipted(ledger, |lease| lease.holder == context.id());
+    /// Lets lapse the members of `custody` whose last receipt has been voided. No station remains that could repair the
+    /// loss, and a full holder has dropped what a station had receipted.
+    pub fn resume_unreceipted(&mut self, context: &Context, custody: &AliasSet, ledger: &mut ReceiptLedger) {
+        let returned = self.lapse_unreceipted(ledger, |lease| lease.holder == context.id());
+        self.last_copies.insert_all(&returned);
+        let mut receipted = AliasSet::new();
+        for (stream, sequences) in custody.iter_streams() {
+            receipted.insert_stream(stream, sequences & &ledger.get_summary(stream).receipted);
+        }
+        let previous = std::mem::replace(&mut self.receipted, receipted);
+        let voided = previous.intersection(custody).difference(&self.receipted);
+        for (lease_id, lease) in self.by_id.iter_mut().filter(|_| !voided.is_empty()) {
+            lease.aliases.remove_all(&voided);
+            self.changed_ids.push(*lease_id);
+        }
+        self.add_lapsed(&voided);
+        self.last_copies.insert_all(&voided);
+        self.last_copies = self.last_copies.intersection(custody).difference(&self.receipted);
     }
 
     /// Handles the `Hello` on `link`. A satellite with a new `custody_id` may have lost what it had acknowledged. An offer
@@ -230,8 +260,8 @@ impl Leases {
         self.lapse_unreceipted(ledger, |lease| lease.holder == link.peer() && lease.custody_id != custody_id);
     }
 
-    /// Takes what no valid receipt lists out of the leases for which `is_selected` holds.
-    fn lapse_unreceipted(&mut self, ledger: &mut ReceiptLedger, is_selected: impl Fn(&Lease) -> bool) {
+    /// Takes what no valid receipt lists out of the leases for which `is_selected` holds, and returns it.
+    fn lapse_unreceipted(&mut self, ledger: &mut ReceiptLedger, is_selected: impl Fn(&Lease) -> bool) -> AliasSet {
         let mut lapsed = AliasSet::new();
         for (lease_id, lease) in self.by_id.iter_mut().filter(|(_, lease)| is_selected(lease)) {
             let mut unreceipted = AliasSet::new();
@@ -243,6 +273,7 @@ impl Leases {
             lapsed.insert_all(&unreceipted);
         }
         self.add_lapsed(&lapsed);
+        lapsed
     }
 
     /// Ends the leases of what has left `custody`, and lets lapse those that had expired before a now saved upload began.

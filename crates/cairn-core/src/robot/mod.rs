@@ -684,7 +684,7 @@ impl RoleHandler for Robot {
         if !change.returned.is_empty() {
             self.leases.postpone_uploads(&services.context, &mut services.entropy, &change.returned);
         }
-        self.leases.resume_unreceipted(&services.context, &mut services.ledger);
+        self.leases.resume_unreceipted(&services.context, services.inventory.custody(), &mut services.ledger);
         self.write_leases(services);
     }
 

@@ -29,16 +29,23 @@ pub struct UploadView<'a> {
 }
 
 impl UploadView<'_> {
-    /// Returns the unsaved observations without a lease, and then, as spare copies, overdue ones and `orphans`.
+    /// Returns the unsaved observations without a lease, then those that need a second carrier, and then, as spare copies,
+    /// overdue ones and `orphans`.
     pub fn list_backlog(&self, link: &Link, orphans: &AliasSet) -> Vec<TransferCandidate> {
         let mut unsent = self.inventory.custody().difference(&link.queue().collect_aliases());
         unsent.remove_all(link.holdings());
         let first_copies = unsent.difference(&self.leases.collect_leased());
         let mut candidates = self.list_uploads(link, &first_copies, TransferClass::Archive);
+        let second_copies = unsent.intersection(&self.leases.collect_second_copies(link.peer()));
+        let copies = self.list_uploads(link, &second_copies, TransferClass::Archive).into_iter();
+        candidates.extend(
+            copies.map(|copy| TransferCandidate { priority: Priority::new(TransferClass::Archive, 0.0), ..copy }),
+        );
 
         // Without later uploads, nothing proves that a lease has lapsed, so overdue items go again in spare air time.
         // A station in direct contact gets every unsaved item that way.
         unsent.remove_all(&first_copies);
+        unsent.remove_all(&second_copies);
         if link.peer_role() != Role::Station {
             unsent.remove_all(&self.leases.collect_covered(self.context));
         }

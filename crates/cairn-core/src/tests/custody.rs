@@ -196,6 +196,33 @@ fn origin_uploads_at_once_when_no_receipt_remains() {
 }
 
 #[test]
+fn lease_lapses_when_the_only_receipt_is_voided_because_its_holder_may_have_dropped_the_upload() {
+    let mut robot = create_leased_robot();
+    robot.pass_record(SATELLITE, &sign_receipt(STATION, 1, &[1]));
+    robot.reopen_link(SATELLITE, 1000);
+    robot.pass_record(SATELLITE, &sign_incarnations(STATION, 2, &[2], &[1]));
+    robot.advance_clock(1000);
+    assert_eq!(robot.list_offered(), [(1, Archive)]);
+}
+
+#[test]
+fn observation_that_lost_its_last_receipt_goes_to_two_carriers_the_second_after_first_uploads() {
+    let mut robot = create_leased_robot();
+    robot.pass_record(SATELLITE, &sign_receipt(STATION, 1, &[1]));
+    robot.pass_record(SATELLITE, &sign_incarnations(STATION, 2, &[2], &[1]));
+    robot.pass_message(SATELLITE, Message::Acknowledge(create_offer(1)));
+    robot.reopen_link(SATELLITE, 1000);
+    assert_eq!(robot.list_offered(), []);
+    robot.pass_event(Event::LinkClosed { peer: SATELLITE });
+    robot.store_in_custody(2);
+    robot.open_link(STATION);
+    assert_eq!(robot.list_offered(), [(2, Archive), (1, Archive), (0, Spare)]);
+    robot.pass_message(STATION, Message::Acknowledge(create_offer(1)));
+    robot.reopen_link(STATION, 1000);
+    assert!(!robot.list_offered().contains(&(1, Archive)));
+}
+
+#[test]
 fn last_copy_of_a_saved_observation_precedes_first_uploads_also_after_a_restart() {
     let mut robot = create_robot();
     save_observation(&mut robot, 1);
