@@ -66,6 +66,20 @@ impl AliasSet {
         self.0.get(&alias.stream).is_some_and(|sequences| sequences.contains(alias.sequence))
     }
 
+    /// See [`SequenceSet::get_word`].
+    pub fn get_word(&self, stream: StreamId, word_index: u32) -> u64 {
+        self.0.get(&stream).map_or(0, |sequences| sequences.get_word(word_index))
+    }
+
+    /// Replaces what [`Self::get_word`] returns.
+    pub fn set_word(&mut self, stream: StreamId, word_index: u32, bits: u64) {
+        let sequences = self.0.entry(stream).or_default();
+        sequences.set_word(word_index, bits);
+        if sequences.is_empty() {
+            self.0.remove(&stream);
+        }
+    }
+
     pub fn len(&self) -> u64 {
         self.0.values().map(SequenceSet::len).sum()
     }

@@ -74,6 +74,11 @@ impl SequenceSet {
         self.update_word(word_index, |word| word | bits)
     }
 
+    /// Replaces what [`Self::get_word`] returns.
+    pub fn set_word(&mut self, word_index: u32, bits: u64) {
+        self.update_word(word_index, |_| bits);
+    }
+
     /// Returns whether `sequence` was a member.
     pub fn remove(&mut self, sequence: u32) -> bool {
         self.update_word(sequence / WORD_BITS, |word| word & !(1 << (sequence % WORD_BITS)))

@@ -5,14 +5,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cairn_model::Timestamp;
-use cairn_model::alias::{Alias, StreamId};
+use cairn_model::alias::{Alias, AliasSet, StreamId};
 use cairn_model::fleet::NodeId;
 use cairn_model::header_block::{BlockKey, HeaderBlock};
 use cairn_model::header_message::{AliasWord, WORD_BITS};
 use cairn_model::value::KindSet;
 use cairn_model::zone::Zone;
-
-use super::runs::AliasRuns;
 
 /// The index by zone lists spans of this many sequence numbers, because a robot stays in one zone for several blocks.
 const SPAN_LENGTH: u32 = 8 * WORD_BITS;
@@ -54,7 +52,7 @@ pub struct HeaderIndex {
     /// The first sequence number of each span that has a member in the zone.
     spans_by_zone: BTreeSet<(Zone, StreamId, u32)>,
     /// The aliases that this node does not need: see [`Self::get_sufficient_bits`], and the skipped ones.
-    known: AliasRuns,
+    known: AliasSet,
     distinct_kinds: KindSet,
     allocated_bytes: u64,
 }
@@ -69,7 +67,7 @@ impl HeaderIndex {
         Self {
             streams: BTreeMap::new(),
             spans_by_zone: BTreeSet::new(),
-            known: AliasRuns::default(),
+            known: AliasSet::new(),
             distinct_kinds,
             allocated_bytes: 0,
         }
@@ -79,7 +77,7 @@ impl HeaderIndex {
         self.allocated_bytes
     }
 
-    pub fn known(&self) -> &AliasRuns {
+    pub fn known(&self) -> &AliasSet {
         &self.known
     }
 
@@ -157,7 +155,7 @@ impl HeaderIndex {
         let previous = std::mem::replace(&mut block.content, content);
         block.retained_from = block.retained_from.max(retained_from);
         block.skipped_bits &= !block.content.get_member_bits();
-        self.known.set_bits(key, sufficient_bits | block.skipped_bits);
+        self.known.set_word(key.stream, key.index, sufficient_bits | block.skipped_bits);
         for (zone, _) in &block.content.zone_bits {
             if previous.zone_bits.iter().all(|(previous_zone, _)| previous_zone != zone) {
                 self.spans_by_zone.insert((*zone, key.stream, get_span(key).start));
@@ -174,15 +172,16 @@ impl HeaderIndex {
         let Ok(position) = stream.find_position(key.index) else { return };
         let block = &mut stream.blocks[position];
         block.skipped_bits |= word.bits & !block.content.get_member_bits();
-        self.known.set_bits(key, self.known.select_bits(key) | block.skipped_bits);
+        self.known.set_word(key.stream, key.index, self.known.get_word(key.stream, key.index) | block.skipped_bits);
     }
 
     /// Forgets the skipped aliases, and applies `distinct_kinds`.
     pub fn reset_known(&mut self, distinct_kinds: KindSet) {
         self.distinct_kinds = distinct_kinds;
         self.streams.values_mut().flat_map(|stream| &mut stream.blocks).for_each(|block| block.skipped_bits = 0);
-        let mut known = AliasRuns::default();
-        self.iter_blocks().for_each(|(key, block)| known.set_bits(key, self.get_sufficient_bits(&block.content)));
+        let mut known = AliasSet::new();
+        self.iter_blocks()
+            .for_each(|(key, block)| known.set_word(key.stream, key.index, self.get_sufficient_bits(&block.content)));
         self.known = known;
     }
 
@@ -196,7 +195,7 @@ impl HeaderIndex {
         } else {
             stream.blocks.shrink_to(2 * stream.blocks.len().next_power_of_two());
         }
-        self.known.set_bits(key, 0);
+        self.known.set_word(key.stream, key.index, 0);
         for (zone, _) in &removed.zone_bits {
             let has_zone = |block: &IndexedBlock| block.content.zone_bits.iter().any(|(other, _)| other == zone);
             if !self.iter_range(key.stream, get_span(key)).any(|(_, block)| has_zone(block)) {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use cairn_model::Timestamp;
-use cairn_model::alias::EncodedAliasSet;
+use cairn_model::alias::{AliasSet, EncodedAliasSet};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::grid::Tile;
 use cairn_model::header_message::{
@@ -22,7 +22,6 @@ use super::request::{
     RecentRequests, collect_scoped_aliases, decode_limits, decode_scope, describe_request, split_request,
 };
 use super::rules::HeaderRules;
-use super::runs::AliasRuns;
 use super::scope::{Priority, Scope};
 use super::sender::HeaderSender;
 use super::table::HeaderTable;
@@ -200,7 +199,7 @@ impl HeaderLink {
     fn enqueue_request(
         &mut self,
         request_id: u32,
-        aliases: &AliasRuns,
+        aliases: &AliasSet,
         table: &HeaderTable,
         rules: &HeaderRules,
         now: Timestamp,
@@ -240,7 +239,7 @@ impl HeaderLink {
             return Ok(());
         }
         self.incomplete_request_bytes = 0;
-        let aliases = AliasRuns::from_encoded(&std::mem::take(&mut self.incomplete_request))?;
+        let aliases = std::mem::take(&mut self.incomplete_request).to_set()?;
         // A peer of release 0.2.0 has read only the declared zones of this node's first request.
         if std::mem::replace(&mut self.peer_encoding, encoding) != encoding {
             self.receiver.invalidate_request();

@@ -19,7 +19,6 @@ mod queue;
 mod receiver;
 mod request;
 mod rules;
-mod runs;
 mod scope;
 mod sender;
 mod table;

@@ -7,17 +7,17 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use cairn_model::Timestamp;
-use cairn_model::alias::{SEQUENCE_LIMIT, StreamId};
+use cairn_model::alias::{AliasSet, SEQUENCE_LIMIT, StreamId};
 use cairn_model::fleet::NodeId;
 use cairn_model::header_block::{BlockKey, HeaderBlock};
 use cairn_model::header_message::{AliasWord, BatchEncoding};
+use cairn_model::sequence_set::SequenceSet;
 use cairn_model::value::{KindId, KindSet};
 use cairn_model::zone::Zone;
 
 use super::claims::Omissions;
 use super::fair_queue::{FairQueue, Weighted};
 use super::index::{HeaderIndex, IndexedBlock};
-use super::runs::AliasRuns;
 use super::scope::{ByPriority, Priority, Scope};
 
 /// Estimates of encoded sizes: an entry of `HeaderBatch::skipped`, a block's framing with one signature, and what delta
@@ -32,9 +32,9 @@ const SPECULATIVE_COST: u64 = 64;
 
 /// What a request says of the peer's aliases.
 pub enum PeerAliases {
-    Known(AliasRuns),
+    Known(AliasSet),
     /// Of the headers held when the request arrived, the peer needs only these.
-    Needed(AliasRuns),
+    Needed(AliasSet),
 }
 
 /// Blocks whose latest capture is at or before one of these times are not sent.
@@ -111,25 +111,27 @@ pub struct HeaderQueue {
 impl HeaderQueue {
     /// Queues what the peer lacks. Sources take turns, and each sends its declared zones first, and newest first.
     pub fn new(index: &HeaderIndex, request: PeerRequest) -> Self {
-        let ranges: Vec<_> = match &request.aliases {
-            PeerAliases::Needed(needed) => needed.iter().collect(),
+        let lacking = match &request.aliases {
+            PeerAliases::Needed(needed) => needed.clone(),
             PeerAliases::Known(known) => {
                 let spans = match request.scope.zones() {
                     Some(zones) => index.list_spans(zones),
                     None => index.iter_streams().map(|stream| (stream, 0..SEQUENCE_LIMIT)).collect(),
                 };
-                let list_gaps = |(stream, span)| known.iter_gaps(stream, span).map(move |gap| (stream, gap));
-                spans.into_iter().flat_map(list_gaps).collect()
+                let mut requested = AliasSet::new();
+                for spans in spans.chunk_by(|left, right| left.0 == right.0) {
+                    requested
+                        .insert_stream(spans[0].0, SequenceSet::from_runs(spans.iter().map(|span| span.1.clone())));
+                }
+                requested.difference(known)
             }
         };
+        let ranges =
+            lacking.iter_streams().flat_map(|(stream, set)| set.list_runs().into_iter().map(move |run| (stream, run)));
         let (omissions, skipped_until) = Default::default();
         let mut queue = Self { request, omissions, skipped_until, relay_limit: None, words: FairQueue::new() };
-        for (key, block) in list_blocks(index, ranges) {
-            let lacking_bits = match &queue.request.aliases {
-                PeerAliases::Known(known) => !known.select_bits(key),
-                PeerAliases::Needed(needed) => needed.select_bits(key),
-            };
-            queue.add_block(key, &block.content, lacking_bits);
+        for (key, block) in list_blocks(index, ranges.collect()) {
+            queue.add_block(key, &block.content, lacking.get_word(key.stream, key.index));
         }
         queue
     }
@@ -185,7 +187,7 @@ impl HeaderQueue {
 
     fn select_unknown_bits(&self, key: BlockKey) -> u64 {
         match &self.request.aliases {
-            PeerAliases::Known(known) => !known.select_bits(key),
+            PeerAliases::Known(known) => !known.get_word(key.stream, key.index),
             PeerAliases::Needed(_) => u64::MAX,
         }
     }

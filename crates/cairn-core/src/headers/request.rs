@@ -10,7 +10,6 @@ use prost::Message as _;
 use super::index::HeaderIndex;
 use super::queue::AgeLimits;
 use super::rules::HeaderRules;
-use super::runs::AliasRuns;
 use super::scope::{ByPriority, Priority, Scope, decode_zones, encode_zones};
 use super::table::HeaderTable;
 use crate::timer::Timer;
@@ -21,16 +20,16 @@ const RECENT_REQUEST_MS: i64 = 10_000;
 
 /// Returns the aliases that `robot` does not need, among its own and those in `scope`. The list then follows the
 /// robot's surroundings, however far it has travelled. In a declared zone, it needs the skipped aliases too.
-pub fn collect_scoped_aliases(index: &HeaderIndex, scope: &Scope, robot: NodeId) -> AliasRuns {
+pub fn collect_scoped_aliases(index: &HeaderIndex, scope: &Scope, robot: NodeId) -> AliasSet {
     let own_streams = index.iter_streams().filter(|stream| stream.source() == robot);
     let mut spans = index.list_spans(scope.zones().unwrap_or_default());
     spans.retain(|(stream, _)| stream.source() != robot);
     spans.extend(own_streams.map(|stream| (stream, 0..SEQUENCE_LIMIT)));
-    let mut aliases = AliasRuns::default();
+    let mut aliases = AliasSet::new();
     for (key, block) in spans.into_iter().flat_map(|(stream, span)| index.iter_range(stream, span)) {
         let needs_skipped = block.skipped_bits != 0 && scope.get_block_priority(&block.content) == Priority::Declared;
         let skipped_bits = if needs_skipped { 0 } else { block.skipped_bits };
-        aliases.set_bits(key, index.get_sufficient_bits(&block.content) | skipped_bits);
+        aliases.set_word(key.stream, key.index, index.get_sufficient_bits(&block.content) | skipped_bits);
     }
     aliases
 }
@@ -45,19 +44,15 @@ pub struct RecentRequests {
 
 impl RecentRequests {
     /// Returns the part of `needed` to request from `robot`: its own headers, and those that no other was asked for.
-    pub fn assign_aliases(&mut self, robot: NodeId, needed: &AliasRuns, now: Timestamp) -> AliasRuns {
+    pub fn assign_aliases(&mut self, robot: NodeId, needed: &AliasSet, now: Timestamp) -> AliasSet {
         if self.reset_timer.poll(now, RECENT_REQUEST_MS) {
             self.aliases = AliasSet::new();
         }
-        let Ok(mut assigned) = needed.to_encoded().to_set() else { return needed.clone() };
-        let mut relayed = assigned.intersection(&self.aliases);
-        needed
-            .iter()
-            .filter(|(stream, _)| stream.source() == robot)
-            .for_each(|(own, _)| _ = relayed.remove_stream(own));
-        assigned.remove_all(&relayed);
-        self.aliases.insert_all(&assigned);
-        AliasRuns::from_encoded(&assigned.to_encoded()).unwrap_or_default()
+        let mut relayed = needed.intersection(&self.aliases);
+        let own_streams = needed.iter_streams().map(|(stream, _)| stream).filter(|stream| stream.source() == robot);
+        own_streams.for_each(|stream| _ = relayed.remove_stream(stream));
+        self.aliases.insert_all(needed);
+        needed.difference(&relayed)
     }
 }
 
@@ -100,7 +95,7 @@ pub fn describe_request(
 }
 
 /// Returns `request` with `aliases`, in parts that let other messages pass between them.
-pub fn split_request(request: HeaderRequest, aliases: &AliasRuns) -> Vec<HeaderRequest> {
+pub fn split_request(request: HeaderRequest, aliases: &AliasSet) -> Vec<HeaderRequest> {
     let (mut parts, mut part, mut part_bytes) = (Vec::new(), EncodedAliasSet::default(), 0);
     for stream in aliases.to_encoded().streams {
         if part_bytes >= REQUEST_PART_BYTES {

@@ -24,7 +24,6 @@ use super::eviction::{SourceLimits, select_victims};
 use super::index::{HeaderIndex, IndexedBlock};
 use super::queue::Arrival;
 use super::rules::HeaderRules;
-use super::runs::AliasRuns;
 use super::scope::{Priority, Scope};
 use crate::timer::{Timer, has_elapsed};
 
@@ -140,10 +139,11 @@ impl HeaderTable {
             let copied_kinds = if state.has_copied_distinct_kinds { state.distinct_kinds } else { state.copied_kinds };
             state = StoredState { copied_kinds, ..StoredState::default() };
         }
-        let known = AliasRuns::from_encoded(&state.known).unwrap_or_default();
+        let known = state.known.to_set().unwrap_or_default();
         let mut index = HeaderIndex::new(rules.distinct_kinds());
         for (key, block) in restored.blocks {
-            let (skipped_bits, retained_from) = (known.select_bits(key) & !block.get_member_bits(), block.latest_at);
+            let (skipped_bits, retained_from) =
+                (known.get_word(key.stream, key.index) & !block.get_member_bits(), block.latest_at);
             index.insert_block(key, Arc::new(block), retained_from);
             if skipped_bits != 0 {
                 index.insert_skipped(key.to_word(skipped_bits));

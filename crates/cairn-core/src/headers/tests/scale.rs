@@ -46,7 +46,7 @@ fn with_ten_million_items_a_request_is_small_and_only_the_difference_is_queued()
     assert!(request_bytes < 8000, "{request_bytes} bytes");
 
     let missing = Alias { stream: StreamId::new(NodeId(7), 1), sequence: 1000 };
-    known.set_bits(BlockKey::from_alias(missing), !AliasWord::from_alias(missing).bits);
+    known.remove(missing);
     let by_priority = ByPriority { speculative: Timestamp::MIN, declared: Timestamp::MIN };
     let limits = AgeLimits { by_priority, by_source: Default::default(), by_kind: Vec::new() };
     let (aliases, scope, encoding) = (PeerAliases::Known(known), Scope::default(), BatchEncoding::Compact);
