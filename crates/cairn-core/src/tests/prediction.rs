@@ -144,6 +144,22 @@ fn robot_is_expected_at_the_end_of_a_valley_and_crosses_one_that_it_meets_from_t
     assert_eq!(driver.predictor.list_visited_areas(), [1]);
 }
 
+#[test]
+fn robot_that_enters_valleys_from_the_side_is_no_longer_expected_at_their_ends() {
+    let valleys = Vec::from_iter((0..14).map(|index| ((f64::from(index) * 7000.0, -4000.0), false)));
+    let mut driver = create_valley_driver(&valleys, (-6000.0, 0.0));
+    let mut delays_s = Vec::new();
+    for (index, ((east_m, _), _)) in (0..).zip(valleys) {
+        driver.drive_to((east_m - 2000.0, 0.0));
+        delays_s.push(driver.find_timing(index).delay_s);
+        for north_m in [0.0, 3800.0, 0.0] {
+            driver.drive_to((east_m + 500.0, north_m));
+        }
+    }
+    // An end is 4.7 km away, and the side 2 km.
+    assert!(delays_s[0] > 2500.0 && delays_s[13] < 1300.0, "{delays_s:?}");
+}
+
 /// Returns a robot that has repeated `route` over the grid `lap_count` times.
 fn drive_laps(route: &[usize], lap_count: usize) -> Driver {
     let centres = list_grid_centres();

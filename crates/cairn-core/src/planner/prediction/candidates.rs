@@ -17,8 +17,11 @@ pub const CANDIDATE_COUNT: usize = 64;
 const PRIOR_VISIT_COUNT: f32 = 2.0;
 /// Detours are measured once the robot is this far from its last visit.
 const MIN_PROGRESS_M: f64 = 300.0;
-/// Robots enter within about this distance of [`Outline::find_entrance`].
+/// Robots enter within about this distance of [`Outline::select_entrance`], or this share of a compact area's length.
 const ENTRANCE_RADIUS_M: f64 = 500.0;
+const COMPACT_RADIUS_SHARE: f64 = 0.2;
+/// The heading counts this much while the robot may be either working in an area or crossing it.
+const UNCERTAIN_HEADING_SHARE: f64 = 0.3;
 /// The scale of [`Feature::Arrival`].
 const ARRIVAL_M: f64 = 2000.0;
 
@@ -39,43 +42,76 @@ pub struct Observations<'a> {
     pub visits: &'a VisitLog,
     pub position: Position,
     pub course: Option<&'a Course>,
+    pub end_trust: f64,
 }
 
 pub fn list_candidates(observations: &Observations<'_>) -> Vec<Candidate> {
-    let Observations { fleet, catalog, activity, visits, position, course } = *observations;
+    let Observations { fleet, catalog, activity, visits, position, course, end_trust } = *observations;
     let frame = LocalFrame::new(position);
-    let departure = visits.find_departure(fleet, catalog, &frame, course);
+    let departure = visits.find_departure(fleet, catalog, &frame, course, end_trust);
+    let certain_departure = departure.filter(|departure| departure.is_certain);
     let mut visited = visits.get_areas().to_vec();
-    visited.extend(departure.map(|departure| departure.area));
+    visited.extend(certain_departure.map(|departure| departure.area));
     visited.dedup();
-    // The path to the next area began at `origin`, or will begin there. `start` is the robot's next position on it.
     let start = departure.map_or(Coord::zero(), |departure| departure.offset);
-    let origin = visits.get_origin().filter(|_| departure.is_none());
-    let origin = origin.map_or(start, |origin| frame.project(to_coord(origin)));
-    let progress_m = (start - origin).magnitude();
+    // The path to the next area leads from `origin` through `waypoint`. It has not begun while the robot works.
+    let origin = visits.get_origin().map_or(Coord::zero(), |origin| frame.project(to_coord(origin)));
+    let [origin, waypoint] = certain_departure.map_or([origin, Coord::zero()], |departure| [departure.offset; 2]);
+    let progress_m = (waypoint - origin).magnitude();
     let describe_area = |key: u32| {
         let area = catalog.get_area(fleet, key)?;
-        let outline = Outline::new(&frame, area);
+        let outline = Outline::new(&frame, area, end_trust);
         let centre = frame.project(area.bounds.center());
-        let entrance = outline.find_entrance(origin);
-        let remaining_m = (entrance - start).magnitude();
+        let is_inside = visits.is_inside(key);
+        let end = outline.find_nearest_end(origin);
+        let nearest = if is_inside { waypoint } else { outline.find_nearest_point(waypoint) };
+        let entrance = outline.select_entrance(end, nearest);
+        let distance_m = if start == waypoint {
+            (entrance - start).magnitude()
+        } else {
+            (outline.select_entrance(end, outline.find_nearest_point(start)) - start).magnitude()
+        };
         let mut features = describe_history(activity, &visited, key);
-        set_distances(&mut features, (centre - start).magnitude(), remaining_m);
-        features[Feature::Inside] = f32::from(visits.is_inside(key));
-        // The heading of a robot that is working follows its area, and says nothing about the next.
-        if let Some(course) = course.filter(|_| departure.is_none()) {
-            set_headings(&mut features, entrance, course);
-            features[Feature::Arrival] = (-remaining_m / ARRIVAL_M).exp() as f32;
+        set_distances(&mut features, (centre - start).magnitude(), distance_m);
+        features[Feature::Inside] = f32::from(is_inside);
+        if departure.is_some_and(|departure| departure.area == key) {
+            features[Feature::Current] = 1.0;
+        }
+        // The heading of a robot that is working follows its area, and says little about the next.
+        if let Some(course) = course.filter(|_| certain_departure.is_none()) {
+            let relevance = if departure.is_some() { UNCERTAIN_HEADING_SHARE } else { 1.0 };
+            let compactness = 1.0 - outline.get_elongation();
+            let radius_m = ENTRANCE_RADIUS_M.max(COMPACT_RADIUS_SHARE * compactness * outline.compute_length_m());
+            set_headings(
+                &mut features,
+                outline.select_entrance(end, (nearest + centre) / 2.0),
+                radius_m,
+                course,
+                relevance,
+            );
+            features[Feature::Arrival] = (outline.get_elongation() * (-distance_m / ARRIVAL_M).exp()) as f32;
         }
         if progress_m > MIN_PROGRESS_M {
-            let extra_m = (progress_m + remaining_m - (entrance - origin).magnitude()).max(0.0);
-            features[Feature::Detour] = (extra_m / (progress_m + 1000.0)) as f32;
-            features[Feature::SmallDetour] = (extra_m / (progress_m + remaining_m + 1000.0)).sqrt() as f32;
-            let distance_m = if visits.is_inside(key) { 0.0 } else { outline.compute_distance_m(start) };
-            let extra_m = (progress_m + distance_m - outline.compute_distance_m(origin)).max(0.0);
-            features[Feature::OutlineDetour] = (extra_m / (progress_m + distance_m + 1000.0)).sqrt() as f32;
+            // Returns the extra length of the path to `target`, and the rest of that path.
+            let compute_detour_m = |first_target: Coord, target: Coord| {
+                let remaining_m = (target - waypoint).magnitude();
+                ((progress_m + remaining_m - (first_target - origin).magnitude()).max(0.0), remaining_m)
+            };
+            let compute_small_detour =
+                |(extra_m, remaining_m): (f64, f64)| (extra_m / (progress_m + remaining_m + 1000.0)).sqrt() as f32;
+            let first_nearest = outline.find_nearest_point(origin);
+            let detour_m = compute_detour_m(outline.select_entrance(end, first_nearest), entrance);
+            features[Feature::Detour] = (detour_m.0 / (progress_m + 1000.0)) as f32;
+            features[Feature::SmallDetour] = compute_small_detour(detour_m);
+            features[Feature::OutlineDetour] = compute_small_detour(compute_detour_m(first_nearest, nearest));
         }
-        Some(Candidate { area: key, features, centre, path_m: start.magnitude() + remaining_m })
+        let is_entering = is_inside && outline.get_elongation() == 0.0;
+        Some(Candidate {
+            area: key,
+            features,
+            centre,
+            path_m: if is_entering { 0.0 } else { start.magnitude() + distance_m },
+        })
     };
     catalog.find_nearest(fleet, position, CANDIDATE_COUNT).into_iter().filter_map(describe_area).collect()
 }
@@ -105,12 +141,12 @@ fn set_distances(features: &mut Features, centre_distance_m: f64, entrance_dista
     features[Feature::LogDistance] = (1.0 + entrance_distance_m as f32 / 1000.0).ln();
 }
 
-fn set_headings(features: &mut Features, entrance: Coord, course: &Course) {
-    let confidence = course.straight_m / (course.straight_m + 200.0);
+fn set_headings(features: &mut Features, entrance: Coord, radius_m: f64, course: &Course, relevance: f64) {
+    let confidence = relevance * course.straight_m / (course.straight_m + 200.0);
     let angle = course.heading.wedge_product(entrance).atan2(course.heading.dot_product(entrance));
     // A winding path has only short straight runs, and so a wide spread.
     let heading_spread = 0.02 + 0.6 / (1.0 + (course.straight_m / 500.0).powi(2));
-    let spread = heading_spread + ENTRANCE_RADIUS_M / (entrance.magnitude() + 200.0);
+    let spread = heading_spread + radius_m / (entrance.magnitude() + 200.0);
     // Student's t distribution with three degrees of freedom, over the uniform one.
     let likelihood = (1.0 + (angle / spread).powi(2) / 3.0).powi(-2) * 2.3 / spread;
     features[Feature::ExactHeading] = (confidence * (0.05 + likelihood).ln()) as f32;

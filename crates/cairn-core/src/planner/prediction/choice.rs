@@ -7,6 +7,8 @@
 
 use std::collections::VecDeque;
 
+use super::outline::compute_ramp;
+
 /// What is known about one candidate area. Each variant is an index into [`Features`].
 #[derive(Clone, Copy)]
 pub enum Feature {
@@ -30,7 +32,7 @@ pub enum Feature {
     SmallDetour,
     /// The same for the nearest point of the area, for fleets that enter anywhere.
     OutlineDetour,
-    /// 1 at the entrance, and about 0 beyond a few kilometres.
+    /// 1 at the end of an elongated area, and about 0 beyond a few kilometres.
     Arrival,
     /// 1 if the robot is inside the area.
     Inside,
@@ -56,6 +58,12 @@ const PRIOR_WEIGHTS: [f32; FEATURE_COUNT] =
     [-0.85, -0.2, 1.45, 0.8, 1.2, 0.25, 0.85, -0.95, -4.5, 0.3, 0.9, -1.0, -3.8, -3.3, -3.3, -1.1, -0.3];
 const PRIOR_VARIANCES: [f32; FEATURE_COUNT] =
     [0.03, 0.02, 0.02, 0.5, 1.0, 0.04, 0.08, 0.12, 0.5, 0.25, 0.12, 0.12, 1.0, 2.0, 2.0, 2.0, 2.0];
+/// The share of the entries into elongated areas that are at an end, before any visit. The prior counts as this many visits.
+const PRIOR_END_SHARE: f32 = 0.8;
+const PRIOR_ENTRANCE_COUNT: f32 = 8.0;
+const MAX_ENTRANCE_COUNT: usize = 24;
+/// Ends are ignored up to the first of these shares, and trusted from the second.
+const END_SHARES: [f64; 2] = [0.35, 0.6];
 /// Older examples are dropped, so the model follows a change of habit within about 300 km.
 const MAX_EXAMPLE_COUNT: usize = 96;
 /// Below 1, because the examples of one approach are not independent. It is the same for all: equal weights per visit would
@@ -93,18 +101,27 @@ pub struct Example {
     pub chosen_index: usize,
 }
 
-fn parse_weights(weights: &[f32]) -> Option<[f32; FEATURE_COUNT]> {
-    let is_plausible = |(weight, initial): (&f32, f32)| (weight - initial).abs() <= MAX_WEIGHT_CHANGE;
-    weights.try_into().ok().filter(|_| weights.iter().zip(PRIOR_WEIGHTS).all(is_plausible))
+/// A robot's report: its weights, and then its share of entries at an end.
+type Report = [f32; FEATURE_COUNT + 1];
+
+fn create_report(weights: &[f32; FEATURE_COUNT], end_share: f32) -> Report {
+    std::array::from_fn(|index| weights.get(index).copied().unwrap_or(end_share))
 }
 
-/// Returns the mean of the robots' valid weights. The initial weights count as one more robot, which keeps the mean of
+fn parse_report(weights: &[f32]) -> Option<Report> {
+    let report: Report = weights.try_into().ok()?;
+    let is_plausible = |(weight, initial): (&f32, f32)| (weight - initial).abs() <= MAX_WEIGHT_CHANGE;
+    let is_valid = report.iter().zip(PRIOR_WEIGHTS).all(is_plausible) && (0.0..=1.0).contains(&report[FEATURE_COUNT]);
+    is_valid.then_some(report)
+}
+
+/// Returns the mean of the robots' valid reports. The initial weights count as one more robot, which keeps the mean of
 /// a small fleet from drifting without bound.
 pub fn average_weights<'a>(reports: impl Iterator<Item = &'a [f32]>) -> Vec<f32> {
-    let mut sums = PRIOR_WEIGHTS;
+    let mut sums = create_report(&PRIOR_WEIGHTS, PRIOR_END_SHARE);
     let mut count = 1.0;
-    for weights in reports.filter_map(parse_weights) {
-        sums.iter_mut().zip(weights).for_each(|(sum, weight)| *sum += weight);
+    for report in reports.filter_map(parse_report) {
+        sums.iter_mut().zip(report).for_each(|(sum, weight)| *sum += weight);
         count += 1.0;
     }
     sums.map(|sum| sum / count).to_vec()
@@ -114,11 +131,20 @@ pub struct ChoiceModel {
     prior: Features,
     weights: Features,
     examples: VecDeque<Example>,
+    prior_end_share: f32,
+    /// Of the latest visits to elongated areas: whether each began at an end.
+    entrances: VecDeque<bool>,
 }
 
 impl Default for ChoiceModel {
     fn default() -> Self {
-        Self { prior: Features(PRIOR_WEIGHTS), weights: Features(PRIOR_WEIGHTS), examples: VecDeque::new() }
+        Self {
+            prior: Features(PRIOR_WEIGHTS),
+            weights: Features(PRIOR_WEIGHTS),
+            examples: VecDeque::new(),
+            prior_end_share: PRIOR_END_SHARE,
+            entrances: VecDeque::new(),
+        }
     }
 }
 
@@ -127,15 +153,35 @@ impl ChoiceModel {
         self.weights[feature]
     }
 
-    /// Returns the weights for [`average_weights`]. There are none before the first visit.
+    fn compute_end_share(&self) -> f32 {
+        let end_count = self.entrances.iter().filter(|is_from_end| **is_from_end).count() as f32;
+        (end_count + PRIOR_ENTRANCE_COUNT * self.prior_end_share) / (self.entrances.len() as f32 + PRIOR_ENTRANCE_COUNT)
+    }
+
+    /// Returns 1 if the robot is taken to enter elongated areas at their ends, and 0 if anywhere.
+    pub fn compute_end_trust(&self) -> f64 {
+        compute_ramp(self.compute_end_share().into(), END_SHARES)
+    }
+
+    pub fn learn_entrance(&mut self, is_from_end: bool) {
+        self.entrances.push_back(is_from_end);
+        self.entrances.drain(..self.entrances.len().saturating_sub(MAX_ENTRANCE_COUNT));
+    }
+
+    /// Returns the report for [`average_weights`]. There is none before the first visit.
     pub fn list_fitted_weights(&self) -> Vec<f32> {
-        if self.examples.is_empty() { Vec::new() } else { self.weights.0.to_vec() }
+        if self.examples.is_empty() {
+            Vec::new()
+        } else {
+            create_report(&self.weights.0, self.compute_end_share()).to_vec()
+        }
     }
 
     /// Takes the result of [`average_weights`] as the prior. Invalid `weights` are ignored.
     pub fn set_prior(&mut self, weights: &[f32]) {
-        let Some(prior) = parse_weights(weights).filter(|prior| *prior != self.prior.0) else { return };
-        self.prior = Features(prior);
+        let previous = create_report(&self.prior.0, self.prior_end_share);
+        let Some([prior @ .., end_share]) = parse_report(weights).filter(|report| *report != previous) else { return };
+        (self.prior, self.prior_end_share) = (Features(prior), end_share);
         if self.examples.is_empty() {
             self.weights = self.prior;
         }

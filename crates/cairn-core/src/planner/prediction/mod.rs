@@ -129,7 +129,7 @@ impl Predictor {
         areas.filter(|area| !area.has_region()).take(PREPARED_BATCH_COUNT).for_each(|area| _ = area.get_region());
 
         let containing = self.catalog.list_containing(fleet, to_coord(position));
-        for visit in self.visits.record_waypoint(time, position, step_m, &containing) {
+        for visit in self.visits.record_waypoint(time, position, step_m, &containing, self.model.compute_end_trust()) {
             self.learn_visit(&visit);
         }
         self.unsampled_m += step_m;
@@ -142,6 +142,7 @@ impl Predictor {
     }
 
     fn learn_visit(&mut self, visit: &Visit) {
+        visit.is_from_end.into_iter().for_each(|is_from_end| self.model.learn_entrance(is_from_end));
         let sample_count = self.samples.iter().take_while(|(time, _)| *time < visit.entered_at).count();
         let to_example = |(_, candidates): (Timestamp, Vec<Candidate>)| {
             let chosen_index = candidates.iter().position(|candidate| candidate.area == visit.area)?;
@@ -153,7 +154,8 @@ impl Predictor {
 
     fn list_candidates(&self, fleet: &Fleet, position: Position, course: Option<&Course>) -> Vec<Candidate> {
         let Self { catalog, activity, visits, .. } = self;
-        list_candidates(&Observations { fleet, catalog, activity, visits, position, course })
+        let end_trust = self.model.compute_end_trust();
+        list_candidates(&Observations { fleet, catalog, activity, visits, position, course, end_trust })
     }
 
     /// Returns the `count` nearest areas, each with a probability that falls with its rank by distance.

@@ -9,17 +9,20 @@ use crate::planner::track::LocalFrame;
 const MAX_VERTEX_COUNT: usize = 32;
 /// An area is compact up to the first ratio of length to width, and elongated from the second.
 const ASPECT_RATIOS: [f64; 2] = [1.25, 2.0];
+/// An area has ends up to the first length. From the second, a robot works only in a part of it, which is near any border.
+const LENGTHS_M: [f64; 2] = [15_000.0, 20_000.0];
 
 pub struct Outline {
     vertices: SmallVec<[Coord; 8]>,
     /// Where its principal axis leaves it.
     ends: [Coord; 2],
-    /// From 0 for a compact area to 1 for an elongated one, such as a valley.
+    /// From 0 for a compact area to 1 for an elongated one, such as a valley. A watershed counts as compact.
     elongation: f64,
 }
 
 impl Outline {
-    pub fn new(frame: &LocalFrame, area: &Area) -> Self {
+    /// At an `end_trust` of 0, every area counts as compact: see [`super::choice::ChoiceModel::compute_end_trust`].
+    pub fn new(frame: &LocalFrame, area: &Area, end_trust: f64) -> Self {
         let step = area.geometry.coords_count().div_ceil(MAX_VERTEX_COUNT).max(1);
         let vertices = area.geometry.exterior_coords_iter().step_by(step).map(|vertex| frame.project(vertex)).collect();
         let centre = frame.project(area.bounds.center());
@@ -39,10 +42,11 @@ impl Outline {
             let offsets = outline.vertices.iter().map(|vertex| (*vertex - centre).dot_product(direction));
             offsets.fold([0.0_f64; 2], |[lowest, highest], offset| [lowest.min(offset), highest.max(offset)])
         });
-        let aspect_ratio = (along[1] - along[0]) / (across[1] - across[0]).max(1.0);
+        let length_m = along[1] - along[0];
+        let aspect_ratio = length_m / (across[1] - across[0]).max(1.0);
         outline.ends = along.map(|offset| centre + axis * offset);
         outline.elongation =
-            ((aspect_ratio - ASPECT_RATIOS[0]) / (ASPECT_RATIOS[1] - ASPECT_RATIOS[0])).clamp(0.0, 1.0);
+            end_trust * compute_ramp(aspect_ratio, ASPECT_RATIOS) * (1.0 - compute_ramp(length_m, LENGTHS_M));
         outline
     }
 
@@ -60,26 +64,26 @@ impl Outline {
         (self.ends[1] - self.ends[0]).magnitude()
     }
 
-    fn find_nearest_point(&self, point: Coord) -> Coord {
+    pub fn find_nearest_point(&self, point: Coord) -> Coord {
         let find_on_edge = |(start, edge): (Coord, Coord)| {
             start + edge * ((point - start).dot_product(edge) / edge.magnitude_squared().max(1.0)).clamp(0.0, 1.0)
         };
         find_nearest(self.iter_edges().map(find_on_edge), point).unwrap_or(self.ends[0])
     }
 
-    pub fn compute_distance_m(&self, point: Coord) -> f64 {
-        (self.find_nearest_point(point) - point).magnitude()
+    pub fn find_nearest_end(&self, point: Coord) -> Coord {
+        find_nearest(self.ends.into_iter(), point).unwrap_or(point)
     }
 
-    /// Returns where a robot from `origin` is expected to enter: at the nearer end of an elongated area, and at the
-    /// nearest point of a compact one.
-    pub fn find_entrance(&self, origin: Coord) -> Coord {
-        let end = find_nearest(self.ends.into_iter(), origin).unwrap_or(origin);
-        if self.elongation >= 1.0 {
-            return end;
-        }
-        end * self.elongation + self.find_nearest_point(origin) * (1.0 - self.elongation)
+    /// Returns where a robot is expected to enter: at `end` if the area is elongated, and at `nearest_point` if compact.
+    pub fn select_entrance(&self, end: Coord, nearest_point: Coord) -> Coord {
+        end * self.elongation + nearest_point * (1.0 - self.elongation)
     }
+}
+
+/// Returns 0 up to the first of `limits`, 1 from the second, and a linear interpolation between them.
+pub fn compute_ramp(value: f64, limits: [f64; 2]) -> f64 {
+    ((value - limits[0]) / (limits[1] - limits[0])).clamp(0.0, 1.0)
 }
 
 fn find_nearest(points: impl Iterator<Item = Coord>, origin: Coord) -> Option<Coord> {

@@ -12,12 +12,13 @@ use crate::planner::catalog::AreaCatalog;
 use crate::planner::track::{Course, LocalFrame, to_coord};
 
 const MAX_VISIT_COUNT: usize = 24;
-/// A path inside an area is a visit from the first share of a compact area's length, from the second of an elongated
-/// area's, and from this length in a large area.
-const VISIT_SHARES: [f64; 2] = [0.6, 0.8];
-const MAX_VISIT_PATH_M: f64 = 7000.0;
-/// A robot that has entered further than this share of the area's length from an entrance is taken to be crossing it.
-const ENTRANCE_SHARE: f64 = 0.2;
+/// A path inside an area is a visit from this share of the area's length, or from this length in a large area. Both are
+/// longer by up to this share in an elongated area, which a robot follows from end to end.
+const VISIT_SHARE: f64 = 0.55;
+const MAX_VISIT_PATH_M: f64 = 6000.0;
+const ELONGATED_EXTRA_SHARE: f64 = 0.4;
+/// A robot enters at an end of an area if it is within this share of the area's length.
+const END_SHARE: f64 = 0.2;
 /// A robot has left an area after this many waypoints outside it.
 const MAX_ABSENT_COUNT: u32 = 4;
 /// A straight run that began this far outside an area is crossing it.
@@ -32,22 +33,24 @@ struct Presence {
     absent_count: u32,
     /// The value of `path_m` from which it is a visit.
     visit_path_m: f64,
-    has_used_entrance: bool,
+    /// See [`Visit::is_from_end`].
+    is_from_end: Option<bool>,
     is_visit: bool,
 }
 
 impl Presence {
-    fn new(entrance: Position, entered_at: Timestamp, area: &Area) -> Self {
-        let outline = Outline::new(&LocalFrame::new(entrance), area);
+    fn new(entrance: Position, entered_at: Timestamp, area: &Area, end_trust: f64) -> Self {
+        let outline = Outline::new(&LocalFrame::new(entrance), area, 1.0);
         let length_m = outline.compute_length_m();
-        let visit_share = VISIT_SHARES[0] + (VISIT_SHARES[1] - VISIT_SHARES[0]) * outline.get_elongation();
+        let factor = 1.0 + ELONGATED_EXTRA_SHARE * end_trust * outline.get_elongation();
+        let is_from_end = outline.find_nearest_end(Coord::zero()).magnitude() <= END_SHARE * length_m;
         Self {
             entrance,
             entered_at,
             path_m: 0.0,
             absent_count: 0,
-            visit_path_m: (visit_share * length_m).min(MAX_VISIT_PATH_M),
-            has_used_entrance: outline.find_entrance(Coord::zero()).magnitude() <= ENTRANCE_SHARE * length_m,
+            visit_path_m: factor * (VISIT_SHARE * length_m).min(MAX_VISIT_PATH_M),
+            is_from_end: (outline.get_elongation() > 0.5).then_some(is_from_end),
             is_visit: false,
         }
     }
@@ -57,6 +60,8 @@ impl Presence {
 pub struct Visit {
     pub area: u32,
     pub entered_at: Timestamp,
+    /// Whether it began at an end of the area. `None` for a compact area.
+    pub is_from_end: Option<bool>,
 }
 
 /// Where a robot that is working in `area` will be free to choose its next one.
@@ -64,6 +69,8 @@ pub struct Visit {
 pub struct Departure {
     pub area: u32,
     pub offset: Coord,
+    /// Whether it has entered at an end, as it does to work. Otherwise it may be on its way to another area.
+    pub is_certain: bool,
 }
 
 #[derive(Default)]
@@ -83,6 +90,7 @@ impl VisitLog {
         position: Position,
         step_m: f64,
         containing: &[(u32, &Area)],
+        end_trust: f64,
     ) -> Vec<Visit> {
         self.presences.retain(|_, presence| {
             presence.absent_count += 1;
@@ -91,7 +99,7 @@ impl VisitLog {
         self.origin.get_or_insert(position);
         let mut visits = Vec::new();
         for &(key, area) in containing {
-            let presence = self.presences.entry(key).or_insert_with(|| Presence::new(position, time, area));
+            let presence = self.presences.entry(key).or_insert_with(|| Presence::new(position, time, area, end_trust));
             presence.path_m += step_m;
             presence.absent_count = 0;
             if presence.path_m < presence.visit_path_m {
@@ -100,7 +108,7 @@ impl VisitLog {
             self.origin = Some(position);
             if !std::mem::replace(&mut presence.is_visit, true) && self.areas.last() != Some(&key) {
                 self.areas.push(key);
-                visits.push(Visit { area: key, entered_at: presence.entered_at });
+                visits.push(Visit { area: key, entered_at: presence.entered_at, is_from_end: presence.is_from_end });
             }
         }
         self.areas.drain(..self.areas.len().saturating_sub(MAX_VISIT_COUNT));
@@ -127,15 +135,17 @@ impl VisitLog {
         catalog: &AreaCatalog,
         frame: &LocalFrame,
         course: Option<&Course>,
+        end_trust: f64,
     ) -> Option<Departure> {
         let is_crossing = |presence: &Presence| {
-            !(presence.has_used_entrance || presence.is_visit)
+            (end_trust > 0.5 && presence.is_from_end == Some(false) && !presence.is_visit)
                 || course.is_some_and(|course| course.straight_m > presence.path_m + CROSSING_MARGIN_M)
         };
         let inside = self.presences.iter().filter(|(_, presence)| presence.absent_count <= 1 && !is_crossing(presence));
         let (&area, presence) = inside.max_by(|left, right| left.1.path_m.total_cmp(&right.1.path_m))?;
         let entrance = frame.project(to_coord(presence.entrance));
         let offset = frame.project(catalog.get_area(fleet, area)?.bounds.center()) * 2.0 - entrance;
-        (presence.path_m < 1.1 * (offset - entrance).magnitude()).then_some(Departure { area, offset })
+        let is_certain = end_trust > 0.5 && presence.is_from_end == Some(true);
+        (presence.path_m < 1.1 * (offset - entrance).magnitude()).then_some(Departure { area, offset, is_certain })
     }
 }
