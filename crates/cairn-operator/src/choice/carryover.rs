@@ -1,12 +1,14 @@
-//! The air time that a robot has used before a revision starts. Without it, each revision would forgive what the previous
+//! What the previous plan has used when a revision starts: antennas, and robots' air time. Without the latter, each revision would forgive what the previous
 //! plan had taken in advance, and the revisions together would exceed the duty cycle.
 
 use std::ops::Range;
 
+use cairn_model::fleet::NodeId;
 use rustc_hash::FxHashMap;
 
 use super::Problem;
 use super::limits::{BURST_FACTOR, BURST_PERIOD_S};
+use crate::contacts::ContactRow;
 
 /// The most air time that a robot may have from the start of the plan until `end_s`.
 #[derive(Clone, Copy)]
@@ -22,6 +24,49 @@ fn sum_overlaps_s(contacts_s: &[Range<f64>], period_s: Range<f64>) -> f64 {
         .sum()
 }
 
+/// Returns whether `row`, of the previous plan, has begun, and has too little left to be a contact of the new one.
+fn is_finishing(problem: &Problem<'_>, row: &ContactRow) -> bool {
+    row.start_s < problem.period_s.start && row.end_s < problem.period_s.start + problem.limits.min_contact_s
+}
+
+/// When the antennas are free of the previous plan's finishing contacts, in the time base of the windows.
+#[derive(Default)]
+pub(super) struct ReadyTimes {
+    by_site: FxHashMap<NodeId, f64>,
+    /// By satellite, for a contact with a station.
+    by_feeder: FxHashMap<NodeId, f64>,
+    stations: Vec<NodeId>,
+}
+
+impl ReadyTimes {
+    pub fn new(problem: &Problem<'_>) -> Self {
+        let mut times =
+            Self { stations: problem.stations.iter().map(|station| station.node).collect(), ..Self::default() };
+        let raise_time = |times: &mut FxHashMap<NodeId, f64>, node, time_s: f64| {
+            times.entry(node).and_modify(|ready_s| *ready_s = time_s.max(*ready_s)).or_insert(time_s);
+        };
+        for row in problem.previous.iter().filter(|row| is_finishing(problem, row)) {
+            for [site, satellite] in [[row.node_a, row.node_b], [row.node_b, row.node_a]] {
+                let is_station = times.stations.contains(&site);
+                // Which of several antennas or channels a contact has is not known.
+                if !is_station || problem.limits.station_antennas == 1 {
+                    raise_time(&mut times.by_site, site, row.end_s + problem.limits.slew_s);
+                }
+                if is_station && problem.limits.feeder_channels == 1 {
+                    raise_time(&mut times.by_feeder, satellite, row.end_s);
+                }
+            }
+        }
+        times
+    }
+
+    /// Returns the earliest start of a new contact.
+    pub fn get_ready_s(&self, site: NodeId, satellite: NodeId) -> f64 {
+        let feeder_s = self.by_feeder.get(&satellite).filter(|_| self.stations.contains(&site));
+        self.by_site.get(&site).into_iter().chain(feeder_s).copied().fold(f64::MIN, f64::max)
+    }
+}
+
 /// Returns, for each of [`Problem::robots`], the limits that follow from its contacts before the plan.
 pub(super) fn list_carried_limits(problem: &Problem<'_>) -> Vec<Vec<AirTimeLimit>> {
     let (origin_s, duty_cycle) = (problem.period_s.start, problem.limits.robot_duty_cycle);
@@ -31,7 +76,9 @@ pub(super) fn list_carried_limits(problem: &Problem<'_>) -> Vec<Vec<AirTimeLimit
     for row in problem.previous {
         for node in [row.node_a, row.node_b] {
             let Some(contacts_s) = by_robot.get_mut(&node) else { continue };
-            contacts_s.push(row.start_s - origin_s..row.end_s - origin_s);
+            // A finishing contact counts as if it were over.
+            let shift_s = if is_finishing(problem, row) { origin_s.max(row.end_s) } else { origin_s };
+            contacts_s.push(row.start_s - shift_s..row.end_s - shift_s);
             previous_end_s = previous_end_s.max(row.end_s - origin_s);
         }
     }

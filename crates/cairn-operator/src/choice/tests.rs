@@ -317,15 +317,23 @@ fn later_plan_continues_the_previous_one_on_the_same_satellites() {
 }
 
 #[test]
-fn spliced_revisions_keep_the_duty_cycle_and_the_limit_on_bursts() {
+fn spliced_revisions_keep_the_limits_on_air_time_and_antennas() {
     let mut survey = Survey::new();
     let (mut previous, mut spliced) = (Vec::new(), Vec::new());
     for start_s in [0.0, 0.25 * DAY_S, 0.5 * DAY_S, 0.75 * DAY_S] {
         previous = survey.choose_checked(start_s..DAY_S, &previous).contacts;
-        let end_s = start_s + 0.25 * DAY_S;
-        let followed = previous.iter().filter(|row| row.start_s < end_s);
-        spliced.extend(followed.map(|row| ContactRow { end_s: row.end_s.min(end_s), ..*row }));
+        // A contact that is open at a revision runs to its end.
+        spliced.retain(|row: &ContactRow| row.start_s < start_s);
+        let is_open = |new: &&ContactRow| {
+            spliced.iter().any(|row| (row.node_a, row.node_b) == (new.node_a, new.node_b) && new.start_s < row.end_s)
+        };
+        spliced.extend(Vec::from_iter(previous.iter().filter(|new| !is_open(new))));
         survey.robots.iter_mut().for_each(|robot| robot.location += Point::new(1.0, 0.3));
+    }
+    for site in survey.robots.iter().chain(&survey.stations) {
+        for pair in list_rows(&spliced, site.node.0).windows(2) {
+            assert!(pair[0].end_s + survey.limits.slew_s <= pair[1].start_s, "{pair:?}");
+        }
     }
     let duty_cycle = survey.limits.robot_duty_cycle;
     for rows in survey.robots.iter().map(|robot| list_rows(&spliced, robot.node.0)) {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use cairn_model::fleet::{MAX_NODE_COUNT, NodeId};
 
 use super::Problem;
-use super::carryover::{AirTimeLimit, list_carried_limits};
+use super::carryover::{AirTimeLimit, ReadyTimes, list_carried_limits};
 use crate::contacts::ContactRow;
 
 /// A period in which a site sees a satellite, or the part of it that is chosen as a contact.
@@ -106,13 +106,15 @@ impl WindowTable {
             problem.windows.iter().filter_map(|row| Some(find_ends(row)?.1)).collect();
         let satellites = Vec::from_iter(satellites);
         let min_duration_s = problem.limits.get_min_contact_s();
-        let list_by_site = |rows: &[ContactRow]| {
+        let sites = Vec::from_iter(problem.robots.iter().chain(problem.stations));
+        let list_by_site = |rows: &[ContactRow], ready_times: &ReadyTimes| {
             let mut by_site = vec![Vec::new(); problem.robots.len() + problem.stations.len()];
             for (row_index, row) in rows.iter().enumerate().filter(|(_, row)| row.rate_ab_bps.min(row.rate_ba_bps) > 0)
             {
                 let Some((site_index, satellite)) = find_ends(row) else { continue };
+                let start_s = row.start_s.max(ready_times.get_ready_s(sites[site_index].node, satellite));
                 let window = Window {
-                    start_s: (row.start_s - origin_s).max(0.0).ceil() as i32,
+                    start_s: (start_s - origin_s).max(0.0).ceil() as i32,
                     end_s: (row.end_s.min(end_s) - origin_s).max(0.0) as i32,
                     satellite: satellites.binary_search(&satellite).unwrap_or(usize::MAX),
                     row_index,
@@ -122,7 +124,8 @@ impl WindowTable {
             by_site.iter_mut().for_each(|windows| windows.sort_by_key(|window| (window.start_s, window.satellite)));
             by_site
         };
-        let sites = list_by_site(problem.windows).into_iter().zip(list_by_site(problem.previous));
+        let windows = list_by_site(problem.windows, &ReadyTimes::new(problem));
+        let sites = windows.into_iter().zip(list_by_site(problem.previous, &ReadyTimes::default()));
         let mut robots: Vec<_> = sites.map(|(windows, previous)| keep_contacts(problem, windows, &previous)).collect();
         let stations = robots.split_off(problem.robots.len());
         robots.iter_mut().zip(list_carried_limits(problem)).for_each(|(robot, limits)| robot.carried_limits = limits);
