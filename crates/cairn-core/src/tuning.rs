@@ -62,7 +62,7 @@ impl Default for Tuning {
             use_tail_ranges: false,
             staging_replan_s: 45,
             redundant_demand: 0.005,
-            occupied_demand: 0.02,
+            occupied_demand: 0.04,
             use_headers: true,
             header_radius_m: 5000.0,
             header_area_count: 4,

@@ -8,7 +8,7 @@
 /// A robot that would keep up without the debt owes at most this fraction of its capacity.
 const CAPACITY_DIVISOR: f64 = 16.0;
 /// The prices once the allowance is used up, in reference scores.
-const MAX_DOWNLOAD_PRICE: f64 = 0.18;
+const MAX_DOWNLOAD_PRICE: f64 = 0.25;
 const MAX_COPY_PRICE: f64 = 0.3;
 /// A copy for a neighbour delays an upload, so it must reach this price however much of the allowance is left.
 const MIN_COPY_PRICE: f64 = 0.01;

@@ -19,7 +19,7 @@ const MAX_CONTACT_MS: i64 = DAY_MS / 2;
 /// A link opens up to this long after its contact began.
 const OPENING_DELAY_MS: i64 = 60_000;
 /// The price, in reference scores, of a robot that spends at exactly the rate of a budget of this many typical payloads.
-const BASE_PRICE: f64 = 0.035;
+const BASE_PRICE: f64 = 0.045;
 const BASE_PAYLOAD_COUNT: f64 = 1000.0;
 /// The price falls with this power of the bytes that are available, as the scores of a robot's deliveries do.
 const PRICE_EXPONENT: f64 = 1.5;

@@ -14,7 +14,7 @@ use crate::planner::prediction::DeclaredEntry;
 use crate::planner::retention::KnownDemand;
 use crate::planner::score::get_reference_score;
 use crate::planner::strategy::{DemandScope, get_strategy};
-use crate::planner::timing::EntryTiming;
+use crate::planner::timing::{EntryTiming, PASS_RESUPPLY_S};
 use crate::services::Services;
 
 /// The size of the opening forecast, which with the first offer fits in a link's first two packets.
@@ -29,12 +29,14 @@ const MAX_FORECAST_MS: f64 = 5000.0;
 const MAX_DELAY_MS: i64 = 86_400_000;
 /// See [`crate::planner::prediction::Predictor::predict_targets`]. Waiting is worth more where downloads are scarce.
 const SHARPNESS: f32 = 1.25;
-const SCARCE_SHARPNESS: f32 = 1.75;
+const SCARCE_SHARPNESS: f32 = 1.5;
+/// For the same reason, a scarce download counts `1 + delay / PASS_RESUPPLY_S` to this power less.
+const SCARCE_DELAY_EXPONENT: f32 = 0.7;
 /// The weight of an area falls with this power of its value. At 1, recall would count each entry's share alone, but
 /// valuable areas are also those that robots return to.
 const VALUE_EXPONENT: f32 = 0.7;
 /// With ample downloads, later entries count this many times: most of what they need is on a single satellite.
-const AMPLE_LATER_FACTOR: f32 = 2.0;
+const AMPLE_LATER_FACTOR: f32 = 1.5;
 
 /// Whether a robot can take all that a pass offers.
 #[derive(Clone, Copy, PartialEq)]
@@ -81,11 +83,16 @@ pub fn list_targets(services: &Services, intents: &Intents, downloads: Downloads
             let sharpness = if downloads == Downloads::Scarce { SCARCE_SHARPNESS } else { SHARPNESS };
             targets = predictor.predict_targets(fleet, entries, sharpness);
             discount_later_intents(&mut targets);
-            if downloads == Downloads::Ample {
-                targets.iter_mut().for_each(|target| target.timing.later_rate_per_hour *= AMPLE_LATER_FACTOR);
+            for Target { timing, .. } in &mut targets {
+                match downloads {
+                    Downloads::Ample => timing.later_rate_per_hour *= AMPLE_LATER_FACTOR,
+                    Downloads::Scarce => {
+                        timing.probability /= (1.0 + timing.delay_s / PASS_RESUPPLY_S).powf(SCARCE_DELAY_EXPONENT)
+                    }
+                }
             }
-            targets.iter_mut().for_each(|target| discount_by_value(context, predictor.get_activity(), target));
             targets.extend(list_occupied_targets(services, intents));
+            targets.iter_mut().for_each(|target| discount_by_value(context, predictor.get_activity(), target));
         }
     }
     targets.sort_by_cached_key(|target| std::cmp::Reverse(target.compute_weight().to_bits()));

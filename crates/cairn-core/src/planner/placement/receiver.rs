@@ -10,9 +10,9 @@ use crate::planner::demand::RobotDemand;
 use crate::planner::index::Candidate;
 
 /// The mean time until a robot gets an observation anyway, by a copy that no station has planned yet.
-const RESUPPLY_S: f32 = 14_400.0;
+const RESUPPLY_S: f32 = 8000.0;
 /// Passes this long after the satellite's are too late to matter.
-const LOOKAHEAD_MS: i64 = 3 * 1000 * RESUPPLY_S as i64;
+const LOOKAHEAD_MS: i64 = 43_200_000;
 /// The chance that a satellite which holds an observation delivers it in a planned pass.
 const DELIVERY_PROBABILITY: f32 = 0.85;
 /// The weight of a forecast falls by a factor of e over this time, because the robot moves on.
