@@ -42,7 +42,7 @@ const MAX_LEARNED_AREA_COUNT: usize = 4 * CANDIDATE_COUNT;
 /// The cells of this many of the nearest areas are computed ahead of use, and this many per waypoint.
 const PREPARED_AREA_COUNT: usize = CANDIDATE_COUNT;
 const PREPARED_BATCH_COUNT: usize = 4;
-/// The candidates are kept as a future example after each this much path, and this many times between two visits.
+/// The candidates are kept as a future example at each visit and after each this much path, up to this many times.
 const SAMPLE_SPACING_M: f64 = 3000.0;
 const MAX_SAMPLE_COUNT: usize = 24;
 /// The rate of later entries is the mean over this many entries after the next.
@@ -131,6 +131,7 @@ impl Predictor {
         let containing = self.catalog.list_containing(fleet, to_coord(position));
         for visit in self.visits.record_waypoint(time, position, step_m, &containing, self.model.compute_end_trust()) {
             self.learn_visit(&visit);
+            self.unsampled_m = SAMPLE_SPACING_M;
         }
         self.unsampled_m += step_m;
         if self.unsampled_m >= SAMPLE_SPACING_M {
