@@ -83,11 +83,12 @@ pub fn list_targets(services: &Services, intents: &Intents, downloads: Downloads
             let sharpness = if downloads == Downloads::Scarce { SCARCE_SHARPNESS } else { SHARPNESS };
             targets = predictor.predict_targets(fleet, entries, sharpness);
             discount_later_intents(&mut targets);
-            for Target { timing, .. } in &mut targets {
+            for Target { area, timing, .. } in &mut targets {
                 match downloads {
                     Downloads::Ample => timing.later_rate_per_hour *= AMPLE_LATER_FACTOR,
                     Downloads::Scarce => {
-                        timing.probability /= (1.0 + timing.delay_s / PASS_RESUPPLY_S).powf(SCARCE_DELAY_EXPONENT)
+                        let exponent = SCARCE_DELAY_EXPONENT * predictor.compute_timing_confidence(fleet, *area);
+                        timing.probability /= (1.0 + timing.delay_s / PASS_RESUPPLY_S).powf(exponent)
                     }
                 }
             }

@@ -27,6 +27,7 @@ pub use self::choice::average_weights;
 use self::choice::{COURSE_FEATURES, ChoiceModel, Example, Feature};
 pub use self::intents::DeclaredEntry;
 use self::intents::{AreaEstimate, combine_intents};
+use self::outline::Outline;
 use self::visits::{Visit, VisitLog};
 use super::catalog::{AreaCatalog, is_learned_key};
 use super::demand::Target;
@@ -157,6 +158,13 @@ impl Predictor {
         let Self { catalog, activity, visits, .. } = self;
         let end_trust = self.model.compute_end_trust();
         list_candidates(&Observations { fleet, catalog, activity, visits, position, course, end_trust })
+    }
+
+    /// Returns 1 for a valley or an unknown area, and 0 for a watershed, where the path says little of when the robot will enter.
+    pub fn compute_timing_confidence(&self, fleet: &Fleet, key: Option<u32>) -> f32 {
+        let area = key.and_then(|key| self.catalog.get_area(fleet, key));
+        let Some((area, (_, position))) = area.zip(self.track.latest) else { return 1.0 };
+        1.0 - Outline::new(&LocalFrame::new(position), area, 0.0).compute_largeness() as f32
     }
 
     /// Returns the `count` nearest areas, each with a probability that falls with its rank by distance.

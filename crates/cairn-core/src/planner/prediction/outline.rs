@@ -46,7 +46,7 @@ impl Outline {
         let aspect_ratio = length_m / (across[1] - across[0]).max(1.0);
         outline.ends = along.map(|offset| centre + axis * offset);
         outline.elongation =
-            end_trust * compute_ramp(aspect_ratio, ASPECT_RATIOS) * (1.0 - compute_ramp(length_m, LENGTHS_M));
+            end_trust * compute_ramp(aspect_ratio, ASPECT_RATIOS) * (1.0 - outline.compute_largeness());
         outline
     }
 
@@ -58,6 +58,11 @@ impl Outline {
 
     pub fn get_elongation(&self) -> f64 {
         self.elongation
+    }
+
+    /// Returns 0 for an area that a robot works through, and 1 for one in which its path cannot tell work from a crossing.
+    pub fn compute_largeness(&self) -> f64 {
+        compute_ramp(self.compute_length_m(), LENGTHS_M)
     }
 
     pub fn compute_length_m(&self) -> f64 {
