@@ -51,7 +51,7 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 
 - [The planner](planner.md). Partly superseded by [satellite-placement](satellite-placement.md), [demand-prediction](demand-prediction.md), [download-prices](download-prices.md), [neighbor-copies](neighbor-copies.md).
 - [What a station loads onto a satellite](satellite-placement.md)
-- [Predicting entries](demand-prediction.md)
+- [Predicting entries](demand-prediction.md), and [where recall still had headroom](recall-headroom.md)
 - [Prices for downloads and air time](download-prices.md)
 - [Robots as each other's cache](neighbor-copies.md)
 - [Choosing the passes](plan-choice.md)
@@ -70,6 +70,7 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 - [Saving for a robot whose satellite radio has failed](stranded-robots.md)
 - [Replication without terrestrial links](relay.md)
 - [Backpressure from terrestrial links](backpressure.md)
+- [Receipts for a satellite that is short of space](expedited-receipts.md)
 
 ## Operations
 

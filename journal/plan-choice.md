@@ -107,7 +107,7 @@ A week gains 0.08, where two days gain 0.13. Its miss is mostly "not staged" (0.
 cap a group at 45 robots, and a robot that changes groups leaves its old observations on other satellites.
 
 **A loss.** On `small-satellites` the chosen plan fails the saved-share guard. A group of 100 uploads about 7 GB in a pass, and those satellites hold 3 GB.
-Windows and sites say nothing of storage, so the chooser cannot see that. Fewer `--robot-channels` should help; that was not measured.
+Windows and sites say nothing of storage, so the chooser cannot see that. The cause turned out to be [late receipts](expedited-receipts.md).
 
 **An accident.** The first Iridium run chose its groups from the positions of another scenario, so they were in effect random. It scored 0.791, below the scattered
 0.802. Few satellites gain nothing unless *neighbours* share them, and stale positions cost the whole gain.

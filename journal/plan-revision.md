@@ -38,7 +38,16 @@ share, so no state is stored, and a robot moves only to a group to which it has 
 a few minutes, and trimming took that evenly, a second from each contact. It now shortens as few kept contacts as it can: at most 1% change, and
 at most 2.4% are removed.
 
-The duty cycle holds for each plan. Seven revisions spliced together exceeded it by up to 93 s in the week.
+## Splicing revisions
+
+The duty cycle held for each plan, but seven revisions spliced together exceeded it by up to 93 s in a week. There were two causes.
+
+- A plan may be ahead of its duty cycle at any moment, and a revision started from zero. The debt is now read from the *rest* of the previous plan, which
+  lacks it. Summing the past would forget all but the last revision, because a file need not have older contacts. The limit on six hours counts the past too.
+- An open contact with under 180 s left was dropped, so its air time and its antenna were booked again. The first fix missed that; the independent checker
+  then refused a week because one station had two contacts at once. Windows now open only after such a contact.
+
+A week of daily revisions now passes that checker. With several antennas or feeder channels, and for robots' channels, a finishing contact is still not counted.
 
 ## Re-entry
 
