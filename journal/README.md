@@ -34,11 +34,13 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 ## Answers and the API
 
 - [What a query lists, and how fast](query-ranking.md). Partly superseded by [footprints](footprints.md).
+- [Overlapping the stages of a query, and a robot's memory](query-stages.md)
 - [Distinct kinds, exact footprints, corrections and watches](footprints.md)
 - [Headers ahead of payloads](header-exchange.md). Partly superseded by the next two.
 - [One robot's flood, corrections and old hazards](header-fairness.md)
 - [Compact headers](compact-headers.md)
 - [What the fleet has, and estimated recall](known-coverage.md)
+- [What the next pass adds, and captures that are not known yet](intent-progress.md)
 - [Footprints decide: redundancy, shares, repeats and wide footprints](ground-cover.md)
 - [Watches that equal a new query](watches.md)
 - [The check of an answer, and the ROS 2 package](navigation-clients.md)

@@ -63,6 +63,8 @@ for about 1.4 times the simulator's CPU time. Day plans gain 0.018, 0.022 and 0.
 
 ## Whether to wait
 
+Superseded by [intent-progress.md](intent-progress.md).
+
 A station could tell each robot what each coming satellite holds for its intents, but that report would be up to two hours old. It was not built.
 The robot instead multiplies what it knows to be missing by a fixed share: 0.42 for the first pass after a declaration, and 0.27 later.
 To measure it, every entry was repeated just after the robot's next pass, on 80 robots with granted schedules. The shares are fitted to

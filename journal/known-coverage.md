@@ -29,4 +29,5 @@ We expected tiles to be much worse, and they are not: they are nearly as exact a
   at 051559b. On `trickle`, 139 KB more per station pass, three times what summaries take, cost 0.002.
 
 Nearly all of the error is an overestimate, from captures that no satellite has carried yet. We did not subtract a constant for that: it would fit one generator's traffic.
+[intent-progress.md](intent-progress.md#captures-that-are-not-known-yet) estimates them from each ground's recent captures.
 Origins do not omit the scans that their own later ones dominate. That would save 40% of the summaries, but `known` would then miscount, also after a retraction.

@@ -18,6 +18,7 @@ use crate::driver::{Action, BudgetStatus, Event, Intent, JobRunner, RequestError
 use crate::durability::archive::{Archive, RestoredArchive};
 use crate::inventory::StoredRange;
 use crate::persistence::EntryKey;
+use crate::progress::Outlook;
 use crate::records::spec::is_authentic;
 use crate::robot::Robot;
 use crate::role::{InventoryChange, Request, RoleHandler};
@@ -219,6 +220,11 @@ impl Node {
     /// Returns when this robot issued the newest of its demands that a station is known to have received.
     pub fn get_acknowledged_demand_time(&self) -> Option<Timestamp> {
         self.services.records.get_activity(self.services.context.id()).demand_issued_at
+    }
+
+    /// Returns what this robot will ask of its coming passes for the intent `name`, or `None` if it has no such intent.
+    pub fn compute_outlook(&self, name: &str, now: Timestamp) -> Option<Outlook> {
+        self.role.compute_outlook(&self.services, name, now)
     }
 
     /// Returns the intents that have not expired.

@@ -21,6 +21,7 @@ use crate::gossip::ClaimAudit;
 use crate::inventory::{CorruptPayload, StoredRange};
 use crate::link::connection::Link;
 use crate::persistence::EntryKey;
+use crate::progress::Outlook;
 use crate::services::{RecordChange, Services};
 
 pub enum LinkEvent<'a> {
@@ -201,6 +202,11 @@ pub trait RoleHandler: Send {
 
     fn list_intents(&self, _now: Timestamp) -> Vec<Intent> {
         Vec::new()
+    }
+
+    /// See [`crate::Node::compute_outlook`].
+    fn compute_outlook(&self, _services: &Services, _name: &str, _now: Timestamp) -> Option<Outlook> {
+        None
     }
 
     fn get_download_budget(&self, _now: Timestamp) -> Option<BudgetStatus> {

@@ -7,6 +7,7 @@
 use crate::Timestamp;
 use crate::fleet::{Fleet, NodeId};
 use crate::grid::Tile;
+use crate::ranking::Query;
 use crate::value::{KindId, KindSet};
 use crate::zone::list_zones_of_tiles;
 
@@ -86,6 +87,14 @@ impl<'a> AreaMarks<'a> {
         let has_history =
             |mark: &CompletenessMark| tiles.iter().all(|tile| mark.history_tiles.binary_search(&tile.0).is_ok());
         Self { fleet, marks: marks.marks.iter().filter(covers_area).map(|mark| (mark, has_history(mark))).collect() }
+    }
+
+    /// Returns whether there is a statement for each kind of `query`.
+    pub fn covers_query(&self, query: &Query) -> bool {
+        let kinds = (0..self.fleet.model.kinds.len() as u8).map(KindId);
+        kinds
+            .filter(|kind| query.includes_kind(Some(*kind)))
+            .all(|kind| self.find_completeness(kind, query.since).is_some())
     }
 
     /// Returns the best statement for a query with `query_since`. For a kind that is not distinct, it is about summaries.

@@ -4,8 +4,13 @@
 //! among those that cover the cell. Entry recall is the share on board of the value that other robots have added to
 //! this robot's own observations.
 
+mod missing;
+mod unknown;
+
 use rustc_hash::{FxHashMap, FxHashSet};
 
+pub use self::missing::MissingPayload;
+pub use self::unknown::UploadGap;
 use crate::Timestamp;
 use crate::alias::Alias;
 use crate::clock::is_in_future;
@@ -24,6 +29,8 @@ struct BestValues {
     known: f32,
     on_board: f32,
     own: f32,
+    /// Without the recent captures of other robots.
+    earlier: f32,
 }
 
 impl BestValues {
@@ -34,6 +41,7 @@ impl BestValues {
             known: select_max(self.known, other.known),
             on_board: select_max(self.on_board, other.on_board),
             own: select_max(self.own, other.own),
+            earlier: select_max(self.earlier, other.earlier),
         }
     }
 }
@@ -64,6 +72,8 @@ pub struct KindAmounts {
     pub on_board: Amount,
     /// The value of the node's own observations, on board or not.
     pub own_value: f64,
+    /// What other robots are expected to have added to `known` since the newest capture that is known.
+    pub unknown_value: f64,
 }
 
 /// The fields that an item and a summary share.
@@ -82,17 +92,33 @@ pub struct KnownCoverage<'a> {
     fleet: &'a Fleet,
     node: NodeId,
     now: Timestamp,
+    upload_gap: UploadGap,
+    /// The age of the newest recent capture by another robot.
+    newest_age_ms: Option<f64>,
     tiles: FxHashMap<(KindId, Tile), TileValues>,
     /// By [`KindId`], without cells and values.
     amounts: Vec<KindAmounts>,
     /// The added items that may have a summary too.
     added: FxHashSet<Alias>,
+    /// `None` unless [`Self::with_missing`] was called.
+    missing: Option<Vec<MissingPayload>>,
 }
 
 impl<'a> KnownCoverage<'a> {
-    pub fn new(region: &'a Region, fleet: &'a Fleet, node: NodeId, now: Timestamp) -> Self {
+    pub fn new(region: &'a Region, fleet: &'a Fleet, node: NodeId, now: Timestamp, upload_gap: UploadGap) -> Self {
         let amounts = vec![KindAmounts::default(); fleet.model.kinds.len()];
-        Self { region, fleet, node, now, tiles: FxHashMap::default(), amounts, added: FxHashSet::default() }
+        Self {
+            region,
+            fleet,
+            node,
+            now,
+            upload_gap,
+            newest_age_ms: None,
+            tiles: FxHashMap::default(),
+            amounts,
+            added: FxHashSet::default(),
+            missing: None,
+        }
     }
 
     /// Adds a payload if `is_on_board`, and else a header.
@@ -133,11 +159,19 @@ impl<'a> KnownCoverage<'a> {
         };
         // A value stays positive at any age, because it also marks its cells as covered.
         let value = (kind.compute_value(capture.importance, age_s) as f32).max(f32::MIN_POSITIVE);
+        if let Some(missing) = self.missing.as_mut().filter(|_| !is_on_board) {
+            missing.push(MissingPayload::new(capture, value));
+        }
+        let is_recent = capture.source != self.node && self.upload_gap.is_recent(1000.0 * age_s.max(0.0));
+        if is_recent && self.newest_age_ms.is_none_or(|age_ms| 1000.0 * age_s < age_ms) {
+            self.newest_age_ms = Some(1000.0 * age_s);
+        }
         let select_value = |is_selected| if is_selected { value } else { 0.0 };
         let added = BestValues {
             known: value,
             on_board: select_value(is_on_board),
             own: select_value(capture.source == self.node),
+            earlier: select_value(!is_recent),
         };
         for (tile, mask) in capture.cells.iter_tiles() {
             let values = self.tiles.entry((capture.kind, tile)).or_insert_with(|| TileValues {
@@ -157,9 +191,11 @@ impl<'a> KnownCoverage<'a> {
     }
 
     /// Returns the amounts by [`KindId`].
-    pub fn into_amounts(mut self) -> Vec<KindAmounts> {
+    pub fn compute_amounts(&self) -> Vec<KindAmounts> {
+        let mut by_kind = self.amounts.clone();
+        let unknown_ratio = self.newest_age_ms.map_or(0.0, |age_ms| self.upload_gap.compute_unknown_ratio(age_ms));
         for ((kind, _), values) in &self.tiles {
-            let mut amounts = self.amounts[usize::from(kind.0)];
+            let mut amounts = by_kind[usize::from(kind.0)];
             values.region_mask.iter().for_each(|offset| {
                 let best = values.cells.get(usize::from(offset)).map_or(values.floor, |cell| cell.merge(values.floor));
                 for (amount, value) in [(&mut amounts.known, best.known), (&mut amounts.on_board, best.on_board)] {
@@ -167,11 +203,17 @@ impl<'a> KnownCoverage<'a> {
                     amount.value += f64::from(value);
                 }
                 amounts.own_value += f64::from(best.own);
+                amounts.unknown_value += unknown_ratio * f64::from(best.known - best.earlier);
             });
-            self.amounts[usize::from(kind.0)] = amounts;
+            by_kind[usize::from(kind.0)] = amounts;
         }
-        self.amounts
+        by_kind
     }
+}
+
+/// Returns the value that other robots are expected to have added, which is the denominator of recall.
+pub fn estimate_ideal_gain(amounts: &[KindAmounts]) -> f64 {
+    amounts.iter().map(|kind| kind.known.value - kind.own_value + kind.unknown_value).sum()
 }
 
 /// Returns the estimated entry recall, or `None` if the node cannot tell.
@@ -184,7 +226,7 @@ pub fn estimate_recall(amounts: &[KindAmounts], has_claims: bool) -> Option<f64>
     if !has_claims && held_gain >= known_gain {
         return None;
     }
-    Some(if known_gain > 0.0 { held_gain.max(0.0) / known_gain } else { 1.0 })
+    Some(if known_gain > 0.0 { held_gain.max(0.0) / estimate_ideal_gain(amounts) } else { 1.0 })
 }
 
 #[cfg(test)]
@@ -193,6 +235,7 @@ mod tests {
     use crate::alias::StreamId;
     use crate::grid::{Position, Resolution, compute_coverage};
     use crate::header_codec::tests::create_fleet;
+    use crate::plan::{Contact, ContactPlan};
 
     fn create_item(source: u16, radius_m: f64, importance: f32) -> Item {
         Item {
@@ -216,12 +259,12 @@ mod tests {
         let [own, held, missing] = [create_item(0, 0.0, 0.25), create_item(1, 0.0, 1.0), create_item(2, 5000.0, 0.5)];
         let region: Region = compute_coverage(Position::default(), 300.0, Resolution::Ten).iter().collect();
         let compute_amounts = |fleet: &Fleet| {
-            let mut known = KnownCoverage::new(&region, fleet, NodeId(0), 0);
+            let mut known = KnownCoverage::new(&region, fleet, NodeId(0), 0, UploadGap::default());
             known.add_item(&held, true);
             [&own, &held, &missing]
                 .into_iter()
                 .for_each(|item| known.add_summary(&Summary::from_item(item).unwrap(), None));
-            known.into_amounts()
+            known.compute_amounts()
         };
         let (amounts, cell_count) = (compute_amounts(&fleet), region.count_cells());
         let value = 1.0 + 0.5 * (cell_count - 1) as f64;
@@ -233,5 +276,47 @@ mod tests {
             [true, false].map(|has_claims| estimate_recall(&compute_amounts(&fleet), has_claims)),
             [Some(1.0), None]
         );
+    }
+
+    /// Returns the recall of a robot that holds one capture of `source`, and has 40 minutes between its passes.
+    fn estimate_recall_at(source: u16, age_minutes: i64) -> f64 {
+        let fleet = Fleet { cycle_ms: 6_000_000, ..create_fleet() };
+        let (item, now) = (create_item(source, 0.0, 1.0), age_minutes * 60_000);
+        let contacts = (-4..4).map(|index| Contact {
+            start_at: now + index * 2_700_000,
+            end_at: now + index * 2_700_000 + 300_000,
+            node_a: NodeId(0),
+            node_b: NodeId(2),
+            rate_ab_bps: 1,
+            rate_ba_bps: 1,
+            is_half_duplex: false,
+            delay_ms: 0.0,
+            loss: 0.0,
+        });
+        let upload_gap = UploadGap::from_plan(&ContactPlan::new(contacts.collect()), &fleet, NodeId(0), now);
+        let region = item.cells.iter().collect();
+        let mut known = KnownCoverage::new(&region, &fleet, NodeId(0), now, upload_gap);
+        known.add_item(&item, true);
+        estimate_recall(&known.compute_amounts(), true).unwrap()
+    }
+
+    #[test]
+    fn a_robot_that_captured_within_a_gap_is_expected_to_have_captured_more() {
+        assert!((estimate_recall_at(1, 34) - 0.5).abs() < 0.01, "{}", estimate_recall_at(1, 34));
+        assert_eq!([estimate_recall_at(1, 0), estimate_recall_at(1, 70), estimate_recall_at(0, 34)], [1.0; 3]);
+    }
+
+    #[test]
+    fn missing_payloads_come_by_score_with_what_each_adds_to_those_before() {
+        let fleet = create_fleet();
+        let region: Region = compute_coverage(Position::default(), 300.0, Resolution::Ten).iter().collect();
+        let mut known = KnownCoverage::new(&region, &fleet, NodeId(0), 0, UploadGap::default()).with_missing();
+        known.add_item(&create_item(1, 5000.0, 0.25), true);
+        for (radius_m, importance) in [(0.0, 1.0), (5000.0, 0.5), (5000.0, 0.4), (0.0, 0.2)] {
+            known.add_item(&create_item(2, radius_m, importance), false);
+        }
+        let gains: Vec<_> =
+            known.into_missing(|payload| payload.gain).iter().map(|(_, payload)| payload.gain).collect();
+        assert_eq!(gains, [0.25 * region.count_cells() as f32, 0.5]);
     }
 }

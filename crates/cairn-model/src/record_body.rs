@@ -134,6 +134,9 @@ pub struct Activity {
     /// The [`Demand::issued_at`] of the robot's newest demand at the station.
     #[prost(int64, optional, tag = "3")]
     pub demand_issued_at: Option<Timestamp>,
+    /// The typical lowest score, in reference scores, of what the station has recently loaded onto satellites.
+    #[prost(float, optional, tag = "4")]
+    pub uplink_price: Option<f32>,
 }
 
 impl Activity {

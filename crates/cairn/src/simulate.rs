@@ -37,6 +37,9 @@ pub struct Arguments {
     /// Give the nodes no named areas; intents and queries still carry their polygons
     #[arg(long)]
     no_areas: bool,
+    /// Keep an intent at each entry until the next pass has ended, and add the accuracy of its progress to report.json
+    #[arg(long)]
+    wait_at_entries: bool,
     /// Add each role's real processing time to report.json
     #[arg(long)]
     timing: bool,
@@ -59,6 +62,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         is_traced: arguments.trace,
         hides_areas: arguments.no_areas,
         is_timed: arguments.timing,
+        waits_at_entries: arguments.wait_at_entries,
         defect: None,
     };
     check_output_directory(&arguments.output)?;

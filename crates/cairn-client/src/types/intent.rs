@@ -79,7 +79,7 @@ pub struct ExpectedPass {
     pub peer: String,
     pub start_at: Timestamp,
     pub end_at: Timestamp,
-    /// The mean rise of `estimated_recall` in this pass, if it and the earlier ones work. Null if that is null.
+    /// The expected rise of the recall in this pass, if it and the earlier ones work. Null if `estimated_recall` is null.
     pub expected_gain: Option<f64>,
 }
 

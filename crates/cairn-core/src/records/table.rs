@@ -158,7 +158,8 @@ impl RecordTable {
 
     /// Returns the body of [`Self::find_activity_record`], or an empty one.
     pub fn get_activity(&self, robot: NodeId) -> &Activity {
-        static EMPTY: Activity = Activity { areas: Vec::new(), choice_weights: Vec::new(), demand_issued_at: None };
+        static EMPTY: Activity =
+            Activity { areas: Vec::new(), choice_weights: Vec::new(), demand_issued_at: None, uplink_price: None };
         match self.find_activity_record(robot).and_then(|record| self.records[&record.key].get_body()) {
             Some(DecodedBody::Activity(activity)) => activity,
             _ => &EMPTY,

@@ -67,6 +67,21 @@ impl AirTime {
         self.allowance.compute_copy_price(link.budget().get_published_rate()) * get_reference_score(&context.config)
     }
 
+    /// Returns the price of downloads, in reference scores, after a half-duplex pass has carried these bytes.
+    pub fn predict_download_price(
+        &self,
+        context: &Context,
+        bytes_per_ms: f64,
+        download_bytes: f64,
+        upload_bytes: f64,
+    ) -> f32 {
+        let mut allowance = self.allowance.clone();
+        allowance.record_upload(upload_bytes as u32, context.tuning().download_allowance_share);
+        allowance.record_displacement(download_bytes);
+        // Air time that the backlog leaves is free.
+        if upload_bytes >= self.backlog_bytes as f64 { 0.0 } else { allowance.compute_download_price(bytes_per_ms) }
+    }
+
     pub fn remove_link(&mut self, peer: NodeId) {
         self.counted_until.remove(&peer);
     }

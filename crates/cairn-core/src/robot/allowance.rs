@@ -17,7 +17,7 @@ const MIN_COPY_PRICE: f64 = 0.01;
 const DOWNLOAD_CREDIT_MS: f64 = 400_000.0;
 const COPY_CREDIT_MS: f64 = 25_000.0;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct UploadAllowance {
     allowance_bytes: f64,
     debt_bytes: f64,

@@ -190,6 +190,11 @@ impl DownloadBudget {
         (base_price * credit_factor * scarcity.powf(PRICE_EXPONENT)) as f32
     }
 
+    /// Returns the same for the payloads of a declared area.
+    pub fn compute_declared_price(&self, typical_size_bytes: f64, now: Timestamp) -> f32 {
+        if self.has_surplus(now) { 0.0 } else { self.compute_price(typical_size_bytes, now) }
+    }
+
     /// Returns whether the state must be written before much more arrives.
     pub fn needs_write(&self) -> bool {
         self.get_limit().is_some_and(|limit_bytes| self.unsaved_bytes as f64 > limit_bytes as f64 * UNSAVED_SHARE)

@@ -10,6 +10,7 @@ mod download_budget;
 mod downloads;
 mod forecast;
 mod leases;
+mod outlook;
 mod puts;
 mod requests;
 mod uploads;
@@ -39,6 +40,7 @@ use self::download_budget::DownloadBudget;
 use self::downloads::{DownloadMeter, Reception};
 use self::forecast::{Downloads, build_demand, build_opening_demand, collect_own_demand, list_targets};
 use self::leases::Leases;
+use self::outlook::OutlookView;
 use self::puts::AliasAllocator;
 use self::uploads::UploadView;
 use crate::admission::eviction::{SpaceRequest, SpaceStatus};
@@ -53,6 +55,7 @@ use crate::link::table::LinkTable;
 use crate::persistence::EntryKey;
 use crate::planner::score::get_reference_score;
 use crate::planner::strategy::get_strategy;
+use crate::progress::Outlook;
 use crate::role::{InventoryChange, LinkEvent, Request, RoleHandler};
 use crate::services::{RecordChange, Services};
 use crate::timer::has_elapsed;
@@ -263,7 +266,9 @@ impl Robot {
         let price = self.download_budget.compute_price(context.tuning().typical_size_bytes, context.now)
             * get_reference_score(&context.config);
         let targets = list_targets(services, &self.intents, downloads);
-        let declared_price = if self.download_budget.has_surplus(context.now) { 0.0 } else { price };
+        let declared_price =
+            self.download_budget.compute_declared_price(context.tuning().typical_size_bytes, context.now)
+                * get_reference_score(&context.config);
         let mut demand = Demand {
             min_score: self
                 .cache
@@ -704,6 +709,11 @@ impl RoleHandler for Robot {
             ),
             ..self.cache.get_offer_limits(&services.inventory, services.context.now)
         }
+    }
+
+    fn compute_outlook(&self, services: &Services, name: &str, now: Timestamp) -> Option<Outlook> {
+        let Self { intents, download_budget: budget, air_time, .. } = self;
+        OutlookView { services, intents, budget, air_time }.compute_outlook(name, now)
     }
 
     fn get_download_budget(&self, now: Timestamp) -> Option<BudgetStatus> {

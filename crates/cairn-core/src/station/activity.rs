@@ -8,9 +8,13 @@ use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::grid::Region;
 use cairn_model::record_body::{Activity, AreaActivity, Demand, encode_region};
 
+use crate::config::NodeConfig;
+use crate::contacts::get_link_bytes;
+use crate::link::candidate::TransferCandidate;
 use crate::planner::catalog::{AreaCatalog, is_learned_key};
 use crate::planner::demand::{RobotDemand, compute_region_value};
 use crate::planner::prediction::{CANDIDATE_COUNT, average_weights};
+use crate::planner::score::get_reference_score;
 use crate::planner::strategy::get_strategy;
 use crate::services::Services;
 use crate::timer::Timer;
@@ -22,21 +26,37 @@ const REPORTED_AREA_COUNT: usize = CANDIDATE_COUNT * 5 / 4;
 /// One report has the cells of at most this many learned areas that the robot does not know.
 const NEW_AREA_COUNT: usize = 16;
 const MAX_LEARNED_AREA_COUNT: usize = 16_384;
+/// The weight of one contact in the reported price of the uplink.
+const PRICE_SAMPLE_WEIGHT: f32 = 0.0625;
 
 pub struct ActivityPublisher {
     timer: Timer,
     catalog: AreaCatalog,
+    /// The moving average of the logarithm of the uplink's price.
+    log_price: Option<f32>,
 }
 
 impl Default for ActivityPublisher {
     fn default() -> Self {
-        Self { timer: Timer::default(), catalog: AreaCatalog::new(MAX_LEARNED_AREA_COUNT) }
+        Self { timer: Timer::default(), catalog: AreaCatalog::new(MAX_LEARNED_AREA_COUNT), log_price: None }
     }
 }
 
 impl ActivityPublisher {
     pub fn new(now: Timestamp) -> Self {
         Self { timer: Timer::started_at(now), ..Self::default() }
+    }
+
+    /// Takes the price of the uplink from the first `load` of a contact that has room for `budget_bytes`.
+    pub fn record_load(&mut self, config: &NodeConfig, load: &[TransferCandidate], mut budget_bytes: u64) {
+        let fitting = load.iter().map_while(|candidate| {
+            budget_bytes = budget_bytes.checked_sub(get_link_bytes(candidate.item.size_bytes))?;
+            Some(candidate.priority.score / get_reference_score(config))
+        });
+        if let Some(sample) = fitting.last().map(f32::ln).filter(|sample| sample.is_finite()) {
+            let log_price = self.log_price.get_or_insert(sample);
+            *log_price += PRICE_SAMPLE_WEIGHT * (sample - *log_price);
+        }
     }
 
     /// Returns the activity to publish for each robot, if that is due. Of the stations that are linked to each other,
@@ -78,7 +98,12 @@ impl ActivityPublisher {
             let areas = self.list_nearby_areas(context.fleet(), &areas, demand);
             (
                 robot,
-                Activity { areas, choice_weights: choice_weights.clone(), demand_issued_at: Some(demand.issued_at) },
+                Activity {
+                    areas,
+                    choice_weights: choice_weights.clone(),
+                    demand_issued_at: Some(demand.issued_at),
+                    uplink_price: self.log_price.map(f32::exp),
+                },
             )
         };
         demands.into_iter().map(to_activity).collect()

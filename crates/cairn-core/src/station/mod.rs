@@ -201,7 +201,11 @@ impl Station {
             if has_live_remote_station(services, &self.backbone) { Horizon::NextStation } else { Horizon::NextSweep };
         let Services { context, inventory, records, links, .. } = services;
         let view = PlacementView { context, index: inventory.index(), records, horizon };
+        let (budget_bytes, is_first_plan) = (load.budget_bytes, load.eligible_at.is_none());
         let plan = self.placement.plan_link(&view, &links[satellite], load);
+        if is_first_plan {
+            self.activity.record_load(&context.config, &plan.candidates, budget_bytes);
+        }
         if let Some(period_ms) = plan.period_ms {
             links[satellite].scheduler_mut().set_plan_period(period_ms);
         }

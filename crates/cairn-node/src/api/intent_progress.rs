@@ -2,19 +2,19 @@
 
 use axum::{Extension, Json};
 use cairn_client::{ExpectedPass, IntentProgress};
-use cairn_core::driver::{self, RequestError};
-use cairn_core::progress::{Shortfall, list_pass_gains};
-use cairn_model::Timestamp;
+use cairn_core::driver::RequestError;
+use cairn_core::progress::Outlook;
+use cairn_model::completeness::AreaMarks;
 use cairn_model::fleet::Role;
+use cairn_model::known_coverage::{KnownCoverage, UploadGap, estimate_recall};
 use cairn_model::ranking::Query;
+use cairn_store::{Holding, ScanFilter};
 
 use super::Api;
 use super::connections::Connection;
 use super::convert::{convert_time, get_node_name};
-use super::coverage::build_coverage;
 use super::extract::Segment;
 use super::intents::{find_intent, parse_document};
-use super::matches::find_matches;
 use super::problem::ApiResult;
 use super::target::{Target, parse_kinds};
 use crate::{NodeError, NodeHandle};
@@ -29,47 +29,70 @@ pub async fn get_intent_progress(
     Extension(connection): Extension<Connection>,
     Segment(name): Segment,
 ) -> ApiResult<Json<IntentProgress>> {
-    if api.node.get_snapshot().fleet.get_role(api.node.id()) != Some(Role::Robot) {
+    let fleet = api.node.get_snapshot().fleet.clone();
+    if fleet.get_role(api.node.id()) != Some(Role::Robot) {
         return Err(NodeError::Refused(RequestError::NotRobot).into());
     }
-    let intent = find_intent(&api, name).await?;
-    let acknowledged_at = api.node.inspect_node(|node| node.get_acknowledged_demand_time()).await?;
-    let _permits = (api.limits.queries.try_admit()?, api.limits.queries.wait_until_running(&connection).await?);
-    let context = api.0.clone();
-    api.query_threads.run_operation(move || compute_progress(&context.node, &intent, acknowledged_at)).await.map(Json)
-}
+    let intent = find_intent(&api, name.clone()).await?;
+    let (document, now) = (parse_document(&intent)?, api.node.now());
+    let inspection = api.node.inspect_node(move |node| {
+        (node.compute_outlook(&name, now).ok_or(RequestError::UnknownIntent(name)), node.get_acknowledged_demand_time())
+    });
+    let (outlook, acknowledged_at) = inspection.await?;
+    let outlook = outlook.map_err(NodeError::Refused)?;
 
-fn compute_progress(
-    node: &NodeHandle,
-    intent: &driver::Intent,
-    acknowledged_at: Option<Timestamp>,
-) -> ApiResult<IntentProgress> {
-    let (snapshot, now) = (node.get_snapshot(), node.now());
-    let fleet = &snapshot.fleet;
-    let document = parse_document(intent)?;
-    let mut shortfall = None;
-    if document.area.is_some() || document.geometry.is_some() || document.route.is_some() {
-        let target =
-            Target::parse(fleet, document.area.as_deref(), document.geometry.as_ref(), document.route.as_ref())?;
-        let area = target.to_query_area(fleet);
-        let query = Query { kinds: parse_kinds(fleet, document.kinds.as_deref())?, limit: Some(0), ..Query::default() };
-        let (matches, amounts) = find_matches(node, fleet, &area, &query, now)?;
-        let coverage = build_coverage(node.id(), &snapshot, &area, None, &matches, &amounts);
-        let missing_bytes =
-            coverage.by_kind.values().map(|kind| kind.known.size_bytes - kind.known.on_board_bytes).sum();
-        shortfall = coverage.estimated_recall.map(|recall| Shortfall { recall, missing_bytes });
-    }
-    let gains = list_pass_gains(&snapshot.plan, node.id(), intent.declared_at, shortfall, now);
-    let passes = gains.into_iter().map(|(contact, expected_gain)| ExpectedPass {
-        peer: get_node_name(fleet, contact.get_peer(node.id())),
+    let _permits = (api.limits.queries.try_admit()?, api.limits.queries.wait_until_running(&connection).await?);
+    let (node, contacts) = (api.node.clone(), Vec::from_iter(outlook.passes.iter().map(|pass| pass.contact)));
+    let estimate = api.query_threads.run_operation(move || estimate_gains(&node, &document, &outlook)).await?;
+    let passes = contacts.iter().enumerate().map(|(index, contact)| ExpectedPass {
+        peer: get_node_name(&fleet, contact.get_peer(api.node.id())),
         start_at: convert_time(contact.start_at),
         end_at: convert_time(contact.end_at),
-        expected_gain,
+        expected_gain: estimate.as_ref().map(|estimate| estimate.pass_gains[index]),
     });
-    Ok(IntentProgress {
+    Ok(Json(IntentProgress {
         declared_at: convert_time(intent.declared_at),
         is_known_to_station: acknowledged_at.is_some_and(|time| (intent.declared_at..=now).contains(&time)),
-        estimated_recall: shortfall.map(|shortfall| shortfall.recall),
+        estimated_recall: estimate.as_ref().map(|estimate| estimate.recall),
         passes: passes.collect(),
-    })
+    }))
+}
+
+struct Estimate {
+    recall: f64,
+    /// One for each of [`Outlook::passes`].
+    pass_gains: Vec<f64>,
+}
+
+/// Returns `None` if `intent` has no ground, or the node cannot tell its recall.
+fn estimate_gains(node: &NodeHandle, intent: &cairn_client::Intent, outlook: &Outlook) -> ApiResult<Option<Estimate>> {
+    if intent.area.is_none() && intent.geometry.is_none() && intent.route.is_none() {
+        return Ok(None);
+    }
+    let snapshot = node.get_snapshot();
+    let fleet = &snapshot.fleet;
+    let target = Target::parse(fleet, intent.area.as_deref(), intent.geometry.as_ref(), intent.route.as_ref())?;
+    let area = target.to_query_area(fleet);
+    let query = Query { kinds: parse_kinds(fleet, intent.kinds.as_deref())?, ..Query::default() };
+    let filter = ScanFilter {
+        kinds: query.kinds.as_deref(),
+        retractions: Some(&fleet.retractions),
+        deleted_payloads: Some(&snapshot.pending_deletions),
+        ..ScanFilter::default()
+    };
+    let upload_gap = UploadGap::from_plan(&snapshot.plan, fleet, node.id(), node.now());
+    let mut known = KnownCoverage::new(area.region(), fleet, node.id(), node.now(), upload_gap).with_missing();
+    let scan = node.store().scan_area(&area, filter, |scanned| {
+        known.add_item(&scanned.item, scanned.holding == Holding::Payload);
+        true
+    })?;
+    node.store().visit_summaries(area.region(), |summary| {
+        if query.includes_kind(Some(summary.kind)) {
+            known.add_summary(&summary, None);
+        }
+    })?;
+    let tiles: Vec<_> = area.search_region().tiles.keys().copied().collect();
+    let has_claims = AreaMarks::new(&scan.completeness, &tiles, fleet).covers_query(&query);
+    Ok(estimate_recall(&known.compute_amounts(), has_claims)
+        .map(|recall| Estimate { recall, pass_gains: outlook.compute_gains(&fleet.model, known) }))
 }

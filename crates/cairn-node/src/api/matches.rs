@@ -6,7 +6,7 @@ use axum::http::StatusCode;
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::Fleet;
-use cairn_model::known_coverage::{KindAmounts, KnownCoverage};
+use cairn_model::known_coverage::{KindAmounts, KnownCoverage, UploadGap};
 use cairn_model::query_area::QueryArea;
 use cairn_model::ranking::{Candidates, Correction, Members, Query, Ranking};
 use cairn_store::{AreaScan, HeaderKey, Holding, ScanFilter, ScannedItem, Store, StoredCorrection};
@@ -43,6 +43,7 @@ pub fn find_matches(
 ) -> ApiResult<(Matches, Vec<KindAmounts>)> {
     let earlier_deletions = node.get_snapshot().pending_deletions.clone();
     let mut excluded = AliasSet::clone(&earlier_deletions);
+    let upload_gap = UploadGap::from_plan(&node.get_snapshot().plan, fleet, node.id(), now);
     loop {
         let filter = ScanFilter {
             captured_since: query.since,
@@ -51,7 +52,7 @@ pub fn find_matches(
             deleted_payloads: Some(&excluded),
         };
         let mut candidates = Candidates::for_area(area, fleet, query, now);
-        let mut known = KnownCoverage::new(area.region(), fleet, node.id(), now);
+        let mut known = KnownCoverage::new(area.region(), fleet, node.id(), now, upload_gap);
         let mut scan = scan_area(node.store(), area, filter, |scanned| {
             match scanned.holding {
                 Holding::Payload => candidates.add_item(&scanned.item, scanned.get_footprint()),
@@ -62,7 +63,7 @@ pub fn find_matches(
         let corrections = convert_corrections(&scan.corrections);
         let compute_amounts = || {
             let added = node.store().visit_summaries(area.region(), |summary| known.add_summary(&summary, query.since));
-            added.map(|()| known.into_amounts())
+            added.map(|()| known.compute_amounts())
         };
         let (members, amounts) = run_in_parallel(|| Members::new(candidates, &corrections), compute_amounts)?;
         let ranking = rank_members(node.store(), members, &mut scan)?;

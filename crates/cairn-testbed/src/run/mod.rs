@@ -24,6 +24,7 @@ mod reduce;
 mod report;
 mod send_order;
 mod timeline;
+mod waits;
 
 use std::ops::Range;
 
@@ -41,6 +42,8 @@ pub use report::Report;
 pub(crate) use report::{format_hours, format_share};
 pub use send_order::Departure;
 pub(crate) use send_order::convert_node_time;
+pub use waits::Wait;
+pub(crate) use waits::summarize_waits;
 
 use crate::scenario::{Scenario, Settings};
 

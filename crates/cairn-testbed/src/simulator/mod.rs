@@ -37,7 +37,7 @@ use self::record_pool::RecordPool;
 use self::signer::TagSigner;
 use self::store::SimulatedStore;
 pub use self::summary::{NodeSummary, Traffic};
-use crate::run::{History, Report, Run, RunSettings};
+use crate::run::{History, Report, Run, RunSettings, summarize_waits};
 use crate::scenario::Scenario;
 
 #[derive(Clone, Debug, Default)]
@@ -51,6 +51,8 @@ pub struct SimulationOptions {
     pub hides_areas: bool,
     /// Measure each node's real processing time, the only figure that differs between equal runs.
     pub is_timed: bool,
+    /// At each entry, keep or declare the intent until the next pass has ended, and report how well its gain was predicted.
+    pub waits_at_entries: bool,
     pub defect: Option<Defect>,
 }
 
@@ -94,6 +96,10 @@ pub fn simulate_with_progress(
         }
     }
     report.figures.insert("simulation".to_owned(), summary::summarize_simulation(scenario, options, &nodes));
+    if options.waits_at_entries {
+        let waits = nodes.iter().flat_map(|summary| &summary.waits);
+        report.figures.insert("progress".to_owned(), summarize_waits(scenario, &run, waits));
+    }
     Ok(Simulation { run, report, nodes })
 }
 

@@ -8,6 +8,7 @@ use roaring::RoaringBitmap;
 use serde_json::{Map, Value, json};
 
 use super::SimulationOptions;
+use crate::run::Wait;
 use crate::scenario::Scenario;
 
 /// What one node sent to the nodes of one role.
@@ -42,6 +43,8 @@ pub struct NodeSummary {
     pub custody: RoaringBitmap,
     /// In a traced run: the visit of each query whose reads cannot fail, and what was whole and intact on the disk then.
     pub intact_at_entries: Vec<(u32, RoaringBitmap)>,
+    /// Empty without [`SimulationOptions::waits_at_entries`].
+    pub waits: Vec<Wait>,
 }
 
 /// Returns the `simulation` object of `report.json`.

@@ -48,6 +48,23 @@ fn without_named_areas_an_intent_still_brings_data() {
 }
 
 #[test]
+fn a_waiting_robot_is_told_what_its_next_pass_adds() {
+    let simulate_wait = |scenario: &Scenario| {
+        let options = SimulationOptions { waits_at_entries: true, ..Default::default() };
+        simulate_scenario(scenario, &options).unwrap().report.figures["progress"].clone()
+    };
+    // The rover's first pass carries all headers and a quarter of the payloads, and its second the rest.
+    let mut scenario = build_scenario(20, 200_000);
+    scenario.contacts[DOWNLOAD].rate_ba_bps = 100_000;
+    let figures = simulate_wait(&scenario);
+    assert_eq!([&figures["confirmed_share"], &figures["detected_share"]], [1.0, 1.0], "{figures}");
+    assert_within(figures["mean_gain"].as_f64().unwrap(), 0.6..0.9);
+    // A pass that fails does not count.
+    let scenario = add_fault(scenario, ROVER, 1500.0..1800.0, FaultKind::LinkDown { peer: None });
+    assert_eq!(simulate_wait(&scenario)["entry_count"], 0);
+}
+
+#[test]
 fn causes_use_the_forecast_of_a_robot_without_an_intent() {
     let mut scenario = build_scenario(20, 200_000);
     scenario.visits[0].notice = None;

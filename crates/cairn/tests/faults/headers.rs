@@ -140,7 +140,16 @@ async fn an_answer_counts_the_scans_that_are_not_on_board_and_lists_their_correc
     assert!((answer.estimated_recall.unwrap() - 0.25).abs() < 0.05, "{:?}", answer.estimated_recall);
     assert_eq!(Vec::from_iter(answer.pending.iter().map(|feature| &feature.id)), [&scan_ids[2]]);
 
-    rover.declare_intent().await;
+    // The scans are missing from the area, but not from the intent for its holes.
+    let progress = rover.get_client().get_intent_progress("holes").await.unwrap();
+    assert_eq!((progress.estimated_recall, progress.passes[0].expected_gain), (Some(1.0), Some(0.0)));
+    fleet.isolate_node(rover);
+    rover.get_client().put_intent("all", &Intent::for_area(AREA, fleet.get_time())).await.unwrap();
+    let progress = rover.get_client().get_intent_progress("all").await.unwrap();
+    let (recall, gain) = (progress.estimated_recall.unwrap(), progress.passes[0].expected_gain.unwrap());
+    assert!(recall < 0.3 && gain > 0.5 && recall + gain <= 1.0, "{progress:?}");
+
+    fleet.connect_all();
     rover.wait_until_stored(&scan_ids).await;
     assert!(query_area(rover).await.estimated_recall > Some(0.9));
 }

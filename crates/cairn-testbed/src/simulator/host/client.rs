@@ -8,6 +8,7 @@ use cairn_model::ranking::{Query, rank_items};
 use super::Host;
 use super::disk::DiskOperation;
 use crate::run::{Answer, Mismatch, MismatchKind, PutStatus};
+use crate::scenario::Notice;
 use crate::simulator::catalog::get_observation_index;
 use crate::workload::{ClientRequest, format_intent_name};
 
@@ -29,7 +30,9 @@ impl Host<'_> {
             }
             ClientRequest::DeclareIntent { visit } => {
                 let row = &scenario.visits[visit as usize];
-                let notice = row.notice.expect("only a visit with notice declares an intent");
+                // A robot that waits at an entry without notice declares its intent then.
+                let notice =
+                    row.notice.unwrap_or(Notice { declared_s: self.now_s, expected_s: self.now_s, probability: None });
                 let region = scenario.areas[row.area].get_region().clone();
                 let intent = Intent {
                     probability: notice.probability.map(|probability| probability as f32),

@@ -15,8 +15,9 @@ use cairn_model::header_codec::{GROUPED_HEADER_FORMAT, Summary};
 use cairn_model::header_message::{AliasWord, EncodedHeaders, HeaderMessage};
 use cairn_model::header_storage::{HeaderWrite, RestoredHeaders, WrittenHeaders};
 use cairn_model::item::Item;
-use cairn_model::known_coverage::{KnownCoverage, estimate_recall};
+use cairn_model::known_coverage::{KnownCoverage, UploadGap, estimate_recall};
 use cairn_model::observation::{DEFAULT_MEDIA_TYPE, Header, Metadata, convert_importance, convert_radius};
+use cairn_model::ranking::Query;
 use cairn_model::value::{KindId, KindSet};
 use cairn_model::zone::Zone;
 
@@ -188,10 +189,11 @@ impl Host<'_> {
     }
 
     /// `held` are the payloads on board that cover a cell of `region`.
-    pub(super) fn estimate_recall(&self, region: &Region, held: &[Arc<Item>]) -> Option<f64> {
-        let (catalog, fleet) = (&self.environment.catalog, self.view.get_fleet());
-        let (mut known, mut candidates) =
-            (KnownCoverage::new(region, fleet, self.id, self.clock), catalog.find_candidates(region));
+    pub(super) fn collect_known<'r>(&'r self, region: &'r Region, held: &[Arc<Item>]) -> KnownCoverage<'r> {
+        let (catalog, mut candidates) = (&self.environment.catalog, self.environment.catalog.find_candidates(region));
+        let upload_gap = UploadGap::from_plan(self.view.get_plan(), self.view.get_fleet(), self.id, self.clock);
+        let mut known =
+            KnownCoverage::new(region, self.view.get_fleet(), self.id, self.clock, upload_gap).with_missing();
         for item in held {
             known.add_item(item, true);
             candidates.remove(get_observation_index(item));
@@ -201,14 +203,18 @@ impl Host<'_> {
         {
             match self.find_header_bits(item) {
                 BlockBits { headers: 1.., .. } => known.add_item(item, false),
-                BlockBits { summaries: 1.., .. } => known.add_summary(&Summary::from_item(item)?, None),
+                BlockBits { summaries: 1.., .. } => {
+                    Summary::from_item(item).iter().for_each(|summary| known.add_summary(summary, None));
+                }
                 _ => {}
             }
         }
-        let marks = self.find_area_marks(region);
-        let has_claims =
-            (0..fleet.model.kinds.len() as u8).all(|kind| marks.find_completeness(KindId(kind), None).is_some());
-        estimate_recall(&known.into_amounts(), has_claims)
+        known
+    }
+
+    pub(super) fn estimate_recall(&self, region: &Region, held: &[Arc<Item>]) -> Option<f64> {
+        let has_claims = self.find_area_marks(region).covers_query(&Query::default());
+        estimate_recall(&self.collect_known(region, held).compute_amounts(), has_claims)
     }
 
     /// Returns the observations in `region` whose headers the table has, except those in `answered`.

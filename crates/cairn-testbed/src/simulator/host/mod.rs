@@ -8,6 +8,7 @@ mod headers;
 mod invariants;
 mod links;
 mod operator_view;
+mod waiting;
 
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -60,6 +61,12 @@ enum PlannedEvent<'a> {
     LinkOpened(&'a Connection),
     LinkCut(&'a Connection),
     Client(ClientRequest),
+    WaitStarted {
+        visit: u32,
+    },
+    WaitEnded {
+        visit: u32,
+    },
 }
 
 pub struct Host<'a> {
@@ -81,6 +88,7 @@ pub struct Host<'a> {
     planned_events: TimeQueue<PlannedEvent<'a>>,
     links: FxHashMap<NodeId, Link<'a>>,
     link_opened_s: f64,
+    link_cut_s: f64,
     pending_messages: Option<PendingMessages>,
     link_inputs: TimeQueue<(&'a Connection, LinkInput)>,
     store: SimulatedStore<'a>,
@@ -121,6 +129,7 @@ pub fn create_hosts<'a>(
         planned_events: planned_events.into(),
         links: FxHashMap::default(),
         link_opened_s: 0.0,
+        link_cut_s: 0.0,
         pending_messages: None,
         link_inputs: TimeQueue::new(),
         store: environment.create_store(id),
@@ -164,6 +173,9 @@ fn list_planned_events<'a>(environment: &'a Environment) -> Vec<Vec<(f64, Planne
     }
     for (node_events, requests) in events.iter_mut().zip(list_client_events(scenario)) {
         node_events.extend(requests.into_iter().map(|event| (event.time_s, PlannedEvent::Client(event.request))));
+    }
+    for robot in scenario.iter_role(Role::Robot).filter(|_| environment.options.waits_at_entries) {
+        waiting::add_waits(environment, robot, &mut events[robot.index()]);
     }
     events
 }
@@ -215,8 +227,13 @@ impl<'a> Host<'a> {
                 PlannedEvent::FaultStarted(index) => self.start_fault(index),
                 PlannedEvent::FaultsChanged => self.apply_active_faults(),
                 PlannedEvent::LinkOpened(connection) => self.open_link(connection),
-                PlannedEvent::LinkCut(connection) => self.cut_link(connection),
+                PlannedEvent::LinkCut(connection) => {
+                    self.link_cut_s = self.now_s;
+                    self.cut_link(connection);
+                }
                 PlannedEvent::Client(request) => self.handle_request(request),
+                PlannedEvent::WaitStarted { visit } => self.start_wait(visit),
+                PlannedEvent::WaitEnded { visit } => self.end_wait(visit),
             }
         }
         if !self.is_running() {
