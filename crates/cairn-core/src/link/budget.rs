@@ -83,7 +83,7 @@ pub struct LinkBudget {
     /// Set while the link is clearly slower than published.
     measured_rate: Option<f64>,
     duration_ms: i64,
-    max_transfer_ms: f64,
+    is_terrestrial: bool,
     window_ms: f64,
     /// The start of the current period without an empty queue, and the bytes that the driver has had to send in it.
     busy_period: Option<(Timestamp, u64)>,
@@ -100,8 +100,6 @@ impl LinkBudget {
         let unplanned_rate = UNPLANNED_RATE_BPS as f64 / 8000.0 * config.payload_scale;
         // A link that opens late in its contact suggests a wrong clock, by which little would seem to fit.
         let is_on_time = |contact: &&Contact| now - contact.start_at < (contact.end_at - contact.start_at) / 4;
-        let duration_ms = contact.map_or(UNPLANNED_DURATION_MS, |contact| contact.end_at - contact.start_at);
-        let is_terrestrial = contact.is_some_and(|contact| contact.joins_stations(&config.fleet));
         Self {
             end_at: contact.filter(is_on_time).map(|contact| contact.end_at),
             is_half_duplex,
@@ -110,12 +108,8 @@ impl LinkBudget {
             throughput_meter: (!is_half_duplex && !contact.is_some_and(|contact| contact.is_near(now)))
                 .then_some(ThroughputMeter { started_at: now, polled_bytes: 0 }),
             measured_rate: None,
-            duration_ms,
-            max_transfer_ms: if is_terrestrial {
-                MAX_TERRESTRIAL_TRANSFER_MS
-            } else {
-                duration_ms as f64 * MAX_TRANSFER_SHARE
-            },
+            duration_ms: contact.map_or(UNPLANNED_DURATION_MS, |contact| contact.end_at - contact.start_at),
+            is_terrestrial: contact.is_some_and(|contact| contact.joins_stations(&config.fleet)),
             window_ms: (MIN_REAL_WINDOW_MS * config.speed).max(OFFER_WINDOW_MS)
                 + 2.0 * contact.map_or(0.0, estimate_reply_delay_ms),
             busy_period: None,
@@ -183,10 +177,16 @@ impl LinkBudget {
     }
 
     pub fn get_limits(&self, now: Timestamp) -> LinkLimits {
+        let max_transfer_bytes = if self.is_terrestrial {
+            // The measured rate dips while offers are declined, and short ranges would keep it low.
+            MAX_TERRESTRIAL_TRANSFER_MS * self.published_rate
+        } else {
+            self.duration_ms as f64 * self.measured_rate.unwrap_or(self.published_rate) * MAX_TRANSFER_SHARE
+        };
         LinkLimits {
             window_bytes: (self.window_ms * self.get_rate()).max(3.0) as u64,
             remaining_bytes: self.get_remaining_bytes(now),
-            max_transfer_bytes: (self.max_transfer_ms * self.measured_rate.unwrap_or(self.published_rate)) as u64,
+            max_transfer_bytes: max_transfer_bytes as u64,
             max_spare_bytes: (self.duration_ms as f64 * self.get_rate() / 2.0) as u64,
         }
     }
