@@ -53,6 +53,8 @@ pub struct HeaderIndex {
     spans_by_zone: BTreeSet<(Zone, StreamId, u32)>,
     /// The aliases that this node does not need: see [`Self::get_sufficient_bits`], and the skipped ones.
     known: AliasSet,
+    /// False only if no block has skipped aliases.
+    has_skipped: bool,
     distinct_kinds: KindSet,
     allocated_bytes: u64,
 }
@@ -68,6 +70,7 @@ impl HeaderIndex {
             streams: BTreeMap::new(),
             spans_by_zone: BTreeSet::new(),
             known: AliasSet::new(),
+            has_skipped: false,
             distinct_kinds,
             allocated_bytes: 0,
         }
@@ -99,6 +102,10 @@ impl HeaderIndex {
 
     /// Returns whether the table has the header of `alias`, or a summary where that is sufficient.
     pub fn contains(&self, alias: Alias) -> bool {
+        // A station asks this for each payload, and reading the block misses the processor's cache several times.
+        if !self.has_skipped {
+            return self.known.contains(alias);
+        }
         let block = self.get_block(BlockKey::from_alias(alias));
         block.is_some_and(|block| self.get_sufficient_bits(&block.content) & AliasWord::from_alias(alias).bits != 0)
     }
@@ -171,13 +178,14 @@ impl HeaderIndex {
         let Some(stream) = self.streams.get_mut(&key.stream) else { return };
         let Ok(position) = stream.find_position(key.index) else { return };
         let block = &mut stream.blocks[position];
+        self.has_skipped = true;
         block.skipped_bits |= word.bits & !block.content.get_member_bits();
         self.known.set_word(key.stream, key.index, self.known.get_word(key.stream, key.index) | block.skipped_bits);
     }
 
     /// Forgets the skipped aliases, and applies `distinct_kinds`.
     pub fn reset_known(&mut self, distinct_kinds: KindSet) {
-        self.distinct_kinds = distinct_kinds;
+        (self.distinct_kinds, self.has_skipped) = (distinct_kinds, false);
         self.streams.values_mut().flat_map(|stream| &mut stream.blocks).for_each(|block| block.skipped_bits = 0);
         let mut known = AliasSet::new();
         self.iter_blocks()
