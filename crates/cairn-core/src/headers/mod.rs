@@ -222,9 +222,12 @@ impl HeaderExchange {
         }
     }
 
-    /// Lets this robot collect its own headers for groups while its link to `peer` is open, until `end_at`.
+    /// Lets this robot collect its own headers for groups while its link to `peer` is open, until `end_at`. Without
+    /// stations it does not, because a header that misses a neighbour's pass may then take hours to reach it.
     pub fn set_pass_end(&mut self, peer: NodeId, end_at: Timestamp, now: Timestamp) {
-        self.grouping.start_pass(peer, end_at, now);
+        if !self.is_unsupplied(now) {
+            self.grouping.start_pass(peer, end_at, now);
+        }
     }
 
     /// Sends the headers that this robot has collected without further delay.

@@ -22,8 +22,8 @@ const EXPECTED_STAY_S: f32 = 3600.0;
 /// This many of the likeliest predicted areas get headers of any age, as a declared one does.
 const HISTORY_AREA_COUNT: usize = 2;
 /// While no station is in reach, or satellites keep too few headers, a robot requests this radius and its whole forecast.
-/// Without that, header recall falls by 0.008 in an outage of all stations.
-const RELAY_RADIUS_M: f64 = 40_000.0;
+/// In an outage of all stations, header recall is 0.004 lower at 40 km, and 0.008 lower again at 10 km.
+const RELAY_RADIUS_M: f64 = 80_000.0;
 
 /// An area that the robot is in.
 struct OccupiedArea {

@@ -3,6 +3,13 @@
 use super::harness::*;
 use crate::headers::PayloadSource;
 
+/// The scout then has a recent claim.
+fn create_supplied_fleet() -> TestFleet {
+    let mut fleet = TestFleet::new();
+    fleet.run_pass(STATION, SCOUT, 10);
+    fleet
+}
+
 fn start_pass(fleet: &mut TestFleet, duration_ms: i64) {
     fleet.open_link(SCOUT, SATELLITE);
     let now = fleet.now;
@@ -12,7 +19,7 @@ fn start_pass(fleet: &mut TestFleet, duration_ms: i64) {
 
 #[test]
 fn captures_of_a_pass_leave_every_two_minutes_before_its_end_and_with_a_hazard() {
-    let mut fleet = TestFleet::new();
+    let mut fleet = create_supplied_fleet();
     start_pass(&mut fleet, 200_000);
     let first = fleet.capture_observation(SCOUT, NOTE, 0);
     fleet.run_seconds(110);
@@ -31,12 +38,13 @@ fn captures_of_a_pass_leave_every_two_minutes_before_its_end_and_with_a_hazard()
 }
 
 #[test]
-fn captures_leave_at_once_on_a_long_link() {
-    let mut fleet = TestFleet::new();
-    start_pass(&mut fleet, 3_600_000);
-    let note = fleet.capture_observation(SCOUT, NOTE, 0);
-    fleet.run_seconds(5);
-    assert!(fleet.has_header(SATELLITE, note));
+fn captures_leave_at_once_on_a_long_link_and_without_stations() {
+    for (mut fleet, duration_ms) in [(create_supplied_fleet(), 3_600_000), (TestFleet::new(), 200_000)] {
+        start_pass(&mut fleet, duration_ms);
+        let note = fleet.capture_observation(SCOUT, NOTE, 0);
+        fleet.run_seconds(5);
+        assert!(fleet.has_header(SATELLITE, note), "duration_ms {duration_ms}");
+    }
 }
 
 #[test]
