@@ -10,6 +10,7 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 - [The speed of the state machine](state-machine-speed.md)
 - [The planner's cost](planner-cost.md)
 - [The cost of the whole fleet](fleet-cost.md)
+- [The memory of long runs, and the cost of a backlog](backlog-cost.md)
 - [The cost of a transfer](transfer-cost.md)
 - [Header, envelope and frame](observation-formats.md)
 - [The time of a CI run](test-time.md)
