@@ -198,7 +198,7 @@ Ranking was indeed the cause of those two: see [custody.md](custody.md#when-a-le
 | --- | --- | --- |
 | 5007196 | A station found a payload corrupt, and a rollback two seconds later restored the corrupt copy. It then told every satellite that it held it. We had suspected the satellites' evictions. | It verifies what a record of its undone future names as lost. |
 | 6005210 | A station lost the only payload of a stream twice. Its record still named the first loss, so its old receipt counted correctly and it signed no other. The other stations had retired the stream. | It signs whenever its receipt lists more than it holds. |
-| 6007164, 6007055 | After a loss, a small satellite evicted by score what only one station still had. One that restarted often also forgot that it relayed. | Those copies go last, the oldest last of all. Satellites persist relay requests. |
+| 6007164, 6007055 | After a loss, a small satellite evicted by score what only one station still had. One that restarted often also forgot that it relayed. | Those copies go last, the oldest last of all. That alone was fragile: after an unrelated change of timing, uploads evicted 30 of them in the same scenario. They now keep half of the store against all but a link's first upload. Satellites persist relay requests. |
 | 2002634 | A wiped satellite was loaded from retired streams, whose receipts nobody announces. It protected all of its cache for stations that had it, for good. | An old copy of a stream without any receipt is unprotected. Asking for the receipts would revive a stream for each old payload that is loaded. |
 | 5002108, 5003798, 5009507 | A replica waited half a cycle beside an idle link, while the first station's own link to that peer had minutes of backlog. | That station marks a link that lags 6 s behind its quickest, and its neighbours forward. An absolute limit would be passed in every pass of `reference`. Omitting the peer from `Neighbors`, our first version, also made stations behind it remote. |
 | 6038035 | One station was wiped while the other was down. Robots relayed only what the silent one had not receipted, so a robot's copy was never requested. | A recovering station names itself as a target too. |

@@ -21,7 +21,7 @@ use prost::Message as _;
 use self::carrier::{Carrier, build_hello, choose_air_time_share};
 use self::custody::{SatelliteCustody, collect_expendable};
 use self::neighbors::UnmetDemands;
-use self::protection::Protection;
+use self::protection::{Protection, spare_endangered};
 use self::turns::Turns;
 use crate::admission::eviction::{SpaceRequest, SpaceStatus, Tier, Victim, get_batch_bytes, sum_allocated_bytes};
 use crate::admission::offers::{OfferDecision, OfferLimits, fit_offer, get_eviction_class, is_custody};
@@ -44,12 +44,17 @@ use crate::staging::{Load, StagingView};
 /// A satellite evicts ahead of need while less than this fraction of its capacity is free.
 const HEADROOM_DIVISOR: u64 = 48;
 
+/// Uploads, which their origins still hold, leave this fraction of the capacity to the copies that a loss endangers.
+const ENDANGERED_DIVISOR: u64 = 2;
+
 pub struct Satellite {
     carrier: Carrier,
     custody: SatelliteCustody,
     protection: Protection,
     unmet_demands: UnmetDemands,
     turns: Turns,
+    /// Whether the offer in hand is from a link that has brought nothing yet, and so must get a grant (promise 4).
+    is_first_offer: bool,
     /// The value of `payload_bytes_received` from which the headroom may be restored again.
     next_headroom_check_bytes: u64,
 }
@@ -62,6 +67,7 @@ impl Satellite {
             protection: Protection::default(),
             unmet_demands: UnmetDemands::default(),
             turns: Turns::default(),
+            is_first_offer: false,
             next_headroom_check_bytes: 0,
         }
     }
@@ -216,7 +222,11 @@ impl Satellite {
             };
             (!self.custody.expects_custody(alias, context.now)).then_some(tier)
         };
-        services.eviction.rank_victims(context, inventory, class, compute_score, get_tier)
+        let mut victims = services.eviction.rank_victims(context, inventory, class, compute_score, get_tier);
+        if !self.is_first_offer {
+            spare_endangered(&mut victims, inventory.capacity_bytes() / ENDANGERED_DIVISOR);
+        }
+        victims
     }
 
     fn evict_payloads(&mut self, services: &mut Services, ranked: &[Victim], shortfall_bytes: u64) {
@@ -352,6 +362,13 @@ impl RoleHandler for Satellite {
             LinkEvent::SpareCopiesNeeded(aliases) => {
                 let copies = services.robot_relay.list_candidates(context, inventory, &links[peer], aliases);
                 links[peer].scheduler_mut().submit(copies, context.now, Some(context.now));
+            }
+            LinkEvent::OfferPending(_) => {
+                self.is_first_offer =
+                    links[peer].receiver().last_payload_at().is_none() && !inventory.has_reservations(peer);
+                if self.is_first_offer && self.protection.has_endangered() {
+                    services.eviction.invalidate_exhaustion();
+                }
             }
             LinkEvent::OfferAnswered { offer, decisions } => {
                 if links[peer].peer_role() == Role::Satellite {

@@ -7,7 +7,7 @@ use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::Role;
 use cairn_model::transfer::TransferClass;
 
-use crate::admission::eviction::Tier;
+use crate::admission::eviction::{Tier, Victim};
 use crate::contacts::iter_coming_contacts;
 use crate::context::Context;
 use crate::durability::ledger::ReceiptLedger;
@@ -30,6 +30,17 @@ fn collect_retired(context: &Context, ledger: &ReceiptLedger, inventory: &Invent
     let old =
         inventory.iter_items(&unreceipted).filter(|item| !context.is_within_cycles(item.captured_at, RELAY_CYCLES));
     old.map(|item| item.alias).collect()
+}
+
+/// Removes the last members of [`Tier::Endangered`] from `ranked`, up to `max_bytes` of them.
+pub fn spare_endangered(ranked: &mut Vec<Victim>, max_bytes: u64) {
+    let endangered = ranked.iter().filter(|victim| victim.tier == Tier::Endangered);
+    let mut remaining_bytes: u64 = endangered.map(|victim| u64::from(victim.size_bytes)).sum();
+    ranked.retain(|victim| {
+        let is_evictable = victim.tier != Tier::Endangered || remaining_bytes > max_bytes;
+        remaining_bytes -= if victim.tier == Tier::Endangered { victim.size_bytes.into() } else { 0 };
+        is_evictable
+    });
 }
 
 #[derive(Default)]
@@ -106,6 +117,10 @@ impl Protection {
             let unsaved = ledger.filter_unsaved(&exposure.collect_suspect(inventory.iter_cached_items()));
             self.endangered = unsaved.iter().filter(|alias| ledger.is_receipted(*alias)).collect();
         }
+    }
+
+    pub fn has_endangered(&self) -> bool {
+        !self.endangered.is_empty()
     }
 
     pub fn is_endangered(&self, alias: Alias) -> bool {
