@@ -11,6 +11,8 @@ use crate::sequence_set::SequenceSet;
 
 /// Sequence numbers are below this limit. An origin that reaches it starts a new stream.
 pub const SEQUENCE_LIMIT: u32 = 1 << 24;
+/// Decoding reserves no more than this, because a message may repeat one stream.
+const MAX_RESERVED_STREAM_COUNT: usize = 1024;
 const NONCE_BITS: u32 = 48;
 
 /// One run of one origin: the origin's [`NodeId`] in the top 16 bits, and 48 bits that are random at every start.
@@ -200,7 +202,9 @@ pub struct EncodedAliasSet {
 impl EncodedAliasSet {
     /// The set takes at most 12 times the memory of the encoded bytes.
     pub fn to_set(&self) -> Result<AliasSet, AliasSetError> {
-        let mut set = AliasSet(FxHashMap::with_capacity_and_hasher(self.streams.len(), Default::default()));
+        let stream_count =
+            self.streams.iter().filter(|stream| !stream.runs.is_empty()).count().min(MAX_RESERVED_STREAM_COUNT);
+        let mut set = AliasSet(FxHashMap::with_capacity_and_hasher(stream_count, Default::default()));
         for stream in &self.streams {
             set.insert_stream(StreamId(stream.stream), stream.to_bitmap()?);
         }
