@@ -319,6 +319,7 @@ impl Station {
             let custody_shares = healths.map(|health| health.backlog_bytes as f64 / health.capacity_bytes as f64);
             self.backbone.update_fleet(context.fleet(), &context.config.plan, custody_shares, context.now);
         }
+        let was_slow: Vec<_> = links.iter_peers(Role::Station).map(|peer| self.backbone.is_slow(peer)).collect();
         if self.backbone.update_links(
             &replication::list_link_loads(links, context.now),
             context.now,
@@ -327,7 +328,9 @@ impl Station {
             replication::broadcast_neighbors(context, &self.backbone, links);
             // A link that has recovered has not queued the replicas that arrived while it was slow.
             let is_fast = |peer, role| role == Role::Station && !self.backbone.is_slow(peer);
-            links.select_mut(is_fast).for_each(Link::request_reconciliation);
+            if !links.iter_peers(Role::Station).map(|peer| self.backbone.is_slow(peer)).eq(was_slow) {
+                links.select_mut(is_fast).for_each(Link::request_reconciliation);
+            }
         }
         self.backbone.poll_draining().for_each(|peer| links[peer].request_reconciliation());
     }

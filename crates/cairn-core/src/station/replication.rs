@@ -198,11 +198,16 @@ pub fn receive_neighbors(context: &Context, links: &mut LinkTable, peer: NodeId,
     let is_listed = |station: &NodeId| neighbors.stations.contains(&station.0.into());
     let is_prompt = |station: &NodeId| is_listed(station) && !neighbors.lagging.contains(&station.0.into());
     let state = links[peer].peer_state_mut();
-    state.neighbors = context.fleet().iter_role(Role::Station).filter(is_listed).collect();
+    let listed = context.fleet().iter_role(Role::Station).filter(is_listed).collect();
+    let previous_listed = std::mem::replace(&mut state.neighbors, listed);
     let prompt_neighbors = state.neighbors.iter().copied().filter(is_prompt).collect();
     let previous = std::mem::replace(&mut state.prompt_neighbors, prompt_neighbors);
-    // What the peer has not yet pushed to a neighbour that it lost, or lags behind with, must now go there from here.
-    for link in links.select_mut(|other, _| previous.contains(&other) && !is_prompt(&other)) {
-        link.request_reconciliation();
+    for link in links.select_mut(|other, _| previous_listed.contains(&other) && !is_prompt(&other)) {
+        // What the peer has not yet pushed to a neighbour that it lost must now go there from here. A slower link lags in
+        // every satellite's pass, so that is worth a comparison only for a link that has had nothing to send.
+        let starts_lagging = previous.contains(&link.peer()) && !link.scheduler().has_sent_payload();
+        if starts_lagging || !is_listed(&link.peer()) {
+            link.request_reconciliation();
+        }
     }
 }
