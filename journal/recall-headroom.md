@@ -54,7 +54,14 @@ These runs have 70 robots on granted schedules, and no demand for the occupied a
 | `reference` without named areas | 0.963 | 0.962 | 0.963 |
 | Arctic Alaska's watersheds, with a budget | 0.610 | 0.584 | 0.595 |
 
-Among watersheds, half of the visits that a path shows are crossings, so the model learns from wrong examples and is overconfident. Its logits there now count 0.6 times.
+Among watersheds of about 50 km, nearly half of the visits that a path shows are crossings. The model learns from those, and scores 3.3 where a fit to the true entries scores 2.85.
+Scaling its logits by 0.6 gained 0.009 without a budget and lost 0.006 with one, and was dropped. Postponing downloads (below) lost 0.02 there, because the estimated time of entry is
+often wrong by a factor of four; it now applies only to valleys. Learning from withdrawn intents would probably be the real remedy, and was not tried.
+
+| Watersheds, all defaults | 6772d39 | d8fff64 |
+| --- | --- | --- |
+| With a budget | 0.582 | 0.609 |
+| Captures and links at 0.3 times that size, with a budget; without | 0.445; 0.644 | 0.448; 0.650 |
 
 ## Weights and prices
 
@@ -75,6 +82,20 @@ Waiting and the prices gave 0.012 to 0.014 there. Knowing the last pass before a
 **Where the measure and the need disagree.** Entry recall gives nothing for what arrives after the entry. The occupied area had a fixed weight of 0.02, while an entry into a busy valley is
 discounted to 0.05 or 0.12. It now has 0.04 and the same discount. On a scarce link, fewer minor payloads therefore reach a robot that is already inside. Every header still does, and
 hazards keep their fivefold priority. That loss was not measured.
+
+## Together
+
+The final weights, but a value exponent of 0.75 where downloads are ample, with the first version of the predictor. A star marks a neighbouring setting of the scarce weights.
+
+| | Before | After |
+| --- | --- | --- |
+| `field`, two groups of seed 43 | 0.929, 0.941 | 0.937, 0.950 |
+| `large-hazards`; `reference`, one group each | 0.870; 0.985 | 0.895; 0.986 |
+| `budget`; with day plans * | 0.878; 0.904 | 0.905; 0.921 |
+| `field-half-duplex`; with day plans | 0.576; 0.674 | 0.627; 0.691 |
+| `half-duplex` * | 0.892 | 0.916 |
+| 70 robots, granted: `field`; `field-half-duplex`; `budget` | 0.822; 0.512; 0.890 | 0.835; 0.530; 0.905 |
+| The same: `trickle`; `outage`; `small-robots` | 0.929; 0.913; 0.958 | 0.933; 0.919; 0.961 |
 
 ## What did not help on `field`
 
