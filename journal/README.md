@@ -40,6 +40,7 @@ at its own commits; the [manual](../README.md#manual) describes the present.
 - [Headers ahead of payloads](header-exchange.md). Partly superseded by the next two.
 - [One robot's flood, corrections and old hazards](header-fairness.md)
 - [Compact headers](compact-headers.md)
+- [Control bytes per pass](control-bytes.md)
 - [What the fleet has, and estimated recall](known-coverage.md)
 - [What the next pass adds, and captures that are not known yet](intent-progress.md)
 - [Footprints decide: redundancy, shares, repeats and wide footprints](ground-cover.md)

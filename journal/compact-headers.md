@@ -23,7 +23,7 @@ Simulated `trickle` with 60 robots and station uplinks scaled by 0.15, seed 1. T
 | **One signature over a hash per zone and kind** | A relay selects by zone and kind anyway. Proofs add about 1 byte per header. |
 
 A fifth of the headers travel with a signature of their own, because they are captured during a pass and leave at once. Holding them for two minutes would save about 12%.
-We kept the latency.
+We kept the latency at first: [control-bytes](control-bytes.md) has the present rule, and the present scope.
 
 A node of 0.2.0 cannot verify a group, and a relay cannot make the missing signatures. Letting satellites that have met such a node fetch everything again with signatures would
 avoid an operator's step, but adds a second state to every header. So groups wait for header format 3 in the manifest. Five mixed fleets of six real processes each
