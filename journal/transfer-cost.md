@@ -21,7 +21,7 @@ Two days at 6772d39 on eight threads, as inclusive shares. In the first three ho
 | --- | --- |
 | Stations' plans for satellites, with their parallel jobs | 22% |
 | The simulator's own disks, links, recorder and event loop | 16% |
-| Waking, yielding and stealing between threads | 13% |
+| Waking, yielding and stealing between threads | 12% |
 | Offers, replies and send queues | 8% |
 | Storing a payload: the inventory, the candidate index, the backlog and the receipts' state | 9% |
 | Headers in the core | 8% |
@@ -38,20 +38,36 @@ transfers, but a robot's are much dearer: each has several events of its own.
 | `SequenceSet` in place of Roaring bitmaps in alias sets and receipts | 133 to 123 CPU s. In later hours, differences of holder reports had taken another 2.6%. | 3 hours, one pair |
 | A station appends to its replication backlog, and inserts in batches | 1.5% of the samples to 0.3% | The same |
 | A host without links runs ahead to its next one; queues cache their next time; fewer reallocations | With the row above, 75 to 69 CPU s | The same |
-| The longest groups of a step start first | 3 to 6% of the wall time, and no CPU time | Seven pairs on eight threads |
+| The longest groups of a step start first | 3 to 6% of the wall time, and no CPU time | Seven pairs on eight threads, with small variants |
 | Only a slower link between stations can lag | Over 28 CPU minutes, when we stopped it, to 13.5 | 16 hours of `encounters`, one pair |
 
 **`SequenceSet`.** A lookup in a Roaring bitmap follows three pointers after the stream's hash table, and a difference of run containers searches once
-per run. We had twice preferred the maintained library, and had written 150 lines around its slow cases. The new set is a sorted list of runs of equal
+per run. We had twice preferred the maintained library, and had written over 100 lines around its slow cases. The new set is a sorted list of runs of equal
 64-bit words. A whole stream takes two runs and no allocation, where plain words would take 170 KB a year; a ragged one takes two bits per number, where
 plain runs would take 16. Its worst case is an isolated member, at 16 bytes against Roaring's 2. The wire and disk formats are unchanged. Decoding can
-no longer amplify a message by more than 12 times, so the limit on a decoded set is gone.
+no longer amplify a message by more than 12 times, so the limit on a decoded set is gone. Our first version reserved a table for every stream that a message
+listed, empty or not, which broke the limit on decoding; an existing test caught it.
 
 **Lagging links.** This was a regression of 83d144b, which a profile of three hours did not show. A comparison of holdings queues what is still on its
 way from other stations. That made one of eleven equal links look 6 s behind, each change of that state asked for comparisons on all links, and so on. Late in
 `encounters`, digests and inventories took two thirds of the CPU time. In one run of `reference` the duplicate share rose from 0.00002 to 0.006, and in another it did not.
 
-## What gave nothing
+That fix was not enough, and 16 hours did not show it. Two days of `encounters` again spent 60% of their later CPU time on digests, and we stopped them after 93 CPU minutes.
+The links there are equal too, so probably large inventories lowered their measured rates. A change of the lag now causes no comparison, except on a neighbour's link that has
+sent nothing yet.
+
+## Together
+
+Two days of `reference`, seed 1, on four threads each, side by side on one machine. The later build also has the changes to [placement](planner-cost.md), headers and memory, and ran under `perf`.
+
+| | Wall min | CPU min | Peak GB | Entry recall | Header recall |
+| --- | --- | --- | --- | --- | --- |
+| 6772d39 | 25.7 | 63.9 | 10.8 | 0.9668 | 0.9817 |
+| aad84b7 | 20.1 | 52.4 | 7.0 | 0.9675 | 0.9818 |
+
+`small-satellites` took 27.5 and 64.0 minutes at aad84b7, on another machine. Ranking victims was 8% of its first 16 hours, so we left eviction alone.
+
+## What we did not keep
 
 | Idea | Result |
 | --- | --- |
@@ -62,6 +78,7 @@ way from other stations. That made one of eleven equal links look 6 s behind, ea
 | jemalloc, or glibc with a large thread cache, both with huge pages | 136 and 181 CPU s against mimalloc's 125. mimalloc already uses huge pages. |
 | mimalloc without purging, and with rarer collections | Under 1% of the samples |
 | Prefetching a host's structures before its first event of a step | 69, 70, 66 and 75 CPU s against 72, 79, 69 and 77. That is within the noise, and needs unsafe code in the core. |
+| Profile-guided optimization, trained on another seed | It does gain: 55 and 56 CPU s against 61 and 62, both with link-time optimization. Not taken, because it needs two builds and `llvm-profdata` of the compiler's version. |
 | Threads that own their groups, without a barrier | See [simulator-scheduling](simulator-scheduling.md#no-barrier-and-fixed-threads). |
 
 ## The check in CI
