@@ -221,4 +221,84 @@ The whole day still takes over 50 minutes on three threads, against 8.5 for a da
 Its station links carried a whole trial's data in seconds, so no ranking ever mattered. A fifth of the trials now have thin links, and 3% a backlog of 1,500.
 Of 10,000 unused seeds, none breaks rule A and 11 break rule B. Of 11 other such seeds that we traced, all had satellites of under 40 MB, and 9 an observation of 11 MB,
 whose partial copies take the space of the whole. Letting spare copies evict partial ones cleared 6 of 14 seeds, no more than any other perturbation did, and was not kept.
-Seed 1728 of the earlier search is of that kind, and still has a late observation.
+Seed 1728 of the earlier search was of that kind.
+
+## Finding where the room was
+
+We counted violations without the checker's limit, grouped them by the roles on their route, and then read the traffic of the link that had room.
+All figures are simulated.
+
+### `slow-backbone`
+
+A quarter of the robots and rates (`--robots 100 --feeder-up-mbps 2.5 --feeder-down-mbps 37.5 --backbone-mbps 1.25 --hours 14`) has the same lateness and takes
+four minutes. Seed 1 has 213,000 saved observations; without links it saves 0.910. Each row includes those above it.
+
+| Change | Late | Saved share |
+| --- | --- | --- |
+| None | 21,657 | 0.932 |
+| Under overload, load a random sample of what the satellite's next stations lack | 2,917 | 0.934 |
+| No first copies on a link that is two cycles behind | 226 | 0.908 |
+| No satellite races a terrestrial transfer | 6 | 0.908 |
+| Such a link takes the first copies that the satellite cannot save sooner; each sender has its own order | 25 | 0.935 |
+| The sample is four passes, not two; ranges of 30 s; grants return within 16 s | 1 | 0.936 |
+
+- We had blamed stale receipts. But half of the station uplinks carried items that every station had: the 64 oldest went ahead of the ranking, and
+  all stations chose the same lowest sequences. Sampling also needs no ranking and no booking.
+- A third of the first copies were third copies, because the satellite had already passed another station. The plan shows when it cannot have.
+  Dropping them all saved less than no link does.
+- Eleven senders offered one peer the same items in the same order, so most offers were declined, and links idled.
+
+A permanent link has 1,440 intervals a day, and an eighth of one that does not count is a route. At full size, 94 of 190,000 such minutes still made
+3,382 observations late. Most were on links whose sender had run out of known items between two comparisons. Such a link seemed to recover, and then sent new items first.
+It now compares early, and stays behind while it has old items. Twelve hours of seed 3 then had none late.
+A whole day of seed 1 had 10,969, through a fault that we had just added: ranges were sized by the measured rate, so a dip split transfers into single chunks, which kept the rate low.
+They are now sized by the published rate.
+
+CPU time: a satellite summarized a stream once for each station's receipt (16%), and now once a tick. It also chose a robot's stock every 5 s (10%), and now when its view
+changes. With the new sequence sets, and not measured apart from them, a day fell from 120 to about 50 CPU minutes, with no function above a tenth.
+
+**Without any terrestrial link the same fleet still breaks rule B,** for 102,000 of 1.4 million observations. Receipts are too large for robots, and arrive cycles late, so
+no node knows how far the worst station lags. Sampling by the oldest missing receipt cut 5,264 to 3,694 at a quarter of the size.
+
+### `no-backbone`
+
+Every late observation under rule A had missed the full 250 s pass at 75,210 s. One later pass could have made up for it, but arrives 100 s before the
+deadline, and the ranking gave no weight to the last 3% of a cycle. These runs are the first 26 hours.
+
+| Change, cumulative | Late under rule A, by seed |
+| --- | --- |
+| Robots carry receipts | 2, 3, 43: 0. 41: 9 |
+| (Not kept: no 64 oldest first) | 41: 5, and 6 under rule B |
+| Robots carry bookings too | 4, 7, 43: 0. 1: 14. 5: 32. 6: 7. 8: 238. 41: 79 |
+| **An arrival counts up to 30 s before the deadline; bookings may take a quarter of a pass, not 8%** | 1, 5, 6, 8, 41: 0 |
+| (Not kept: a pass takes an item with probability 2/8 or 5/8) | 1, 41: 0 |
+
+The two changes of the bold row were not measured apart. Seeds 7 and 9 to 12 also had none late in 26 hours. Over two days, seeds 41 and 42 have none, and recall is within 0.0003 of before on 41 and 43.
+**Seed 43 has 42 late under rule B** (before: 24, and 3 under rule A). The three that we saw had room on one pass of one robot, at 66,610 s; we did not trace why.
+
+### The fault search
+
+Rule B failed on 7 to 16 of 10,000 seeds, and with most of these changes on 20 of 30,000. For statistics we forced small satellites and no terrestrial links, and stopped after 13 cycles.
+
+| Change, cumulative | Failures per 1,000 such trials |
+| --- | --- |
+| None | 9 |
+| A restarted satellite remembers that it relays; it evicts the largest needed copy first | 11 |
+| It evicts only for entries that then fit, and partial copies first; old or small copies displace new or large ones | 12 |
+| Robots carry receipts | 8 |
+| **Only a copy that is 1.75 cycles older displaces; size does not count** | 7 |
+| The changes for slow links and `no-backbone` | 5.5 |
+| (Not kept: custody evicts large copies first) | 4.8 |
+| (Not kept: that, and small copies displace large ones; that, and fewer offers at the end of a pass) | 7.5; 8.5 |
+| (Not kept: a load displaces only much newer needed copies, in three variants) | 5.8 to 7.3 |
+| (Not kept: large copies first, a margin of 2.05 cycles, and protection without a relay request) | 4.0 |
+
+The samples were 1,500 to 4,500 trials, so only a factor of about 1.5 is beyond the noise. We found no case in which the checker departs from the rule's words. In most, a full store refused or
+evicted an observation, mostly of under 300 KB, while some of its space was not subtracted: a grant whose transfer was under way or never came, a partial copy, or
+a copy whose receipt could have arrived seconds earlier. The rule gives links 15% of slack and stores none, so a gap of 20 KB in 20 MB is a route. With 0.85 of the quota,
+3 of 1,000 remain, several through full robots, which evict for prefetch what they hold for no relay.
+
+Evicting only for entries that fit probably also helps `small-satellites`: between two builds that differ by this work and a few other commits, twelve hours of seed 1 saved 0.935
+in place of 0.886, and recall rose from 0.858 to 0.871.
+
+Two kinds were on thin terrestrial links, and are fixed: a half-duplex one gave an idle direction half of the air time, and a transfer that took longer than the time between restarts never finished.
