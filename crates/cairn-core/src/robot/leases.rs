@@ -97,6 +97,12 @@ impl Leases {
         self.last_copies.intersection(&self.collect_aliases(|lease| lease.holder != peer))
     }
 
+    /// Returns the last copies of which carriers have acknowledged only some chunks, with those chunks.
+    pub fn iter_split_last_copies(&self) -> impl Iterator<Item = (Alias, &RoaringBitmap)> {
+        let split = self.acknowledged_chunks.iter().filter(|(alias, _)| self.last_copies.contains(**alias));
+        split.map(|(alias, chunks)| (*alias, chunks))
+    }
+
     pub fn take_newly_lapsed(&mut self) -> AliasSet {
         std::mem::take(&mut self.newly_lapsed).intersection(&self.lapsed)
     }

@@ -9,7 +9,7 @@ use cairn_model::transfer::{Deadline, Priority, TransferClass};
 use super::leases::Leases;
 use crate::context::Context;
 use crate::delivery::ranking::{DecodedDemand, DeliveryView};
-use crate::inventory::{Inventory, list_missing_ranges};
+use crate::inventory::{Inventory, list_byte_ranges, list_missing_ranges};
 use crate::link::candidate::{TransferCandidate, split_range};
 use crate::link::connection::Link;
 use crate::planner::index::TileIndex;
@@ -41,6 +41,13 @@ impl UploadView<'_> {
         candidates.extend(
             copies.map(|copy| TransferCandidate { priority: Priority::new(TransferClass::Archive, 0.0), ..copy }),
         );
+        // The ranges that one carrier has need a second too.
+        for (alias, chunks) in self.leases.iter_split_last_copies().filter(|(alias, _)| unsent.contains(*alias)) {
+            let Some(item) = self.inventory.get_item(alias) else { continue };
+            let whole = TransferCandidate::new(item, Priority::new(TransferClass::Archive, 0.0));
+            let ranges = list_byte_ranges(chunks, item.size_bytes).into_iter();
+            candidates.extend(ranges.map(|range| TransferCandidate { range, ..whole.clone() }));
+        }
 
         // Without later uploads, nothing proves that a lease has lapsed, so overdue items go again in spare air time.
         // A station in direct contact gets every unsaved item that way.

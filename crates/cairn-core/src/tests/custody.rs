@@ -4,7 +4,7 @@ use cairn_model::alias::{AliasSet, EncodedStream, StreamId};
 use cairn_model::claim::{Incarnations, Receipt};
 use cairn_model::fleet::NodeId;
 use cairn_model::item::CHUNK_BYTES;
-use cairn_model::message::{ClockReading, Hello, Message, OfferStatus};
+use cairn_model::message::{ClockReading, Hello, Message, Offer, OfferEntry, OfferStatus};
 use cairn_model::record::{Record, RecordKind};
 use cairn_model::record_body::LeaseRenewal;
 use cairn_model::storage::StorageClass;
@@ -220,6 +220,20 @@ fn observation_that_lost_its_last_receipt_goes_to_two_carriers_the_second_after_
     robot.pass_message(STATION, Message::Acknowledge(create_offer(1)));
     robot.reopen_link(STATION, 1000);
     assert!(!robot.list_offered().contains(&(1, Archive)));
+}
+
+#[test]
+fn range_of_a_last_copy_that_one_carrier_has_is_offered_again_after_the_rest() {
+    let mut robot = create_leased_robot();
+    robot.pass_record(SATELLITE, &sign_receipt(STATION, 1, &[1]));
+    robot.pass_record(SATELLITE, &sign_incarnations(STATION, 2, &[2], &[1]));
+    let entry = OfferEntry::new(create_alias(1), SIZE_BYTES, &(0..CHUNK_BYTES), Archive);
+    robot.pass_message(SATELLITE, Message::Acknowledge(Offer { entries: vec![entry], ..Offer::default() }));
+    robot.reopen_link(SATELLITE, 1000);
+    let offers =
+        robot.sent.iter().filter_map(|message| if let Message::Offer(offer) = message { Some(offer) } else { None });
+    let ranges: Vec<_> = offers.flat_map(|offer| &offer.entries).map(OfferEntry::range).collect();
+    assert_eq!(ranges, [CHUNK_BYTES..SIZE_BYTES, 0..CHUNK_BYTES]);
 }
 
 #[test]
