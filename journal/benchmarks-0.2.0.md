@@ -55,7 +55,7 @@ scale with the payloads. The confirmation on separate machines, within 0.03 on 1
     cairn simulate SCENARIO --output run [--tune use_headers=false --tune redundant_demand=0.0 --tune occupied_demand=0.0]
 
 Simulated at 411fc84 with default settings, on seeds 21 to 23 unless stated. An independent scorer confirmed each header recall, and
-audited the transfers of the second row. [headers.md](../docs/headers.md#figures) defines the columns. The rows of 60 robots keep all 60
+audited the transfers of the second row. [compare.md](../docs/compare.md#the-analysis-of-a-run) defines the columns. The rows of 60 robots keep all 60
 satellites and full station uplinks; the table above has 400 robots.
 
 | Workload | Robots | Header recall | Target | Schedule ceiling | Delay p50, p99 |

@@ -16,6 +16,21 @@ and cut are computed before the run; the two ends then share no mutable state. P
 The state machine sends each record as its own message. Charging a packet and an ACK for each would overstate control
 traffic, so consecutive messages to one peer share packets, up to 8 KB, as they do on a QUIC stream.
 
+## The constants in release 0.3.0
+
+| Part | Model |
+| --- | --- |
+| Handshake | 1.5 round trips and 2,200 bytes each way, retried after a loss. After a fault, up to 1 s until the redial. An unpublished contact first waits up to 4 s for discovery. |
+| Packets | 57 bytes of headers in each 1,500. Payloads also carry their real frame, and messages a 4-byte prefix. |
+| Loss | Wire bytes are divided by `1 - loss`. Control that loses a packet, by a seeded draw, waits for the retransmission. |
+| ACKs | 58 bytes in the opposite direction per 16 packets or 25 ms, and per loss. Per more packets where they would take over 5% of that direction. |
+| Keep-alives | 58 bytes each way, 2.5 times per idle timeout, while the direction is idle. |
+| Half duplex | Each end sends at the share that its node sets. Shares that sum to more than 1 are scaled down. On an unpublished contact no node sets one, and the directions with a backlog share the air time. |
+| End of a link | Silent. Nodes learn of it after 5 s plus 8 round trips. The whole chunks of a cut transfer are then stored. |
+| Batching | A sender is polled for one second of air time at once. The receiver stores each batch when it ends, up to 1.5 s after its first transfer arrived. `transfers.csv` has each transfer's own times. |
+| Between stations | Messages and batches are handed over at the next multiple of 0.5 s, so that stations can run in parallel. |
+| Crowded nodes | The same applies to a full-duplex link that overlaps 48 or more of one node's links, except in its first and last 3 to 13 s. |
+
 ## Calibration
 
 The first comparison ran 4,000 s with 5.7 MB of traffic on a cluster at speed 20. The simulator charged 5.1% more, most
