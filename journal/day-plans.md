@@ -87,3 +87,14 @@ The gain depends on what that one satellite happens to hold, so no rule on the r
 | `half-duplex` | 0.769 | 0.783 | **0.786** | not run | 0.887 |
 
 It had 16, and now has 48.
+
+## Day plans beside tiled scans
+
+Entry recall, simulated on 60 robots with chosen passes, where a day plan has 12 hours of notice and one wrong area in five.
+With tiles, each scan is put as pieces of about one cell.
+
+| Workload | Neither | Day plans | Tiles |
+| --- | --- | --- | --- |
+| `field` | 0.937 | 0.955 | 0.960 |
+| `half-duplex` | 0.887 | 0.909 | 0.923 |
+| `budget` | 0.900 | 0.913 | 0.929 |
