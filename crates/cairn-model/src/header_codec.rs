@@ -1,8 +1,24 @@
-//! The compact encoding of a batch of headers. docs/formats.md gives the layout.
+//! The compact encoding of a batch of headers. docs/formats.md says what a group's signature covers.
 //!
 //! A batch is a list of blocks. In a block, the headers of one kind and one zone form a *part* of delta-coded rows. The
 //! origin signs the hashes of several parts at once, as a *group*. A relay sends the parts that its peer needs, and
 //! the hash of each other part, so the peer can still verify the signature.
+//!
+//! In a row, numbers are varints, and Δ is the zigzag-coded difference from the previous row. A header's row has:
+//!
+//! 1. One byte: the offset in the block, plus `0x40` for a new tail and `0x80` for a signature.
+//! 2. Δ `captured_at`, Δ `lat` and Δ `lon`.
+//! 3. The radius and the importance, each as `value / 1000ⁿ << 2 | n`; `size_bytes`; the payload hash.
+//! 4. For a new *tail*, which is the format byte and then everything from `media_type` on: the length that it shares
+//!    with the previous tail, and the rest after its length.
+//! 5. Outside a group: the envelope's signature.
+//!
+//! A summary's row has:
+//!
+//! 1. One byte each for the offset, −24 log₂ `importance` and 8 log₂ `size_bytes`.
+//! 2. The first two bytes of the id, and Δ capture time in seconds.
+//! 3. Per tile: `cell count << 2`, plus 2 if another tile follows and 1 if Δ tile does. Then the gaps between up to 43
+//!    cells, or a mask of 43 bytes, or nothing for all 343.
 
 mod header_rows;
 mod summary_rows;
