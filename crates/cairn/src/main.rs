@@ -50,7 +50,7 @@ enum Command {
     Node(node::Arguments),
     /// Verify and repair the data directory of a stopped node
     Repair(repair::Arguments),
-    /// Predict, import and publish contact plans
+    /// Choose, predict, import and publish contact plans
     #[command(subcommand)]
     Plan(plan::Command),
     /// Generate scenarios for the simulator and the test cluster
@@ -72,7 +72,7 @@ enum Command {
     Get(requests::get::Arguments),
     /// List a node's observations of an area, most useful first
     Query(requests::query::Arguments),
-    /// Print the observations of an area or route as they arrive
+    /// Print each change of the answer for an area or route
     Watch(requests::watch::Arguments),
     /// Tell the fleet which areas a robot plans to enter
     Intent(requests::intent::Arguments),

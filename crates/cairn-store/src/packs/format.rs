@@ -1,4 +1,5 @@
-//! The bytes of a pack: a magic number and a salt, then whole records without padding. docs/formats.md has the layout.
+//! The bytes of a pack: a magic number and a salt, then whole records without padding.
+//! docs/object-storage.md has the layout.
 
 use bytes::Bytes;
 use cairn_model::chunk::get_chunk_indexes;

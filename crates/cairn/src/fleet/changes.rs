@@ -44,7 +44,7 @@ pub enum Change {
         #[arg(long)]
         undo: bool,
     },
-    /// Change the IP:PORT at which peers dial a node
+    /// Change the IP:PORT or HOST:PORT at which peers dial a node
     SetAddress { name: String, address: LinkAddress },
     /// Remove bad observations from all rankings; nothing is deleted
     Retract(RetractArguments),

@@ -32,7 +32,7 @@ pub struct AddArguments {
     /// Quota for payloads, partial transfers and the index together
     #[arg(long, value_parser = parse_within(0.001..=1e9))]
     storage_gb: Option<f64>,
-    /// The UDP IP:PORT at which peers dial it. One end of every contact needs one
+    /// The UDP IP:PORT or HOST:PORT at which peers dial it. One end of every contact needs one
     #[arg(long)]
     address: Option<LinkAddress>,
     /// The loopback IP:PORT of its HTTP API

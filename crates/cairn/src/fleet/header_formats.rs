@@ -25,9 +25,13 @@ pub fn enable_header_format(
     header_format: u8,
     arguments: HeaderFormatArguments,
 ) -> Result<()> {
+    let fleet = operator.get_fleet()?;
+    if fleet.header_format >= header_format {
+        return print_line(format!("The manifest already allows header format {header_format}."));
+    }
     let reports = arguments.connection.run_requests(Scope::Read, async |client| Ok(client.get_fleet().await?.nodes))?;
     // The directory's manifest may have nodes that the station's lacks.
-    let members = operator.get_fleet()?.nodes.into_iter().filter(|member| !member.is_revoked);
+    let members = fleet.nodes.into_iter().filter(|member| !member.is_revoked);
     let rows: Vec<_> = members
         .filter_map(|member| {
             let status = describe_old_release(reports.iter().find(|report| report.name == member.name), header_format)?;

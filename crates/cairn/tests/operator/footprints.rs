@@ -62,3 +62,14 @@ fn footprints_are_refused_until_every_node_has_reported_the_new_release() {
     workspace
         .wait_until("south", &format!("get {}", disc_id.trim()), |disc| disc["superseded_by"][0] == line_id.trim());
 }
+
+#[test]
+fn enabling_an_allowed_header_format_needs_no_reports() {
+    let workspace = Workspace::new();
+    workspace.run_command("fleet init");
+    workspace.run_command("fleet add robot --role robot --storage-gb 1");
+    for (command, header_format) in [("enable-footprints", 2), ("enable-header-groups", 3)] {
+        let output = workspace.run_command(&format!("fleet {command} --config absent"));
+        assert!(output.contains(&format!("already allows header format {header_format}")), "{output}");
+    }
+}
