@@ -33,6 +33,8 @@ pub struct PayloadCopies {
     others: AliasSet,
     /// The payloads that wait for their groups, each with its time of arrival, oldest first.
     postponed: VecDeque<(Timestamp, Alias, PayloadSource)>,
+    /// The latest reading of the clock to which the times in `postponed` and `completed_at` refer.
+    clock_read_at: Timestamp,
     is_writing: bool,
     /// The last time at which no copy was outstanding.
     completed_at: Option<Timestamp>,
@@ -46,7 +48,16 @@ impl PayloadCopies {
     pub fn new(held: &AliasSet, copied: EncodedAliasSet, copied_kinds: KindSet) -> Self {
         let others = held.difference(&copied.to_set().unwrap_or_default());
         let (uploads, postponed) = Default::default();
-        Self { uploads, others, postponed, is_writing: false, completed_at: None, copied, copied_kinds }
+        Self {
+            uploads,
+            others,
+            postponed,
+            clock_read_at: Timestamp::MIN,
+            is_writing: false,
+            completed_at: None,
+            copied,
+            copied_kinds,
+        }
     }
 
     pub fn copied(&self) -> &EncodedAliasSet {
@@ -62,11 +73,28 @@ impl PayloadCopies {
     }
 
     pub fn postpone_payload(&mut self, alias: Alias, source: PayloadSource, now: Timestamp) {
+        self.apply_clock_step(now);
         self.postponed.push_back((now, alias, source));
+    }
+
+    /// Returns how far the clock has stepped back since the last [`Self::apply_clock_step`].
+    fn get_step_back_ms(&self, now: Timestamp) -> i64 {
+        self.clock_read_at.saturating_sub(now).max(0)
+    }
+
+    /// Moves the stored times back with the clock. A claim would otherwise cover payloads whose headers are not copied.
+    fn apply_clock_step(&mut self, now: Timestamp) {
+        let step_back_ms = self.get_step_back_ms(now);
+        if step_back_ms > 0 {
+            let arrival_times = self.postponed.iter_mut().map(|(arrived_at, ..)| arrived_at);
+            arrival_times.chain(&mut self.completed_at).for_each(|time| *time -= step_back_ms);
+        }
+        self.clock_read_at = now;
     }
 
     /// Forgets the oldest postponed payloads whose headers have arrived, and schedules those that are overdue.
     pub fn review_postponed(&mut self, has_header: impl Fn(Alias) -> bool, now: Timestamp) {
+        self.apply_clock_step(now);
         self.completed_at = self.get_completed_at(now);
         while let Some(&(arrived_at, alias, source)) = self.postponed.front() {
             if !has_header(alias) {
@@ -81,7 +109,7 @@ impl PayloadCopies {
 
     /// Returns the latest time up to `now` at which no postponed payload had arrived.
     fn limit_to_postponed(&self, now: Timestamp) -> Timestamp {
-        self.postponed.front().map_or(now, |(arrived_at, ..)| now.min(arrived_at - 1))
+        self.postponed.front().map_or(now, |(arrived_at, ..)| now.min(arrived_at - self.get_step_back_ms(now) - 1))
     }
 
     fn get_waiting_mut(&mut self, source: PayloadSource) -> &mut AliasSet {
@@ -110,8 +138,9 @@ impl PayloadCopies {
 
     /// Returns the latest time at which the table reflected every held payload.
     pub fn get_completed_at(&self, now: Timestamp) -> Option<Timestamp> {
-        let now = self.limit_to_postponed(now);
-        if self.is_writing || self.has_waiting() { self.completed_at.map(|time| time.min(now)) } else { Some(now) }
+        let has_outstanding = self.is_writing || self.has_waiting();
+        let copied_at = if has_outstanding { self.completed_at? - self.get_step_back_ms(now) } else { now };
+        Some(copied_at.min(self.limit_to_postponed(now)))
     }
 
     /// Notes which of `held` are copied. No copy may be in progress.

@@ -64,6 +64,27 @@ fn a_payload_whose_group_never_arrives_gets_its_header_copied_and_no_claim_cover
 }
 
 #[test]
+fn no_claim_covers_a_payload_that_waits_for_its_group_when_the_clock_steps_back() {
+    for clock_offset_ms in [100_000, 3_600_000] {
+        let mut fleet = TestFleet::new();
+        fleet.run_seconds(10);
+        fleet.get_node(STATION).clock_offset_ms = clock_offset_ms;
+        let (hole, arrived_at) = (fleet.capture_observation(SCOUT, HOLE, 0), fleet.now);
+        fleet.receive_payload(STATION, hole);
+        fleet.run_seconds(30);
+        fleet.get_node(STATION).clock_offset_ms = 0;
+        fleet.run_pass(STATION, ROVER, 40);
+        // A node measures a step only to within one tick.
+        let is_covered = fleet.find_completeness(ROVER, 0, HOLE).unwrap().through >= arrived_at + 1000;
+        assert!(fleet.has_header(ROVER, hole) || !is_covered, "clock_offset_ms {clock_offset_ms}");
+
+        fleet.run_seconds(70);
+        fleet.run_pass(STATION, ROVER, 10);
+        assert!(fleet.has_header(ROVER, hole), "clock_offset_ms {clock_offset_ms}");
+    }
+}
+
+#[test]
 fn a_relayed_header_is_not_requested_while_its_origin_sends_it() {
     let mut fleet = TestFleet::new();
     let hole = fleet.capture_observation(SCOUT, HOLE, 0);
