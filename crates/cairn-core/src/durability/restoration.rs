@@ -135,6 +135,10 @@ impl Restoration {
         rows
     }
 
+    pub fn has_read_all_pages(&self, station: NodeId) -> bool {
+        self.peers.get(&station).and_then(|peer| peer.progress.as_ref()).is_none_or(|progress| progress.cursor == 0)
+    }
+
     /// Drops what the stations have receipted, and ends each restoration that is complete. `get_unreceipted` returns
     /// the sequences of a stream that this station holds and the given one has no valid receipt for.
     pub fn update_progress(&mut self, mut get_unreceipted: impl FnMut(NodeId, StreamId) -> SequenceSet) {

@@ -113,6 +113,23 @@ fn station_recovers_retired_streams_after_any_loss() {
 }
 
 #[test]
+fn station_that_is_rolled_back_past_a_repair_catches_up_within_three_cycles() {
+    for has_backbone in [true, false] {
+        let mut scenario = build_restarting_scenario(23, 200);
+        // No cache is left whose node would request the receipts.
+        for node in [SCOUT, ROVER, SATELLITE] {
+            scenario = add_fault(scenario, node, 19_000.0..19_001.0, FaultKind::Wipe);
+        }
+        // The restored disk has retired some streams before the other station did, under an incarnation that the corruption revokes.
+        scenario = add_fault(scenario, SOUTH, 3900.0..3950.0, FaultKind::ClockSkew { offset_s: 3600.0 });
+        scenario = add_fault(scenario, SOUTH, 12_000.0..12_000.0, FaultKind::Corrupt { payload_count: 3 });
+        scenario = add_fault(scenario, SOUTH, 20_000.0..20_010.0, FaultKind::Rollback { age_s: 16_000.0 });
+        let simulation = simulate_valid(&if has_backbone { scenario } else { remove_backbone(scenario) });
+        assert_archive_is_whole(&simulation, SOUTH);
+    }
+}
+
+#[test]
 fn retired_streams_are_not_sent_to_a_station_again() {
     let scenario = build_restarting_scenario(30, 200);
     let simulation = simulate_valid(&add_fault(scenario, NORTH, 20_000.0..20_010.0, FaultKind::Kill));

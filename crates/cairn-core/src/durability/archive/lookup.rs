@@ -73,7 +73,13 @@ impl Archive {
             }
             Lookup::Restoration { station, selection } => {
                 let Some(record) = view.ledger.get_incarnations(station) else { return };
-                for row in self.restoration.finish_page(station, &selection, rows, record) {
+                let rows = self.restoration.finish_page(station, &selection, rows, record);
+                let is_last_page = self.restoration.has_read_all_pages(station);
+                for row in rows {
+                    // A rolled-back disk may have retired the oldest of these. Only a new receipt makes it sign them again.
+                    if is_last_page {
+                        self.issuer.mark_outdated(row.stream);
+                    }
                     if !self.streams.is_live(row.stream) {
                         let revival = self.streams.revive_stream(row, view.context.now);
                         self.add_revival(revival);
