@@ -19,8 +19,9 @@ use crate::entropy::Entropy;
 use crate::inventory::Inventory;
 use crate::link::connection::Link;
 
-/// The id of the entry that stores [`Leases::lapsed`]. Those of leases are random.
+/// The ids of the entries that store [`Leases::lapsed`] and [`Leases::last_copies`]. Those of leases are random.
 const LAPSED_ID: u64 = 0;
+const LAST_COPIES_ID: u64 = u64::MAX;
 
 struct Lease {
     /// The robot itself, for observations that a revocation returned to custody.
@@ -158,6 +159,7 @@ impl Leases {
         }
         if self.last_copies.contains(item.alias) && self.iter_holders(item.alias).any(|holder| holder != link.peer()) {
             self.last_copies.remove(item.alias);
+            self.changed_ids.push(LAST_COPIES_ID);
         }
         let lease_id = *self.open_ids.entry(link.peer()).or_insert_with(|| entropy.generate_nonce());
         let hello = link.peer_state().hello;
@@ -242,8 +244,8 @@ impl Leases {
     /// Lets lapse the members of `custody` whose last receipt has been voided. No station remains that could repair the
     /// loss, and a full holder has dropped what a station had receipted.
     pub fn resume_unreceipted(&mut self, context: &Context, custody: &AliasSet, ledger: &mut ReceiptLedger) {
-        let returned = self.lapse_unreceipted(ledger, |lease| lease.holder == context.id());
-        self.last_copies.insert_all(&returned);
+        let mut last_copies = self.lapse_unreceipted(ledger, |lease| lease.holder == context.id());
+        last_copies.insert_all(&self.last_copies);
         let mut receipted = AliasSet::new();
         for (stream, sequences) in custody.iter_streams() {
             receipted.insert_stream(stream, sequences & &ledger.get_summary(stream).receipted);
@@ -255,8 +257,10 @@ impl Leases {
             self.changed_ids.push(*lease_id);
         }
         self.add_lapsed(&voided);
-        self.last_copies.insert_all(&voided);
-        self.last_copies = self.last_copies.intersection(custody).difference(&self.receipted);
+        last_copies.insert_all(&voided);
+        last_copies = last_copies.intersection(custody).difference(&self.receipted);
+        self.changed_ids.extend((last_copies != self.last_copies).then_some(LAST_COPIES_ID));
+        self.last_copies = last_copies;
     }
 
     /// Handles the `Hello` on `link`. A satellite with a new `custody_id` may have lost what it had acknowledged. An offer
@@ -347,9 +351,9 @@ impl Leases {
     }
 
     pub fn encode_entry(&self, lease_id: u64) -> Option<Vec<u8>> {
-        let stored = if lease_id == LAPSED_ID {
-            (!self.lapsed.is_empty())
-                .then(|| StoredLease { aliases: self.lapsed.to_encoded(), ..Default::default() })?
+        let stored = if matches!(lease_id, LAPSED_ID | LAST_COPIES_ID) {
+            let aliases = if lease_id == LAPSED_ID { &self.lapsed } else { &self.last_copies };
+            (!aliases.is_empty()).then(|| StoredLease { aliases: aliases.to_encoded(), ..Default::default() })?
         } else {
             let &Lease { holder, custody_id, granted_at, expires_at, ref aliases } = self.by_id.get(&lease_id)?;
             StoredLease { holder: holder.0.into(), granted_at, expires_at, aliases: aliases.to_encoded(), custody_id }
@@ -362,10 +366,10 @@ impl Leases {
             return;
         };
         let (holder, aliases) = (NodeId(holder as u16), aliases.to_set().unwrap_or_default().intersection(custody));
-        if lease_id == LAPSED_ID {
-            self.lapsed = aliases;
-        } else {
-            self.by_id.insert(lease_id, Lease { holder, custody_id, granted_at, expires_at, aliases });
+        match lease_id {
+            LAPSED_ID => self.lapsed = aliases,
+            LAST_COPIES_ID => self.last_copies = aliases,
+            _ => _ = self.by_id.insert(lease_id, Lease { holder, custody_id, granted_at, expires_at, aliases }),
         }
     }
 }

@@ -223,6 +223,18 @@ fn observation_that_lost_its_last_receipt_goes_to_two_carriers_the_second_after_
 }
 
 #[test]
+fn last_copy_goes_to_a_second_carrier_after_a_restart() {
+    let mut robot = create_leased_robot();
+    robot.pass_record(SATELLITE, &sign_receipt(STATION, 1, &[1]));
+    robot.pass_record(SATELLITE, &sign_incarnations(STATION, 2, &[2], &[1]));
+    robot.pass_message(SATELLITE, Message::Acknowledge(create_offer(1)));
+    robot.reopen_link(SATELLITE, 1000);
+    robot.restart_node();
+    robot.open_link(STATION);
+    assert_eq!(robot.list_offered(), [(1, Archive), (0, Spare)]);
+}
+
+#[test]
 fn range_of_a_last_copy_that_one_carrier_has_is_offered_again_after_the_rest() {
     let mut robot = create_leased_robot();
     robot.pass_record(SATELLITE, &sign_receipt(STATION, 1, &[1]));
