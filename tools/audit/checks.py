@@ -176,30 +176,41 @@ def check_first_payload(history: History) -> Verdicts:
                     break
 
 
+def sum_fault_free_s(history: History, nodes: list[str], start_s: float, end_s: float) -> float:
+    faults = [fault for node in nodes for fault in history.list_faults(node, start_s, end_s, STOP_FAULTS + LINK_FAULTS)]
+    total_s, time_s = 0.0, start_s
+    for fault in sorted(faults, key=lambda fault: fault.start_s):
+        total_s += max(0, fault.start_s - time_s)
+        time_s = max(time_s, fault.end_s)
+    return total_s + max(0, end_s - time_s)
+
+
 def check_two_cycles(history: History) -> Verdicts:
     """A station serves an observation two cycles after it was saved, or after the station lost it.
 
-    Time during which a fault affects a station does not count. Without a backbone, neither does time during which one
-    affects a satellite, and the earliest arrival takes up to 4/3 cycles.
+    Time counts while no fault affects the station and one holder that has a terrestrial link to it, or while none
+    affects any station. Without a backbone, none may affect a satellite, and the earliest arrival takes 4/3 cycles.
     """
-    has_backbone = history.record.has_backbone
+    nodes, cycle_count = (STATIONS, 2.0) if history.record.has_backbone else (STATIONS + SATELLITES, 2 + 4 / 3)
+    links = {frozenset((contact.node_a, contact.node_b)) for contact in history.record.contacts}
+    served_s: dict[str, dict[str, float]] = defaultdict(dict)
+    for fetch in history.record.select_exchanges("fetch_released"):
+        if fetch.status == 200:
+            served_s[fetch.subject][fetch.node] = fetch.start_s
     for fetch in history.record.select_exchanges("fetch_sample"):
         if fetch.node not in STATIONS or fetch.subject not in history.releases or history.was_stopped(fetch):
             continue
         saved_s = history.releases[fetch.subject].end_s
         losses = history.list_losses(fetch.node, fetch.subject, saved_s, fetch.end_s)
         losses += history.list_faults(fetch.node, saved_s, fetch.end_s, ("rollback",))
-        time_s = max([saved_s] + [fault.end_s for fault in losses])
-        remaining_s = CYCLE_S * (2 if has_backbone else 2 + 4 / 3)
-        faults = [
-            fault
-            for node in (STATIONS if has_backbone else STATIONS + SATELLITES)
-            for fault in history.list_faults(node, time_s, fetch.start_s, STOP_FAULTS + LINK_FAULTS)
+        start_s = max([saved_s] + [fault.end_s for fault in losses])
+        paths = [nodes] + [
+            [holder, fetch.node]
+            for holder, held_s in served_s[fetch.subject].items()
+            if frozenset((holder, fetch.node)) in links
+            and not history.list_losses(holder, fetch.subject, held_s, fetch.end_s)
         ]
-        for fault in sorted(faults, key=lambda fault: fault.start_s):
-            remaining_s -= max(0, fault.start_s - time_s)
-            time_s = max(time_s, fault.end_s)
-        if remaining_s < 0 or fetch.start_s > time_s + remaining_s:
+        if any(sum_fault_free_s(history, path, start_s, fetch.start_s) > cycle_count * CYCLE_S for path in paths):
             yield fetch.status == 200, fetch
 
 

@@ -153,6 +153,8 @@ fn last_copy_is_overdue_only_if_news_of_the_other_loss_could_have_reached_its_st
         ("", 2510, false),
         ("2400,2410,kill,relay,,", 2530, true),
         ("2400,2410,wipe,relay,,", 2530, false),
+        ("2501.1,2600,link_down,relay,north,", 2530, true),
+        ("2500.9,2600,link_down,relay,north,", 2530, false),
     ] {
         let faults = ["scout", "rover", "relay", "south"].map(|node| format!("800,810,wipe,{node},,\n")).concat();
         let north_fault = format!("700,,link_down,north,south,\n{wiped_s},{wiped_s},wipe,north,,");
