@@ -12,7 +12,7 @@ what clients see. It was written from the mission and the manual, and computes i
 | Payloads are whole, unaltered and named by their hash; a put can be repeated | `payload_bytes`, `put_responses` |
 | Answers have the true capture time and source, and never wait for a link | `headers`, `queries_answer` |
 | Transfer begins within 20 s | `first_payload`, for uploads only: the satellite lists a whole one by then |
-| Every station has it within two cycles, also after losing it | `two_cycles`. Any fault at a station stops its clock, so it is looser than `cairn check`. |
+| Every station has it within two cycles, also after losing it | `two_cycles`. A fault stops its clock unless a holder's terrestrial link is unaffected, so without those links it is looser than `cairn check`. |
 | A station that is catching up answers 503, and cursors skip nothing | `complete_listings` |
 | Listed observations are pinned; intents are durable | `listed_payloads`, `pinned_payloads` (a whole answer, 2.4 s later), `intents_persist` |
 | A full robot answers 507 and later recovers; all custody ends | `put_responses`, `refusals` (by the figures that the node states), `full_robots_recover`, `final_status` |
@@ -330,7 +330,7 @@ Seeds 901 to 906 have no, all and two terrestrial links; 902 has object storage,
 | 42c90e3 | Two runs per 8 otherwise idle cores, as below | All six failed `watches`, and nothing else. |
 | 4ac2d8b | | Four passed. 903 and 904 had three wrong watches, attributed to the check. |
 | 396f087 | | All six passed. |
-| 3a959f6, new seeds 911 to 916 | | Five passed. **913, an upgrade, failed `final_archive` and `final_status`. This is open.** |
+| 3a959f6, new seeds 911 to 916 | | Five passed. **913, an upgrade, failed `final_archive` and `final_status`:** see also the [seventh audit](#seventh-audit). |
 
 In 913, a satellite was rolled back just after it had taken six uploads, one cycle before the robots stopped capturing. Six cycles later they were still `in_transit`
 at their origins, and at no station. By the code, a lease lapses only once a later upload is saved, full satellites refuse spare copies, and an idle robot
@@ -365,3 +365,49 @@ By a second review it is stricter than the old one, except that it misses a chan
 | The allowance test bounds bytes, not headers; the valley of 100,000 headers gets 400 s before its pass, not 30. | Yes. The pass is still 240 s. |
 | Route offsets, a point's `covered_share`, `reset` after a restart, future captures, and the frozen `header_format`. | Yes: exact values for the new contracts. |
 | The tests of `plan predict` moved to the chooser. Its groups may then use 16 satellites, not 13, and keep 97% of contacts, not 98%. | Looser in those two, for a measured retuning. Save latency is bounded twice as tightly. |
+
+## Seventh audit
+
+It covers the 78 commits from 6772d39 to f34c7dc. No run lost or altered an observation, or released one early. Each fix has a test that fails without it.
+
+| Finding | Evidence | State |
+| --- | --- | --- |
+| **`complete_through` covered a hazard that the answer lacked.** A payload waits up to 135 s for its header's group. If the station's fast clock was corrected meanwhile, the arrival lay in the future, and no longer limited the claim. | Found by reading; reproduced in the state machine with a step of 100 s | Fixed by 83bd827: stored times move back with the clock, to within one tick. |
+| **A rolled-back station stayed catching up for over six cycles, with every payload on its disk.** Its restored disk had retired two streams under an incarnation that a later corruption had revoked. Its peer waited for new receipts, which only the probe after four cycles asked for. | Seed 1005; reproduced in the simulator | Fixed by 85bf78e: a restoration signs its last page of streams again at once. Signing every page would repeat the whole archive's receipts after each wipe, so earlier pages still rely on the probe. |
+| **A robot's restart forgot its last copies,** so they went to one carrier, not two. | Found by reading; reproduced in the state machine | Fixed by 7606643 |
+| **Seed 913 still fails at times, between two nodes of 0.2.0.** The robot that keeps that release uploads to the satellite that keeps it, whose clock is an hour slow and which is then rolled back. | One of two runs ended with one observation unsaved at its origin. | **Open until the robot is upgraded.** The lease and the probe after 12 cycles are 0.2.0's code. The seed passes when every node is upgraded. The audit has no excuse for it. |
+
+Read without a finding: `SequenceSet`, the ledger's summaries, expedited receipts, satellite eviction and endangered copies, cancelled downloads, threaded queries, zones,
+the coding of holdings, and lagging terrestrial links. One risk was only read: since 882cbf1, a station leaves a stray mount point for its larger archive by itself.
+If every holder of an observation does so at once, its packs stay hidden under the mounts until an operator imports them.
+
+### Runs
+
+| Build | Seed | Terrestrial links, variant | Result |
+| --- | --- | --- | --- |
+| f34c7dc, beside five other fleets; the load average reached 105 on 32 cores | 913; 1001 to 1005 | Two, upgrade; all; two; none; all, object storage; none, upgrade | All six failed: within about 25 s of the peak load, eight changes of intents took over 1.5 s, and one query 5.4 s. 1005 also failed `final_status`, as above. |
+| f34c7dc | 1011, 1012, 1013 | All; two; none | Passed |
+| | 1014 | None, object storage | No violation, but `complete_listings` examined nothing: see below. |
+| | 913 | Two, upgrade | Failed, as above |
+| 93b5950 | 1005, 1021 | None; all; both upgrades | Passed |
+| | 913 | Two, upgrade of every node | Passed |
+| | 1022 | Two, object storage | Passed |
+
+All 47 reproductions of earlier faults pass at f34c7dc. The 25 of them that concern faults of 0.2.0 in receipts, recovery, resources, clocks, operations and answers all fail on 051559b.
+The Python tests of 0.2.0, with its client and its Python and C++ examples, pass 97 of 100 against 93b5950. The other three are those of the sixth audit. Its dashboard's tests and three on S3 were not run.
+
+### Tests and checks that changed
+
+| Change | As strict? |
+| --- | --- |
+| c080ae5: a last copy's deadline is waived if no news of the loss could reach its holder. | Looser than before, and than "only losing every copy at once". It is as strict as `docs/guarantees.md`. News counts over every node and from a contact's first second, where rule B excludes the first 20 s. |
+| 6aee4ca: the same for deleted copies, and a contact must have worked for a second. | Looser, and right: no handshake fits in less. On a cluster the limit is a quarter of a real second. It had no test; 93b5950 tests 0.9 s and 1.1 s. |
+| 86e7ac3: rule B judges a transfer by its real start. 9222d4d: custody counts once in `ready_s`. | Stricter |
+| An outage costs one probe per expired lease, not only spare air time. | Yes: exact values for the new rule. |
+| 649f445: the restart benchmark has no recent captures. | A changed workload: it measures age alone. |
+| The ceilings on control bytes fell by half; 15 more seeds of random header faults; more regression scenarios, and none removed | Stricter |
+| The audit's `two_cycles` stopped its clock for a fault at any station, which the promise does not allow. | Tightened: it also counts each terrestrial path alone, and judges up to 9% more fetches. |
+| The audit's `complete_listings` ran only after status 410, but a cursor rightly survives a rollback. | Tightened: a cursor's pages must have all that the station serves in the end. Seed 1014 then has 5,298 cases, and no violation. |
+
+The audit is still looser than the promises in two places. Without terrestrial links, any fault of a station or satellite stops the clock of `two_cycles`.
+`first_payload` judges only uploads, and not their order. `cairn check` covers both.

@@ -215,7 +215,10 @@ def check_two_cycles(history: History) -> Verdicts:
 
 
 def check_complete_listings(history: History) -> Verdicts:
-    """A station answers 503 until its listing again has every saved observation that it listed before a loss."""
+    """A station answers 503 until its listing again has every saved observation that it listed before a loss.
+
+    A cursor skips nothing: its pages have all that the station serves in the end.
+    """
     listed_ids: dict[str, set[str]] = defaultdict(set)
     expected_ids: dict[str, set[str]] = defaultdict(set)
     for page in history.record.select_exchanges("list"):
@@ -232,6 +235,9 @@ def check_complete_listings(history: History) -> Verdicts:
                     missing_count == 0,
                     f"{page.node} at {page.start_s:.0f} s omits {missing_count} saved observations",
                 )
+    for fetch in history.record.select_exchanges("fetch_final"):
+        if fetch.status == 200:
+            yield fetch.subject in listed_ids[fetch.node], fetch
 
 
 def check_intents_persist(history: History) -> Verdicts:
