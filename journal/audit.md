@@ -368,14 +368,14 @@ By a second review it is stricter than the old one, except that it misses a chan
 
 ## Seventh audit
 
-It covers the 78 commits from 6772d39 to f34c7dc. No run lost or altered an observation, or released one early. Each fix has a test that fails without it.
+It covers the 78 commits from 6772d39 to f34c7dc. No run on real processes lost or altered an observation, or released one early. Each fix has a test that fails without it.
 
 | Finding | Evidence | State |
 | --- | --- | --- |
 | **`complete_through` covered a hazard that the answer lacked.** A payload waits up to 135 s for its header's group. If the station's fast clock was corrected meanwhile, the arrival lay in the future, and no longer limited the claim. | Found by reading; reproduced in the state machine with a step of 100 s | Fixed by 83bd827: stored times move back with the clock, to within one tick. |
 | **A rolled-back station stayed catching up for over six cycles, with every payload on its disk.** Its restored disk had retired two streams under an incarnation that a later corruption had revoked. Its peer waited for new receipts, which only the probe after four cycles asked for. | Seed 1005; reproduced in the simulator | Fixed by 85bf78e: a restoration signs its last page of streams again at once. Signing every page would repeat the whole archive's receipts after each wipe, so earlier pages still rely on the probe. |
 | **A robot's restart forgot its last copies,** so they went to one carrier, not two. | Found by reading; reproduced in the state machine | Fixed by 7606643 |
-| **Seed 913 still fails at times, between two nodes of 0.2.0.** The robot that keeps that release uploads to the satellite that keeps it, whose clock is an hour slow and which is then rolled back. | One of two runs ended with one observation unsaved at its origin. | **Open until the robot is upgraded.** The lease and the probe after 12 cycles are 0.2.0's code. The seed passes when every node is upgraded. The audit has no excuse for it. |
+| **Seed 913 still fails at times, between two nodes of 0.2.0.** The robot that keeps that release uploads to the satellite that keeps it, whose clock is an hour slow and which is then rolled back. | Two of three runs ended with one or two observations unsaved. | **Open until the robot is upgraded.** The lease and the probe after 12 cycles are 0.2.0's code. The seed passes when every node is upgraded. The audit has no excuse for it. |
 
 Read without a finding: `SequenceSet`, the ledger's summaries, expedited receipts, satellite eviction and endangered copies, cancelled downloads, threaded queries, zones,
 the coding of holdings, and lagging terrestrial links. One risk was only read: since 882cbf1, a station leaves a stray mount point for its larger archive by itself.
@@ -392,8 +392,14 @@ If every holder of an observation does so at once, its packs stay hidden under t
 | 93b5950 | 1005, 1021 | None; all; both upgrades | Passed |
 | | 913 | Two, upgrade of every node | Passed |
 | | 1022 | Two, object storage | Passed |
+| 8389fd7 | 1031 to 1035 | All; none; two; all, upgrade; all, object storage | Passed |
+| | 913 | Two, upgrade | Failed: two observations at no station, and custody left on the robot of 0.2.0 |
 
-All 47 reproductions of earlier faults pass at f34c7dc. The 25 of them that concern faults of 0.2.0 in receipts, recovery, resources, clocks, operations and answers all fail on 051559b.
+**Four of 3,000 new seeds of the fault search fail** at 93b5950 (9100000 to 9102999, simulated), and at f34c7dc too. They are open. 9100127, 9100920 and 9101725 break rule B.
+In 9100987 a saved observation ends with no copy. Its origin and all three stations were wiped. Another robot held it for 2.5 more cycles, in which other uploads
+filled its two contacts with a station, and was then wiped too.
+
+All 47 reproductions of earlier faults pass at f34c7dc and 8389fd7. The 25 of them that concern faults of 0.2.0 in receipts, recovery, resources, clocks, operations and answers all fail on 051559b.
 The Python tests of 0.2.0, with its client and its Python and C++ examples, pass 97 of 100 against 93b5950. The other three are those of the sixth audit. Its dashboard's tests and three on S3 were not run.
 
 ### Tests and checks that changed
