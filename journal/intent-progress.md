@@ -52,3 +52,9 @@ its own longest gap between passes, so an always linked fleet gets no such term.
 | `trickle` | 0.026 | 0.019 |
 
 A pass brings about 0.35 of that value. By itself, the term raises detection on `budget` from 0.35 to 0.46 and on `half-duplex` from 0.43 to 0.51, and lowers confirmation by 0.04.
+
+## A refit that we did not keep
+
+The stations' price on `field` has since fallen to about 0.05, so the model is too optimistic there: a mean of 0.06 against a real 0.034, and 0.46 to 0.55 confirmed.
+Offline, on seeds 1 and 2, a midpoint of 900 times the squared price, with refitted chances for neighbours and unknown captures, gave 0.74 to 0.77 confirmed and 0.52 to 0.56 detected.
+But it failed the real-process test of progress in a small fleet. The probable cause is the default price, before a station has reported one.

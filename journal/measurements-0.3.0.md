@@ -1,6 +1,10 @@
 # Measuring release 0.3.0, and its open failures
 
-[docs/benchmarks.md](../docs/benchmarks.md) has the figures. This entry says where they come from, and what went wrong.
+[docs/benchmarks.md](../docs/benchmarks.md) has the figures. Its simulated ones, on seeds 51 to 53, are of 4cf3cfc. Queries, restarts, corruption and 400 robots under one satellite
+are of 15365ee and 93b5950 ([all runs](release-comparison.md)), and `cluster-1000` of 35f848f. The search's rate and `no-backbone` seed 43 are from [relay](relay.md).
+Two later real runs of 12 hours were lost with their machines before we had copied their logs.
+
+The rest of this entry is about the earlier measurements. Of its open failures, 1728 and 7401 have since been closed.
 
 | Figures | Commit |
 | --- | --- |
@@ -65,8 +69,8 @@ lagged by at most 41 ms. So small hosts were not the whole cause. At speed 12 th
 | Search seeds 2010572 and 2010730 | No copy is left. Faults destroyed both stations' copies, and later the origin's. In between, the origin's passes were full of other unsaved observations; in the second, the wipe came 91% into the new upload. Ranking a formerly saved observation first would not help in the first, whose origin never learned of the save. |
 | 5007196 | No copy is left. One station had lost its copy at 4,176 s. Satellites evicted theirs until 6,367 s, and the other station's was lost at 6,469 s. Not diagnosed further. |
 | 5002108, 5003798, 5003997, 5009507 | Promise 4, three of them between stations. Not diagnosed. |
-| 5000369, 5000484, 5001253, 5003247, 5004205, 5005869, 5007010, and [the former 1728](open-failures/1728-late-relay) | Rule B of promise 5: see [relay](relay.md). |
-| 5007809, and [the former 7401](open-failures/7401-satellite-without-station) | A satellite never releases some custody. |
+| 5000369, 5000484, 5001253, 5003247, 5004205, 5005869, 5007010, and the former 1728 | Rule B of promise 5: see [relay](relay.md). |
+| 5007809, and the former 7401 | A satellite never releases some custody. |
 | 2002634 | An intent is starved. |
 | Audit seed 913 | Six uploads stay unsaved at their origins: see [the audit](audit.md). |
 | The test `full_stores_archive_the_most_valuable_observation_first_and_the_least_valuable_too` | Failed once in a full run: the satellite did not send the most valuable observation first. 746 further runs, many under load, did not reproduce it. |
