@@ -38,13 +38,12 @@ impl UploadView<'_> {
         let mut candidates = self.list_uploads(link, &first_copies, TransferClass::Archive);
         let second_copies = unsent.intersection(&self.leases.collect_second_copies(link.peer()));
         let copies = self.list_uploads(link, &second_copies, TransferClass::Archive).into_iter();
-        candidates.extend(
-            copies.map(|copy| TransferCandidate { priority: Priority::new(TransferClass::Archive, 0.0), ..copy }),
-        );
+        let second_copy_priority = Priority::new(TransferClass::Archive, 0.0);
+        candidates.extend(copies.map(|copy| TransferCandidate { priority: second_copy_priority, ..copy }));
         // The ranges that one carrier has need a second too.
         for (alias, chunks) in self.leases.iter_split_last_copies().filter(|(alias, _)| unsent.contains(*alias)) {
             let Some(item) = self.inventory.get_item(alias) else { continue };
-            let whole = TransferCandidate::new(item, Priority::new(TransferClass::Archive, 0.0));
+            let whole = TransferCandidate::new(item, second_copy_priority);
             let ranges = list_byte_ranges(chunks, item.size_bytes).into_iter();
             candidates.extend(ranges.map(|range| TransferCandidate { range, ..whole.clone() }));
         }

@@ -112,6 +112,14 @@ fn create_leased_robot() -> Harness {
     robot
 }
 
+/// As [`create_leased_robot`], but the only receipt of observation 1 has been voided.
+fn create_robot_with_last_copy() -> Harness {
+    let mut robot = create_leased_robot();
+    robot.pass_record(SATELLITE, &sign_receipt(STATION, 1, &[1]));
+    robot.pass_record(SATELLITE, &sign_incarnations(STATION, 2, &[2], &[1]));
+    robot
+}
+
 fn sign_renewal(version: i64) -> Record {
     let body =
         LeaseRenewal { aliases: AliasSet::from_iter([create_alias(0)]).to_encoded(), lease_s: 600, custody_id: 0 };
@@ -207,9 +215,7 @@ fn lease_lapses_when_the_only_receipt_is_voided_because_its_holder_may_have_drop
 
 #[test]
 fn observation_that_lost_its_last_receipt_goes_to_two_carriers_the_second_after_first_uploads() {
-    let mut robot = create_leased_robot();
-    robot.pass_record(SATELLITE, &sign_receipt(STATION, 1, &[1]));
-    robot.pass_record(SATELLITE, &sign_incarnations(STATION, 2, &[2], &[1]));
+    let mut robot = create_robot_with_last_copy();
     robot.pass_message(SATELLITE, Message::Acknowledge(create_offer(1)));
     robot.reopen_link(SATELLITE, 1000);
     assert_eq!(robot.list_offered(), []);
@@ -224,9 +230,7 @@ fn observation_that_lost_its_last_receipt_goes_to_two_carriers_the_second_after_
 
 #[test]
 fn last_copy_goes_to_a_second_carrier_after_a_restart() {
-    let mut robot = create_leased_robot();
-    robot.pass_record(SATELLITE, &sign_receipt(STATION, 1, &[1]));
-    robot.pass_record(SATELLITE, &sign_incarnations(STATION, 2, &[2], &[1]));
+    let mut robot = create_robot_with_last_copy();
     robot.pass_message(SATELLITE, Message::Acknowledge(create_offer(1)));
     robot.reopen_link(SATELLITE, 1000);
     robot.restart_node();
@@ -236,15 +240,11 @@ fn last_copy_goes_to_a_second_carrier_after_a_restart() {
 
 #[test]
 fn range_of_a_last_copy_that_one_carrier_has_is_offered_again_after_the_rest() {
-    let mut robot = create_leased_robot();
-    robot.pass_record(SATELLITE, &sign_receipt(STATION, 1, &[1]));
-    robot.pass_record(SATELLITE, &sign_incarnations(STATION, 2, &[2], &[1]));
+    let mut robot = create_robot_with_last_copy();
     let entry = OfferEntry::new(create_alias(1), SIZE_BYTES, &(0..CHUNK_BYTES), Archive);
     robot.pass_message(SATELLITE, Message::Acknowledge(Offer { entries: vec![entry], ..Offer::default() }));
     robot.reopen_link(SATELLITE, 1000);
-    let offers =
-        robot.sent.iter().filter_map(|message| if let Message::Offer(offer) = message { Some(offer) } else { None });
-    let ranges: Vec<_> = offers.flat_map(|offer| &offer.entries).map(OfferEntry::range).collect();
+    let ranges: Vec<_> = robot.iter_offer_entries().map(OfferEntry::range).collect();
     assert_eq!(ranges, [CHUNK_BYTES..SIZE_BYTES, 0..CHUNK_BYTES]);
 }
 

@@ -174,12 +174,15 @@ impl Harness {
         self.custody.iter().map(|alias| alias.sequence).collect()
     }
 
-    pub fn list_offered(&self) -> Vec<(u32, TransferClass)> {
-        let entries = self.sent.iter().flat_map(|message| match message {
+    pub fn iter_offer_entries(&self) -> impl Iterator<Item = &OfferEntry> {
+        self.sent.iter().flat_map(|message| match message {
             Message::Offer(offer) => &offer.entries[..],
             _ => &[],
-        });
-        entries.map(|entry| (entry.alias().sequence, entry.get_class())).collect()
+        })
+    }
+
+    pub fn list_offered(&self) -> Vec<(u32, TransferClass)> {
+        self.iter_offer_entries().map(|entry| (entry.alias().sequence, entry.get_class())).collect()
     }
 
     /// Decodes the node's own persisted record of `kind`.
