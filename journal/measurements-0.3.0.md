@@ -5,6 +5,7 @@ are of 15365ee and 93b5950 ([all runs](release-comparison.md)), and `cluster-100
 Two later real runs of 12 hours were lost with their machines before we had copied their logs.
 
 The rest of this entry is about the earlier measurements. Of its open failures, 1728 and 7401 have since been closed.
+`tenfold` and `week` have no later figures. On 8 cores, `tenfold` took 41 minutes, 119 CPU minutes and 32 GB, and `week` was stopped after 65 minutes at 22 GB.
 
 | Figures | Commit |
 | --- | --- |
