@@ -57,4 +57,5 @@ A pass brings about 0.35 of that value. By itself, the term raises detection on 
 
 The stations' price on `field` has since fallen to about 0.05, so the model is too optimistic there: a mean of 0.06 against a real 0.034, and 0.46 to 0.55 confirmed.
 Offline, on seeds 1 and 2, a midpoint of 900 times the squared price, with refitted chances for neighbours and unknown captures, gave 0.74 to 0.77 confirmed and 0.52 to 0.56 detected.
-But it failed the real-process test of progress in a small fleet. The probable cause is the default price, before a station has reported one.
+We dropped it because the real-process test of progress failed, and blamed the default price. That was probably wrong: the test had asked with 4 s of a pass left, and later failed
+without the refit too, 13 s into a pass. The test now asks between passes. The refit has not been tried again, nor checked on unused seeds.

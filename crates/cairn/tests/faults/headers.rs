@@ -145,7 +145,13 @@ async fn an_answer_counts_the_scans_that_are_not_on_board_and_lists_their_correc
     assert_eq!((progress.estimated_recall, progress.passes[0].expected_gain), (Some(1.0), Some(0.0)));
     fleet.isolate_node(rover);
     rover.get_client().put_intent("all", &Intent::for_area(AREA, fleet.get_time())).await.unwrap();
-    let progress = rover.get_client().get_intent_progress("all").await.unwrap();
+    // During a pass, `expected_gain` falls with the remaining capacity and with the time since the request.
+    let mut progress = progress;
+    let is_between_passes = async || {
+        progress = rover.get_client().get_intent_progress("all").await.unwrap();
+        progress.passes[0].start_at > fleet.get_time()
+    };
+    wait_until("the rover is between passes", is_between_passes).await;
     let (recall, gain) = (progress.estimated_recall.unwrap(), progress.passes[0].expected_gain.unwrap());
     assert!(recall < 0.3 && gain > 0.5 && recall + gain <= 1.0, "{progress:?}");
 
