@@ -38,7 +38,7 @@ fn generate_aliases() -> impl Strategy<Value = BTreeSet<Alias>> {
     btree_set((0..3_u64, sequences).prop_map(|(id, sequence)| Alias { stream: StreamId(id), sequence }), 0..120)
 }
 
-fn create_contact(start_at: i64, end_at: i64, node_a: NodeId, node_b: NodeId) -> Contact {
+pub fn create_contact(start_at: i64, end_at: i64, node_a: NodeId, node_b: NodeId) -> Contact {
     let (rate_ab_bps, rate_ba_bps) = (800_000, 800_000);
     Contact {
         start_at,
