@@ -45,6 +45,8 @@ pub struct Reservation {
     /// `None` for a put.
     pub sender: Option<NodeId>,
     pub granted_at: Timestamp,
+    /// Whether the sender has cancelled a transfer since the last grant, so that others may bring the payload.
+    pub is_returned: bool,
     transfer_count: u32,
     allocated_bytes: u64,
 }
@@ -345,11 +347,27 @@ impl Inventory {
     pub fn reserve_space(&mut self, alias: Alias, size_bytes: u32, sender: Option<NodeId>, now: Timestamp) {
         let allocated_bytes = self.get_needed_bytes(alias, size_bytes);
         self.reserved_bytes += allocated_bytes;
-        let new_reservation = Reservation { sender, granted_at: now, transfer_count: 0, allocated_bytes };
+        let new_reservation =
+            Reservation { sender, granted_at: now, is_returned: false, transfer_count: 0, allocated_bytes };
         let reservation = self.reservations.entry(alias).or_insert(new_reservation);
         reservation.transfer_count = if reservation.sender == sender { reservation.transfer_count + 1 } else { 1 };
         reservation.sender = sender;
         reservation.granted_at = now;
+        reservation.is_returned = false;
+    }
+
+    /// Notes that `sender` will not use its grants of `aliases`. Other ranges of a partial payload may be in flight, so
+    /// its reservation stays and keeps eviction away.
+    pub fn return_grants(&mut self, sender: NodeId, aliases: &AliasSet) {
+        let partials: AliasSet = self.partials.keys().copied().collect();
+        let is_returned =
+            |alias, reservation: &Reservation| reservation.sender == Some(sender) && aliases.contains(alias);
+        self.cancel_reservations(|alias, reservation| is_returned(alias, reservation) && !partials.contains(alias));
+        for alias in partials.iter() {
+            if let Some(reservation) = self.reservations.get_mut(&alias) {
+                reservation.is_returned |= is_returned(alias, reservation);
+            }
+        }
     }
 
     pub fn cancel_reservation(&mut self, alias: Alias) {

@@ -276,6 +276,11 @@ impl RobotRelay {
         self.accepted.iter().any(|set| set.contains(alias)) && !self.replicated.contains(alias)
     }
 
+    /// What hubs have told this robot that every target has.
+    pub fn replicated(&self) -> &AliasSet {
+        &self.replicated
+    }
+
     pub fn expire_protection(&mut self, context: &Context) {
         if self.protection_timer.poll(context.now, PROTECTION_CYCLES * context.cycle_ms()) {
             self.accepted[1] = std::mem::take(&mut self.accepted[0]);

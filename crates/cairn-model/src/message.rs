@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use prost::Message as _;
 
+use crate::Timestamp;
 use crate::alias::{Alias, AliasSetError, EncodedAliasSet, SEQUENCE_LIMIT, StreamId};
 use crate::fleet::NodeId;
 use crate::frame::validate_range;
@@ -176,9 +177,9 @@ pub struct OfferEntry {
     /// Bytes of the payload after the range.
     #[prost(uint32, tag = "6")]
     suffix_bytes: u32,
-    /// The minutes since its capture, plus one, or zero if the sender does not state them.
-    #[prost(uint32, tag = "7")]
-    age_minutes: u32,
+    /// The minutes from the Unix epoch to its capture, or zero if the sender does not state them. Tag 7 was an age.
+    #[prost(uint32, tag = "8")]
+    capture_minute: u32,
 }
 
 impl OfferEntry {
@@ -191,17 +192,17 @@ impl OfferEntry {
             class: class.to_number().into(),
             start: range.start,
             suffix_bytes: size_bytes - range.end,
-            age_minutes: 0,
+            capture_minute: 0,
         }
     }
 
-    /// States the time since the capture, by which a full satellite chooses among copies that stations need.
-    pub fn with_age(self, age_ms: i64) -> Self {
-        Self { age_minutes: u32::try_from(age_ms.max(0) / 60_000 + 1).unwrap_or(u32::MAX), ..self }
+    /// States the capture time, by which a full node chooses among copies that stations need.
+    pub fn with_capture_time(self, captured_at: Timestamp) -> Self {
+        Self { capture_minute: (captured_at / 60_000).clamp(1, u32::MAX.into()) as u32, ..self }
     }
 
-    pub fn get_age_ms(&self) -> Option<i64> {
-        Some(i64::from(self.age_minutes.checked_sub(1)?) * 60_000)
+    pub fn get_capture_time(&self) -> Option<Timestamp> {
+        (self.capture_minute > 0).then(|| i64::from(self.capture_minute) * 60_000)
     }
 
     pub fn alias(&self) -> Alias {

@@ -9,6 +9,7 @@ use cairn_model::message::OfferEntry;
 use cairn_model::storage::get_allocated_bytes;
 use cairn_model::transfer::TransferClass;
 
+use super::relay_rank::{RankScale, RelayRank};
 use crate::context::Context;
 use crate::inventory::Inventory;
 use crate::pins::PinSet;
@@ -26,8 +27,6 @@ const MIN_BATCHED_COUNT: usize = 1024;
 const PARTIAL_IDLE_MS: i64 = 60_000;
 /// A ranking that found too little to evict is not repeated for this long, unless the cache grows.
 const EXHAUSTION_MS: i64 = 10_000;
-/// A copy that a station needs displaces one that is this much newer. Promise 5 lets it wait for those up to two cycles newer.
-const DISPLACEMENT_CYCLES: f64 = 1.75;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Tier {
@@ -50,7 +49,9 @@ pub enum Tier {
 pub struct Victim {
     pub tier: Tier,
     pub score: f32,
-    /// Whether only a much older payload may displace it: see [`may_displace`].
+    /// `None` unless it is a whole copy that some station needs.
+    pub relay_rank: Option<RelayRank>,
+    /// Whether only a needed copy of a higher rank may displace it.
     pub is_contested: bool,
     pub captured_at: Timestamp,
     pub alias: Alias,
@@ -59,7 +60,15 @@ pub struct Victim {
 
 impl Victim {
     fn new(&Item { alias, captured_at, size_bytes, .. }: &Item) -> Self {
-        Self { tier: Tier::Unreserved, score: 0.0, is_contested: false, captured_at, alias, size_bytes }
+        Self {
+            tier: Tier::Unreserved,
+            score: 0.0,
+            relay_rank: None,
+            is_contested: false,
+            captured_at,
+            alias,
+            size_bytes,
+        }
     }
 }
 
@@ -96,15 +105,8 @@ struct Exhaustion {
     ranked_at: Timestamp,
     class: TransferClass,
     evictable_bytes: u64,
-    /// The capture time of the newest contested victim.
-    contested_at: Option<Timestamp>,
-}
-
-/// Returns whether the payload of `entry` may displace a contested one that was captured at `captured_at`.
-pub fn may_displace(context: &Context, entry: &OfferEntry, captured_at: Timestamp) -> bool {
-    let min_age_ms =
-        context.now.saturating_sub(captured_at).max(0) as f64 + DISPLACEMENT_CYCLES * context.cycle_ms() as f64;
-    entry.get_age_ms().is_some_and(|age_ms| age_ms as f64 > min_age_ms)
+    /// The lowest rank of a contested victim.
+    contested_rank: Option<RelayRank>,
 }
 
 /// Returns the space that an eviction frees beyond what is needed.
@@ -171,10 +173,11 @@ impl Eviction {
         is_current.then_some(exhaustion.evictable_bytes)
     }
 
-    /// Forgets a ranking that found too little, if one of `entries` may displace more than it counted.
-    pub fn review_exhaustion(&mut self, context: &Context, entries: &[OfferEntry]) {
-        let is_outdated = |time| entries.iter().any(|entry| may_displace(context, entry, time));
-        self.exhaustion.take_if(|exhaustion| exhaustion.contested_at.is_some_and(is_outdated));
+    /// Forgets a ranking that found too little, if one of `offered_ranks` may displace more than it counted.
+    pub fn review_exhaustion(&mut self, mut offered_ranks: impl Iterator<Item = RelayRank>) {
+        self.exhaustion.take_if(|exhaustion| {
+            exhaustion.contested_rank.is_some_and(|contested| offered_ranks.any(|offered| offered > contested))
+        });
     }
 
     /// Returns `None` if `request` needs no further eviction, or a recent ranking shows that none can satisfy it.
@@ -193,17 +196,18 @@ impl Eviction {
     /// Returns whether evicting `ranked` frees the minimum of `shortfall`, and remembers it if not.
     pub fn check_ranking(&mut self, ranked: &[Victim], shortfall: SpaceRequest, now: Timestamp) -> bool {
         let (free, contested) = ranked.split_at(ranked.partition_point(|victim| !victim.is_contested));
-        let (evictable_bytes, contested_at) =
-            (sum_allocated_bytes(free), contested.first().map(|victim| victim.captured_at));
+        let (evictable_bytes, contested_rank) =
+            (sum_allocated_bytes(free), contested.first().and_then(|victim| victim.relay_rank));
         if evictable_bytes < shortfall.min_bytes {
             self.exhaustion =
-                Some(Exhaustion { ranked_at: now, class: shortfall.class, evictable_bytes, contested_at });
+                Some(Exhaustion { ranked_at: now, class: shortfall.class, evictable_bytes, contested_rank });
         }
         evictable_bytes >= shortfall.min_bytes
     }
 
     /// Returns the payloads that may make way for one of `class`, first to go first. `compute_score` scores a whole
     /// payload; a partial one scores zero. `get_tier` returns `None` for a payload that must stay.
+    /// `get_delay_ms` gives the argument of [`RankScale::rank_stored`].
     pub fn rank_victims(
         &self,
         context: &Context,
@@ -211,8 +215,9 @@ impl Eviction {
         class: TransferClass,
         mut compute_score: impl FnMut(&Item) -> f32,
         get_tier: impl Fn(Alias) -> Option<Tier>,
+        get_delay_ms: impl Fn(Alias) -> Option<i64>,
     ) -> Vec<Victim> {
-        let now = context.now;
+        let (now, scale) = (context.now, RankScale::new(context, inventory));
         // A loop that only reads the items overlaps their cache misses, which otherwise take half of a ranking.
         let items: Vec<_> = inventory.iter_cached_items().collect();
         let mut victims: Vec<_> = items.iter().map(|item| Victim::new(item)).collect();
@@ -237,22 +242,22 @@ impl Eviction {
                 return class != TransferClass::Delivery;
             }
             if is_needed {
-                // Promise 5 lets no observation give way to a much newer one.
-                victim.score = now.saturating_sub(victim.captured_at).max(1) as f32;
+                victim.relay_rank =
+                    Some(scale.rank_stored(get_delay_ms(victim.alias), victim.captured_at, victim.size_bytes));
             }
-            // If relayed payloads displaced each other freely, the first ones of every load would never arrive.
-            let (contested_tier, kept_tier) = match class {
-                TransferClass::Archive => return true,
-                TransferClass::Replication => (Tier::Relayed, Tier::Endangered),
-                TransferClass::Spare => (Tier::Unreplicated, Tier::Endangered),
-                TransferClass::Requested | TransferClass::Delivery => (Tier::Unreplicated, Tier::Unreplicated),
-            };
-            victim.is_contested = victim.tier >= contested_tier;
-            victim.tier < kept_tier
+            match class {
+                TransferClass::Archive => true,
+                TransferClass::Replication | TransferClass::Spare => {
+                    // If needed copies displaced each other freely, the first ones of every load would never arrive.
+                    victim.is_contested = is_needed;
+                    victim.tier < Tier::Endangered
+                }
+                TransferClass::Requested | TransferClass::Delivery => victim.tier < Tier::Unreplicated,
+            }
         });
-        let get_rank = |victim: &Victim| if victim.is_contested { Tier::Pinned } else { victim.tier };
         victims.sort_unstable_by_key(|victim| {
-            (get_rank(victim), victim.score.to_bits(), victim.captured_at, victim.alias)
+            let tier = if victim.relay_rank.is_some() { Tier::Relayed } else { victim.tier };
+            (tier, victim.relay_rank, victim.score.to_bits(), victim.captured_at, victim.alias)
         });
         victims
     }

@@ -5,4 +5,5 @@
 
 pub mod eviction;
 pub mod offers;
+pub mod relay_rank;
 pub mod waiting;

@@ -1,13 +1,14 @@
 //! The decision on each payload that a peer offers. Nothing here changes any state.
 
-use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::alias::AliasSet;
 use cairn_model::fleet::Role;
 use cairn_model::item::ByteRange;
 use cairn_model::message::{OfferEntry, OfferStatus};
 use cairn_model::storage::{StorageClass, get_allocated_bytes};
 use cairn_model::transfer::TransferClass;
 
-use super::eviction::{Eviction, SpaceRequest, Victim, get_surplus_bytes, may_displace};
+use super::eviction::{Eviction, SpaceRequest, Victim, get_surplus_bytes};
+use super::relay_rank::RelayRank;
 use crate::contacts::get_link_bytes;
 use crate::context::Context;
 use crate::inventory::{Inventory, Reservation, list_missing_ranges};
@@ -84,8 +85,11 @@ pub struct OfferView<'a> {
 }
 
 impl OfferView<'_> {
-    fn is_declined(&self, alias: Alias) -> bool {
-        self.limits.declined.is_some_and(|declined| declined.contains(alias))
+    fn is_declined(&self, entry: &OfferEntry) -> bool {
+        let alias = entry.alias();
+        // A robot declines what is of no use to itself, but it still relays that.
+        let is_relayed = self.context.role == Role::Robot && entry.get_class() == TransferClass::Replication;
+        (!is_relayed && self.limits.declined.is_some_and(|declined| declined.contains(alias)))
             || self.link.receiver().is_discarded(alias)
     }
 
@@ -108,6 +112,7 @@ impl OfferView<'_> {
                 && !inventory.has_reservations(link.peer())
         };
         (reservation.sender != Some(link.peer()) || entry.is_whole())
+            && !(reservation.is_returned && other_sender.is_some())
             && !has_elapsed(context.now, reservation.granted_at, GRANT_EXCLUSION_MS)
             && !may_race()
     }
@@ -121,7 +126,7 @@ pub fn compute_space_request<'a>(view: &OfferView, entries: &'a [OfferEntry]) ->
     if offered_bytes + reserved_bytes <= inventory.get_free_bytes() {
         return None;
     }
-    let is_new = |entry: &&OfferEntry| !inventory.held().contains(entry.alias()) && !view.is_declined(entry.alias());
+    let is_new = |entry: &&OfferEntry| !inventory.held().contains(entry.alias()) && !view.is_declined(entry);
     let mut new_entries: Vec<_> = entries.iter().filter(is_new).collect();
     new_entries.dedup_by_key(|entry| entry.alias());
     let class = new_entries.iter().filter_map(|entry| get_eviction_class(entry, context.role)).min()?;
@@ -140,7 +145,13 @@ pub fn compute_space_request<'a>(view: &OfferView, entries: &'a [OfferEntry]) ->
 
 /// Returns the bytes of `ranked` to evict for those entries of `request` that then fit, so that nothing is evicted for
 /// a payload that is refused anyway.
-pub fn fit_offer(context: &Context, inventory: &Inventory, request: SpaceRequest, ranked: &[Victim]) -> u64 {
+pub fn fit_offer(
+    context: &Context,
+    inventory: &Inventory,
+    request: SpaceRequest,
+    ranked: &[Victim],
+    rank_entry: impl Fn(&OfferEntry) -> Option<RelayRank>,
+) -> u64 {
     let mut totals = vec![0];
     ranked.iter().for_each(|victim| totals.push(totals[totals.len() - 1] + get_allocated_bytes(victim.size_bytes)));
     let (mut needed_bytes, mut shortfall_bytes) = (request.reserved_bytes, 0);
@@ -149,8 +160,8 @@ pub fn fit_offer(context: &Context, inventory: &Inventory, request: SpaceRequest
         if inventory.held().contains(entry.alias()) || get_eviction_class(entry, context.role) != Some(request.class) {
             continue;
         }
-        let victim_count =
-            ranked.partition_point(|victim| !victim.is_contested || may_displace(context, entry, victim.captured_at));
+        let rank = rank_entry(entry);
+        let victim_count = ranked.partition_point(|victim| !victim.is_contested || victim.relay_rank < rank);
         let total_bytes = needed_bytes + inventory.get_needed_bytes(entry.alias(), entry.size_bytes);
         if inventory.get_shortfall_bytes(total_bytes) <= totals[victim_count] {
             (needed_bytes, shortfall_bytes) = (total_bytes, inventory.get_shortfall_bytes(total_bytes));
@@ -166,7 +177,7 @@ pub fn decide_offer(view: &OfferView, entry: &OfferEntry) -> OfferDecision {
     if inventory.held().contains(alias) || missing.as_ref().is_some_and(Vec::is_empty) {
         return OfferDecision::Held;
     }
-    if view.is_declined(alias) {
+    if view.is_declined(entry) {
         return OfferDecision::Declined;
     }
     if inventory.get_reservation(alias).is_some_and(|reservation| view.is_excluded_by(reservation, entry)) {

@@ -241,13 +241,7 @@ fn route_message(
                 role.handle_link_event(services, peer, event);
             }
         }
-        Message::Cancel(aliases) => {
-            // Other ranges of a partial payload may be in flight, and its reservation keeps eviction away.
-            let aliases = aliases.to_set()?.difference(&services.inventory.partials().keys().copied().collect());
-            services
-                .inventory
-                .cancel_reservations(|alias, reservation| reservation.sender == Some(peer) && aliases.contains(alias));
-        }
+        Message::Cancel(aliases) => services.inventory.return_grants(peer, &aliases.to_set()?),
         Message::Inventory(inventory) if link.peer_role() == Role::Satellite => {
             receive_satellite_inventory(services, role, peer, &inventory)?;
         }
@@ -334,7 +328,7 @@ pub fn retry_transfer(services: &mut Services, role: &mut dyn RoleHandler, peer:
         return;
     }
     role.handle_link_event(services, peer, LinkEvent::TransferFailed(&transfer));
-    services.links[peer].scheduler_mut().retry_transfer(transfer);
+    services.links[peer].scheduler_mut().retry_transfer(transfer, services.context.now);
 }
 
 /// See [`crate::Node::poll_transfers`].

@@ -2,11 +2,12 @@
 
 use std::cmp::Ordering;
 use std::collections::{BinaryHeap, VecDeque};
+use std::sync::Arc;
 
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::frame::validate_range;
-use cairn_model::item::CHUNK_BYTES;
+use cairn_model::item::{CHUNK_BYTES, Item};
 use cairn_model::message::{Offer, OfferEntry, OfferStatus, ProtocolError, Reply};
 use cairn_model::priority_queue::PriorityQueue;
 use cairn_model::transfer::{Deadline, Priority, TransferClass};
@@ -27,9 +28,14 @@ const FIRST_OFFER_ENTRY_COUNT: usize = 32;
 /// After this many replies without a grant, one offer covers about an hour of the link.
 const MAX_WINDOW_DOUBLING_COUNT: u32 = 10;
 
-/// Returns whether `transfer` may be a copy for some station, whose age decides what it displaces on a satellite.
+/// Returns whether `transfer` may be a copy for some station, whose age and size decide what it displaces.
 fn is_relayed(transfer: &Transfer) -> bool {
     matches!(transfer.priority.class, TransferClass::Replication | TransferClass::Spare)
+}
+
+/// Returns whether `item` is neither newer nor larger than `other`, and so displaces at least as much.
+fn dominates_item(item: &Item, other: &Item) -> bool {
+    item.captured_at <= other.captured_at && item.size_bytes <= other.size_bytes
 }
 
 /// Orders transfers so that the greatest leaves first.
@@ -116,8 +122,8 @@ pub struct SendQueue {
     /// By [`TransferClass::to_number`], which is how the receiver ranks claims to its space: after `NoSpace`, only
     /// payloads below this size are offered.
     space_limits: [Option<u64>; TransferClass::Spare.to_number() as usize + 1],
-    /// The capture time of the oldest payload refused since then. An older relayed one may displace more.
-    oldest_refused_at: Option<Timestamp>,
+    /// The relayed payloads refused since then, less those that another one dominates.
+    refused: Vec<Arc<Item>>,
     offer_entry_limit: usize,
     /// The length of the last offer, which spares the next one its reallocations.
     expected_entry_count: usize,
@@ -278,7 +284,7 @@ impl SendQueue {
 
     pub fn retry_deferred(&mut self, now: Timestamp) {
         self.space_limits.fill(None);
-        self.oldest_refused_at = None;
+        self.refused.clear();
         for mut ranked in std::mem::take(&mut self.deferred) {
             (ranked.transfer.ranked_at, ranked.transfer.eligible_at) = (now, Some(now));
             self.push_ranked(ranked);
@@ -358,9 +364,9 @@ impl SendQueue {
                 continue;
             }
             let space_limit = self.space_limits[usize::from(transfer.priority.class.to_number())];
-            let is_older =
-                is_relayed(transfer) && self.oldest_refused_at.is_some_and(|time| transfer.item.captured_at < time);
-            if !is_older && space_limit.is_some_and(|limit| u64::from(transfer.item.size_bytes) >= limit) {
+            let may_displace =
+                || is_relayed(transfer) && !self.refused.iter().any(|refused| dominates_item(refused, &transfer.item));
+            if space_limit.is_some_and(|limit| u64::from(transfer.item.size_bytes) >= limit) && !may_displace() {
                 self.deferred.push(ranked);
             } else if link_bytes > limits.max_transfer_bytes.max(get_link_bytes(CHUNK_BYTES)) {
                 self.push_split(transfer, limits.max_transfer_bytes / 4);
@@ -383,7 +389,7 @@ impl SendQueue {
             .map(|Ranked { transfer, .. }| {
                 let Transfer { item, range, priority, .. } = transfer;
                 let entry = OfferEntry::new(item.alias, item.size_bytes, range, priority.class);
-                if is_relayed(transfer) { entry.with_age(now.saturating_sub(item.captured_at)) } else { entry }
+                if is_relayed(transfer) { entry.with_capture_time(item.captured_at) } else { entry }
             })
             .collect();
         self.expected_entry_count = batch.len() + batch.len() / 2;
@@ -416,10 +422,10 @@ impl SendQueue {
                 OfferStatus::Held => held.push(ranked.transfer),
                 OfferStatus::Busy => self.deferred.push(ranked),
                 OfferStatus::NoSpace => {
-                    if is_relayed(&ranked.transfer) {
-                        let captured_at = ranked.transfer.item.captured_at;
-                        self.oldest_refused_at =
-                            Some(self.oldest_refused_at.map_or(captured_at, |time| time.min(captured_at)));
+                    let item = &ranked.transfer.item;
+                    if is_relayed(&ranked.transfer) && !self.refused.iter().any(|other| dominates_item(other, item)) {
+                        self.refused.retain(|other| !dominates_item(item, other));
+                        self.refused.push(item.clone());
                     }
                     // No lower class displaces more.
                     for limit in &mut self.space_limits[usize::from(ranked.transfer.priority.class.to_number())..] {

@@ -193,7 +193,9 @@ impl LinkScheduler {
     }
 
     /// Offers `transfer`, which the driver could not read, again at the next retry.
-    pub fn retry_transfer(&mut self, transfer: Transfer) {
+    pub fn retry_transfer(&mut self, transfer: Transfer, now: Timestamp) {
+        // With a fixed period, this link's grant could exclude each retry of another sender, whose reads work.
+        self.retry_timer = Timer::started_at(now);
         self.holdings.remove(transfer.item.alias);
         self.queue.defer_failed(transfer);
     }

@@ -1,5 +1,7 @@
 //! A robot's cache: the order in which it is evicted, and what evictions imply for later downloads.
 
+use std::cmp::Reverse;
+
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::item::Item;
@@ -9,14 +11,37 @@ use super::forecast::collect_own_demand;
 use super::requests::raise_requested_gains;
 use crate::admission::eviction::{PIN_MS, SpaceRequest, Tier, Victim, get_batch_bytes, get_surplus_bytes};
 use crate::admission::offers::OfferLimits;
+use crate::admission::relay_rank::RankScale;
 use crate::context::Context;
 use crate::intents::Intents;
 use crate::inventory::Inventory;
 use crate::planner::retention::Gains;
 use crate::planner::score::{compute_archive_term, to_score};
 use crate::planner::strategy::get_strategy;
+use crate::robot_relay::collect_targets;
 use crate::services::Services;
 use crate::timer::has_elapsed;
+
+/// Downloads leave this fraction of the space outside custody to the copies that a station may still need.
+const NEEDED_DIVISOR: u64 = 3;
+
+/// Returns the highest ranked members of `cache` that some station may still need, up to the limit of [`NEEDED_DIVISOR`].
+fn select_needed_copies(services: &Services, cache: &AliasSet) -> AliasSet {
+    let Services { context, inventory, records, ledger, robot_relay, .. } = services;
+    if collect_targets(context, records).stations.is_empty() {
+        return AliasSet::new();
+    }
+    let needed = ledger.filter_unreplicated(&cache.difference(robot_relay.replicated()));
+    let scale = RankScale::new(context, inventory);
+    let mut items: Vec<_> = inventory.iter_items(&needed).collect();
+    items.sort_by_cached_key(|item| Reverse(scale.rank_stored(None, item.captured_at, item.size_bytes)));
+    let mut total_bytes = 0;
+    let selected = items.into_iter().take_while(|item| {
+        total_bytes += u64::from(item.size_bytes);
+        total_bytes <= inventory.capacity_bytes().saturating_sub(inventory.get_custody_bytes()) / NEEDED_DIVISOR
+    });
+    selected.map(|item| item.alias).collect()
+}
 
 #[derive(Default)]
 pub struct RobotCache {
@@ -117,6 +142,7 @@ impl RobotCache {
             Gains::default()
         };
         raise_requested_gains(services, intents, &mut gains);
+        let retained = select_needed_copies(services, &cache);
         let Services { context, inventory, eviction, ledger, robot_relay, .. } = services;
         let compute_score = |item: &Item| {
             if !strategy.ranks_by_marginal_gain() {
@@ -134,10 +160,11 @@ impl RobotCache {
         };
         let get_tier = |alias| match alias {
             _ if robot_relay.is_protected(alias) => Some(Tier::Relayed),
+            _ if retained.contains(alias) => Some(Tier::Relayed),
             _ if carried.contains(alias) => Some(Tier::Staged),
             _ => Some(Tier::Unreserved),
         };
-        let mut victims = eviction.rank_victims(context, inventory, class, compute_score, get_tier);
+        let mut victims = eviction.rank_victims(context, inventory, class, compute_score, get_tier, |_| None);
         victims.retain(|victim| !victim.is_contested);
         let mut batch_bytes = get_batch_bytes(inventory);
         let marginal = victims.iter().find(|victim| {

@@ -25,6 +25,7 @@ use self::protection::{Protection, spare_endangered};
 use self::turns::Turns;
 use crate::admission::eviction::{SpaceRequest, SpaceStatus, Tier, Victim, get_batch_bytes, sum_allocated_bytes};
 use crate::admission::offers::{OfferDecision, OfferLimits, fit_offer, get_eviction_class, is_custody};
+use crate::admission::relay_rank::RankScale;
 use crate::forwarding::MAX_SPARE_COUNT;
 use crate::gossip::{FLEET_KINDS, list_versions};
 use crate::inventory::{Inventory, StoredRange};
@@ -53,8 +54,12 @@ pub struct Satellite {
     protection: Protection,
     unmet_demands: UnmetDemands,
     turns: Turns,
-    /// Whether the offer in hand is from a link that has brought nothing yet, and so must get a grant (promise 4).
+    /// The peer whose offer is being answered.
+    offer_sender: Option<NodeId>,
+    /// Whether that offer is from a link that has brought nothing yet, and so must get a grant (promise 4).
     is_first_offer: bool,
+    /// Whether it is from a station and has no whole spare copy.
+    is_station_range_offer: bool,
     /// The value of `payload_bytes_received` from which the headroom may be restored again.
     next_headroom_check_bytes: u64,
 }
@@ -67,7 +72,9 @@ impl Satellite {
             protection: Protection::default(),
             unmet_demands: UnmetDemands::default(),
             turns: Turns::default(),
+            offer_sender: None,
             is_first_offer: false,
+            is_station_range_offer: false,
             next_headroom_check_bytes: 0,
         }
     }
@@ -203,7 +210,7 @@ impl Satellite {
         let Services { context, inventory, .. } = &*services;
         let strategy = get_strategy(context.config.policy);
         let cache = inventory.collect_cache();
-        self.protection.review_cache(context, &services.ledger, inventory, &cache);
+        self.protection.review_cache(context, &services.ledger, inventory, &services.links, &cache);
         // A satellite that is nearly full of custody evicts for most offers, and each time takes all of its cache.
         let needs_gains = strategy.ranks_by_marginal_gain() && inventory.get_cache_bytes() > get_batch_bytes(inventory);
         let gains = needs_gains
@@ -222,7 +229,9 @@ impl Satellite {
             };
             (!self.custody.expects_custody(alias, context.now)).then_some(tier)
         };
-        let mut victims = services.eviction.rank_victims(context, inventory, class, compute_score, get_tier);
+        let get_delay_ms = |alias| self.protection.find_delay_ms(alias);
+        let mut victims =
+            services.eviction.rank_victims(context, inventory, class, compute_score, get_tier, get_delay_ms);
         if !self.is_first_offer {
             spare_endangered(&mut victims, inventory.capacity_bytes() / ENDANGERED_DIVISOR);
         }
@@ -363,7 +372,10 @@ impl RoleHandler for Satellite {
                 let copies = services.robot_relay.list_candidates(context, inventory, &links[peer], aliases);
                 links[peer].scheduler_mut().submit(copies, context.now, Some(context.now));
             }
-            LinkEvent::OfferPending(_) => {
+            LinkEvent::OfferPending(offer) => {
+                self.offer_sender = Some(peer);
+                self.is_station_range_offer = links[peer].peer_role() == Role::Station
+                    && !offer.entries.iter().any(|entry| entry.is_whole() && entry.get_class() == TransferClass::Spare);
                 self.is_first_offer =
                     links[peer].receiver().last_payload_at().is_none() && !inventory.has_reservations(peer);
                 if self.is_first_offer && self.protection.has_endangered() {
@@ -478,7 +490,10 @@ impl RoleHandler for Satellite {
         // A revocation that has just arrived must take effect before anything is chosen.
         self.custody.invalidate_receipted();
         self.update_custody(services);
-        services.eviction.review_exhaustion(&services.context, request.entries);
+        let scale = RankScale::new(&services.context, &services.inventory);
+        let ranks =
+            request.entries.iter().filter_map(|entry| self.protection.rank_entry(scale, entry, self.offer_sender));
+        services.eviction.review_exhaustion(ranks);
         if let Some(shortfall) = services.eviction.find_shortfall(&services.inventory, request, now) {
             let mut ranked = self.rank_victims(services, request.class);
             if request.class == TransferClass::Archive && sum_allocated_bytes(&ranked) < shortfall.needed_bytes {
@@ -489,7 +504,12 @@ impl RoleHandler for Satellite {
                 }
             }
             ranked.retain(|victim| !(victim.is_contested && self.carrier.is_undelivered(victim.alias)));
-            let needed_bytes = fit_offer(&services.context, &services.inventory, request, &ranked);
+            if request.class == TransferClass::Spare && self.is_station_range_offer {
+                // A station offers an abandoned partial payload at every pass, for ever.
+                ranked.retain(|victim| victim.tier == Tier::Unreserved);
+            }
+            let rank_entry = |entry: &OfferEntry| self.protection.rank_entry(scale, entry, self.offer_sender);
+            let needed_bytes = fit_offer(&services.context, &services.inventory, request, &ranked, rank_entry);
             if needed_bytes > 0 {
                 self.evict_payloads(services, &ranked, needed_bytes);
             } else {

@@ -1,18 +1,19 @@
 //! The eviction tier of each payload that a satellite caches for others.
 
-use std::collections::BTreeSet;
-
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
-use cairn_model::fleet::Role;
+use cairn_model::fleet::{NodeId, Role};
+use cairn_model::message::OfferEntry;
 use cairn_model::transfer::TransferClass;
 
 use crate::admission::eviction::{Tier, Victim};
+use crate::admission::relay_rank::{RankScale, RelayRank};
 use crate::contacts::iter_coming_contacts;
 use crate::context::Context;
 use crate::durability::ledger::ReceiptLedger;
 use crate::durability::loss_watch::Exposure;
 use crate::inventory::Inventory;
+use crate::link::table::LinkTable;
 use crate::timer::Timer;
 
 /// A satellite relays for this long after a relay request or an offer in the replication class, to the stations that it meets as soon.
@@ -43,6 +44,14 @@ pub fn spare_endangered(ranked: &mut Vec<Victim>, max_bytes: u64) {
     });
 }
 
+struct Destination {
+    station: NodeId,
+    /// The time until the next contact. `None` if the station is not on this satellite's way.
+    delay_ms: Option<i64>,
+    /// What it has receipted, or has been sent in the present pass.
+    held: AliasSet,
+}
+
 #[derive(Default)]
 pub struct Protection {
     /// What arrived for robots, and for stations, in this cycle and in the previous one.
@@ -55,6 +64,8 @@ pub struct Protection {
     undelivered: AliasSet,
     /// The same for the other stations.
     unreplicated: AliasSet,
+    /// At the last review: each station, the nearest first.
+    destinations: Vec<Destination>,
     /// See [`Tier::Endangered`].
     endangered: AliasSet,
 }
@@ -85,23 +96,57 @@ impl Protection {
     }
 
     /// Finds the members of `cache` that a station on a relaying satellite's way lacks. The others need no protection.
-    pub fn review_cache(&mut self, context: &Context, ledger: &ReceiptLedger, inventory: &Inventory, cache: &AliasSet) {
+    pub fn review_cache(
+        &mut self,
+        context: &Context,
+        ledger: &ReceiptLedger,
+        inventory: &Inventory,
+        links: &LinkTable,
+        cache: &AliasSet,
+    ) {
         self.rotate_sets(context);
         self.unreplicated = AliasSet::new();
         self.undelivered = AliasSet::new();
+        self.destinations.clear();
         if !self.is_relaying(context) {
             return;
         }
-        let contacts = iter_coming_contacts(context, context.id(), Role::Station, RELAY_CYCLES * context.cycle_ms());
-        let stations: BTreeSet<_> = contacts.map(|contact| contact.get_peer(context.id())).collect();
+        let horizon_ms = RELAY_CYCLES * context.cycle_ms();
+        let contacts: Vec<_> = iter_coming_contacts(context, context.id(), Role::Station, horizon_ms).collect();
         let unsettled = cache.difference(&collect_retired(context, ledger, inventory, cache));
         for station in context.fleet().iter_role(Role::Station) {
-            let is_on_way = stations.is_empty() || stations.contains(&station);
+            let contact = contacts.iter().find(|contact| contact.get_peer(context.id()) == station);
+            let link = links.get(station);
+            let delay_ms = link.map(|_| 0).or(contact.map(|contact| (contact.start_at - context.now).max(0)));
+            let mut held = ledger.collect_receipted(|author| author == station);
+            let is_on_way = contacts.is_empty() || delay_ms.is_some();
             let missing = if is_on_way { &mut self.undelivered } else { &mut self.unreplicated };
-            missing.insert_all(&unsettled.difference(&ledger.collect_receipted(|author| author == station)));
+            missing.insert_all(&unsettled.difference(&held));
+            if let Some(link) = link {
+                held.insert_all(link.holdings());
+            }
+            let delay_ms = delay_ms.or(is_on_way.then_some(context.cycle_ms()));
+            self.destinations.push(Destination { station, delay_ms, held });
         }
+        self.destinations.sort_by_key(|destination| destination.delay_ms.unwrap_or(i64::MAX));
         let delivered = unsettled.difference(&self.undelivered);
         self.relayed.iter_mut().for_each(|relayed| relayed.remove_all(&delivered));
+    }
+
+    /// Returns `None` if no station needed the payload of `entry` at the last review.
+    pub fn rank_entry(&self, scale: RankScale, entry: &OfferEntry, sender: Option<NodeId>) -> Option<RelayRank> {
+        // The sender holds the payload, even if its receipt has not arrived.
+        let mut others = self.iter_lacking(entry.alias()).filter(|destination| Some(destination.station) != sender);
+        scale.rank_offered(others.next()?.delay_ms, entry)
+    }
+
+    /// Returns the time until this satellite meets a station that lacked `alias` at the last review.
+    pub fn find_delay_ms(&self, alias: Alias) -> Option<i64> {
+        self.iter_lacking(alias).next()?.delay_ms
+    }
+
+    fn iter_lacking(&self, alias: Alias) -> impl Iterator<Item = &Destination> {
+        self.destinations.iter().filter(move |destination| !destination.held.contains(alias))
     }
 
     /// Finds the payloads that a loss has left at one station. Only a satellite that relays knows all their receipts.

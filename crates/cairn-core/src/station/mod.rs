@@ -618,6 +618,7 @@ impl RoleHandler for Station {
                 request.class,
                 |_| 0.0,
                 |_| Some(Tier::Unreserved),
+                |_| None,
             );
             if services.eviction.check_ranking(&ranked, shortfall, now) {
                 services.evict_victims(services.select_victims(&ranked, shortfall.needed_bytes));

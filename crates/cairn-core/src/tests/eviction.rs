@@ -111,7 +111,11 @@ fn relayed_item_displaces_relayed_ranges_and_receipted_items_only() {
 
 /// Returns a satellite that is full of payloads which a station has loaded for another.
 fn create_relaying_satellite() -> Harness {
-    let mut satellite = create_small_node(SATELLITE, STATION);
+    let mut satellite = Harness::new(SATELLITE);
+    let storage_bytes = 20 * get_allocated_bytes(SIZE_BYTES) * 4 / 3 + 4;
+    let config = NodeConfig { storage_bytes, ..satellite.config.clone() };
+    satellite.node = Node::new(config, RestoredState::default(), START);
+    satellite.open_link(STATION);
     for sequence in 0..20 {
         offer_item(&mut satellite, STATION, sequence, TransferClass::Replication);
         satellite.store_range(sequence, 0..SIZE_BYTES, StorageClass::Cache, Some(STATION));
@@ -120,16 +124,22 @@ fn create_relaying_satellite() -> Harness {
 }
 
 #[test]
-fn relayed_item_displaces_only_those_that_are_nearly_two_cycles_newer() {
+fn relayed_item_displaces_only_those_that_are_much_newer_or_larger() {
     for class in [TransferClass::Replication, TransferClass::Spare] {
-        let mut satellite = create_relaying_satellite();
-        let held_age_ms = satellite.now - create_item(0).captured_at;
-        let statuses = [1, 2].map(|older_cycles| {
-            let entry = OfferEntry::new(create_alias(20), SIZE_BYTES, &(0..SIZE_BYTES), class);
-            pass_offer(&mut satellite, STATION, entry.with_age(held_age_ms + older_cycles * CYCLE_MS)).statuses().next()
-        });
-        assert_eq!(statuses, [Some(OfferStatus::NoSpace), Some(OfferStatus::Granted)], "{class:?}");
-        assert_eq!(satellite.node.get_status().counters.evicted_count, 1);
+        for (older_ms, size_bytes, is_grant_expected) in [
+            (CYCLE_MS / 4, SIZE_BYTES, false),
+            (2 * CYCLE_MS, SIZE_BYTES, true),
+            (0, SIZE_BYTES / 16, true),
+            (CYCLE_MS / 4, 2 * SIZE_BYTES, false),
+        ] {
+            let mut satellite = create_relaying_satellite();
+            let entry = OfferEntry::new(create_alias(20), size_bytes, &(0..size_bytes), class);
+            let reply =
+                pass_offer(&mut satellite, STATION, entry.with_capture_time(create_item(0).captured_at - older_ms));
+            let is_granted = reply.statuses().next() == Some(OfferStatus::Granted);
+            assert_eq!(is_granted, is_grant_expected, "{class:?}, older_ms {older_ms}, size_bytes {size_bytes}");
+            assert_eq!(satellite.node.get_status().counters.evicted_count, u64::from(is_grant_expected));
+        }
     }
 }
 

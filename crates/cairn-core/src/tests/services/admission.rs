@@ -76,6 +76,7 @@ fn ranking_omits_custody_and_puts_pinned_payloads_last() {
             class,
             |item| item.alias.sequence as f32,
             |_| Some(Tier::Unreserved),
+            |_| None,
         );
         Vec::from_iter(select_victims(&ranked, u64::MAX / 2, 0).iter().map(|victim| victim.alias.sequence))
     };

@@ -57,7 +57,7 @@ fn refused_copy_for_a_neighbor_does_not_hold_back_uploads() {
     link.scheduler_mut()
         .apply_reply(&Reply { statuses: vec![OfferStatus::NoSpace.into()], ..Reply::default() })
         .unwrap();
-    let candidates = [create_candidate(0, TransferClass::Archive), create_candidate(2, TransferClass::Spare)];
+    let candidates = [create_candidate(0, TransferClass::Archive), create_candidate(2, TransferClass::Delivery)];
     link.scheduler_mut().submit(candidates, START, None);
     assert!(flush_messages(&mut link, START) == [Message::Offer(create_offer(0))]);
 }

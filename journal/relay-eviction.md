@@ -1,0 +1,55 @@
+# Which needed copies a full store keeps
+
+All figures are simulated.
+
+## Problem
+
+On 4cf3cfc, 21 of the fault search's seeds 100,000 to 119,999 failed: 15 broke rule B of promise 5, 3 broke promise 4, 2 starved an intent, and
+1 lost a last copy. We logged each offer and eviction of the late observation.
+
+| Cause | Seeds | Change |
+| --- | --- | --- |
+| A full satellite refused or evicted a copy of 11 to 730 KB | 102181, 103245, 106046, 106443, 107249, 108079, 109051, 109475 | One rank for stored and offered copies |
+| An origin evicted its released copy as ordinary cache, and both stations had lost theirs | 109483, 114331 | Robots keep some needed copies |
+| A station whose reads failed regained the grant of a partial payload every 8 s, which excluded a working sender | 109546 | A cancelled grant excludes nobody |
+| The spare ranges of an abandoned 11 MB payload evicted staged prefetch at every pass | 101315, probably 117169 | They displace only unreserved cache |
+
+For 109546 we first guessed that the two senders' retries were in phase. Restarting the retry timer at a failed read did not fix it alone; it stays, since
+that phase would defeat the real fix.
+
+## Options
+
+Rule B subtracts no grant or partial copy, so a full store always has room for a small observation. The rank therefore prefers small copies, and those that
+are delivered soon. Offers state the capture time in place of an age, which depended on the sender's clock.
+
+For more failures per CPU second we took the 516 trials of seeds 0 to 6,999 with small satellites and few terrestrial links, and a limit of 1.1 cycles in place of 2.
+Weights are in cycles. The differences are near the noise.
+
+| Size doubling | Delay | No direct route | Margin | Share of a robot | Seeds late |
+| --- | --- | --- | --- | --- | --- |
+| 0 | 0 | 3 | 1.75 | 0 | 11 |
+| 0.5 | 0 | 2 | 0.5 | 1/4 | 8 |
+| **0.5** | **2** | **4** | **0.5** | **1/4** | **5** |
+| 0.25 | 3 | 5 | 0.5 | 1/2 | 8 |
+
+With a limit of 0.7 cycles and no delay term, size weights of 0, 0.5 and 1 gave 17, 20 and 26 of 222, with other differences between the rows: most late copies were then over 600 KB.
+The robot's share then became a third of the space outside custody, so that prefetch always has space. Evicting when bytes arrive, and sparse partial copies, were not built.
+
+## Result
+
+The changes were not measured apart. Of the unused seeds 120,000 to 129,999, **3 fail**: 121824 and 128749 under rule B, and 123626 under promise 4.
+
+| 40 robots, one seed | Recall before, after | Saved share before, after |
+| --- | --- | --- |
+| Satellites of 0.3 GB | 0.9315, 0.9315 | 0.9676, 0.9675 |
+| Robots of 1 GB | 0.9266, 0.9266 | 0.9839, 0.9839 |
+| `field` | 0.9031, 0.9031 | 0.8418, 0.8418 |
+| No terrestrial links, satellites of 1 GB and robots of 1.5 GB | 0.429, 0.475 | 0.6595, 0.6598 |
+
+The last broke both rules of promise 5 before, and now only rule A.
+
+## What remains
+
+With the bold row, 8 of the 21 seeds still broke rule B: 105934, 106046, 108079, 109051, 109475, 109483, 111789 and 119490. Most of the late copies are now 250 KB to 1.7 MB.
+105934 and 111789 have ample stores, so eviction is not their cause. In 109483 an origin still evicts the last copy of an observation after both stations have lost theirs.
+Seeds 111534, 114506 and 118676 (promise 4) and 118215 (a last copy) pass, but no change was aimed at them.
