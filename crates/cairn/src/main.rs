@@ -53,7 +53,7 @@ enum Command {
     /// Choose, predict, import and publish contact plans
     #[command(subcommand)]
     Plan(plan::Command),
-    /// Generate scenarios for the simulator and the test cluster
+    /// Generate scenarios for the simulator and the test cluster, and compute their bounds
     #[command(subcommand)]
     #[cfg(feature = "testbed")]
     Scenario(scenario::Command),

@@ -5,7 +5,7 @@ use serde_json::{Map, Value, json};
 
 use super::recall::{EntryScore, score_entries};
 use super::{LinkRow, PutStatus, Run, Time};
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, get_tail_count};
 
 pub(super) const KIND_RECALL_PREFIX: &str = "recall_kind:";
 const DAY_S: f64 = 86_400.0;
@@ -78,14 +78,14 @@ fn summarize_recall(scenario: &Scenario, run: &Run) -> Value {
 
 fn summarize_archive(scenario: &Scenario, run: &Run) -> Value {
     let (duration_s, limit_s) = (scenario.settings.duration_s, scenario.settings.get_replication_limit_s());
-    let (mut offered_bytes, mut saved_bytes) = (0.0, 0.0);
+    let (mut offered_bytes, mut saved_bytes) = (vec![0.0; scenario.nodes.len()], vec![0.0; scenario.nodes.len()]);
     let (mut save_latencies_s, mut replication_latencies_s) = (Vec::new(), Vec::new());
     let rows = scenario.observations.iter().zip(&run.outcomes);
     for (observation, outcome) in rows.filter(|(_, outcome)| outcome.status != PutStatus::Down) {
         let saved_s = outcome.saved.to_seconds();
-        offered_bytes += f64::from(observation.size_bytes);
+        offered_bytes[observation.robot.index()] += f64::from(observation.size_bytes);
         if saved_s.is_finite() {
-            saved_bytes += f64::from(observation.size_bytes);
+            saved_bytes[observation.robot.index()] += f64::from(observation.size_bytes);
         }
         if observation.time_s < duration_s / 2.0 {
             save_latencies_s.push(saved_s - observation.time_s);
@@ -105,12 +105,21 @@ fn summarize_archive(scenario: &Scenario, run: &Run) -> Value {
         "saved_count": run.outcomes.iter().filter(|outcome| outcome.saved != Time::NEVER).count(),
         "released_count": run.outcomes.iter().filter(|outcome| outcome.released != Time::NEVER).count(),
         "peak_unsaved_count": count_peak_unsaved(scenario, run),
-        "saved_share": saved_bytes / offered_bytes,
+        "saved_share": saved_bytes.iter().sum::<f64>() / offered_bytes.iter().sum::<f64>(),
+    "tail_saved_share": compute_tail_share(&saved_bytes, &offered_bytes),
         "save_latency_p50_s": compute_quantile(&mut save_latencies_s, 0.5, f64::ceil),
         "save_latency_p99_s": compute_quantile(&mut save_latencies_s, 0.99, f64::ceil),
         "replication_latency_max_s": compute_quantile(&mut replication_latencies_s, 1.0, f64::ceil),
         "replicated_after_two_cycles_count": replication_latencies_s.iter().filter(|time_s| **time_s > limit_s).count(),
     })
+}
+
+/// Returns the mean saved share of the worst twentieth of the robots that offered anything. The slices are by node index.
+fn compute_tail_share(saved_bytes: &[f64], offered_bytes: &[f64]) -> f64 {
+    let totals = saved_bytes.iter().zip(offered_bytes).filter(|(_, offered)| **offered > 0.0);
+    let mut shares: Vec<_> = totals.map(|(saved, offered)| saved / offered).collect();
+    shares.sort_by(f64::total_cmp);
+    compute_mean(shares.iter().take(get_tail_count(shares.len())).copied())
 }
 
 /// Returns the largest number of observations that were accepted and not yet saved at one time.

@@ -82,6 +82,7 @@ impl fmt::Display for Report {
                 "Archive",
                 &[
                     ("saved share", "saved_share"),
+                    ("tail", "tail_saved_share"),
                     ("saved", "saved_count"),
                     ("released", "released_count"),
                     ("refused", "refused_count"),

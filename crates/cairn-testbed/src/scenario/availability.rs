@@ -51,6 +51,16 @@ impl<'a> Availability<'a> {
         faults.filter(|(other, _)| other.start < period.end && period.start < other.end).map(|fault| fault.1).product()
     }
 
+    /// Returns the parts of `period` in which the rate factor of `contact` is constant, each with that factor.
+    pub fn split_by_rate(&self, contact: &ContactRow, period: &Range<f64>) -> Vec<(Range<f64>, f64)> {
+        let changes_s = self.iter_link_faults(contact).flat_map(|(fault, _)| [fault.start, fault.end]);
+        let mut bounds_s: Vec<_> =
+            changes_s.filter(|time_s| period.contains(time_s)).chain([period.start, period.end]).collect();
+        bounds_s.sort_by(f64::total_cmp);
+        bounds_s.dedup();
+        bounds_s.windows(2).map(|pair| (pair[0]..pair[1], self.get_rate_factor(contact, pair[0]..pair[1]))).collect()
+    }
+
     /// Returns the periods of the run, in order, in which `contact` was open, carried packets, and both nodes ran.
     pub fn list_working_periods(&self, contact: &ContactRow) -> Vec<Range<f64>> {
         self.subtract_outages(contact, Vec::new())

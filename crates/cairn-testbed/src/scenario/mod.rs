@@ -6,6 +6,7 @@
 mod availability;
 mod fault;
 mod read;
+mod saving_bound;
 mod settings;
 mod write;
 
@@ -19,6 +20,7 @@ pub use availability::Availability;
 pub use cairn_operator::contacts::ContactRow;
 pub use cairn_operator::nodes::NodeRow;
 pub use fault::{Fault, FaultKind};
+pub use saving_bound::{SavingBound, get_tail_count};
 pub use settings::Settings;
 
 /// About 46 days. Histories store times as 32-bit milliseconds.

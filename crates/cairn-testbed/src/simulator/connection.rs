@@ -82,7 +82,7 @@ pub fn list_connections(scenario: &Scenario, random: &mut impl rand::Rng) -> Vec
                 stepped_period: 0.0..0.0,
                 open_s: periods[0].start,
                 cut_s: periods[periods.len() - 1].end,
-                segments: periods.iter().flat_map(|period| split_by_rate(&availability, contact, period)).collect(),
+                segments: periods.iter().flat_map(|period| availability.split_by_rate(contact, period)).collect(),
             };
             connection.cut_s -= connection.get_delay_s();
             connection.open_s = compute_handshake_end_s(&connection, random);
@@ -94,18 +94,6 @@ pub fn list_connections(scenario: &Scenario, random: &mut impl rand::Rng) -> Vec
     connections.sort_by(|left, right| left.open_s.total_cmp(&right.open_s));
     assign_stepped_periods(scenario, &mut connections);
     connections
-}
-
-fn split_by_rate(availability: &Availability, contact: &ContactRow, period: &Range<f64>) -> Vec<(Range<f64>, f64)> {
-    let changes_s = availability.iter_link_faults(contact).flat_map(|(fault, _)| [fault.start, fault.end]);
-    let mut bounds_s: Vec<_> =
-        changes_s.filter(|time_s| period.contains(time_s)).chain([period.start, period.end]).collect();
-    bounds_s.sort_by(f64::total_cmp);
-    bounds_s.dedup();
-    bounds_s
-        .windows(2)
-        .map(|pair| (pair[0]..pair[1], availability.get_rate_factor(contact, pair[0]..pair[1])))
-        .collect()
 }
 
 /// Nodes dial at a published contact's start, so only the end of a fault waits for a redial. An unpublished contact

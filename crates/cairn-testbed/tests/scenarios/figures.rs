@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use cairn_model::fleet::NodeId;
 use cairn_model::grid::{Position, compute_coverage};
 use cairn_model::value::KindId;
-use cairn_testbed::run::{Arrival, PutStatus, Report, Run};
-use cairn_testbed::scenario::{Observation, Scenario};
+use cairn_testbed::run::{Arrival, PutStatus, Report, Run, Time};
+use cairn_testbed::scenario::{NodeRow, Observation, Scenario};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -34,6 +35,7 @@ fn figures_of_the_fixture() {
         ("recall_kind:scan", Some(0.0)),
         ("query_latency_p99_ms", Some(1.5)),
         ("saved_share", Some(200_000.0 / 500_001.0)),
+        ("tail_saved_share", Some(200_000.0 / 500_001.0)),
         ("save_latency_p50_s", None),
         ("replication_latency_max_s", Some(903.0 - 305.0)),
         ("first_payload_max_s", Some(1.0)),
@@ -41,6 +43,34 @@ fn figures_of_the_fixture() {
         ("duplicate_share", Some(0.0)),
     ];
     assert_figures(&HistoryBuilder::with_replicated_observation(&[]).finish_with_answer(&[0]), &expected);
+}
+
+#[test]
+fn report_has_every_key_of_the_scenario_format() {
+    let keys = "entry_count entry_recall tail_recall weighted_recall announced_recall unannounced_recall hazard_recall \
+        header_recall estimate_error overestimated_share recall_kind:scan recall_kind:hole query_latency_p99_ms \
+        refused_count saved_share tail_saved_share save_latency_p50_s save_latency_p99_s replication_latency_max_s \
+        replicated_after_two_cycles_count download_gb_per_robot_day first_payload_p99_s first_payload_max_s \
+        duplicate_share goodput_share transfers_audited violations policy speed payload_scale promises";
+    let (scenario, run) = HistoryBuilder::with_replicated_observation(&[]).finish_with_answer(&[0]);
+    let report = Report::compute(&scenario, &run).to_json();
+    assert_eq!(keys.split_whitespace().find(|key| report.get(key).is_none()), None);
+}
+
+#[test]
+fn tail_saved_share_averages_the_worst_twentieth_of_the_running_robots() {
+    let (mut scenario, mut run) = HistoryBuilder::with_replicated_observation(&[]).finish_with_answer(&[0]);
+    // `scout` has saved 200,000 of 500,001 bytes. Each added robot captures one observation.
+    for index in 0..40 {
+        let robot = NodeId(scenario.nodes.len() as u16);
+        scenario.nodes.push(NodeRow { name: format!("robot-{index}"), ..scenario.nodes[SCOUT.index()].clone() });
+        scenario.observations.push(Observation { robot, ..scenario.observations[0] });
+        run.outcomes.push(run.outcomes[0]);
+    }
+    for (outcome, status) in run.outcomes[2..].iter_mut().zip([PutStatus::Refused, PutStatus::Down]) {
+        (outcome.status, outcome.saved) = (status, Time::NEVER);
+    }
+    assert_figures(&(scenario, run), &[("tail_saved_share", Some(200_000.0 / 500_001.0 / 2.0))]);
 }
 
 #[test]

@@ -9,4 +9,5 @@ mod promises;
 mod ready_times;
 mod residual_routes;
 mod run_files;
+mod saving_bound;
 mod scenario_files;
