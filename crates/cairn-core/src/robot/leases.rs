@@ -90,6 +90,10 @@ impl Leases {
         &self.lapsed
     }
 
+    pub fn is_last_copy(&self, alias: Alias) -> bool {
+        self.last_copies.contains(alias)
+    }
+
     /// Returns the last copies that one carrier has, which is not `peer`.
     pub fn collect_second_copies(&self, peer: NodeId) -> AliasSet {
         if self.last_copies.is_empty() {

@@ -15,7 +15,7 @@ use crate::link::connection::Link;
 use crate::planner::index::TileIndex;
 use crate::planner::requests::RequestedPayloads;
 use crate::planner::retention::{Gains, add_prior_demand};
-use crate::planner::score::get_reference_score;
+use crate::planner::score::{get_reference_score, to_score};
 use crate::planner::selection::{HeldItems, SelectionBuilder};
 use crate::planner::strategy::{compute_archive_score, get_strategy};
 use crate::records::table::RecordTable;
@@ -73,8 +73,8 @@ impl UploadView<'_> {
         candidates
     }
 
-    /// What a station has named is due immediately, what has lapsed next, and what lies in an area that a station has
-    /// requested within a cycle.
+    /// What a station has named is due immediately, then last copies, then what has lapsed, and what lies in an area that
+    /// a station has requested within a cycle.
     pub fn list_uploads(&self, link: &Link, aliases: &AliasSet, class: TransferClass) -> Vec<TransferCandidate> {
         let Context { config, now, .. } = self.context;
         let gains = if get_strategy(config.policy).ranks_by_marginal_gain() {
@@ -87,8 +87,11 @@ impl UploadView<'_> {
         let range_bytes = link.budget().get_limits(*now).max_transfer_bytes / 16;
         let mut candidates = Vec::new();
         for item in self.inventory.iter_items(aliases) {
+            let is_last_copy = class == TransferClass::Archive && self.leases.is_last_copy(item.alias);
             let deadline = if requests.iter().any(|request| request.named().contains(item.alias)) {
                 Deadline::Immediate
+            } else if is_last_copy {
+                Deadline::At(link.opened_at() - 1)
             } else if self.leases.lapsed().contains(item.alias) {
                 Deadline::At(link.opened_at())
             } else if requests.iter().any(|request| request.covers_item(item)) {
@@ -96,7 +99,12 @@ impl UploadView<'_> {
             } else {
                 Deadline::None
             };
-            let score = compute_archive_score(config, item, Some(gains.get(&item.alias).copied().unwrap_or(0.0)), *now);
+            let score = if is_last_copy {
+                // Every saved observation counts equally, so the smallest go first: this disk may fail before all have left.
+                to_score(1.0, item.size_bytes)
+            } else {
+                compute_archive_score(config, item, Some(gains.get(&item.alias).copied().unwrap_or(0.0)), *now)
+            };
             let whole = TransferCandidate::new(item, Priority { class, deadline, score });
             let ranges = match self.leases.get_acknowledged_chunks(item.alias) {
                 Some(chunks) => list_missing_ranges(&whole.range, chunks),

@@ -4,6 +4,7 @@ use cairn_model::alias::{AliasSet, EncodedStream, StreamId};
 use cairn_model::claim::{Incarnations, Receipt};
 use cairn_model::fleet::NodeId;
 use cairn_model::item::CHUNK_BYTES;
+use cairn_model::item::Item;
 use cairn_model::message::{ClockReading, Hello, Message, Offer, OfferEntry, OfferStatus};
 use cairn_model::record::{Record, RecordKind};
 use cairn_model::record_body::LeaseRenewal;
@@ -259,6 +260,19 @@ fn last_copy_of_a_saved_observation_precedes_first_uploads_also_after_a_restart(
     robot.restart_node();
     robot.open_link(SATELLITE);
     assert_eq!(robot.list_offered(), [(1, Archive), (0, Archive)]);
+}
+
+#[test]
+fn smallest_last_copy_is_offered_first_whatever_its_value() {
+    let mut robot = create_robot();
+    let large = create_item(0);
+    let small = Item { size_bytes: SIZE_BYTES / 2, importance: large.importance / 100.0, ..(*create_item(2)).clone() };
+    let (range, class) = (0..small.size_bytes, StorageClass::Custody);
+    robot.pass_event(Event::Stored { item: small.into(), range, is_complete: true, class, sender: None });
+    robot.pass_record(SATELLITE, &sign_receipt(STATION, 1, &[0, 2]));
+    robot.pass_record(SATELLITE, &sign_incarnations(STATION, 2, &[2], &[1]));
+    robot.reopen_link(SATELLITE, 1000);
+    assert_eq!(robot.list_offered(), [(2, Archive), (0, Archive), (1, Archive)]);
 }
 
 #[test]
