@@ -48,7 +48,7 @@ pub struct Reservation {
     /// Whether the sender has cancelled a transfer since the last grant, so that others may bring the payload.
     pub is_returned: bool,
     transfer_count: u32,
-    allocated_bytes: u64,
+    pub allocated_bytes: u64,
 }
 
 /// Totals over the whole payloads in a robot's or satellite's custody.

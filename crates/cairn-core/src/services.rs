@@ -171,6 +171,17 @@ impl Services {
         self.inventory.begin_deletions(victims.iter().map(|victim| victim.alias));
     }
 
+    /// Frees the space that was granted for `alias`, which is not in custody. The open links no longer store it.
+    pub fn cancel_download(&mut self, alias: Alias) {
+        tracing::debug!(?alias, "cancelling a download");
+        self.inventory.cancel_download(alias);
+        self.persistence.delete_payload(alias);
+        self.counters.evicted_partial_count += 1;
+        let aliases = AliasSet::from_iter([alias]);
+        self.links.iter_mut().for_each(|link| link.receiver_mut().discard_transfers(&aliases));
+        self.actions.push(Action::DiscardTransfers { aliases });
+    }
+
     /// Returns the sum of the demands that this node has received.
     pub fn collect_fleet_demand(&self) -> KnownDemand {
         KnownDemand::for_fleet(self.records.iter_demands().map(|(_, demand)| demand))

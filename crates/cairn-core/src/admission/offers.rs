@@ -177,6 +177,10 @@ pub fn decide_offer(view: &OfferView, entry: &OfferEntry) -> OfferDecision {
     if inventory.held().contains(alias) || missing.as_ref().is_some_and(Vec::is_empty) {
         return OfferDecision::Held;
     }
+    // A satellite's `Held` would start a lease.
+    if context.role == Role::Satellite && view.link.receiver().is_discarded(alias) {
+        return OfferDecision::Postponed;
+    }
     if view.is_declined(entry) {
         return OfferDecision::Declined;
     }

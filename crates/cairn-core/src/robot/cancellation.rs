@@ -3,13 +3,12 @@
 use std::cmp::Reverse;
 
 use cairn_model::Timestamp;
-use cairn_model::alias::{Alias, AliasSet};
+use cairn_model::alias::Alias;
 use cairn_model::fleet::NodeId;
 use cairn_model::message::Offer;
 use cairn_model::storage::get_allocated_bytes;
 use cairn_model::transfer::TransferClass;
 
-use crate::driver::Action;
 use crate::services::Services;
 use crate::timer::has_elapsed;
 
@@ -31,7 +30,7 @@ pub fn cancel_downloads(services: &mut Services, needed_bytes: u64) -> bool {
         let inventory = &services.inventory;
         let download_bytes = inventory.get_incomplete_bytes() - put_bytes;
         if required_bytes + download_bytes > inventory.capacity_bytes() && !inventory.custody().contains(alias) {
-            cancel_download(services, alias);
+            services.cancel_download(alias);
         }
     }
     // The last ranking also omitted the partial payloads of links that have closed since.
@@ -57,16 +56,6 @@ pub fn cancel_stalled_download(services: &mut Services, peer: NodeId, offer: &Of
     if shortfall_bytes > evictable_bytes
         && let Some((_, alias)) = inventory.list_downloads().into_iter().filter(is_stalled).max()
     {
-        cancel_download(services, alias);
+        services.cancel_download(alias);
     }
-}
-
-fn cancel_download(services: &mut Services, alias: Alias) {
-    tracing::debug!(?alias, "cancelling a download");
-    services.inventory.cancel_download(alias);
-    services.persistence.delete_payload(alias);
-    services.counters.evicted_partial_count += 1;
-    let aliases = AliasSet::from_iter([alias]);
-    services.links.iter_mut().for_each(|link| link.receiver_mut().discard_transfers(&aliases));
-    services.actions.push(Action::DiscardTransfers { aliases });
 }

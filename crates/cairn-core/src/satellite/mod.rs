@@ -1,5 +1,6 @@
 //! A satellite: it carries uploads to the stations in custody, and caches what robots and other stations will need.
 
+mod cancellation;
 mod carrier;
 mod custody;
 mod neighbors;
@@ -18,6 +19,7 @@ use cairn_model::storage::{StorageClass, get_allocated_bytes};
 use cairn_model::transfer::TransferClass;
 use prost::Message as _;
 
+use self::cancellation::cancel_cache_grants;
 use self::carrier::{Carrier, build_hello, choose_air_time_share};
 use self::custody::{SatelliteCustody, collect_expendable};
 use self::neighbors::UnmetDemands;
@@ -378,6 +380,9 @@ impl RoleHandler for Satellite {
                     && !offer.entries.iter().any(|entry| entry.is_whole() && entry.get_class() == TransferClass::Spare);
                 self.is_first_offer =
                     links[peer].receiver().last_payload_at().is_none() && !inventory.has_reservations(peer);
+                if self.is_first_offer {
+                    cancel_cache_grants(services, &self.custody, peer, offer);
+                }
                 if self.is_first_offer && self.protection.has_endangered() {
                     services.eviction.invalidate_exhaustion();
                 }

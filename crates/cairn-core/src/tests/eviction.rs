@@ -63,6 +63,22 @@ fn stations_offer_displaces_no_cached_copy_that_the_station_has_reported_missing
 }
 
 #[test]
+fn refused_first_upload_cancels_a_grant_for_cache_and_none_for_custody() {
+    for (class, expected) in
+        [(TransferClass::Delivery, OfferStatus::Granted), (TransferClass::Archive, OfferStatus::NoSpace)]
+    {
+        let mut satellite = create_small_node(SATELLITE, STATION);
+        (0..19).for_each(|sequence| satellite.store_in_custody(sequence));
+        assert_eq!(offer_item(&mut satellite, STATION, 19, class), OfferStatus::Granted);
+        satellite.open_link(ROBOT);
+        assert_eq!(offer_item(&mut satellite, ROBOT, 20, TransferClass::Archive), OfferStatus::NoSpace);
+        satellite.advance_clock(8000);
+        assert_eq!(offer_item(&mut satellite, ROBOT, 20, TransferClass::Archive), expected, "{class:?}");
+        assert_ne!(offer_item(&mut satellite, STATION, 19, class), OfferStatus::Held);
+    }
+}
+
+#[test]
 fn relaying_satellite_protects_no_old_copy_of_a_stream_without_any_receipt() {
     for (age_cycles, has_receipt, expected_evicted) in [(5, false, false), (9, true, false), (9, false, true)] {
         let mut satellite = create_small_node(SATELLITE, STATION);
