@@ -47,3 +47,11 @@ clock corrects every answer. The cost is that a capture dated a year ahead looks
 A put used to set the robot's position whatever its capture time. Now an older capture does not, nor does 0,0, nor a move of
 over 1,000 km at over 300 m/s, which is what a wrong sign or swapped coordinates give. A tighter bound on speed would catch
 more, but would ignore a robot's position after a flight, and a wrong position costs only prefetching.
+
+## Stored times that outlast a step
+
+| Time | Effect | State |
+| --- | --- | --- |
+| The start of a copy of headers that was being written | After a step back, a claim covered the payloads that arrived during the write. | It moves back with the clock. |
+| A robot's mark or a satellite's claim from a time when all clocks were ahead | The latest one wins, so no correct claim replaced it, and `complete_through` stayed in the future. | A new claim removes those that lie in the future. |
+| The limit of a station's claims after a change of kinds, if it has retired streams | It is the station's time. With a slow clock, `complete_since` covers retired observations whose headers were not copied. | Open, and found only by reading. The newest capture time in the table would let one fast robot void all claims. |

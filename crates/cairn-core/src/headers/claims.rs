@@ -186,6 +186,11 @@ impl RobotMarks {
         self.0.iter().any(|mark| mark.history_tiles.binary_search(&tile.0).is_ok())
     }
 
+    /// Removes the marks from a time when this robot's clock was ahead. No correct mark would ever replace them.
+    pub fn remove_postdated(&mut self, now: Timestamp) {
+        self.0.retain(|mark| mark.through <= now);
+    }
+
     /// Adds what `claim` says about the request that had `scope`, and that took summaries for `summary_kinds`.
     pub fn add_claim(&mut self, claim: HeaderClaim, scope: &Scope, summary_kinds: KindSet) {
         let claimed_zones = claim.zones.is_some().then(|| decode_zones(&claim.zones));

@@ -24,8 +24,6 @@ pub enum PayloadSource {
 pub struct PayloadCopy {
     pub aliases: AliasSet,
     pub source: PayloadSource,
-    /// When it started, if no other copy was then outstanding.
-    completes_at: Option<Timestamp>,
 }
 
 pub struct PayloadCopies {
@@ -33,9 +31,11 @@ pub struct PayloadCopies {
     others: AliasSet,
     /// The payloads that wait for their groups, each with its time of arrival, oldest first.
     postponed: VecDeque<(Timestamp, Alias, PayloadSource)>,
-    /// The latest reading of the clock to which the times in `postponed` and `completed_at` refer.
+    /// The latest reading of the clock to which the times in `postponed`, `completes_at` and `completed_at` refer.
     clock_read_at: Timestamp,
     is_writing: bool,
+    /// When the write in progress started, if no other copy was then outstanding.
+    completes_at: Option<Timestamp>,
     /// The last time at which no copy was outstanding.
     completed_at: Option<Timestamp>,
     /// On a station, as of the last checkpoint: the held payloads that need no copy after a restart.
@@ -54,6 +54,7 @@ impl PayloadCopies {
             postponed,
             clock_read_at: Timestamp::MIN,
             is_writing: false,
+            completes_at: None,
             completed_at: None,
             copied,
             copied_kinds,
@@ -87,7 +88,10 @@ impl PayloadCopies {
         let step_back_ms = self.get_step_back_ms(now);
         if step_back_ms > 0 {
             let arrival_times = self.postponed.iter_mut().map(|(arrived_at, ..)| arrived_at);
-            arrival_times.chain(&mut self.completed_at).for_each(|time| *time -= step_back_ms);
+            arrival_times
+                .chain(&mut self.completes_at)
+                .chain(&mut self.completed_at)
+                .for_each(|time| *time -= step_back_ms);
         }
         self.clock_read_at = now;
     }
@@ -158,14 +162,16 @@ impl PayloadCopies {
         let aliases: AliasSet = waiting.iter().take(COPY_ALIAS_COUNT).collect();
         waiting.remove_all(&aliases);
         self.is_writing = true;
-        PayloadCopy { aliases, source, completes_at: (!self.has_waiting()).then(|| self.limit_to_postponed(now)) }
+        self.apply_clock_step(now);
+        self.completes_at = (!self.has_waiting()).then(|| self.limit_to_postponed(now));
+        PayloadCopy { aliases, source }
     }
 
     /// A copy that is not `is_valid` is made again.
     pub fn finish_copy(&mut self, copy: PayloadCopy, is_valid: bool) {
         self.is_writing = false;
         if is_valid {
-            self.completed_at = copy.completes_at.or(self.completed_at);
+            self.completed_at = self.completes_at.or(self.completed_at);
         } else {
             self.get_waiting_mut(copy.source).insert_all(&copy.aliases);
         }

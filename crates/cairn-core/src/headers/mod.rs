@@ -333,7 +333,7 @@ impl HeaderExchange {
             Some(HeaderBody::Claim(claim)) if encoding == BatchEncoding::Compact => {
                 if let Some(claim) = reconcile_clocks(claim, now) {
                     link.receiver_mut().add_claim(request_id, claim);
-                    self.apply_pending_claim(peer);
+                    self.apply_pending_claim(peer, now);
                 }
             }
             Some(HeaderBody::Acknowledge(batch_index)) => {
@@ -410,17 +410,17 @@ impl HeaderExchange {
             link.receiver_mut().invalidate_request();
         } else if is_whole {
             link.receiver_mut().record_stored_batch(request_id, batch.index);
-            self.apply_pending_claim(sender);
+            self.apply_pending_claim(sender, now);
         } else {
             link.receiver_mut().record_failed_batch(request_id);
         }
     }
 
-    fn apply_pending_claim(&mut self, peer: NodeId) {
+    fn apply_pending_claim(&mut self, peer: NodeId, now: Timestamp) {
         if let Some(link) = self.links.get_mut(&peer)
             && let Some(claim) = link.receiver_mut().take_claim()
         {
-            self.table.accept_claim(claim, &link.get_requested_scope(&self.table), link.peer_role(), &self.rules);
+            self.table.accept_claim(claim, &link.get_requested_scope(&self.table), link.peer_role(), &self.rules, now);
         }
     }
 

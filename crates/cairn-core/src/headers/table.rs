@@ -324,7 +324,14 @@ impl HeaderTable {
 
     /// Applies a claim whose batches are all stored. `scope` is that of the request, and `sender_role` that of the peer
     /// which made or repeated the claim.
-    pub fn accept_claim(&mut self, mut claim: HeaderClaim, scope: &Scope, sender_role: Role, rules: &HeaderRules) {
+    pub fn accept_claim(
+        &mut self,
+        mut claim: HeaderClaim,
+        scope: &Scope,
+        sender_role: Role,
+        rules: &HeaderRules,
+        now: Timestamp,
+    ) {
         // The sender took the skipped aliases for held. A request lists none of them in a declared zone.
         self.skipped_until.raise_since(&mut claim.kinds);
         for kinds in [&mut claim.kinds, &mut claim.declared_kinds] {
@@ -332,11 +339,13 @@ impl HeaderTable {
         }
         match &mut self.claims {
             Claims::Satellite(own) if sender_role != Role::Robot => {
-                if sender_role == Role::Station || own.as_ref().is_none_or(|own| own.through < claim.through) {
+                let is_replaced = |own: &HeaderClaim| own.through < claim.through || own.through > now;
+                if sender_role == Role::Station || own.as_ref().is_none_or(is_replaced) {
                     *own = Some(claim);
                 }
             }
             Claims::Robot(marks) => {
+                marks.remove_postdated(now);
                 marks.add_claim(claim, scope, rules.get_summary_kinds());
                 self.needs_update = true;
             }

@@ -85,6 +85,43 @@ fn no_claim_covers_a_payload_that_waits_for_its_group_when_the_clock_steps_back(
 }
 
 #[test]
+fn no_claim_covers_an_uncopied_header_when_the_clock_steps_back_during_a_write() {
+    let mut fleet = TestFleet::new();
+    fleet.run_seconds(10);
+    fleet.get_node(STATION).clock_offset_ms = 100_000;
+    let first = fleet.capture_observation(SCOUT, HOLE, 0);
+    fleet.store_payload(STATION, first, PayloadSource::Upload);
+    fleet.run_seconds(1);
+    let (now, station) = (fleet.now, fleet.get_node(STATION));
+    station.clock_offset_ms = 0;
+    station.exchange.handle_tick(&station.payloads, now);
+    let (second, arrived_at) = (fleet.capture_observation(SCOUT, HOLE, 0), fleet.now);
+    fleet.store_payload(STATION, second, PayloadSource::Upload);
+    // The write of the first header takes this long.
+    fleet.now += 30_000;
+    fleet.run_seconds(1);
+    fleet.get_node(STATION).has_failing_disk = true;
+    fleet.run_pass(STATION, ROVER, 40);
+    assert!(fleet.has_header(ROVER, first) && !fleet.has_header(ROVER, second));
+    assert!(fleet.find_completeness(ROVER, 0, HOLE).unwrap().through < arrived_at);
+}
+
+#[test]
+fn a_new_claim_replaces_one_from_a_time_when_all_clocks_were_ahead() {
+    let mut fleet = TestFleet::new();
+    for clock_offset_ms in [365 * DAY_MS, 0] {
+        fleet.nodes.iter_mut().for_each(|node| node.clock_offset_ms = clock_offset_ms);
+        fleet.run_seconds(10);
+        fleet.run_pass(STATION, SATELLITE, 10);
+        fleet.run_pass(SATELLITE, SECOND_SATELLITE, 10);
+        let contact_end = fleet.now + clock_offset_ms;
+        fleet.run_seconds(100);
+        fleet.run_pass(SECOND_SATELLITE, ROVER, 10);
+        assert!(fleet.find_completeness(ROVER, 0, HOLE).unwrap().through <= contact_end);
+    }
+}
+
+#[test]
 fn a_relayed_header_is_not_requested_while_its_origin_sends_it() {
     let mut fleet = TestFleet::new();
     let hole = fleet.capture_observation(SCOUT, HOLE, 0);
