@@ -44,6 +44,9 @@ if all its payloads are local, or if that archive has more packs than its index.
 next unmount would show the stray claim, and void every receipt. We first required `declare-lost` for any station with a pack. Ordering the two
 claims by age would rest on a clock, and a list of abandoned claims is lost with the disk; the count of packs needs no state, and only ever grows.
 
+That change hides the stray packs under the mount. Refusing it would hide them too, while their receipts still counted. The station voids those receipts and deletes
+nothing, and its log now says how to import the packs if no peer has their payloads.
+
 A location whose claim and indexed packs are all gone was an outage too, as after restoring a disk that is older than an expiry rule. If it
 has any other pack it is no empty mount point, so that is now a loss. A location without any pack still looks exactly like an unmounted one.
 

@@ -140,8 +140,18 @@ pub fn connect_location(
                     || Ok::<_, ClaimError>(is_known && count_packs(bucket, indexed_count + 1)? > indexed_count);
                 Ok::<_, ClaimError>(state.is_synchronized && (state.packed_count == 0 || is_larger()?))
             };
-            if expected_id.is_some_and(|id| id != claim.id) && !may_change()? {
-                return Err(describe_wrong_archive(binding));
+            if expected_id.is_some_and(|id| id != claim.id) {
+                if !may_change()? {
+                    return Err(describe_wrong_archive(binding));
+                }
+                if state.packed_count > 0 {
+                    tracing::error!(
+                        location = bucket.get_location().to_string(),
+                        packed_count = state.packed_count,
+                        "a larger archive now hides this station's packs; if missing_count stays above 0, \
+                         run `cairn import` on the directory beneath the mount"
+                    );
+                }
             }
             if is_known {
                 Connection { claim_id: claim.id, substitute: None }
