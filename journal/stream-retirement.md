@@ -54,5 +54,16 @@ After a rebuild, and at the first start after the upgrade, all streams are live 
 - That was not enough. A satellite that waited for the missing receipt asked for it at each pass, so the stream was never
   idle, and the satellite kept custody for good (seed 51). A request now starts the same schedule.
 
-Nothing retires while any station runs 75d6e7e, which would offer every retired stream at each comparison, or while a
-station that is not revoked is down or full.
+- A rolled-back disk may have retired a stream that is being restored to it, under an incarnation that has since been revoked. Only a new receipt makes it
+  sign again. Signing the last page again missed a restoration of several pages. Every page is now signed again, unless the disk had never signed: after a wipe
+  that would repeat the whole archive's receipts. No test had more than one page, so the page size is now a parameter.
+
+Nothing retires while any station runs 75d6e7e, which would offer every retired stream at each comparison.
+
+## A station that is down or full
+
+At first nothing retired meanwhile, so the others' memory grew by 20,000 streams a day. Such a station is now treated like a rolled-back one: saved streams retire
+without it, and the restoration brings them later. With pages of 16 and 400 streams, at most 48 stay live, against 316 before.
+
+Two conditions keep ordinary lag out of this: a stream must have outlasted its first probe, and more than a page must be waiting. A restoration moves only a page
+per round trip, and marks its target as catching up. Each new batch restarts it at the newest row, so it skips the rows that its target has receipted.

@@ -107,6 +107,9 @@ struct StoredArchive {
     /// See [`Completeness::has_unknown_loss`]. Releases before 0.3.0 did not write it.
     #[prost(bool, optional, tag = "5")]
     has_unknown_loss: Option<bool>,
+    /// See [`Completeness::get_current_at`]. Releases before 0.3.0 did not write it.
+    #[prost(int64, optional, tag = "6")]
+    current_at: Option<Timestamp>,
 }
 
 /// What a station's store has of the archive at a start, apart from the inventory and the records.
@@ -160,7 +163,7 @@ impl Archive {
             incarnations: IncarnationLog::start(stored_record, stored.round, entropy.generate_nonce()),
             issuer: ReceiptIssuer::default(),
             streams: StreamTable::new(live_streams.iter().copied(), restored.retired_item_count, view.context.now),
-            restoration: Restoration::decode(stored.restoration),
+            restoration: Restoration::decode(stored.restoration, view.context.tuning().restoration_page_stream_count),
             completeness: Completeness::new(is_recovering, stored.has_unknown_loss.unwrap_or(is_recovering)),
             entropy,
             changes: Vec::new(),
@@ -176,6 +179,7 @@ impl Archive {
             progress_timer: Timer::default(),
             retirement_timer: Timer::started_at(view.context.now),
         };
+        archive.completeness.check_disk_age(stored.current_at, view.context.now, view.context.cycle_ms());
         if stored.retired_item_count > restored.retired_item_count {
             // Nothing here records what the station had signed for in those streams.
             archive.incarnations.forget_history(archive.entropy.generate_nonce());
@@ -394,6 +398,7 @@ impl Archive {
             retired_item_count,
             restoration: self.restoration.encode(),
             has_unknown_loss: Some(self.completeness.has_unknown_loss()),
+            current_at: Some(self.completeness.get_current_at(view.context.now)),
         };
         transaction.entries.push((EntryKey::Archive.to_bytes(), Some(stored.encode_to_vec().into())));
     }
@@ -469,7 +474,8 @@ impl Archive {
     fn check_peer_stations(&mut self, view: &ArchiveView) {
         self.restoration.retain_stations(|station| view.context.fleet().get_role(station).is_some());
         for (station, record) in view.iter_peer_stations() {
-            self.restoration.check_station(station, record, self.streams.count_retired_items() > 0);
+            let has_retired_streams = self.streams.count_retired_items() > 0 || self.streams.is_retiring();
+            self.restoration.check_station(station, record, has_retired_streams);
         }
         self.needs_summary_review = true;
     }

@@ -3,6 +3,8 @@
 //! A station *catches up* while any of these holds:
 //!
 //! - It has not compared state with a peer since its start, so it may have been rolled back.
+//! - Its disk is *outdated*: it was last written a cycle or more before the start, as an old backup was. A robot or
+//!   satellite may know nothing of the time since, so that ends only at a comparison with one other station.
 //! - It is *recovering*: it has a new disk, has lost data, or has refused data for lack of space. That state survives
 //!   restarts. It ends when the station has compared state with the other stations, and holds what was missing
 //!   then. After a wipe or a rollback it needs every unrevoked station of the manifest, because any one of them may be
@@ -39,6 +41,8 @@ pub struct StationReport {
 #[derive(Default)]
 pub struct Completeness {
     has_compared_with_peer: bool,
+    /// While the disk is outdated: when it was last written before that.
+    outdated_since: Option<Timestamp>,
     is_recovering: bool,
     needs_station_comparison: bool,
     has_unknown_loss: bool,
@@ -59,6 +63,21 @@ impl Completeness {
         Self { is_recovering, needs_station_comparison: is_recovering, has_unknown_loss, ..Self::default() }
     }
 
+    /// Takes the last result of [`Self::get_current_at`] that the disk has, at a start.
+    pub fn check_disk_age(&mut self, current_at: Option<Timestamp>, now: Timestamp, cycle_ms: i64) {
+        self.outdated_since = current_at.filter(|time| has_elapsed(now, *time, cycle_ms));
+    }
+
+    /// Returns the latest time at which the disk was not outdated.
+    pub fn get_current_at(&self, now: Timestamp) -> Timestamp {
+        self.outdated_since.unwrap_or(now)
+    }
+
+    /// Returns whether [`Self::record_peer_comparison`] or [`Self::record_exchange`] can change anything.
+    pub fn needs_comparison(&self) -> bool {
+        !self.has_compared_with_peer || self.outdated_since.is_some() || self.needs_station_comparison
+    }
+
     /// Returns whether the station may have lost payloads that it cannot list, and has not asked every station since.
     pub fn has_unknown_loss(&self) -> bool {
         self.has_unknown_loss
@@ -66,7 +85,7 @@ impl Completeness {
 
     /// Returns whether a comparison with `station` would advance the recovery.
     pub fn awaits_station(&self, station: NodeId) -> bool {
-        self.needs_station_comparison && !self.compared_stations.contains(&station)
+        (self.needs_station_comparison || self.outdated_since.is_some()) && !self.compared_stations.contains(&station)
     }
 
     pub fn has_compared_with_peer(&self) -> bool {
@@ -84,10 +103,7 @@ impl Completeness {
 
     pub fn is_catching_up(&self) -> bool {
         let lacks_data = !self.unrecovered.is_empty() && !self.is_remainder_lost;
-        !self.has_compared_with_peer
-            || self.needs_station_comparison
-            || lacks_data
-            || self.restoring_item_count.is_some()
+        self.needs_comparison() || lacks_data || self.restoring_item_count.is_some()
     }
 
     pub fn get_unrecovered(&self) -> &AliasSet {
@@ -143,6 +159,9 @@ impl Completeness {
         };
         let is_compared = |report: &StationReport| self.compared_stations.contains(&report.station);
         let is_informed = |report: &StationReport| report.summary.as_ref().is_some_and(|it| !it.is_uncompared);
+        if reports.is_empty() || reports.iter().any(is_compared) {
+            self.outdated_since = None;
+        }
         let has_enough_stations = reports.iter().all(is_compared)
             || (!self.has_unknown_loss && reports.iter().any(|report| is_compared(report) && is_informed(report)));
         let is_complete = self.needs_station_comparison

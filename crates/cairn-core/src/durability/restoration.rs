@@ -4,6 +4,8 @@
 //! retired stream by then. If its incarnations record stops listing that round, its disk was wiped or rolled back. The
 //! retired streams are then revived a page at a time, newest first, and replicate like any live stream. Each row has the
 //! rounds of its own time, so after a rollback the restoration stops at the first row that the disk still has.
+//!
+//! A station that is down or full is restored in the same way, once more than a page of streams has retired without it.
 
 use std::collections::BTreeMap;
 
@@ -17,9 +19,6 @@ use prost::Message as _;
 
 use super::retirement::RetiredReceipts;
 
-/// The next page is read when a station lacks receipts for fewer revived streams than one page has.
-const PAGE_STREAM_COUNT: u32 = 4096;
-
 #[derive(Default)]
 struct Peer {
     /// Round 0 of its current incarnation until a receipt from its present disk arrives.
@@ -28,11 +27,14 @@ struct Peer {
 }
 
 /// The state of the restoration to one station.
+#[derive(Default)]
 struct Progress {
     /// The rows below this number remain; 0 after the last.
     cursor: u64,
     /// What has been revived for the station, and it has not yet receipted.
     unreceipted: AliasSet,
+    /// See [`Restoration::is_rolled_back`].
+    is_rolled_back: bool,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -49,21 +51,26 @@ struct StoredPeer {
     latest_round: Option<SigningRound>,
     #[prost(uint64, optional, tag = "3")]
     cursor: Option<u64>,
+    #[prost(bool, tag = "4")]
+    is_rolled_back: bool,
 }
 
-#[derive(Default)]
 pub struct Restoration {
     peers: BTreeMap<NodeId, Peer>,
+    /// The next page is read when a station lacks receipts for fewer revived streams than this.
+    page_stream_count: u32,
 }
 
 impl Restoration {
     /// The inverse of [`Self::encode`]. The streams that were revived before the start are ordinary live streams.
-    pub fn decode(bytes: Bytes) -> Self {
+    pub fn decode(bytes: Bytes, page_stream_count: u32) -> Self {
         let from_stored = |stored: StoredPeer| {
-            let progress = stored.cursor.map(|cursor| Progress { cursor, unreceipted: AliasSet::new() });
-            (NodeId(stored.station as u16), Peer { latest_round: stored.latest_round, progress })
+            let StoredPeer { station, latest_round, cursor, is_rolled_back } = stored;
+            let progress = cursor.map(|cursor| Progress { cursor, unreceipted: AliasSet::new(), is_rolled_back });
+            (NodeId(station as u16), Peer { latest_round, progress })
         };
-        Self { peers: StoredPeers::decode(bytes).unwrap_or_default().peers.into_iter().map(from_stored).collect() }
+        let peers = StoredPeers::decode(bytes).unwrap_or_default().peers.into_iter().map(from_stored).collect();
+        Self { peers, page_stream_count: page_stream_count.max(1) }
     }
 
     pub fn encode(&self) -> Bytes {
@@ -71,6 +78,7 @@ impl Restoration {
             station: station.0.into(),
             latest_round: peer.latest_round,
             cursor: peer.progress.as_ref().map(|progress| progress.cursor),
+            is_rolled_back: self.is_rolled_back(*station),
         };
         StoredPeers { peers: self.peers.iter().map(to_stored).collect() }.encode_to_vec().into()
     }
@@ -81,10 +89,28 @@ impl Restoration {
         let peer = self.peers.entry(station).or_default();
         let has_lost_round = peer.latest_round.take_if(|round| record.locate_round(*round).is_none()).is_some();
         if has_retired_streams && (has_lost_round || !is_known) {
-            peer.progress = Some(Progress { cursor: u64::MAX, unreceipted: AliasSet::new() });
+            let is_rolled_back = record.history.as_ref().is_some_and(|history| !history.earlier.is_empty());
+            peer.progress = Some(Progress { cursor: u64::MAX, unreceipted: AliasSet::new(), is_rolled_back });
         }
         let first_round = record.get_current().map(|incarnation| SigningRound { incarnation, round: 0 });
         peer.latest_round = peer.latest_round.or(first_round);
+    }
+
+    /// Notes that streams which `station` lacks are about to retire. No page may be read until they have.
+    pub fn restart_pages(&mut self, station: NodeId) {
+        if let Some(peer) = self.peers.get_mut(&station) {
+            peer.progress.get_or_insert_default().cursor = u64::MAX;
+        }
+    }
+
+    pub fn get_page_stream_count(&self) -> usize {
+        self.page_stream_count as usize
+    }
+
+    /// Returns whether `stream` has been revived for a station that has not yet receipted it.
+    pub fn is_restoring(&self, stream: StreamId) -> bool {
+        let mut restorations = self.peers.values().filter_map(|peer| peer.progress.as_ref());
+        restorations.any(|progress| progress.unreceipted.get_stream(stream).is_some())
     }
 
     /// Forgets the stations that the manifest has revoked.
@@ -103,9 +129,9 @@ impl Restoration {
     /// Returns the next page to read, if a station is ready for one.
     pub fn find_due_page(&self) -> Option<(NodeId, RetiredSelection)> {
         self.peers.iter().find_map(|(station, peer)| {
-            let Progress { cursor, unreceipted } = peer.progress.as_ref()?;
-            let is_due = *cursor > 0 && unreceipted.count_streams() < PAGE_STREAM_COUNT as usize;
-            is_due.then_some((*station, RetiredSelection::Before { number: *cursor, limit: PAGE_STREAM_COUNT }))
+            let Progress { cursor, unreceipted, .. } = peer.progress.as_ref()?;
+            let is_due = *cursor > 0 && unreceipted.count_streams() < self.get_page_stream_count();
+            is_due.then_some((*station, RetiredSelection::Before { number: *cursor, limit: self.page_stream_count }))
         })
     }
 
@@ -130,13 +156,18 @@ impl Restoration {
             summary.and_then(|summary| record.locate_round(summary.complete_round?)).is_some()
         };
         rows.truncate(rows.iter().position(is_on_disk).unwrap_or(rows.len()));
-        progress.cursor = rows.get(PAGE_STREAM_COUNT as usize - 1).map_or(0, |row| row.number);
+        progress.cursor = rows.get(self.page_stream_count as usize - 1).map_or(0, |row| row.number);
+        rows.retain(|row| {
+            let receipt = RetiredReceipts::from_row(row).find_receipt(station);
+            receipt.and_then(|receipt| record.count_receipt(row.stream, &receipt)).as_ref() != Some(&row.sequences)
+        });
         rows.iter().for_each(|row| progress.unreceipted.insert_stream(row.stream, row.sequences.clone()));
         rows
     }
 
-    pub fn has_read_all_pages(&self, station: NodeId) -> bool {
-        self.peers.get(&station).and_then(|peer| peer.progress.as_ref()).is_none_or(|progress| progress.cursor == 0)
+    /// Returns whether `station` is being restored to a disk that had signed receipts before, and so is not new.
+    pub fn is_rolled_back(&self, station: NodeId) -> bool {
+        self.peers.get(&station).and_then(|peer| peer.progress.as_ref()).is_some_and(|progress| progress.is_rolled_back)
     }
 
     /// Drops what the stations have receipted, and ends each restoration that is complete. `get_unreceipted` returns

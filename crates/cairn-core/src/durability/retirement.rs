@@ -3,7 +3,8 @@
 //! Every start of a robot begins a stream, so a year of a large fleet has millions. A stream is *live* while its
 //! sequences and receipts are in memory. Once every station has receipted all of it and it has been idle for a cycle, it
 //! *retires*: both move to one row of the index. It is *revived*, with the same receipts, when its payloads change, when
-//! a station signs it again, or when a robot or satellite asks for its receipts.
+//! a station signs it again, or when a robot or satellite asks for its receipts. If more than a page of saved streams
+//! waits for a station that is down or full, they retire without it, and are restored to it later.
 //!
 //! Each station decides alone. A message that names a stream which is not live waits for a lookup of that row, and the
 //! result is cached for two cycles.
@@ -13,7 +14,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet, StreamId};
-use cairn_model::claim::PeerSummary;
+use cairn_model::claim::{PeerSummary, Receipt};
 use cairn_model::fleet::NodeId;
 use cairn_model::record::Record;
 use cairn_model::sequence_set::SequenceSet;
@@ -42,6 +43,10 @@ pub struct RetiredReceipts {
 impl RetiredReceipts {
     pub fn from_row(row: &RetiredStream) -> Self {
         Self::decode(row.receipts.clone()).unwrap_or_default()
+    }
+
+    pub fn find_receipt(&self, station: NodeId) -> Option<Receipt> {
+        Receipt::decode(self.iter_records().find(|record| record.key.author == station)?.body()).ok()
     }
 
     fn iter_records(&self) -> impl Iterator<Item = Record> {
@@ -243,6 +248,16 @@ impl StreamTable {
             live.probe_count += 1;
         }
         is_due
+    }
+
+    /// Returns whether `stream` has been probed since its payloads last changed.
+    pub fn is_probed(&self, stream: StreamId) -> bool {
+        self.live.get(&stream).is_some_and(|live| live.probe_count > 0)
+    }
+
+    /// Returns whether the transaction in progress retires any stream.
+    pub fn is_retiring(&self) -> bool {
+        !self.commit.retired.is_empty()
     }
 
     pub fn is_idle(&self, stream: StreamId, now: Timestamp, cycle_ms: i64) -> bool {

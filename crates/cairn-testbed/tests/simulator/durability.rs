@@ -3,7 +3,7 @@
 use cairn_core::status::Status;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_testbed::run::{PutStatus, Time};
-use cairn_testbed::scenario::{ContactRow, FaultKind, Observation, Scenario};
+use cairn_testbed::scenario::{ContactRow, FaultKind, NodeRow, Observation, Scenario};
 use cairn_testbed::simulator::{Simulation, SimulationOptions, simulate_scenario};
 
 use crate::fixture::*;
@@ -48,6 +48,15 @@ fn build_restarting_scenario(period_count: u32, capture_count: u32) -> Scenario 
     let restarts = times_s.clone().filter(|time_s| !(200.0..310.0).contains(&(time_s % PERIOD_S)));
     let scenario = build_long_scenario(period_count, times_s, 2000);
     restarts.fold(scenario, |scenario, time_s| add_fault(scenario, SCOUT, time_s - 2.0..time_s - 1.0, FaultKind::Kill))
+}
+
+/// As [`simulate_valid`], with restorations in pages of `page_stream_count`.
+fn simulate_with_pages(scenario: &Scenario, page_stream_count: u32) -> Simulation {
+    let mut options = SimulationOptions { is_traced: true, ..Default::default() };
+    options.tuning.restoration_page_stream_count = page_stream_count;
+    let simulation = simulate_scenario(scenario, &options).unwrap();
+    assert!(simulation.report.is_valid(), "{}", simulation.report);
+    simulation
 }
 
 fn get_status(simulation: &Simulation, node: NodeId) -> &Status {
@@ -124,9 +133,37 @@ fn station_that_is_rolled_back_past_a_repair_catches_up_within_three_cycles() {
         scenario = add_fault(scenario, SOUTH, 3900.0..3950.0, FaultKind::ClockSkew { offset_s: 3600.0 });
         scenario = add_fault(scenario, SOUTH, 12_000.0..12_000.0, FaultKind::Corrupt { payload_count: 3 });
         scenario = add_fault(scenario, SOUTH, 20_000.0..20_010.0, FaultKind::Rollback { age_s: 16_000.0 });
-        let simulation = simulate_valid(&if has_backbone { scenario } else { remove_backbone(scenario) });
-        assert_archive_is_whole(&simulation, SOUTH);
+        let scenario = if has_backbone { scenario } else { remove_backbone(scenario) };
+        assert_archive_is_whole(&simulate_valid(&scenario), SOUTH);
+        // Without a terrestrial link, each further page takes a round trip of the satellite.
+        for page_stream_count in [4, 16].into_iter().filter(|_| has_backbone) {
+            assert_archive_is_whole(&simulate_with_pages(&scenario, page_stream_count), SOUTH);
+        }
     }
+}
+
+#[test]
+fn streams_retire_while_a_station_is_down_and_reach_it_when_it_returns() {
+    const EAST: NodeId = NodeId(5);
+    const PAGE_STREAM_COUNT: u32 = 16;
+    let simulate_outage = |period_count: u32, outage_end_s: f64| {
+        let mut scenario = build_restarting_scenario(period_count, 400);
+        scenario.nodes.push(NodeRow { name: "east".into(), ..scenario.nodes[SOUTH.index()].clone() });
+        scenario.contacts.insert(1, ContactRow { node_b: EAST, ..scenario.contacts[BACKBONE] });
+        // No cache is left to recover from.
+        for node in [SCOUT, ROVER, SATELLITE] {
+            scenario = add_fault(scenario, node, 15_000.0..15_001.0, FaultKind::Wipe);
+        }
+        scenario = add_fault(scenario, NORTH, 29_000.0..29_010.0, FaultKind::Kill);
+        simulate_with_pages(&add_fault(scenario, EAST, 2000.0..outage_end_s, FaultKind::Kill), PAGE_STREAM_COUNT)
+    };
+    let simulation = simulate_outage(28, f64::INFINITY);
+    for station in [NORTH, SOUTH] {
+        let live_stream_count = get_status(&simulation, station).live_stream_count;
+        assert!(live_stream_count <= 3 * u64::from(PAGE_STREAM_COUNT), "live_stream_count {live_stream_count}");
+    }
+    let simulation = simulate_outage(33, 30_000.0);
+    [NORTH, SOUTH, EAST].into_iter().for_each(|station| assert_archive_is_whole(&simulation, station));
 }
 
 #[test]

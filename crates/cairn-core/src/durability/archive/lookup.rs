@@ -56,7 +56,7 @@ impl Archive {
             self.lookup = Some(Lookup::Streams(streams.clone()));
             return Some(RetiredSelection::Streams(streams));
         }
-        let (station, selection) = self.restoration.find_due_page()?;
+        let (station, selection) = self.restoration.find_due_page().filter(|_| !self.streams.is_retiring())?;
         self.lookup = Some(Lookup::Restoration { station, selection: selection.clone() });
         Some(selection)
     }
@@ -73,11 +73,9 @@ impl Archive {
             }
             Lookup::Restoration { station, selection } => {
                 let Some(record) = view.ledger.get_incarnations(station) else { return };
-                let rows = self.restoration.finish_page(station, &selection, rows, record);
-                let is_last_page = self.restoration.has_read_all_pages(station);
-                for row in rows {
-                    // A rolled-back disk may have retired the oldest of these. Only a new receipt makes it sign them again.
-                    if is_last_page {
+                for row in self.restoration.finish_page(station, &selection, rows, record) {
+                    // A rolled-back disk may have retired the stream. Only a new receipt makes it sign again.
+                    if self.restoration.is_rolled_back(station) {
                         self.issuer.mark_outdated(row.stream);
                     }
                     if !self.streams.is_live(row.stream) {

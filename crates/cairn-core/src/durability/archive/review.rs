@@ -10,7 +10,7 @@ use cairn_model::sequence_set::SequenceSet;
 use cairn_model::storage::RetiredStream;
 use prost::Message as _;
 
-use super::{Archive, ArchiveChange, ArchiveView};
+use super::{Archive, ArchiveChange, ArchiveView, Lookup};
 use crate::durability::completeness::{Exchange, OwnDisk, StationReport};
 use crate::durability::retirement::RetiredReceipts;
 
@@ -35,11 +35,18 @@ impl ArchiveView<'_> {
 
     /// Returns whether every active station has a valid receipt for exactly what this one holds of `stream`.
     pub fn is_settled(&self, stream: StreamId) -> bool {
-        let Some(held) = self.held.get_stream(stream) else { return false };
-        self.context
-            .fleet()
-            .iter_role(Role::Station)
-            .all(|station| self.count_receipt(stream, station).is_some_and(|counted| counted == *held))
+        self.context.fleet().iter_role(Role::Station).all(|station| self.has_exact_receipt(stream, station))
+    }
+
+    /// Returns whether this station and another have a valid receipt for exactly what it holds, and none lists more.
+    fn is_saved(&self, stream: StreamId) -> bool {
+        self.has_exact_receipt(stream, self.context.id())
+            && self.iter_other_stations().any(|station| self.has_exact_receipt(stream, station))
+            && self.find_missing(stream).is_empty()
+    }
+
+    fn has_exact_receipt(&self, stream: StreamId, station: NodeId) -> bool {
+        self.held.get_stream(stream).is_some_and(|held| self.count_receipt(stream, station).as_ref() == Some(held))
     }
 
     fn list_reports(&self) -> Vec<StationReport> {
@@ -60,7 +67,7 @@ impl ArchiveView<'_> {
 impl Archive {
     /// Returns whether [`Self::finish_exchange`] can change anything.
     pub fn needs_comparison(&self) -> bool {
-        !self.completeness.has_compared_with_peer() || self.completeness.needs_station_comparison()
+        self.completeness.needs_comparison()
     }
 
     /// Notes that a peer has announced its records, and has sent the stations' claims that this station requested.
@@ -153,6 +160,7 @@ impl Archive {
         let can_retire = view.iter_peer_stations().all(|(_, record)| record.history.is_some());
         let busy_streams = collect_busy();
         self.retirement_candidates.clear();
+        let mut overdue_streams = Vec::new();
         for stream in self.streams.list_idle_streams(view.context.now, cycle_ms) {
             if busy_streams.contains(&stream) || self.issuer.is_outdated(stream) {
                 continue;
@@ -165,11 +173,25 @@ impl Archive {
                 self.retirement_candidates.push(stream);
             } else if can_retire && self.streams.poll_probe(stream, view.context.now, cycle_ms) {
                 self.issuer.mark_outdated(stream);
+            } else if can_retire && self.is_overdue(view, stream) {
+                overdue_streams.push(stream);
             }
+        }
+        if overdue_streams.len() > self.restoration.get_page_stream_count() {
+            self.retirement_candidates.append(&mut overdue_streams);
         }
         if !self.retirement_candidates.is_empty() {
             self.changes.push(ArchiveChange::CommitNeeded);
         }
+    }
+
+    /// Returns whether `stream` may retire without the receipts of some stations, which a probe has not brought.
+    fn is_overdue(&self, view: &ArchiveView, stream: StreamId) -> bool {
+        // A page that is being read would miss the new row.
+        !matches!(self.lookup, Some(Lookup::Restoration { .. }))
+            && self.streams.is_probed(stream)
+            && !self.restoration.is_restoring(stream)
+            && view.is_saved(stream)
     }
 
     /// Returns the rows of the candidates that can still retire.
@@ -186,8 +208,13 @@ impl Archive {
             self.streams.is_idle(*stream, view.context.now, view.context.cycle_ms())
                 && !self.issuer.is_outdated(*stream)
                 && !self.issuer.is_unpublished(*stream)
-                && view.is_settled(*stream)
+                && (view.is_settled(*stream) || self.is_overdue(view, *stream))
         });
+        for station in view.iter_other_stations() {
+            if !streams.iter().all(|stream| view.has_exact_receipt(*stream, station)) {
+                self.restoration.restart_pages(station);
+            }
+        }
         for (station, record) in view.iter_peer_stations() {
             for receipt in streams.iter().filter_map(|stream| view.find_receipt(*stream, station)) {
                 self.restoration.record_round(station, receipt.get_signing_round(), record);
