@@ -213,3 +213,15 @@ Ranking was indeed the cause of those two: see [custody.md](custody.md#when-a-le
 | 5003997 | A payload after a wipe of 0.4 s was dated from the period before it, which was within the tolerance. | A later working period ends that tolerance. |
 | 6002214 | Every node that heard of one station's wipe was wiped before it met the other. | The deadline is waived if no flood of the news, through any node, reaches the holder 20 s before its copy is destroyed. Starting the deadline at the news would have added up to a cycle for every seed. |
 | 6057384 | A robot evicted a copy, and the only route for news of one loss was the last 0.4 s of a pass, after the station's restart. | The rule for deletions uses the same flood, over contacts that worked for at least the tolerance of 1 s. |
+
+## Last copies, and a first upload
+
+| Seed | Bug | Fix |
+| --- | --- | --- |
+| 9100987 | All stations were wiped. A robot ranked its last copies by marginal gain, which is near zero for most, and was wiped three passes later. | They precede other repeats, the smallest first. Promise 2 counts observations, and that order saves the most per byte. |
+| 9100987, after [a change of eviction](relay-eviction.md) | A satellite evicted a copy for the first offer of a wiped station that lacked it. The fix for 708698 relied on `Missing` arriving first, but a link sends its offers ahead of its other messages. Its test passed the two in the intended order. | `Missing` precedes the offers. |
+| 123626 | A nearly full satellite had granted 2 MB to one robot's spare copies on a slow link, and refused another's first upload for 41 s. | A first upload that is offered again cancels grants for cache. Our first version relied on the last failed ranking, as robots do, and did not fix the seed. |
+
+**Seed 9100987 itself still fails.** From the news of the last wipe to its own, the robot can upload 10 MB of its 17 MB of last copies. It cannot know which of them
+other caches have. By value it loses one observation of 0.5 MB, and by size one of 1.3 MB, of which 84% had left. The rule "no copy left" makes no allowance for
+capacity, so no order can meet it on every such seed. We left the rule as it is.

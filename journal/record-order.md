@@ -49,3 +49,24 @@ Three more members of that kind were found by reading:
 - A wiped station starts from the manifest of its enrolment. It now waits for the announced manifest pages, and requests again the
   records of authors that it had not known.
 - A restored station ignored an own record of a start that its disk lacked, unless it also received a receipt of that start.
+
+## A rollback that no peer reveals
+
+A restored station that met only a satellite without its later records stopped catching up, and listed the backup as the whole archive.
+
+| Option | Result |
+| --- | --- |
+| Every start waits for another station. | No clock is involved. But without terrestrial links each crash refuses listings and stops header claims for a round trip. |
+| Chosen: a start waits for one if the disk's last write is a cycle or more from the clock. | A backup younger than a cycle lacks less than ordinary replication lag does. A long outage is treated alike. A clock that is set back to the backup's time still hides it. |
+
+## What a station's own starts cost
+
+The restart benchmark's control bytes grew from 650 to 1,022 in a year. The robots' restarts add nothing. The benchmark measures the first pass after a start of the *station*,
+which carries its incarnations record, and starts it four times a month. Each start that signs adds 21 bytes, up to 64 of them, and each of the last 16 records adds 8.
+The benchmark now also measures a later pass.
+
+The occasional 1,528 matches that pass with a second copy of the record. A link remembered one version per key, so a peer's announcement of the previous record made
+the station announce its own again. It now remembers each version.
+
+We did not shorten the lists. To tell an ancestor from the record of a restored backup, a record needs some random bits of each ancestor, so any bounded list
+misses a backup that is old enough. A shorter `earlier` returns old cached copies to custody sooner, and a shorter `valid` lets a rollback undo a revocation.

@@ -52,6 +52,8 @@ pub struct Link {
     receiver: Receiver,
     exchange: RecordExchange,
     pending_acknowledgements: Vec<OfferEntry>,
+    /// The encoded [`Message::Missing`]s that the next flush sends.
+    pending_missing: Vec<Bytes>,
     /// The last transfer polled, until the peer acknowledges it.
     unacknowledged: Option<Alias>,
     /// The share of a half-duplex link that a robot peer has left to this node.
@@ -75,6 +77,7 @@ impl Link {
             receiver: Receiver::default(),
             exchange: RecordExchange::default(),
             pending_acknowledgements: Vec::new(),
+            pending_missing: Vec::new(),
             unacknowledged: None,
             assigned_share: 0.5,
             first_reply_overdue_at: None,
@@ -145,7 +148,10 @@ impl Link {
 
     /// Sends a message on which payload transfers wait.
     pub fn send_urgent(&mut self, message: Message) {
-        self.scheduler.send_message(message.into_bytes(), false);
+        match message {
+            Message::Missing(_) => self.pending_missing.push(message.into_bytes()),
+            _ => self.scheduler.send_message(message.into_bytes(), false),
+        }
     }
 
     /// Sends an encoded message that payloads may overtake.
@@ -230,6 +236,9 @@ impl Link {
             let entries = std::mem::take(&mut self.pending_acknowledgements);
             self.send_urgent(Message::Acknowledge(Offer { entries, ..Offer::default() }));
         }
-        self.scheduler.flush(now, is_stored, actions)
+        // These precede the offers, for which a full satellite would otherwise evict the copies that they name.
+        let (peer, missing_bytes) = (self.peer(), self.pending_missing.iter().map(Bytes::len).sum::<usize>());
+        actions.extend(self.pending_missing.drain(..).map(|bytes| Action::Send { peer, bytes, is_bulk: false }));
+        missing_bytes as u64 + self.scheduler.flush(now, is_stored, actions)
     }
 }

@@ -30,6 +30,8 @@ pub enum AnnouncementCause {
 pub struct RecordExchange {
     /// The highest version of each record that either end has announced or sent. Not kept between stations.
     known_versions: FxHashMap<RecordKey, u64>,
+    /// The same for every version of the incarnations records, whose versions do not show which is the later one.
+    known_incarnations: BTreeSet<(RecordKey, u64)>,
     /// The generation of the record table at the last announcement. `None` while one is requested.
     announced_generation: Option<u64>,
     timer: Timer,
@@ -69,14 +71,15 @@ impl RecordExchange {
         })
     }
 
-    /// Notes a version that either end has announced, and returns whether the other end may lack it. The versions of
-    /// incarnations records do not show which is the later one.
+    /// Notes a version that either end has announced, and returns whether the other end may lack it.
     pub fn record_announced(&mut self, entry: &RecordVersion) -> bool {
-        let is_new = self.known_versions.get(&entry.key()).is_none_or(|version| {
-            *version < entry.version || (entry.key().kind == RecordKind::INCARNATIONS && *version != entry.version)
-        });
+        let key = entry.key();
+        let is_new = match key.kind {
+            RecordKind::INCARNATIONS => !self.known_incarnations.contains(&(key, entry.version)),
+            _ => self.known_versions.get(&key).is_none_or(|version| *version < entry.version),
+        };
         if is_new {
-            self.known_versions.insert(entry.key(), entry.version);
+            self.record_sent(key, entry.version);
         }
         is_new
     }
@@ -84,6 +87,7 @@ impl RecordExchange {
     /// Notes the version of a record that either end has sent.
     pub fn record_sent(&mut self, key: RecordKey, version: u64) {
         self.known_versions.insert(key, version);
+        self.known_incarnations.extend((key.kind == RecordKind::INCARNATIONS).then_some((key, version)));
     }
 
     pub fn await_record(&mut self, key: RecordKey) {
@@ -114,7 +118,12 @@ impl RecordExchange {
     }
 
     pub fn check_limits(&self) -> Result<(), ProtocolError> {
-        let record_count = self.known_versions.len().max(self.awaited.len()).max(self.rejected.len());
+        let record_count = self
+            .known_versions
+            .len()
+            .max(self.known_incarnations.len())
+            .max(self.awaited.len())
+            .max(self.rejected.len());
         ProtocolError::check_limit("announced_record_count", record_count, MAX_ANNOUNCED_COUNT)
     }
 }

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use cairn_model::alias::AliasSet;
 use cairn_model::claim::Receipt;
 use cairn_model::fleet::{Member, NodeId, Role};
+use cairn_model::item::CHUNK_BYTES;
+use cairn_model::message::{Inventory, Message};
 use cairn_model::record::RecordKind;
 use cairn_model::storage::StorageClass;
 
@@ -160,6 +162,69 @@ fn restored_station_catches_up_once_it_hears_of_a_start_that_its_disk_lacks() {
     assert!(station.node.is_catching_up());
     run_contact(&mut station, &mut other);
     assert!(!station.node.is_catching_up());
+}
+
+#[test]
+fn station_on_an_old_backup_catches_up_until_it_meets_a_station_also_after_a_restart() {
+    let [mut station, mut other] = [STATION, SECOND_STATION].map(Harness::new);
+    run_contact(&mut station, &mut other);
+    let backup = station.entries.clone();
+    [&mut station, &mut other].into_iter().for_each(|station| station.store_in_custody(0));
+    run_contact(&mut station, &mut other);
+    (station.entries, station.held) = (backup, AliasSet::new());
+    station.now += CYCLE_MS;
+    for _ in 0..2 {
+        station.restart_node();
+        run_contact(&mut station, &mut Harness::new(SATELLITE));
+        let status = station.node.get_status();
+        assert_eq!((status.is_catching_up, status.awaited_stations), (true, vec![SECOND_STATION]));
+    }
+    run_contact(&mut station, &mut other);
+    assert!(station.node.is_catching_up());
+    station.store_in_custody(0);
+    assert!(!station.node.is_catching_up());
+}
+
+#[test]
+fn stations_that_return_from_one_outage_need_only_each_other() {
+    let [mut first, mut second, mut third] = create_three_stations();
+    run_contact(&mut first, &mut third);
+    run_contact(&mut second, &mut third);
+    run_contact(&mut first, &mut second);
+    for station in [&mut first, &mut second] {
+        station.now += CYCLE_MS;
+        station.restart_node();
+    }
+    run_contact(&mut first, &mut second);
+    assert!(!first.node.is_catching_up() && !second.node.is_catching_up());
+}
+
+#[test]
+fn station_announces_its_incarnations_once_although_the_peer_announces_an_older_version() {
+    let [mut station, mut satellite] = [STATION, SATELLITE].map(Harness::new);
+    run_contact(&mut station, &mut satellite);
+    station.restart_node();
+    station.open_link(SATELLITE);
+    satellite.open_link(STATION);
+    satellite.sent.drain(..).for_each(|message| station.pass_message(SATELLITE, message));
+    (0..3).for_each(|_| station.advance_clock(1000));
+    let entries = station.sent.iter().flat_map(|message| match message {
+        Message::Announce(list) => &list.entries[..],
+        _ => &[],
+    });
+    assert_eq!(entries.filter(|entry| entry.key().kind == RecordKind::INCARNATIONS).count(), 1);
+}
+
+#[test]
+fn station_reports_what_it_lacks_before_it_offers_what_could_displace_that() {
+    let mut station = Harness::new(STATION);
+    station.store_range(0, 0..CHUNK_BYTES, StorageClass::Custody, Some(ROBOT));
+    station.open_link(SATELLITE);
+    let aliases = AliasSet::from_iter([create_alias(1)]).to_encoded();
+    let inventory = Inventory { aliases, is_last: true, ..Inventory::default() };
+    station.pass_message(SATELLITE, Message::Inventory(inventory));
+    let missing_index = station.sent.iter().position(|message| matches!(message, Message::Missing(_))).unwrap();
+    assert!(missing_index < station.sent.iter().position(|message| matches!(message, Message::Offer(_))).unwrap());
 }
 
 #[test]

@@ -59,6 +59,7 @@ pub async fn measure_restarts(arguments: &Arguments, executable: &Path) -> Resul
         for _ in 0..SAMPLE_COUNT {
             measure_start(station).await?;
         }
+        measure_pass(station, cluster.get_node(&satellite)).await?;
     }
     Ok(())
 }
@@ -91,6 +92,20 @@ async fn measure_start(station: &ClusterNode) -> Result<()> {
          bytes to the satellite",
         read_peak_memory_mb(station)?
     );
+    Ok(())
+}
+
+/// The first pass after the station's own start also carries its incarnations record. This measures a later one.
+async fn measure_pass(station: &ClusterNode, satellite: &ClusterNode) -> Result<()> {
+    let read_control_bytes = async || anyhow::Ok(station.get_client().get_status().await?.counters.control_bytes_sent);
+    satellite.kill();
+    let previous_bytes = read_control_bytes().await?;
+    satellite.start().await?;
+    let has_link = async || Ok(!satellite.get_client().get_status().await?.open_links.is_empty());
+    wait_until("the satellite has a link", has_link).await?;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    wait_until_idle(station).await?;
+    println!("a later pass: {} control bytes to the satellite", read_control_bytes().await? - previous_bytes);
     Ok(())
 }
 
