@@ -76,6 +76,11 @@ impl<T: Ord> PriorityQueue<T> {
         self.sorted.iter().chain(&self.recent)
     }
 
+    /// Returns the values that arrived in bulk, greatest first. It may leave out any that was pushed.
+    pub fn iter_sorted(&self) -> impl Iterator<Item = &T> {
+        self.sorted.iter().rev()
+    }
+
     /// Returns the values for which `is_high` holds. It must hold for every value greater than one of them.
     pub fn iter_highest(&self, is_high: impl Fn(&&T) -> bool + Copy) -> impl Iterator<Item = &T> {
         self.sorted.iter().rev().take_while(is_high).chain(self.recent.iter().filter(is_high))

@@ -93,7 +93,7 @@ pub struct Matcher<'a> {
     area: &'a QueryArea,
     clipper: Clipper<'a>,
     /// The last tile that was tested, with its cells of the area's inner region. Footprints mostly come tile by tile.
-    last_tile: Option<(Tile, CellMask)>,
+    last_tile: Option<(Tile, Option<&'a CellMask>)>,
 }
 
 impl<'a> Matcher<'a> {
@@ -102,10 +102,10 @@ impl<'a> Matcher<'a> {
     }
 
     fn covers_inner_cell(&mut self, cells: &Coverage) -> bool {
-        cells.iter_tiles().any(|(tile, mask)| {
+        let area = self.area;
+        cells.overlaps_masks(|tile| {
             self.last_tile.take_if(|(last_tile, _)| *last_tile != tile);
-            let find_mask = || (tile, self.area.inner_region.tiles.get(&tile).copied().unwrap_or_default());
-            !(mask & self.last_tile.get_or_insert_with(find_mask).1).is_empty()
+            self.last_tile.get_or_insert_with(|| (tile, area.inner_region.tiles.get(&tile))).1
         })
     }
 

@@ -19,8 +19,8 @@ use std::cmp::Reverse;
 
 use rustc_hash::FxHashSet;
 
-pub use self::candidates::Candidates;
 use self::candidates::{Candidate, Membership, Valued};
+pub use self::candidates::{Candidates, Maxima, Repeats};
 pub use self::corrections::Correction;
 use self::corrections::Replacements;
 use self::quotas::SourceQuotas;
@@ -32,6 +32,9 @@ use crate::grid::Region;
 use crate::item::Item;
 use crate::priority_queue::PriorityQueue;
 use crate::value::KindId;
+
+/// The selection reads candidates in an order that is unrelated to their addresses, so it loads this many together.
+const PREFETCHED_COUNT: usize = 32;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Selection {
@@ -143,28 +146,31 @@ pub struct Members<'a> {
 impl<'a> Members<'a> {
     /// The arguments are those of [`rank_candidates`].
     pub fn new(mut candidates: Candidates<'a>, corrections: &'a [Correction]) -> Self {
-        let query = candidates.query;
-        candidates.assign_memberships(corrections);
-        // Plain greedy would list a wide item first even if narrower ones then outdo it in every cell. Such a redundant
-        // item competes only when the limits leave no room for all of those.
-        let required_bytes = candidates.iter_required().map(|entry| u64::from(entry.size_bytes)).sum();
-        let do_required_fit = query.is_within_limits(candidates.iter_required().count(), required_bytes);
-        if do_required_fit && query.selection == Selection::Best {
-            candidates.entries.retain(|entry| entry.membership != Membership::Redundant);
-        }
-        // The selection then reads the entries almost sequentially.
-        candidates.entries.sort_unstable_by(|left, right| left.with_own_value().cmp(&right.with_own_value()));
+        candidates.apply_corrections(corrections);
+        let (maxima, repeats) = (candidates.find_maxima(), candidates.find_repeats());
+        Self::from_findings(candidates, corrections, maxima, repeats)
+    }
+
+    /// For a caller that runs the steps of [`Self::new`] on several threads.
+    pub fn from_findings(
+        mut candidates: Candidates<'a>,
+        corrections: &'a [Correction],
+        maxima: Maxima,
+        repeats: Repeats,
+    ) -> Self {
+        candidates.apply_findings(maxima, repeats);
+        let do_required_fit = candidates.are_within_limits(candidates.iter_required());
         Self { candidates, corrections, do_required_fit }
     }
 
     /// Returns the indexes of the required candidates if the limits exclude none of them, without ranking them.
     pub fn list_certain_indexes(&self) -> Vec<usize> {
-        let Candidates { entries, pending, query, .. } = &self.candidates;
-        let is_listed = |entry: &&Candidate| self.do_required_fit && entry.membership == Membership::Required;
-        let pending = pending.iter().filter(|_| query.is_within_limits(pending.len(), 0));
-        let mut indexes = Vec::with_capacity(entries.len());
-        indexes.extend(entries.iter().chain(pending).filter(is_listed).map(|entry| entry.index as usize));
-        indexes
+        self.candidates.list_required_indexes(self.do_required_fit)
+    }
+
+    /// Returns the large allocations, so that the caller can free them on another thread.
+    pub fn into_buffers(self) -> impl Send + 'static {
+        self.candidates.into_buffers()
     }
 
     /// Returns [`Ranking::coverage`].
@@ -184,6 +190,8 @@ impl<'a> Members<'a> {
             is_listed: vec![false; candidates.count_indexes()],
             replacements: Replacements::new(corrections),
         };
+        // Plain greedy would list a wide item first even if narrower ones then outdo it in every cell. Such a redundant
+        // item competes only when the limits leave no room for all of those.
         builder.append_greedily(|membership| match membership {
             Membership::Required => true,
             Membership::Redundant => !do_required_fit,
@@ -209,13 +217,21 @@ struct RankingBuilder<'a> {
 impl RankingBuilder<'_> {
     fn append_greedily(&mut self, is_competitor: impl Fn(Membership) -> bool) {
         let candidates = self.candidates;
-        let mut slot_values = SlotValues::new(candidates.count_words());
         let competitors =
             candidates.entries.iter().filter(|entry| is_competitor(entry.membership) && entry.cell_value > 0.0);
+        let mut slot_values =
+            SlotValues::new(candidates.count_words(), competitors.clone().map(|entry| candidates.get_words(entry)));
         let mut own_values = Vec::with_capacity(candidates.entries.len());
         own_values.extend(competitors.map(Candidate::with_own_value));
         let mut upper_bounds = PriorityQueue::from_iter(own_values);
-        while !self.is_finished() {
+        for step in 0_usize.. {
+            if self.is_finished() {
+                break;
+            }
+            if step.is_multiple_of(PREFETCHED_COUNT) {
+                candidates
+                    .prefetch_candidates(upper_bounds.iter_sorted().take(2 * PREFETCHED_COUNT).map(|valued| valued.1));
+            }
             let evaluate = |Valued(upper_bound, candidate)| {
                 if self.quotas.as_ref().is_some_and(|quotas| !quotas.has_room(candidate)) {
                     return None;
@@ -238,16 +254,20 @@ impl RankingBuilder<'_> {
     fn append_without_value(&mut self) {
         let candidates = self.candidates;
         let lists_all = candidates.query.selection == Selection::All;
-        let iter_members =
-            |membership| candidates.entries.iter().rev().filter(move |entry| entry.membership == membership);
-        let redundant = iter_members(Membership::Redundant).filter(|_| lists_all);
-        for candidate in iter_members(Membership::Required).chain(redundant) {
-            if !self.is_listed[candidate.index as usize] {
-                self.try_append(candidate, 0.0);
+        let list_unlisted = |membership, is_listed: &[bool]| {
+            let is_selected = |entry: &&Candidate| entry.membership == membership && !is_listed[entry.index as usize];
+            let mut unlisted: Vec<_> =
+                candidates.entries.iter().filter(is_selected).map(Candidate::with_own_value).collect();
+            unlisted.sort_unstable_by(|left, right| right.cmp(left));
+            unlisted.into_iter().map(|Valued(_, candidate)| candidate)
+        };
+        for membership in [Membership::Required].into_iter().chain(lists_all.then_some(Membership::Redundant)) {
+            if !self.is_finished() {
+                list_unlisted(membership, &self.is_listed).for_each(|candidate| _ = self.try_append(candidate, 0.0));
             }
         }
         // One whose successors the limits excluded stays. The newest goes first, because it may replace older ones.
-        let mut superseded: Vec<_> = iter_members(Membership::Superseded).collect();
+        let mut superseded: Vec<_> = list_unlisted(Membership::Superseded, &self.is_listed).collect();
         superseded.sort_by_key(|candidate| Reverse(candidate.captured_at));
         for candidate in superseded {
             if lists_all || !self.replacements.is_replaced(candidate.id_prefix) {

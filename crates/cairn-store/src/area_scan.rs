@@ -1,6 +1,10 @@
 //! The reads behind a query: the payloads and headers that match an area, from one snapshot of the index.
+//!
+//! SQLite takes about as long to read the rows as they take to decode and match, so a caller may run the two on
+//! different threads.
 
-use std::collections::BTreeSet;
+use std::sync::mpsc;
+use std::{io, mem};
 
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
@@ -8,7 +12,6 @@ use cairn_model::completeness::CompletenessMarks;
 use cairn_model::envelope::find_header_bytes;
 use cairn_model::fleet::Retractions;
 use cairn_model::footprint::{Footprint, Outline};
-use cairn_model::grid::Tile;
 use cairn_model::item::Item;
 use cairn_model::observation::ObservationId;
 use cairn_model::query_area::{Matcher, QueryArea, RESERVED_ITEM_COUNT};
@@ -16,7 +19,7 @@ use cairn_model::value::{KindId, ValueModel};
 use rusqlite::Connection;
 use rustc_hash::FxHashSet;
 
-use crate::error::Result;
+use crate::error::{Result, StoreError};
 use crate::headers::{HeaderArena, HeaderKey};
 use crate::index::corrections::{StoredCorrection, find_corrections};
 use crate::index::headers::{find_header_envelope, read_completeness};
@@ -25,7 +28,11 @@ use crate::index::tiles::{Holding, list_search_keys};
 use crate::store::Store;
 
 /// Stepping over this many rows is faster than a new search of the table.
-const MAX_STEPPED_ROW_COUNT: i64 = 6;
+pub(crate) const MAX_STEPPED_ROW_COUNT: i64 = 6;
+/// Batches of rows double between these sizes. Small ones start the decoding early, and large ones wake its thread seldom.
+const MIN_BATCH_BYTES: usize = 16 << 10;
+const MAX_BATCH_BYTES: usize = 64 << 10;
+const MAX_QUEUED_BATCH_COUNT: usize = 4;
 
 /// The rows that a scan skips. The default skips none.
 #[derive(Clone, Copy, Debug, Default)]
@@ -104,20 +111,83 @@ impl AreaScan {
         holding: Holding,
         arrival: i64,
     ) -> Result<()> {
-        let mut header = self.headers.insert(row.header());
-        if header.is_none() && holding == Holding::Header {
-            let envelope = find_header_envelope(snapshot, row.alias())?;
-            header = envelope.and_then(|envelope| self.headers.insert(find_header_bytes(&envelope)?));
-        }
-        let (alias, id_prefix) = (row.alias(), row.id_prefix());
+        self.push_row(row, holding, arrival);
+        self.read_missing_headers(snapshot, self.rows.len() - 1)
+    }
+
+    fn push_row(&mut self, row: &ItemRow, holding: Holding, arrival: i64) {
+        let (alias, id_prefix, header) = (row.alias(), row.id_prefix(), self.headers.insert(row.header()));
         self.rows.push(ScannedRow { alias, holding, id_prefix, arrival, header, is_verified: false });
+    }
+
+    /// Reads the header of each row from `start_index` on that has neither a copy of it nor a payload.
+    fn read_missing_headers(&mut self, snapshot: &Connection, start_index: usize) -> Result<()> {
+        for row in
+            self.rows[start_index..].iter_mut().filter(|row| row.holding == Holding::Header && row.header.is_none())
+        {
+            let envelope = find_header_envelope(snapshot, row.alias)?;
+            row.header = envelope.and_then(|envelope| self.headers.insert(find_header_bytes(&envelope)?));
+        }
         Ok(())
     }
 }
 
+/// The columns of a row in a [`RowBatch`].
+struct EncodedRow {
+    item_bytes: usize,
+    captured_at: Timestamp,
+    arrival: i64,
+}
+
+/// Consecutive rows of one table.
+struct RowBatch {
+    holding: Holding,
+    rows: Vec<EncodedRow>,
+    /// The column `item` of each of `rows`.
+    items: Vec<u8>,
+}
+
+impl RowBatch {
+    fn new(holding: Holding, size_bytes: usize) -> Self {
+        Self { holding, rows: Vec::with_capacity(size_bytes / 128), items: Vec::with_capacity(size_bytes) }
+    }
+}
+
+/// Passes the rows of `area` that `filter` may accept to `visit`, those of payloads first.
+fn read_rows(
+    snapshot: &Connection,
+    area: &QueryArea,
+    filter: ScanFilter,
+    mut visit: impl FnMut(RowBatch) -> Result<()>,
+) -> Result<()> {
+    let keys = list_search_keys(area.search_region(), area.resolution());
+    let min_captured_at = filter.captured_since.unwrap_or(Timestamp::MIN);
+    let mut batch_bytes = MIN_BATCH_BYTES;
+    for holding in [Holding::Payload, Holding::Header] {
+        let mut statement = snapshot.prepare_cached(&format!(
+            "SELECT item, captured_at, arrival FROM {} WHERE tile = ? AND captured_at >= ?",
+            holding.get_table_name()
+        ))?;
+        let mut batch = RowBatch::new(holding, batch_bytes);
+        for key in &keys {
+            let mut rows = statement.query([key.0 as i64, min_captured_at])?;
+            while let Some(row) = rows.next()? {
+                let item = get_item_bytes(row)?;
+                if batch.items.len() + item.len() > batch_bytes {
+                    batch_bytes = MAX_BATCH_BYTES.min(2 * batch_bytes);
+                    visit(mem::replace(&mut batch, RowBatch::new(holding, batch_bytes)))?;
+                }
+                batch.items.extend_from_slice(item);
+                batch.rows.push(EncodedRow { item_bytes: item.len(), captured_at: row.get(1)?, arrival: row.get(2)? });
+            }
+        }
+        visit(batch)?;
+    }
+    Ok(())
+}
+
 /// The state of one scan.
 struct Scanner<'a, F> {
-    snapshot: &'a Connection,
     model: &'a ValueModel,
     filter: ScanFilter<'a>,
     matcher: Matcher<'a>,
@@ -129,29 +199,33 @@ struct Scanner<'a, F> {
     scan: AreaScan,
 }
 
-impl<F: FnMut(ScannedItem) -> bool> Scanner<'_, F> {
-    fn scan_table(&mut self, holding: Holding, keys: &BTreeSet<Tile>) -> Result<()> {
-        let mut statement = self.snapshot.prepare_cached(&format!(
-            "SELECT item, captured_at, arrival FROM {} WHERE tile = ? AND captured_at >= ?",
-            holding.get_table_name()
-        ))?;
-        let min_captured_at = self.filter.captured_since.unwrap_or(Timestamp::MIN);
-        for key in keys {
-            let mut rows = statement.query([key.0 as i64, min_captured_at])?;
-            while let Some(row) = rows.next()? {
-                self.scan_row(holding, row)?;
-            }
+impl<'a, F: FnMut(ScannedItem) -> bool> Scanner<'a, F> {
+    fn new(model: &'a ValueModel, area: &'a QueryArea, filter: ScanFilter<'a>, accept_item: F) -> Self {
+        Self {
+            model,
+            filter,
+            matcher: Matcher::new(area),
+            accept_item,
+            decided_ids: FxHashSet::default(),
+            item_row: ItemRow::default(),
+            scan: AreaScan { rows: Vec::with_capacity(RESERVED_ITEM_COUNT), ..AreaScan::default() },
+        }
+    }
+
+    fn scan_batch(&mut self, RowBatch { holding, rows, items }: RowBatch) -> Result<()> {
+        let mut items = &items[..];
+        for row in &rows {
+            self.scan_row(holding, row, items.split_off(..row.item_bytes).expect("the batch has each item"))?;
         }
         Ok(())
     }
 
-    fn scan_row(&mut self, holding: Holding, row: &rusqlite::Row) -> Result<()> {
-        let bytes = get_item_bytes(row)?;
+    fn scan_row(&mut self, holding: Holding, row: &EncodedRow, bytes: &[u8]) -> Result<()> {
         // Most headers are those of payloads that were just read.
         if holding == Holding::Header && self.decided_ids.contains(&decode_id_prefix(bytes)?) {
             return Ok(());
         }
-        self.item_row.load(row)?;
+        self.item_row.load_bytes(bytes, row.captured_at)?;
         let id_prefix = self.item_row.id_prefix();
         if self.filter.excludes_row(&self.item_row, self.model) || !self.decided_ids.insert(id_prefix) {
             return Ok(());
@@ -165,8 +239,13 @@ impl<F: FnMut(ScannedItem) -> bool> Scanner<'_, F> {
             self.decided_ids.remove(&id_prefix);
             return Ok(());
         }
-        self.scan.add_row(self.snapshot, &self.item_row, holding, row.get(2)?)
+        self.scan.push_row(&self.item_row, holding, row.arrival);
+        Ok(())
     }
+}
+
+fn report_stop(_: impl std::error::Error) -> StoreError {
+    io::Error::other("the thread that matches the rows of a scan has stopped").into()
 }
 
 pub(crate) fn read_last_arrival(connection: &Connection) -> Result<u64> {
@@ -180,35 +259,61 @@ impl Store {
         &self,
         area: &QueryArea,
         filter: ScanFilter<'_>,
-        mut accept_item: impl FnMut(ScannedItem) -> bool,
+        accept_item: impl FnMut(ScannedItem) -> bool,
     ) -> Result<AreaScan> {
         let fleet = self.volume().get_fleet();
-        let keys = list_search_keys(area.search_region(), fleet.model.resolution);
+        self.scan_snapshot(filter, |snapshot| {
+            let mut scanner = Scanner::new(&fleet.model, area, filter, accept_item);
+            read_rows(snapshot, area, filter, |batch| scanner.scan_batch(batch))?;
+            Ok(scanner.scan)
+        })
+    }
+
+    /// Returns the two halves of [`Self::scan_area`], which must run at the same time on different threads. The first
+    /// reads the index, and the second calls `accept_item`.
+    pub fn split_area_scan(
+        &self,
+        area: &QueryArea,
+        filter: ScanFilter<'_>,
+        accept_item: impl FnMut(ScannedItem) -> bool + Send,
+    ) -> (impl FnOnce() -> Result<AreaScan>, impl FnOnce() + Send) {
+        let (batch_sender, batch_receiver) = mpsc::sync_channel(MAX_QUEUED_BATCH_COUNT);
+        let (scan_sender, scan_receiver) = mpsc::channel::<Result<AreaScan>>();
+        let read_index = move || {
+            self.scan_snapshot(filter, |snapshot| {
+                let read =
+                    read_rows(snapshot, area, filter, move |batch| batch_sender.send(batch).map_err(report_stop));
+                scan_receiver.recv().map_err(report_stop)?.and_then(|scan| read.map(|()| scan))
+            })
+        };
+        let match_rows = move || {
+            let fleet = self.volume().get_fleet();
+            let mut scanner = Scanner::new(&fleet.model, area, filter, accept_item);
+            let matched = batch_receiver.into_iter().try_for_each(|batch| scanner.scan_batch(batch));
+            _ = scan_sender.send(matched.map(|()| scanner.scan));
+        };
+        (read_index, match_rows)
+    }
+
+    /// Adds to the result of `scan_rows` what depends on its items, or must be of their snapshot.
+    fn scan_snapshot(
+        &self,
+        filter: ScanFilter<'_>,
+        scan_rows: impl FnOnce(&Connection) -> Result<AreaScan>,
+    ) -> Result<AreaScan> {
+        let fleet = self.volume().get_fleet();
         self.volume().removals.enable();
         self.read_index(|connection| {
             let snapshot = connection.unchecked_transaction()?;
-            let mut scanner = Scanner {
-                snapshot: &snapshot,
-                model: &fleet.model,
-                filter,
-                matcher: Matcher::new(area),
-                accept_item: &mut accept_item,
-                decided_ids: FxHashSet::default(),
-                item_row: ItemRow::default(),
-                scan: AreaScan { rows: Vec::with_capacity(RESERVED_ITEM_COUNT), ..AreaScan::default() },
-            };
-            scanner.scan_table(Holding::Payload, &keys)?;
-            scanner.scan_table(Holding::Header, &keys)?;
-            let id_prefixes = scanner.scan.rows.iter().map(|row| row.id_prefix);
+            let mut scan = scan_rows(&snapshot)?;
+            scan.read_missing_headers(&snapshot, 0)?;
+            let id_prefixes = scan.rows.iter().map(|row| row.id_prefix);
+            let retractions = filter.retractions.unwrap_or(&fleet.retractions);
             Ok(AreaScan {
-                corrections: find_corrections(
-                    &snapshot,
-                    id_prefixes,
-                    filter.retractions.unwrap_or(&fleet.retractions),
-                )?,
+                corrections: find_corrections(&snapshot, id_prefixes, retractions)?,
                 completeness: read_completeness(&snapshot)?,
                 last_arrival: read_last_arrival(&snapshot)?,
-                ..scanner.scan
+                ..scan
             })
         })
     }

@@ -2,7 +2,8 @@
 
 use cairn_model::observation::{MAX_HEADER_BYTES, ObservationId};
 
-const BLOCK_BYTES: usize = 32 << 10;
+/// A robot's allocator unmaps the memory of larger blocks when they are freed, so each query would fault it in again.
+const BLOCK_BYTES: usize = 8 << 10;
 const ID_BYTES: usize = size_of::<ObservationId>();
 const CACHE_LINE_BYTES: usize = 64;
 

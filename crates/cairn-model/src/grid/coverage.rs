@@ -148,7 +148,21 @@ impl Coverage {
 
     /// Returns whether at least one cell is in `region`.
     pub fn overlaps(&self, region: &Region) -> bool {
-        self.iter_tiles().any(|(tile, mask)| region.tiles.get(&tile).is_some_and(|other| !(mask & *other).is_empty()))
+        self.overlaps_masks(|tile| region.tiles.get(&tile))
+    }
+
+    /// Returns whether at least one cell is in the mask that `find_mask` returns for its tile.
+    #[inline]
+    pub fn overlaps_masks<'a>(&self, mut find_mask: impl FnMut(Tile) -> Option<&'a CellMask>) -> bool {
+        match &self.0 {
+            Representation::Inline { tile, cell_count, offsets } => find_mask(*tile)
+                .is_some_and(|mask| offsets[..usize::from(*cell_count)].iter().any(|offset| mask.contains(*offset))),
+            Representation::Packed { words, .. } => {
+                let mut words = &words[..];
+                std::iter::from_fn(|| split_packed_tile(&mut words))
+                    .any(|(tile, packed)| find_mask(tile).is_some_and(|mask| !(unpack_mask(packed) & *mask).is_empty()))
+            }
+        }
     }
 }
 

@@ -6,7 +6,7 @@ use std::ops::Range;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::corrections::{Correction, Replacements};
-use super::repeats::{Extent, discount_repeats};
+use super::repeats::{Extent, find_repeats};
 use super::slots::SlotWord;
 use super::{KindCoverage, Query, Selection};
 use crate::Timestamp;
@@ -44,7 +44,7 @@ pub struct Candidate {
     pub size_bytes: u32,
     pub cell_value: f64,
     pub gain_rule: GainRule,
-    /// Final after [`Candidates::assign_memberships`].
+    /// Final in [`super::Members`].
     pub membership: Membership,
     /// False if the item only intersects the queried ground. Its one slot is then outside the region.
     covers_region: bool,
@@ -66,7 +66,7 @@ impl Candidate {
         self.cell_value.total_cmp(&other.cell_value).then_with(|| self.with_own_value().cmp(&other.with_own_value()))
     }
 
-    pub fn scale_value(&mut self, factor: f64) {
+    fn scale_value(&mut self, factor: f64) {
         self.cell_value *= factor;
         self.own_value *= factor;
     }
@@ -109,6 +109,12 @@ struct Ground<'a> {
     shape: &'a Shape,
     figures: Figures,
 }
+
+/// The indexes in [`Candidates::entries`] of the maxima.
+pub struct Maxima(Vec<usize>);
+
+/// The results of [`find_repeats`] for [`Candidates::entries`] and [`Candidates::pending`].
+pub struct Repeats([Vec<(usize, f64)>; 2]);
 
 /// Takes items one at a time, so that a caller need not keep them. Each addition takes the next index, from 0.
 pub struct Candidates<'a> {
@@ -264,11 +270,25 @@ impl<'a> Candidates<'a> {
         &self.words[candidate.word_range.start as usize..candidate.word_range.end as usize]
     }
 
-    /// Sets each candidate's `membership` and final value, and drops the headers whose payloads are held.
-    pub(super) fn assign_memberships(&mut self, corrections: &[Correction]) {
+    /// Loads `candidates` and their words into the processor's cache together, so that their misses overlap.
+    pub(super) fn prefetch_candidates<'b>(&self, candidates: impl Iterator<Item = &'b Candidate>) {
+        let read_sample = |candidate: &Candidate| {
+            self.words[candidate.word_range.start as usize].bits
+                ^ candidate.cell_value.to_bits()
+                ^ candidate.membership as u64
+        };
+        std::hint::black_box(candidates.fold(0, |checksum, candidate| checksum ^ read_sample(candidate)));
+    }
+
+    /// Marks the superseded candidates, and drops the headers whose payloads are held. Call it after the last addition.
+    /// `corrections` are those of unretracted successors that name one of the candidates.
+    pub fn apply_corrections(&mut self, corrections: &[Correction]) {
         if !self.pending.is_empty() {
             let held: FxHashSet<_> = self.entries.iter().map(|entry| entry.id_prefix).collect();
             self.pending.retain(|entry| !held.contains(&entry.id_prefix));
+        }
+        if corrections.is_empty() {
+            return;
         }
         let mut replacements = Replacements::new(corrections);
         self.entries
@@ -280,14 +300,51 @@ impl<'a> Candidates<'a> {
                 entry.membership = Membership::Superseded;
             }
         }
-        self.require_maxima();
-        discount_repeats(&mut self.entries, &self.extents);
-        discount_repeats(&mut self.pending, &self.extents);
+    }
+
+    /// Returns the indexes of the required candidates, in the order of their addition, if the limits have room for all of
+    /// `entries`. More candidates are required once the maxima are known.
+    pub fn list_certain_indexes(&self) -> Vec<usize> {
+        self.list_required_indexes(self.are_within_limits(self.entries.iter()))
+    }
+
+    /// Leaves out the entries unless `do_entries_fit`, and the pending candidates if they exceed the limit.
+    pub(super) fn list_required_indexes(&self, do_entries_fit: bool) -> Vec<usize> {
+        let entries = self.entries.iter().filter(|_| do_entries_fit);
+        let pending = self.pending.iter().filter(|_| self.query.is_within_limits(self.pending.len(), 0));
+        let mut indexes = Vec::with_capacity(self.entries.len() + self.pending.len());
+        let required = entries.chain(pending).filter(|entry| entry.membership == Membership::Required);
+        indexes.extend(required.map(|entry| entry.index as usize));
+        indexes
+    }
+
+    pub(super) fn are_within_limits<'b>(&self, entries: impl Iterator<Item = &'b Candidate>) -> bool {
+        let add_entry = |(count, bytes), entry: &Candidate| (count + 1, bytes + u64::from(entry.size_bytes));
+        let (item_count, size_bytes) = entries.fold((0, 0), add_entry);
+        self.query.is_within_limits(item_count, size_bytes)
+    }
+
+    /// Call it after [`Self::apply_corrections`].
+    pub fn find_repeats(&self) -> Repeats {
+        Repeats([&self.entries, &self.pending].map(|candidates| find_repeats(candidates, &self.extents)))
+    }
+
+    /// Sets each candidate's final `membership` and value.
+    pub(super) fn apply_findings(&mut self, Maxima(maxima): Maxima, Repeats(repeats): Repeats) {
+        maxima.into_iter().for_each(|index| self.entries[index].membership = Membership::Required);
+        for (candidates, repeats) in [&mut self.entries, &mut self.pending].into_iter().zip(repeats) {
+            repeats.into_iter().for_each(|(index, share)| candidates[index].scale_value(share));
+        }
+    }
+
+    /// Returns the large allocations, which take a system call each to free.
+    pub(super) fn into_buffers(self) -> impl Send + 'static {
+        (self.extents, self.entries, self.pending, self.words, self.ground.map(|ground| ground.figures))
     }
 
     /// Visits the items of the kinds that are not distinct from the most valuable: each that covers a new slot or new
-    /// ground is the maximum there.
-    fn require_maxima(&mut self) {
+    /// ground is the maximum there. Call it after [`Self::apply_corrections`].
+    pub fn find_maxima(&self) -> Maxima {
         let can_be_maximum = |entry: &Candidate| {
             entry.cell_value > 0.0
                 && !entry.is_in_future
@@ -311,12 +368,11 @@ impl<'a> Candidates<'a> {
         if let Some(ground) = &self.ground {
             mark_visible(&ground.figures, &mut footprints);
         }
-        for ((_, index), _) in order.into_iter().zip(footprints).filter(|(_, footprint)| footprint.is_visible) {
-            self.entries[index].membership = Membership::Required;
-        }
+        let visible = order.into_iter().zip(footprints).filter(|(_, footprint)| footprint.is_visible);
+        Maxima(visible.map(|((_, index), _)| index).collect())
     }
 
-    /// Call it after [`Self::assign_memberships`].
+    /// Call it after [`Self::apply_findings`].
     pub(super) fn compute_coverage(&self) -> Vec<KindCoverage> {
         let create_coverage = |kind| KindCoverage {
             kind,

@@ -78,9 +78,9 @@ fn compute_repeat_share(better_count: usize) -> f64 {
     (-2.0 * (better_count as f64).powi(2)).exp2()
 }
 
-/// Lowers the value of each distinct candidate that repeats more valuable ones, except for the newest report of each
-/// ground, which may contradict them. `extents` is by [`Candidate::index`].
-pub fn discount_repeats(candidates: &mut [Candidate], extents: &[Extent]) {
+/// Returns the index of each distinct candidate that repeats more valuable ones, with the share of its value that it
+/// keeps. The newest report of each ground keeps all, because it may contradict them. `extents` is by [`Candidate::index`].
+pub fn find_repeats(candidates: &[Candidate], extents: &[Extent]) -> Vec<(usize, f64)> {
     let get_extent = |candidate: &Candidate| &extents[candidate.index as usize];
     let mut keys = Vec::with_capacity(candidates.len());
     keys.extend(
@@ -97,6 +97,7 @@ pub fn discount_repeats(candidates: &mut [Candidate], extents: &[Extent]) {
     // Of one bucket: the extent of the most valuable report of each ground, and each report with the index of its ground.
     let mut grounds: Vec<Extent> = Vec::new();
     let mut reports: Vec<(usize, usize)> = Vec::new();
+    let mut repeats = Vec::new();
     for bucket in keys.chunk_by_mut(|left, right| left.0 == right.0).filter(|bucket| bucket.len() > 1) {
         bucket.sort_unstable_by(|left, right| {
             candidates[right.1 as usize].compare_per_cell(&candidates[left.1 as usize])
@@ -114,8 +115,9 @@ pub fn discount_repeats(candidates: &mut [Candidate], extents: &[Extent]) {
             let indexes = group.iter().map(|(_, index)| *index);
             let newest_index = indexes.clone().rev().max_by_key(|index| candidates[*index].captured_at);
             for (better_count, index) in indexes.enumerate().filter(|(_, index)| Some(*index) != newest_index) {
-                candidates[index].scale_value(compute_repeat_share(better_count));
+                repeats.push((index, compute_repeat_share(better_count)));
             }
         }
     }
+    repeats
 }

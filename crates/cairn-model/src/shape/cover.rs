@@ -7,7 +7,7 @@ use rustc_hash::FxHashSet;
 use super::Shape;
 use super::distance::METRES_PER_DEGREE;
 use super::figures::Figures;
-use super::quadtree::{Quadtree, Settings, Square};
+use super::quadtree::{Descent, FigureBits, Quadtree, Settings, Square};
 
 /// Footprints and ground are widened by more than half the diagonal of a leaf, so that even a point contains the centre
 /// of one. A footprint that adds a disc of ground 2 m wide is always found.
@@ -60,19 +60,24 @@ pub fn mark_visible(figures: &Figures, footprints: &mut [StackedFootprint]) {
     let unique = indexes.filter(|index| identities.insert(figures.get_identity(*index)));
     Quadtree::visit_squares(figures, unique, VISIBILITY, |tree, square| {
         if tree.iter_footprints(square).all(|index| budgets[index as usize].square_count == 0) {
-            return false;
+            return Descent::None;
         }
         if let Some(index) = tree.find_central_footprint(square)
             && tree.test_ground(square, &[square.centre]) == [true]
         {
             budgets[index as usize].square_count = 0;
         }
-        tree.iter_footprints(square).fold(false, |has_undecided, index| {
+        let mut undecided = FigureBits::new();
+        for (position, index) in tree.iter_footprints(square).enumerate() {
             let budget = &mut budgets[index as usize];
             let is_too_small = square.level < budget.min_level.into();
             budget.square_count = if is_too_small { 0 } else { budget.square_count.saturating_sub(1) };
-            has_undecided || budget.square_count > 0
-        })
+            if position % 64 == 0 {
+                undecided.push(0);
+            }
+            undecided[position / 64] |= u64::from(budget.square_count > 0) << (position % 64);
+        }
+        if undecided.iter().all(|word| *word == 0) { Descent::None } else { Descent::Around(undecided) }
     });
     for footprint in footprints {
         footprint.is_visible = budgets[footprint.figure_index as usize].square_count == 0;
@@ -141,10 +146,10 @@ impl GroundSample {
                 let results = std::iter::zip(tree.test_ground(square, &points), tree.test_footprints(square, &points));
                 results.filter(|(is_on_ground, is_in_footprint)| is_on_ground & (is_covered | is_in_footprint)).count()
             } else {
-                return true;
+                return Descent::All;
             };
             area_m2 += point_count as f64 / LEAF_POINT_COUNT as f64 * square.get_area_m2();
-            false
+            Descent::None
         });
         area_m2
     }

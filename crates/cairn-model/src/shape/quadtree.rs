@@ -4,6 +4,7 @@
 //! that covers all of it, and of each figure only the edges near it. Nothing is stored beyond the current path.
 
 use geo::{Coord, Line};
+use smallvec::SmallVec;
 
 use super::distance::find_nearest_point;
 use super::figures::{Figure, Figures, UNITS_PER_METRE, compute_x_scale};
@@ -44,18 +45,47 @@ impl Disc {
         offset.x * offset.x * f64::from(self.x_scale) * x_scale + offset.y * offset.y <= f64::from(self.radius).powi(2)
     }
 
+    /// Returns whether it may reach each of `quarters`.
     #[inline]
-    fn reaches_box(self, centre: Coord, half_size: Coord, x_scale: f64) -> bool {
-        // A comparison with 0 is compiled to a branch, which is mispredicted for every other disc.
-        let clamp_gap = |gap: f64| 0.5 * (gap + gap.abs());
-        let gap = self.get_offset(centre) - half_size;
-        self.contains_offset(Coord { x: clamp_gap(gap.x), y: clamp_gap(gap.y) }, x_scale)
+    fn reaches_quarters(self, quarters: &Quarters) -> [bool; 4] {
+        let half_size = quarters.half_size * SCALE_MARGIN;
+        let compute_squared_gap = |centre: f64, own_centre: i32, half_size: f64| {
+            let gap = (centre - f64::from(own_centre)).abs() - half_size;
+            // A comparison with 0 is compiled to a branch, which is mispredicted for every other disc.
+            (0.5 * (gap + gap.abs())).powi(2)
+        };
+        let x_terms = quarters.x.map(|x| compute_squared_gap(x, self.centre[0], half_size.x) * f64::from(self.x_scale));
+        let y_terms = quarters.y.map(|y| compute_squared_gap(y, self.centre[1], half_size.y));
+        std::array::from_fn(|index| {
+            x_terms[index % 2] * quarters.x_scales[index / 2] + y_terms[index / 2] <= f64::from(self.radius).powi(2)
+        })
     }
 
     #[inline]
     fn get_offset(self, point: Coord) -> Coord {
         Coord { x: (point.x - f64::from(self.centre[0])).abs(), y: (point.y - f64::from(self.centre[1])).abs() }
     }
+}
+
+/// The four children of a square. Number `index` is in column `index % 2` and row `index / 2`.
+struct Quarters {
+    /// The centres of the columns, and those of the rows.
+    x: [f64; 2],
+    y: [f64; 2],
+    /// By row.
+    x_scales: [f64; 2],
+    half_size: Coord,
+}
+
+/// One bit for each figure of a layer, in order.
+pub type FigureBits = SmallVec<[u64; 2]>;
+
+/// Which quarters of a square to visit.
+pub enum Descent {
+    None,
+    All,
+    /// Those that one of these footprints may overlap. They then lack the footprints after the last such one.
+    Around(FigureBits),
 }
 
 /// The figures that overlap one square: a range of [`Quadtree::clips`].
@@ -118,13 +148,13 @@ pub struct Quadtree<'a> {
 }
 
 impl<'a> Quadtree<'a> {
-    /// Calls `visit` for a square around the ground and, while it returns true, for each quarter that overlaps the ground.
+    /// Calls `visit` for a square around the ground and for the quarters that it asks for, if they overlap the ground.
     /// The squares depend only on the ground and `settings`. `footprints` are indexes of `figures`.
     pub fn visit_squares(
         figures: &'a Figures,
         footprints: impl IntoIterator<Item = u32>,
         settings: Settings,
-        mut visit: impl FnMut(&Self, &Square) -> bool,
+        mut visit: impl FnMut(&Self, &Square) -> Descent,
     ) {
         if figures.ground_count == 0 {
             return;
@@ -138,7 +168,10 @@ impl<'a> Quadtree<'a> {
         let half_size = leaf * (f64::from(level) - 1.0).exp2();
         let centre = min - Coord { x: leaf.x * ROOT_OFFSET.x, y: leaf.y * ROOT_OFFSET.y } + half_size;
 
-        let mut tree = Self { figures, clips: Vec::with_capacity(figures.len()), edge_indexes: Vec::new() };
+        // The squares on one path seldom hold more than twice the figures of the root.
+        let footprints = footprints.into_iter();
+        let clips = Vec::with_capacity(2 * (figures.ground_count as usize + footprints.size_hint().1.unwrap_or(0)));
+        let mut tree = Self { figures, clips, edge_indexes: Vec::new() };
         let ground = tree.add_root_layer(0..figures.ground_count, centre, ground_margin);
         let footprints = tree.add_root_layer(footprints, centre, settings.footprint_margin_m * UNITS_PER_METRE);
         let root = Square { centre, level, half_size, x_scale: compute_x_scale(centre.y), ground, footprints };
@@ -169,44 +202,62 @@ impl<'a> Quadtree<'a> {
         Layer { start, end: self.clips.len(), margin, is_covered: false }
     }
 
-    fn visit_subtree(&mut self, parent: &Square, visit: &mut impl FnMut(&Self, &Square) -> bool) {
-        if !visit(self, parent) || parent.level == 0 {
+    fn visit_subtree(&mut self, parent: &Square, visit: &mut impl FnMut(&Self, &Square) -> Descent) {
+        let descent = visit(self, parent);
+        if matches!(descent, Descent::None) || parent.level == 0 {
             return;
         }
         let (clip_count, edge_count) = (self.clips.len(), self.edge_indexes.len());
         let half_size = parent.half_size / 2.0;
-        for y in [parent.centre.y - half_size.y, parent.centre.y + half_size.y] {
-            let x_scale = compute_x_scale(y);
-            for x in [parent.centre.x - half_size.x, parent.centre.x + half_size.x] {
-                let mut square =
-                    Square { centre: Coord { x, y }, level: parent.level - 1, half_size, x_scale, ..*parent };
-                if !parent.ground.is_covered {
-                    square.ground = self.clip_layer(parent.ground, parent.centre, &square);
-                }
-                if square.ground.end > square.ground.start {
-                    square.footprints = self.clip_layer(parent.footprints, parent.centre, &square);
-                    self.visit_subtree(&square, visit);
-                }
-                self.clips.truncate(clip_count);
-                self.edge_indexes.truncate(edge_count);
+        let y = [parent.centre.y - half_size.y, parent.centre.y + half_size.y];
+        let x = [parent.centre.x - half_size.x, parent.centre.x + half_size.x];
+        let quarters = Quarters { x, y, x_scales: y.map(compute_x_scale), half_size };
+        let near_ground = (!parent.ground.is_covered).then(|| self.find_near_figures(parent.ground, &quarters));
+        let mut near_footprints = self.find_near_figures(parent.footprints, &quarters);
+        for (index, near_footprints) in near_footprints.iter_mut().enumerate() {
+            if let Descent::Around(selected) = &descent
+                && !truncate_after_selected(near_footprints, selected)
+            {
+                continue;
             }
+            let centre = Coord { x: x[index % 2], y: y[index / 2] };
+            let x_scale = quarters.x_scales[index / 2];
+            let mut square = Square { centre, level: parent.level - 1, half_size, x_scale, ..*parent };
+            if let Some(near_ground) = &near_ground {
+                square.ground = self.clip_layer(parent.ground, &near_ground[index], parent.centre, &square);
+            }
+            if square.ground.end > square.ground.start {
+                square.footprints = self.clip_layer(parent.footprints, near_footprints, parent.centre, &square);
+                self.visit_subtree(&square, visit);
+            }
+            self.clips.truncate(clip_count);
+            self.edge_indexes.truncate(edge_count);
         }
     }
 
-    /// Returns those figures of the parent's `layer` that may overlap `square`, up to the first that covers it.
+    /// Returns for each of `quarters` the figures of `layer`, without the discs that miss it. Most do, and a loop without
+    /// branches and stores finds them several times faster.
     #[inline]
-    fn clip_layer(&mut self, layer: Layer, parent_centre: Coord, square: &Square) -> Layer {
+    fn find_near_figures(&self, layer: Layer, quarters: &Quarters) -> [FigureBits; 4] {
+        let mut near_figures = <[FigureBits; 4]>::default();
+        for chunk in self.clips[layer.start..layer.end].chunks(64) {
+            let words = chunk.iter().rev().fold([0; 4], |words, clip| {
+                let reaches = clip.disc.map_or([true; 4], |disc| disc.reaches_quarters(quarters));
+                std::array::from_fn(|index| words[index] << 1 | u64::from(clip.covers_square | reaches[index]))
+            });
+            near_figures.iter_mut().zip(words).for_each(|(bits, word)| bits.push(word));
+        }
+        near_figures
+    }
+
+    /// Returns those of the `near_figures` of the parent's `layer` that may overlap `square`, up to the first that covers it.
+    #[inline]
+    fn clip_layer(&mut self, layer: Layer, near_figures: &[u64], parent_centre: Coord, square: &Square) -> Layer {
         let start = self.clips.len();
         let half_size = square.half_size * SCALE_MARGIN;
-        let is_near = |clip: &Clip| {
-            clip.covers_square | clip.disc.is_none_or(|disc| disc.reaches_box(square.centre, half_size, square.x_scale))
-        };
-        for chunk_start in (layer.start..layer.end).step_by(64) {
-            // Most discs miss the square. A loop without branches and stores finds them several times faster.
-            let chunk = &self.clips[chunk_start..layer.end.min(chunk_start + 64)];
-            let near_bits = chunk.iter().rev().fold(0, |bits, clip| bits << 1 | u64::from(is_near(clip)));
-            for index in iter_bits(near_bits) {
-                let mut clip = self.clips[chunk_start + index];
+        for (word_index, near_bits) in near_figures.iter().enumerate() {
+            for index in iter_bits(*near_bits) {
+                let mut clip = self.clips[layer.start + 64 * word_index + index];
                 match clip.disc {
                     _ if clip.covers_square => {}
                     Some(disc) => {
@@ -229,6 +280,8 @@ impl<'a> Quadtree<'a> {
         Layer { start, end: self.clips.len(), is_covered: false, ..layer }
     }
 
+    /// Inlining would move its square root into the loop over discs.
+    #[inline(never)]
     fn clip_edges(&mut self, parent: Clip, margin: f64, parent_centre: Coord, square: &Square) -> Clip {
         let Coord { x: half_width, y: half_height } = square.half_size * SCALE_MARGIN;
         let radius = ((half_width * square.x_scale).powi(2) + half_height.powi(2)).sqrt();
@@ -309,6 +362,16 @@ impl<'a> Quadtree<'a> {
     pub fn iter_footprints(&self, square: &Square) -> impl Iterator<Item = u32> {
         self.clips[square.footprints.start..square.footprints.end].iter().map(|clip| clip.figure_index)
     }
+}
+
+/// Clears the bits after the last one that is also in `selected`. Returns false if there is no such bit.
+fn truncate_after_selected(bits: &mut FigureBits, selected: &[u64]) -> bool {
+    let Some(index) = bits.iter().zip(selected).rposition(|(word, selected)| word & selected != 0) else {
+        return false;
+    };
+    bits[index] &= u64::MAX >> (bits[index] & selected[index]).leading_zeros();
+    bits.truncate(index + 1);
+    true
 }
 
 /// Returns whether `segment` crosses `edge`. A vertex on the segment counts for exactly one of its edges if they cross it.

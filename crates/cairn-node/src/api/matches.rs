@@ -12,13 +12,13 @@ use cairn_model::ranking::{Candidates, Correction, Members, Query, Ranking};
 use cairn_store::{AreaScan, HeaderKey, Holding, ScanFilter, ScannedItem, Store, StoredCorrection};
 
 use super::problem::{ApiError, ApiResult};
-use super::query_threads::run_in_parallel;
+use super::query_threads::{drop_on_helper, run_in_parallel, run_pipeline};
 use crate::NodeHandle;
 
 /// These two bound the memory of one query on a station.
 const MAX_CANDIDATE_COUNT: usize = 2_000_000;
 pub const MAX_FEATURE_COUNT: usize = 200_000;
-/// Items pass from the thread that reads them to the one that ranks them in batches.
+/// Items pass from the thread that matches them to the one that makes them candidates in batches.
 const BATCH_ITEM_COUNT: usize = 256;
 const MAX_QUEUED_BATCH_COUNT: usize = 4;
 
@@ -60,14 +60,14 @@ pub fn find_matches(
             }
             known.add_item(&scanned.item, scanned.holding == Holding::Payload);
         })?;
-        let corrections = convert_corrections(&scan.corrections);
-        let compute_amounts = || {
+        let compute_amounts = move || {
             let added = node.store().visit_summaries(area.region(), |summary| known.add_summary(&summary, query.since));
             added.map(|()| known.compute_amounts())
         };
-        let (members, amounts) = run_in_parallel(|| Members::new(candidates, &corrections), compute_amounts)?;
-        let ranking = rank_members(node.store(), members, &mut scan)?;
-        match load_matches(node, ranking, scan, &earlier_deletions, now)? {
+        let (ranked, amounts) =
+            run_in_parallel(|| rank_candidates(node.store(), candidates, &mut scan), compute_amounts)?;
+        let (ranking, listed) = ranked?;
+        match pin_and_verify(node, ranking, listed, scan, &earlier_deletions, now)? {
             Ok(matches) => return Ok((Matches { excluded_payloads: excluded.into(), ..matches }, amounts?)),
             // The items that these made redundant now add value.
             Err(missing) => excluded.insert_all(&missing),
@@ -75,7 +75,7 @@ pub fn find_matches(
     }
 }
 
-/// Reads the index on this thread, while `add_item` takes each item that matches on another.
+/// Reads the index on this thread, while a helper matches its rows, and `add_item` takes each match on another.
 fn scan_area(
     store: &Store,
     area: &QueryArea,
@@ -83,35 +83,79 @@ fn scan_area(
     mut add_item: impl FnMut(&ScannedItem) + Send,
 ) -> ApiResult<AreaScan> {
     let (sender, receiver) = mpsc::sync_channel::<Vec<_>>(MAX_QUEUED_BATCH_COUNT);
-    let read_items = move || {
-        let (mut batch, mut item_count) = (Vec::with_capacity(BATCH_ITEM_COUNT), 0);
-        // Sending fails only after a panic of `add_item`, which `run_in_parallel` passes on.
-        let scan = store.scan_area(area, filter, |scanned| {
-            item_count += 1;
-            batch.extend((item_count <= MAX_CANDIDATE_COUNT).then_some(scanned));
-            if batch.len() == BATCH_ITEM_COUNT {
-                _ = sender.send(std::mem::replace(&mut batch, Vec::with_capacity(BATCH_ITEM_COUNT)));
-            }
-            item_count <= MAX_CANDIDATE_COUNT
-        })?;
-        _ = sender.send(batch);
-        if item_count > MAX_CANDIDATE_COUNT {
-            let detail = format!("more observations match than the limit {MAX_CANDIDATE_COUNT}; set since");
-            return Err(ApiError::new(StatusCode::BAD_REQUEST, detail).with_field("since", None));
-        }
-        Ok(scan)
-    };
+    let (mut batcher, mut item_count) = (ItemBatcher { sender, batch: Vec::new() }, 0);
+    let counted = &mut item_count;
+    let (read_index, match_rows) = store.split_area_scan(area, filter, move |scanned| {
+        *counted += 1;
+        (*counted <= MAX_CANDIDATE_COUNT).then(|| batcher.push_item(scanned)).is_some()
+    });
     let add_items = move || receiver.into_iter().for_each(|batch| batch.iter().for_each(&mut add_item));
-    run_in_parallel(read_items, add_items)?.0
+    let scan = run_pipeline(read_index, match_rows, add_items)??;
+    if item_count > MAX_CANDIDATE_COUNT {
+        let detail = format!("more observations match than the limit {MAX_CANDIDATE_COUNT}; set since");
+        return Err(ApiError::new(StatusCode::BAD_REQUEST, detail).with_field("since", None));
+    }
+    Ok(scan)
 }
 
-/// Orders `members`, measures their coverage and verifies their headers in `scan`, each on its own thread.
-fn rank_members(store: &Store, members: Members, scan: &mut AreaScan) -> ApiResult<Ranking> {
+/// Sends its last batch when it is dropped. Sending fails only after a panic of the receiver, which fails the query.
+struct ItemBatcher {
+    sender: mpsc::SyncSender<Vec<ScannedItem>>,
+    batch: Vec<ScannedItem>,
+}
+
+impl ItemBatcher {
+    fn push_item(&mut self, item: ScannedItem) {
+        if self.batch.len() == self.batch.capacity() {
+            self.send_batch(Vec::with_capacity(BATCH_ITEM_COUNT));
+        }
+        self.batch.push(item);
+    }
+
+    fn send_batch(&mut self, next_batch: Vec<ScannedItem>) {
+        _ = self.sender.send(std::mem::replace(&mut self.batch, next_batch));
+    }
+}
+
+impl Drop for ItemBatcher {
+    fn drop(&mut self) {
+        self.send_batch(Vec::new());
+    }
+}
+
+/// Returns the ranking with the aliases of its payloads. Helpers meanwhile verify the headers in `scan` that are certain
+/// to be listed.
+fn rank_candidates(store: &Store, mut candidates: Candidates, scan: &mut AreaScan) -> ApiResult<(Ranking, AliasSet)> {
+    let corrections = convert_corrections(&scan.corrections);
+    candidates.apply_corrections(&corrections);
+    let find_all = || run_in_parallel(|| candidates.find_maxima(), || candidates.find_repeats());
+    let (findings, keys) = run_in_parallel(find_all, || store.load_headers(scan, &candidates.list_certain_indexes()))?;
+    let (maxima, repeats) = findings?;
+    keys?;
+    let members = Members::from_findings(candidates, &corrections, maxima, repeats);
     let compute_ranking = || run_in_parallel(|| members.rank_items(), || members.compute_coverage());
-    let (ranked, keys) =
-        run_in_parallel(compute_ranking, || store.load_headers(scan, &members.list_certain_indexes()))?;
-    let (ranking, coverage) = keys.map(|_| ranked)??;
-    Ok(Ranking { coverage, ..ranking })
+    let verify_headers = || {
+        let indexes = members.list_certain_indexes();
+        store.load_headers(scan, &indexes).map(|_| collect_payload_aliases(scan, indexes))
+    };
+    let (ranked, certain) = run_in_parallel(compute_ranking, verify_headers)?;
+    let ((ranking, coverage), mut listed) = (ranked?, certain?);
+    drop_on_helper(members.into_buffers())?;
+    if listed.len() != ranking.items.len() as u64 {
+        listed = collect_payload_aliases(scan, ranking.items.iter().map(|ranked| ranked.index));
+    }
+    Ok((Ranking { coverage, ..ranking }, listed))
+}
+
+fn collect_payload_aliases(scan: &AreaScan, indexes: impl IntoIterator<Item = usize>) -> AliasSet {
+    let indexes = indexes.into_iter();
+    let mut aliases: Vec<Alias> = Vec::with_capacity(indexes.size_hint().0);
+    aliases.extend(
+        indexes.map(|index| &scan.rows[index]).filter(|row| row.holding == Holding::Payload).map(|row| row.alias),
+    );
+    // A bitmap takes ascending members several times faster.
+    aliases.sort_unstable();
+    aliases.into_iter().collect()
 }
 
 pub fn convert_corrections(corrections: &[StoredCorrection]) -> Vec<Correction> {
@@ -127,12 +171,24 @@ pub fn convert_corrections(corrections: &[StoredCorrection]) -> Vec<Correction> 
 pub fn load_matches(
     node: &NodeHandle,
     ranking: Ranking,
+    scan: AreaScan,
+    earlier_deletions: &Arc<AliasSet>,
+    ranked_at: Timestamp,
+) -> ApiResult<Result<Matches, AliasSet>> {
+    let listed = collect_payload_aliases(&scan, ranking.items.iter().map(|ranked| ranked.index));
+    pin_and_verify(node, ranking, listed, scan, earlier_deletions, ranked_at)
+}
+
+/// As [`load_matches`]. `listed` has the aliases of `ranking.items`.
+fn pin_and_verify(
+    node: &NodeHandle,
+    ranking: Ranking,
+    listed: AliasSet,
     mut scan: AreaScan,
     earlier_deletions: &Arc<AliasSet>,
     ranked_at: Timestamp,
 ) -> ApiResult<Result<Matches, AliasSet>> {
     let indexes: Vec<_> = ranking.items.iter().chain(&ranking.pending).map(|ranked| ranked.index).collect();
-    let listed: Vec<_> = ranking.items.iter().map(|ranked| scan.rows[ranked.index].alias).collect();
     let mut missing =
         if listed.is_empty() { AliasSet::new() } else { pin_listed_items(node, listed, earlier_deletions)? };
     let keys = node.store().load_headers(&mut scan, &indexes)?;
@@ -149,14 +205,7 @@ pub fn load_matches(
 }
 
 /// Returns those of `listed` whose eviction preceded the pin. They were read from the index after `earlier_deletions`.
-fn pin_listed_items(
-    node: &NodeHandle,
-    mut listed: Vec<Alias>,
-    earlier_deletions: &Arc<AliasSet>,
-) -> ApiResult<AliasSet> {
-    // A bitmap takes ascending members several times faster.
-    listed.sort_unstable();
-    let listed = AliasSet::from_iter(listed);
+fn pin_listed_items(node: &NodeHandle, listed: AliasSet, earlier_deletions: &Arc<AliasSet>) -> ApiResult<AliasSet> {
     node.pin_items(listed.clone());
     let deletions = node.get_snapshot().pending_deletions.clone();
     if Arc::ptr_eq(&deletions, earlier_deletions) {

@@ -17,7 +17,7 @@ use tokio::sync::oneshot;
 use super::problem::{ApiError, ApiResult};
 use crate::process::API_THREAD_NAME;
 
-const HELPER_COUNT: usize = 2;
+const HELPER_COUNT: usize = 3;
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -55,11 +55,42 @@ impl QueryThreads {
 }
 
 /// Runs `main_operation` on this thread, and meanwhile `helper_operation` on one of this thread's helpers.
-/// `main_operation` may call this function once more.
+/// `main_operation` may call this function again. Neither may wait for the other, because they may run in turn.
 pub fn run_in_parallel<M, H: Send>(
     main_operation: impl FnOnce() -> M,
     helper_operation: impl FnOnce() -> H + Send,
 ) -> ApiResult<(M, H)> {
+    run_with_helpers(|pool| {
+        let mut helper_result = None;
+        let main_result = pool.in_place_scope(|scope| {
+            scope.spawn(|_| helper_result = Some(helper_operation()));
+            main_operation()
+        });
+        (main_result, helper_result.expect("the scope has waited for the helper"))
+    })
+}
+
+/// Runs three operations that wait for each other: `first` on this thread, and the others on a helper each.
+pub fn run_pipeline<T>(
+    first: impl FnOnce() -> T,
+    second: impl FnOnce() + Send,
+    third: impl FnOnce() + Send,
+) -> ApiResult<T> {
+    run_with_helpers(|pool| {
+        pool.in_place_scope(|scope| {
+            scope.spawn(|_| second());
+            scope.spawn(|_| third());
+            first()
+        })
+    })
+}
+
+/// Drops `value` on one of this thread's helpers, without waiting. A robot unmaps each large allocation that it frees.
+pub fn drop_on_helper(value: impl Send + 'static) -> ApiResult<()> {
+    run_with_helpers(|pool| pool.spawn(move || drop(value)))
+}
+
+fn run_with_helpers<T>(operation: impl FnOnce(&ThreadPool) -> T) -> ApiResult<T> {
     thread_local! {
         /// Each query thread has its own, so that no query waits for another.
         static HELPERS: OnceCell<ThreadPool> = const { OnceCell::new() };
@@ -68,18 +99,16 @@ pub fn run_in_parallel<M, H: Send>(
         let pool = match helpers.get() {
             Some(pool) => pool,
             None => {
-                let builder =
-                    ThreadPoolBuilder::new().num_threads(HELPER_COUNT).thread_name(|_| API_THREAD_NAME.into());
+                // As a member of the pool, this thread runs an operation itself rather than wait for a helper to start it.
+                let builder = ThreadPoolBuilder::new()
+                    .use_current_thread()
+                    .num_threads(1 + HELPER_COUNT)
+                    .thread_name(|_| API_THREAD_NAME.into());
                 let pool = builder.build().map_err(convert_spawn_error)?;
                 helpers.get_or_init(|| pool)
             }
         };
-        let mut helper_result = None;
-        let main_result = pool.in_place_scope(|scope| {
-            scope.spawn(|_| helper_result = Some(helper_operation()));
-            main_operation()
-        });
-        Ok((main_result, helper_result.expect("the scope has waited for the helper")))
+        Ok(operation(pool))
     })
 }
 

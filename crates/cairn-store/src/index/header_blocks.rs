@@ -12,6 +12,7 @@ use cairn_model::zone::{Zone, list_zones_of_tiles};
 use prost::Message;
 use rusqlite::{Connection, Params};
 
+use crate::area_scan::MAX_STEPPED_ROW_COUNT;
 use crate::error::{Result, StoreError};
 
 /// The stored form of a [`HeaderBlock`].
@@ -134,11 +135,26 @@ pub fn visit_tile_summaries(
     mut visit: impl FnMut(Summary),
 ) -> Result<()> {
     let mut statement =
-        connection.prepare_cached("SELECT content FROM header_summaries WHERE zone = ? AND tile_filter & ? != 0")?;
-    let tile_filter = build_tile_filter(tiles.iter().copied());
+        connection.prepare_cached("SELECT rowid FROM header_summaries WHERE zone = ? AND tile_filter & ? != 0")?;
+    let (tile_filter, mut row_ids) = (build_tile_filter(tiles.iter().copied()), Vec::<i64>::new());
     for zone in list_zones_of_tiles(tiles, fleet.model.resolution) {
-        let mut blocks = statement.query_and_then([zone.0.cast_signed(), tile_filter], decode_column)?;
-        blocks.try_for_each(|block| visit_summaries(&block?, fleet, &mut visit))?;
+        for row_id in statement.query_map([zone.0.cast_signed(), tile_filter], |row| row.get(0))? {
+            row_ids.push(row_id?);
+        }
+    }
+    // In this order, each page of the table is read once.
+    row_ids.sort_unstable();
+    let mut statement = connection.prepare_cached("SELECT content, rowid FROM header_summaries WHERE rowid >= ?")?;
+    for run in row_ids.chunk_by(|left, right| right - left <= MAX_STEPPED_ROW_COUNT) {
+        let mut rows = statement.query([run[0]])?;
+        let mut row_ids = run.iter().peekable();
+        while row_ids.peek().is_some()
+            && let Some(row) = rows.next()?
+        {
+            if row_ids.next_if_eq(&&row.get::<_, i64>(1)?).is_some() {
+                visit_summaries(&decode_column(row)?, fleet, &mut visit)?;
+            }
+        }
     }
     Ok(())
 }

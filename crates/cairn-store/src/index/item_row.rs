@@ -2,7 +2,10 @@
 //!
 //! The cells and the header are optional, because an observation's rows must fit the index's share of its quota.
 
+mod canonical;
+
 use bytes::Buf;
+use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, StreamId};
 use cairn_model::envelope::{Envelope, find_header_bytes};
 use cairn_model::fleet::Retractions;
@@ -22,7 +25,7 @@ use crate::error::{Result, StoreError};
 const MAX_OUTLINE_HEADER_BYTES: usize = 800;
 
 /// Tag 11 held the cells of wide observations in the first release. Such rows now count as having no cells.
-#[derive(Message)]
+#[derive(Message, PartialEq)]
 pub struct ItemRow {
     #[prost(fixed64, tag = "1")]
     stream: u64,
@@ -65,6 +68,9 @@ pub fn count_unused_bits(resolution: Resolution) -> u8 {
 /// Decodes an [`ItemRow`] only up to the one field that tells whether the rest is needed.
 pub fn decode_id_prefix(mut bytes: &[u8]) -> Result<u64> {
     const ID_PREFIX_TAG: u32 = 3;
+    if let Some(id_prefix) = canonical::decode_id_prefix(bytes) {
+        return Ok(id_prefix);
+    }
     while !bytes.is_empty() {
         let (tag, wire_type) = decode_key(&mut bytes).map_err(StoreError::from_index_damage)?;
         if tag == ID_PREFIX_TAG {
@@ -122,10 +128,17 @@ impl ItemRow {
 
     /// Replaces this row, and reuses its buffers. The first two columns of `row` must be `item` and `captured_at`.
     pub fn load(&mut self, row: &rusqlite::Row) -> Result<()> {
-        self.clear();
-        self.merge(get_item_bytes(row)?).map_err(StoreError::from_index_damage)?;
+        self.load_bytes(get_item_bytes(row)?, row.get(1)?)
+    }
+
+    /// As [`Self::load`], with the values of those columns.
+    pub fn load_bytes(&mut self, bytes: &[u8], captured_at: Timestamp) -> Result<()> {
+        if self.decode_canonical(bytes).is_none() {
+            self.clear();
+            self.merge(bytes).map_err(StoreError::from_index_damage)?;
+        }
         // Releases before 0.3.0 encoded an arrival time in this field, where it preceded the capture time.
-        self.captured_at = row.get(1)?;
+        self.captured_at = captured_at;
         Ok(())
     }
 

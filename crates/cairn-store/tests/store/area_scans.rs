@@ -7,7 +7,7 @@ use cairn_model::query_area::QueryArea;
 use cairn_model::ranking::Query;
 use cairn_model::shape::Shape;
 use cairn_store::Holding::{Header as HeaderOnly, Payload};
-use cairn_store::{ChangeRequest, Holding, ScanFilter, Store, WatchedArea};
+use cairn_store::{AreaScan, ChangeRequest, Holding, ScanFilter, ScannedItem, Store, WatchedArea};
 
 use crate::header_table::{delete_header_block, receive_envelopes};
 use crate::support::*;
@@ -80,6 +80,30 @@ fn a_header_is_listed_while_its_payload_is_not_held() {
     assert_eq!(scan_all(), [(0, Holding::Payload), (1, Holding::Header)]);
     delete_aliases(&store, create_set([0])).unwrap();
     assert_eq!(scan_all(), [(0, Holding::Header), (1, Holding::Header)]);
+}
+
+#[test]
+fn a_split_scan_equals_a_whole_one_and_fails_without_its_second_half() {
+    let disk = Disk::new(SATELLITE);
+    let (store, area) = (disk.open_store(), create_area());
+    // These rows fill several batches.
+    let samples = Vec::from_iter((0..1000).map(|sequence| Sample::new(sequence, 9)));
+    receive_envelopes(&store, samples.iter().map(|sample| &sample.envelope.as_bytes()[..]));
+    samples.iter().step_by(50).for_each(|sample| _ = receive_sample(&store, sample).unwrap());
+    let list_rows = |scan: AreaScan| Vec::from_iter(scan.rows.iter().map(|row| (row.alias, row.holding)));
+    let accept_item = |scanned: ScannedItem| scanned.item.alias.sequence != 7;
+    let expected = list_rows(store.scan_area(&area, ScanFilter::default(), accept_item).unwrap());
+    assert_eq!(expected.len(), 999);
+
+    let (read_index, match_rows) = store.split_area_scan(&area, ScanFilter::default(), accept_item);
+    let actual = std::thread::scope(|scope| {
+        scope.spawn(match_rows);
+        read_index().unwrap()
+    });
+    assert_eq!(list_rows(actual), expected);
+    let (read_index, match_rows) = store.split_area_scan(&area, ScanFilter::default(), accept_item);
+    drop(match_rows);
+    assert!(read_index().is_err());
 }
 
 #[test]

@@ -199,6 +199,19 @@ fn a_group_and_its_summaries_cross_two_relays_without_their_payloads() {
 }
 
 #[test]
+fn each_summary_of_a_region_is_visited_once_between_those_of_other_regions() {
+    let disk = Disk::new(SATELLITE);
+    let store = open_store(&disk);
+    let near_blocks = [0, 1, 3, 7, 15, 16, 29];
+    for block in 0..32 {
+        let mut metadata = Metadata { kind: "terrain_scan".into(), ..create_metadata(64 * block) };
+        metadata.position.lat_e7 -= if near_blocks.contains(&block) { 0 } else { 100_000_000 };
+        sign_group(&store, &[Sample::with_metadata(64 * block, 1, metadata)]);
+    }
+    assert_eq!(count_summaries(&store), near_blocks.len());
+}
+
+#[test]
 fn a_correction_of_any_kind_has_a_header_and_marks_its_predecessor_for_as_long_as_that_is_held() {
     let disk = Disk::new(SATELLITE);
     let store = open_store(&disk);
