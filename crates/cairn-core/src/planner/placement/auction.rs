@@ -10,7 +10,16 @@ use cairn_model::item::Item;
 use rustc_hash::FxHashMap;
 
 use crate::contacts::get_link_bytes;
-use crate::planner::index::Candidate;
+
+/// What an item scores in one tile.
+pub struct TileScore {
+    pub score: f32,
+    pub item: Arc<Item>,
+    /// Copies from `item`, which is seldom in the processor's cache.
+    pub alias: Alias,
+    pub size_bytes: u32,
+    pub spans_tiles: bool,
+}
 
 pub struct ScoredItem {
     pub score: f32,
@@ -37,21 +46,21 @@ impl Auction {
     }
 
     /// `scores` are those of one tile. An observation that spans tiles scores the sum.
-    pub fn add_scores(&mut self, scores: &[(f32, Candidate)]) {
-        for (score, candidate) in scores {
-            if *score > self.price || candidate.spans_tiles() {
-                self.add_score(*score, candidate);
+    pub fn add_scores(&mut self, scores: &[TileScore]) {
+        for scored in scores {
+            if scored.score > self.price || scored.spans_tiles {
+                self.add_score(scored);
             }
         }
     }
 
-    fn add_score(&mut self, score: f32, candidate: &Candidate) {
-        match self.items.entry(candidate.alias()) {
+    fn add_score(&mut self, &TileScore { score, ref item, alias, size_bytes, .. }: &TileScore) {
+        match self.items.entry(alias) {
             Entry::Occupied(mut entry) => return entry.get_mut().score += score,
-            Entry::Vacant(entry) => entry.insert(ScoredItem { score, item: candidate.item.clone() }),
+            Entry::Vacant(entry) => entry.insert(ScoredItem { score, item: item.clone() }),
         };
         // The satellite may decline any item, so none may take the whole budget.
-        let link_bytes = get_link_bytes(candidate.size_bytes).min(self.budget_bytes / 8 + 1);
+        let link_bytes = get_link_bytes(size_bytes).min(self.budget_bytes / 8 + 1);
         self.winners.push(Reverse((score.to_bits(), link_bytes)));
         self.winner_bytes += link_bytes;
         while let Some(&Reverse((score_bits, link_bytes))) = self.winners.peek()

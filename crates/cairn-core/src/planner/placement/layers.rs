@@ -4,11 +4,12 @@
 //! observation only for its own layer makes gains additive, so a station can score one without choosing the others.
 //! All values of one kind decay at the same rate, so the order stays valid until the tile's observations change.
 
-use std::ops::Range;
+use std::sync::Arc;
 
 use cairn_model::Timestamp;
 use cairn_model::fleet::Fleet;
 use cairn_model::grid::{TILE_CELL_COUNT, Tile};
+use cairn_model::item::Item;
 use cairn_model::priority_queue::PriorityQueue;
 use rustc_hash::FxHashMap;
 
@@ -29,11 +30,16 @@ pub struct LayerCell {
     pub level_count: u8,
 }
 
+/// A station keeps a million of these, so one has only what decides whether it gains anything.
 pub struct Layer {
-    pub candidate: Candidate,
+    pub item: Arc<Item>,
+    /// These three are those of the item's [`Candidate`].
+    pub key: i32,
+    pub priority: f32,
+    pub spans_tiles: bool,
     /// The gain per byte, if the kind's best observation in the tile has the value 1 and each cell the weight 1.
     pub relative_score: f32,
-    cells: Range<u32>,
+    cell_count: u16,
 }
 
 pub struct KindLayers {
@@ -41,43 +47,43 @@ pub struct KindLayers {
     /// The key of the kind's best observation in the tile.
     pub top_key: i32,
     /// By descending `relative_score`.
-    pub layers: Vec<Layer>,
+    layers: Box<[Layer]>,
+    /// The cells of each of `layers`, in the same order.
+    cells: Box<[LayerCell]>,
 }
 
 pub struct TileLayers {
     pub version: Option<TileVersion>,
-    pub kinds: Vec<KindLayers>,
-    cells: Vec<LayerCell>,
+    pub kinds: Box<[KindLayers]>,
 }
 
 impl TileLayers {
     /// Omits the layers that score below `min_score` for a demand of weight 1.
     fn new(tile: Tile, index: &TileIndex, min_score: f32, fleet: &Fleet, scale: &LevelScale) -> Self {
-        let mut layers = Self { version: index.get_version(tile), kinds: Vec::new(), cells: Vec::new() };
         let candidates = index.read_candidates(tile);
         let mut sorted: Vec<_> = candidates.iter().collect();
         sorted.sort_by_key(|candidate| candidate.kind_index());
-        for members in sorted.chunk_by(|left, right| left.kind_index() == right.kind_index()) {
+        let build_kind = |members: &[&Candidate]| {
             let kind_index = members[0].kind_index();
             let top_key = members.iter().map(|candidate| candidate.key).max().unwrap_or(0);
             let top_value = get_level_values()[usize::from(scale.to_level(kind_index, top_key))];
-            layers.add_kind(
-                tile,
-                members,
-                top_key,
-                min_score / (top_value * fleet.model.kinds[kind_index].weight as f32),
-            );
-        }
-        layers.cells.shrink_to_fit();
-        layers
+            let weight = fleet.model.kinds[kind_index].weight as f32;
+            KindLayers::new(tile, members, top_key, min_score / (top_value * weight))
+        };
+        let kinds = sorted.chunk_by(|left, right| left.kind_index() == right.kind_index()).map(build_kind).collect();
+        Self { version: index.get_version(tile), kinds }
     }
+}
 
-    pub fn get_cells(&self, layer: &Layer) -> &[LayerCell] {
-        &self.cells[layer.cells.start as usize..layer.cells.end as usize]
+impl KindLayers {
+    /// Returns each layer with its cells, by descending `relative_score`.
+    pub fn iter_layers(&self) -> impl Iterator<Item = (&Layer, &[LayerCell])> {
+        let mut cells = &self.cells[..];
+        self.layers.iter().map_while(move |layer| Some((layer, cells.split_off(..usize::from(layer.cell_count))?)))
     }
 
     /// Orders `members`, which are not empty and of one kind, by lazy greedy selection.
-    fn add_kind(&mut self, tile: Tile, members: &[&Candidate], top_key: i32, min_relative_score: f32) {
+    fn new(tile: Tile, members: &[&Candidate], top_key: i32, min_relative_score: f32) -> Self {
         let values = get_level_values();
         let get_level = |candidate: &Candidate| (255 - (i64::from(top_key) - i64::from(candidate.key))).max(1) as u8;
         let offsets: Vec<_> = members.iter().map(|candidate| candidate.get_offsets(tile)).collect();
@@ -98,7 +104,7 @@ impl TileLayers {
         let scores = (0..members.len()).map(|index| (compute_score(index, &levels), index as u32));
         let relevant = scores.filter(|(score, _)| *score > min_relative_score);
         let mut bounds: PriorityQueue<_> = relevant.map(|(score, index)| (score.to_bits(), index)).collect();
-        let mut layers = Vec::new();
+        let (mut layers, mut cells) = (Vec::with_capacity(bounds.len()), Vec::with_capacity(TILE_CELL_COUNT));
         loop {
             let evaluate = |(_, index): (u32, u32)| {
                 let score = compute_score(index as usize, &levels);
@@ -110,19 +116,27 @@ impl TileLayers {
             };
             let candidate = members[index as usize];
             let level = get_level(candidate);
-            let start = self.cells.len() as u32;
+            let start = cells.len();
             for &offset in offsets[index as usize].iter() {
                 let previous = &mut levels[usize::from(offset)];
                 if level > *previous {
                     let level_count = if *previous == 0 { u8::MAX } else { level - *previous };
-                    self.cells.push(LayerCell { offset, level_count });
+                    cells.push(LayerCell { offset, level_count });
                     *previous = level;
                 }
             }
-            layers.push(Layer { candidate: candidate.clone(), relative_score, cells: start..self.cells.len() as u32 });
+            layers.push(Layer {
+                item: candidate.item.clone(),
+                key: candidate.key,
+                priority: candidate.priority,
+                spans_tiles: candidate.spans_tiles(),
+                relative_score,
+                cell_count: (cells.len() - start) as u16,
+            });
         }
-        layers.shrink_to_fit();
-        self.kinds.push(KindLayers { kind_index: members[0].kind_index(), top_key, layers });
+        // An allocator may shrink a vector in place, and keep up to half of it unused.
+        let (layers, cells) = (layers.drain(..).collect(), cells[..].into());
+        Self { kind_index: members[0].kind_index(), top_key, layers, cells }
     }
 }
 

@@ -2,12 +2,12 @@
 
 use cairn_model::Timestamp;
 use cairn_model::fleet::NodeId;
+use cairn_model::item::Item;
 use cairn_model::record_body::Demand;
 
 use super::holders::{CarrierMask, Holders, MAX_CARRIER_COUNT};
 use crate::config::NodeConfig;
 use crate::planner::demand::RobotDemand;
-use crate::planner::index::Candidate;
 
 /// The mean time until a robot gets an observation anyway, by a copy that no station has planned yet.
 const RESUPPLY_S: f32 = 8000.0;
@@ -92,11 +92,10 @@ impl Receiver {
         receiver
     }
 
-    /// Returns whether the robot holds `candidate` although its demand does not show it. An earlier capture that the
+    /// Returns whether the robot holds `item` although its demand does not show it. An earlier capture that the
     /// demand does not show has been evicted or lost, and is needed like any other observation.
-    pub fn has_captured_since(&self, candidate: &Candidate) -> bool {
-        candidate.alias().stream.source() == self.robot
-            && candidate.item.captured_at >= self.issued_at - CAPTURE_DELAY_MS
+    pub fn has_captured_since(&self, item: &Item) -> bool {
+        item.alias.stream.source() == self.robot && item.captured_at >= self.issued_at - CAPTURE_DELAY_MS
     }
 
     /// Returns the share of a target's weight that is left for an observation which the satellites `holders` hold.

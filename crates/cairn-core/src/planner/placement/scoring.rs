@@ -6,11 +6,11 @@ use cairn_model::alias::AliasSet;
 use cairn_model::fleet::Fleet;
 use cairn_model::grid::{CellMask, TILE_CELL_COUNT, Tile};
 
+use super::auction::TileScore;
 use super::holders::Holders;
-use super::layers::{LayerCell, TileLayers};
+use super::layers::{Layer, LayerCell, TileLayers};
 use super::receiver::Receiver;
 use crate::planner::holdings::TileLevels;
-use crate::planner::index::Candidate;
 use crate::planner::level::{LevelScale, get_level_values};
 use crate::planner::score::to_score;
 
@@ -42,7 +42,7 @@ pub struct TileScorer<'a> {
 impl TileScorer<'_> {
     /// Returns the candidates that score at least the price, and any share of the score of those that span tiles.
     /// `demands` are those of one tile, by descending weight.
-    pub fn score_tile(&self, tile: Tile, layers: &TileLayers, demands: &[TileDemand<'_>]) -> Vec<(f32, Candidate)> {
+    pub fn score_tile(&self, tile: Tile, layers: &TileLayers, demands: &[TileDemand<'_>]) -> Vec<TileScore> {
         let total_weight: f32 = demands.iter().map(|demand| demand.weight).sum();
         let price = if demands.iter().all(|demand| demand.is_predicted) {
             self.price.max(self.predicted_price)
@@ -74,36 +74,37 @@ impl TileScorer<'_> {
             let top_value =
                 get_level_values()[usize::from(top_level)] * self.fleet.model.kinds[kind.kind_index].weight as f32;
             let min_relative_score = price / (top_value * total_weight);
-            let affordable = kind.layers.iter().take_while(|layer| layer.relative_score >= min_relative_score);
-            for layer in
-                affordable.filter(|layer| layers.get_cells(layer).iter().any(|cell| demanded.contains(cell.offset)))
-            {
-                let candidate = &layer.candidate;
+            let affordable = kind.iter_layers().take_while(|(layer, _)| layer.relative_score >= min_relative_score);
+            let is_demanded = |cells: &[LayerCell]| cells.iter().any(|cell| demanded.contains(cell.offset));
+            for (layer, cells) in affordable.filter(|(_, cells)| is_demanded(cells)) {
                 let levels = held_levels[kind.kind_index..].iter().step_by(kind_count);
-                let gain = self.compute_gain(candidate, layers.get_cells(layer), demands.iter().copied().zip(levels));
-                let score = to_score(gain * weight_factor * candidate.priority, candidate.size_bytes);
-                if score > 0.0
-                    && (score >= price || candidate.spans_tiles())
-                    && !self.carried.contains(candidate.alias())
-                {
-                    scores.push((score, candidate.clone()));
+                let gain = self.compute_gain(kind.kind_index, layer, cells, demands.iter().copied().zip(levels));
+                if gain == 0.0 {
+                    continue;
+                }
+                let Layer { item, priority, spans_tiles, .. } = layer;
+                let (alias, size_bytes) = (item.alias, item.size_bytes);
+                let score = to_score(gain * weight_factor * priority, size_bytes);
+                if score > 0.0 && (score >= price || *spans_tiles) && !self.carried.contains(alias) {
+                    scores.push(TileScore { score, item: item.clone(), alias, size_bytes, spans_tiles: *spans_tiles });
                 }
             }
         }
         scores
     }
 
-    /// Returns what the `cells` of a layer are expected to gain for `demands`, each with the levels that its robot holds.
+    /// Returns what the `cells` of `layer` are expected to gain for `demands`, each with the levels that its robot holds.
     fn compute_gain<'a>(
         &self,
-        candidate: &Candidate,
+        kind_index: usize,
+        layer: &Layer,
         cells: &[LayerCell],
         demands: impl Iterator<Item = (&'a TileDemand<'a>, &'a TileLevels)>,
     ) -> f32 {
         let values = get_level_values();
-        let level = self.scale.to_level(candidate.kind_index(), candidate.key);
+        let level = self.scale.to_level(kind_index, layer.key);
         // Most layers gain nothing.
-        let holders = LazyCell::new(|| self.holders.get_mask(candidate.alias()));
+        let holders = LazyCell::new(|| self.holders.get_mask(layer.item.alias));
         let mut total_gain = 0.0;
         for (TileDemand { receiver, target_index, mask, weight, .. }, held_levels) in demands {
             let mut gain = 0.0;
@@ -112,9 +113,9 @@ impl TileScorer<'_> {
                 let cell_gain = (values[usize::from(level)] - values[usize::from(floor)]).max(0.0);
                 gain += f32::from(mask.contains(cell.offset)) * cell_gain;
             }
-            if gain > 0.0 && !receiver.has_captured_since(candidate) {
+            if gain > 0.0 && !receiver.has_captured_since(&layer.item) {
                 let share = receiver.compute_uncovered_share(*target_index, *holders);
-                total_gain += gain * weight * receiver.kind_weights[candidate.kind_index()] * share;
+                total_gain += gain * weight * receiver.kind_weights[kind_index] * share;
             }
         }
         total_gain

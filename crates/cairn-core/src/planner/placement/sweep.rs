@@ -14,13 +14,13 @@ use cairn_model::grid::{CellMask, Region, Tile};
 use cairn_model::record_body::Demand;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use super::auction::{Auction, ScoredItem};
+use super::auction::{Auction, ScoredItem, TileScore};
 use super::holders::Holders;
 use super::layers::{LayerCache, LayerNeed};
 use super::receiver::{Pass, Receiver};
 use super::scoring::{TileDemand, TileScorer};
 use crate::context::Context;
-use crate::planner::index::{Candidate, TileIndex, TileVersion};
+use crate::planner::index::{TileIndex, TileVersion};
 use crate::planner::level::LevelScale;
 use crate::planner::score::get_reference_score;
 
@@ -116,7 +116,7 @@ struct ScoredTile {
     version: Option<TileVersion>,
     /// Lower scores were left out.
     price: f32,
-    scores: Vec<(f32, Candidate)>,
+    scores: Vec<TileScore>,
 }
 
 #[derive(Default)]
@@ -178,7 +178,7 @@ impl Sweep {
                         || (scored.summary.hash == summary.hash && scored.version == index.get_version(tile)))
             };
             if let Some(scored) = scored.filter(is_current) {
-                scored.scores.retain(|(_, candidate)| !request.carried.contains(candidate.alias()));
+                scored.scores.retain(|score| !request.carried.contains(score.alias));
                 auction.add_scores(&scored.scores);
             } else if index.get_version(tile).is_some() {
                 due_tiles.push(DueTile { tile, groups, summary, delay_ms });
