@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use cairn_model::alias::AliasSet;
+use cairn_model::alias::{AliasSet, SEQUENCE_LIMIT};
 
-use cairn_model::grid::{CellMask, Position, Region, compute_coverage};
+use cairn_model::grid::{CellMask, Coverage, Position, Region, compute_coverage};
 use cairn_model::item::Item;
 use cairn_model::record_body::Demand;
 use cairn_model::value::KindId;
@@ -126,6 +126,20 @@ fn request_selects_the_best_scan_of_each_part_of_a_cell() {
 }
 
 #[test]
+fn candidate_keeps_the_alias_and_the_cells_of_its_item() {
+    let (fleet, scan) = (create_fleet(), create_scans(&[(0.0, 0.0, 0.5, 1)]).remove(0));
+    let (tile, alias) = (scan.cells.iter().next().unwrap().split().0, create_alias(SEQUENCE_LIMIT - 1));
+    for offsets in (1..=17).flat_map(|count| [Vec::from_iter(0..count), Vec::from_iter(343 - count..343)]) {
+        let cells = Coverage::from_tiles([(tile, offsets.iter().copied().collect())]);
+        let item = Arc::new(Item { alias, cells, is_correction: true, ..Item::clone(&scan) });
+        let index = TileIndex::from_items([&item], &fleet);
+        let candidate = &index.get_candidates(tile)[0];
+        assert_eq!(candidate.get_offsets(tile).into_vec(), offsets);
+        assert_eq!((candidate.alias(), candidate.kind_index(), candidate.spans_tiles()), (alias, 0, false));
+    }
+}
+
+#[test]
 fn unused_candidates_are_the_same_after_hours_and_can_be_removed() {
     let fleet = create_fleet();
     let items = create_scans(&[[(0.0, 3000.0, 0.6, 100)].as_slice(), &[(0.0, 0.0, 0.5, 1000); 200]].concat());
@@ -143,7 +157,7 @@ fn unused_candidates_are_the_same_after_hours_and_can_be_removed() {
         let candidates = tiles.iter().flat_map(|tile| {
             index
                 .iter_all_candidates(*tile)
-                .map(|candidate| (candidate.alias(), candidate.key, candidate.get_offsets(*tile).into_owned()))
+                .map(|candidate| (candidate.alias(), candidate.key, candidate.get_offsets(*tile).into_vec()))
         });
         (index.count_candidates(), Vec::from_iter(candidates))
     };

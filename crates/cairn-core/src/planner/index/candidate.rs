@@ -6,20 +6,23 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use cairn_model::Timestamp;
-use cairn_model::alias::{Alias, StreamId};
+use cairn_model::alias::{Alias, SEQUENCE_LIMIT, StreamId};
 use cairn_model::fleet::Fleet;
 use cairn_model::grid::Tile;
 use cairn_model::item::Item;
 use cairn_model::value::ValueModel;
+use smallvec::SmallVec;
 
 use crate::planner::level::compute_key;
 use crate::planner::score::compute_priority;
 
-const INLINE_CELL_COUNT: usize = 9;
-const SPANS_TILES: u8 = 0x80;
+/// A cell and its six neighbours.
+const INLINE_CELL_COUNT: usize = 7;
+const OFFSET_BITS: u32 = 9;
+const SPANS_TILES: u64 = 1 << 63;
+const SEQUENCE_BITS: u32 = SEQUENCE_LIMIT.ilog2();
 const IS_CORRECTION: u8 = 0x80;
 const IS_PATCH: u8 = 0x40;
-const COUNT_MASK: u8 = 0x7F;
 
 /// The members of a [`Fleet`] from which a candidate is derived.
 #[derive(Clone, Copy)]
@@ -46,16 +49,15 @@ impl Scoring<'_> {
 pub struct Candidate {
     pub item: Arc<Item>,
     stream: StreamId,
-    sequence: u32,
+    /// The sequence number, and above it the result of [`Self::get_flagged_kind`].
+    sequence_and_kind: u32,
     pub key: i32,
     pub size_bytes: u32,
     /// The factor by which the item's gain counts: see [`compute_priority`].
     pub priority: f32,
-    /// The kind's index, plus [`IS_CORRECTION`] if the item supersedes others, plus [`IS_PATCH`] if it has a `patch_id`.
-    kind: u8,
-    /// The item's cells in this tile, up to [`COUNT_MASK`], plus [`SPANS_TILES`] if it has cells in others too.
-    offset_count: u8,
-    offsets: [u16; INLINE_CELL_COUNT],
+    /// For each of the item's cells in this tile, its offset plus one in [`OFFSET_BITS`], or zero if there are more than
+    /// [`INLINE_CELL_COUNT`]. [`SPANS_TILES`] is set if it has cells in other tiles too.
+    cells: u64,
 }
 
 impl Candidate {
@@ -63,62 +65,71 @@ impl Candidate {
     pub(super) fn new(item: Arc<Item>, tile: Tile, scoring: Scoring<'_>, ranked_at: Timestamp) -> Self {
         let kind_index = item.kind.expect("only items of known kinds are candidates").0;
         let kind = &scoring.model.kinds[usize::from(kind_index)];
-        let (all_offsets, mut offsets) = (item.cells.list_offsets(tile), [0; INLINE_CELL_COUNT]);
-        offsets.iter_mut().zip(&all_offsets).for_each(|(target, offset)| *target = *offset);
-        let span_flag = if all_offsets.len() < item.cells.len() { SPANS_TILES } else { 0 };
+        let offsets = item.cells.list_offsets(tile);
+        let inline_offsets = if offsets.len() <= INLINE_CELL_COUNT { &offsets[..] } else { &[] };
+        let cells = inline_offsets.iter().rfold(0, |cells, offset| cells << OFFSET_BITS | u64::from(offset + 1));
+        let flags = if item.is_correction { IS_CORRECTION } else { 0 } | item.patch_id.map_or(0, |_| IS_PATCH);
+        debug_assert!(item.alias.sequence < SEQUENCE_LIMIT, "alias {} exceeds {SEQUENCE_LIMIT}", item.alias);
         Self {
             stream: item.alias.stream,
-            sequence: item.alias.sequence,
+            sequence_and_kind: item.alias.sequence | u32::from(kind_index | flags) << SEQUENCE_BITS,
             key: compute_key(scoring.created_at, kind, item.importance, ranked_at),
             size_bytes: item.size_bytes,
             priority: compute_priority(scoring.model, kind, item.importance),
-            kind: kind_index
-                | if item.is_correction { IS_CORRECTION } else { 0 }
-                | item.patch_id.map_or(0, |_| IS_PATCH),
-            offset_count: all_offsets.len().min(COUNT_MASK.into()) as u8 | span_flag,
-            offsets,
+            cells: cells | if offsets.len() < item.cells.len() { SPANS_TILES } else { 0 },
             item,
         }
     }
 
     pub fn alias(&self) -> Alias {
-        Alias { stream: self.stream, sequence: self.sequence }
+        Alias { stream: self.stream, sequence: self.sequence_and_kind % SEQUENCE_LIMIT }
+    }
+
+    /// Returns the kind's index, plus [`IS_CORRECTION`] if the item supersedes others, plus [`IS_PATCH`] if it has a `patch_id`.
+    fn get_flagged_kind(&self) -> u8 {
+        (self.sequence_and_kind >> SEQUENCE_BITS) as u8
     }
 
     pub fn kind_index(&self) -> usize {
-        usize::from(self.kind & !(IS_CORRECTION | IS_PATCH))
+        usize::from(self.get_flagged_kind() & !(IS_CORRECTION | IS_PATCH))
     }
 
     /// As [`cairn_model::value::ValueModel::get_gain_rule`], without reading the item.
     pub fn is_distinct(&self, fleet: &Fleet) -> bool {
-        self.kind & IS_CORRECTION != 0 || fleet.model.kinds[self.kind_index()].is_distinct
+        self.get_flagged_kind() & IS_CORRECTION != 0 || fleet.model.kinds[self.kind_index()].is_distinct
     }
 
     /// Candidates make each other redundant only if this is equal.
     pub(super) fn get_dominance_group(&self) -> u8 {
-        self.kind & !IS_PATCH
+        self.get_flagged_kind() & !IS_PATCH
     }
 
     /// Returns whether a request by area selects it even if others beat it in every cell.
     pub fn is_requestable(&self, fleet: &Fleet) -> bool {
-        self.kind & IS_PATCH != 0 || self.is_distinct(fleet)
+        self.get_flagged_kind() & IS_PATCH != 0 || self.is_distinct(fleet)
     }
 
     /// Returns the kind's index and the `patch_id`, if it is a patch that a better one of the same ground makes redundant.
     pub fn get_patch_key(&self, fleet: &Fleet) -> Option<(usize, NonZeroU32)> {
-        let is_patch = self.kind & IS_PATCH != 0 && !self.is_distinct(fleet);
+        let is_patch = self.get_flagged_kind() & IS_PATCH != 0 && !self.is_distinct(fleet);
         if is_patch { Some((self.kind_index(), self.item.patch_id?)) } else { None }
     }
 
     pub fn spans_tiles(&self) -> bool {
-        self.offset_count & SPANS_TILES != 0
+        self.cells & SPANS_TILES != 0
     }
 
     /// Returns the offsets of the item's cells in `tile`, which is the candidate's tile.
     #[inline]
-    pub fn get_offsets(&self, tile: Tile) -> Cow<'_, [u16]> {
-        let inline = self.offsets.get(..usize::from(self.offset_count & COUNT_MASK));
-        inline.map_or_else(|| self.item.cells.list_offsets(tile).into_vec().into(), Cow::Borrowed)
+    pub fn get_offsets(&self, tile: Tile) -> SmallVec<[u16; 16]> {
+        let Some(top_bit) = (self.cells & !SPANS_TILES).checked_ilog2() else {
+            return self.item.cells.list_offsets(tile);
+        };
+        let mut offsets = [0; 16];
+        for (index, offset) in (0..).zip(&mut offsets[..INLINE_CELL_COUNT]) {
+            *offset = ((self.cells >> (index * OFFSET_BITS)) as u16 % (1 << OFFSET_BITS)).wrapping_sub(1);
+        }
+        SmallVec::from_buf_and_len(offsets, (top_bit / OFFSET_BITS + 1) as usize)
     }
 }
 
@@ -132,7 +143,7 @@ fn append_values<T>(list: &mut Vec<T>, values: impl IntoIterator<Item = T, IntoI
 }
 
 /// Candidates of one tile. Most ground is not in any forecast, so a list can be *collapsed* to its items, which take a
-/// seventh of the memory. A read expands it again, to the same candidates. An insertion does not.
+/// fifth of the memory. A read expands it again, to the same candidates. An insertion does not.
 #[derive(Default)]
 pub(super) struct CandidateList {
     /// Valid while `expanded` is unset.

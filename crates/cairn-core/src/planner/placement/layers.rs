@@ -12,6 +12,7 @@ use cairn_model::grid::{TILE_CELL_COUNT, Tile};
 use cairn_model::item::Item;
 use cairn_model::priority_queue::PriorityQueue;
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use crate::context::Context;
 use crate::planner::index::{Candidate, TileIndex, TileVersion};
@@ -88,7 +89,7 @@ impl KindLayers {
         let get_level = |candidate: &Candidate| (255 - (i64::from(top_key) - i64::from(candidate.key))).max(1) as u8;
         let offsets: Vec<_> = members.iter().map(|candidate| candidate.get_offsets(tile)).collect();
         // An observation that spans tiles is taken to gain as much per cell in the others.
-        let compute_factor = |(candidate, offsets): (&&Candidate, &std::borrow::Cow<'_, [u16]>)| {
+        let compute_factor = |(candidate, offsets): (&&Candidate, &SmallVec<[u16; 16]>)| {
             let cell_count = if candidate.spans_tiles() { candidate.item.cells.len() } else { offsets.len() };
             to_score(candidate.priority * cell_count as f32 / offsets.len() as f32, candidate.size_bytes)
         };
