@@ -1,8 +1,10 @@
 //! When headers arrived without their payloads.
 
+use std::sync::Arc;
+
 use cairn_model::fleet::{NodeId, Role};
 
-use super::packed_log::PackedLog;
+use super::packed_log::{PackedLog, SpillFile};
 use super::{Time, find_rows};
 
 /// A header that arrived without its payload, and was new to the receiver: a row of `headers.csv`.
@@ -39,10 +41,10 @@ impl HeaderLog {
         self.log.is_some() || self.arrivals.is_some()
     }
 
-    pub fn add_arrival(&mut self, arrival: HeaderArrival) {
+    pub fn add_arrival(&mut self, arrival: HeaderArrival, spill_file: &Arc<SpillFile>) {
         let time = Time::from_seconds(arrival.time_s);
         if let Some(log) = &mut self.log {
-            log.push([arrival.observation, time.0]);
+            log.push([arrival.observation, time.0], spill_file);
         }
         if let Some(arrivals) = &mut self.arrivals {
             arrivals.push(HeaderArrival { time_s: time.to_seconds(), ..arrival });

@@ -5,6 +5,7 @@
 //! order, except where a method says otherwise. The scenario's faults need no recording.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::grid::Region;
@@ -17,7 +18,7 @@ use rustc_hash::FxHashMap;
 
 use super::header_log::{HeaderArrival, HeaderLog};
 use super::loads::ArrivalLog;
-use super::packed_log::PackedLog;
+use super::packed_log::{PackedLog, SpillFile};
 use super::send_order::{Departure, SendOrder};
 use super::{Answer, Mismatch, PutStatus, RunSettings, Time};
 use crate::scenario::Scenario;
@@ -25,16 +26,15 @@ use crate::scenario::Scenario;
 /// One recorder per node. [`History::finish`] turns it into a [`super::Run`].
 pub struct History {
     pub settings: RunSettings,
-    /// By node index. Each is `Send` and shares nothing, so a driver may move them out and put them back.
+    /// By node index. Each is `Send` and independent of the others, so a driver may move them out and put them back.
     pub nodes: Vec<NodeRecorder>,
 }
 
 impl History {
     pub fn new(scenario: &Scenario, settings: RunSettings) -> Self {
-        Self {
-            nodes: scenario.iter_nodes().map(|node| NodeRecorder::new(scenario, &settings, node)).collect(),
-            settings,
-        }
+        let spill_file = Arc::default();
+        let nodes = scenario.iter_nodes().map(|node| NodeRecorder::new(scenario, &settings, node, &spill_file));
+        Self { nodes: nodes.collect(), settings }
     }
 
     pub fn get_recorder(&mut self, node: NodeId) -> &mut NodeRecorder {
@@ -114,6 +114,7 @@ pub(super) struct Delivery {
 /// Collects the facts about one node, in about 4 bytes per change to its store.
 pub struct NodeRecorder {
     pub(super) node: NodeId,
+    spill_file: Arc<SpillFile>,
     events: PackedLog<2>,
     pub(super) puts: Vec<(u32, PutStatus)>,
     pub(super) traffic: FxHashMap<(u32, NodeId), Traffic>,
@@ -137,7 +138,7 @@ pub struct NodeRecorder {
 }
 
 impl NodeRecorder {
-    pub fn new(scenario: &Scenario, settings: &RunSettings, node: NodeId) -> Self {
+    fn new(scenario: &Scenario, settings: &RunSettings, node: NodeId, spill_file: &Arc<SpillFile>) -> Self {
         let role = scenario.get_role(node);
         let own_contacts = (0..).zip(&scenario.contacts).filter(|(_, contact)| contact.has_node(node));
         let directions = own_contacts.clone().flat_map(|(index, contact)| {
@@ -156,6 +157,7 @@ impl NodeRecorder {
         let skews = scenario.faults.iter().filter(|fault| fault.node == node && fault.is_clock_skew());
         Self {
             node,
+            spill_file: spill_file.clone(),
             events: PackedLog::default(),
             puts: Vec::new(),
             traffic: FxHashMap::default(),
@@ -234,13 +236,13 @@ impl NodeRecorder {
             first_payload_s: Some(arrival.start_s),
         });
         let Arrival { contact, sender, observation, class, .. } = arrival;
-        self.arrival_logs.entry((contact, sender)).or_default().add_arrival(&arrival);
+        self.arrival_logs.entry((contact, sender)).or_default().add_arrival(&arrival, &self.spill_file);
         if class != TransferClass::Replication
             && let Some(&receiver) = self.delivery_receivers.get(&(contact, sender))
         {
             let nodes = u32::from(receiver.0) << 16 | u32::from(sender.0);
             let started = Time::from_seconds(arrival.start_s);
-            self.deliveries.push([nodes, observation, started.0, arrival.range.len() as u32]);
+            self.deliveries.push([nodes, observation, started.0, arrival.range.len() as u32], &self.spill_file);
         }
         if let Some(arrivals) = &mut self.arrivals {
             arrivals.push(arrival);
@@ -249,7 +251,7 @@ impl NodeRecorder {
 
     /// Records, at the receiver, a header that arrived without its payload and was new to it.
     pub fn record_header(&mut self, arrival: HeaderArrival) {
-        self.headers.add_arrival(arrival);
+        self.headers.add_arrival(arrival, &self.spill_file);
     }
 
     /// Returns false if calls of [`Self::record_header`] can be left out.
@@ -313,7 +315,7 @@ impl NodeRecorder {
 
     fn push_event(&mut self, time_s: f64, observation: u32, kind: EventKind) {
         let observation_and_kind = observation << 4 | kind as u32;
-        self.events.push([observation_and_kind, Time::from_seconds(time_s).0]);
+        self.events.push([observation_and_kind, Time::from_seconds(time_s).0], &self.spill_file);
     }
 
     pub(super) fn iter_deliveries(&self) -> impl Iterator<Item = Delivery> {

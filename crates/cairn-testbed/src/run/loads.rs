@@ -4,6 +4,7 @@
 //! [`ReceiptRoutes`] defines. `docs/checker.md` has the rule. Bytes are summed per *interval* of a hundredth of a cycle.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::item::CHUNK_BYTES;
@@ -14,7 +15,7 @@ use rustc_hash::FxHashMap;
 
 use super::facts::Facts;
 use super::history::NodeRecorder;
-use super::packed_log::PackedLog;
+use super::packed_log::{PackedLog, SpillFile};
 use super::receipt_routes::ReceiptRoutes;
 use super::{Arrival, StoredCopy, Time, find_rows};
 use crate::check::MAX_ROUTED_VIOLATION_COUNT;
@@ -69,7 +70,7 @@ pub(super) struct ArrivalLog(PackedLog<4>);
 
 impl ArrivalLog {
     /// Adds nothing if the receiver already held all of `arrival`.
-    pub fn add_arrival(&mut self, arrival: &Arrival) {
+    pub fn add_arrival(&mut self, arrival: &Arrival, spill_file: &Arc<SpillFile>) {
         let size_bytes = (arrival.range.len() as u32).saturating_sub(arrival.duplicate_bytes);
         let flag = match arrival.class {
             TransferClass::Archive => ARCHIVE_FLAG,
@@ -81,7 +82,10 @@ impl ArrivalLog {
         let is_whole = size_bytes == arrival.range.end && !size_bytes.is_multiple_of(CHUNK_BYTES);
         if size_bytes > 0 {
             let duration_ms = end.0.saturating_sub(start.0);
-            self.0.push([arrival.observation | flag, end.0, duration_ms, if is_whole { 0 } else { size_bytes }]);
+            self.0.push(
+                [arrival.observation | flag, end.0, duration_ms, if is_whole { 0 } else { size_bytes }],
+                spill_file,
+            );
         }
     }
 }
