@@ -91,6 +91,10 @@ impl Deliveries {
                 }
             }
         }
+        if self.demands.is_empty() {
+            // A satellite is then far from the fleet for most of its orbit.
+            *self = Self::default();
+        }
     }
 
     /// Returns the best of `index` for `link`, which leads to a robot. That includes the arrivals since the last plan.

@@ -59,18 +59,18 @@ impl BestPatches {
 struct TileCandidates {
     /// Not empty.
     candidates: CandidateList,
-    /// The candidates that others beat in every cell, and that a request by area still selects.
-    dominated: CandidateList,
+    /// The candidates that others beat in every cell, and that a request by area still selects. Most tiles have none.
+    dominated: Option<Box<CandidateList>>,
     pruned_length: usize,
 }
 
 impl TileCandidates {
     /// Returns how many candidates it has removed.
     fn retain(&mut self, tile: Tile, scoring: Scoring<'_>, mut is_retained: impl FnMut(&Candidate) -> bool) -> usize {
-        let removed_count =
-            self.candidates.retain(tile, scoring, &mut is_retained) + self.dominated.retain(tile, scoring, is_retained);
+        let mut removed_count = self.candidates.retain(tile, scoring, &mut is_retained);
+        removed_count += self.dominated.as_mut().map_or(0, |dominated| dominated.retain(tile, scoring, is_retained));
         if self.candidates.len() == 0 {
-            self.candidates = std::mem::take(&mut self.dominated);
+            self.candidates = self.dominated.take().map(|dominated| *dominated).unwrap_or_default();
         }
         removed_count
     }
@@ -157,7 +157,7 @@ impl TileIndex {
         let future_tiles: BTreeSet<_> = self.future_items.values().flat_map(|item| iter_tiles(item)).collect();
         for (_, entry) in self.tiles.iter_mut().filter(|(tile, _)| !future_tiles.contains(tile)) {
             entry.candidates.collapse_if_unused();
-            entry.dominated.collapse_if_unused();
+            entry.dominated.iter_mut().for_each(|dominated| dominated.collapse_if_unused());
         }
     }
 
@@ -178,7 +178,8 @@ impl TileIndex {
 
     /// Returns [`Self::get_candidates`], and the dominated candidates that a request by area selects.
     pub fn iter_all_candidates(&self, tile: Tile) -> impl Iterator<Item = &Candidate> {
-        let dominated = self.tiles.get(&tile).map(|entry| entry.dominated.expand(tile, get_scoring(&self.scoring)));
+        let dominated = self.tiles.get(&tile).and_then(|entry| entry.dominated.as_ref());
+        let dominated = dominated.map(|dominated| dominated.expand(tile, get_scoring(&self.scoring)));
         self.get_candidates(tile).iter().chain(dominated.unwrap_or_default())
     }
 
@@ -220,10 +221,11 @@ impl TileIndex {
                 let best = BestPatches::new(candidates.iter().chain(&dominated), fleet);
                 dominated.retain(|candidate| candidate.is_requestable(fleet) && best.accepts(candidate, fleet));
                 self.candidate_count += dominated.len();
+                let dominated_list = entry.dominated.get_or_insert_default();
                 if !self.future_items.is_empty() {
-                    entry.dominated.expand_mut(tile, scoring);
+                    dominated_list.expand_mut(tile, scoring);
                 }
-                entry.dominated.append(dominated);
+                dominated_list.append(dominated);
                 if was_collapsed {
                     entry.candidates.collapse();
                 }

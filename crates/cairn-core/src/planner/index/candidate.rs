@@ -133,11 +133,14 @@ impl Candidate {
     }
 }
 
-/// Grows `list` by a quarter at a time. A node has thousands of these lists, so doubling would waste much memory.
+/// Grows `list` to the allocator's next size class, of which there are four per doubling. A node has thousands of these
+/// lists, so doubling would waste much memory.
 fn append_values<T>(list: &mut Vec<T>, values: impl IntoIterator<Item = T, IntoIter: ExactSizeIterator>) {
     let values = values.into_iter();
     if list.capacity() - list.len() < values.len() {
-        list.reserve_exact(values.len() + 3 + list.len() / 4);
+        let min_bytes = (list.len() + values.len() + 3) * size_of::<T>();
+        let class_bytes = min_bytes.next_multiple_of(min_bytes.next_power_of_two() / 8);
+        list.reserve_exact(class_bytes / size_of::<T>() - list.len());
     }
     list.extend(values);
 }
