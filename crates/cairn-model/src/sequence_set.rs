@@ -222,13 +222,16 @@ impl SequenceSet {
         (self & other).is_empty()
     }
 
-    /// Applies `operation`, which maps two zeros to zero, to each pair of words.
+    /// Applies `operation`, which is bitwise and maps two zeros to zero, to each pair of words.
     fn combine_words(&self, other: &Self, operation: impl Fn(u64, u64) -> u64) -> Self {
-        let mut result = Self::new();
-        let (mut left_spans, mut right_spans) = (&self.0[..], &other.0[..]);
+        // Two versions of one set, such as successive receipts or holdings, differ only in their recent members.
+        let equal_count = self.0.iter().zip(&other.0).take_while(|(left, right)| left == right).count();
+        let keeps_equal = operation(u64::MAX, u64::MAX) != 0;
+        let mut result = Self(SmallVec::from_slice(if keeps_equal { &self.0[..equal_count] } else { &[] }));
+        let (mut left_spans, mut right_spans) = (&self.0[equal_count..], &other.0[equal_count..]);
         let needs_right = operation(0, u64::MAX) != 0;
-        if !needs_right {
-            right_spans = &right_spans[self.0.first().map_or(0, |first| other.find_span(first.start))..];
+        if !needs_right && let Some(first) = left_spans.first() {
+            right_spans = &other.0[other.find_span(first.start)..];
         }
         let mut start = 0;
         while !left_spans.is_empty() || (needs_right && !right_spans.is_empty()) {
@@ -351,6 +354,11 @@ mod tests {
             check_members(&(&left_set - &right_set), &(&left - &right));
             check_members(&left_set.select_lowest(count as u64), &left.iter().copied().take(count).collect());
             assert_eq!(left_set.is_subset(&right_set), left.is_subset(&right));
+            let later_set: SequenceSet = left.iter().chain(right.range(count as u32..)).collect();
+            let later = BTreeSet::from_iter(later_set.iter());
+            check_members(&(&left_set | &later_set), &later);
+            check_members(&(&later_set & &left_set), &left);
+            check_members(&(&later_set - &left_set), &(&later - &left));
             let (mut inserted, mut removed) = (left_set.clone(), left_set);
             for sequence in &right {
                 assert_eq!(inserted.insert(*sequence), !left.contains(sequence));
