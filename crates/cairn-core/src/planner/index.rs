@@ -259,14 +259,14 @@ impl TileIndex {
     pub fn remove_lowest(&mut self, scale: &LevelScale, max_count: usize) {
         let get_level = |candidate: &Candidate| usize::from(scale.to_level(candidate.kind_index(), candidate.key));
         let mut counts = [0; 256];
-        self.retain(|candidate| {
-            counts[get_level(candidate)] += 1;
-            true
-        });
-        let min_level = (2..255).find(|level| counts[*level..].iter().sum::<usize>() <= max_count).unwrap_or(255);
-        if counts[..min_level].iter().any(|count| *count > 0) {
-            self.retain(|candidate| get_level(candidate) >= min_level);
+        if self.candidate_count > max_count {
+            self.retain(|candidate| {
+                counts[get_level(candidate)] += 1;
+                true
+            });
         }
+        let min_level = (2..255).find(|level| counts[*level..].iter().sum::<usize>() <= max_count).unwrap_or(255);
+        self.retain(|candidate| get_level(candidate) >= min_level);
     }
 }
 

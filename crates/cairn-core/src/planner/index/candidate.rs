@@ -31,15 +31,19 @@ pub(super) struct Scoring<'a> {
     pub model: &'a ValueModel,
 }
 
+/// A loop that only reads the items overlaps their cache misses. An atomic increment would wait for each.
+fn prefetch_items(items: &[Arc<Item>]) {
+    let read_item = |item: &Arc<Item>| Arc::strong_count(item) ^ item.cells.len() ^ item.size_bytes as usize;
+    std::hint::black_box(items.iter().map(read_item).fold(0, usize::wrapping_add));
+}
+
 impl Scoring<'_> {
     fn create_candidate(self, item: &Arc<Item>, tile: Tile) -> Candidate {
         Candidate::new(item.clone(), tile, self, item.captured_at)
     }
 
     fn create_candidates(self, items: &[Arc<Item>], tile: Tile) -> Vec<Candidate> {
-        // A loop that only reads the items overlaps their cache misses. An atomic increment would wait for each.
-        let read_item = |item: &Arc<Item>| Arc::strong_count(item) ^ item.cells.len() ^ item.size_bytes as usize;
-        std::hint::black_box(items.iter().map(read_item).fold(0, usize::wrapping_add));
+        prefetch_items(items);
         items.iter().map(|item| self.create_candidate(item, tile)).collect()
     }
 }
@@ -230,6 +234,7 @@ impl CandidateList {
             candidates.retain(is_retained);
             candidates.shrink_to(2 * candidates.len());
         } else {
+            prefetch_items(&self.items);
             self.items.retain(|item| is_retained(&scoring.create_candidate(item, tile)));
             self.items.shrink_to(2 * self.items.len());
         }
