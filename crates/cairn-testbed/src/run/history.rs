@@ -121,8 +121,7 @@ pub struct NodeRecorder {
     pub(super) send_orders: FxHashMap<u32, SendOrder>,
     pub(super) arrivals: Option<Vec<Arrival>>,
     pub(super) headers: HeaderLog,
-    /// By contact and sender.
-    pub(super) arrival_logs: FxHashMap<(u32, NodeId), ArrivalLog>,
+    pub(super) arrival_log: ArrivalLog,
     pub(super) answers: Vec<Answer>,
     pub(super) mismatches: Vec<Mismatch>,
     pub(super) downtime: Vec<Range<f64>>,
@@ -164,7 +163,7 @@ impl NodeRecorder {
             send_orders: send_orders.collect(),
             arrivals: settings.is_traced.then(Vec::new),
             headers: HeaderLog::new(role, settings.is_traced),
-            arrival_logs: FxHashMap::default(),
+            arrival_log: ArrivalLog::default(),
             answers: Vec::new(),
             mismatches: Vec::new(),
             downtime: Vec::new(),
@@ -236,7 +235,7 @@ impl NodeRecorder {
             first_payload_s: Some(arrival.start_s),
         });
         let Arrival { contact, sender, observation, class, .. } = arrival;
-        self.arrival_logs.entry((contact, sender)).or_default().add_arrival(&arrival, &self.spill_file);
+        self.arrival_log.add_arrival(&arrival, &self.spill_file);
         if class != TransferClass::Replication
             && let Some(&receiver) = self.delivery_receivers.get(&(contact, sender))
         {

@@ -64,9 +64,9 @@ struct LoggedArrival {
     size_bytes: u32,
 }
 
-/// The fields of each [`LoggedArrival`] in one direction of a contact. A size of zero means the whole payload.
+/// The contact, the sender and the fields of each [`LoggedArrival`]. A size of zero means the whole payload.
 #[derive(Default)]
-pub(super) struct ArrivalLog(PackedLog<4>);
+pub(super) struct ArrivalLog(PackedLog<6>);
 
 impl ArrivalLog {
     /// Adds nothing if the receiver already held all of `arrival`.
@@ -82,10 +82,9 @@ impl ArrivalLog {
         let is_whole = size_bytes == arrival.range.end && !size_bytes.is_multiple_of(CHUNK_BYTES);
         if size_bytes > 0 {
             let duration_ms = end.0.saturating_sub(start.0);
-            self.0.push(
-                [arrival.observation | flag, end.0, duration_ms, if is_whole { 0 } else { size_bytes }],
-                spill_file,
-            );
+            let (sender, size_bytes) = (arrival.sender.0.into(), if is_whole { 0 } else { size_bytes });
+            let record = [arrival.contact, sender, arrival.observation | flag, end.0, duration_ms, size_bytes];
+            self.0.push(record, spill_file);
         }
     }
 }
@@ -110,14 +109,14 @@ impl Hop {
 /// Returns the hops of `observations`, by observation and time.
 fn list_hops(facts: Facts<'_>, recorders: &[NodeRecorder], observations: &Range<u32>) -> Vec<Hop> {
     let mut hops = Vec::new();
-    for (&(contact, sender), log) in recorders.iter().flat_map(|recorder| &recorder.arrival_logs) {
+    let records = recorders.iter().flat_map(|recorder| recorder.arrival_log.0.iter());
+    for [contact, sender, flagged_observation, end_ms, duration_ms, size_bytes] in records {
+        let sender = NodeId(sender as u16);
         let receiver = facts.scenario.contacts[contact as usize].get_peer(sender);
-        for [flagged_observation, end_ms, duration_ms, size_bytes] in log.0.iter() {
-            let logged =
-                LoggedArrival { flagged_observation, start: Time(end_ms - duration_ms), end: Time(end_ms), size_bytes };
-            let hop = Hop { logged, contact, sender, receiver };
-            hops.extend(observations.contains(&hop.get_observation()).then_some(hop));
-        }
+        let logged =
+            LoggedArrival { flagged_observation, start: Time(end_ms - duration_ms), end: Time(end_ms), size_bytes };
+        let hop = Hop { logged, contact, sender, receiver };
+        hops.extend(observations.contains(&hop.get_observation()).then_some(hop));
     }
     hops.par_sort_unstable_by_key(|hop| (hop.get_observation(), hop.logged.end, hop.contact, hop.sender));
     for hop in hops.iter_mut().filter(|hop| hop.logged.size_bytes == 0) {

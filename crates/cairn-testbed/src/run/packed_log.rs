@@ -70,13 +70,9 @@ impl<const FIELD_COUNT: usize> Default for PackedLog<FIELD_COUNT> {
 
 impl<const FIELD_COUNT: usize> PackedLog<FIELD_COUNT> {
     pub fn push(&mut self, record: [u32; FIELD_COUNT], spill_file: &Arc<SpillFile>) {
-        let max_length = self.bytes.len() + 5 * FIELD_COUNT;
-        if max_length > CHUNK_BYTES {
+        if self.bytes.len() + 5 * FIELD_COUNT > CHUNK_BYTES {
             self.full_chunks.push(Chunk::new(&self.bytes, spill_file));
             self.bytes.clear();
-        } else if max_length > self.bytes.capacity() {
-            // Most logs are those of one pass, and doubling would leave a third of their memory unused.
-            self.bytes.reserve_exact((128 + self.bytes.len() / 4).min(CHUNK_BYTES - self.bytes.len()));
         }
         for (field, previous) in record.into_iter().zip(self.last_record) {
             let difference = field.wrapping_sub(previous) as i32;
