@@ -126,6 +126,7 @@ impl SequenceSet {
     }
 
     /// `span` starts after the last member.
+    #[inline]
     fn push_span(&mut self, span: Span) {
         match self.0.last_mut() {
             _ if span.bits == 0 || span.start >= span.end => {}
@@ -236,6 +237,12 @@ impl SequenceSet {
         let mut start = 0;
         while !left_spans.is_empty() || (needs_right && !right_spans.is_empty()) {
             let (left, right) = (left_spans.first().unwrap_or(&END_SPAN), right_spans.first().unwrap_or(&END_SPAN));
+            if (left.start, left.end) == (right.start, right.end) {
+                // In sets with many gaps, each word is a span.
+                result.push_span(Span { bits: operation(left.bits, right.bits), ..*left });
+                (left_spans, right_spans) = (&left_spans[1..], &right_spans[1..]);
+                continue;
+            }
             start = start.max(left.start.min(right.start));
             let read_span = |span: &Span| if span.start <= start { (span.bits, span.end) } else { (0, span.start) };
             let ((left_bits, left_end), (right_bits, right_end)) = (read_span(left), read_span(right));
