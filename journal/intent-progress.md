@@ -53,9 +53,32 @@ its own longest gap between passes, so an always linked fleet gets no such term.
 
 A pass brings about 0.35 of that value. By itself, the term raises detection on `budget` from 0.35 to 0.46 and on `half-duplex` from 0.43 to 0.51, and lowers confirmation by 0.04.
 
-## A refit that we did not keep
+## The refit
 
 The stations' price on `field` has since fallen to about 0.05, so the model is too optimistic there: a mean of 0.06 against a real 0.034, and 0.46 to 0.55 confirmed.
 Offline, on seeds 1 and 2, a midpoint of 900 times the squared price, with refitted chances for neighbours and unknown captures, gave 0.74 to 0.77 confirmed and 0.52 to 0.56 detected.
 We dropped it because the real-process test of progress failed, and blamed the default price. That was probably wrong: the test had asked with 4 s of a pass left, and later failed
-without the refit too, 13 s into a pass. The test now asks between passes. The refit has not been tried again, nor checked on unused seeds.
+without the refit too, 13 s into a pass. The test now asks between passes.
+
+We then recorded every missing payload again at 4a4c472 (about 1,600 entries per run), with two oracles. Trees were trained on one `field` seed and judged on the other.
+
+| Features, besides score, rank, uplink price, capacity and time asked | Confirmed | Detected |
+| --- | --- | --- |
+| None | 0.82 | 0.50 |
+| Age, size, kind, passes since the declaration, and the entry's totals | 0.82 | 0.50 |
+| Age, and an oracle: the payload's origin shares the pass | 0.82 | 0.50 |
+| Age, and an oracle: when the satellite last met a station | 0.80 | 0.52 |
+| All | 0.82 | 0.51 |
+
+So our guess about neighbours was wrong, and a larger slice of the plan would buy at most 0.03 (in the curves, with both oracles). Knowing exactly which known payloads
+arrive detects only 0.60 to 0.65. We kept the three curves, and fitted them to the entries' gains with a smoothed absolute error, not to the two goals.
+Unknown captures now count with the remaining share of the pass. On the runs that it was fitted to:
+
+| | Before: confirmed, detected | After |
+| --- | --- | --- |
+| `field`, seed 1 | 0.53, 0.78 | 0.84, 0.55 |
+| `field`, seed 2 | 0.46, 0.75 | 0.73, 0.50 |
+| `half-duplex`, seed 1 | 0.81, 0.62 | 0.87, 0.61 |
+| `budget`, seed 1 | 0.84, 0.57 | 0.88, 0.54 |
+
+A run has 60 to 120 such entries, so each share has a standard error of about 0.04.

@@ -31,24 +31,24 @@ impl Curve {
 }
 
 /// The robot takes a payload. Its price and the weight of its intent may change until the pass.
-const ACCEPTED: Curve = Curve { max_chance: 1.0, midpoint: 0.75, steepness: 4.5 };
+const ACCEPTED: Curve = Curve { max_chance: 1.0, midpoint: 1.2, steepness: 4.5 };
 /// A station has loaded the payload onto the satellite, at [`Outlook::uplink_price`]. A station counts a copy for much less
 /// than the robot does, because the pass may fail or another satellite may bring it first.
-const LOADED: Curve = Curve { max_chance: 0.95, midpoint: 18.0, steepness: 1.3 };
+const LOADED: Curve = Curve { max_chance: 0.95, midpoint: 800.0, steepness: 2.5 };
 /// The discount grows with the price, so [`LOADED`] applies to this power of it.
-const UPLINK_PRICE_EXPONENT: f32 = 1.5;
+const UPLINK_PRICE_EXPONENT: f32 = 2.0;
 /// Even an idle uplink leaves out the lowest scores.
 const MIN_UPLINK_PRICE: f32 = 0.01;
 /// A neighbour uploads it during the pass, at [`NEIGHBOR_PRICE`]. That needs full-duplex links.
-const RELAYED: Curve = Curve { max_chance: 0.45, midpoint: 1.0, steepness: 1.5 };
-const NEIGHBOR_PRICE: f32 = 0.18;
-/// A capture that the robot does not know of yet arrives, if it has [`UNKNOWN_SCORE`].
-const UNKNOWN: Curve = Curve { max_chance: 0.35, ..ACCEPTED };
-const UNKNOWN_SCORE: f32 = 0.7;
+const RELAYED: Curve = Curve { max_chance: 0.95, midpoint: 1.0, steepness: 1.1 };
+const NEIGHBOR_PRICE: f32 = 0.58;
+/// A capture that the robot does not know of yet arrives in a whole pass, if it has [`UNKNOWN_SCORE`].
+const UNKNOWN: Curve = Curve { max_chance: 0.55, ..ACCEPTED };
+const UNKNOWN_SCORE: f32 = 0.4;
 /// Until a station has reported its price, the uplink is taken to be thin.
-const DEFAULT_UPLINK_PRICE: f32 = 0.25;
+const DEFAULT_UPLINK_PRICE: f32 = 0.05;
 /// The factors on the two chances of a payload that the present pass would have brought by now.
-const OVERDUE_LOADED_FACTOR: f32 = 0.5;
+const OVERDUE_LOADED_FACTOR: f32 = 0.4;
 const OVERDUE_RELAYED_FACTOR: f32 = 0.1;
 
 /// What a robot will ask of one pass. Prices are in reference scores.
@@ -106,7 +106,9 @@ impl Outlook {
     /// `prospects` are in the order of their scores. `unknown_gain` is the recall that unknown captures stand for.
     fn compute_prospect_gains(&self, mut prospects: Vec<Prospect>, mut unknown_gain: f32) -> Vec<f64> {
         let compute_gain = |pass: &PassTerms| {
-            let gain = unknown_gain * UNKNOWN.compute_chance(UNKNOWN_SCORE, pass.prices[0]);
+            let Contact { start_at, end_at, .. } = pass.contact;
+            let remaining_share = (end_at - start_at.max(self.now)) as f32 / (end_at - start_at).max(1) as f32;
+            let gain = unknown_gain * remaining_share * UNKNOWN.compute_chance(UNKNOWN_SCORE, pass.prices[0]);
             unknown_gain -= gain;
             f64::from(gain + self.apply_pass(pass, &mut prospects))
         };
@@ -176,12 +178,12 @@ mod tests {
         }
     }
 
-    /// Half of the recall is missing, in 200 payloads of 1 MB and of score 0.2.
+    /// Half of the recall is missing, in 200 payloads of 1 MB and of score 1.
     fn compute_gains(change_outlook: impl FnOnce(&mut Outlook)) -> Vec<f64> {
         let mut outlook = create_outlook();
         change_outlook(&mut outlook);
         let prospects =
-            (0..200).map(|_| Prospect { score: 0.2, gain: 0.0025, size_bytes: 1_000_000, missing_chance: 1.0 });
+            (0..200).map(|_| Prospect { score: 1.0, gain: 0.0025, size_bytes: 1_000_000, missing_chance: 1.0 });
         outlook.compute_prospect_gains(prospects.collect(), 0.0)
     }
 
@@ -194,9 +196,9 @@ mod tests {
 
     #[test]
     fn a_price_a_thin_uplink_and_a_pass_that_has_brought_nothing_each_lower_the_gain() {
-        assert!(compute_gains(|outlook| outlook.passes[0].prices = [1.0; _])[0] < 0.001);
+        assert!(compute_gains(|outlook| outlook.passes[0].prices = [5.0; _])[0] < 0.001);
         assert_eq!(compute_gains(|outlook| outlook.passes[0].prices = [f32::INFINITY; _])[0], 0.0);
-        assert!((0.05..0.1).contains(&compute_gains(|outlook| outlook.uplink_price = Some(0.3))[0]));
+        assert!((0.14..0.17).contains(&compute_gains(|outlook| outlook.uplink_price = Some(0.3))[0]));
         assert!(compute_gains(|outlook| outlook.now = 300_000)[0] < 0.21);
     }
 
@@ -205,6 +207,8 @@ mod tests {
         let mut outlook = create_outlook();
         outlook.passes[1].prices = [f32::INFINITY; _];
         let gains = outlook.compute_prospect_gains(Vec::new(), 0.5);
-        assert_eq!(gains.iter().map(|gain| (gain * 1000.0).round()).collect::<Vec<_>>(), [175.0, 0.0, 114.0]);
+        assert_eq!(gains.iter().map(|gain| (gain * 1000.0).round()).collect::<Vec<_>>(), [275.0, 0.0, 124.0]);
+        outlook.now = 300_000;
+        assert_eq!((outlook.compute_prospect_gains(Vec::new(), 0.5)[0] * 1000.0).round(), 69.0);
     }
 }
