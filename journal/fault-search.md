@@ -221,7 +221,8 @@ Ranking was indeed the cause of those two: see [custody.md](custody.md#when-a-le
 | 9100987 | All stations were wiped. A robot ranked its last copies by marginal gain, which is near zero for most, and was wiped three passes later. | They precede other repeats, the smallest first. Promise 2 counts observations, and that order saves the most per byte. |
 | 9100987, after [a change of eviction](relay-eviction.md) | A satellite evicted a copy for the first offer of a wiped station that lacked it. The fix for 708698 relied on `Missing` arriving first, but a link sends its offers ahead of its other messages. Its test passed the two in the intended order. | `Missing` precedes the offers. |
 | 123626 | A nearly full satellite had granted 2 MB to one robot's spare copies on a slow link, and refused another's first upload for 41 s. | A first upload that is offered again cancels grants for cache. Our first version relied on the last failed ranking, as robots do, and did not fix the seed. |
+| 202176 | A robot's clock stepped 65 s forward during a pass, below the 180 s that count as a step. It skipped an upload until the planned end had passed. | A gap of 10 s between a link's ticks makes it read the plan again. A clock that is already ahead by less than a quarter of the pass still has that effect. |
 
 **Seed 9100987 itself still fails.** From the news of the last wipe to its own, the robot can upload 10 MB of its 17 MB of last copies. It cannot know which of them
 other caches have. By value it loses one observation of 0.5 MB, and by size one of 1.3 MB, of which 84% had left. The rule "no copy left" makes no allowance for
-capacity, so no order can meet it on every such seed. We left the rule as it is.
+capacity, so no order can meet it on every such seed. We left the rule as it is. Two shrunk forms of the seed, which failed before these fixes, are kept as scenarios.

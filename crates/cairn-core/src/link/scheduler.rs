@@ -24,6 +24,8 @@ use crate::timer::Timer;
 pub const GRANT_EXCLUSION_MS: i64 = 180_000;
 /// Unused grants are reviewed this often, and cancelled at their second review, before their exclusion ends.
 const GRANT_REVIEW_MS: i64 = GRANT_EXCLUSION_MS / 3;
+/// An open link has a tick every second. A gap of this much real time means that the clock has stepped forward.
+const CLOCK_STEP_MS: f64 = 10_000.0;
 /// Declined transfers are offered again this often, so that two retries fit in the 20 s of promise 4.
 pub const OFFER_RETRY_MS: i64 = 8000;
 /// One message of headers takes about this much of the link's expected rate, so that a newer header waits no longer.
@@ -52,6 +54,7 @@ pub struct LinkScheduler {
     uses_tail_range: bool,
     retry_timer: Timer,
     grant_timer: Timer,
+    ticked_at: Option<Timestamp>,
 }
 
 impl LinkScheduler {
@@ -71,6 +74,7 @@ impl LinkScheduler {
             uses_tail_range: context.tuning().use_tail_ranges && context.role == Role::Robot,
             retry_timer: Timer::started_at(context.now),
             grant_timer: Timer::started_at(context.now),
+            ticked_at: None,
         }
     }
 
@@ -262,7 +266,10 @@ impl LinkScheduler {
     }
 
     pub fn handle_tick(&mut self, context: &Context) {
-        if self.budget.is_outdated(&context.config, self.peer, context.now) {
+        // After a step, the planned end would make the link skip transfers that still fit.
+        let gap_ms = self.ticked_at.replace(context.now).map_or(0, |time| context.now.saturating_sub(time));
+        let has_stepped = self.budget.end_at().is_some() && gap_ms as f64 >= CLOCK_STEP_MS * context.config.speed;
+        if has_stepped || self.budget.is_outdated(&context.config, self.peer, context.now) {
             self.reset_budget(context);
         }
         if self.retry_timer.poll(context.now, OFFER_RETRY_MS) {
