@@ -53,3 +53,34 @@ The last broke both rules of promise 5 before, and now only rule A.
 With the bold row, 8 of the 21 seeds still broke rule B: 105934, 106046, 108079, 109051, 109475, 109483, 111789 and 119490. Most of the late copies are now 250 KB to 1.7 MB.
 105934 and 111789 have ample stores, so eviction is not their cause. In 109483 an origin still evicts the last copy of an observation after both stations have lost theirs.
 Seeds 111534, 114506 and 118676 (promise 4) and 118215 (a last copy) pass, but no change was aimed at them.
+
+## Where the room was
+
+A late copy had room wherever a full store held bytes that rule B does not subtract. We logged the store at each refusal and eviction, and found six sources of them.
+
+| Space that did not count | Change |
+| --- | --- |
+| At the end of a pass only the short last ranges still fitted, and each reserved its whole payload: 5.4 MB for 37 KB | No range follows one that no longer fits |
+| A station had reserved up to 12 MB of 15 for copies that would take half a minute to arrive | After one refusal, relayed payloads count in full against the offer window |
+| Many of those every station had: the first plan of a pass precedes the receipts that the satellite brings | New receipts withdraw them |
+| Space that became free stayed free, since the station took an evicted copy to be on board, and booked it | The satellite reports it in `Unstored` |
+| Partial custody stayed until a second pass over the same station: 12.7 MB of 15 | A station acknowledges ranges |
+| A robot's spare ranges of an 11 MB payload, which no pass can finish, evicted 7.5 MB of whole copies | Such ranges state no capture time |
+
+Reporting evictions exposed a cycle. An offer's low ranks took the space that was freed for its high ones, which displaced them 8 s later. Entries are now decided by rank.
+
+The sample is the 845 trials of seeds 0 to 52,999 with two or three satellites, one of them under 22 MB, at least three stations that terrestrial links do not join, and at least two robots,
+stopped after 18 cycles. The tighter measure is its first 259 trials, stopped after 13 cycles, with a limit of 0.95 cycles. Rows within a line were not measured apart.
+
+| Change, cumulative | Late seeds, tighter measure | Late seeds of 845 |
+| --- | --- | --- |
+| None | 34 | 13 |
+| The first four | 18 | |
+| (Not kept: grants of lower rank count against the window too) | 33 | |
+| Robots keep needed copies in three quarters of their cache, not a third | 14 | 8, of the first 782 |
+| (Not kept: a size doubling weighs 0.9 cycles) | 13; on 391 further trials 21, against 20 | |
+| The last two, and deciding by rank | | **5** |
+
+**Rule B still fails on about 1 seed in 10,000.** In 18108, 18728, 27324 and 106046, a grant of custody evicted the copy, and the checker counts that space only from its first byte, or not at all
+once the satellite could know of two receipts. In 26073 the store was full of copies whose receipts could have arrived. Evicting when the bytes arrive would remove the first kind, and needs a store
+that overcommits. 20590 and 119490 had room on a robot's link, 105934 recovers from wipes 136 s late, and 109483 is as above. We found no case in which the checker departs from the rule's words.

@@ -302,3 +302,36 @@ Evicting only for entries that fit probably also helps `small-satellites`: betwe
 in place of 0.886, and recall rose from 0.858 to 0.871.
 
 Two kinds were on thin terrestrial links, and are fixed: a half-duplex one gave an idle direction half of the air time, and a transfer that took longer than the time between restarts never finished.
+
+## Third copies, and the window of an excess backlog
+
+All figures are simulated, on seed 1, and count violations without the checker's limit.
+
+### `slow-backbone`
+
+Fourteen hours hid most of it: the same quarter of the fleet breaks rule B 3,588 times in 24. The terrestrial links were full, but for minutes on end of *first copies* that were already saved.
+
+| Cause | Change |
+| --- | --- |
+| A link under two cycles behind took any first copy. One sent nothing else for 80 minutes, most of it already saved. | Every link takes only what the satellite cannot save sooner |
+| A replica that arrived in ranges counted as an upload | It counts as a replica |
+| The plan cannot show whether a satellite has already delivered an upload elsewhere | Its inventory lists that |
+| A satellite's sample had new items ahead of old ones | The window below |
+
+The first two, with a window that starts 0.75 cycles later, left 219 late, and raised the saved share from 0.938 to 0.944. About 60 had a route through a busy link, probably in minutes in which two senders
+brought the same range of a payload of over 4.4 MB. At full size no payload goes in ranges. An eighth of the fleet has 38,703 late, mostly through ranges, and is no model of it.
+
+### No terrestrial links
+
+An eighth of the robots and rates (`--robots 50 --feeder-up-mbps 1.25 --feeder-down-mbps 18.75 --backbone-mbps 0 --hours 18`) takes three minutes. Every uplink was full, but of observations over two cycles
+newer than the late ones: the window followed the lag that was *known*, which is cycles too low. A station whose backlog would fill 64 passes now says so in its request, and all nodes then follow the oldest missing receipt.
+
+| Start of the window | Late of 131,000 | Delivered to stations, GB | Recall, of 64 entries |
+| --- | --- | --- | --- |
+| Three cycles below the known lag | 4,962 | 993 | 0.769 |
+| For stations, two below the oldest missing receipt | 2,831 | 988 | 0.775 |
+| For robots too | 1,063 | 984 | 0.768 |
+| 1.25 below | 230 | 976 | 0.763 |
+| **1.75 below, plus the age of the request; a sample prefers what the next stations lack only within the window** | **35** | 972 | 0.765 |
+
+The promise costs 2% of the replication, since more of the oldest copies have arrived. The saved share stays at 0.903. The last 35 crossed robots' uplinks that were at least 0.94 full of needed copies.

@@ -24,6 +24,9 @@ const USUAL_AGE_CYCLES: f32 = 1.5;
 /// Under overload, it starts this far below the lag. That exceeds two cycles because the very oldest observations are
 /// about to arrive, and so cannot be late by a route that starts now.
 const LAG_MARGIN_CYCLES: f32 = 3.0;
+/// With an excess backlog, it starts this far below the oldest observation without a receipt. That is two cycles,
+/// less the epoch to which ages are rounded.
+const EXCESS_MARGIN_CYCLES: f32 = 1.75;
 const MIN_WINDOW_CYCLES: f32 = 0.5;
 const WINDOW_CYCLES: f32 = 1.25;
 
@@ -61,18 +64,28 @@ pub struct RelayWindow {
     pub lag_cycles: f32,
     /// The age of the oldest observation that lacks a receipt.
     pub max_lag_cycles: f32,
+    /// Whether some station's backlog would fill dozens of its passes, so that the oldest observations lack more than
+    /// their receipts.
+    pub has_excess_backlog: bool,
 }
 
 impl RelayWindow {
     /// Its best age is beyond that of any observation.
-    pub const OLDEST_FIRST: Self = Self { lag_cycles: 1000.0, max_lag_cycles: 1000.0 };
+    pub const OLDEST_FIRST: Self = Self { lag_cycles: 1000.0, max_lag_cycles: 1000.0, has_excess_backlog: false };
 
     fn get_best_age_cycles(self) -> f32 {
+        if self.has_excess_backlog {
+            return (self.max_lag_cycles - EXCESS_MARGIN_CYCLES).max(0.0);
+        }
         (self.lag_cycles - LAG_MARGIN_CYCLES).max((self.max_lag_cycles - DEADLINE_CYCLES).clamp(0.0, USUAL_AGE_CYCLES))
     }
 
+    pub fn has_reached_best_age(self, age_cycles: f32) -> bool {
+        age_cycles >= self.get_best_age_cycles()
+    }
+
     pub fn is_overloaded(self) -> bool {
-        self.get_best_age_cycles() > USUAL_AGE_CYCLES
+        self.has_excess_backlog || self.get_best_age_cycles() > USUAL_AGE_CYCLES
     }
 
     /// Those within the window share one deadline, so that their scores decide among them. The others have none.
@@ -97,11 +110,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn window_of_an_excess_backlog_starts_within_two_cycles_of_the_oldest_missing_receipt() {
+        let window = RelayWindow { lag_cycles: 2.0, max_lag_cycles: 9.0, has_excess_backlog: true };
+        assert_eq!([7.0, 7.5].map(|age_cycles| window.has_reached_best_age(age_cycles)), [false, true]);
+        assert_eq!(window.compute_deadline(7.5), Deadline::Undated);
+    }
+
+    #[test]
     fn window_follows_the_receipts_up_to_the_usual_age_and_then_only_a_known_lag() {
         for (lag_cycles, max_lag_cycles, expected) in
             [(0.5, 1.0, 0.0), (0.0, 3.0, 1.0), (2.0, 9.0, 1.5), (7.0, 9.0, 4.0)]
         {
-            let window = RelayWindow { lag_cycles, max_lag_cycles };
+            let window = RelayWindow { lag_cycles, max_lag_cycles, has_excess_backlog: false };
             let has_deadline =
                 [-0.1, 0.1, 1.3].map(|offset| window.compute_deadline(expected + offset) != Deadline::None);
             assert_eq!(has_deadline, [false, true, false], "{window:?}");

@@ -39,6 +39,7 @@ use crate::relay_order::{EPOCHS_PER_CYCLE, RelayWindow, compute_age_cycles, crea
 use crate::timer::Timer;
 
 const REQUEST_LIFETIME_CYCLES: i64 = 8;
+const MAX_REQUEST_DELAY_CYCLES: f32 = 1.5;
 /// The needed copies that fill a robot's uplinks for a cycle, at the mission's rates and sizes.
 const STOCK_COUNT: u64 = 1024;
 /// A robot takes relays ahead of prefetch for this long after a pass in which it had nothing left to send.
@@ -77,8 +78,14 @@ pub fn collect_targets(context: &Context, records: &RecordTable) -> Targets {
             let nodes = request.stations.into_iter().filter_map(|id| u16::try_from(id).ok()).map(NodeId);
             targets.stations.extend(nodes.filter(|node| context.fleet().get_role(*node) == Some(Role::Station)));
             targets.has_running_station |= !request.running_stations.is_empty();
-            let [lag_cycles, max_lag_cycles] =
+            let [lag_cycles, mut max_lag_cycles] =
                 [request.lag_epochs, request.max_lag_epochs].map(|epochs| epochs as f32 / EPOCHS_PER_CYCLE as f32);
+            if request.has_excess_backlog {
+                targets.window.has_excess_backlog = true;
+                // The lag may have grown for as long as the request has travelled. The limit allows for a wrong clock.
+                let age_ms = context.now.saturating_sub(received.record.version as Timestamp);
+                max_lag_cycles += (age_ms as f32 / context.cycle_ms() as f32).clamp(0.0, MAX_REQUEST_DELAY_CYCLES);
+            }
             targets.window.lag_cycles = targets.window.lag_cycles.max(lag_cycles);
             targets.window.max_lag_cycles = targets.window.max_lag_cycles.max(max_lag_cycles);
         }

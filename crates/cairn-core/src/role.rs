@@ -10,11 +10,12 @@ use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::NodeId;
 use cairn_model::item::{ByteRange, Item};
-use cairn_model::message::{Message, Offer, ProtocolError, RecordVersion};
+use cairn_model::message::{Message, Offer, OfferEntry, ProtocolError, RecordVersion};
 use cairn_model::storage::{RetiredStream, Transaction};
 
 use crate::admission::eviction::{SpaceRequest, SpaceStatus};
 use crate::admission::offers::{OfferDecision, OfferLimits};
+use crate::admission::relay_rank::RelayRank;
 use crate::driver::{BudgetChange, BudgetStatus, Intent, RequestError, RequestId, RetiredRequest, Transfer};
 use crate::durability::archive::Archive;
 use crate::gossip::ClaimAudit;
@@ -33,6 +34,8 @@ pub enum LinkEvent<'a> {
     HelloReceived,
     /// One part of a satellite's inventory has arrived.
     InventoryReceived(&'a AliasSet),
+    /// The satellite has already sent these payloads of its custody to some station.
+    DeliveriesListed(&'a AliasSet),
     /// A message of this size has arrived, and is about to be handled.
     MessageReceived {
         size_bytes: usize,
@@ -182,6 +185,11 @@ pub trait RoleHandler: Send {
     /// Returns whether the offers of `peer` stay unanswered for now. The dispatcher asks again at each tick.
     fn postpones_offers(&self, _services: &Services, _peer: NodeId) -> bool {
         false
+    }
+
+    /// Returns the rank below which `entry`, of the offer in hand, displaces needed copies.
+    fn rank_offer_entry(&self, _services: &Services, _entry: &OfferEntry) -> Option<RelayRank> {
+        None
     }
 
     fn get_offer_limits(&self, _services: &Services, _peer: NodeId) -> OfferLimits<'_> {

@@ -286,6 +286,9 @@ pub struct Inventory {
     /// From a satellite: what it can take without evicting.
     #[prost(uint64, tag = "5")]
     pub free_bytes: u64,
+    /// From a satellite, in its first part to a station: the custody that it has already sent to some station.
+    #[prost(message, optional, tag = "6")]
+    pub delivered: Option<EncodedAliasSet>,
 }
 
 /// Hashes of a station's aliases and record versions, by bucket.

@@ -62,6 +62,9 @@ pub struct RelayRequest {
     /// The same for the oldest that only lacks a receipt.
     #[prost(uint32, tag = "5")]
     pub max_lag_epochs: u32,
+    /// Whether what they lack would fill dozens of the author's passes.
+    #[prost(bool, tag = "6")]
+    pub has_excess_backlog: bool,
 }
 
 /// What a robot needs.

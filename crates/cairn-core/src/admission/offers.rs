@@ -1,5 +1,7 @@
 //! The decision on each payload that a peer offers. Nothing here changes any state.
 
+use std::cmp::Reverse;
+
 use cairn_model::alias::AliasSet;
 use cairn_model::fleet::Role;
 use cairn_model::item::ByteRange;
@@ -143,6 +145,16 @@ pub fn compute_space_request<'a>(view: &OfferView, entries: &'a [OfferEntry]) ->
     })
 }
 
+/// Returns the indexes of `entries` in the order in which a full node decides them: as offered, but by rank within a
+/// class. Otherwise a low rank would take the space that was freed for a high one, which would displace it at its next offer.
+pub fn order_entries(entries: &[OfferEntry], rank_entry: impl Fn(&OfferEntry) -> Option<RelayRank>) -> Vec<usize> {
+    let mut order = Vec::from_iter(0..entries.len());
+    for indexes in order.chunk_by_mut(|left, right| entries[*left].get_class() == entries[*right].get_class()) {
+        indexes.sort_by_cached_key(|index| Reverse(rank_entry(&entries[*index])));
+    }
+    order
+}
+
 /// Returns the bytes of `ranked` to evict for those entries of `request` that then fit, so that nothing is evicted for
 /// a payload that is refused anyway.
 pub fn fit_offer(
@@ -155,8 +167,9 @@ pub fn fit_offer(
     let mut totals = vec![0];
     ranked.iter().for_each(|victim| totals.push(totals[totals.len() - 1] + get_allocated_bytes(victim.size_bytes)));
     let (mut needed_bytes, mut shortfall_bytes) = (request.reserved_bytes, 0);
-    for ranges in request.entries.chunk_by(|left, right| left.alias() == right.alias()) {
-        let entry = &ranges[0];
+    let order = order_entries(request.entries, &rank_entry);
+    for ranges in order.chunk_by(|left, right| request.entries[*left].alias() == request.entries[*right].alias()) {
+        let entry = &request.entries[ranges[0]];
         if inventory.held().contains(entry.alias()) || get_eviction_class(entry, context.role) != Some(request.class) {
             continue;
         }

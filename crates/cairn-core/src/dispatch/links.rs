@@ -297,6 +297,9 @@ fn receive_satellite_inventory(
     inventory: &Inventory,
 ) -> Result<(), ProtocolError> {
     let aliases = inventory.aliases.to_set()?;
+    if let Some(delivered) = &inventory.delivered {
+        role.handle_link_event(services, peer, LinkEvent::DeliveriesListed(&delivered.to_set()?));
+    }
     role.handle_link_event(services, peer, LinkEvent::InventoryReceived(&aliases));
     let link = &mut services.links[peer];
     link.scheduler_mut().record_inventory(&aliases, inventory.free_bytes);

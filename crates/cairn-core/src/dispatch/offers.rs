@@ -1,13 +1,15 @@
 //! Answering the peers' offers: make space, decide each entry, and reserve what is granted.
 
-use cairn_model::fleet::NodeId;
+use cairn_model::fleet::{NodeId, Role};
 use cairn_model::message::{GrantedRange, Message, Offer, OfferStatus, Reply};
 
-use crate::admission::eviction::SpaceStatus;
+use crate::admission::eviction::{SpaceRequest, SpaceStatus};
 use crate::admission::offers::{
     OfferDecision, OfferLimits, OfferView, compute_size_limit, compute_space_request, decide_offer, is_custody,
+    order_entries,
 };
 use crate::contacts::get_link_bytes;
+use crate::robot_relay::collect_targets;
 use crate::role::{LinkEvent, RoleHandler};
 use crate::services::Services;
 
@@ -37,23 +39,50 @@ pub fn answer_offers(services: &mut Services, role: &mut dyn RoleHandler, peer: 
         }
         role.handle_link_event(services, peer, LinkEvent::OfferPending(&offer));
         let view = create_view(services, peer, role.get_offer_limits(services, peer));
-        if let Some(request) = compute_space_request(&view, &offer.entries)
-            && role.make_space(services, request) == SpaceStatus::DeletionsPending
+        let request = compute_space_request(&view, &offer.entries);
+        if let Some(request) = request
+            && make_space(services, role, request) == SpaceStatus::DeletionsPending
         {
             return services.links[peer].receiver_mut().restore_offer(offer);
         }
-        let decisions = answer_offer(services, peer, &offer, role.get_offer_limits(services, peer));
+        let order = order_entries(&offer.entries, |entry| request.and_then(|_| role.rank_offer_entry(services, entry)));
+        let decisions = answer_offer(services, peer, &offer, &order, role.get_offer_limits(services, peer));
         role.handle_link_event(services, peer, LinkEvent::OfferAnswered { offer: &offer, decisions: &decisions });
     }
     services.admission.remove_peer(peer);
 }
 
-/// Decides and applies one entry after the other, since each grant leaves less space for the next. Sends the reply.
-fn answer_offer(services: &mut Services, peer: NodeId, offer: &Offer, mut limits: OfferLimits) -> Vec<OfferDecision> {
+/// Evicts for `request`. A relaying satellite tells each linked station which needed copies that takes. The station would
+/// otherwise book them as carried, and not offer them again when space becomes free in the same pass.
+fn make_space(services: &mut Services, role: &mut dyn RoleHandler, request: SpaceRequest) -> SpaceStatus {
+    let must_report = services.context.role == Role::Satellite
+        && services.links.iter_peers(Role::Station).next().is_some()
+        && !collect_targets(&services.context, &services.records).stations.is_empty();
+    let previous = must_report.then(|| services.inventory.held().clone());
+    let status = role.make_space(services, request);
+    if let Some(previous) = previous {
+        let Services { context, inventory, ledger, links, .. } = services;
+        let evicted = ledger.filter_unreplicated(&previous.difference(inventory.held()));
+        for link in links.select_mut(|_, role| role == Role::Station) {
+            evicted.iter().for_each(|alias| link.receiver_mut().record_store_failure(alias, context.now));
+        }
+    }
+    status
+}
+
+/// Decides and applies the entries in `order`, since each grant leaves less space for the next. Sends the reply.
+fn answer_offer(
+    services: &mut Services,
+    peer: NodeId,
+    offer: &Offer,
+    order: &[usize],
+    mut limits: OfferLimits,
+) -> Vec<OfferDecision> {
     let now = services.context.now;
-    let mut reply = Reply { statuses: Vec::with_capacity(offer.entries.len()), ..Reply::default() };
-    let mut decisions = Vec::with_capacity(offer.entries.len());
-    for (index, entry) in (0..).zip(&offer.entries) {
+    let mut reply = Reply::default();
+    let mut decisions = vec![OfferDecision::Postponed; offer.entries.len()];
+    for &index in order {
+        let entry = &offer.entries[index];
         let view = create_view(services, peer, limits);
         let decision = decide_offer(&view, entry);
         let status = decision.to_status();
@@ -71,7 +100,7 @@ fn answer_offer(services: &mut Services, peer: NodeId, offer: &Offer, mut limits
             OfferDecision::GrantedInPart(ranges) => {
                 for range in ranges {
                     services.inventory.reserve_space(entry.alias(), entry.size_bytes, Some(peer), now);
-                    reply.ranges.push(GrantedRange { index, start: range.start, end: range.end });
+                    reply.ranges.push(GrantedRange { index: index as u32, start: range.start, end: range.end });
                 }
             }
             OfferDecision::InProgress => services.links[peer].receiver_mut().record_conflict(now),
@@ -82,9 +111,10 @@ fn answer_offer(services: &mut Services, peer: NodeId, offer: &Offer, mut limits
             let link_bytes = get_link_bytes(entry.range().len() as u32);
             limits.grantable_bytes = limits.grantable_bytes.map(|bytes| bytes - link_bytes);
         }
-        reply.statuses.push(status.into());
-        decisions.push(decision);
+        decisions[index] = decision;
     }
+    reply.statuses = decisions.iter().map(|decision| decision.to_status().into()).collect();
+    reply.ranges.sort_by_key(|range| range.index);
     tracing::trace!(peer = peer.0, ?decisions, "answered an offer");
     services.links[peer].send_urgent(Message::Reply(reply));
     decisions

@@ -34,6 +34,11 @@ pub fn handle_stored(services: &mut Services, role: &mut dyn RoleHandler, stored
         if link.peer_role() == Role::Robot && context.role != Role::Robot {
             let range = if *is_complete { &(0..item.size_bytes) } else { range };
             link.send_acknowledgement(OfferEntry::new(item.alias, item.size_bytes, range, TransferClass::Archive));
+        } else if (link.peer_role(), context.role) == (Role::Satellite, Role::Station)
+            && stored.get_whole_sender().is_none()
+        {
+            // No receipt covers a range, so the satellite would keep the space of the whole payload in custody.
+            link.send_acknowledgement(OfferEntry::new(item.alias, item.size_bytes, range, TransferClass::Archive));
         }
         // Satellites and stations also pass on ranges of payloads that they hold only in part.
         let has_whole = stored.get_whole_sender().is_some() || [context.role, link.peer_role()].contains(&Role::Robot);

@@ -56,8 +56,10 @@ impl Ranked {
 
     /// Returns what the transfer takes of the offer window. Most count for at most a third, so that one refusal does not
     /// idle the link. Custody counts in full, so that a satellite reserves little more than each robot is about to send.
-    fn get_window_bytes(&self, limits: LinkLimits) -> u64 {
+    /// So do relayed payloads once the receiver has refused one.
+    fn get_window_bytes(&self, limits: LinkLimits, has_refused_relay: bool) -> u64 {
         match self.transfer.priority.class {
+            _ if has_refused_relay && is_relayed(&self.transfer) => self.get_link_bytes(),
             TransferClass::Archive => self.get_link_bytes(),
             _ => self.get_link_bytes().min(limits.window_bytes / 3),
         }
@@ -124,6 +126,8 @@ pub struct SendQueue {
     space_limits: [Option<u64>; TransferClass::Spare.to_number() as usize + 1],
     /// The relayed payloads refused since then, less those that another one dominates.
     refused: Vec<Arc<Item>>,
+    /// Whether the receiver has ever refused a relayed payload. It then evicts a needed copy for each grant.
+    has_refused_relay: bool,
     offer_entry_limit: usize,
     /// The length of the last offer, which spares the next one its reallocations.
     expected_entry_count: usize,
@@ -330,6 +334,14 @@ impl SendQueue {
         self.push(tail);
     }
 
+    /// Returns whether the previous range of the payload of `transfer` does not fit in the contact. A short last range
+    /// still would, but it would take the space of the whole payload at the receiver.
+    fn follows_overflow(&self, transfer: &Transfer) -> bool {
+        self.overflow.last().is_some_and(|Ranked { transfer: previous, .. }| {
+            previous.item.alias == transfer.item.alias && previous.range.end == transfer.range.start
+        })
+    }
+
     /// Returns the next offer. Outstanding transfers of lower rank do not count against the window, so a new item of
     /// high rank waits for one round trip at most. It drops the transfers for which `is_needed` is false.
     pub fn build_offer(
@@ -348,7 +360,7 @@ impl SendQueue {
             return None;
         }
         let ahead = self.iter_outstanding().filter(|ranked| ranked.transfer.priority >= top_priority);
-        let mut ahead_bytes: u64 = ahead.map(|ranked| ranked.get_window_bytes(limits)).sum();
+        let mut ahead_bytes: u64 = ahead.map(|ranked| ranked.get_window_bytes(limits, self.has_refused_relay)).sum();
         if ahead_bytes > limits.window_bytes * 3 / 4 || self.offered.len() >= MAX_OUTSTANDING_OFFER_COUNT {
             self.full_window = Some((top_priority, limits.window_bytes));
             return None;
@@ -374,10 +386,10 @@ impl SendQueue {
                 && link_bytes > get_link_bytes(CHUNK_BYTES).max(limits.max_spare_bytes)
             {
                 self.push_split(transfer, limits.max_spare_bytes / 2);
-            } else if link_bytes > limits.remaining_bytes {
+            } else if link_bytes > limits.remaining_bytes || self.follows_overflow(transfer) {
                 self.overflow.push(ranked);
             } else {
-                ahead_bytes += ranked.get_window_bytes(limits);
+                ahead_bytes += ranked.get_window_bytes(limits, self.has_refused_relay);
                 batch.push(ranked);
             }
         }
@@ -389,7 +401,9 @@ impl SendQueue {
             .map(|Ranked { transfer, .. }| {
                 let Transfer { item, range, priority, .. } = transfer;
                 let entry = OfferEntry::new(item.alias, item.size_bytes, range, priority.class);
-                if is_relayed(transfer) { entry.with_capture_time(item.captured_at) } else { entry }
+                // Without a capture time it displaces no needed copy, which ranges that cannot finish in this pass must not.
+                let can_finish = get_link_bytes(item.size_bytes - range.start) <= limits.remaining_bytes;
+                if is_relayed(transfer) && can_finish { entry.with_capture_time(item.captured_at) } else { entry }
             })
             .collect();
         self.expected_entry_count = batch.len() + batch.len() / 2;
@@ -423,6 +437,7 @@ impl SendQueue {
                 OfferStatus::Busy => self.deferred.push(ranked),
                 OfferStatus::NoSpace => {
                     let item = &ranked.transfer.item;
+                    self.has_refused_relay |= is_relayed(&ranked.transfer);
                     if is_relayed(&ranked.transfer) && !self.refused.iter().any(|other| dominates_item(other, item)) {
                         self.refused.retain(|other| !dominates_item(item, other));
                         self.refused.push(item.clone());
@@ -439,7 +454,7 @@ impl SendQueue {
         // After refusals for lack of space, a wider window would reserve all that becomes free for minutes of sending.
         let is_peer_full = reply.statuses.contains(&OfferStatus::NoSpace.into());
         self.declined_offer_count = match grant_count {
-            _ if is_peer_full => 0,
+            _ if is_peer_full || (self.has_refused_relay && grant_count > 0) => 0,
             0 => (self.declined_offer_count + 1).min(MAX_WINDOW_DOUBLING_COUNT),
             // Other routes bring most of a long backlog, and the rest must still fill the window.
             _ if is_replication => (held.len() / grant_count + 1).ilog2().min(MAX_WINDOW_DOUBLING_COUNT),

@@ -33,7 +33,7 @@ pub struct Receiver {
     first_conflict_at: Option<Timestamp>,
     /// The aliases of every [`crate::driver::Action::DiscardTransfers`] since the link opened.
     discarded: AliasSet,
-    /// The peer's payloads that could not be stored, and the time of the first failure that it has not been told of.
+    /// The peer's payloads that could not be stored or kept, and the time of the first failure that it has not been told of.
     unstored: Option<(Timestamp, AliasSet)>,
     /// How often it has been told of failures since the last successful write.
     retry_count: u32,

@@ -22,10 +22,10 @@ use crate::robot_relay::collect_targets;
 use crate::services::Services;
 use crate::timer::has_elapsed;
 
-/// Downloads leave this fraction of the space outside custody to the copies that a station may still need.
-const NEEDED_DIVISOR: u64 = 3;
+/// Downloads leave this share of the space outside custody to the copies that a station may still need.
+const NEEDED_SHARE: f64 = 0.75;
 
-/// Returns the highest ranked members of `cache` that some station may still need, up to the limit of [`NEEDED_DIVISOR`].
+/// Returns the highest ranked members of `cache` that some station may still need, up to the limit of [`NEEDED_SHARE`].
 fn select_needed_copies(services: &Services, cache: &AliasSet) -> AliasSet {
     let Services { context, inventory, records, ledger, robot_relay, .. } = services;
     if collect_targets(context, records).stations.is_empty() {
@@ -35,10 +35,11 @@ fn select_needed_copies(services: &Services, cache: &AliasSet) -> AliasSet {
     let scale = RankScale::new(context, inventory);
     let mut items: Vec<_> = inventory.iter_items(&needed).collect();
     items.sort_by_cached_key(|item| Reverse(scale.rank_stored(None, item.captured_at, item.size_bytes)));
+    let max_bytes = NEEDED_SHARE * inventory.capacity_bytes().saturating_sub(inventory.get_custody_bytes()) as f64;
     let mut total_bytes = 0;
     let selected = items.into_iter().take_while(|item| {
         total_bytes += u64::from(item.size_bytes);
-        total_bytes <= inventory.capacity_bytes().saturating_sub(inventory.get_custody_bytes()) / NEEDED_DIVISOR
+        total_bytes as f64 <= max_bytes
     });
     selected.map(|item| item.alias).collect()
 }

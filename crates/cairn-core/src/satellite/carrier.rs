@@ -163,11 +163,14 @@ impl Carrier {
     pub fn send_inventory(&mut self, now: Timestamp, inventory: &Inventory, link: &mut Link) {
         self.inventories.insert(link.peer(), SentInventory { sent_at: now, queued: None });
         let mut custody_streams = inventory.custody().iter_streams().map(|(stream, _)| stream.0).collect();
+        let mut delivered = Some(self.collect_delivered(inventory))
+            .filter(|delivered| link.peer_role() == Role::Station && !delivered.is_empty());
         let mut streams = inventory.held().to_encoded().streams.into_iter();
         loop {
             let mut part = message::Inventory {
                 custody_streams: std::mem::take(&mut custody_streams),
                 free_bytes: inventory.get_free_bytes(),
+                delivered: delivered.take().map(|delivered| delivered.to_encoded()),
                 ..Default::default()
             };
             let mut part_bytes = 0;
@@ -230,9 +233,13 @@ impl Carrier {
         }
     }
 
-    /// Encodes the whole payloads in custody that have been sent to a station.
+    /// Returns the whole payloads in custody that have been sent to a station.
+    fn collect_delivered(&self, inventory: &Inventory) -> AliasSet {
+        inventory.custody().intersection(inventory.held()).difference(&self.undelivered)
+    }
+
     pub fn encode_entry(&self, inventory: &Inventory) -> Vec<u8> {
-        inventory.custody().intersection(inventory.held()).difference(&self.undelivered).to_encoded().encode_to_vec()
+        self.collect_delivered(inventory).to_encoded().encode_to_vec()
     }
 
     pub fn restore_entry(&mut self, value: &[u8]) {

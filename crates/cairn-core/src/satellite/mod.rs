@@ -27,7 +27,7 @@ use self::protection::{Protection, spare_endangered};
 use self::turns::Turns;
 use crate::admission::eviction::{SpaceRequest, SpaceStatus, Tier, Victim, get_batch_bytes, sum_allocated_bytes};
 use crate::admission::offers::{OfferDecision, OfferLimits, fit_offer, get_eviction_class, is_custody};
-use crate::admission::relay_rank::RankScale;
+use crate::admission::relay_rank::{RankScale, RelayRank};
 use crate::forwarding::MAX_SPARE_COUNT;
 use crate::gossip::{FLEET_KINDS, list_versions};
 use crate::inventory::{Inventory, StoredRange};
@@ -522,6 +522,10 @@ impl RoleHandler for Satellite {
             }
         }
         services.get_space_status()
+    }
+
+    fn rank_offer_entry(&self, services: &Services, entry: &OfferEntry) -> Option<RelayRank> {
+        self.protection.rank_entry(RankScale::new(&services.context, &services.inventory), entry, self.offer_sender)
     }
 
     fn get_offer_limits(&self, services: &Services, peer: NodeId) -> OfferLimits<'_> {

@@ -7,15 +7,14 @@
 //! satellites and neighbours relay around it. See journal/backpressure.md.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use cairn_model::Timestamp;
+use cairn_model::alias::AliasSet;
 use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::item::Item;
 use cairn_model::plan::ContactPlan;
 
-use super::backlog::GroupKey;
-use crate::contacts::get_payload_rate;
+use crate::contacts::{get_payload_rate, iter_coming_contacts};
 use crate::context::Context;
 use crate::timer::has_elapsed;
 
@@ -72,8 +71,14 @@ struct Link {
     is_repairing: bool,
     /// When the first copies that were assigned to it will have left.
     first_copies_sent_at: f64,
-    /// The newest group of the backlog that it has queued.
-    newest_key: Option<GroupKey>,
+}
+
+/// What an open link to a satellite shows about the second copies of its uploads.
+struct SatellitePass {
+    /// When the satellite next meets another station, if it does within a cycle.
+    next_station_at: Option<Timestamp>,
+    /// What it has already sent to some station.
+    delivered: AliasSet,
 }
 
 #[derive(Default)]
@@ -81,8 +86,7 @@ pub struct Backbone {
     links: BTreeMap<NodeId, Link>,
     /// `None` if the plan has no upload, so that no link is known to be ample.
     ample_rate: Option<f64>,
-    /// By satellite: the period around its latest pass here in which it meets no other station.
-    station_gaps: BTreeMap<NodeId, Range<Timestamp>>,
+    passes: BTreeMap<NodeId, SatellitePass>,
     has_full_robot: bool,
     is_pacing: bool,
 }
@@ -171,12 +175,6 @@ impl Backbone {
         self.links.entry(peer).or_default().is_repairing = true;
     }
 
-    /// Notes that the link to `peer` has queued members of the group of `key`.
-    pub fn record_group(&mut self, peer: NodeId, key: GroupKey) {
-        let link = self.links.entry(peer).or_default();
-        link.newest_key = link.newest_key.max(Some(key));
-    }
-
     /// Returns whether the link to `peer` has older items to send, behind which a new one must queue.
     pub fn is_behind(&self, peer: NodeId) -> bool {
         self.links.get(&peer).is_some_and(|link| link.is_slow || link.is_repairing)
@@ -187,50 +185,38 @@ impl Backbone {
         self.is_pacing && !has_elapsed(now, idle_since, MAX_PACING_DELAY_MS)
     }
 
-    /// Finds when `satellite`, whose link has opened, last met another station and when it next does.
     pub fn start_pass(&mut self, context: &Context, satellite: NodeId) {
-        let (now, mut gap) = (context.now, Timestamp::MIN..Timestamp::MAX);
-        let (from, until) = (now.saturating_sub(context.cycle_ms()), now.saturating_add(context.cycle_ms()));
-        for contact in context.config.plan.iter_contacts(satellite, from, until) {
-            let station = contact.get_peer(satellite);
-            if station == context.id() || context.fleet().get_role(station) != Some(Role::Station) {
-                continue;
-            }
-            if contact.end_at <= now {
-                gap.start = gap.start.max(contact.end_at);
-            } else {
-                gap.end = gap.end.min(contact.start_at);
-            }
-        }
-        self.station_gaps.insert(satellite, gap);
+        let mut contacts = iter_coming_contacts(context, satellite, Role::Station, context.cycle_ms());
+        let next_station_at =
+            contacts.find(|contact| contact.get_peer(satellite) != context.id()).map(|contact| contact.start_at);
+        self.passes.insert(satellite, SatellitePass { next_station_at, delivered: AliasSet::new() });
+    }
+
+    /// Notes that `satellite` has sent `aliases` to some station, so that they are saved once they arrive here.
+    pub fn record_delivered(&mut self, satellite: NodeId, aliases: &AliasSet) {
+        self.passes.entry(satellite).and_modify(|pass| pass.delivered = aliases.clone());
+    }
+
+    pub fn remove_pass(&mut self, peer: NodeId) {
+        self.passes.remove(&peer);
     }
 
     /// Returns the link that saves a new `item` soonest, if every link is behind. Each link then carries different
     /// unsaved items, so that their rates add up. Otherwise a link that is not behind saves it.
     ///
-    /// A link for whose newest queued group `is_overdue` holds may pass that group only to save an item. So it takes
-    /// none that the satellite `sender` may bring to a second station sooner.
-    pub fn assign_first_copy(
-        &mut self,
-        item: &Item,
-        sender: Option<NodeId>,
-        now: Timestamp,
-        is_overdue: impl Fn(GroupKey) -> bool,
-    ) -> Option<NodeId> {
+    /// A new item may pass the backlog only to be saved. So no link takes one that the satellite `sender` has brought to
+    /// another station, or will bring there sooner.
+    pub fn assign_first_copy(&mut self, item: &Item, sender: Option<NodeId>, now: Timestamp) -> Option<NodeId> {
         if !self.links.keys().all(|peer| self.is_behind(*peer)) {
             return None;
         }
-        let unsaved_until = match sender.and_then(|sender| self.station_gaps.get(&sender)) {
-            Some(gap) if gap.end < Timestamp::MAX && item.captured_at < gap.start => now,
-            Some(gap) => gap.end,
-            None => Timestamp::MAX,
+        let unsaved_until = match sender.and_then(|sender| self.passes.get(&sender)) {
+            Some(pass) if pass.delivered.contains(item.alias) => return None,
+            pass => pass.and_then(|pass| pass.next_station_at).unwrap_or(Timestamp::MAX),
         };
         let compute_sent_at =
             |link: &Link| link.first_copies_sent_at.max(now as f64) + f64::from(item.size_bytes) / link.rate.max(1.0);
-        let is_useful = |link: &Link| {
-            !link.newest_key.is_some_and(&is_overdue)
-                || compute_sent_at(link) + FIRST_COPY_MARGIN_MS < unsaved_until as f64
-        };
+        let is_useful = |link: &Link| compute_sent_at(link) + FIRST_COPY_MARGIN_MS < unsaved_until as f64;
         let links = self.links.iter_mut().filter(|(_, link)| is_useful(link));
         let (peer, link) = links.min_by(|left, right| compute_sent_at(left.1).total_cmp(&compute_sent_at(right.1)))?;
         link.first_copies_sent_at = compute_sent_at(link);
@@ -348,31 +334,29 @@ mod tests {
         let mut backbone = create_backbone(0.0);
         backbone.update_links(&[create_load(PEER, 300.0, 1.0), create_load(OTHER_PEER, 100.0, 1.0)], START, CYCLE_MS);
         assert_eq!(
-            (0..100)
-                .filter(|_| backbone.assign_first_copy(&create_item(0), None, START, |_| true) == Some(PEER))
-                .count(),
+            (0..100).filter(|_| backbone.assign_first_copy(&create_item(0), None, START) == Some(PEER)).count(),
             75
         );
         backbone.update_links(&[create_load(PEER, 300.0, 1.0), create_load(OTHER_PEER, 100.0, 0.0)], START, CYCLE_MS);
-        assert_eq!(backbone.assign_first_copy(&create_item(0), None, START, |_| false), None);
+        assert_eq!(backbone.assign_first_copy(&create_item(0), None, START), None);
     }
 
     #[test]
-    fn overdue_link_takes_a_first_copy_only_if_the_satellite_cannot_save_it_sooner() {
+    fn slow_link_takes_a_first_copy_only_if_the_satellite_cannot_save_it_sooner() {
         let item = create_item(0);
-        let [earlier, later] = [item.captured_at - 1, item.captured_at + 1];
-        for (gap, is_overdue, expected) in [
-            (earlier..START + CYCLE_MS / 2, true, Some(PEER)),
-            (earlier..START + 1000, true, None),
-            (later..START + CYCLE_MS / 2, true, None),
-            (later..Timestamp::MAX, true, Some(PEER)),
-            (later..START + 1000, false, Some(PEER)),
+        for (next_station_at, is_delivered, expected) in [
+            (Some(START + CYCLE_MS / 2), false, Some(PEER)),
+            (Some(START + 1000), false, None),
+            (Some(START + CYCLE_MS / 2), true, None),
+            (None, false, Some(PEER)),
+            (None, true, None),
         ] {
             let mut backbone = create_backbone(0.0);
             backbone.update_links(&[create_load(PEER, THIN_RATE, 1.0)], START, CYCLE_MS);
-            backbone.record_group(PEER, GroupKey::OLDEST);
-            backbone.station_gaps.insert(SATELLITE, gap.clone());
-            assert_eq!(backbone.assign_first_copy(&item, Some(SATELLITE), START, |_| is_overdue), expected, "{gap:?}");
+            backbone.passes.insert(SATELLITE, SatellitePass { next_station_at, delivered: AliasSet::new() });
+            backbone.record_delivered(SATELLITE, &is_delivered.then_some(item.alias).into_iter().collect());
+            let peer = backbone.assign_first_copy(&item, Some(SATELLITE), START);
+            assert_eq!(peer, expected, "next_station_at {next_station_at:?}, is_delivered {is_delivered}");
         }
     }
 

@@ -125,11 +125,6 @@ impl ReplicationBacklog {
         key.saved_epoch < self.epoch - EPOCHS_PER_CYCLE
     }
 
-    /// Returns whether the group of `key` should have been sent over two cycles ago.
-    pub fn is_overdue(&self, key: GroupKey) -> bool {
-        key.send_epoch < self.epoch - 2 * EPOCHS_PER_CYCLE
-    }
-
     /// Advances the epoch. Once per cycle, it drops what every station has receipted or this one no longer has `held`.
     pub fn handle_tick(&mut self, context: &Context, ledger: &ReceiptLedger, held: &AliasSet) {
         if !self.epoch_timer.poll(context.now, get_epoch_ms(context)) {
@@ -162,12 +157,27 @@ impl ReplicationBacklog {
         self.epoch - if key == GroupKey::OLDEST { 0 } else { key.saved_epoch }
     }
 
+    fn get_age_cycles(&self, key: GroupKey) -> f32 {
+        self.get_age_epochs(key) as f32 / EPOCHS_PER_CYCLE as f32
+    }
+
     /// Returns for how many epochs the oldest upload that is not among `receipted` has been here.
     pub fn find_lag_epochs(&self, receipted: &AliasSet) -> i64 {
         let sets = self.read_sets();
         let mut uploads = sets.groups.iter().filter(|(key, _)| key.send_epoch == key.saved_epoch);
         let oldest = uploads.find(|(_, group)| !group.difference(receipted).is_empty());
         oldest.map_or(0, |(key, _)| self.get_age_epochs(*key).min(MAX_AGE_EPOCHS))
+    }
+
+    /// Returns the members of `aliases` that have reached the best age of `window`.
+    pub fn filter_old_enough(&self, window: RelayWindow, aliases: &AliasSet) -> AliasSet {
+        let mut old = aliases.clone();
+        for (key, group) in &self.read_sets().groups {
+            if !window.has_reached_best_age(self.get_age_cycles(*key)) {
+                old.remove_all(group);
+            }
+        }
+        old
     }
 
     /// Returns about `max_count` members of `aliases`, those nearest to the best age of `window`.
@@ -177,8 +187,7 @@ impl ReplicationBacklog {
         }
         let sets = self.read_sets();
         let mut groups = Vec::from_iter(&sets.groups);
-        let compute_weight =
-            |key: &GroupKey| window.compute_weight(self.get_age_epochs(*key) as f32 / EPOCHS_PER_CYCLE as f32);
+        let compute_weight = |key: &GroupKey| window.compute_weight(self.get_age_cycles(*key));
         groups.sort_by(|left, right| compute_weight(right.0).total_cmp(&compute_weight(left.0)));
         let mut selected = AliasSet::new();
         // What is in no group was replicated once, and another station has lost it since.

@@ -244,6 +244,7 @@ impl Station {
             let report = self.placement.report_holdings(link.peer(), link.holdings().clone(), services.context.now);
             publish_report(services, report);
         }
+        self.backbone.remove_pass(link.peer());
         self.relay.remove_link(link.peer());
         self.loader.remove_link(link.peer());
         self.expedited_receipts.remove_link(link.peer());
@@ -274,19 +275,21 @@ impl Station {
                 self.loader.add_spare(peer, &AliasSet::from_iter([item.alias]));
             }
         }
-        self.forward_item(services, item, sender);
+        self.forward_item(services, stored);
     }
 
-    /// Queues a new item for the linked stations that `sender` does not reach itself.
-    fn forward_item(&mut self, services: &mut Services, item: &Arc<Item>, sender: Option<NodeId>) {
+    /// Queues a new item for the linked stations that its sender does not reach itself.
+    fn forward_item(&mut self, services: &mut Services, stored: &StoredRange) {
         let Services { context, links, .. } = services;
-        let is_from_station = sender.and_then(|sender| links.get(sender)).is_some_and(Link::is_backbone);
+        let (item, sender) = (&stored.item, stored.get_whole_sender());
+        // A slow link sends a large item in ranges. On another link, the last range may complete an upload.
+        let replica_sender = sender.or(stored.sender.filter(|sender| self.backbone.is_behind(*sender)));
+        let is_from_station = replica_sender.and_then(|sender| links.get(sender)).is_some_and(Link::is_backbone);
         let source =
             if is_from_station || self.relay.is_relayed(item.alias) { Source::Replica } else { Source::Upload };
         let key = self.backlog.insert_item(context, item, source);
-        let is_overdue = |key| self.backlog.is_overdue(key);
         let first_copy_peer = match source {
-            Source::Upload => self.backbone.assign_first_copy(item, sender, context.now, is_overdue),
+            Source::Upload => self.backbone.assign_first_copy(item, stored.sender, context.now),
             Source::Replica => None,
         };
         let whole = LazyCell::new(|| create_archive_candidate(context, item, TransferClass::Archive));
@@ -344,9 +347,6 @@ impl Station {
         {
             self.backbone.start_repair(peer);
         }
-        if let Some(key) = key {
-            self.backbone.record_group(peer, key);
-        }
         for item in items {
             let candidate = match link.peer_role() {
                 Role::Station => {
@@ -402,9 +402,12 @@ impl RoleHandler for Station {
         claims::handle_tick(&mut self.archive, services);
         self.backlog.handle_tick(&services.context, &services.ledger, services.inventory.held());
         self.review_backbone(services);
+        self.relay.withdraw_replicated(services);
         replication::divide_air_time(services);
         self.loader.retry_failed(&mut self.candidates, services.context.now);
-        if let Some(body) = self.relay_requester.poll_request(services, &self.backbone, &self.backlog) {
+        if let Some(body) =
+            self.relay_requester.poll_request(services, &self.backbone, &self.backlog, self.relay.has_excess_backlog())
+        {
             services.publish_record(RecordKind::RELAY_REQUEST, 0, &body);
         }
         self.upload_requester.handle_tick(services);
@@ -438,6 +441,8 @@ impl RoleHandler for Station {
                 self.replication.send_digest(services, peer, true)
             }
             LinkEvent::TransferFailed(transfer) => self.relay.remove_carried(transfer.item.alias),
+            LinkEvent::DeliveriesListed(aliases) => self.backbone.record_delivered(peer, aliases),
+            LinkEvent::PayloadsUnstored(aliases) => self.relay.remove_unstored(peer, aliases),
             LinkEvent::InventoryReceived(aliases) => {
                 let missing =
                     aliases.difference(services.inventory.held()).difference(self.archive.get_retired_payloads());
@@ -563,7 +568,12 @@ impl RoleHandler for Station {
             RecordChange::Accepted { record } if record.key.kind == RecordKind::BOOKING => {
                 self.apply_booking(services, &record)
             }
-            RecordChange::Accepted { record } => claims::handle_record(&mut self.archive, services, &record),
+            RecordChange::Accepted { record } => {
+                if record.key.kind == RecordKind::RECEIPT {
+                    self.relay.record_receipt();
+                }
+                claims::handle_record(&mut self.archive, services, &record)
+            }
             RecordChange::OwnClaimReceived { record, is_newer } => {
                 self.archive.handle_own_record(&services.create_archive_view(), &record, is_newer);
                 if is_newer && record.key.kind == RecordKind::INCARNATIONS {

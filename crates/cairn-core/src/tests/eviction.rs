@@ -316,3 +316,17 @@ fn robot_evicts_a_late_download_whose_space_a_put_has_taken() {
     let counters = robot.node.get_status().counters;
     assert_eq!((counters.evicted_partial_count, counters.refused_put_count), (1, 0));
 }
+
+#[test]
+fn space_freed_for_a_high_rank_does_not_go_to_an_earlier_entry() {
+    let mut satellite = create_relaying_satellite();
+    let entries = [(20, 0), (21, 2 * CYCLE_MS)].map(|(sequence, older_ms)| {
+        OfferEntry::new(create_alias(sequence), SIZE_BYTES, &(0..SIZE_BYTES), TransferClass::Replication)
+            .with_capture_time(create_item(0).captured_at - older_ms)
+    });
+    satellite.sent.clear();
+    satellite.pass_message(STATION, Message::Offer(Offer { entries: entries.into(), ..Offer::default() }));
+    let mut replies =
+        satellite.sent.iter().filter_map(|it| if let Message::Reply(reply) = it { Some(reply) } else { None });
+    assert_eq!(Vec::from_iter(replies.next().unwrap().statuses()), [OfferStatus::NoSpace, OfferStatus::Granted]);
+}

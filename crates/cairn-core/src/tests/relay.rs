@@ -4,18 +4,19 @@ use std::sync::Arc;
 
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::NodeId;
-use cairn_model::item::Item;
+use cairn_model::item::{CHUNK_BYTES, Item};
 use cairn_model::message::{Inventory, Message, OfferStatus, RelayNeed, Reply};
 use cairn_model::plan::{Contact, ContactPlan};
 
 use cairn_model::record::RecordKind;
-use cairn_model::record_body::{Demand, EncodedTarget, Forecast, encode_region};
-use cairn_model::storage::{RestoredState, StorageClass};
+use cairn_model::record_body::{Demand, EncodedTarget, Forecast, RelayRequest, encode_region};
+use cairn_model::storage::{RestoredState, StorageClass, get_allocated_bytes};
 use cairn_model::transfer::TransferClass;
 use prost::Message as _;
 
 use super::harness::*;
 use crate::Node;
+use crate::config::NodeConfig;
 use crate::driver::{Action, Event};
 
 /// Returns how many items a robot offers from a cache of one, of `age_ms`, on ground that a neighbour demands.
@@ -108,4 +109,51 @@ fn satellite_announces_the_receipts_of_other_robots_only_to_one_that_takes_them(
         let has_receipt = |message: &Message| matches!(message, Message::Announce(list) if list.entries.iter().any(|it| it.key().kind == RecordKind::RECEIPT));
         assert_eq!(satellite.sent.iter().any(has_receipt), takes_records);
     }
+}
+
+#[test]
+fn satellite_tells_a_linked_station_of_the_needed_copy_that_it_evicts() {
+    let mut satellite = Harness::new(SATELLITE);
+    let storage_bytes = 20 * get_allocated_bytes(SIZE_BYTES) * 4 / 3 + 4;
+    satellite.node =
+        Node::new(NodeConfig { storage_bytes, ..satellite.config.clone() }, RestoredState::default(), START);
+    satellite.open_link(STATION);
+    let request = RelayRequest { stations: vec![SECOND_STATION.0.into()], ..RelayRequest::default() };
+    satellite.pass_record(STATION, &sign_record(RecordKind::RELAY_REQUEST, 0, STATION, START as u64, &request));
+    (0..20).for_each(|sequence| satellite.store_range(sequence, 0..SIZE_BYTES, StorageClass::Cache, Some(STATION)));
+    satellite.open_link(ROBOT);
+    satellite.pass_message(ROBOT, Message::Offer(create_offer(20)));
+    satellite.advance_clock(5000);
+    let count_unstored =
+        |message: &Message| if let Message::Unstored(aliases) = message { aliases.to_set().unwrap().len() } else { 0 };
+    assert_eq!(satellite.sent.iter().map(count_unstored).sum::<u64>(), 1);
+}
+
+#[test]
+fn satellite_lists_the_custody_that_it_has_sent_to_an_earlier_station() {
+    let mut satellite = Harness::new(SATELLITE);
+    satellite.store_range(0, 0..SIZE_BYTES, StorageClass::Custody, Some(ROBOT));
+    satellite.open_link(STATION);
+    satellite.pass_reply(STATION, OfferStatus::Held);
+    satellite.store_range(1, 0..SIZE_BYTES, StorageClass::Custody, Some(ROBOT));
+    satellite.open_link(SECOND_STATION);
+    let get_delivered = |message: &Message| match message {
+        Message::Inventory(inventory) => Some(inventory.delivered.as_ref()?.to_set().unwrap()),
+        _ => None,
+    };
+    assert_eq!(
+        Vec::from_iter(satellite.sent.iter().filter_map(get_delivered)),
+        [AliasSet::from_iter([create_alias(0)])]
+    );
+}
+
+#[test]
+fn station_acknowledges_a_range_from_a_satellite_and_not_a_whole_payload() {
+    let is_acknowledged = [CHUNK_BYTES, SIZE_BYTES].map(|end| {
+        let mut station = Harness::new(STATION);
+        station.open_link(SATELLITE);
+        station.store_range(0, 0..end, StorageClass::Custody, Some(SATELLITE));
+        station.sent.iter().any(|message| matches!(message, Message::Acknowledge(_)))
+    });
+    assert_eq!(is_acknowledged, [true, false]);
 }

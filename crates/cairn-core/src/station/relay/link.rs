@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
+use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::item::Item;
@@ -106,7 +107,13 @@ impl RelayLink {
         let fraction = if is_last { 0.0 } else { 0.5 } + f32::from(hash.as_bytes()[0]) / 512.0;
         let score = to_gain(f32::from(self.find_rank(item)?) + fraction) / self.mean_item_bytes as f32;
         let is_overdue = self.oldest.contains(item.alias) && compute_age_cycles(context, item) >= DEADLINE_CYCLES;
-        let deadline = if is_overdue { compute_capture_deadline(context, item) } else { Deadline::None };
+        let deadline = match self.window.has_excess_backlog {
+            _ if is_overdue => compute_capture_deadline(context, item),
+            // A sample has younger items if this station holds few of the best age. They must not pass those.
+            true if self.window.has_reached_best_age(compute_age_cycles(context, item)) => Deadline::At(Timestamp::MIN),
+            true => compute_capture_deadline(context, item),
+            false => Deadline::None,
+        };
         Some(Priority { class: TransferClass::Replication, deadline, score })
     }
 }

@@ -87,6 +87,15 @@ impl LoadPlan<'_> {
         }
         // With such a backlog, the oldest items lack more than their receipts.
         let window = RelayWindow { lag_cycles: state.window.max_lag_cycles, ..state.window };
+        if window.has_excess_backlog {
+            // The next stations mostly lack younger items, which would then pass the old ones.
+            let old = self.groups.filter_old_enough(window, &aliases);
+            aliases = if old.len() >= count {
+                old
+            } else {
+                self.groups.select_for_relay(RelayWindow::OLDEST_FIRST, &aliases, count)
+            };
+        }
         let mut pool = self.groups.select_for_relay(window, &aliases, POOL_PASS_COUNT * state.count_pass_items());
         let passes = iter_coming_contacts(context, self.satellite, Role::Station, 2 * context.cycle_ms());
         let stations = passes.map(|contact| contact.get_peer(self.satellite)).chain(self.receipts.keys().copied());
@@ -113,6 +122,10 @@ pub struct Relay {
     /// What came from a cache and not from custody. Another station probably has it, although no receipt says so yet.
     relayed: AliasSet,
     links: BTreeMap<NodeId, RelayLink>,
+    /// Whether a receipt has arrived since the last [`Self::withdraw_replicated`].
+    has_new_receipt: bool,
+    /// Whether the backlog of the last plan would fill [`POOL_PASS_COUNT`] passes like its own.
+    has_excess_backlog: bool,
 }
 
 impl Relay {
@@ -123,6 +136,10 @@ impl Relay {
     /// Returns the satellites whose last plan found a running station that only satellites reach.
     pub fn iter_relaying_peers(&self) -> impl Iterator<Item = NodeId> {
         self.links.iter().filter(|(_, link)| link.is_relaying).map(|(peer, _)| *peer)
+    }
+
+    pub fn has_excess_backlog(&self) -> bool {
+        self.has_excess_backlog
     }
 
     pub fn is_relaying(&self, peer: NodeId) -> bool {
@@ -162,6 +179,30 @@ impl Relay {
     /// Notes that a transfer of `alias` may have failed, because its payload was corrupt.
     pub fn remove_carried(&mut self, alias: Alias) {
         self.links.values_mut().for_each(|link| _ = link.carried.remove(alias));
+    }
+
+    /// Notes that the satellite `peer` has evicted `aliases`, or could not store them.
+    pub fn remove_unstored(&mut self, peer: NodeId, aliases: &AliasSet) {
+        self.links.entry(peer).or_default().carried.remove_all(aliases);
+    }
+
+    pub fn record_receipt(&mut self) {
+        self.has_new_receipt = true;
+    }
+
+    /// Withdraws the relayed copies that every station has now receipted. The first plan of a pass precedes the receipts
+    /// that its satellite brings.
+    pub fn withdraw_replicated(&mut self, Services { context, ledger, links, .. }: &mut Services) {
+        if !std::mem::take(&mut self.has_new_receipt) {
+            return;
+        }
+        for (peer, _) in self.links.iter().filter(|(_, state)| state.is_relaying && !state.has_slow_link) {
+            let Some(link) = links.get_mut(*peer) else { continue };
+            let needed = ledger.filter_unreplicated(&link.queue().collect_aliases());
+            link.scheduler_mut().withdraw(context.now, |transfer| {
+                transfer.priority.class == TransferClass::Replication && !needed.contains(transfer.item.alias)
+            });
+        }
     }
 
     /// Returns the members of `aliases` with the highest urgency, if the last plan for `peer` selected any.
@@ -208,7 +249,10 @@ impl Relay {
             }
             let schedule = self.schedule.get_or_insert_default();
             schedule.remove_finished(&held.difference(&unreplicated), context.now, context.cycle_ms());
-            state.is_limited = state.has_slow_link || aliases.len() > MAX_RANKED_PASS_COUNT * state.count_pass_items();
+            let pass_count = aliases.len() / state.count_pass_items();
+            self.has_excess_backlog = pass_count >= POOL_PASS_COUNT;
+            state.is_limited =
+                state.has_slow_link || state.window.has_excess_backlog || pass_count >= MAX_RANKED_PASS_COUNT;
             let plan = LoadPlan { services, groups, satellite: peer, receipts: &running };
             if state.is_limited {
                 plan.sample_backlog(&mut state, aliases);
@@ -217,6 +261,7 @@ impl Relay {
             }
         } else {
             self.schedule = None;
+            self.has_excess_backlog = false;
             self.relayed = AliasSet::new();
         }
         let link = &mut services.links[peer];

@@ -57,6 +57,7 @@ impl RelayRequester {
         services: &Services,
         backbone: &Backbone,
         backlog: &ReplicationBacklog,
+        has_excess_backlog: bool,
     ) -> Option<Vec<u8>> {
         let context = &services.context;
         let review_count = if self.has_large_backlog { LARGE_BACKLOG_REVIEWS_PER_CYCLE } else { REVIEWS_PER_CYCLE };
@@ -71,6 +72,7 @@ impl RelayRequester {
             request.stations.push(station.0.into());
             if is_presumed_alive(services, station) {
                 request.running_stations.push(station.0.into());
+                request.has_excess_backlog = has_excess_backlog;
                 add_lag(&mut request, services, backlog, station);
             }
         }

@@ -1,13 +1,15 @@
 use cairn_model::Timestamp;
 use cairn_model::fleet::Role;
+use cairn_model::item::{ByteRange, CHUNK_BYTES};
 use cairn_model::message::{Message, OfferStatus, Reply};
 use cairn_model::transfer::{Priority, TransferClass};
 
 use super::create_context;
-use crate::driver::Action;
+use crate::driver::{Action, Transfer};
 use crate::link::candidate::TransferCandidate;
 use crate::link::connection::Link;
 use crate::link::exchange::{AnnouncementCause, RecordExchange};
+use crate::link::queue::{LinkLimits, SendQueue};
 use crate::link::receiver::Receiver;
 use crate::tests::harness::*;
 
@@ -93,4 +95,65 @@ fn announcement_is_due_when_requested_or_when_records_have_changed() {
 fn seventeenth_unanswered_offer_is_a_protocol_error() {
     let mut receiver = Receiver::default();
     assert_eq!((0..17).position(|sequence| receiver.push_offer(create_offer(sequence)).is_err()), Some(16));
+}
+
+fn create_limits(remaining_bytes: u64) -> LinkLimits {
+    let size_bytes = u64::from(SIZE_BYTES);
+    LinkLimits {
+        window_bytes: size_bytes,
+        remaining_bytes,
+        max_transfer_bytes: 2 * size_bytes,
+        max_spare_bytes: u64::MAX,
+    }
+}
+
+fn push_range(queue: &mut SendQueue, sequence: u32, range: ByteRange, class: TransferClass) {
+    let (item, priority) = (create_item(sequence), Priority::new(class, 0.0));
+    queue.push(Transfer { item, range, priority, ranked_at: START, eligible_at: None });
+}
+
+fn count_offer_entries(queue: &mut SendQueue, limits: LinkLimits) -> usize {
+    queue.build_offer(START, limits, |_| true).map_or(0, |offer| offer.entries.len())
+}
+
+/// Returns an empty queue whose receiver has refused a relayed payload, if `has_refused_relay`.
+fn create_queue(has_refused_relay: bool) -> SendQueue {
+    let mut queue = SendQueue::default();
+    if has_refused_relay {
+        push_range(&mut queue, 100, 0..SIZE_BYTES, TransferClass::Replication);
+        count_offer_entries(&mut queue, create_limits(u64::MAX));
+        queue.apply_reply(&Reply { statuses: vec![OfferStatus::NoSpace.into()], ..Reply::default() }).unwrap();
+        queue.rerank(START, |_| None);
+        queue.retry_deferred(START);
+    }
+    queue
+}
+
+#[test]
+fn short_last_range_is_not_offered_once_the_range_before_it_no_longer_fits() {
+    let mut queue = SendQueue::default();
+    push_range(&mut queue, 0, 0..2 * CHUNK_BYTES, TransferClass::Archive);
+    push_range(&mut queue, 0, 2 * CHUNK_BYTES..SIZE_BYTES, TransferClass::Archive);
+    assert_eq!(count_offer_entries(&mut queue, create_limits(CHUNK_BYTES.into())), 0);
+}
+
+#[test]
+fn full_receiver_is_offered_one_window_of_relayed_bytes() {
+    let entry_counts = [false, true].map(|has_refused_relay| {
+        let mut queue = create_queue(has_refused_relay);
+        (0..10).for_each(|sequence| push_range(&mut queue, sequence, 0..SIZE_BYTES, TransferClass::Replication));
+        count_offer_entries(&mut queue, create_limits(u64::MAX))
+    });
+    assert_eq!(entry_counts, [4, 1]);
+}
+
+#[test]
+fn range_of_a_relayed_payload_states_a_capture_time_only_if_the_rest_fits_in_the_pass() {
+    let has_capture_time = [4 * CHUNK_BYTES, 2 * CHUNK_BYTES].map(|remaining_bytes| {
+        let mut queue = SendQueue::default();
+        push_range(&mut queue, 0, 0..CHUNK_BYTES, TransferClass::Spare);
+        let offer = queue.build_offer(START, create_limits(remaining_bytes.into()), |_| true).unwrap();
+        offer.entries[0].get_capture_time().is_some()
+    });
+    assert_eq!(has_capture_time, [true, false]);
 }
