@@ -145,27 +145,33 @@ pub struct Members<'a> {
 
 impl<'a> Members<'a> {
     /// The arguments are those of [`rank_candidates`].
-    pub fn new(mut candidates: Candidates<'a>, corrections: &'a [Correction]) -> Self {
-        candidates.apply_corrections(corrections);
+    pub fn new(candidates: Candidates<'a>, corrections: &'a [Correction]) -> Self {
         let (maxima, repeats) = (candidates.find_maxima(), candidates.find_repeats());
         Self::from_findings(candidates, corrections, maxima, repeats)
     }
 
-    /// For a caller that runs the steps of [`Self::new`] on several threads.
+    /// For a caller that finds `maxima` and `repeats` while it still reads the headers and the corrections.
     pub fn from_findings(
         mut candidates: Candidates<'a>,
         corrections: &'a [Correction],
         maxima: Maxima,
         repeats: Repeats,
     ) -> Self {
-        candidates.apply_findings(maxima, repeats);
-        let do_required_fit = candidates.are_within_limits(candidates.iter_required());
+        candidates.assign_memberships(corrections, maxima, repeats);
+        let add_entry = |(count, bytes), entry: &Candidate| (count + 1, bytes + u64::from(entry.size_bytes));
+        let (required_count, required_bytes) = candidates.iter_required().fold((0, 0), add_entry);
+        let do_required_fit = candidates.query.is_within_limits(required_count, required_bytes);
         Self { candidates, corrections, do_required_fit }
     }
 
     /// Returns the indexes of the required candidates if the limits exclude none of them, without ranking them.
     pub fn list_certain_indexes(&self) -> Vec<usize> {
-        self.candidates.list_required_indexes(self.do_required_fit)
+        let Candidates { entries, pending, query, .. } = &self.candidates;
+        let is_listed = |entry: &&Candidate| self.do_required_fit && entry.membership == Membership::Required;
+        let pending = pending.iter().filter(|_| query.is_within_limits(pending.len(), 0));
+        let mut indexes = Vec::with_capacity(entries.len());
+        indexes.extend(entries.iter().chain(pending).filter(is_listed).map(|entry| entry.index as usize));
+        indexes
     }
 
     /// Returns the large allocations, so that the caller can free them on another thread.

@@ -73,6 +73,21 @@ impl ScannedItem {
     }
 }
 
+/// Takes the items of a scan.
+pub trait ItemSink {
+    /// Returns whether it accepts `item`.
+    fn accept_item(&mut self, item: ScannedItem) -> bool;
+
+    /// Is called once, between the last payload and the first header.
+    fn end_payloads(&mut self) {}
+}
+
+impl<F: FnMut(ScannedItem) -> bool> ItemSink for F {
+    fn accept_item(&mut self, item: ScannedItem) -> bool {
+        self(item)
+    }
+}
+
 /// One accepted item.
 pub struct ScannedRow {
     pub alias: Alias,
@@ -145,11 +160,17 @@ struct RowBatch {
     rows: Vec<EncodedRow>,
     /// The column `item` of each of `rows`.
     items: Vec<u8>,
+    is_last_of_table: bool,
 }
 
 impl RowBatch {
     fn new(holding: Holding, size_bytes: usize) -> Self {
-        Self { holding, rows: Vec::with_capacity(size_bytes / 128), items: Vec::with_capacity(size_bytes) }
+        Self {
+            holding,
+            rows: Vec::with_capacity(size_bytes / 128),
+            items: Vec::with_capacity(size_bytes),
+            is_last_of_table: false,
+        }
     }
 }
 
@@ -181,17 +202,17 @@ fn read_rows(
                 batch.rows.push(EncodedRow { item_bytes: item.len(), captured_at: row.get(1)?, arrival: row.get(2)? });
             }
         }
-        visit(batch)?;
+        visit(RowBatch { is_last_of_table: true, ..batch })?;
     }
     Ok(())
 }
 
 /// The state of one scan.
-struct Scanner<'a, F> {
+struct Scanner<'a, S> {
     model: &'a ValueModel,
     filter: ScanFilter<'a>,
     matcher: Matcher<'a>,
-    accept_item: F,
+    sink: S,
     /// The ids that are accepted, or whose footprints do not match. An item has a row under each of its keys, and an id
     /// may have several aliases.
     decided_ids: FxHashSet<u64>,
@@ -199,23 +220,26 @@ struct Scanner<'a, F> {
     scan: AreaScan,
 }
 
-impl<'a, F: FnMut(ScannedItem) -> bool> Scanner<'a, F> {
-    fn new(model: &'a ValueModel, area: &'a QueryArea, filter: ScanFilter<'a>, accept_item: F) -> Self {
+impl<'a, S: ItemSink> Scanner<'a, S> {
+    fn new(model: &'a ValueModel, area: &'a QueryArea, filter: ScanFilter<'a>, sink: S) -> Self {
         Self {
             model,
             filter,
             matcher: Matcher::new(area),
-            accept_item,
+            sink,
             decided_ids: FxHashSet::default(),
             item_row: ItemRow::default(),
             scan: AreaScan { rows: Vec::with_capacity(RESERVED_ITEM_COUNT), ..AreaScan::default() },
         }
     }
 
-    fn scan_batch(&mut self, RowBatch { holding, rows, items }: RowBatch) -> Result<()> {
+    fn scan_batch(&mut self, RowBatch { holding, rows, items, is_last_of_table }: RowBatch) -> Result<()> {
         let mut items = &items[..];
         for row in &rows {
             self.scan_row(holding, row, items.split_off(..row.item_bytes).expect("the batch has each item"))?;
+        }
+        if is_last_of_table && holding == Holding::Payload {
+            self.sink.end_payloads();
         }
         Ok(())
     }
@@ -234,7 +258,7 @@ impl<'a, F: FnMut(ScannedItem) -> bool> Scanner<'a, F> {
             return Ok(());
         };
         if (holding == Holding::Payload && self.filter.is_deleted(item.alias))
-            || !(self.accept_item)(ScannedItem { item, holding, radius_m: self.item_row.get_radius_m(), outline })
+            || !self.sink.accept_item(ScannedItem { item, holding, radius_m: self.item_row.get_radius_m(), outline })
         {
             self.decided_ids.remove(&id_prefix);
             return Ok(());
@@ -270,12 +294,12 @@ impl Store {
     }
 
     /// Returns the two halves of [`Self::scan_area`], which must run at the same time on different threads. The first
-    /// reads the index, and the second calls `accept_item`.
+    /// reads the index, and the second calls `sink`.
     pub fn split_area_scan(
         &self,
         area: &QueryArea,
         filter: ScanFilter<'_>,
-        accept_item: impl FnMut(ScannedItem) -> bool + Send,
+        sink: impl ItemSink + Send,
     ) -> (impl FnOnce() -> Result<AreaScan>, impl FnOnce() + Send) {
         let (batch_sender, batch_receiver) = mpsc::sync_channel(MAX_QUEUED_BATCH_COUNT);
         let (scan_sender, scan_receiver) = mpsc::channel::<Result<AreaScan>>();
@@ -288,7 +312,7 @@ impl Store {
         };
         let match_rows = move || {
             let fleet = self.volume().get_fleet();
-            let mut scanner = Scanner::new(&fleet.model, area, filter, accept_item);
+            let mut scanner = Scanner::new(&fleet.model, area, filter, sink);
             let matched = batch_receiver.into_iter().try_for_each(|batch| scanner.scan_batch(batch));
             _ = scan_sender.send(matched.map(|()| scanner.scan));
         };

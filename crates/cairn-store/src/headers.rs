@@ -5,7 +5,6 @@ use cairn_model::observation::{MAX_HEADER_BYTES, ObservationId};
 /// A robot's allocator unmaps the memory of larger blocks when they are freed, so each query would fault it in again.
 const BLOCK_BYTES: usize = 8 << 10;
 const ID_BYTES: usize = size_of::<ObservationId>();
-const CACHE_LINE_BYTES: usize = 64;
 
 /// Where an id and its encoded header are in a [`HeaderArena`].
 #[derive(Clone, Copy, Debug)]
@@ -54,8 +53,12 @@ impl HeaderArena {
 
     /// Loads the headers into the processor's cache together, so that their misses overlap.
     pub fn prefetch_headers(&self, keys: &[HeaderKey]) {
-        let samples = keys.iter().flat_map(|key| self.get_bytes(*key).iter().step_by(CACHE_LINE_BYTES / 2));
-        std::hint::black_box(samples.fold(0, |checksum, byte| checksum ^ byte));
+        let mut checksum = 0;
+        for bytes in keys.iter().map(|key| self.get_bytes(*key)) {
+            // These are all the lines of a typical header. The processor itself fetches the rest of a long one.
+            checksum ^= bytes[0] ^ bytes[bytes.len() / 2] ^ bytes[bytes.len() - 1];
+        }
+        std::hint::black_box(checksum);
     }
 
     /// Returns the id and the encoded header.

@@ -45,7 +45,7 @@ mod volume;
 mod writer;
 mod zero_fill;
 
-pub use area_scan::{AreaScan, ScanFilter, ScannedItem, ScannedRow};
+pub use area_scan::{AreaScan, ItemSink, ScanFilter, ScannedItem, ScannedRow};
 pub use capacity::Capacity;
 pub use change_scan::{ChangeCandidate, ChangeRequest, ChangeScan, WatchedArea};
 pub use chunking::PayloadHasher;

@@ -44,7 +44,7 @@ pub struct Candidate {
     pub size_bytes: u32,
     pub cell_value: f64,
     pub gain_rule: GainRule,
-    /// Final in [`super::Members`].
+    /// Final after [`Candidates::assign_memberships`].
     pub membership: Membership,
     /// False if the item only intersects the queried ground. Its one slot is then outside the region.
     covers_region: bool,
@@ -113,8 +113,8 @@ struct Ground<'a> {
 /// The indexes in [`Candidates::entries`] of the maxima.
 pub struct Maxima(Vec<usize>);
 
-/// The results of [`find_repeats`] for [`Candidates::entries`] and [`Candidates::pending`].
-pub struct Repeats([Vec<(usize, f64)>; 2]);
+/// The result of [`find_repeats`] for [`Candidates::entries`].
+pub struct Repeats(Vec<(usize, f64)>);
 
 /// Takes items one at a time, so that a caller need not keep them. Each addition takes the next index, from 0.
 pub struct Candidates<'a> {
@@ -280,9 +280,8 @@ impl<'a> Candidates<'a> {
         std::hint::black_box(candidates.fold(0, |checksum, candidate| checksum ^ read_sample(candidate)));
     }
 
-    /// Marks the superseded candidates, and drops the headers whose payloads are held. Call it after the last addition.
-    /// `corrections` are those of unretracted successors that name one of the candidates.
-    pub fn apply_corrections(&mut self, corrections: &[Correction]) {
+    /// Marks the superseded candidates, and drops the headers whose payloads are held.
+    fn apply_corrections(&mut self, corrections: &[Correction]) {
         if !self.pending.is_empty() {
             let held: FxHashSet<_> = self.entries.iter().map(|entry| entry.id_prefix).collect();
             self.pending.retain(|entry| !held.contains(&entry.id_prefix));
@@ -302,37 +301,26 @@ impl<'a> Candidates<'a> {
         }
     }
 
-    /// Returns the indexes of the required candidates, in the order of their addition, if the limits have room for all of
-    /// `entries`. More candidates are required once the maxima are known.
-    pub fn list_certain_indexes(&self) -> Vec<usize> {
-        self.list_required_indexes(self.are_within_limits(self.entries.iter()))
-    }
-
-    /// Leaves out the entries unless `do_entries_fit`, and the pending candidates if they exceed the limit.
-    pub(super) fn list_required_indexes(&self, do_entries_fit: bool) -> Vec<usize> {
-        let entries = self.entries.iter().filter(|_| do_entries_fit);
-        let pending = self.pending.iter().filter(|_| self.query.is_within_limits(self.pending.len(), 0));
-        let mut indexes = Vec::with_capacity(self.entries.len() + self.pending.len());
-        let required = entries.chain(pending).filter(|entry| entry.membership == Membership::Required);
-        indexes.extend(required.map(|entry| entry.index as usize));
-        indexes
-    }
-
-    pub(super) fn are_within_limits<'b>(&self, entries: impl Iterator<Item = &'b Candidate>) -> bool {
-        let add_entry = |(count, bytes), entry: &Candidate| (count + 1, bytes + u64::from(entry.size_bytes));
-        let (item_count, size_bytes) = entries.fold((0, 0), add_entry);
-        self.query.is_within_limits(item_count, size_bytes)
-    }
-
-    /// Call it after [`Self::apply_corrections`].
+    /// It depends only on the calls of [`Self::add_item`].
     pub fn find_repeats(&self) -> Repeats {
-        Repeats([&self.entries, &self.pending].map(|candidates| find_repeats(candidates, &self.extents)))
+        Repeats(find_repeats(&self.entries, &self.extents))
     }
 
-    /// Sets each candidate's final `membership` and value.
-    pub(super) fn apply_findings(&mut self, Maxima(maxima): Maxima, Repeats(repeats): Repeats) {
-        maxima.into_iter().for_each(|index| self.entries[index].membership = Membership::Required);
-        for (candidates, repeats) in [&mut self.entries, &mut self.pending].into_iter().zip(repeats) {
+    /// Sets each candidate's `membership` and final value. `maxima` and `repeats` precede the corrections, so each is found
+    /// again if one of its candidates is superseded.
+    pub(super) fn assign_memberships(&mut self, corrections: &[Correction], mut maxima: Maxima, mut repeats: Repeats) {
+        self.apply_corrections(corrections);
+        let superseded = self.entries.iter().filter(|entry| entry.membership == Membership::Superseded);
+        let mut superseded = superseded.take(if corrections.is_empty() { 0 } else { usize::MAX });
+        if superseded.clone().any(|entry| !self.fleet.model.is_distinct(entry.kind)) {
+            maxima = self.find_maxima();
+        }
+        if superseded.any(|entry| entry.gain_rule == GainRule::DISTINCT) {
+            repeats = self.find_repeats();
+        }
+        maxima.0.into_iter().for_each(|index| self.entries[index].membership = Membership::Required);
+        let pending_repeats = find_repeats(&self.pending, &self.extents);
+        for (candidates, repeats) in [(&mut self.entries, repeats.0), (&mut self.pending, pending_repeats)] {
             repeats.into_iter().for_each(|(index, share)| candidates[index].scale_value(share));
         }
     }
@@ -343,7 +331,7 @@ impl<'a> Candidates<'a> {
     }
 
     /// Visits the items of the kinds that are not distinct from the most valuable: each that covers a new slot or new
-    /// ground is the maximum there. Call it after [`Self::apply_corrections`].
+    /// ground is the maximum there. It depends only on the calls of [`Self::add_item`].
     pub fn find_maxima(&self) -> Maxima {
         let can_be_maximum = |entry: &Candidate| {
             entry.cell_value > 0.0
@@ -372,7 +360,7 @@ impl<'a> Candidates<'a> {
         Maxima(visible.map(|((_, index), _)| index).collect())
     }
 
-    /// Call it after [`Self::apply_findings`].
+    /// Call it after [`Self::assign_memberships`].
     pub(super) fn compute_coverage(&self) -> Vec<KindCoverage> {
         let create_coverage = |kind| KindCoverage {
             kind,

@@ -3,8 +3,6 @@
 //! The members that every feature has are written into a fixed template, because serde takes twice as long for them,
 //! which adds a quarter to the time of a large answer (journal/footprints.md). A test checks that the two agree.
 
-use std::ops::Range;
-
 use cairn_model::Timestamp;
 use cairn_model::clock::is_in_future;
 use cairn_model::footprint::{Footprint, Outline};
@@ -17,17 +15,42 @@ use serde::Serialize;
 
 use super::convert::{convert_time, get_width_m, list_successor_ids};
 
-/// Appends `scaled / 10^DIGIT_COUNT` exactly, which is faster than formatting a float. Returns its range in `buffer`.
-fn append_decimal<const DIGIT_COUNT: u32>(buffer: &mut Vec<u8>, scaled: i64) -> Range<usize> {
-    let (start, magnitude, scale) = (buffer.len(), scaled.unsigned_abs(), 10_u64.pow(DIGIT_COUNT));
-    buffer.extend((scaled < 0).then_some(b'-'));
-    append_integer(buffer, magnitude / scale);
-    // The leading 1 keeps the fraction's leading zeros, and then becomes the point.
-    let point_index = buffer.len();
-    append_integer(buffer, scale + magnitude % scale);
-    buffer[point_index] = b'.';
-    while buffer.len() > point_index + 2 && buffer.pop_if(|digit| *digit == b'0').is_some() {}
-    start..buffer.len()
+/// The text of a number. Copying all of `bytes` is faster than a call that copies `length` of them.
+struct Decimal {
+    bytes: [u8; 24],
+    length: usize,
+}
+
+impl Decimal {
+    /// Returns `scaled / 10^DIGIT_COUNT` exactly, which is faster than formatting a float.
+    #[inline]
+    fn new<const DIGIT_COUNT: usize>(scaled: i64) -> Self {
+        let (magnitude, scale) = (scaled.unsigned_abs(), 10_u64.pow(DIGIT_COUNT as u32));
+        let (whole, fraction, sign_length) = (magnitude / scale, magnitude % scale, usize::from(scaled < 0));
+        let point_index = sign_length + whole.checked_ilog10().unwrap_or(0) as usize + 1;
+        let mut bytes = [b'-'; 24];
+        write_digits(&mut bytes[sign_length..point_index], whole);
+        bytes[point_index] = b'.';
+        let digits = &mut bytes[point_index + 1..][..DIGIT_COUNT];
+        write_digits(digits, fraction);
+        let last_index = digits.iter().rposition(|digit| *digit != b'0').unwrap_or(0);
+        Self { bytes, length: point_index + 2 + last_index }
+    }
+
+    fn append_to(&self, buffer: &mut Vec<u8>) {
+        let end = buffer.len() + self.length;
+        buffer.extend_from_slice(&self.bytes);
+        buffer.truncate(end);
+    }
+}
+
+/// Fills `digits` with `value` and its leading zeros.
+#[inline]
+fn write_digits(digits: &mut [u8], mut value: u64) {
+    for digit in digits.iter_mut().rev() {
+        *digit = b'0' + (value % 10) as u8;
+        value /= 10;
+    }
 }
 
 fn append_integer(buffer: &mut Vec<u8>, value: u64) {
@@ -70,7 +93,9 @@ fn append_array<T>(buffer: &mut Vec<u8>, values: impl IntoIterator<Item = T>, ap
 /// Appends a comma and the member `footprint`.
 fn append_footprint(buffer: &mut Vec<u8>, outline: &Outline) {
     let append_vertex = |buffer: &mut Vec<u8>, vertex: &Position| {
-        append_array(buffer, [vertex.lon_e7, vertex.lat_e7], |buffer, e7| _ = append_decimal::<7>(buffer, e7.into()));
+        append_array(buffer, [vertex.lon_e7, vertex.lat_e7], |buffer, e7| {
+            Decimal::new::<7>(e7.into()).append_to(buffer)
+        });
     };
     match outline {
         Outline::Line { vertices, .. } => {
@@ -98,12 +123,15 @@ pub fn append_feature(
     route: Option<&Route>,
 ) {
     let header = HeaderFields::parse(header_bytes).expect("header_bytes have the hash of a valid header");
+    let [lon, lat] = [header.position.lon_e7, header.position.lat_e7].map(|e7| Decimal::new::<7>(e7.into()));
+    let (radius_m, importance) =
+        (Decimal::new::<3>(header.radius_mm.into()), Decimal::new::<9>(header.importance_e9.into()));
     buffer.extend(br#"{"type":"Feature","id":""#);
     append_hash(buffer, &id.0);
     buffer.extend(br#"","geometry":{"type":"Point","coordinates":["#);
-    let lon_range = append_decimal::<7>(buffer, header.position.lon_e7.into());
+    lon.append_to(buffer);
     buffer.push(b',');
-    let lat_range = append_decimal::<7>(buffer, header.position.lat_e7.into());
+    lat.append_to(buffer);
     buffer.extend(br#"]},"properties":{"id":""#);
     append_hash(buffer, &id.0);
     buffer.extend(br#"","source":""#);
@@ -114,13 +142,13 @@ pub fn append_feature(
     buffer.extend(br#"","kind":""#);
     append_name(buffer, header.kind);
     buffer.extend(br#"","lat":"#);
-    buffer.extend_from_within(lat_range);
+    lat.append_to(buffer);
     buffer.extend(br#","lon":"#);
-    buffer.extend_from_within(lon_range);
+    lon.append_to(buffer);
     buffer.extend(br#","radius_m":"#);
-    append_decimal::<3>(buffer, header.radius_mm.into());
+    radius_m.append_to(buffer);
     buffer.extend(br#","importance":"#);
-    append_decimal::<9>(buffer, header.importance_e9.into());
+    importance.append_to(buffer);
     buffer.extend(br#","media_type":""#);
     append_name(buffer, header.media_type);
     buffer.extend(br#"","properties":"#);
@@ -238,8 +266,8 @@ mod tests {
         for (scaled, expected) in [(0, "0.0"), (-5, "-0.005"), (120_000, "120.0"), (-10_010, "-10.01"), (999, "0.999")]
         {
             let mut buffer = b"10".to_vec();
-            let range = append_decimal::<3>(&mut buffer, scaled);
-            assert_eq!(str::from_utf8(&buffer[range]), Ok(expected));
+            Decimal::new::<3>(scaled).append_to(&mut buffer);
+            assert_eq!(str::from_utf8(&buffer[2..]), Ok(expected));
         }
     }
 }

@@ -30,9 +30,8 @@ pub fn stream_features(summary: &impl Serialize, matches: Matches, route: Option
     let prefix = summary.strip_suffix(EMPTY_LISTS).expect("features and pending are the last members");
     let held_count = matches.ranking.items.len();
     let total_count = matches.keys.len();
-    let held_bytes = size_of_val(&matches.scan.rows[..])
-        + matches.scan.headers.get_allocated_bytes()
-        + total_count * (size_of::<RankedItem>() + size_of::<HeaderKey>());
+    let held_bytes =
+        matches.scan.headers.get_allocated_bytes() + total_count * (size_of::<RankedItem>() + size_of::<HeaderKey>());
     let encoder = Arc::new(FeatureEncoder { matches, route });
     let parts = [format!(r#"{prefix}"features":["#).into_bytes()]
         .into_iter()

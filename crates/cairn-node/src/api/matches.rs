@@ -1,5 +1,6 @@
 //! Reads, ranks and pins the observations that match a query or a watch. It never waits for the state machine.
 
+use std::mem;
 use std::sync::{Arc, mpsc};
 
 use axum::http::StatusCode;
@@ -9,7 +10,7 @@ use cairn_model::fleet::Fleet;
 use cairn_model::known_coverage::{KindAmounts, KnownCoverage, UploadGap};
 use cairn_model::query_area::QueryArea;
 use cairn_model::ranking::{Candidates, Correction, Members, Query, Ranking};
-use cairn_store::{AreaScan, HeaderKey, Holding, ScanFilter, ScannedItem, Store, StoredCorrection};
+use cairn_store::{AreaScan, HeaderKey, Holding, ItemSink, ScanFilter, ScannedItem, Store, StoredCorrection};
 
 use super::problem::{ApiError, ApiResult};
 use super::query_threads::{drop_on_helper, run_in_parallel, run_pipeline};
@@ -24,6 +25,7 @@ const MAX_QUEUED_BATCH_COUNT: usize = 4;
 
 pub struct Matches {
     pub ranking: Ranking,
+    /// Its `rows` may have been freed.
     pub scan: AreaScan,
     /// The verified header in `scan.headers` of each of `ranking.items`, and then of each of `ranking.pending`.
     pub keys: Vec<HeaderKey>,
@@ -53,44 +55,60 @@ pub fn find_matches(
         };
         let mut candidates = Candidates::for_area(area, fleet, query, now);
         let mut known = KnownCoverage::new(area.region(), fleet, node.id(), now, upload_gap);
-        let mut scan = scan_area(node.store(), area, filter, |scanned| {
-            match scanned.holding {
-                Holding::Payload => candidates.add_item(&scanned.item, scanned.get_footprint()),
-                Holding::Header => candidates.add_header(&scanned.item, scanned.get_footprint()),
+        let mut findings = None;
+        let mut scan = scan_area(node.store(), area, filter, |progress| match progress {
+            ScanProgress::Items(batch) => {
+                for scanned in &batch {
+                    match scanned.holding {
+                        Holding::Payload => candidates.add_item(&scanned.item, scanned.get_footprint()),
+                        Holding::Header => candidates.add_header(&scanned.item, scanned.get_footprint()),
+                    }
+                    known.add_item(&scanned.item, scanned.holding == Holding::Payload);
+                }
             }
-            known.add_item(&scanned.item, scanned.holding == Holding::Payload);
+            // The headers are read meanwhile.
+            ScanProgress::EndOfPayloads => {
+                findings = Some(rayon::join(|| candidates.find_maxima(), || candidates.find_repeats()));
+            }
         })?;
+        let (maxima, repeats) = findings.expect("a scan that succeeds reports the end of its payloads");
+        let corrections = convert_corrections(&scan.corrections);
         let compute_amounts = move || {
             let added = node.store().visit_summaries(area.region(), |summary| known.add_summary(&summary, query.since));
             added.map(|()| known.compute_amounts())
         };
-        let (ranked, amounts) =
-            run_in_parallel(|| rank_candidates(node.store(), candidates, &mut scan), compute_amounts)?;
+        let compute_ranking =
+            || rank_members(node.store(), Members::from_findings(candidates, &corrections, maxima, repeats), &mut scan);
+        let (ranked, amounts) = run_in_parallel(compute_ranking, compute_amounts)?;
         let (ranking, listed) = ranked?;
         match pin_and_verify(node, ranking, listed, scan, &earlier_deletions, now)? {
-            Ok(matches) => return Ok((Matches { excluded_payloads: excluded.into(), ..matches }, amounts?)),
+            Ok(mut matches) => {
+                drop_on_helper(mem::take(&mut matches.scan.rows))?;
+                return Ok((Matches { excluded_payloads: excluded.into(), ..matches }, amounts?));
+            }
             // The items that these made redundant now add value.
             Err(missing) => excluded.insert_all(&missing),
         }
     }
 }
 
-/// Reads the index on this thread, while a helper matches its rows, and `add_item` takes each match on another.
+enum ScanProgress {
+    Items(Vec<ScannedItem>),
+    EndOfPayloads,
+}
+
+/// Reads the index on this thread, while a helper matches its rows, and `handle_progress` takes the matches on another.
 fn scan_area(
     store: &Store,
     area: &QueryArea,
     filter: ScanFilter,
-    mut add_item: impl FnMut(&ScannedItem) + Send,
+    handle_progress: impl FnMut(ScanProgress) + Send,
 ) -> ApiResult<AreaScan> {
-    let (sender, receiver) = mpsc::sync_channel::<Vec<_>>(MAX_QUEUED_BATCH_COUNT);
-    let (mut batcher, mut item_count) = (ItemBatcher { sender, batch: Vec::new() }, 0);
-    let counted = &mut item_count;
-    let (read_index, match_rows) = store.split_area_scan(area, filter, move |scanned| {
-        *counted += 1;
-        (*counted <= MAX_CANDIDATE_COUNT).then(|| batcher.push_item(scanned)).is_some()
-    });
-    let add_items = move || receiver.into_iter().for_each(|batch| batch.iter().for_each(&mut add_item));
-    let scan = run_pipeline(read_index, match_rows, add_items)??;
+    let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_BATCH_COUNT);
+    let mut item_count = 0;
+    let batcher = ItemBatcher { sender, batch: Vec::new(), item_count: &mut item_count };
+    let (read_index, match_rows) = store.split_area_scan(area, filter, batcher);
+    let scan = run_pipeline(read_index, match_rows, move || receiver.into_iter().for_each(handle_progress))??;
     if item_count > MAX_CANDIDATE_COUNT {
         let detail = format!("more observations match than the limit {MAX_CANDIDATE_COUNT}; set since");
         return Err(ApiError::new(StatusCode::BAD_REQUEST, detail).with_field("since", None));
@@ -99,40 +117,53 @@ fn scan_area(
 }
 
 /// Sends its last batch when it is dropped. Sending fails only after a panic of the receiver, which fails the query.
-struct ItemBatcher {
-    sender: mpsc::SyncSender<Vec<ScannedItem>>,
+struct ItemBatcher<'a> {
+    sender: mpsc::SyncSender<ScanProgress>,
     batch: Vec<ScannedItem>,
+    /// Includes those that are refused, beyond [`MAX_CANDIDATE_COUNT`].
+    item_count: &'a mut usize,
 }
 
-impl ItemBatcher {
-    fn push_item(&mut self, item: ScannedItem) {
-        if self.batch.len() == self.batch.capacity() {
-            self.send_batch(Vec::with_capacity(BATCH_ITEM_COUNT));
+impl ItemBatcher<'_> {
+    fn send_batch(&mut self) {
+        if !self.batch.is_empty() {
+            _ = self.sender.send(ScanProgress::Items(mem::take(&mut self.batch)));
         }
+    }
+}
+
+impl ItemSink for ItemBatcher<'_> {
+    fn accept_item(&mut self, item: ScannedItem) -> bool {
+        *self.item_count += 1;
+        if *self.item_count > MAX_CANDIDATE_COUNT {
+            return false;
+        }
+        self.batch.reserve_exact(BATCH_ITEM_COUNT - self.batch.len());
         self.batch.push(item);
+        if self.batch.len() == BATCH_ITEM_COUNT {
+            self.send_batch();
+        }
+        true
     }
 
-    fn send_batch(&mut self, next_batch: Vec<ScannedItem>) {
-        _ = self.sender.send(std::mem::replace(&mut self.batch, next_batch));
+    fn end_payloads(&mut self) {
+        self.send_batch();
+        // Otherwise the query fails, and the ranking need not start.
+        if *self.item_count <= MAX_CANDIDATE_COUNT {
+            _ = self.sender.send(ScanProgress::EndOfPayloads);
+        }
     }
 }
 
-impl Drop for ItemBatcher {
+impl Drop for ItemBatcher<'_> {
     fn drop(&mut self) {
-        self.send_batch(Vec::new());
+        self.send_batch();
     }
 }
 
-/// Returns the ranking with the aliases of its payloads. Helpers meanwhile verify the headers in `scan` that are certain
-/// to be listed.
-fn rank_candidates(store: &Store, mut candidates: Candidates, scan: &mut AreaScan) -> ApiResult<(Ranking, AliasSet)> {
-    let corrections = convert_corrections(&scan.corrections);
-    candidates.apply_corrections(&corrections);
-    let find_all = || run_in_parallel(|| candidates.find_maxima(), || candidates.find_repeats());
-    let (findings, keys) = run_in_parallel(find_all, || store.load_headers(scan, &candidates.list_certain_indexes()))?;
-    let (maxima, repeats) = findings?;
-    keys?;
-    let members = Members::from_findings(candidates, &corrections, maxima, repeats);
+/// Orders `members`, measures their coverage and verifies their headers in `scan`, each on its own thread. Also returns
+/// the aliases of the listed payloads.
+fn rank_members(store: &Store, members: Members, scan: &mut AreaScan) -> ApiResult<(Ranking, AliasSet)> {
     let compute_ranking = || run_in_parallel(|| members.rank_items(), || members.compute_coverage());
     let verify_headers = || {
         let indexes = members.list_certain_indexes();
