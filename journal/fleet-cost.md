@@ -19,3 +19,37 @@ that are no longer in the processor's cache.
 | Delta-coded varints for the recorder's logs of events and arrivals, and rule B's hops in batches | By their layout, about 4 bytes per entry in place of 8 and 12. Not measured by itself. Kept. |
 
 A factor of four needs fewer touches per stored copy: for example, stations that offer, store and receipt runs of one stream, not single observations. [We then tried that](transfer-cost.md), and it was wrong.
+
+## Two days in 5 GB, but not in 12 minutes
+
+At fd10cce, two days of `reference` took 6.9 GB on two threads. They now take 4.8 GB, and about 1 GB of a temporary file. **The CPU time has not changed measurably.**
+All figures are simulated, on seed 1, one run each, without link-time optimization. The machine had twice as many busy threads as cores, and no hardware counters.
+The runs' files were identical before and after, on 16 hours of `reference` and on an outage of 72 hours with 20 robots.
+
+We sampled the heap [as before](backlog-cost.md#method). Each change has its own owner, so each row is its gain by itself, at hour 15.
+
+| Owner | Change | MB before | MB after | MB before, at hour 47 |
+| --- | --- | --- | --- | --- |
+| The recorder's logs | Full chunks go to a temporary file. A node has one log of arrivals, because those of single passes never filled a chunk. This saves nothing if `TMPDIR` is in memory. | 273 | 21 | 890 |
+| Stations' layers | 24 bytes, not 72: a layer reads its item's alias and size only if it gains something. | 241 | 95 | 550 |
+| Lists of candidates | 40 bytes, not 56, with seven cells of 9 bits; 1% of observations have more. Lists grow to the allocator's next size class. | 325 | 252 | 920 |
+| Tables of tiles | The list of dominated candidates is boxed. | 48 | 30 | 120 |
+| Satellites' subscribers | Freed with the last demand | 28 | 0 | 30 |
+
+The outage with 20 robots went from 603 to 495 MB, in 172 CPU s both times, side by side. We did not run `backlog` itself. The next owners in `reference` are the indexes of headers
+(370 MB), old demands on satellites (320), the items (290) and the sets of held items (290). Resident memory is still 1.3 times the heap.
+
+The profile is flat at hours 6, 12 and 27. Only stations' plans for satellites grow, from 8% to 18%. By source line, the largest cost is 2.2%, and the first twenty are nearly all single
+cache misses: a set's last span, a tile's slot, a reservation's slot. On a busy machine a station finds none of them again half a second later.
+
+| Idea | Share of the samples, before and after | Kept |
+| --- | --- | --- |
+| An operation on two sets skips their equal start | Holder reports: 1.0%, 0.7% | Yes |
+| It combines aligned words without the general merge | Merging receipts in the outage: 6.1%, 4.9%. Twice as fast in a microbenchmark. | Yes |
+| Trimming a station's index takes one pass | 0.45%, 0.28% | Yes |
+| Smaller layers and candidates | Placement: 9.3%, 9.2%. We had expected a gain, but reading the item costs what the shorter scan saves. | For their memory |
+| Temporary candidates borrow their items, without atomic counts | Building layers: 3.3%, 3.9%. The miss moves to the layer's own clone. | No |
+| Hash tables in place of B-trees in the header index and the fair queue | 2.1%, 2.0% | No |
+| Decoding runs straight into words, in three forms | No gain in a microbenchmark, at about 7 ns per run | No |
+
+In the first hours after a week's outage, with 40 robots, decoding receipts took 24% and merging them 18%. Keeping a receipt's runs as bytes would spare Protocol Buffers' 10% of that profile. It is not built.
