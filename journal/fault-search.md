@@ -226,3 +226,5 @@ Ranking was indeed the cause of those two: see [custody.md](custody.md#when-a-le
 **Seed 9100987 itself still fails.** From the news of the last wipe to its own, the robot can upload 10 MB of its 17 MB of last copies. It cannot know which of them
 other caches have. By value it loses one observation of 0.5 MB, and by size one of 1.3 MB, of which 84% had left. The rule "no copy left" makes no allowance for
 capacity, so no order can meet it on every such seed. We left the rule as it is. Two shrunk forms of the seed, which failed before these fixes, are kept as scenarios.
+
+Before the fix for 202176, 6 of seeds 200000 to 205999 failed: that one, and 200341, 201099, 202467, 203271 and 205067 under rule B.

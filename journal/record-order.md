@@ -63,10 +63,16 @@ A restored station that met only a satellite without its later records stopped c
 
 The restart benchmark's control bytes grew from 650 to 1,022 in a year. The robots' restarts add nothing. The benchmark measures the first pass after a start of the *station*,
 which carries its incarnations record, and starts it four times a month. Each start that signs adds 21 bytes, up to 64 of them, and each of the last 16 records adds 8.
-The benchmark now also measures a later pass.
+The benchmark now also measures a later pass, after a restart of the satellite. Real processes, one run on a loaded machine:
+
+| Days | First pass after the station's start | A later pass |
+| --- | --- | --- |
+| 30 | 627, 635, 670 | 844 |
+| 330 | 987, 964, 1,210 | 846 |
+| 365 | 1,006 three times | 846 |
 
 The occasional 1,528 matches that pass with a second copy of the record. A link remembered one version per key, so a peer's announcement of the previous record made
-the station announce its own again. It now remembers each version.
+the station announce its own again. It now remembers each version. We have not traced the one sample of 1,210.
 
 We did not shorten the lists. To tell an ancestor from the record of a restored backup, a record needs some random bits of each ancestor, so any bounded list
 misses a backup that is old enough. A shorter `earlier` returns old cached copies to custody sooner, and a shorter `valid` lets a rollback undo a revocation.
