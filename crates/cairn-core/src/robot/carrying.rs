@@ -14,11 +14,13 @@ use cairn_model::message::{Hello, MAX_LEASE_CYCLES, Offer};
 use cairn_model::transfer::TransferClass;
 use prost::Message as _;
 
+use super::leases::Leases;
 use crate::admission::offers::OfferDecision;
 use crate::context::Context;
 use crate::inventory::Inventory;
 use crate::link::candidate::TransferCandidate;
-use crate::link::connection::Link;
+use crate::link::connection::{LONG_LINK_PERIOD_MS, Link};
+use crate::link::table::LinkTable;
 
 /// A carrier asks for the receipts of a stream for this long after it last took one of its observations.
 const RECEIPT_CYCLES: i64 = 4 * MAX_LEASE_CYCLES;
@@ -30,7 +32,10 @@ const CAPACITY_DIVISOR: u64 = 4;
 const CUSTODY_DIVISOR: u64 = 16;
 
 /// A short-range radio is usually half duplex, and unlikely prefetch would take half of a stranded robot's only uplink.
-const STRANDED_DOWNLOAD_PRICE: f32 = 0.02;
+/// So downloads from a carrier must exceed a score that rises with the backlog, up to this many reference scores.
+const MAX_DOWNLOAD_PRICE: f32 = 0.1;
+/// The backlog, in air time, that has the full price. A smaller one is likely to leave in this encounter in any case.
+const MAX_PRICE_BACKLOG_MS: f64 = 2_400_000.0;
 
 /// What one carrier was sent in one encounter.
 struct Handover {
@@ -74,9 +79,28 @@ impl Carrying {
         link.peer_role() == Role::Robot && link.peer_state().hello.lease_s > 0 && self.is_stranded(context)
     }
 
-    /// Returns the score, in reference scores, that a download from a peer of `peer_role` must exceed.
-    pub fn get_download_price(&self, context: &Context, peer_role: Role) -> f32 {
-        if peer_role == Role::Robot && self.is_stranded(context) { STRANDED_DOWNLOAD_PRICE } else { 0.0 }
+    /// Returns the carriers that this robot uses now, by id.
+    pub fn list_carriers(&self, context: &Context, links: &LinkTable) -> Vec<NodeId> {
+        links.iter().filter(|link| self.uses_carrier(context, link)).map(Link::peer).collect()
+    }
+
+    /// Returns the score, in reference scores, that a download on `link` must exceed. It follows the bytes that no
+    /// satellite or carrier has taken.
+    pub fn compute_download_price(
+        &self,
+        context: &Context,
+        inventory: &Inventory,
+        leases: &Leases,
+        link: &Link,
+    ) -> f32 {
+        if !self.uses_carrier(context, link) {
+            return 0.0;
+        }
+        let mut backlog = inventory.custody().difference(&leases.collect_leased());
+        self.handovers.iter().for_each(|handover| backlog.remove_all(&handover.aliases));
+        let backlog_bytes: u64 = inventory.iter_items(&backlog).map(|item| u64::from(item.size_bytes)).sum();
+        let backlog_ms = backlog_bytes as f64 / link.budget().get_published_rate();
+        MAX_DOWNLOAD_PRICE * (backlog_ms / MAX_PRICE_BACKLOG_MS).min(1.0) as f32
     }
 
     /// Notes that the carrier of `link` has confirmed that it holds `alias`.
@@ -175,4 +199,10 @@ pub fn select_best(mut candidates: Vec<TransferCandidate>, mut budget_bytes: u64
         has_budget
     });
     candidates
+}
+
+/// Returns which of `carriers` gets `alias`. The assignment rotates, so a slow or full carrier only delays its part.
+pub fn select_carrier(carriers: &[NodeId], alias: Alias, now: Timestamp) -> Option<NodeId> {
+    let rotation = now.div_euclid(LONG_LINK_PERIOD_MS);
+    Some(carriers[(i64::from(alias.sequence) + rotation).checked_rem_euclid(carriers.len() as i64)? as usize])
 }

@@ -34,7 +34,7 @@ use prost::Message as _;
 use self::air_time::AirTime;
 use self::cache::RobotCache;
 use self::cancellation::{cancel_downloads, cancel_stalled_download};
-use self::carrying::{Carrying, compute_carried_bytes, select_best};
+use self::carrying::{Carrying, compute_carried_bytes, select_best, select_carrier};
 use self::custody::RobotCustody;
 use self::download_budget::DownloadBudget;
 use self::downloads::{DownloadMeter, Reception};
@@ -130,7 +130,24 @@ impl Robot {
             let unsent = self.carrying.carried().difference(&services.links[peer].collect_expected_holdings());
             let unsaved = services.ledger.filter_unsaved(&unsent);
             self.fill_pass(services, peer, &unsaved, eligible_at);
-        } else if self.carrying.uses_carrier(&services.context, &services.links[peer]) {
+        } else {
+            if !self.carrying.uses_carrier(&services.context, &services.links[peer]) {
+                let is_upload = |transfer: &Transfer| transfer.priority.class == TransferClass::Archive;
+                services.links[peer].scheduler_mut().withdraw(services.context.now, is_upload);
+            }
+            self.plan_handovers(services);
+        }
+    }
+
+    /// Divides the backlog of a stranded robot among the carriers in range.
+    fn plan_handovers(&mut self, services: &mut Services) {
+        let now = services.context.now;
+        let carriers = self.carrying.list_carriers(&services.context, &services.links);
+        for &peer in &carriers {
+            let is_assigned = |alias| select_carrier(&carriers, alias, now) == Some(peer);
+            services.links[peer].scheduler_mut().withdraw(now, |transfer| {
+                transfer.priority.class == TransferClass::Archive && !is_assigned(transfer.item.alias)
+            });
             let unsent =
                 self.carrying.filter_unsent(&services.context, &services.links[peer], services.inventory.custody());
             // What a satellite has acknowledged probably lacks only its receipts.
@@ -138,13 +155,15 @@ impl Robot {
                 Some(unsent.difference(&self.leases.collect_leased())).filter(|set| !set.is_empty()).unwrap_or(unsent);
             let unqueued =
                 unsent.difference(&services.links[peer].queue().collect_aliases_except(Some(TransferClass::Delivery)));
+            let assigned = unqueued.iter().filter(|alias| is_assigned(*alias)).collect();
             let (view, links) = self.create_upload_view(services);
-            let uploads = view.list_uploads(&links[peer], &unqueued, TransferClass::Archive);
-            links[peer].scheduler_mut().submit(uploads, view.context.now, Some(view.context.now));
-            self.air_time.set_backlog(services.links[peer].queue().compute_bytes_ahead(TransferClass::Delivery));
-        } else {
-            let is_upload = |transfer: &Transfer| transfer.priority.class == TransferClass::Archive;
-            services.links[peer].scheduler_mut().withdraw(services.context.now, is_upload);
+            let uploads = view.list_uploads(&links[peer], &assigned, TransferClass::Archive);
+            links[peer].scheduler_mut().submit(uploads, now, Some(now));
+        }
+        let backlogs =
+            carriers.iter().map(|peer| services.links[*peer].queue().compute_bytes_ahead(TransferClass::Delivery));
+        if let Some(backlog_bytes) = backlogs.reduce(u64::saturating_add) {
+            self.air_time.set_backlog(backlog_bytes);
         }
     }
 
@@ -261,8 +280,9 @@ impl Robot {
         }
         let is_scarce = self.download_budget.get_limit().is_some() || services.links[peer].budget().is_half_duplex();
         let downloads = if is_scarce { Downloads::Scarce } else { Downloads::Ample };
-        let stranded_price = self.carrying.get_download_price(context, services.links[peer].peer_role())
-            * get_reference_score(&context.config);
+        let stranded_price =
+            self.carrying.compute_download_price(context, &services.inventory, &self.leases, &services.links[peer])
+                * get_reference_score(&context.config);
         let price = self.download_budget.compute_price(context.tuning().typical_size_bytes, context.now)
             * get_reference_score(&context.config);
         let targets = list_targets(services, &self.intents, downloads);
@@ -392,8 +412,9 @@ impl Robot {
             return;
         }
         let aliases = AliasSet::from_iter([item.alias]);
+        let carrier = select_carrier(&self.carrying.list_carriers(&services.context, &services.links), item.alias, now);
         let (view, links) = self.create_upload_view(services);
-        for link in links.select_mut(|_, role| role != Role::Robot) {
+        for link in links.select_mut(|peer, role| role != Role::Robot || Some(peer) == carrier) {
             let uploads = view.list_uploads(link, &aliases, TransferClass::Archive);
             link.scheduler_mut().submit(uploads, now, Some(now));
         }
@@ -522,6 +543,8 @@ impl RoleHandler for Robot {
                     self.leases.finish_link(link, services.inventory.custody());
                     services.links.list_peers().into_iter().for_each(|peer| self.offer_to_carry(services, peer));
                     services.persistence.flush_entries();
+                } else {
+                    self.plan_handovers(services);
                 }
             }
             LinkEvent::Refresh => {
@@ -540,7 +563,11 @@ impl RoleHandler for Robot {
             LinkEvent::TransferPolled(transfer) => self.record_sent_transfer(services, peer, transfer),
             LinkEvent::PayloadsUnstored(_) => self.plan_uploads(services, peer, Some(now)),
             LinkEvent::HelloReceived if services.links[peer].peer_role() == Role::Robot => {
-                self.plan_uploads(services, peer, Some(now))
+                self.plan_uploads(services, peer, Some(now));
+                if self.carrying.uses_carrier(&services.context, &services.links[peer]) {
+                    // Downloads from a carrier have a price.
+                    self.send_demand(services, peer);
+                }
             }
             LinkEvent::HelloReceived => {
                 self.leases.check_holder(&services.links[peer], &mut services.ledger);

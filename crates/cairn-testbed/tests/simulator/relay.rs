@@ -3,7 +3,7 @@
 use cairn_model::fleet::{NodeId, Role};
 use cairn_testbed::check::{RESIDUAL_DEADLINE_RULE, check_run, check_run_within_capacity};
 use cairn_testbed::run::Time;
-use cairn_testbed::scenario::{ContactRow, FaultKind, NodeRow, Observation, Scenario};
+use cairn_testbed::scenario::{ContactRow, FaultKind, NodeRow, Notice, Observation, Scenario, Visit};
 use cairn_testbed::simulator::{Defect, SimulationOptions, simulate_scenario};
 
 use crate::fixture::*;
@@ -126,6 +126,72 @@ fn carrier_that_is_short_of_space_refuses_none_of_its_own_captures() {
     };
     scenario.observations.extend((20..30).map(build_capture));
     assert!(simulate_valid(&scenario).run.outcomes[20..].iter().all(|outcome| outcome.saved < Time(3_500_000)));
+}
+
+const SECOND_CARRIER: NodeId = NodeId(5);
+
+/// The scout's only contacts are with the rover and a second carrier, both from 1,700 s to `end_s`.
+fn build_two_carrier_scenario(end_s: f64) -> Scenario {
+    let mut scenario = build_stranded_scenario();
+    scenario.nodes.push(NodeRow { name: "carrier".into(), ..scenario.nodes[ROVER.index()].clone() });
+    let encounter = ContactRow { start_s: 1700.0, end_s, ..scenario.contacts[UPLOAD] };
+    scenario.contacts.retain(|contact| contact.node_a != SCOUT);
+    for pass in scenario.contacts.clone().into_iter().filter(|contact| contact.node_a == ROVER) {
+        scenario.contacts.push(ContactRow { node_a: SECOND_CARRIER, ..pass });
+    }
+    scenario.contacts.extend([encounter, ContactRow { node_b: SECOND_CARRIER, ..encounter }]);
+    scenario.contacts.sort_by(|left, right| left.start_s.total_cmp(&right.start_s));
+    scenario
+}
+
+fn count_saved(scenario: &Scenario) -> usize {
+    simulate_valid(scenario).run.outcomes.iter().filter(|outcome| outcome.saved < Time::NEVER).count()
+}
+
+#[test]
+fn simultaneous_carriers_get_different_observations() {
+    // Each encounter carries at most 14 of the 20 observations.
+    assert_eq!(count_saved(&build_two_carrier_scenario(1760.0)), 20);
+}
+
+#[test]
+fn carrier_that_leaves_or_stalls_delays_its_part_by_at_most_ten_minutes() {
+    let leaving =
+        add_fault(build_two_carrier_scenario(1830.0), ROVER, 1720.0..1830.0, FaultKind::LinkDown { peer: None });
+    let mut stalling = build_two_carrier_scenario(2400.0);
+    stalling.nodes[ROVER.index()].storage_bytes = 400_000;
+    assert_eq!([leaving, stalling].each_ref().map(count_saved), [20; 2]);
+}
+
+#[test]
+fn capture_during_an_encounter_is_handed_over_in_it() {
+    let mut scenario = build_two_carrier_scenario(1900.0);
+    scenario.observations[19].time_s = 1850.0;
+    assert_eq!(count_saved(&scenario), 20);
+}
+
+#[test]
+fn stranded_robot_omits_minor_downloads_only_while_they_would_delay_its_backlog() {
+    let count_downloads = |backlog_count: u32, importance: f32, is_rover_stranded: bool| {
+        let mut scenario = build_scenario(0, 0);
+        let build_download = |index| Observation { robot: ROVER, importance, ..build_observation(index, 500_000) };
+        let backlog = (0..backlog_count)
+            .map(|index| Observation { time_s: 30.0, ..build_observation(30 + index % 70, 5_000_000) });
+        scenario.observations = (0..30).map(build_download).chain(backlog).collect();
+        let notice = Some(Notice { declared_s: 1500.0, expected_s: 2150.0, probability: None });
+        scenario.visits = vec![Visit { robot: SCOUT, area: 0, notice, entry_s: Some(2150.0) }];
+        let pass = scenario.contacts[UPLOAD];
+        scenario.contacts.retain(|contact| contact.node_a != SCOUT && !(is_rover_stranded && contact.node_a == ROVER));
+        let encounter = ContactRow { node_b: ROVER, is_half_duplex: true, is_published: false, ..pass };
+        scenario.contacts.push(ContactRow { start_s: 1700.0, end_s: 2100.0, ..encounter });
+        scenario.contacts.sort_by(|left, right| left.start_s.total_cmp(&right.start_s));
+        simulate_valid(&scenario).run.answers[0].observations.iter().filter(|index| **index < 30).count()
+    };
+    // What the rover offers before it has the price still arrives.
+    assert_within(count_downloads(120, 0.03, false) as f64, 0.0..10.0);
+    assert_eq!(count_downloads(120, 1.0, false), 30);
+    assert_eq!(count_downloads(0, 0.003, false), 30);
+    assert_eq!(count_downloads(120, 0.003, true), 30);
 }
 
 #[test]
