@@ -53,6 +53,23 @@ Known aliases are runs that are updated in place, so a request no longer visits 
 
 Headers still took 12% of the processor samples in 20 s of full-size `reference`, because summaries double the entries. A fifth of that was the search for a block, which now starts with a guess.
 
+## Twelve hours on real processes
+
+`small` with `--hours 12`, seed 61, code of fd10cce: 40 robots, 60 satellites and 12 stations on one host, traced, at speed 12 and payload scale 0.017. The nodes took
+2.3 cores and 25 GB. The independent scorer found no violation in either run, both kept all five promises, and no node logged a warning.
+
+| | Real | Simulated |
+| --- | --- | --- |
+| Header recall; the schedule's ceiling is 0.870 | 0.849 | 0.851 |
+| Entry recall | 0.840 | 0.844 |
+| Tail recall; hazard recall | 0.29; 0.865 | 0.36; 0.892 |
+| Saved share | 0.959 | 0.967 |
+| Announced entries with a `complete_through` under two cycles old | All | All |
+| Header delay after the schedule's earliest, p50 and p99 | 13 and 2,652 s | 0 and 2,562 s |
+| Latest first payload | 11.4 s | 6.0 s |
+
+It is one run, with 28 scored entries.
+
 ## What failed
 
 | Symptom | Cause | Fix |

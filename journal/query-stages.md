@@ -50,6 +50,52 @@ and the next query uses others.
 
 A robot that asks once per entry pays for those page faults in any case. Our first trials of that threshold all gave 55 MB, because the environment variable is in bytes.
 
+## A second round
+
+Summaries and known amounts had since raised p99 to 12 to 17 ms for the dense valley, and 86 to 100 for the watershed. The profile was flat, with no function above 5%. The
+thread that read the index was the longest stage. The kernel had a quarter of all samples, and one watershed query faulted in 13 MB.
+
+Three alternating runs of `benchmark queries` on six cores of a loaded host, with thin LTO; times in ms:
+
+| | p99 before | After | CPU before | After | Peak MB before | After |
+| --- | --- | --- | --- | --- | --- | --- |
+| Dense valley | 13.1, 8.2, 10.1 | 8.0, 6.8, 7.3 | 12.7, 9.3, 10.7 | 9.6, 10.2, 10.1 | 52, 54, 52 | 56, 56, 57 |
+| Dense watershed | 94, 88, 82 | 52, 46, 49 | 106, 97, 90 | 74, 79, 72 | 67, 69, 67 | 77, 75, 72 |
+| Largest discs | 40, 37, 33 | 34, 31, 29 | 34, 36, 31 | 35, 33, 32 | 69, 68, 67 | 73, 72, 72 |
+| Largest polygons | 89, 96, 100 | 87, 85, 84 | 91, 102, 107 | 108, 106, 103 | 69, 69, 69 | 72, 77, 76 |
+
+The watershed's p50 fell from 55 to 68 ms to 34 to 38, against the floor of 20. Only the watershed takes less CPU time; the others gain by overlap alone, and need the cores for it.
+With a frozen clock, 66 answers were identical but for their cursors, with outlines, corrections, a route and each kind of limit.
+
+The host's speed changed twofold within minutes. So for each step below, the old and the new process took turns every four queries, without a pass. Medians in ms:
+
+| Step | Valley | Watershed |
+| --- | --- | --- |
+| Less work, as listed below, with maxima and repeats on two threads; the parts were not timed by themselves | 10.3 to 8.8 | 90 to 65 |
+| SQLite on one thread, and decoding and matching on another | 8.8 to 7.9 | 65 to 54 |
+| Maxima and repeats while the headers are read, and again only if a correction affects them | 7.8 to 7.3 | 53.5 to 49.6 |
+| Decimals without calls, and three loads per prefetched header | 7.6 to 7.3 | 51 to 47 |
+
+- A row is decoded in the order in which it was written. The general decoder, which allocates for each byte field, remains for other rows.
+- Candidates stay in the order of the scan, so coverage reads neighbouring figures. Only slots that several items cover store a value.
+- The subdivision tests a disc against all four quarters at once, and enters only those near an undecided footprint.
+- Summaries are read in the order of their pages. In the order of the index, most cost a page read each.
+- The purge threshold of 512 KiB also includes the allocator's pages for medium objects, which have exactly that size. Blocks of headers are now small enough to avoid them.
+  That saves 500 of 2,700 page faults, for about 4 MB. A helper frees the large vectors.
+
+| Not kept | Result |
+| --- | --- |
+| A purge threshold of 513 KiB | No clear gain, for 11 MB |
+| A page cache of 128 KiB for readers | 0 to 2% |
+| JSON on the helpers, three batches ahead | 4% of the watershed's median, for a sixth more CPU time and a worse p99 |
+| JSON in batches of 48 or 384 features | No gain |
+| The index read on a helper, so that the ranking finds its candidates in the cache | No gain |
+| A new thread per scan for SQLite | The valley's scan rose from 2.6 to 4.5 ms on busy cores |
+
+A query still decodes the summaries of wide scans in the neighbouring coarse zones. With 3,000 of the largest 80 km away, that was a tenth of its samples.
+**Without `--filter`, the targets are missed.** That robot holds 34,000 observations, answers each area in turn, and peaks at 98 MB before and after. In one run each, at a time when
+the host was slower, p99 went from 49 to 19 ms for the valley, from 192 to 97 for the watershed, and from 111 to 113 for the polygons. We did not separate the host's share of that.
+
 ## A station's whole history
 
 A valley's whole history takes 8 times as long in an archive that is 10 times as old, and its answer is 8 times as large: 24 and 26 ms per MB. A default answer must list every

@@ -184,6 +184,14 @@ fn the_newest_report_of_some_ground_is_no_repeat() {
 }
 
 #[test]
+fn a_superseded_report_makes_no_other_a_repeat() {
+    let items =
+        [(0, 0), (1, 2), (2, 1)].map(|(id, age)| Item { position: Position::default(), ..make_hole(id, 0..1, age) });
+    let expected = rank_with_corrections(&items[..2], &[], &[], Query::default()).items;
+    assert_eq!(rank_with_corrections(&items, &[], &[(2, 0)], Query::default()).items, expected);
+}
+
+#[test]
 fn one_source_takes_at_most_half_of_a_limit_that_others_need() {
     let other_stream = StreamId(1 << 48);
     let build_other = |id| Item { alias: Alias { stream: other_stream, sequence: id }, ..make_hole(id, 0..1, 9) };
