@@ -159,7 +159,7 @@ impl Completeness {
         };
         let is_compared = |report: &StationReport| self.compared_stations.contains(&report.station);
         let is_informed = |report: &StationReport| report.summary.as_ref().is_some_and(|it| !it.is_uncompared);
-        if reports.is_empty() || reports.iter().any(is_compared) {
+        if reports.is_empty() || reports.iter().any(|report| is_compared(report) && is_known(report)) {
             self.outdated_since = None;
         }
         let has_enough_stations = reports.iter().all(is_compared)

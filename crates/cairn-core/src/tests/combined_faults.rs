@@ -7,7 +7,7 @@ use cairn_model::claim::Receipt;
 use cairn_model::fleet::{Member, NodeId, Role};
 use cairn_model::item::CHUNK_BYTES;
 use cairn_model::message::{Inventory, Message};
-use cairn_model::record::RecordKind;
+use cairn_model::record::{Record, RecordKind};
 use cairn_model::storage::StorageClass;
 
 use super::harness::*;
@@ -18,10 +18,16 @@ const HOUR_MS: i64 = 3_600_000;
 
 /// Links two nodes for a few seconds. They exchange messages, and no payloads.
 fn run_contact(left: &mut Harness, right: &mut Harness) {
+    run_lossy_contact(left, right, |_| false);
+}
+
+/// As [`run_contact`], without the messages of `left` that match `is_dropped`.
+fn run_lossy_contact(left: &mut Harness, right: &mut Harness, is_dropped: impl Fn(&Message) -> bool) {
     let (left_id, right_id) = (left.config.id, right.config.id);
     left.open_link(right_id);
     right.open_link(left_id);
     for _ in 0..30 {
+        left.sent.retain(|message| !is_dropped(message));
         std::mem::take(&mut left.sent).into_iter().for_each(|message| right.pass_message(left_id, message));
         std::mem::take(&mut right.sent).into_iter().for_each(|message| left.pass_message(right_id, message));
         left.advance_clock(1000);
@@ -181,6 +187,31 @@ fn station_on_an_old_backup_catches_up_until_it_meets_a_station_also_after_a_res
     }
     run_contact(&mut station, &mut other);
     assert!(station.node.is_catching_up());
+    station.store_in_custody(0);
+    assert!(!station.node.is_catching_up());
+}
+
+#[test]
+fn station_on_an_old_backup_catches_up_if_a_relay_brings_a_summary_without_its_receipts() {
+    let [mut station, mut other] = [STATION, SECOND_STATION].map(Harness::new);
+    run_contact(&mut station, &mut other);
+    let backup = station.entries.clone();
+    for station in [&mut station, &mut other] {
+        station.now += CYCLE_MS;
+        station.store_in_custody(0);
+    }
+    run_contact(&mut station, &mut other);
+    (station.entries, station.held) = (backup, AliasSet::new());
+    station.restart_node();
+    relay_records(&mut station, &mut other);
+    let mut satellite = Harness::new(SATELLITE);
+    run_lossy_contact(&mut other, &mut satellite, |message| match message {
+        Message::Record(bytes) => Record::parse(bytes.clone()).unwrap().key.kind == RecordKind::RECEIPT,
+        _ => false,
+    });
+    run_contact(&mut satellite, &mut station);
+    assert!(station.node.is_catching_up());
+    run_contact(&mut station, &mut other);
     station.store_in_custody(0);
     assert!(!station.node.is_catching_up());
 }
