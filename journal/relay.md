@@ -316,10 +316,18 @@ Fourteen hours hid most of it: the same quarter of the fleet breaks rule B 3,588
 | A link under two cycles behind took any first copy. One sent nothing else for 80 minutes, most of it already saved. | Every link takes only what the satellite cannot save sooner |
 | A replica that arrived in ranges counted as an upload | It counts as a replica |
 | The plan cannot show whether a satellite has already delivered an upload elsewhere | Its inventory lists that |
-| A satellite's sample had new items ahead of old ones | The window below |
+| A satellite's sample had new items ahead of old ones | Those below the best age leave last |
 
 The first two, with a window that starts 0.75 cycles later, left 219 late, and raised the saved share from 0.938 to 0.944. About 60 had a route through a busy link, probably in minutes in which two senders
 brought the same range of a payload of over 4.4 MB. At full size no payload goes in ranges. An eighth of the fleet has 38,703 late, mostly through ranges, and is no model of it.
+
+| Then, with the satellite's list | Late | Saved share |
+| --- | --- | --- |
+| (Not kept: the window of an excess backlog, below. Uplinks carried copies that had arrived.) | 800 | 0.953 |
+| The sample in random order | 177 | 0.953 |
+| **New items last** | **115** | 0.953 |
+
+**Rule B stays broken.** Most of the 115 cross a terrestrial link in a minute in which 0.86 to 0.96 of it counted. We did not run the full size, or trace the rest.
 
 ### No terrestrial links
 
@@ -335,3 +343,4 @@ newer than the late ones: the window followed the lag that was *known*, which is
 | **1.75 below, plus the age of the request; a sample prefers what the next stations lack only within the window** | **35** | 972 | 0.765 |
 
 The promise costs 2% of the replication, since more of the oldest copies have arrived. The saved share stays at 0.903. The last 35 crossed robots' uplinks that were at least 0.94 full of needed copies.
+A quarter of the fleet has none late in 16 hours, and `no-backbone` seed 43 none in 48. We did not find which change cleared that seed, and did not run the fleet without links at full size.

@@ -39,6 +39,8 @@ pub struct RelayLink {
     /// What the link could carry at its first plan.
     pass_bytes: u64,
     pub(super) window: RelayWindow,
+    /// That of the last plan, if it sampled and its items must leave by age.
+    pub(super) sample_window: Option<RelayWindow>,
     /// The oldest items of the last plan, which newer ones must not keep passing.
     pub(super) oldest: AliasSet,
     /// This node's index among the stations, at the last plan.
@@ -107,12 +109,14 @@ impl RelayLink {
         let fraction = if is_last { 0.0 } else { 0.5 } + f32::from(hash.as_bytes()[0]) / 512.0;
         let score = to_gain(f32::from(self.find_rank(item)?) + fraction) / self.mean_item_bytes as f32;
         let is_overdue = self.oldest.contains(item.alias) && compute_age_cycles(context, item) >= DEADLINE_CYCLES;
-        let deadline = match self.window.has_excess_backlog {
+        let deadline = match self.sample_window {
             _ if is_overdue => compute_capture_deadline(context, item),
             // A sample has younger items if this station holds few of the best age. They must not pass those.
-            true if self.window.has_reached_best_age(compute_age_cycles(context, item)) => Deadline::At(Timestamp::MIN),
-            true => compute_capture_deadline(context, item),
-            false => Deadline::None,
+            Some(window) if window.has_reached_best_age(compute_age_cycles(context, item)) => {
+                Deadline::At(Timestamp::MIN)
+            }
+            Some(_) => compute_capture_deadline(context, item),
+            None => Deadline::None,
         };
         Some(Priority { class: TransferClass::Replication, deadline, score })
     }

@@ -30,6 +30,8 @@ const MAX_RANKED_PASS_COUNT: u64 = 16;
 const SAMPLE_PASS_COUNT: u64 = 4;
 /// It is drawn from the items that would fill this many.
 const POOL_PASS_COUNT: u64 = 64;
+/// A sample beside a slow link allows for the lag to grow by this much before the satellite delivers it.
+const LAG_GROWTH_CYCLES: f32 = 0.75;
 /// This many of the oldest items go ahead of the ranking. Most old items lack only a receipt, and all of them would fill
 /// the passes that others depend on.
 const OLDEST_COUNT: u64 = 64;
@@ -86,7 +88,9 @@ impl LoadPlan<'_> {
             aliases.remove_all(link.holdings());
         }
         // With such a backlog, the oldest items lack more than their receipts.
-        let window = RelayWindow { lag_cycles: state.window.max_lag_cycles, ..state.window };
+        let growth_cycles = if state.has_slow_link { LAG_GROWTH_CYCLES } else { 0.0 };
+        let window = RelayWindow { lag_cycles: state.window.max_lag_cycles + growth_cycles, ..state.window };
+        state.sample_window = (window.has_excess_backlog || state.has_slow_link).then_some(window);
         if window.has_excess_backlog {
             // The next stations mostly lack younger items, which would then pass the old ones.
             let old = self.groups.filter_old_enough(window, &aliases);
@@ -237,6 +241,7 @@ impl Relay {
         state.has_slow_link = running.keys().any(|station| services.links.get(*station).is_some());
         state.is_relaying = !running.is_empty();
         state.urgencies.clear();
+        state.sample_window = None;
         if state.is_relaying {
             let context = &services.context;
             state.update_sizes(context, &services.inventory, &services.links[peer]);
@@ -250,7 +255,8 @@ impl Relay {
             let schedule = self.schedule.get_or_insert_default();
             schedule.remove_finished(&held.difference(&unreplicated), context.now, context.cycle_ms());
             let pass_count = aliases.len() / state.count_pass_items();
-            self.has_excess_backlog = pass_count >= POOL_PASS_COUNT;
+            // Terrestrial links bring prompt receipts, and send the oldest items themselves.
+            self.has_excess_backlog = !state.has_slow_link && pass_count >= POOL_PASS_COUNT;
             state.is_limited =
                 state.has_slow_link || state.window.has_excess_backlog || pass_count >= MAX_RANKED_PASS_COUNT;
             let plan = LoadPlan { services, groups, satellite: peer, receipts: &running };
