@@ -80,3 +80,5 @@ with downloads now free once the backlog has left. On `encounters` with 80 robot
 | The remainder: downloads, duplicates, messages, and carriers' queues at the end | 0.126, 0.060 | 0.059, 0.030 | 0.050, 0.030 | 0.042, 0.018 |
 
 We did not build an earlier detection, which could gain on one seed of four, nor a second handover between carriers: the worst carriers of seeds 1 and 3 met almost no other robot.
+
+Seeds 61 to 63, run once each afterwards, give 0.670, 0.558 and 0.519 against bounds of 0.761, 0.611 and 0.534. Entry recall is 0.951, 0.964 and 0.948, and every promise holds.
