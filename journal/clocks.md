@@ -54,4 +54,4 @@ more, but would ignore a robot's position after a flight, and a wrong position c
 | --- | --- | --- |
 | The start of a copy of headers that was being written | After a step back, a claim covered the payloads that arrived during the write. | It moves back with the clock. |
 | A robot's mark or a satellite's claim from a time when all clocks were ahead | The latest one wins, so no correct claim replaced it, and `complete_through` stayed in the future. | A new claim removes those that lie in the future. |
-| The limit of a station's claims after a change of kinds, if it has retired streams | It is the station's time. With a slow clock, `complete_since` covers retired observations whose headers were not copied. | Open, and found only by reading. The newest capture time in the table would let one fast robot void all claims. |
+| The limit of a station's claims after a change of kinds, if it has retired streams | It is the station's time. With a slow clock, `complete_since` covers retired observations whose headers were not copied. | The store lists the retired payloads within the retention, and their headers are copied like any others, so recent hazards of retired streams now travel too. The newest capture time as the limit would have let one fast robot void all claims. |

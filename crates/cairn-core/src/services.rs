@@ -71,7 +71,7 @@ fn restore_headers(context: &Context, restored: &mut RestoredState) -> HeaderExc
     let mut headers = HeaderExchange::new(settings, context.fleet(), std::mem::take(&mut restored.headers), archived);
     restored.items.iter().for_each(|item| headers.add_payload(item, PayloadSource::Other, context.now));
     if restored.retired_item_count > 0 {
-        headers.record_unlisted_payloads(context.now);
+        headers.record_unlisted_payloads();
     }
     headers
 }

@@ -68,6 +68,8 @@ pub enum HeaderWrite {
     /// The same for all whole payloads that touch `tiles`. Beyond [`MAX_TILE_COPY_COUNT`], the oldest of the sources
     /// that have most are omitted.
     CopyTiles { tiles: Vec<Tile> },
+    /// Changes nothing, and lists at least the whole payloads that were captured from `min_captured_at` on.
+    ListPayloads { min_captured_at: Timestamp },
     /// Deletes whole blocks, and replaces the marks and the opaque state.
     Update { deletions: Vec<BlockKey>, marks: CompletenessMarks, state: Bytes },
 }
@@ -83,6 +85,8 @@ pub struct WrittenHeaders {
     pub has_rejections: bool,
     /// After a copy: the kinds of the omitted payloads, as a [`crate::value::KindSet`].
     pub omitted_kinds: u64,
+    /// The result of `ListPayloads`.
+    pub listed: AliasSet,
 }
 
 /// What the table holds at a start.

@@ -24,6 +24,7 @@ use crate::error::Result;
 use crate::index::corrections::find_corrections;
 use crate::index::header_blocks::{BlockInsertion, find_block, visit_tile_summaries};
 use crate::index::headers::{HeaderChange, HeaderRows, find_envelopes_by_prefix, read_completeness};
+use crate::index::summaries::list_recent_aliases;
 use crate::store::Store;
 
 /// Collects the headers and summaries of one write.
@@ -181,6 +182,10 @@ impl Store {
             HeaderWrite::CopyTiles { tiles } => {
                 let aliases = self.collect_history(&tiles, &fleet, &mut insertion.result)?;
                 insertion.copy_payloads(&self.read_envelopes(aliases.iter())?, Timestamp::MIN, node);
+            }
+            HeaderWrite::ListPayloads { min_captured_at } => {
+                insertion.result.listed =
+                    self.read_index(|connection| list_recent_aliases(connection, min_captured_at))?;
             }
             HeaderWrite::Update { deletions, marks, state } => {
                 return Ok((HeaderChange::Update { deletions, marks, state }, WrittenHeaders::default()));

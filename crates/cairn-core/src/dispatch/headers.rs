@@ -56,7 +56,7 @@ pub fn add_payload(services: &mut Services, stored: &StoredRange) {
 pub fn apply_manifest(services: &mut Services, has_retired_payloads: bool) {
     let Services { context, inventory, headers, .. } = services;
     if headers.set_fleet(context.fleet(), inventory.held()) && has_retired_payloads {
-        headers.record_unlisted_payloads(context.now);
+        headers.record_unlisted_payloads();
     }
 }
 

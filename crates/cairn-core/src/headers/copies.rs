@@ -29,6 +29,8 @@ pub struct PayloadCopy {
 pub struct PayloadCopies {
     uploads: AliasSet,
     others: AliasSet,
+    /// Whether the store has yet to list a station's retired payloads, which are not in memory.
+    needs_listing: bool,
     /// The payloads that wait for their groups, each with its time of arrival, oldest first.
     postponed: VecDeque<(Timestamp, Alias, PayloadSource)>,
     /// The latest reading of the clock to which the times in `postponed`, `completes_at` and `completed_at` refer.
@@ -51,6 +53,7 @@ impl PayloadCopies {
         Self {
             uploads,
             others,
+            needs_listing: false,
             postponed,
             clock_read_at: Timestamp::MIN,
             is_writing: false,
@@ -126,8 +129,23 @@ impl PayloadCopies {
         (self.completed_at, self.copied, self.copied_kinds) = (None, EncodedAliasSet::default(), KindSet(0));
     }
 
+    pub fn needs_listing(&self) -> bool {
+        self.needs_listing
+    }
+
+    /// Schedules a listing, unless a checkpoint has found the payloads of `all_kinds` copied.
+    pub fn request_listing(&mut self, all_kinds: KindSet) {
+        self.needs_listing |= all_kinds.0 & !self.copied_kinds.0 != 0;
+    }
+
+    /// A listing that is not `is_valid` is made again.
+    pub fn finish_listing(&mut self, listed: &AliasSet, is_valid: bool) {
+        self.others.insert_all(listed);
+        self.needs_listing = !is_valid;
+    }
+
     pub fn has_waiting(&self) -> bool {
-        !self.uploads.is_empty() || !self.others.is_empty()
+        self.needs_listing || !self.uploads.is_empty() || !self.others.is_empty()
     }
 
     /// Returns whether a payload waits that is not an upload.

@@ -262,8 +262,8 @@ impl HeaderExchange {
     }
 
     /// A station with retired streams calls this after [`Self::new`] and [`Self::set_fleet`], which were not told of them.
-    pub fn record_unlisted_payloads(&mut self, now: Timestamp) {
-        self.table.record_unlisted_payloads(&self.rules, now);
+    pub fn record_unlisted_payloads(&mut self) {
+        self.table.record_unlisted_payloads(&self.rules);
     }
 
     /// `max_relayed_bytes` bounds what a robot sends of other robots' headers to a satellite or station.

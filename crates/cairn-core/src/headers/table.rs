@@ -67,6 +67,7 @@ enum LocalWrite {
     Update { deletions: Vec<BlockKey> },
     CopyPayloads { copy: PayloadCopy, min_captured_at: Timestamp },
     CopyTiles { tiles: Vec<Tile>, omission_count: u64 },
+    ListPayloads { min_captured_at: Timestamp },
 }
 
 /// What the links must react to.
@@ -317,9 +318,9 @@ impl HeaderTable {
     }
 
     /// Notes that the archive also has payloads that no set passed to this table has listed. Unless they were copied
-    /// while they were listed, claims cover only what is captured from `now` on.
-    pub fn record_unlisted_payloads(&mut self, rules: &HeaderRules, now: Timestamp) {
-        self.record_omission(KindSet(rules.get_all_kinds().0 & !self.copies.copied_kinds().0), now);
+    /// while they were listed, the store lists the recent ones, and they are copied too.
+    pub fn record_unlisted_payloads(&mut self, rules: &HeaderRules) {
+        self.copies.request_listing(rules.get_all_kinds());
     }
 
     /// Applies a claim whose batches are all stored. `scope` is that of the request, and `sender_role` that of the peer
@@ -471,6 +472,9 @@ impl HeaderTable {
             self.needs_update = !self.pending_deletions.is_empty();
             change.invalidates_requests = self.remove_from_index(&deletions, rules);
             (LocalWrite::Update { deletions: deletions.clone() }, self.build_update(deletions, rules))
+        } else if self.copies.needs_listing() {
+            let min_captured_at = rules.get_retention_start(now);
+            (LocalWrite::ListPayloads { min_captured_at }, HeaderWrite::ListPayloads { min_captured_at })
         } else if may_copy && self.copies.has_waiting() {
             let copy = self.copies.start_copy(now);
             let is_upload = copy.source == PayloadSource::Upload;
@@ -523,6 +527,7 @@ impl HeaderTable {
                 }
                 LocalWrite::CopyPayloads { copy, .. } => self.copies.finish_copy(copy, false),
                 LocalWrite::CopyTiles { tiles, .. } => self.uncopied_tiles.extend(tiles),
+                LocalWrite::ListPayloads { .. } => {}
             }
             return TableChange::default();
         };
@@ -534,6 +539,10 @@ impl HeaderTable {
             LocalWrite::CopyPayloads { copy, min_captured_at } => {
                 self.record_omission(KindSet(written.omitted_kinds), min_captured_at);
                 self.copies.finish_copy(copy, !self.is_write_outdated);
+            }
+            LocalWrite::ListPayloads { min_captured_at } => {
+                self.record_omission(KindSet(rules.get_all_kinds().0 & !self.copies.copied_kinds().0), min_captured_at);
+                self.copies.finish_listing(&written.listed, !self.is_write_outdated);
             }
             LocalWrite::CopyTiles { tiles, omission_count } => {
                 if let Claims::Station(claims) = &mut self.claims

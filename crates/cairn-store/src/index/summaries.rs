@@ -1,6 +1,8 @@
 //! The bounds of time, position and sequence per window of arrivals, stream and kind, with which a filtered listing skips
 //! rows. Only stations write them. Rows never change or enter an old window, so a summary is never too narrow.
 
+use cairn_model::Timestamp;
+use cairn_model::alias::{AliasSet, StreamId};
 use rusqlite::{Connection, ToSql};
 
 use super::write::IndexChange;
@@ -30,6 +32,21 @@ pub fn summarize_window(change: &IndexChange) -> Result<()> {
         )?;
     }
     Ok(())
+}
+
+/// Returns a superset of the payloads that were captured from `min_captured_at` on. Only rows without a summary are read.
+pub fn list_recent_aliases(connection: &Connection, min_captured_at: Timestamp) -> Result<AliasSet> {
+    let mut statement = connection.prepare(
+        "SELECT stream, min_sequence, max_sequence FROM summaries WHERE max_time >= ?1 UNION ALL
+         SELECT stream, min(sequence), max(sequence) FROM payloads
+         WHERE arrival > (SELECT ifnull(max(last_arrival), 0) FROM summaries) AND captured_at >= ?1 GROUP BY +stream",
+    )?;
+    let (mut rows, mut aliases) = (statement.query([min_captured_at])?, AliasSet::new());
+    while let Some(row) = rows.next()? {
+        let (stream, first, last): (i64, u32, u32) = row.try_into()?;
+        aliases.insert_stream(StreamId(stream.cast_unsigned()), (first..=last).collect());
+    }
+    Ok(aliases)
 }
 
 /// Returns a cursor, not below `cursor`, that skips no match of the listing's named `filter_parameters`.

@@ -130,6 +130,20 @@ fn a_copied_header_outlives_its_payload() {
 }
 
 #[test]
+fn recent_payloads_are_listed_with_and_without_a_summary() {
+    let disk = Disk::new(STATION);
+    // Each opening starts a window of arrivals, so all but the last payload get a summary.
+    for sequence in 0..4 {
+        receive_sample(&open_store(&disk), &Sample::new(sequence, 100)).unwrap();
+    }
+    let store = open_store(&disk);
+    for first in 0..=4 {
+        let write = HeaderWrite::ListPayloads { min_captured_at: START + i64::from(first) };
+        assert_eq!(write_headers(&store, write).listed, create_set(first..4));
+    }
+}
+
+#[test]
 fn headers_take_no_more_disk_than_they_are_charged() {
     for properties_bytes in [0, 1000] {
         let disk = Disk::new(SATELLITE);

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::chunk::get_chunk_indexes;
 use cairn_model::grid::Region;
@@ -207,6 +208,12 @@ impl<'a> SimulatedStore<'a> {
             .iter()
             .map(|index| self.resolve_kind(self.get_item(index).clone()))
             .collect()
+    }
+
+    /// Returns the whole payloads that were captured from `min_captured_at` on.
+    pub fn list_recent_aliases(&self, min_captured_at: Timestamp) -> AliasSet {
+        let items = self.whole.iter().map(|index| self.get_item(index));
+        items.filter(|item| item.captured_at >= min_captured_at).map(|item| item.alias).collect()
     }
 
     pub fn list_intact(&self) -> RoaringBitmap {

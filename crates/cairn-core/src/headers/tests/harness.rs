@@ -376,6 +376,10 @@ impl TestFleet {
                     node.payloads.iter().filter(|alias| tiles.contains(&get_tile(self.captures[alias].site)));
                 entries.extend(in_tiles.map(copy_entry));
             }
+            HeaderWrite::ListPayloads { min_captured_at } => {
+                let is_recent = |alias: &Alias| self.captures[alias].entry.captured_at >= min_captured_at;
+                written.listed = node.payloads.iter().filter(is_recent).collect();
+            }
             HeaderWrite::Update { deletions, marks, state } => {
                 for key in deletions {
                     node.blocks.remove(&key);

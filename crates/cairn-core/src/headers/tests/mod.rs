@@ -201,6 +201,27 @@ fn a_kind_that_becomes_distinct_travels_too() {
 }
 
 #[test]
+fn retired_payloads_of_a_kind_that_becomes_distinct_travel_whatever_the_clock_reads() {
+    for clock_offset_ms in [0, -3_600_000] {
+        let mut fleet = TestFleet::new();
+        let scan = fleet.capture_observation(SCOUT, SCAN, 0);
+        fleet.store_payload(STATION, scan, PayloadSource::Upload);
+        fleet.run_seconds(10);
+        fleet.manifest.model.kinds[usize::from(SCAN.0)].is_distinct = true;
+        fleet.publish_manifest([SECOND_SATELLITE, ROVER]);
+        let station = &mut fleet.nodes[STATION.index()];
+        station.clock_offset_ms = clock_offset_ms;
+        station.exchange.set_fleet(&fleet.manifest, &AliasSet::new());
+        station.exchange.record_unlisted_payloads();
+        fleet.run_seconds(10);
+        fleet.get_node(STATION).clock_offset_ms = 0;
+        relay_through_station(&mut fleet);
+        assert!(fleet.has_header(ROVER, scan));
+        assert!(fleet.find_completeness(ROVER, 0, SCAN).unwrap().since < fleet.captures[&scan].entry.captured_at);
+    }
+}
+
+#[test]
 fn a_full_table_keeps_the_newest_headers_and_does_not_fetch_the_others_again() {
     let mut fleet = TestFleet::new();
     fleet.set_capacity(SECOND_SATELLITE, 2000);

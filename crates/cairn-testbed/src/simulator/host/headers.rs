@@ -99,6 +99,10 @@ impl Host<'_> {
                 let region = Region { tiles: tiles.into_iter().map(|tile| (tile, CellMask::FULL)).collect() };
                 Some(self.copy_headers(&self.store.find_items(&region), Timestamp::MIN))
             }
+            HeaderWrite::ListPayloads { min_captured_at } => (!self.faults.has_read_errors).then(|| WrittenHeaders {
+                listed: self.store.list_recent_aliases(min_captured_at),
+                ..Default::default()
+            }),
             HeaderWrite::Update { deletions, marks, state } => {
                 self.store.headers_mut().apply_update(&deletions, marks, state);
                 Some(WrittenHeaders::default())
