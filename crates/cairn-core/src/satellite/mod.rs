@@ -36,7 +36,7 @@ use crate::persistence::EntryKey;
 use crate::planner::bookings::{Bookings, encode_delivery};
 use crate::planner::score::to_score;
 use crate::planner::strategy::{Staging, get_strategy};
-use crate::records::spec::RECENT_CYCLES;
+use crate::records::spec::{RECENT_CYCLES, RecordSpec, is_postdated};
 use crate::records::table::get_robot_subjects;
 use crate::relay_order::{compute_age_cycles, create_relay_candidate};
 use crate::robot_relay::collect_targets;
@@ -538,9 +538,12 @@ impl RoleHandler for Satellite {
         let is_crosslink = services.links[peer].peer_role() == Role::Satellite;
         list_versions(&services.records, |received| {
             let key = received.record.key;
+            // A version that its author has lost hides the later, lower ones until the author receives it and signs above it.
+            let can_hide_successors =
+                || RecordSpec::for_kind(key.kind).is_custody_claim || is_postdated(&services.context, &received.record);
             is_crosslink
                 || FLEET_KINDS.contains(&key.kind)
-                || (key.kind == RecordKind::RECEIPT && key.author == peer)
+                || (key.author == peer && can_hide_successors())
                 || services.context.is_within_cycles(received.received_at, RECENT_CYCLES)
         })
     }
