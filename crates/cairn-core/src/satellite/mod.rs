@@ -513,6 +513,14 @@ impl RoleHandler for Satellite {
                 // A station offers an abandoned partial payload at every pass, for ever.
                 ranked.retain(|victim| victim.tier == Tier::Unreserved);
             }
+            if request.class == TransferClass::Delivery
+                && !self.is_first_offer
+                && let Some(link) = self.offer_sender.and_then(|sender| services.links.get(sender))
+                && link.peer_role() == Role::Station
+            {
+                // A station sends its highest scores first, so the rest of its load must not displace them.
+                ranked.retain(|victim| victim.tier != Tier::Staged || !link.holdings().contains(victim.alias));
+            }
             let rank_entry = |entry: &OfferEntry| self.protection.rank_entry(scale, entry, self.offer_sender);
             let needed_bytes = fit_offer(&services.context, &services.inventory, request, &ranked, rank_entry);
             if needed_bytes > 0 {
