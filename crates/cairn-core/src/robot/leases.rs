@@ -102,6 +102,15 @@ impl Leases {
         self.last_copies.intersection(&self.collect_aliases(|lease| lease.holder != peer))
     }
 
+    /// Returns what [`Self::postpone_uploads`] has taken, and no peer has acknowledged since.
+    pub fn collect_postponed(&self, context: &Context) -> AliasSet {
+        let mut postponed = self.collect_aliases(|lease| lease.holder == context.id());
+        if !postponed.is_empty() {
+            postponed.remove_all(&self.collect_aliases(|lease| lease.holder != context.id()));
+        }
+        postponed
+    }
+
     /// Returns the last copies of which carriers have acknowledged only some chunks, with those chunks.
     pub fn iter_split_last_copies(&self) -> impl Iterator<Item = (Alias, &RoaringBitmap)> {
         let split = self.acknowledged_chunks.iter().filter(|(alias, _)| self.last_copies.contains(**alias));
@@ -239,7 +248,7 @@ impl Leases {
         lease.aliases = renewed;
     }
 
-    /// Postpones the upload of what a revocation has `returned` to custody: the remaining station probably repairs the loss.
+    /// Puts what a revocation has `returned` to custody behind all first uploads: the remaining station probably repairs the loss.
     pub fn postpone_uploads(&mut self, context: &Context, entropy: &mut Entropy, returned: &AliasSet) {
         let lease = self.extend_lease(entropy.generate_nonce(), context.id(), context.now, context.cycle_ms() / 2);
         lease.aliases.insert_all(returned);

@@ -1,7 +1,10 @@
 //! Which observations a robot uploads on a link, and in which order.
 
+use std::sync::Arc;
+
 use cairn_model::alias::AliasSet;
 use cairn_model::fleet::Role;
+use cairn_model::item::Item;
 use cairn_model::record::RecordKind;
 use cairn_model::record_body::Demand;
 use cairn_model::transfer::{Deadline, Priority, TransferClass};
@@ -29,14 +32,19 @@ pub struct UploadView<'a> {
 }
 
 impl UploadView<'_> {
-    /// Returns the unsaved observations without a lease, then those that need a second carrier, and then, as spare copies,
-    /// overdue ones and `orphans`.
+    /// Returns the unsaved observations without a lease, then those that need a second carrier or that a loss has left at
+    /// one station, and then, as spare copies, overdue ones and `orphans`.
     pub fn list_backlog(&self, link: &Link, orphans: &AliasSet) -> Vec<TransferCandidate> {
         let mut unsent = self.inventory.custody().difference(&link.queue().collect_aliases());
         unsent.remove_all(link.holdings());
         let first_copies = unsent.difference(&self.leases.collect_leased());
         let mut candidates = self.list_uploads(link, &first_copies, TransferClass::Archive);
-        let second_copies = unsent.intersection(&self.leases.collect_second_copies(link.peer()));
+        let mut second_copies = unsent.intersection(&self.leases.collect_second_copies(link.peer()));
+        // The station that still has a receipt for these may be down, and return without them.
+        let postponed = unsent.intersection(&self.leases.collect_postponed(self.context));
+        let mut postponed: Vec<_> = self.inventory.iter_items(&postponed).collect();
+        postponed.sort_by_key(|item| item.size_bytes);
+        second_copies.insert_all(&self.limit_to_pass(link, postponed.into_iter()));
         let copies = self.list_uploads(link, &second_copies, TransferClass::Archive).into_iter();
         let second_copy_priority = Priority::new(TransferClass::Archive, 0.0);
         candidates.extend(copies.map(|copy| TransferCandidate { priority: second_copy_priority, ..copy }));
@@ -56,13 +64,7 @@ impl UploadView<'_> {
             unsent.remove_all(&self.leases.collect_covered(self.context));
         }
         unsent.insert_all(orphans);
-        let mut budget_bytes = link.budget().get_planning_bytes(self.context.now) as i64;
-        let overdue = self.inventory.iter_items(&unsent).take_while(|item| {
-            let has_space = budget_bytes > 0;
-            budget_bytes -= i64::from(item.size_bytes);
-            has_space
-        });
-        let overdue: AliasSet = overdue.map(|item| item.alias).collect();
+        let overdue = self.limit_to_pass(link, self.inventory.iter_items(&unsent));
         tracing::debug!(
             peer = link.peer().0,
             first_count = first_copies.len(),
@@ -71,6 +73,17 @@ impl UploadView<'_> {
         );
         candidates.extend(self.list_uploads(link, &overdue, TransferClass::Spare));
         candidates
+    }
+
+    /// Returns the first of `items` that fill one pass of `link`.
+    fn limit_to_pass<'a>(&self, link: &Link, items: impl Iterator<Item = &'a Arc<Item>>) -> AliasSet {
+        let mut budget_bytes = link.budget().get_planning_bytes(self.context.now) as i64;
+        let items = items.take_while(|item| {
+            let has_space = budget_bytes > 0;
+            budget_bytes -= i64::from(item.size_bytes);
+            has_space
+        });
+        items.map(|item| item.alias).collect()
     }
 
     /// What a station has named is due immediately, then last copies, then what has lapsed, and what lies in an area that
