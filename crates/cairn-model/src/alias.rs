@@ -3,6 +3,7 @@
 use std::fmt;
 use std::ops::Range;
 
+use prost::encoding::{decode_varint, encode_varint};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -190,6 +191,8 @@ impl FromIterator<Alias> for AliasSet {
 pub enum AliasSetError {
     #[error("sequence {0} exceeds the limit {SEQUENCE_LIMIT}")]
     SequenceTooLarge(u64),
+    #[error("the last {0} bytes of runs do not start with a valid varint")]
+    InvalidVarint(usize),
 }
 
 /// The wire and disk form of an [`AliasSet`].
@@ -217,9 +220,19 @@ impl EncodedAliasSet {
 pub struct EncodedStream {
     #[prost(fixed64, tag = "1")]
     pub stream: u64,
-    /// Per run: `gap << 1 | has_length`, followed by the length unless it is 1. `gap` counts from the previous run's end.
-    #[prost(uint32, repeated, tag = "2")]
-    pub runs: Vec<u32>,
+    /// Varints, as in a packed `repeated uint32`. Per run: `gap << 1 | has_length`, followed by the length unless it is 1.
+    /// `gap` counts from the previous run's end. Most readers of a receipt do not need them, so they stay encoded.
+    #[prost(bytes = "vec", tag = "2")]
+    pub runs: Vec<u8>,
+}
+
+/// Removes one varint from the start of `bytes`.
+#[inline]
+fn read_varint(bytes: &mut &[u8]) -> Result<u32, AliasSetError> {
+    let mut rest = *bytes;
+    let value = decode_varint(&mut rest).map_err(|_| AliasSetError::InvalidVarint(bytes.len()))?;
+    *bytes = rest;
+    Ok(value as u32)
 }
 
 impl EncodedStream {
@@ -229,34 +242,41 @@ impl EncodedStream {
 
     /// `runs` are ascending and not empty.
     pub fn from_runs(stream: StreamId, runs: &[Range<u32>]) -> Self {
-        let (mut words, mut word_count, mut previous_end) = (vec![0; 2 * runs.len()], 0, 0);
+        let (mut bytes, mut previous_end) = (Vec::with_capacity(2 * runs.len() + 4), 0);
         for run in runs {
             let length = run.end - run.start;
-            words[word_count] = (run.start - previous_end) << 1 | u32::from(length > 1);
-            words[word_count + 1] = length;
-            word_count += 1 + usize::from(length > 1);
+            encode_varint(u64::from(run.start - previous_end) << 1 | u64::from(length > 1), &mut bytes);
+            if length > 1 {
+                encode_varint(length.into(), &mut bytes);
+            }
             previous_end = run.end;
         }
-        words.truncate(word_count);
-        Self { stream: stream.0, runs: words }
+        Self { stream: stream.0, runs: bytes }
     }
 
     pub fn to_bitmap(&self) -> Result<SequenceSet, AliasSetError> {
-        Ok(SequenceSet::from_runs(self.to_runs()?))
-    }
-
-    pub fn to_runs(&self) -> Result<Vec<Range<u32>>, AliasSetError> {
-        let (mut runs, mut end, mut index) = (Vec::with_capacity(self.runs.len()), 0, 0);
-        while let Some(word) = self.runs.get(index) {
-            let (start, has_length) = (end + u64::from(word >> 1), word & 1 == 1);
-            let next_word = self.runs.get(index + 1).copied().unwrap_or(0);
-            end = start + u64::from(std::hint::select_unpredictable(has_length, next_word, 1));
-            index += 1 + usize::from(has_length);
+        let (mut bytes, mut end, mut result) = (&self.runs[..], 0, Ok(()));
+        let mut read_run = |bytes: &mut &[u8]| {
+            let (word, length) = if let [word @ ..0x80, next_word @ ..0x80, ..] = **bytes {
+                // In a set with random gaps, a branch on `has_length` would be mispredicted for every other run.
+                *bytes = &bytes[1 + usize::from(word & 1)..];
+                (word.into(), std::hint::select_unpredictable(word & 1 == 1, next_word, 1).into())
+            } else {
+                let word = read_varint(bytes)?;
+                (word, if word & 1 == 1 { read_varint(bytes)? } else { 1 })
+            };
+            let start = end + u64::from(word >> 1);
+            end = start + u64::from(length);
             if end > u64::from(SEQUENCE_LIMIT) {
                 return Err(AliasSetError::SequenceTooLarge(end - 1));
             }
-            runs.extend((start < end).then_some(start as u32..end as u32));
-        }
-        Ok(runs)
+            Ok(start as u32..end as u32)
+        };
+        let runs = std::iter::from_fn(|| {
+            bytes.first()?;
+            read_run(&mut bytes).map_err(|error| result = Err(error)).ok()
+        });
+        let sequences = SequenceSet::from_runs(runs);
+        result.map(|()| sequences)
     }
 }

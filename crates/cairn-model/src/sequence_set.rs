@@ -49,10 +49,13 @@ impl SequenceSet {
     /// Returns the position of the first span that ends after the word `word_index`.
     fn find_span(&self, word_index: u32) -> usize {
         let (head, tail) = self.0.split_at(self.0.len().saturating_sub(TAIL_SPAN_COUNT));
-        match tail.iter().filter(|span| span.end <= word_index).count() {
-            0 => head.partition_point(|span| span.end <= word_index),
-            earlier_count => head.len() + earlier_count,
+        let earlier_count = tail.iter().filter(|span| span.end <= word_index).count();
+        if earlier_count > 0 || head.is_empty() {
+            return head.len() + earlier_count;
         }
+        // In a set with many gaps, each word is a span, and each step of a search would miss the processor's cache.
+        let guess = head.len().saturating_sub(tail[0].start.saturating_sub(word_index) as usize);
+        if self.0[guess].end > word_index { guess } else { head.partition_point(|span| span.end <= word_index) }
     }
 
     /// Returns the members from `64 * word_index` on, as one bit each.

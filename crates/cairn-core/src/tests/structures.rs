@@ -15,6 +15,7 @@ use cairn_model::transfer::{Priority, TransferClass};
 use geo::Rect;
 use proptest::collection::{btree_set, vec};
 use proptest::prelude::*;
+use prost::Message as _;
 
 use super::harness::*;
 use crate::context::Context;
@@ -117,7 +118,9 @@ proptest! {
         let encoded = EncodedStream::new(StreamId(1), &sequences.iter().collect());
         let starts = sequences.iter().filter(|sequence| !sequences.contains(&(*sequence - 1)));
         let word_count: usize = starts.map(|start| 1 + usize::from(sequences.contains(&(start + 1)))).sum();
-        prop_assert_eq!(encoded.runs.len(), word_count);
+        let packed = PackedStream::decode(&encoded.encode_to_vec()[..]).unwrap();
+        prop_assert_eq!(packed.runs.len(), word_count);
+        prop_assert_eq!(packed.encode_to_vec(), encoded.encode_to_vec());
         prop_assert!(encoded.to_bitmap().unwrap().iter().eq(sequences));
     }
 
@@ -251,9 +254,25 @@ proptest! {
     }
 }
 
+/// An [`EncodedStream`] as earlier releases declare it.
+#[derive(prost::Message)]
+struct PackedStream {
+    #[prost(fixed64, tag = "1")]
+    stream: u64,
+    #[prost(uint32, repeated, tag = "2")]
+    runs: Vec<u32>,
+}
+
+#[test]
+fn truncated_runs_are_refused() {
+    for (runs, remaining_bytes) in [(vec![2, 0x80], 1), (vec![2, 3], 0)] {
+        assert_eq!(EncodedStream { stream: 0, runs }.to_bitmap(), Err(AliasSetError::InvalidVarint(remaining_bytes)));
+    }
+}
+
 #[test]
 fn sequence_beyond_the_limit_is_refused() {
-    let stream = EncodedStream { stream: 0, runs: vec![1, SEQUENCE_LIMIT + 1] };
+    let stream = EncodedStream::from_runs(StreamId(0), &[0..1, 2..SEQUENCE_LIMIT + 1]);
     assert_eq!(stream.to_bitmap(), Err(AliasSetError::SequenceTooLarge(SEQUENCE_LIMIT.into())));
 }
 
