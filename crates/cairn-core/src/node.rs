@@ -7,6 +7,7 @@ use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fix::Fix;
 use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::item::Item;
+use cairn_model::prefetch::prefetch_value;
 use cairn_model::record::{Record, RecordKind};
 use cairn_model::storage::RestoredState;
 use prost::Message as _;
@@ -187,6 +188,13 @@ impl Node {
     /// It changes no decision, so a driver need not call it.
     pub fn prepare_forecast(&self) {
         self.role.prepare_forecast(&self.services);
+    }
+
+    /// Starts loading the state that every event reads, for a driver that runs many nodes in turn. It changes no decision.
+    pub fn prefetch_state(&self, max_link_count: usize) {
+        prefetch_value(&*self.role);
+        self.services.links.iter().take(max_link_count).for_each(prefetch_value);
+        self.services.headers.prefetch_links(max_link_count);
     }
 
     pub fn get_status(&self) -> Status {

@@ -23,6 +23,7 @@ pub mod known_coverage;
 pub mod message;
 pub mod observation;
 pub mod plan;
+pub mod prefetch;
 pub mod priority_queue;
 pub mod query_area;
 pub mod ranking;

@@ -37,6 +37,7 @@ use cairn_model::header_message::{BatchEncoding, HeaderBatch, HeaderBody, Header
 use cairn_model::header_storage::{HeaderQuota, HeaderWrite, RestoredHeaders, WrittenHeaders};
 use cairn_model::item::Item;
 use cairn_model::message::ProtocolError;
+use cairn_model::prefetch::prefetch_value;
 use cairn_model::value::KindSet;
 
 use self::claims::{Claims, Omissions, reconcile_clocks};
@@ -275,6 +276,10 @@ impl HeaderExchange {
         self.links.insert(peer, HeaderLink::new(settings));
         self.is_copy_due = true;
         self.due_peers.insert(peer);
+    }
+
+    pub fn prefetch_links(&self, max_link_count: usize) {
+        self.links.values().take(max_link_count).for_each(prefetch_value);
     }
 
     pub fn close_link(&mut self, peer: NodeId) {

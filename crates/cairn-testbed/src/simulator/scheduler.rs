@@ -23,7 +23,7 @@ use crate::scenario::Scenario;
 
 const EPOCH_S: f64 = 10.0;
 /// Divides [`EPOCH_S`], and is a power of two so that its multiples are exact.
-const STEP_S: f64 = 0.5;
+pub const STEP_S: f64 = 0.5;
 const STEP_COUNT: usize = (EPOCH_S / STEP_S) as usize;
 /// A longer step has made a plan, and does not predict the next.
 const MAX_USUAL_STEP_DURATION: Duration = Duration::from_millis(2);

@@ -21,6 +21,7 @@ use cairn_core::driver::{Action, Event};
 use cairn_model::Timestamp;
 use cairn_model::alias::AliasSet;
 use cairn_model::fleet::{NodeId, Role};
+use cairn_model::prefetch::prefetch_value;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use roaring::RoaringBitmap;
@@ -32,6 +33,7 @@ use self::links::{Link, LinkInput, PendingMessages};
 pub use self::operator_view::OperatorView;
 use super::connection::Connection;
 use super::queue::TimeQueue;
+use super::scheduler::STEP_S;
 use super::signer::TagSigner;
 use super::store::SimulatedStore;
 use super::{Environment, NodeSummary};
@@ -42,6 +44,8 @@ use crate::workload::{ClientRequest, list_client_events};
 const LINKED_TICK_INTERVAL_S: f64 = 1.0;
 const IDLE_TICK_INTERVAL_S: f64 = 60.0;
 const PASS_START_S: f64 = 0.1;
+/// Covers the links of a station. Most of the hundreds of a satellite are idle in any one step.
+const PREFETCHED_LINK_COUNT: usize = 16;
 
 /// What one host passes to another.
 pub struct Transmission<'a> {
@@ -195,6 +199,9 @@ impl<'a> Host<'a> {
 
     /// Handles everything that is due at `next_s`, as one batch of events.
     pub fn run_step(&mut self) -> Result<()> {
+        if (self.next_s / STEP_S) as u64 != (self.now_s / STEP_S) as u64 {
+            self.prefetch_state();
+        }
         self.now_s = self.next_s;
         let started_at = self.environment.options.is_timed.then(Instant::now);
         catch_unwind(AssertUnwindSafe(|| self.handle_due_events()))
@@ -209,6 +216,18 @@ impl<'a> Host<'a> {
             self.next_s = self.next_s.min(input_s).min(self.tick_s);
         }
         Ok(())
+    }
+
+    /// The other hosts' work in one step evicts this host from the processor's cache. See journal/fleet-cost.md.
+    fn prefetch_state(&self) {
+        prefetch_value(self);
+        prefetch_value(&*self.recorder);
+        prefetch_value(&*self.signer);
+        let links = self.links.values().take(PREFETCHED_LINK_COUNT);
+        self.node.as_deref().into_iter().for_each(prefetch_value);
+        links.clone().for_each(prefetch_value);
+        self.node.iter().for_each(|node| node.prefetch_state(PREFETCHED_LINK_COUNT));
+        links.for_each(|link| prefetch_value(link.get_connection()));
     }
 
     /// Records the state after the run.
