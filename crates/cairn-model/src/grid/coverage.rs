@@ -103,6 +103,14 @@ impl Coverage {
         self.len() == 0
     }
 
+    #[inline]
+    pub fn get_first_tile(&self) -> Option<Tile> {
+        match &self.0 {
+            Representation::Inline { tile, .. } => Some(*tile),
+            Representation::Packed { words, .. } => words.first().copied().map(Tile),
+        }
+    }
+
     /// Returns each covered tile with its covered cells, in ascending order.
     pub fn iter_tiles(&self) -> impl Iterator<Item = (Tile, CellMask)> + '_ {
         let (mut inline_tile, mut words) = match &self.0 {

@@ -10,6 +10,7 @@ use cairn_model::alias::{Alias, SEQUENCE_LIMIT, StreamId};
 use cairn_model::fleet::Fleet;
 use cairn_model::grid::Tile;
 use cairn_model::item::Item;
+use cairn_model::prefetch::{prefetch_shared, prefetch_value};
 use cairn_model::value::ValueModel;
 use smallvec::SmallVec;
 
@@ -33,8 +34,9 @@ pub(super) struct Scoring<'a> {
 
 /// A loop that only reads the items overlaps their cache misses. An atomic increment would wait for each.
 fn prefetch_items(items: &[Arc<Item>]) {
-    let read_item = |item: &Arc<Item>| Arc::strong_count(item) ^ item.cells.len() ^ item.size_bytes as usize;
-    std::hint::black_box(items.iter().map(read_item).fold(0, usize::wrapping_add));
+    items.iter().for_each(prefetch_shared);
+    // The cells of an item that spans tiles are in an allocation of their own.
+    std::hint::black_box(items.iter().filter_map(|item| item.cells.get_first_tile()).max());
 }
 
 impl Scoring<'_> {
@@ -121,6 +123,13 @@ impl Candidate {
 
     pub fn spans_tiles(&self) -> bool {
         self.cells & SPANS_TILES != 0
+    }
+
+    /// Starts loading the item, if some of its cells are not inline.
+    pub fn prefetch_cells(&self) {
+        if self.cells == 0 || self.spans_tiles() {
+            prefetch_value(&self.item.cells);
+        }
     }
 
     /// Returns the offsets of the item's cells in `tile`, which is the candidate's tile.

@@ -11,6 +11,7 @@ use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::NodeId;
 use cairn_model::header_block::BlockKey;
 use cairn_model::header_message::AliasWord;
+use cairn_model::prefetch::prefetch_value;
 use cairn_model::sequence_set::SequenceSet;
 use rustc_hash::FxHashMap;
 
@@ -88,7 +89,9 @@ impl BlockTable {
     }
 
     fn apply_change(&mut self, bit: CarrierMask, change: &HoldingsChange) {
-        for (key, added) in iter_words(&change.added) {
+        let added_words = Vec::from_iter(iter_words(&change.added));
+        added_words.iter().filter_map(|(key, _)| self.0.get(key)).for_each(|block| prefetch_value(&block.words[..]));
+        for (key, added) in added_words {
             let block = self.0.entry(key).or_default();
             block.set_word(bit, block.get_word(bit) | added);
         }
@@ -155,6 +158,12 @@ impl Holders {
 
     pub fn get_bit_index(&self, satellite: NodeId) -> Option<u8> {
         self.carriers.get(&satellite).map(|carrier| carrier.bit_index)
+    }
+
+    /// Overlaps the cache misses of a [`Self::get_mask`] for each of `aliases`.
+    pub fn prefetch_masks(&self, aliases: impl Iterator<Item = Alias>) {
+        let blocks = aliases.filter_map(|alias| self.table.0.get(&BlockKey::from_alias(alias)));
+        blocks.for_each(|block| prefetch_value(&block.words[..]));
     }
 
     pub fn get_mask(&self, alias: Alias) -> CarrierMask {

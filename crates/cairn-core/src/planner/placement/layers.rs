@@ -10,6 +10,7 @@ use cairn_model::Timestamp;
 use cairn_model::fleet::Fleet;
 use cairn_model::grid::{TILE_CELL_COUNT, Tile};
 use cairn_model::item::Item;
+use cairn_model::prefetch::{prefetch_shared, prefetch_value};
 use cairn_model::priority_queue::PriorityQueue;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -20,6 +21,7 @@ use crate::planner::level::{LevelScale, get_level_values};
 use crate::planner::score::to_score;
 
 const JOB_TILE_COUNT: usize = 16;
+const PREFETCHED_LAYER_COUNT: usize = 16;
 /// Layers reach down to this share of the score that one plan needs, so that they serve other prices and robots too.
 const MIN_SCORE_SHARE: f32 = 0.25;
 
@@ -62,6 +64,7 @@ impl TileLayers {
     /// Omits the layers that score below `min_score` for a demand of weight 1.
     fn new(tile: Tile, index: &TileIndex, min_score: f32, fleet: &Fleet, scale: &LevelScale) -> Self {
         let candidates = index.read_candidates(tile);
+        candidates.iter().for_each(Candidate::prefetch_cells);
         let mut sorted: Vec<_> = candidates.iter().collect();
         sorted.sort_by_key(|candidate| candidate.kind_index());
         let build_kind = |members: &[&Candidate]| {
@@ -77,6 +80,12 @@ impl TileLayers {
 }
 
 impl KindLayers {
+    /// Starts loading the first layers. The processor prefetches the rest of a sequential scan.
+    pub fn prefetch_layers(&self) {
+        prefetch_value(&self.layers[..self.layers.len().min(PREFETCHED_LAYER_COUNT)]);
+        prefetch_value(&self.cells[..self.cells.len().min(4 * PREFETCHED_LAYER_COUNT)]);
+    }
+
     /// Returns each layer with its cells, by descending `relative_score`.
     pub fn iter_layers(&self) -> impl Iterator<Item = (&Layer, &[LayerCell])> {
         let mut cells = &self.cells[..];
@@ -105,7 +114,7 @@ impl KindLayers {
         let scores = (0..members.len()).map(|index| (compute_score(index, &levels), index as u32));
         let relevant = scores.filter(|(score, _)| *score > min_relative_score);
         let mut bounds: PriorityQueue<_> = relevant.map(|(score, index)| (score.to_bits(), index)).collect();
-        let (mut layers, mut cells) = (Vec::with_capacity(bounds.len()), Vec::with_capacity(TILE_CELL_COUNT));
+        let (mut selected, mut cells) = (Vec::with_capacity(bounds.len()), Vec::with_capacity(TILE_CELL_COUNT));
         loop {
             let evaluate = |(_, index): (u32, u32)| {
                 let score = compute_score(index as usize, &levels);
@@ -126,17 +135,19 @@ impl KindLayers {
                     *previous = level;
                 }
             }
-            layers.push(Layer {
-                item: candidate.item.clone(),
-                key: candidate.key,
-                priority: candidate.priority,
-                spans_tiles: candidate.spans_tiles(),
-                relative_score,
-                cell_count: (cells.len() - start) as u16,
-            });
+            prefetch_shared(&candidate.item);
+            selected.push((candidate, relative_score, (cells.len() - start) as u16));
         }
+        let to_layer = |&(candidate, relative_score, cell_count): &(&Candidate, f32, u16)| Layer {
+            item: candidate.item.clone(),
+            key: candidate.key,
+            priority: candidate.priority,
+            spans_tiles: candidate.spans_tiles(),
+            relative_score,
+            cell_count,
+        };
         // An allocator may shrink a vector in place, and keep up to half of it unused.
-        let (layers, cells) = (layers.drain(..).collect(), cells[..].into());
+        let (layers, cells) = (selected.iter().map(to_layer).collect(), cells[..].into());
         Self { kind_index: members[0].kind_index(), top_key, layers, cells }
     }
 }

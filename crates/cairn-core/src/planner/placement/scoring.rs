@@ -5,10 +5,11 @@ use std::cell::LazyCell;
 use cairn_model::alias::AliasSet;
 use cairn_model::fleet::Fleet;
 use cairn_model::grid::{CellMask, TILE_CELL_COUNT, Tile};
+use cairn_model::prefetch::prefetch_shared;
 
 use super::auction::TileScore;
 use super::holders::Holders;
-use super::layers::{Layer, LayerCell, TileLayers};
+use super::layers::{KindLayers, Layer, LayerCell, TileLayers};
 use super::receiver::Receiver;
 use crate::planner::holdings::TileLevels;
 use crate::planner::level::{LevelScale, get_level_values};
@@ -43,6 +44,7 @@ impl TileScorer<'_> {
     /// Returns the candidates that score at least the price, and any share of the score of those that span tiles.
     /// `demands` are those of one tile, by descending weight.
     pub fn score_tile(&self, tile: Tile, layers: &TileLayers, demands: &[TileDemand<'_>]) -> Vec<TileScore> {
+        layers.kinds.iter().for_each(KindLayers::prefetch_layers);
         let total_weight: f32 = demands.iter().map(|demand| demand.weight).sum();
         let price = if demands.iter().all(|demand| demand.is_predicted) {
             self.price.max(self.predicted_price)
@@ -68,7 +70,8 @@ impl TileScorer<'_> {
             }
             levels
         });
-        let mut scores = Vec::new();
+        // Most layers gain nothing. The items and holders of the others are read in later loops, so that their cache misses overlap.
+        let (mut gaining_layers, mut gains) = (Vec::new(), Vec::new());
         for kind in &layers.kinds {
             let top_level = self.scale.to_level(kind.kind_index, kind.top_key);
             let top_value =
@@ -78,46 +81,54 @@ impl TileScorer<'_> {
             let is_demanded = |cells: &[LayerCell]| cells.iter().any(|cell| demanded.contains(cell.offset));
             for (layer, cells) in affordable.filter(|(_, cells)| is_demanded(cells)) {
                 let levels = held_levels[kind.kind_index..].iter().step_by(kind_count);
-                let gain = self.compute_gain(kind.kind_index, layer, cells, demands.iter().copied().zip(levels));
-                if gain == 0.0 {
-                    continue;
+                let (level, first_index) = (self.scale.to_level(kind.kind_index, layer.key), gains.len());
+                for (demand, held_levels) in demands.iter().zip(levels) {
+                    let gain = compute_gain(level, cells, demand.mask, held_levels);
+                    if gain > 0.0 {
+                        gains.push((*demand, gain * demand.weight * demand.receiver.kind_weights[kind.kind_index]));
+                    }
                 }
-                let Layer { item, priority, spans_tiles, .. } = layer;
-                let (alias, size_bytes) = (item.alias, item.size_bytes);
-                let score = to_score(gain * weight_factor * priority, size_bytes);
-                if score > 0.0 && (score >= price || *spans_tiles) && !self.carried.contains(alias) {
-                    scores.push(TileScore { score, item: item.clone(), alias, size_bytes, spans_tiles: *spans_tiles });
+                if gains.len() > first_index {
+                    prefetch_shared(&layer.item);
+                    gaining_layers.push((layer, first_index..gains.len()));
                 }
             }
         }
-        scores
+        let compute_score = |layer: &Layer, gain: f32| {
+            let score = to_score(gain * weight_factor * layer.priority, layer.item.size_bytes);
+            (score > 0.0 && (score >= price || layer.spans_tiles)).then_some(score)
+        };
+        // Other holders only lower a score.
+        gaining_layers.retain(|(layer, indexes)| {
+            compute_score(layer, gains[indexes.clone()].iter().map(|(_, gain)| gain).sum()).is_some()
+                && !self.carried.contains(layer.item.alias)
+        });
+        self.holders.prefetch_masks(gaining_layers.iter().map(|(layer, _)| layer.item.alias));
+        let scores = gaining_layers.iter().filter_map(|(layer, indexes)| {
+            let Layer { item, spans_tiles, .. } = layer;
+            let holders = self.holders.get_mask(item.alias);
+            let lacking = gains[indexes.clone()].iter().filter(|(demand, _)| !demand.receiver.has_captured_since(item));
+            let uncovered = lacking
+                .map(|(demand, gain)| gain * demand.receiver.compute_uncovered_share(demand.target_index, holders));
+            let score = compute_score(layer, uncovered.sum())?;
+            Some(TileScore {
+                score,
+                item: item.clone(),
+                alias: item.alias,
+                size_bytes: item.size_bytes,
+                spans_tiles: *spans_tiles,
+            })
+        });
+        scores.collect()
     }
+}
 
-    /// Returns what the `cells` of `layer` are expected to gain for `demands`, each with the levels that its robot holds.
-    fn compute_gain<'a>(
-        &self,
-        kind_index: usize,
-        layer: &Layer,
-        cells: &[LayerCell],
-        demands: impl Iterator<Item = (&'a TileDemand<'a>, &'a TileLevels)>,
-    ) -> f32 {
-        let values = get_level_values();
-        let level = self.scale.to_level(kind_index, layer.key);
-        // Most layers gain nothing.
-        let holders = LazyCell::new(|| self.holders.get_mask(layer.item.alias));
-        let mut total_gain = 0.0;
-        for (TileDemand { receiver, target_index, mask, weight, .. }, held_levels) in demands {
-            let mut gain = 0.0;
-            for cell in cells {
-                let floor = level.saturating_sub(cell.level_count).max(held_levels[usize::from(cell.offset)]);
-                let cell_gain = (values[usize::from(level)] - values[usize::from(floor)]).max(0.0);
-                gain += f32::from(mask.contains(cell.offset)) * cell_gain;
-            }
-            if gain > 0.0 && !receiver.has_captured_since(&layer.item) {
-                let share = receiver.compute_uncovered_share(*target_index, *holders);
-                total_gain += gain * weight * receiver.kind_weights[kind_index] * share;
-            }
-        }
-        total_gain
-    }
+/// Returns what the `cells` of a layer at `level` add, within `mask`, to a robot's `held_levels`.
+fn compute_gain(level: u8, cells: &[LayerCell], mask: &CellMask, held_levels: &TileLevels) -> f32 {
+    let values = get_level_values();
+    let compute_cell_gain = |cell: &LayerCell| {
+        let floor = level.saturating_sub(cell.level_count).max(held_levels[usize::from(cell.offset)]);
+        f32::from(mask.contains(cell.offset)) * (values[usize::from(level)] - values[usize::from(floor)]).max(0.0)
+    };
+    cells.iter().map(compute_cell_gain).sum()
 }
