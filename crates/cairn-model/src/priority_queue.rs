@@ -5,6 +5,7 @@
 use std::collections::BinaryHeap;
 
 const MIN_MERGED_COUNT: usize = 32;
+const MIN_SHRUNK_CAPACITY: usize = 1024;
 
 /// The greatest value leaves first.
 pub struct PriorityQueue<T> {
@@ -49,6 +50,10 @@ impl<T: Ord> PriorityQueue<T> {
         if self.recent.len() > self.sorted.len().max(MIN_MERGED_COUNT) {
             self.sorted.extend(std::mem::take(&mut self.recent));
             self.sorted.sort_unstable();
+        }
+        // A link between stations stays open, and would keep the memory of its longest backlog.
+        if self.sorted.capacity() > MIN_SHRUNK_CAPACITY.max(4 * self.sorted.len()) {
+            self.sorted.shrink_to_fit();
         }
         if self.recent.peek() > self.sorted.last() { self.recent.pop() } else { self.sorted.pop() }
     }

@@ -32,6 +32,8 @@ pub const OFFER_RETRY_MS: i64 = 8000;
 const HEADER_MESSAGE_MS: f64 = 250.0;
 /// Bounds the memory, and the one index transaction, that a message of headers causes at each end.
 const MAX_HEADER_MESSAGE_BYTES: usize = 256 << 10;
+/// A round of receipts takes one message per robot, and most flushes only a few.
+const RETAINED_MESSAGE_CAPACITY: usize = 32;
 
 pub struct LinkScheduler {
     peer: NodeId,
@@ -325,6 +327,7 @@ impl LinkScheduler {
         // This direction's payloads wait for its offers, so those precede the other messages.
         self.messages.rotate_left(earlier_count);
         actions.append(&mut self.messages);
+        self.messages.shrink_to(RETAINED_MESSAGE_CAPACITY);
         if self.is_driver_waiting && self.queue.can_send(now) {
             self.is_driver_waiting = false;
             actions.push(Action::TransfersReady { peer: self.peer });
