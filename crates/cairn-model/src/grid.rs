@@ -165,13 +165,12 @@ impl CellMask {
 
     /// Returns the cells whose entry in `values` is not zero.
     pub fn select_nonzero(&self, values: &[u8; TILE_CELL_COUNT]) -> Self {
-        let mut selected = *self;
-        for (word, values) in selected.0.iter_mut().zip(values.chunks(64)).filter(|(word, _)| **word != 0) {
-            let mut flags = [0; 64];
-            flags.iter_mut().zip(values).for_each(|(flag, value)| *flag = u8::from(*value != 0));
-            *word &= u64::from_le_bytes(std::array::from_fn(|index| pack_flags(flags.as_chunks().0[index])));
-        }
-        selected
+        let mut padded = [[0; 64]; 6];
+        padded.as_flattened_mut()[..TILE_CELL_COUNT].copy_from_slice(values);
+        let to_word = |values: &[u8; 64]| {
+            u64::from_le_bytes(std::array::from_fn(|index| pack_nonzero(values.as_chunks().0[index])))
+        };
+        *self & Self(padded.each_ref().map(to_word))
     }
 
     pub fn iter(&self) -> impl Iterator<Item = u16> + use<> {
@@ -206,9 +205,13 @@ impl FromIterator<u16> for CellMask {
     }
 }
 
-/// Returns eight flags of 0 or 1 as bits, the first lowest. The product moves flag `n` to bit `56 + n`, without carries.
-fn pack_flags(flags: [u8; 8]) -> u8 {
-    (u64::from_le_bytes(flags).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8
+/// Returns one bit for each of `values` that is not zero, the first lowest.
+fn pack_nonzero(values: [u8; 8]) -> u8 {
+    const LOW_BITS: u64 = u64::from_le_bytes([0x7F; 8]);
+    let word = u64::from_le_bytes(values);
+    let flags = ((((word & LOW_BITS) + LOW_BITS) | word) & !LOW_BITS) >> 7;
+    // The product moves the flag of byte `n` to bit `56 + n`, without carries.
+    (flags.wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8
 }
 
 /// Returns the indexes of the bits that are set in `word`, in ascending order.

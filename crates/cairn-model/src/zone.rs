@@ -12,8 +12,10 @@
 //! The extent is at most a quarter of the zone's edge. A footprint that touches a tile therefore belongs to the zone of
 //! that tile or to a neighbour of it. [`list_zones_of_tiles`] returns those, less the fine ones that are too far away.
 
-use h3o::{CellIndex, LatLng};
+use std::cell::LazyCell;
 
+use h3o::{CellIndex, LatLng};
+use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
 use crate::grid::{Coverage, EARTH_RADIUS_M, Position, Resolution, Tile};
@@ -102,15 +104,22 @@ pub fn list_zones_of_tiles(tiles: &[Tile], resolution: Resolution) -> Vec<Zone> 
         append_disk(&mut zones, centre, 1);
     }
     let members = sort_unique(tiles.iter().filter_map(|tile| Some((find_ancestor(*tile, fine)?, *tile))).collect());
+    let mut fine_zones: FxHashSet<_> = members.iter().map(|(zone, _)| *zone).collect();
     for members in members.chunk_by(|left, right| left.0 == right.0) {
         let own = members[0].0;
-        let centres: SmallVec<[_; 7]> = members.iter().map(|(_, tile)| locate_tile(*tile)).collect();
-        let is_near = |other: &CellIndex| {
-            let border = Border::new(own, *other, resolution);
+        let centres =
+            LazyCell::new(|| SmallVec::<[_; 7]>::from_iter(members.iter().map(|(_, tile)| locate_tile(*tile))));
+        let is_near = |other| {
+            let border = Border::new(own, other, resolution);
             border.is_none_or(|border| centres.iter().any(|centre| border.is_near(*centre)))
         };
-        zones.extend(own.grid_disk::<SmallVec<[_; 7]>>(1).into_iter().filter(is_near).map(|cell| Zone(cell.into())));
+        for other in own.grid_disk::<SmallVec<[_; 7]>>(1) {
+            if !fine_zones.contains(&other) && is_near(other) {
+                fine_zones.insert(other);
+            }
+        }
     }
+    zones.extend(fine_zones.into_iter().map(|cell| Zone(cell.into())));
     sort_unique(zones)
 }
 

@@ -4,6 +4,7 @@ use cairn_model::Timestamp;
 use cairn_model::alias::{AliasSet, EncodedAliasSet, SEQUENCE_LIMIT};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::header_message::{BatchEncoding, HeaderRequest, SourceLimit};
+use cairn_model::sequence_set::SequenceSet;
 use cairn_model::zone::Zone;
 use prost::Message as _;
 
@@ -26,10 +27,16 @@ pub fn collect_scoped_aliases(index: &HeaderIndex, scope: &Scope, robot: NodeId)
     spans.retain(|(stream, _)| stream.source() != robot);
     spans.extend(own_streams.map(|stream| (stream, 0..SEQUENCE_LIMIT)));
     let mut aliases = AliasSet::new();
-    for (key, block) in spans.into_iter().flat_map(|(stream, span)| index.iter_range(stream, span)) {
-        let needs_skipped = block.skipped_bits != 0 && scope.get_block_priority(&block.content) == Priority::Declared;
-        let skipped_bits = if needs_skipped { 0 } else { block.skipped_bits };
-        aliases.set_word(key.stream, key.index, index.get_sufficient_bits(&block.content) | skipped_bits);
+    for spans in spans.chunk_by(|left, right| left.0 == right.0) {
+        let stream = spans[0].0;
+        let Some(known) = index.known().get_stream(stream) else { continue };
+        let mut sequences = SequenceSet::from_runs(spans.iter().map(|(_, span)| span.clone())) & known;
+        for (key, block) in spans.iter().flat_map(|(_, span)| index.iter_range(stream, span.clone())) {
+            if block.skipped_bits != 0 && scope.get_block_priority(&block.content) == Priority::Declared {
+                sequences.set_word(key.index, index.get_sufficient_bits(&block.content));
+            }
+        }
+        aliases.insert_stream(stream, sequences);
     }
     aliases
 }

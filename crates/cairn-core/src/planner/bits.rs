@@ -13,7 +13,12 @@ pub struct BitWriter {
 }
 
 impl BitWriter {
+    pub fn reserve_bytes(&mut self, byte_count: usize) {
+        self.bytes.reserve(byte_count);
+    }
+
     /// `bits` is below 2 to the power of `count`, and `count` at most 32.
+    #[inline]
     pub fn write_bits(&mut self, bits: u32, count: u32) {
         self.pending_bits |= u64::from(bits) << self.pending_count;
         self.pending_count += count;
@@ -24,6 +29,7 @@ impl BitWriter {
     }
 
     /// `order` is at most 7.
+    #[inline]
     pub fn write_code(&mut self, value: u32, order: u32) {
         let biased = value + (1 << order);
         let (width, zero_count) = (biased.ilog2(), biased.ilog2() - order);

@@ -48,23 +48,27 @@ pub fn raise_levels(levels_by_kind: &mut [TileLevels], tile: Tile, index: &TileI
 /// Returns the block of the cells of `mask`.
 pub fn encode_block(levels_by_kind: &[TileLevels], mask: &CellMask, Precision(shift): Precision) -> Vec<u8> {
     let mut writer = BitWriter::default();
+    // The offset and the level of each cell of one kind.
+    let mut buffer = [(0, 0); TILE_CELL_COUNT];
     for (kind_index, levels) in levels_by_kind.iter().enumerate() {
-        let cells = mask.select_nonzero(levels);
-        let (mut count, mut sum, mut top_level) = (0, 0, 0);
-        cells.iter().map(|offset| u32::from(levels[usize::from(offset)])).for_each(|level| {
-            (count, sum, top_level) = (count + 1, sum + level, top_level.max(level));
+        let (mut count, mut sum, mut top_level) = (0_u32, 0, 0);
+        mask.select_nonzero(levels).iter().for_each(|offset| {
+            let level = levels[usize::from(offset)];
+            buffer[count as usize] = (offset, level);
+            (count, sum, top_level) = (count + 1, sum + u32::from(level), top_level.max(u32::from(level)));
         });
         if count == 0 {
             continue;
         }
         let order = ((top_level - sum / count) >> shift).max(1).ilog2();
+        writer.reserve_bytes(3 * (count as usize + 2));
         writer.write_bits(kind_index as u32 | u32::from(shift) << 6 | top_level << 8 | order << 16, 19);
         writer.write_code(count - 1, 0);
         let mut next_offset = 0;
-        cells.iter().for_each(|offset| {
+        for &(offset, level) in &buffer[..count as usize] {
             writer.write_code(u32::from(offset - std::mem::replace(&mut next_offset, offset + 1)), 0);
-            writer.write_code((top_level - u32::from(levels[usize::from(offset)])) >> shift, order);
-        });
+            writer.write_code((top_level - u32::from(level)) >> shift, order);
+        }
     }
     writer.into_bytes()
 }

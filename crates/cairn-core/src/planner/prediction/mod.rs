@@ -66,6 +66,8 @@ pub struct Predictor {
     /// The candidates at moments whose next entry is not known yet.
     samples: VecDeque<(Timestamp, Vec<Candidate>)>,
     unsampled_m: f64,
+    /// Whether some of the nearest areas may lack their cells. Each sample sets it.
+    has_unprepared_areas: bool,
 }
 
 impl Default for Predictor {
@@ -78,6 +80,7 @@ impl Default for Predictor {
             model: ChoiceModel::default(),
             samples: VecDeque::new(),
             unsampled_m: 0.0,
+            has_unprepared_areas: true,
         }
     }
 }
@@ -124,10 +127,14 @@ impl Predictor {
 
     pub fn record_position(&mut self, fleet: &Fleet, time: Timestamp, position: Position) {
         let Some(step_m) = self.track.record_position(time, position) else { return };
-        // A watershed takes 25 ms to tile, which is better spent here than at the start of a pass.
-        let nearest = self.catalog.find_nearest(fleet, position, PREPARED_AREA_COUNT);
-        let areas = nearest.into_iter().filter_map(|key| self.catalog.get_area(fleet, key));
-        areas.filter(|area| !area.has_region()).take(PREPARED_BATCH_COUNT).for_each(|area| _ = area.get_region());
+        if self.has_unprepared_areas {
+            // A watershed takes 25 ms to tile, which is better spent here than at the start of a pass.
+            let nearest = self.catalog.find_nearest(fleet, position, PREPARED_AREA_COUNT);
+            let areas = nearest.into_iter().filter_map(|key| self.catalog.get_area(fleet, key));
+            let mut unprepared = areas.filter(|area| !area.has_region());
+            unprepared.by_ref().take(PREPARED_BATCH_COUNT).for_each(|area| _ = area.get_region());
+            self.has_unprepared_areas = unprepared.next().is_some();
+        }
 
         let containing = self.catalog.list_containing(fleet, to_coord(position));
         for visit in self.visits.record_waypoint(time, position, step_m, &containing, self.model.compute_end_trust()) {
@@ -136,7 +143,7 @@ impl Predictor {
         }
         self.unsampled_m += step_m;
         if self.unsampled_m >= SAMPLE_SPACING_M {
-            self.unsampled_m = 0.0;
+            (self.unsampled_m, self.has_unprepared_areas) = (0.0, true);
             let candidates = self.list_candidates(fleet, position, self.track.estimate_course().as_ref());
             self.samples.push_back((time, candidates));
             self.samples.drain(..self.samples.len().saturating_sub(MAX_SAMPLE_COUNT));
