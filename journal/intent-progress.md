@@ -82,3 +82,16 @@ Unknown captures now count with the remaining share of the pass. On the runs tha
 | `budget`, seed 1 | 0.84, 0.57 | 0.88, 0.54 |
 
 A run has 60 to 120 such entries, so each share has a standard error of about 0.04.
+
+## Unused seeds
+
+Simulated at full size on granted schedules, at c55766c. Each cell has confirmed, then detected.
+
+| | Seed 61 | 62 | 63 | Together |
+| --- | --- | --- | --- | --- |
+| `field` | 0.73, 0.42 | 0.75, 0.51 | 0.75, 0.46 | 234 of 314, 204 of 438 |
+| `budget` | 0.88, 0.50 | 0.81, 0.49 | 0.87, 0.49 | 164 of 191, 148 of 298 |
+| `half-duplex` | 0.89, 0.53 | 0.77, 0.55 | 0.84, 0.56 | 175 of 209, 168 of 308 |
+
+All nine runs together give 0.803 and 0.498, against goals of 0.8 and 0.5. `field` misses both. We did not fit again: a shift of the curves only trades one share for the other.
+The error of `estimated_recall` was 0.020 on `field` and 0.014 to 0.016 on the others, about a quarter of the best constant's, and at most 1.5% of the estimates were too high.
