@@ -8,7 +8,7 @@ use bytes::Bytes;
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::{NodeId, Role};
-use cairn_model::message::{Message, Offer, ProtocolError, Reply};
+use cairn_model::message::{Message, Offer, OfferStatus, ProtocolError, Reply};
 use cairn_model::transfer::{Priority, TransferClass};
 
 use super::budget::LinkBudget;
@@ -28,6 +28,9 @@ const GRANT_REVIEW_MS: i64 = GRANT_EXCLUSION_MS / 3;
 const CLOCK_STEP_MS: f64 = 10_000.0;
 /// Declined transfers are offered again this often, so that two retries fit in the 20 s of promise 4.
 pub const OFFER_RETRY_MS: i64 = 8000;
+/// A full peer may still accept some of the queued copies. Until the first payload, each offer that it refuses doubles
+/// the window for them up to this many times, so that the search for one takes few round trips (promise 4).
+const MAX_REFUSAL_DOUBLING_COUNT: u32 = 3;
 /// One message of headers takes about this much of the link's expected rate, so that a newer header waits no longer.
 const HEADER_MESSAGE_MS: f64 = 250.0;
 /// Bounds the memory, and the one index transaction, that a message of headers causes at each end.
@@ -53,6 +56,8 @@ pub struct LinkScheduler {
     has_unsent_headers: bool,
     /// Whether the driver has polled a transfer in this pass, since the last read that failed.
     has_sent_payload: bool,
+    /// Consecutive replies that refused a payload for lack of space, and granted none.
+    refused_offer_count: u32,
     uses_tail_range: bool,
     retry_timer: Timer,
     grant_timer: Timer,
@@ -73,6 +78,7 @@ impl LinkScheduler {
             is_driver_waiting: true,
             has_unsent_headers: false,
             has_sent_payload: false,
+            refused_offer_count: 0,
             uses_tail_range: context.tuning().use_tail_ranges && context.role == Role::Robot,
             retry_timer: Timer::started_at(context.now),
             grant_timer: Timer::started_at(context.now),
@@ -208,6 +214,11 @@ impl LinkScheduler {
 
     /// Applies the reply to the oldest offer, and returns the transfers whose bytes the peer already holds.
     pub fn apply_reply(&mut self, reply: &Reply) -> Result<Vec<Transfer>, ProtocolError> {
+        if reply.statuses().any(|status| matches!(status, OfferStatus::Granted | OfferStatus::GrantedInPart)) {
+            self.refused_offer_count = 0;
+        } else if reply.statuses().any(|status| status == OfferStatus::NoSpace) {
+            self.refused_offer_count = (self.refused_offer_count + 1).min(MAX_REFUSAL_DOUBLING_COUNT);
+        }
         self.queue.apply_reply(reply)
     }
 
@@ -299,7 +310,11 @@ impl LinkScheduler {
         if self.queue.count_waiting() == 0 {
             return None;
         }
-        let limits = self.budget.get_limits(now);
+        let mut limits = self.budget.get_limits(now);
+        // A wide window of uploads would reserve all the space that becomes free.
+        if !self.has_sent_payload && self.queue.get_waiting_class_bytes(TransferClass::Archive) == 0 {
+            limits.window_bytes <<= self.refused_offer_count;
+        }
         let is_needed = |transfer: &Transfer| {
             // An offer in these two classes also makes the peer protect a copy that it holds.
             let protects_copy = matches!(transfer.priority.class, TransferClass::Archive | TransferClass::Replication);
