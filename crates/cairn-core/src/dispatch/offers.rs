@@ -103,7 +103,12 @@ fn answer_offer(
                     reply.ranges.push(GrantedRange { index: index as u32, start: range.start, end: range.end });
                 }
             }
-            OfferDecision::InProgress => services.links[peer].receiver_mut().record_conflict(now),
+            OfferDecision::InProgress => {
+                // A link that has brought no payload has waited since it opened (promise 4).
+                let link = &mut services.links[peer];
+                let blocked_at = if link.receiver().last_payload_at().is_some() { now } else { link.opened_at() };
+                link.receiver_mut().record_conflict(blocked_at)
+            }
             _ => {}
         }
         if decision.is_grant() {
