@@ -98,17 +98,18 @@ impl RobotCache {
     }
 
     /// Evicts towards `request`. The storage classes must be up to date with the receipts. What is `carried` for a
-    /// stranded robot goes after the rest of the cache.
+    /// stranded robot goes after the rest of the cache, and only a put displaces what a station has lost and is `unrepaired`.
     pub fn evict_payloads(
         &mut self,
         services: &mut Services,
         intents: &Intents,
         carried: &AliasSet,
+        unrepaired: &AliasSet,
         request: SpaceRequest,
     ) {
         let now = services.context.now;
         let Some(shortfall) = services.eviction.find_shortfall(&services.inventory, request, now) else { return };
-        let ranked = self.rank_victims(services, intents, carried, request.class);
+        let ranked = self.rank_victims(services, intents, carried, unrepaired, request.class);
         if !services.eviction.check_ranking(&ranked, shortfall, now) {
             return;
         }
@@ -129,6 +130,7 @@ impl RobotCache {
         services: &mut Services,
         intents: &Intents,
         carried: &AliasSet,
+        unrepaired: &AliasSet,
         class: TransferClass,
     ) -> Vec<Victim> {
         let strategy = get_strategy(services.context.config.policy);
@@ -160,6 +162,7 @@ impl RobotCache {
             to_score(gain, item.size_bytes)
         };
         let get_tier = |alias| match alias {
+            _ if unrepaired.contains(alias) => Some(Tier::Endangered),
             _ if robot_relay.is_protected(alias) => Some(Tier::Relayed),
             _ if retained.contains(alias) => Some(Tier::Relayed),
             _ if carried.contains(alias) => Some(Tier::Staged),

@@ -7,9 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cairn_model::alias::{Alias, AliasSet, EncodedAliasSet, StreamId};
+use cairn_model::claim::Receipt;
 use cairn_model::fleet::NodeId;
 use cairn_model::item::Item;
-use cairn_model::record::Record;
+use cairn_model::record::{Record, RecordKind};
 
 use prost::Message as _;
 
@@ -36,6 +37,8 @@ pub struct RobotCustody {
     unreceipted: AliasSet,
     /// Others' observations that the next review takes into custody, unless they are known to be saved.
     endangered: AliasSet,
+    /// Others' observations in the cache that a station has receipted and then lost. Their origins may have deleted them.
+    voided: AliasSet,
     losses: LossWatch,
 }
 
@@ -64,6 +67,8 @@ impl RobotCustody {
         &mut self,
         context: &Context,
         inventory: &Inventory,
+        records: &RecordTable,
+        ledger: &ReceiptLedger,
         persistence: &mut Persistence,
         record: &Record,
     ) {
@@ -72,6 +77,8 @@ impl RobotCustody {
             let exposure = self.losses.compute_exposure(context);
             self.unreceipted.insert_all(&exposure.collect_suspect(iter_downloads(context, inventory)));
             self.endangered.insert_all(&exposure.collect_endangered(iter_downloads(context, inventory)));
+            self.voided.insert_all(&collect_voided(records, ledger, record.key.author));
+            self.voided = self.voided.intersection(inventory.held());
         }
         self.invalidate_all(context, inventory);
     }
@@ -115,6 +122,13 @@ impl RobotCustody {
             return AliasSet::new();
         }
         self.unreceipted.intersection(held)
+    }
+
+    /// Returns the copies that a station has lost, and that are not yet saved again.
+    pub fn collect_unrepaired(&mut self, context: &Context, ledger: &mut ReceiptLedger) -> &AliasSet {
+        let is_exposed = !self.voided.is_empty() && self.losses.compute_exposure(context).has_loss();
+        self.voided = if is_exposed { ledger.filter_unsaved(&self.voided) } else { AliasSet::new() };
+        &self.voided
     }
 
     /// Returns the streams whose receipts this robot needs, most important first. Peers read only as many as this lists.
@@ -189,6 +203,16 @@ impl RobotCustody {
         }
         Some(())
     }
+}
+
+/// Returns what the receipts of `station` list, and no longer count for.
+fn collect_voided(records: &RecordTable, ledger: &ReceiptLedger, station: NodeId) -> AliasSet {
+    let mut listed = AliasSet::new();
+    for record in records.iter_kind(RecordKind::RECEIPT).filter(|record| record.key.author == station) {
+        let sequences = Receipt::decode(record.body()).unwrap_or_default().sequences;
+        listed.insert_stream(StreamId(record.key.subject), sequences.to_bitmap().unwrap_or_default());
+    }
+    listed.difference(&ledger.collect_receipted(|author| author == station))
 }
 
 /// Returns the items of the held observations that other robots captured.

@@ -644,6 +644,8 @@ impl RoleHandler for Robot {
             RecordKind::INCARNATIONS => self.custody.handle_incarnations(
                 &services.context,
                 &services.inventory,
+                &services.records,
+                &services.ledger,
                 &mut services.persistence,
                 &record,
             ),
@@ -723,7 +725,8 @@ impl RoleHandler for Robot {
     fn make_space(&mut self, services: &mut Services, request: SpaceRequest) -> SpaceStatus {
         // A revocation that has just arrived must take effect before anything is chosen.
         self.update_custody(services);
-        self.cache.evict_payloads(services, &self.intents, self.carrying.carried(), request);
+        let unrepaired = self.custody.collect_unrepaired(&services.context, &mut services.ledger);
+        self.cache.evict_payloads(services, &self.intents, self.carrying.carried(), unrepaired, request);
         services.get_space_status()
     }
 

@@ -29,10 +29,12 @@ pub struct SatelliteCustody {
     outdated_streams: BTreeSet<StreamId>,
     /// Streams with a new receipt since the last tick. Each station's receipt arrives separately, and one review serves all.
     receipted_streams: BTreeSet<StreamId>,
-    /// What was saved at the last review.
+    /// What was saved at the last review, or at its arrival since.
     saved: AliasSet,
     /// Cached payloads that the next review takes into custody, unless they are known to be saved.
     endangered: AliasSet,
+    /// What the stations' losses have returned to custody. Its origin may have deleted it.
+    returned: AliasSet,
     losses: LossWatch,
     /// See [`cairn_model::message::Hello::custody_id`].
     id: u32,
@@ -42,16 +44,31 @@ pub struct SatelliteCustody {
     grants: FxHashMap<Alias, (NodeId, Timestamp)>,
 }
 
-/// Returns the custody that one station has receipted. Its origin still holds it, so a full satellite may drop it.
-pub fn collect_expendable(inventory: &Inventory, ledger: &mut ReceiptLedger) -> AliasSet {
-    let mut expendable = AliasSet::new();
-    for (stream, sequences) in inventory.custody().iter_streams() {
-        expendable.insert_stream(stream, sequences & &ledger.get_summary(stream).receipted);
-    }
-    expendable
-}
-
 impl SatelliteCustody {
+    /// Returns the custody that a full satellite may drop: one station has receipted it, and its origin still holds it
+    /// or no station waits for it.
+    pub fn collect_expendable(
+        &self,
+        inventory: &Inventory,
+        ledger: &mut ReceiptLedger,
+        is_undelivered: impl Fn(Alias) -> bool,
+    ) -> AliasSet {
+        let mut expendable = AliasSet::new();
+        for (stream, sequences) in inventory.custody().iter_streams() {
+            expendable.insert_stream(stream, sequences & &ledger.get_summary(stream).receipted);
+        }
+        expendable.remove_all(&self.returned.iter().filter(|alias| is_undelivered(*alias)).collect());
+        expendable
+    }
+
+    pub fn returned(&self) -> &AliasSet {
+        &self.returned
+    }
+
+    pub fn remove_returned(&mut self, aliases: &AliasSet) {
+        self.returned.remove_all(aliases);
+    }
+
     pub fn id(&self) -> u32 {
         self.id
     }
@@ -68,6 +85,11 @@ impl SatelliteCustody {
     /// Schedules a comparison of the storage classes of `streams` with their receipts.
     pub fn invalidate_streams(&mut self, streams: impl IntoIterator<Item = StreamId>) {
         self.outdated_streams.extend(streams);
+    }
+
+    /// Notes that a payload has arrived after its receipts, so that their revocation takes it into custody.
+    pub fn add_saved(&mut self, alias: Alias) {
+        self.saved.insert(alias);
     }
 
     pub fn record_receipt(&mut self, stream: StreamId) {
@@ -123,6 +145,7 @@ impl SatelliteCustody {
             change.returned.insert_stream(stream, (&held - saved - custody) & returnable);
             self.saved.insert_stream(stream, held & saved);
         }
+        self.returned.insert_all(&change.returned);
         Some(change)
     }
 

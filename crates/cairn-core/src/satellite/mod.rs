@@ -16,18 +16,19 @@ use cairn_model::message::{Hello, Message, Offer, OfferEntry, ProtocolError, Rec
 use cairn_model::record::RecordKind;
 use cairn_model::record_body::{Booking, LeaseRenewal};
 use cairn_model::storage::{StorageClass, get_allocated_bytes};
-use cairn_model::transfer::TransferClass;
+use cairn_model::transfer::{Deadline, Priority, TransferClass};
 use prost::Message as _;
 
 use self::cancellation::cancel_cache_grants;
 use self::carrier::{Carrier, build_hello, choose_air_time_share};
-use self::custody::{SatelliteCustody, collect_expendable};
+use self::custody::SatelliteCustody;
 use self::neighbors::UnmetDemands;
 use self::protection::{Protection, spare_endangered};
 use self::turns::Turns;
 use crate::admission::eviction::{SpaceRequest, SpaceStatus, Tier, Victim, get_batch_bytes, sum_allocated_bytes};
 use crate::admission::offers::{OfferDecision, OfferLimits, fit_offer, get_eviction_class, is_custody};
 use crate::admission::relay_rank::{RankScale, RelayRank};
+use crate::driver::Transfer;
 use crate::forwarding::MAX_SPARE_COUNT;
 use crate::gossip::{FLEET_KINDS, list_versions};
 use crate::inventory::{Inventory, StoredRange};
@@ -164,8 +165,9 @@ impl Satellite {
 
     fn add_item(&mut self, services: &mut Services, StoredRange { item, sender, .. }: &StoredRange) {
         let is_custody = services.inventory.custody().contains(item.alias);
-        if is_custody && services.ledger.is_saved(item.alias) {
-            self.custody.invalidate_streams([item.alias.stream]);
+        if services.ledger.is_saved(item.alias) {
+            self.custody.add_saved(item.alias);
+            self.custody.invalidate_streams(is_custody.then_some(item.alias.stream));
         }
         if is_custody || *sender == Some(item.alias.stream.source()) {
             self.carrier.add_undelivered(item.alias);
@@ -181,7 +183,26 @@ impl Satellite {
             }
         }
         services.release_custody(aliases);
+        self.custody.remove_returned(aliases);
         self.carrier.remove_undelivered(aliases);
+    }
+
+    /// Moves what a loss has returned to custody ahead of the uploads, which their origins still hold, on each link to a
+    /// station. Every saved observation counts equally, so the smallest go first.
+    fn rerank_returned(&self, services: &mut Services) {
+        let Services { context, links, .. } = services;
+        for link in links.select_mut(|_, role| role == Role::Station) {
+            let (class, deadline) = (TransferClass::Archive, Deadline::At(link.opened_at()));
+            link.scheduler_mut().rerank(context.now, |Transfer { item, priority, .. }| {
+                Some(if self.custody.returned().contains(item.alias) {
+                    Priority { class, deadline, score: to_score(1.0, item.size_bytes) }
+                } else if (priority.class, priority.deadline) == (class, deadline) {
+                    create_relay_candidate(context, item, TransferClass::Replication).priority
+                } else {
+                    *priority
+                })
+            });
+        }
     }
 
     fn review_relay_requests(&mut self, services: &Services) {
@@ -422,6 +443,9 @@ impl RoleHandler for Satellite {
                 let unsent = missing.intersection(services.inventory.held()).difference(link.holdings());
                 unsent.iter().for_each(|alias| self.carrier.add_undelivered(alias));
                 self.carrier.enqueue_missing(&services.context, &services.inventory, link, &missing);
+                if !self.custody.returned().intersection(&missing).is_empty() {
+                    self.rerank_returned(services);
+                }
             }
             Message::Archived(archived) if link.peer_role() == Role::Satellite => {
                 for entry in archived.entries {
@@ -483,8 +507,12 @@ impl RoleHandler for Satellite {
     fn update_custody(&mut self, services: &mut Services) {
         let Some(change) = self.custody.review_streams(&services.inventory, &mut services.ledger) else { return };
         services.counters.released_count += change.released.len();
+        let is_saved_again = !self.custody.returned().intersection(&change.released).is_empty();
         self.release_custody(services, &change.released);
         services.return_to_custody(&change.returned);
+        if is_saved_again || !change.returned.is_empty() {
+            self.rerank_returned(services);
+        }
         if !change.returned.is_empty() {
             services.links.iter_mut().for_each(Link::request_reconciliation);
         }
@@ -502,7 +530,9 @@ impl RoleHandler for Satellite {
         if let Some(shortfall) = services.eviction.find_shortfall(&services.inventory, request, now) {
             let mut ranked = self.rank_victims(services, request.class);
             if request.class == TransferClass::Archive && sum_allocated_bytes(&ranked) < shortfall.needed_bytes {
-                let expendable = collect_expendable(&services.inventory, &mut services.ledger);
+                let is_undelivered = |alias| self.carrier.is_undelivered(alias);
+                let expendable =
+                    self.custody.collect_expendable(&services.inventory, &mut services.ledger, is_undelivered);
                 if !expendable.is_empty() {
                     self.release_custody(services, &expendable);
                     ranked = self.rank_victims(services, request.class);

@@ -29,8 +29,12 @@ fn nearly_full_satellite_evicts_cache_ahead_of_any_offer() {
 
 /// Returns a node with a link to `peer` and space for exactly 20 items.
 fn create_small_node(id: NodeId, peer: NodeId) -> Harness {
-    let (mut harness, storage_bytes) = (Harness::new(id), 20 * get_allocated_bytes(SIZE_BYTES) * 4 / 3 + 4);
-    let config = NodeConfig { storage_bytes, ..create_config(id, create_fleet()) };
+    configure_small_node(create_config(id, create_fleet()), peer)
+}
+
+fn configure_small_node(config: NodeConfig, peer: NodeId) -> Harness {
+    let (mut harness, storage_bytes) = (Harness::new(config.id), 20 * get_allocated_bytes(SIZE_BYTES) * 4 / 3 + 4);
+    let config = NodeConfig { storage_bytes, ..config };
     harness.node = Node::new(config, RestoredState::default(), START);
     harness.open_link(peer);
     harness
@@ -329,4 +333,50 @@ fn space_freed_for_a_high_rank_does_not_go_to_an_earlier_entry() {
     let mut replies =
         satellite.sent.iter().filter_map(|it| if let Message::Reply(reply) = it { Some(reply) } else { None });
     assert_eq!(Vec::from_iter(replies.next().unwrap().statuses()), [OfferStatus::NoSpace, OfferStatus::Granted]);
+}
+
+/// Passes the receipts of both stations for `sequences` from `peer`.
+fn save_items(harness: &mut Harness, peer: NodeId, sequences: &[u32]) {
+    for station in [STATION, SECOND_STATION] {
+        harness.pass_record(peer, &sign_incarnations(station, 1, &[1], &[]));
+        harness.pass_record(peer, &sign_receipt(station, 1, sequences));
+    }
+    harness.advance_clock(1000);
+}
+
+/// Returns a satellite that is full of uploads but for item 19, which it cached after its receipts and `STATION` has lost.
+fn create_satellite_with_lost_item() -> Harness {
+    let mut satellite = configure_small_node(Harness::new(SATELLITE).config, STATION);
+    save_items(&mut satellite, STATION, &[19]);
+    satellite.store_range(19, 0..SIZE_BYTES, StorageClass::Cache, Some(STATION));
+    (0..19).for_each(|sequence| satellite.store_in_custody(sequence));
+    satellite.open_link(STATION);
+    satellite.pass_record(STATION, &sign_incarnations(STATION, 2, &[2], &[1]));
+    satellite.pass_message(STATION, Message::Missing(satellite.held.to_encoded()));
+    satellite
+}
+
+#[test]
+fn loss_returns_to_custody_a_copy_that_arrived_after_its_receipts() {
+    assert!(create_satellite_with_lost_item().list_custody().contains(&19));
+}
+
+#[test]
+fn upload_does_not_displace_a_once_saved_copy_that_a_station_lacks() {
+    let mut satellite = create_satellite_with_lost_item();
+    satellite.open_link(ROBOT);
+    assert_eq!(offer_item(&mut satellite, ROBOT, 20, TransferClass::Archive), OfferStatus::NoSpace);
+}
+
+#[test]
+fn download_displaces_a_copy_that_a_station_lost_only_once_it_is_saved_again() {
+    let (mut robot, sequences) =
+        (configure_small_node(Harness::new(SECOND_ROBOT).config, SATELLITE), Vec::from_iter(0..20));
+    (0..20).for_each(|sequence| robot.store_range(sequence, 0..SIZE_BYTES, StorageClass::Cache, Some(SATELLITE)));
+    save_items(&mut robot, SATELLITE, &sequences);
+    robot.pass_record(SATELLITE, &sign_incarnations(STATION, 2, &[2], &[1]));
+    assert_eq!(offer_item(&mut robot, SATELLITE, 20, TransferClass::Delivery), OfferStatus::NoSpace);
+    robot.pass_record(SATELLITE, &sign_receipt(STATION, 2, &sequences));
+    robot.advance_clock(10_000);
+    assert_eq!(offer_item(&mut robot, SATELLITE, 20, TransferClass::Delivery), OfferStatus::Granted);
 }
