@@ -163,7 +163,7 @@ impl LinkDemand {
         let view = DeliveryView { context, index, arrivals, is_held, pass_bytes };
         let elapsed_s = (context.now - self.received_at).clamp(0, LONG_LINK_PERIOD_MS) as f32 / 1000.0;
         let mut plan = view.rank_by_forecast(&self.demand, elapsed_s);
-        view.append_unplanned(&mut plan, &view.rank_redundant([(&self.demand.request, self.demand.encoded.min_score)]));
+        view.append_unplanned(&mut plan, &view.rank_redundant(&self.demand));
         if plan.is_empty() && !link.scheduler().has_sent_payload() && queued.is_empty() {
             plan.extend(view.find_best_declared(&self.demand, elapsed_s));
         }

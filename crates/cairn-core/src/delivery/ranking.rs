@@ -8,6 +8,7 @@
 //! | Forecast | What improves on the robot's holdings | Marginal gain per byte |
 //! | Declared and occupied areas | Their other distinct payloads | A small share of their own value per byte |
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use cairn_model::alias::Alias;
@@ -15,13 +16,13 @@ use cairn_model::fleet::Fleet;
 use cairn_model::item::Item;
 use cairn_model::record_body::Demand;
 use cairn_model::transfer::{Deadline, Priority, TransferClass};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::context::Context;
 use crate::link::candidate::TransferCandidate;
 use crate::planner::demand::RobotDemand;
 use crate::planner::index::TileIndex;
-use crate::planner::requests::RequestedPayloads;
+use crate::planner::requests::{RequestedItem, RequestedPayloads};
 use crate::planner::score::{compute_own_value, to_score};
 use crate::planner::selection::{HeldItems, SelectionBuilder};
 
@@ -66,6 +67,25 @@ pub fn create_named_candidate(context: &Context, item: &Arc<Item>) -> TransferCa
     TransferCandidate::new(item, Priority { class: TransferClass::Delivery, deadline: Deadline::Immediate, score })
 }
 
+/// Returns each item once with its highest score, best first. Equal scores keep their order.
+pub fn merge_requested<'a>(items: impl Iterator<Item = RequestedItem<'a>>) -> Vec<RequestedItem<'a>> {
+    // Neighbours request the same areas. An item's address identifies it without a cache miss.
+    let mut best = FxHashMap::<_, (u32, RequestedItem<'a>)>::default();
+    for (index, requested) in (0..).zip(items) {
+        let address = Arc::as_ptr(requested.item);
+        if best.get(&address).is_none_or(|(_, other)| requested.score > other.score) {
+            best.insert(address, (index, requested));
+        }
+    }
+    let mut merged = Vec::from_iter(best.into_values());
+    merged.sort_unstable_by_key(|(index, requested)| (Reverse(requested.score.to_bits()), *index));
+    merged.into_iter().map(|(_, requested)| requested).collect()
+}
+
+pub fn create_deliveries(ranked: &[RequestedItem<'_>]) -> Vec<TransferCandidate> {
+    ranked.iter().map(|requested| create_delivery(requested.item, requested.score)).collect()
+}
+
 impl DeliveryView<'_> {
     /// Returns what adds most to the holdings in the forecast of `demand`, `elapsed_s` after it was written. Best first.
     pub fn rank_by_forecast(&self, demand: &DecodedDemand, elapsed_s: f32) -> Vec<TransferCandidate> {
@@ -101,23 +121,11 @@ impl DeliveryView<'_> {
         builder.build().map(|selected| create_delivery(selected.item, selected.score))
     }
 
-    /// Returns the distinct payloads of the requested areas, best first. Each request has the `min_score` of its demand.
-    /// The scores are low, so these payloads leave only where nothing better waits.
-    pub fn rank_redundant<'r>(
-        &self,
-        requests: impl IntoIterator<Item = (&'r RequestedPayloads, f32)>,
-    ) -> Vec<TransferCandidate> {
-        let Context { config, now, .. } = self.context;
-        let mut ranked = Vec::new();
-        for (request, min_score) in requests {
-            let index = self.arrivals.unwrap_or(self.index);
-            ranked.extend(request.rank_distinct(config, index, self.is_held, min_score, *now));
-        }
-        ranked.sort_by(|left, right| right.score.total_cmp(&left.score));
-        // Neighbours request the same areas. An item's address identifies it without a cache miss.
-        let mut listed = FxHashSet::default();
-        ranked.retain(|requested| listed.insert(Arc::as_ptr(requested.item)));
-        ranked.into_iter().map(|requested| create_delivery(requested.item, requested.score)).collect()
+    /// Returns the distinct payloads of the areas that `demand` requests, best first. The scores are low, so these
+    /// payloads leave only where nothing better waits.
+    pub fn rank_redundant(&self, demand: &DecodedDemand) -> Vec<TransferCandidate> {
+        let (Context { config, now, .. }, index) = (self.context, self.arrivals.unwrap_or(self.index));
+        create_deliveries(&demand.request.rank_distinct(config, index, self.is_held, demand.encoded.min_score, *now))
     }
 
     /// Appends to `plan` the first of `ranked` that neither it nor the peer has, up to the volume of the pass.

@@ -6,10 +6,11 @@
 use std::collections::BTreeMap;
 
 use cairn_model::fleet::NodeId;
+use cairn_model::record_body::Demand;
 
 use crate::contacts::{get_link_bytes, list_served_robots};
 use crate::context::Context;
-use crate::delivery::ranking::DeliveryView;
+use crate::delivery::ranking::{DeliveryView, create_deliveries, merge_requested};
 use crate::link::candidate::TransferCandidate;
 use crate::link::connection::Link;
 use crate::link::plan_timer::BUSY_PERIOD_MS;
@@ -23,6 +24,9 @@ const MIN_PRICE_SHARE: f32 = 0.5;
 /// An idle link keeps its ranking this long for each request in it, so that the cost does not grow with the fleet. Up to
 /// 100 requests are then ranked at each plan.
 const IDLE_MS_PER_REQUEST: i64 = 50;
+const MIN_JOB_REQUEST_COUNT: usize = 8;
+/// Each job removes its own duplicates, so fewer jobs leave less for the serial merge.
+const MAX_JOB_COUNT: usize = 8;
 
 /// Returns the score of the first of `plan` that exceeds `pass_bytes`, or zero if all fit.
 fn compute_price(plan: &[TransferCandidate], pass_bytes: u64) -> f32 {
@@ -70,15 +74,23 @@ impl RedundantLoads {
         let period_ms = if is_idle { idle_period_ms } else { BUSY_PERIOD_MS };
         if ranking.timer.poll(context.now, period_ms) || price < ranking.min_score {
             ranking.min_score = MIN_PRICE_SHARE * price;
-            let demands =
-                list_served_robots(context, link.peer()).into_iter().filter_map(|robot| records.get_demand(robot));
-            let requests: Vec<_> = demands
-                .map(|demand| {
-                    (RequestedPayloads::decode(demand.payload_request.clone()), demand.min_score.max(ranking.min_score))
-                })
-                .collect();
-            ranking.request_count = requests.len();
-            ranking.candidates = view.rank_redundant(requests.iter().map(|(request, min_score)| (request, *min_score)));
+            let robots = list_served_robots(context, link.peer());
+            let demands = Vec::from_iter(robots.into_iter().filter_map(|robot| records.get_demand(robot)));
+            let rank_demand = |demand: &&Demand| {
+                let request = RequestedPayloads::decode(demand.payload_request.clone());
+                request.rank_distinct(
+                    &context.config,
+                    index,
+                    is_held,
+                    demand.min_score.max(ranking.min_score),
+                    context.now,
+                )
+            };
+            let job_length = demands.len().div_ceil(MAX_JOB_COUNT).max(MIN_JOB_REQUEST_COUNT);
+            let ranked = context
+                .map_chunks(&demands, job_length, |demands| merge_requested(demands.iter().flat_map(rank_demand)));
+            ranking.request_count = demands.len();
+            ranking.candidates = create_deliveries(&merge_requested(ranked.into_iter().flatten()));
         }
         view.append_unplanned(plan, &ranking.candidates);
     }
