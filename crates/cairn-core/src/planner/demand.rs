@@ -245,8 +245,18 @@ impl RobotDemand {
         entries.take_while(move |entry| entry.0 == tile).map(|(_, index)| &self.targets[*index])
     }
 
-    pub fn contains_tile(&self, tile: Tile) -> bool {
-        self.iter_tile_targets(tile).next().is_some()
+    /// `tiles` are ascending.
+    pub fn contains_any_tile(&self, mut tiles: &[Tile]) -> bool {
+        let mut own = self.get_tiles();
+        while let Some(first) = tiles.first() {
+            own = &own[own.partition_point(|(tile, _)| tile < first)..];
+            let Some((next, _)) = own.first() else { return false };
+            if next == first {
+                return true;
+            }
+            tiles = &tiles[tiles.partition_point(|tile| tile < next)..];
+        }
+        false
     }
 
     /// Returns whether every target that `item` may cover is only predicted.

@@ -73,6 +73,6 @@ impl UnmetDemand {
 
     /// Returns whether a robot whose own forecast is `forecast` may hold some of this, because it prefetches that ground.
     pub fn overlaps(&self, forecast: &RobotDemand) -> bool {
-        self.tiles.iter().any(|tile| forecast.contains_tile(*tile))
+        forecast.contains_any_tile(&self.tiles)
     }
 }

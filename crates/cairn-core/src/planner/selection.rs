@@ -7,8 +7,9 @@ use std::ops::Range;
 
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
-use cairn_model::grid::{TILE_CELL_COUNT, Tile};
+use cairn_model::grid::{CellMask, TILE_CELL_COUNT, Tile};
 use rustc_hash::FxHashMap;
+use smallvec::{SmallVec, smallvec};
 
 use super::greedy::{Choice, GreedyOrder, Slot};
 use super::index::{Candidate, TileIndex};
@@ -130,13 +131,14 @@ impl<'a> SelectionBuilder<'a> {
                 usize::from((cell.level > self.need.levels[kind_index][offset]) & (self.need.weights[offset] > 0.0));
         }
         let improving = &buffer[..count];
-        let add_held_item =
-            |candidate: &Candidate| self.need.add_held_item(tile, candidate, || (held.contains)(candidate.alias()));
         match held.index {
-            Some(index) if count > 0 => index.get_candidates(tile).iter().for_each(add_held_item),
-            _ => (improving.chunk_by(|left, right| left.candidate_index == right.candidate_index))
-                .map(|cells| &candidates[cells[0].candidate_index as usize])
-                .for_each(add_held_item),
+            Some(index) if count > 0 => self.add_held_items(tile, index.get_candidates(tile), held, improving),
+            _ => {
+                for cells in improving.chunk_by(|left, right| left.candidate_index == right.candidate_index) {
+                    let candidate = &candidates[cells[0].candidate_index as usize];
+                    self.need.add_held_item(tile, candidate, || (held.contains)(candidate.alias()));
+                }
+            }
         }
         let first_level = self.order.levels.len() as u32;
         for cell in improving {
@@ -166,6 +168,20 @@ impl<'a> SelectionBuilder<'a> {
             self.slots.push((self.choice_indexes[first_candidate + candidate_index], slot));
         }
         self.improving = buffer;
+    }
+
+    /// Raises the levels of the `improving` cells to those of the held members of `others`. An arrival improves a few cells
+    /// of one kind, so most of the tile's other items need no lookup.
+    fn add_held_items(&mut self, tile: Tile, others: &[Candidate], held: &HeldItems, improving: &[CandidateCell]) {
+        let mut masks: SmallVec<[_; 4]> = smallvec![None::<CellMask>; self.need.levels.len()];
+        improving.iter().for_each(|cell| masks[usize::from(cell.kind)].get_or_insert_default().insert(cell.offset));
+        for other in others {
+            if let Some(mask) = &masks[other.kind_index()]
+                && other.get_offsets(tile).iter().any(|offset| mask.contains(*offset))
+            {
+                self.need.add_held_item(tile, other, || (held.contains)(other.alias()));
+            }
+        }
     }
 
     /// Returns the range of `cells` that holds those of `tile`, and where its candidates start in `choice_indexes`.

@@ -228,7 +228,12 @@ pub struct HeaderTable {
 }
 
 fn find_position(blocks: &[(u32, BlockBits)], key: BlockKey) -> Result<usize, usize> {
-    blocks.binary_search_by_key(&key.index, |(index, _)| *index)
+    // The latest blocks are usually consecutive, and a search misses the processor's cache at each step.
+    let Some(distance) = blocks.last().and_then(|(index, _)| index.checked_sub(key.index)) else {
+        return Err(blocks.len());
+    };
+    let guess = blocks.len().saturating_sub(1 + distance as usize);
+    if blocks[guess].0 == key.index { Ok(guess) } else { blocks.binary_search_by_key(&key.index, |(index, _)| *index) }
 }
 
 impl HeaderTable {
