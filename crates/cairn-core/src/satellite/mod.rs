@@ -401,6 +401,11 @@ impl RoleHandler for Satellite {
                     && !offer.entries.iter().any(|entry| entry.is_whole() && entry.get_class() == TransferClass::Spare);
                 self.is_first_offer =
                     links[peer].receiver().last_payload_at().is_none() && !inventory.has_reservations(peer);
+                let has_other_station = links.iter_peers(Role::Station).any(|station| station != peer);
+                if self.is_first_offer && links[peer].peer_role() == Role::Station && has_other_station {
+                    // The last ranking may have spared the other station's load.
+                    services.eviction.invalidate_exhaustion();
+                }
                 if self.is_first_offer {
                     cancel_cache_grants(services, &self.custody, peer, offer);
                 }
