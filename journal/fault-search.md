@@ -228,3 +228,28 @@ other caches have. By value it loses one observation of 0.5 MB, and by size one 
 capacity, so no order can meet it on every such seed. We left the rule as it is. Two shrunk forms of the seed, which failed before these fixes, are kept as scenarios.
 
 Before the fix for 202176, 6 of seeds 200000 to 205999 failed: that one, and 200341, 201099, 202467, 203271 and 205067 under rule B.
+
+## One failure in ten thousand
+
+Seeds 300000 to 310499 had one failure, which was the checker's. Most earlier ones had small satellites or several lost stations, so from 400000 we ran only such seeds:
+those with small satellites and either a station's loss or small robots, and those in which every station loses data among over 20 faults. That covers seeds about three times as fast.
+
+| Seed | Bug | Fix |
+| --- | --- | --- |
+| 141123 | Both stations were wiped, and one stayed down, so its receipts still counted. The origin waited for that station's repair through two passes with an idle uplink, and was then wiped. | Such copies are uploaded after all first uploads. In order of capture the seed lost another observation; a pass now takes the smallest. |
+| 406524 | The same, for a satellite's copy. It took custody, but a `Missing` that arrived 44 ms before the news had queued the copy behind all uploads. It then dropped it for an upload, as if the origin still held it. | What a loss returns to custody leaves first, and stays until it is sent. Our first guess, that a copy which arrives after its receipts never returns to custody, was a real bug too, but not this seed's. |
+| 406524, after that fix | A full robot evicted the last copy of another observation. | Only captures displace a copy that a voided receipt lists. |
+| 141891 | A summary that a station had signed under a fast clock hid those that it signed after a wipe, so its peer never finished catching up. | Satellites return a station's own claims to it at any age. |
+| 142209 | At every pass, an 11 MB item with a score of 1e-11 evicted the rest of the same station's load, with scores of 1e-7, from a 15 MB satellite. | A delivery does not displace what the same contact has staged. A station whose *only* offer is such an item still displaces another's load, since promise 4 counts that cache as free. |
+| 435724 | Caused by that fix: the failed ranking was remembered, and refused a second station's first offer. | That offer ranks anew. |
+| 407974, 415946 | A full satellite refused one or two relayed copies per round trip, and each retry restarted from the top. An acceptable copy waited up to 35 s. | Until the first payload, refusals widen the window up to eight times. |
+| 421070 | On a link of 35 kbit/s, each offer named payloads that a satellite was bringing, and they had arrived before the 3 s after which a link may race. | For a first payload, those 3 s count from the link's opening. |
+
+Two seeds broke promise 4 only by the checker's derivation of `ready_s`. In 307862, a satellite was full of copies for a wiped station, which counted as free space because they had
+been replicated before the wipe. In 415337, a wipe interrupted one station's transfer, so that in hindsight nobody delivered the observation within a cycle, and a third station's link counted as ready.
+
+Seed 9100987 passes now, but only by a change of timing. No design meets "no copy left" on every scenario of its kind. Suppose that a holder learns that every station has lost
+a set of observations, that it can send only part of them before its disk is destroyed, and that it cannot know which of them another cache has. Whatever it sends, there is an execution, identical at the holder,
+in which one of the others has no second copy. The rule's deadline ignores volume, so it reports that one. With the fix for 141123, too, one saved observation was still lost, within the rule: a station recovered it twice, and lost it twice more.
+
+Neither the satellite's order nor the robot's protection of such copies survives a restart. Their custody does.
