@@ -217,8 +217,8 @@ impl Archive {
     }
 
     /// Notes a payload that has become whole, and so is verified and synced.
-    pub fn record_stored(&mut self, alias: Alias, now: Timestamp) {
-        self.streams.record_stored(alias, now);
+    pub fn record_stored(&mut self, alias: Alias, size_bytes: u32, now: Timestamp) {
+        self.streams.record_stored(alias, size_bytes, now);
         self.issuer.mark_outdated(alias.stream);
         self.completeness.record_stored(alias);
         self.incarnations.record_repair(alias);
@@ -330,6 +330,11 @@ impl Archive {
     /// Notes a manifest that may add or revoke stations.
     pub fn handle_fleet_change(&mut self, view: &ArchiveView) {
         self.check_peer_stations(view);
+    }
+
+    /// See [`Restoration::update_windows`].
+    pub fn update_restoration_windows(&mut self, compute_window_bytes: impl Fn(NodeId) -> u64) {
+        self.restoration.update_windows(compute_window_bytes);
     }
 
     /// Does the periodic work. `collect_busy` returns the streams with a partial payload or a transfer in progress.

@@ -6,6 +6,9 @@
 //! rounds of its own time, so after a rollback the restoration stops at the first row that the disk still has.
 //!
 //! A station that is down or full is restored in the same way, once more than a page of streams has retired without it.
+//!
+//! The next page normally waits for the receipts of the previous one. Through satellites that takes cycles, so pages
+//! are then read ahead, up to a *window* of what the station's links can carry in a round trip.
 
 use std::collections::BTreeMap;
 
@@ -18,6 +21,9 @@ use cairn_model::storage::{RetiredSelection, RetiredStream};
 use prost::Message as _;
 
 use super::retirement::RetiredReceipts;
+
+/// No page is read ahead while this many streams are live. A satellite's inventory may list twice as many.
+const MAX_LIVE_STREAM_COUNT: usize = 1 << 17;
 
 #[derive(Default)]
 struct Peer {
@@ -33,6 +39,10 @@ struct Progress {
     cursor: u64,
     /// What has been revived for the station, and it has not yet receipted.
     unreceipted: AliasSet,
+    /// An estimate of the size of `unreceipted`.
+    unreceipted_bytes: u64,
+    /// Pages are read ahead while `unreceipted_bytes` is below this.
+    window_bytes: u64,
     /// See [`Restoration::is_rolled_back`].
     is_rolled_back: bool,
 }
@@ -66,7 +76,7 @@ impl Restoration {
     pub fn decode(bytes: Bytes, page_stream_count: u32) -> Self {
         let from_stored = |stored: StoredPeer| {
             let StoredPeer { station, latest_round, cursor, is_rolled_back } = stored;
-            let progress = cursor.map(|cursor| Progress { cursor, unreceipted: AliasSet::new(), is_rolled_back });
+            let progress = cursor.map(|cursor| Progress { cursor, is_rolled_back, ..Progress::default() });
             (NodeId(station as u16), Peer { latest_round, progress })
         };
         let peers = StoredPeers::decode(bytes).unwrap_or_default().peers.into_iter().map(from_stored).collect();
@@ -90,7 +100,7 @@ impl Restoration {
         let has_lost_round = peer.latest_round.take_if(|round| record.locate_round(*round).is_none()).is_some();
         if has_retired_streams && (has_lost_round || !is_known) {
             let is_rolled_back = record.history.as_ref().is_some_and(|history| !history.earlier.is_empty());
-            peer.progress = Some(Progress { cursor: u64::MAX, unreceipted: AliasSet::new(), is_rolled_back });
+            peer.progress = Some(Progress { cursor: u64::MAX, is_rolled_back, ..Progress::default() });
         }
         let first_round = record.get_current().map(|incarnation| SigningRound { incarnation, round: 0 });
         peer.latest_round = peer.latest_round.or(first_round);
@@ -107,10 +117,14 @@ impl Restoration {
         self.page_stream_count as usize
     }
 
-    /// Returns whether `stream` has been revived for a station that has not yet receipted it.
+    /// Returns whether `stream` has been revived for a station that has not yet receipted it. Streams that were read ahead
+    /// do not count once the window has closed, so that they retire again if the station is down.
     pub fn is_restoring(&self, stream: StreamId) -> bool {
         let mut restorations = self.peers.values().filter_map(|peer| peer.progress.as_ref());
-        restorations.any(|progress| progress.unreceipted.get_stream(stream).is_some())
+        restorations.any(|Progress { unreceipted, window_bytes, .. }| {
+            unreceipted.get_stream(stream).is_some()
+                && (*window_bytes > 0 || unreceipted.count_streams() < 2 * self.get_page_stream_count())
+        })
     }
 
     /// Forgets the stations that the manifest has revoked.
@@ -126,11 +140,21 @@ impl Restoration {
         }
     }
 
+    /// Sets the window of each restoration in progress to `compute_window_bytes` of its station.
+    pub fn update_windows(&mut self, compute_window_bytes: impl Fn(NodeId) -> u64) {
+        for (station, peer) in &mut self.peers {
+            if let Some(progress) = &mut peer.progress {
+                progress.window_bytes = compute_window_bytes(*station);
+            }
+        }
+    }
+
     /// Returns the next page to read, if a station is ready for one.
-    pub fn find_due_page(&self) -> Option<(NodeId, RetiredSelection)> {
+    pub fn find_due_page(&self, live_stream_count: usize) -> Option<(NodeId, RetiredSelection)> {
         self.peers.iter().find_map(|(station, peer)| {
-            let Progress { cursor, unreceipted, .. } = peer.progress.as_ref()?;
-            let is_due = *cursor > 0 && unreceipted.count_streams() < self.get_page_stream_count();
+            let Progress { cursor, unreceipted, unreceipted_bytes, window_bytes, .. } = peer.progress.as_ref()?;
+            let can_read_ahead = unreceipted_bytes < window_bytes && live_stream_count < MAX_LIVE_STREAM_COUNT;
+            let is_due = *cursor > 0 && (can_read_ahead || unreceipted.count_streams() < self.get_page_stream_count());
             is_due.then_some((*station, RetiredSelection::Before { number: *cursor, limit: self.page_stream_count }))
         })
     }
@@ -161,7 +185,10 @@ impl Restoration {
             let receipt = RetiredReceipts::from_row(row).find_receipt(station);
             receipt.and_then(|receipt| record.count_receipt(row.stream, &receipt)).as_ref() != Some(&row.sequences)
         });
-        rows.iter().for_each(|row| progress.unreceipted.insert_stream(row.stream, row.sequences.clone()));
+        for row in &rows {
+            progress.unreceipted.insert_stream(row.stream, row.sequences.clone());
+            progress.unreceipted_bytes += RetiredReceipts::from_row(row).min_size_bytes;
+        }
         rows
     }
 
@@ -179,6 +206,8 @@ impl Restoration {
             for (stream, sequences) in progress.unreceipted.iter_streams() {
                 unreceipted.insert_stream(stream, sequences & get_unreceipted(*station, stream));
             }
+            let remaining_share = unreceipted.len() as f64 / progress.unreceipted.len().max(1) as f64;
+            progress.unreceipted_bytes = (progress.unreceipted_bytes as f64 * remaining_share) as u64;
             progress.unreceipted = unreceipted;
             peer.progress.take_if(|progress| progress.cursor == 0 && progress.unreceipted.is_empty());
         }

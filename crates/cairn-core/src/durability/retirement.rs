@@ -38,6 +38,9 @@ pub struct RetiredReceipts {
     /// The station's summary of the others at the retirement.
     #[prost(message, repeated, tag = "2")]
     pub peers: Vec<PeerSummary>,
+    /// A lower bound of the size of the stream's payloads.
+    #[prost(uint64, tag = "3")]
+    pub min_size_bytes: u64,
 }
 
 impl RetiredReceipts {
@@ -69,6 +72,8 @@ struct LiveStream {
     /// When its payloads last changed, or it was last probed.
     probed_at: Timestamp,
     probe_count: u32,
+    /// The size of the payloads that have arrived since the last loss, or the last start at which the stream was live.
+    min_size_bytes: u64,
 }
 
 /// The result of a lookup.
@@ -118,12 +123,16 @@ impl StreamTable {
     /// `live_streams` are those that the store and the restored receipts name.
     pub fn new(live_streams: impl Iterator<Item = StreamId>, retired_item_count: u64, now: Timestamp) -> Self {
         let mut table = Self { retired_item_count, ..Self::default() };
-        live_streams.for_each(|stream| table.insert_live(stream, now));
+        live_streams.for_each(|stream| table.insert_live(stream, 0, now));
         table
     }
 
     pub fn count_retired_items(&self) -> u64 {
         self.retired_item_count
+    }
+
+    pub fn count_live_streams(&self) -> usize {
+        self.live.len()
     }
 
     pub fn is_live(&self, stream: StreamId) -> bool {
@@ -145,7 +154,7 @@ impl StreamTable {
             live.active_at = now;
             self.commit.idle.remove(&stream);
         } else if self.retired_item_count == 0 || (self.cache.contains_key(&stream) && !self.is_known_retired(stream)) {
-            self.insert_live(stream, now);
+            self.insert_live(stream, 0, now);
         } else {
             self.remove_cached(stream);
             self.lookups.insert(stream);
@@ -155,21 +164,26 @@ impl StreamTable {
         true
     }
 
-    pub fn record_stored(&mut self, alias: Alias, now: Timestamp) {
+    pub fn record_stored(&mut self, alias: Alias, size_bytes: u32, now: Timestamp) {
         self.lost.remove(alias);
-        self.record_change(alias.stream, now);
+        self.record_change(alias.stream, self.get_min_size_bytes(alias.stream) + u64::from(size_bytes), now);
     }
 
     pub fn record_lost(&mut self, alias: Alias, now: Timestamp) {
-        if !self.record_change(alias.stream, now) {
+        if !self.record_change(alias.stream, 0, now) {
             self.lost.insert(alias);
         }
     }
 
-    fn record_change(&mut self, stream: StreamId, now: Timestamp) -> bool {
+    /// Returns [`RetiredReceipts::min_size_bytes`] for a live stream, and otherwise 0.
+    pub fn get_min_size_bytes(&self, stream: StreamId) -> u64 {
+        self.live.get(&stream).map_or(0, |live| live.min_size_bytes)
+    }
+
+    fn record_change(&mut self, stream: StreamId, min_size_bytes: u64, now: Timestamp) -> bool {
         let is_live = self.activate_stream(stream, now);
         if is_live {
-            self.live.insert(stream, LiveStream { active_at: now, probed_at: now, probe_count: 0 });
+            self.live.insert(stream, LiveStream { active_at: now, probed_at: now, probe_count: 0, min_size_bytes });
         }
         is_live
     }
@@ -206,7 +220,7 @@ impl StreamTable {
             match (rows.remove(&stream), self.revivals.remove(&stream)) {
                 _ if self.is_live(stream) => {}
                 (Some(row), true) => revivals.push(self.revive_stream(row, now)),
-                (None, true) => self.insert_live(stream, now),
+                (None, true) => self.insert_live(stream, 0, now),
                 (row, false) => self.insert_cached(stream, row, now),
             }
         }
@@ -216,12 +230,13 @@ impl StreamTable {
     /// Makes the stream of `row`, which the index has, live.
     pub fn revive_stream(&mut self, row: RetiredStream, now: Timestamp) -> Revival {
         let RetiredStream { stream, number, .. } = row;
-        let receipts = RetiredReceipts::from_row(&row).iter_records().collect();
+        let retired = RetiredReceipts::from_row(&row);
+        let receipts = retired.iter_records().collect();
         let sequences = &row.sequences - self.lost.remove_stream(stream);
         self.retired_item_count = self.retired_item_count.saturating_sub(row.sequences.len());
         self.revived.push(stream);
         self.revivals.remove(&stream);
-        self.insert_live(stream, now);
+        self.insert_live(stream, retired.min_size_bytes, now);
         Revival { stream, number, sequences, receipts }
     }
 
@@ -302,10 +317,10 @@ impl StreamTable {
         outcome
     }
 
-    fn insert_live(&mut self, stream: StreamId, now: Timestamp) {
+    fn insert_live(&mut self, stream: StreamId, min_size_bytes: u64, now: Timestamp) {
         self.remove_cached(stream);
         self.lost.remove_stream(stream);
-        self.live.insert(stream, LiveStream { active_at: now, probed_at: now, probe_count: 0 });
+        self.live.insert(stream, LiveStream { active_at: now, probed_at: now, probe_count: 0, min_size_bytes });
     }
 
     fn insert_cached(&mut self, stream: StreamId, row: Option<RetiredStream>, now: Timestamp) {
@@ -345,7 +360,7 @@ mod tests {
         for is_durable in [true, false] {
             let mut table = start_retirement();
             if is_durable {
-                table.record_stored(Alias { stream: STREAM, sequence: 3 }, CYCLE_MS);
+                table.record_stored(Alias { stream: STREAM, sequence: 3 }, 1000, CYCLE_MS);
             }
             assert_eq!(table.finish_commit(is_durable, 0).cancelled, [STREAM]);
             let mut transaction = Transaction::default();

@@ -38,7 +38,7 @@ use self::candidates::CandidateLoader;
 use self::expedited_receipts::ExpeditedReceipts;
 use self::loader::{LoadPurpose, Loader};
 use self::placement::{HolderReport, Horizon, Placement, PlacementView, is_holder_report};
-use self::reachability::{has_live_remote_station, list_remote_stations};
+use self::reachability::{compute_relay_window_bytes, has_live_remote_station, list_remote_stations};
 use self::redundant::RedundantLoads;
 use self::relay::planner::Relay;
 use self::relay::request::RelayRequester;
@@ -268,7 +268,7 @@ impl Station {
         let item = &stored.item;
         let sender = stored.get_whole_sender();
         self.flood_order.insert(&services.context.config, item);
-        self.archive.record_stored(item.alias, services.context.now);
+        self.archive.record_stored(item.alias, item.size_bytes, services.context.now);
         // A pass may end before its next plan.
         for peer in self.relay.iter_relaying_peers().filter(|peer| Some(*peer) != sender) {
             if services.links.get(peer).is_some_and(|link| link.queue().count_waiting() < MAX_SPARE_COUNT as usize) {
@@ -399,6 +399,8 @@ impl RoleHandler for Station {
     }
 
     fn handle_tick(&mut self, services: &mut Services) {
+        self.archive
+            .update_restoration_windows(|station| compute_relay_window_bytes(services, &self.backbone, station));
         claims::handle_tick(&mut self.archive, services);
         self.backlog.handle_tick(&services.context, &services.ledger, services.inventory.held());
         self.review_backbone(services);

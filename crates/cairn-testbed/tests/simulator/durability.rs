@@ -11,6 +11,9 @@ use crate::fixture::*;
 /// The period of the fixture's schedule.
 const PERIOD_S: f64 = 1000.0;
 const YEAR_S: f64 = 365.0 * 86_400.0;
+/// A third station.
+const EAST: NodeId = NodeId(5);
+const PAGE_STREAM_COUNT: u32 = 16;
 
 /// Returns the fixture's chain of contacts over `period_count` periods, with captures by the scout at `times_s`.
 fn build_long_scenario(period_count: u32, times_s: impl IntoIterator<Item = f64>, size_bytes: u32) -> Scenario {
@@ -135,8 +138,7 @@ fn station_that_is_rolled_back_past_a_repair_catches_up_within_three_cycles() {
         scenario = add_fault(scenario, SOUTH, 20_000.0..20_010.0, FaultKind::Rollback { age_s: 16_000.0 });
         let scenario = if has_backbone { scenario } else { remove_backbone(scenario) };
         assert_archive_is_whole(&simulate_valid(&scenario), SOUTH);
-        // Without a terrestrial link, each further page takes a round trip of the satellite.
-        for page_stream_count in [4, 16].into_iter().filter(|_| has_backbone) {
+        for page_stream_count in [4, 16] {
             assert_archive_is_whole(&simulate_with_pages(&scenario, page_stream_count), SOUTH);
         }
     }
@@ -144,8 +146,6 @@ fn station_that_is_rolled_back_past_a_repair_catches_up_within_three_cycles() {
 
 #[test]
 fn streams_retire_while_a_station_is_down_and_reach_it_when_it_returns() {
-    const EAST: NodeId = NodeId(5);
-    const PAGE_STREAM_COUNT: u32 = 16;
     let simulate_outage = |period_count: u32, outage_end_s: f64| {
         let mut scenario = build_restarting_scenario(period_count, 400);
         scenario.nodes.push(NodeRow { name: "east".into(), ..scenario.nodes[SOUTH.index()].clone() });
@@ -164,6 +164,46 @@ fn streams_retire_while_a_station_is_down_and_reach_it_when_it_returns() {
     }
     let simulation = simulate_outage(33, 30_000.0);
     [NORTH, SOUTH, EAST].into_iter().for_each(|station| assert_archive_is_whole(&simulation, station));
+}
+
+/// Returns 400 streams, most of which retire while [`EAST`] is down. It returns at 30,000 s, and its only link is a pass
+/// of `rate_bps` in each period.
+fn build_remote_outage(period_count: u32, size_bytes: u32, rate_bps: u64) -> Scenario {
+    let mut scenario = build_restarting_scenario(period_count, 400);
+    scenario.observations.iter_mut().for_each(|observation| observation.size_bytes = size_bytes);
+    scenario.nodes.push(NodeRow { name: "east".into(), ..scenario.nodes[SOUTH.index()].clone() });
+    let northern = scenario.contacts.iter().filter(|contact| (contact.node_a, contact.node_b) == (NORTH, SATELLITE));
+    let eastern: Vec<_> = northern
+        .map(|contact| ContactRow { node_a: EAST, rate_ba_bps: rate_bps, ..shift_contact(contact, 400.0) })
+        .collect();
+    scenario.contacts.extend(eastern);
+    scenario.contacts.sort_by(|left, right| left.start_s.total_cmp(&right.start_s));
+    // No cache is left to recover from.
+    for node in [SCOUT, ROVER, SATELLITE] {
+        scenario = add_fault(scenario, node, 25_000.0..25_001.0, FaultKind::Wipe);
+    }
+    add_fault(scenario, EAST, 2000.0..30_000.0, FaultKind::Kill)
+}
+
+#[test]
+fn retired_streams_reach_a_station_without_a_terrestrial_link_within_two_cycles() {
+    let simulation = simulate_with_pages(&build_remote_outage(38, 2000, 20_000_000), PAGE_STREAM_COUNT);
+    [NORTH, SOUTH, EAST].into_iter().for_each(|station| assert_archive_is_whole(&simulation, station));
+}
+
+#[test]
+fn restoration_through_satellites_revives_only_what_they_carry_in_a_round_trip() {
+    // A pass carries 12 streams, and the window of eight cycles has 12 passes.
+    let simulate_periods = |period_count| {
+        let mut scenario = build_remote_outage(period_count, 100_000, 100_000);
+        scenario.settings.is_overloaded = true;
+        simulate_with_pages(&scenario, PAGE_STREAM_COUNT)
+    };
+    for (period_count, max_stream_count) in [(29, 3 * PAGE_STREAM_COUNT), (33, 12 * 12 + 3 * PAGE_STREAM_COUNT)] {
+        let live_stream_count = get_status(&simulate_periods(period_count), NORTH).live_stream_count;
+        assert!(live_stream_count <= max_stream_count.into(), "{live_stream_count} after {period_count} periods");
+    }
+    assert_archive_is_whole(&simulate_periods(68), EAST);
 }
 
 #[test]

@@ -56,7 +56,8 @@ impl Archive {
             self.lookup = Some(Lookup::Streams(streams.clone()));
             return Some(RetiredSelection::Streams(streams));
         }
-        let (station, selection) = self.restoration.find_due_page().filter(|_| !self.streams.is_retiring())?;
+        let page = self.restoration.find_due_page(self.streams.count_live_streams());
+        let (station, selection) = page.filter(|_| !self.streams.is_retiring())?;
         self.lookup = Some(Lookup::Restoration { station, selection: selection.clone() });
         Some(selection)
     }
