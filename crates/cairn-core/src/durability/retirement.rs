@@ -41,6 +41,9 @@ pub struct RetiredReceipts {
     /// A lower bound of the size of the stream's payloads.
     #[prost(uint64, tag = "3")]
     pub min_size_bytes: u64,
+    /// The stream retired without the receipt of some station, which a probe had not brought.
+    #[prost(bool, tag = "4")]
+    pub is_overdue: bool,
 }
 
 impl RetiredReceipts {
@@ -123,7 +126,7 @@ impl StreamTable {
     /// `live_streams` are those that the store and the restored receipts name.
     pub fn new(live_streams: impl Iterator<Item = StreamId>, retired_item_count: u64, now: Timestamp) -> Self {
         let mut table = Self { retired_item_count, ..Self::default() };
-        live_streams.for_each(|stream| table.insert_live(stream, 0, now));
+        live_streams.for_each(|stream| table.insert_live(stream, now));
         table
     }
 
@@ -154,7 +157,7 @@ impl StreamTable {
             live.active_at = now;
             self.commit.idle.remove(&stream);
         } else if self.retired_item_count == 0 || (self.cache.contains_key(&stream) && !self.is_known_retired(stream)) {
-            self.insert_live(stream, 0, now);
+            self.insert_live(stream, now);
         } else {
             self.remove_cached(stream);
             self.lookups.insert(stream);
@@ -220,7 +223,7 @@ impl StreamTable {
             match (rows.remove(&stream), self.revivals.remove(&stream)) {
                 _ if self.is_live(stream) => {}
                 (Some(row), true) => revivals.push(self.revive_stream(row, now)),
-                (None, true) => self.insert_live(stream, 0, now),
+                (None, true) => self.insert_live(stream, now),
                 (row, false) => self.insert_cached(stream, row, now),
             }
         }
@@ -236,7 +239,10 @@ impl StreamTable {
         self.retired_item_count = self.retired_item_count.saturating_sub(row.sequences.len());
         self.revived.push(stream);
         self.revivals.remove(&stream);
-        self.insert_live(stream, retired.min_size_bytes, now);
+        self.remove_cached(stream);
+        // Another probe would revive the stream at the other stations, and theirs would then revive it here, without end.
+        let (probe_count, min_size_bytes) = (retired.is_overdue.into(), retired.min_size_bytes);
+        self.live.insert(stream, LiveStream { active_at: now, probed_at: now, probe_count, min_size_bytes });
         Revival { stream, number, sequences, receipts }
     }
 
@@ -317,10 +323,10 @@ impl StreamTable {
         outcome
     }
 
-    fn insert_live(&mut self, stream: StreamId, min_size_bytes: u64, now: Timestamp) {
+    fn insert_live(&mut self, stream: StreamId, now: Timestamp) {
         self.remove_cached(stream);
         self.lost.remove_stream(stream);
-        self.live.insert(stream, LiveStream { active_at: now, probed_at: now, probe_count: 0, min_size_bytes });
+        self.live.insert(stream, LiveStream { active_at: now, probed_at: now, probe_count: 0, min_size_bytes: 0 });
     }
 
     fn insert_cached(&mut self, stream: StreamId, row: Option<RetiredStream>, now: Timestamp) {
