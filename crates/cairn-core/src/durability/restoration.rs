@@ -8,7 +8,8 @@
 //! A station that is down or full is restored in the same way, once more than a page of streams has retired without it.
 //!
 //! The next page normally waits for the receipts of the previous one. Through satellites that takes cycles, so pages
-//! are then read ahead, up to a *window* of what the station's links can carry in a round trip.
+//! are then read ahead, up to a *window* of what the station's links can carry in a round trip. Overdue streams,
+//! which the station never had, do not count towards it: relaying must see them all to send the earliest deadlines first.
 
 use std::collections::BTreeMap;
 
@@ -39,7 +40,7 @@ struct Progress {
     cursor: u64,
     /// What has been revived for the station, and it has not yet receipted.
     unreceipted: AliasSet,
-    /// An estimate of the size of `unreceipted`.
+    /// An estimate of the size of `unreceipted`, without the overdue streams.
     unreceipted_bytes: u64,
     /// Pages are read ahead while `unreceipted_bytes` is below this.
     window_bytes: u64,
@@ -187,7 +188,8 @@ impl Restoration {
         });
         for row in &rows {
             progress.unreceipted.insert_stream(row.stream, row.sequences.clone());
-            progress.unreceipted_bytes += RetiredReceipts::from_row(row).min_size_bytes;
+            let RetiredReceipts { min_size_bytes, is_overdue, .. } = RetiredReceipts::from_row(row);
+            progress.unreceipted_bytes += if is_overdue { 0 } else { min_size_bytes };
         }
         rows
     }

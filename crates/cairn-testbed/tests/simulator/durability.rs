@@ -166,9 +166,8 @@ fn streams_retire_while_a_station_is_down_and_reach_it_when_it_returns() {
     [NORTH, SOUTH, EAST].into_iter().for_each(|station| assert_archive_is_whole(&simulation, station));
 }
 
-/// Returns 400 streams, most of which retire while [`EAST`] is down. It returns at 30,000 s, and its only link is a pass
-/// of `rate_bps` in each period.
-fn build_remote_outage(period_count: u32, size_bytes: u32, rate_bps: u64) -> Scenario {
+/// Returns 400 streams and the station [`EAST`], whose only link is a pass of `rate_bps` in each period.
+fn build_remote_scenario(period_count: u32, size_bytes: u32, rate_bps: u64) -> Scenario {
     let mut scenario = build_restarting_scenario(period_count, 400);
     scenario.observations.iter_mut().for_each(|observation| observation.size_bytes = size_bytes);
     scenario.nodes.push(NodeRow { name: "east".into(), ..scenario.nodes[SOUTH.index()].clone() });
@@ -182,28 +181,38 @@ fn build_remote_outage(period_count: u32, size_bytes: u32, rate_bps: u64) -> Sce
     for node in [SCOUT, ROVER, SATELLITE] {
         scenario = add_fault(scenario, node, 25_000.0..25_001.0, FaultKind::Wipe);
     }
-    add_fault(scenario, EAST, 2000.0..30_000.0, FaultKind::Kill)
+    scenario
 }
 
 #[test]
 fn retired_streams_reach_a_station_without_a_terrestrial_link_within_two_cycles() {
-    let simulation = simulate_with_pages(&build_remote_outage(38, 2000, 20_000_000), PAGE_STREAM_COUNT);
-    [NORTH, SOUTH, EAST].into_iter().for_each(|station| assert_archive_is_whole(&simulation, station));
+    let add_outage = |scenario| add_fault(scenario, EAST, 2000.0..30_000.0, FaultKind::Kill);
+    let simulation = simulate_with_pages(&add_outage(build_remote_scenario(29, 2000, 20_000_000)), PAGE_STREAM_COUNT);
+    assert!(get_status(&simulation, NORTH).live_stream_count <= 3 * u64::from(PAGE_STREAM_COUNT));
+    // The backlog fits in one pass, or takes 30. Rule B then requires the oldest observations to arrive first.
+    for (period_count, size_bytes, rate_bps, is_overloaded) in
+        [(38, 2000, 20_000_000, false), (68, 100_000, 100_000, true)]
+    {
+        let mut scenario = add_outage(build_remote_scenario(period_count, size_bytes, rate_bps));
+        scenario.settings.is_overloaded = is_overloaded;
+        assert_archive_is_whole(&simulate_with_pages(&scenario, PAGE_STREAM_COUNT), EAST);
+    }
 }
 
 #[test]
-fn restoration_through_satellites_revives_only_what_they_carry_in_a_round_trip() {
-    // A pass carries 12 streams, and the window of eight cycles has 12 passes.
-    let simulate_periods = |period_count| {
-        let mut scenario = build_remote_outage(period_count, 100_000, 100_000);
+fn restoration_of_a_wiped_station_revives_only_what_satellites_carry_in_a_round_trip() {
+    let simulate_wipe = |period_count| {
+        let scenario = build_remote_scenario(period_count, 100_000, 200_000);
+        let mut scenario = add_fault(scenario, EAST, 30_000.0..30_010.0, FaultKind::Wipe);
         scenario.settings.is_overloaded = true;
+        let later_passes = scenario.contacts.iter_mut().filter(|it| it.node_a == EAST && it.start_s > 19_000.0);
+        later_passes.for_each(|contact| contact.rate_ba_bps = 100_000);
         simulate_with_pages(&scenario, PAGE_STREAM_COUNT)
     };
-    for (period_count, max_stream_count) in [(29, 3 * PAGE_STREAM_COUNT), (33, 12 * 12 + 3 * PAGE_STREAM_COUNT)] {
-        let live_stream_count = get_status(&simulate_periods(period_count), NORTH).live_stream_count;
-        assert!(live_stream_count <= max_stream_count.into(), "{live_stream_count} after {period_count} periods");
-    }
-    assert_archive_is_whole(&simulate_periods(68), EAST);
+    // A pass carries 12 streams, and the window of eight cycles has 12 passes.
+    let live_stream_count = get_status(&simulate_wipe(33), NORTH).live_stream_count;
+    assert_within(live_stream_count as f64, 100.0..f64::from(12 * 12 + 3 * PAGE_STREAM_COUNT));
+    assert_archive_is_whole(&simulate_wipe(70), EAST);
 }
 
 #[test]
