@@ -23,6 +23,7 @@ use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet, StreamId};
 use cairn_model::claim::{ArchiveSummary, Incarnations, Receipt, SigningRound};
 use cairn_model::fleet::{NodeId, Role};
+use cairn_model::item::Item;
 use cairn_model::record::{Record, RecordKey, RecordKind};
 use cairn_model::sequence_set::SequenceSet;
 use cairn_model::storage::{RetiredSelection, RetiredStream, Transaction};
@@ -217,8 +218,9 @@ impl Archive {
     }
 
     /// Notes a payload that has become whole, and so is verified and synced.
-    pub fn record_stored(&mut self, alias: Alias, size_bytes: u32, now: Timestamp) {
-        self.streams.record_stored(alias, size_bytes, now);
+    pub fn record_stored(&mut self, item: &Item, now: Timestamp) {
+        let alias = item.alias;
+        self.streams.record_stored(alias, item.size_bytes, item.captured_at, now);
         self.issuer.mark_outdated(alias.stream);
         self.completeness.record_stored(alias);
         self.incarnations.record_repair(alias);

@@ -13,4 +13,4 @@ pub mod issuer;
 pub mod ledger;
 pub mod loss_watch;
 mod restoration;
-mod retirement;
+pub mod retirement;

@@ -188,8 +188,8 @@ impl Restoration {
         });
         for row in &rows {
             progress.unreceipted.insert_stream(row.stream, row.sequences.clone());
-            let RetiredReceipts { min_size_bytes, is_overdue, .. } = RetiredReceipts::from_row(row);
-            progress.unreceipted_bytes += if is_overdue { 0 } else { min_size_bytes };
+            let RetiredReceipts { stats, is_overdue, .. } = RetiredReceipts::from_row(row);
+            progress.unreceipted_bytes += if is_overdue { 0 } else { stats.size_bytes };
         }
         rows
     }

@@ -29,6 +29,15 @@ const MAX_BATCH_STREAM_COUNT: usize = 8192;
 /// An unchanged stream that cannot retire is signed again after this many cycles, and then at doubling intervals.
 const FIRST_PROBE_CYCLES: i64 = 4;
 
+/// Describes the payloads of a stream that have arrived since its last loss, or the last start at which it was live.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct StreamStats {
+    #[prost(uint64, tag = "1")]
+    pub size_bytes: u64,
+    #[prost(int64, optional, tag = "2")]
+    pub first_captured_at: Option<Timestamp>,
+}
+
 /// The content of [`RetiredStream::receipts`].
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct RetiredReceipts {
@@ -38,9 +47,8 @@ pub struct RetiredReceipts {
     /// The station's summary of the others at the retirement.
     #[prost(message, repeated, tag = "2")]
     pub peers: Vec<PeerSummary>,
-    /// A lower bound of the size of the stream's payloads.
-    #[prost(uint64, tag = "3")]
-    pub min_size_bytes: u64,
+    #[prost(message, required, tag = "3")]
+    pub stats: StreamStats,
     /// The stream retired without the receipt of some station, which a probe had not brought.
     #[prost(bool, tag = "4")]
     pub is_overdue: bool,
@@ -68,6 +76,9 @@ pub struct Revival {
     /// Those held at the retirement, less those lost since.
     pub sequences: SequenceSet,
     pub receipts: Vec<Record>,
+    pub first_captured_at: Option<Timestamp>,
+    /// See [`RetiredReceipts::is_overdue`].
+    pub is_overdue: bool,
 }
 
 struct LiveStream {
@@ -75,8 +86,7 @@ struct LiveStream {
     /// When its payloads last changed, or it was last probed.
     probed_at: Timestamp,
     probe_count: u32,
-    /// The size of the payloads that have arrived since the last loss, or the last start at which the stream was live.
-    min_size_bytes: u64,
+    stats: StreamStats,
 }
 
 /// The result of a lookup.
@@ -167,26 +177,28 @@ impl StreamTable {
         true
     }
 
-    pub fn record_stored(&mut self, alias: Alias, size_bytes: u32, now: Timestamp) {
+    pub fn record_stored(&mut self, alias: Alias, size_bytes: u32, captured_at: Timestamp, now: Timestamp) {
         self.lost.remove(alias);
-        self.record_change(alias.stream, self.get_min_size_bytes(alias.stream) + u64::from(size_bytes), now);
+        let mut stats = self.get_stats(alias.stream);
+        stats.size_bytes += u64::from(size_bytes);
+        stats.first_captured_at.get_or_insert(captured_at);
+        self.record_change(alias.stream, stats, now);
     }
 
     pub fn record_lost(&mut self, alias: Alias, now: Timestamp) {
-        if !self.record_change(alias.stream, 0, now) {
+        if !self.record_change(alias.stream, StreamStats::default(), now) {
             self.lost.insert(alias);
         }
     }
 
-    /// Returns [`RetiredReceipts::min_size_bytes`] for a live stream, and otherwise 0.
-    pub fn get_min_size_bytes(&self, stream: StreamId) -> u64 {
-        self.live.get(&stream).map_or(0, |live| live.min_size_bytes)
+    pub fn get_stats(&self, stream: StreamId) -> StreamStats {
+        self.live.get(&stream).map(|live| live.stats).unwrap_or_default()
     }
 
-    fn record_change(&mut self, stream: StreamId, min_size_bytes: u64, now: Timestamp) -> bool {
+    fn record_change(&mut self, stream: StreamId, stats: StreamStats, now: Timestamp) -> bool {
         let is_live = self.activate_stream(stream, now);
         if is_live {
-            self.live.insert(stream, LiveStream { active_at: now, probed_at: now, probe_count: 0, min_size_bytes });
+            self.live.insert(stream, LiveStream { active_at: now, probed_at: now, probe_count: 0, stats });
         }
         is_live
     }
@@ -241,9 +253,16 @@ impl StreamTable {
         self.revivals.remove(&stream);
         self.remove_cached(stream);
         // Another probe would revive the stream at the other stations, and theirs would then revive it here, without end.
-        let (probe_count, min_size_bytes) = (retired.is_overdue.into(), retired.min_size_bytes);
-        self.live.insert(stream, LiveStream { active_at: now, probed_at: now, probe_count, min_size_bytes });
-        Revival { stream, number, sequences, receipts }
+        let (probe_count, stats) = (retired.is_overdue.into(), retired.stats);
+        self.live.insert(stream, LiveStream { active_at: now, probed_at: now, probe_count, stats });
+        Revival {
+            stream,
+            number,
+            sequences,
+            receipts,
+            first_captured_at: stats.first_captured_at,
+            is_overdue: retired.is_overdue,
+        }
     }
 
     /// Returns the streams without activity for a cycle, in ascending order. Call it a few times a cycle.
@@ -326,7 +345,10 @@ impl StreamTable {
     fn insert_live(&mut self, stream: StreamId, now: Timestamp) {
         self.remove_cached(stream);
         self.lost.remove_stream(stream);
-        self.live.insert(stream, LiveStream { active_at: now, probed_at: now, probe_count: 0, min_size_bytes: 0 });
+        self.live.insert(
+            stream,
+            LiveStream { active_at: now, probed_at: now, probe_count: 0, stats: StreamStats::default() },
+        );
     }
 
     fn insert_cached(&mut self, stream: StreamId, row: Option<RetiredStream>, now: Timestamp) {
@@ -366,7 +388,7 @@ mod tests {
         for is_durable in [true, false] {
             let mut table = start_retirement();
             if is_durable {
-                table.record_stored(Alias { stream: STREAM, sequence: 3 }, 1000, CYCLE_MS);
+                table.record_stored(Alias { stream: STREAM, sequence: 3 }, 1000, 0, CYCLE_MS);
             }
             assert_eq!(table.finish_commit(is_durable, 0).cancelled, [STREAM]);
             let mut transaction = Transaction::default();

@@ -6,12 +6,14 @@
 use std::cell::{Ref, RefCell};
 use std::collections::BTreeMap;
 
+use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::item::Item;
 use cairn_model::transfer::Deadline;
 
 use crate::context::Context;
 use crate::durability::ledger::ReceiptLedger;
+use crate::durability::retirement::Revival;
 use crate::relay_order::{EPOCHS_PER_CYCLE, RelayWindow, get_epoch_ms};
 use crate::timer::Timer;
 
@@ -79,6 +81,18 @@ impl ReplicationBacklog {
         sets.groups.insert(GroupKey::OLDEST, unreplicated);
     }
 
+    /// Adds a stream that had retired without some station, in the group of its first capture.
+    pub fn insert_revived(&mut self, context: &Context, revival: &Revival) {
+        let key = revival.first_captured_at.map_or(GroupKey::OLDEST, |captured_at| {
+            let saved_epoch = self.compute_saved_epoch(context, captured_at);
+            GroupKey { send_epoch: saved_epoch, saved_epoch }
+        });
+        let sets = self.sets.get_mut();
+        let added = &revival.sequences - sets.members.get_stream(revival.stream).cloned().unwrap_or_default();
+        sets.groups.entry(key).or_default().insert_stream(revival.stream, added.clone());
+        sets.members.insert_stream(revival.stream, added);
+    }
+
     pub fn insert_item(&mut self, context: &Context, item: &Item, source: Source) -> GroupKey {
         let key = match source {
             Source::Upload => self.get_current_key(),
@@ -108,9 +122,13 @@ impl ReplicationBacklog {
         GroupKey { send_epoch: self.epoch, saved_epoch: self.epoch }
     }
 
+    fn compute_saved_epoch(&self, context: &Context, captured_at: Timestamp) -> i64 {
+        let age_epochs = context.now.saturating_sub(captured_at) / get_epoch_ms(context);
+        self.epoch - age_epochs.clamp(0, MAX_AGE_EPOCHS)
+    }
+
     fn compute_replica_key(&self, context: &Context, item: &Item) -> GroupKey {
-        let age_epochs = context.now.saturating_sub(item.captured_at) / get_epoch_ms(context);
-        let saved_epoch = self.epoch - age_epochs.clamp(0, MAX_AGE_EPOCHS);
+        let saved_epoch = self.compute_saved_epoch(context, item.captured_at);
         GroupKey { send_epoch: saved_epoch + REPLICA_DELAY_EPOCHS, saved_epoch }
     }
 

@@ -6,6 +6,7 @@ use cairn_model::fleet::{NodeId, Role};
 use cairn_model::message::Message;
 use cairn_model::record::{Record, RecordKey, RecordKind};
 
+use super::backlog::ReplicationBacklog;
 use super::candidates::CandidateLoader;
 use crate::contacts::iter_coming_contacts;
 use crate::driver::{Action, RetiredRequest};
@@ -121,20 +122,30 @@ pub fn remove_settled_streams(services: &Services, listed: &AliasSet, missing: &
 }
 
 /// Applies the archive's changes so far, and starts its next read of retired streams.
-pub fn apply_changes(archive: &mut Archive, services: &mut Services, candidates: &mut CandidateLoader) {
+pub fn apply_changes(
+    archive: &mut Archive,
+    services: &mut Services,
+    candidates: &mut CandidateLoader,
+    backlog: &mut ReplicationBacklog,
+) {
     loop {
         let changes = archive.poll_changes(&services.create_archive_view());
         if changes.is_empty() {
             break;
         }
-        changes.into_iter().for_each(|change| apply_change(services, candidates, change));
+        changes.into_iter().for_each(|change| apply_change(services, candidates, backlog, change));
     }
     if let Some(selection) = archive.poll_lookup() {
         services.actions.push(Action::LoadRetired { request: RetiredRequest::Archive, selection });
     }
 }
 
-fn apply_change(services: &mut Services, candidates: &mut CandidateLoader, change: ArchiveChange) {
+fn apply_change(
+    services: &mut Services,
+    candidates: &mut CandidateLoader,
+    backlog: &mut ReplicationBacklog,
+    change: ArchiveChange,
+) {
     let is_newer =
         |services: &Services, record: &Record| services.records.get_version(record.key) < Some(record.version);
     match change {
@@ -148,6 +159,9 @@ fn apply_change(services: &mut Services, candidates: &mut CandidateLoader, chang
         }
         ArchiveChange::Revived(revival) => {
             candidates.add_revived(revival.stream, revival.number, &revival.sequences);
+            if revival.is_overdue {
+                backlog.insert_revived(&services.context, &revival);
+            }
             services.inventory.revive_stream(revival.stream, revival.sequences);
             for record in revival.receipts {
                 services.persistence.write_entry(EntryKey::Record(record.key));

@@ -140,7 +140,7 @@ impl Station {
     }
 
     fn apply_archive_changes(&mut self, services: &mut Services) {
-        claims::apply_changes(&mut self.archive, services, &mut self.candidates);
+        claims::apply_changes(&mut self.archive, services, &mut self.candidates, &mut self.backlog);
     }
 
     fn publish_booking(&mut self, services: &mut Services, subject: u64, booking: &Booking) {
@@ -268,7 +268,7 @@ impl Station {
         let item = &stored.item;
         let sender = stored.get_whole_sender();
         self.flood_order.insert(&services.context.config, item);
-        self.archive.record_stored(item.alias, item.size_bytes, services.context.now);
+        self.archive.record_stored(item, services.context.now);
         // A pass may end before its next plan.
         for peer in self.relay.iter_relaying_peers().filter(|peer| Some(*peer) != sender) {
             if services.links.get(peer).is_some_and(|link| link.queue().count_waiting() < MAX_SPARE_COUNT as usize) {

@@ -202,7 +202,7 @@ fn retired_streams_reach_a_station_without_a_terrestrial_link_within_two_cycles(
 #[test]
 fn restoration_of_a_wiped_station_revives_only_what_satellites_carry_in_a_round_trip() {
     let simulate_wipe = |period_count| {
-        let scenario = build_remote_scenario(period_count, 100_000, 200_000);
+        let scenario = build_remote_scenario(period_count, 100_000, 20_000_000);
         let mut scenario = add_fault(scenario, EAST, 30_000.0..30_010.0, FaultKind::Wipe);
         scenario.settings.is_overloaded = true;
         let later_passes = scenario.contacts.iter_mut().filter(|it| it.node_a == EAST && it.start_s > 19_000.0);

@@ -224,10 +224,9 @@ impl Archive {
         let build_row = |stream: StreamId| {
             let records = view.records.iter_subjects(RecordKind::RECEIPT, stream.0..=stream.0);
             let records = records.map(|record| record.as_bytes().clone()).collect();
-            let min_size_bytes = self.streams.get_min_size_bytes(stream);
+            let stats = self.streams.get_stats(stream);
             let is_overdue = !view.is_settled(stream);
-            let receipts =
-                RetiredReceipts { records, peers: peers.clone(), min_size_bytes, is_overdue }.encode_to_vec().into();
+            let receipts = RetiredReceipts { records, peers: peers.clone(), stats, is_overdue }.encode_to_vec().into();
             RetiredStream { number: 0, stream, sequences: view.get_held(stream), receipts }
         };
         streams.into_iter().map(build_row).collect()
