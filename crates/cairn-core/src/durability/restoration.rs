@@ -5,7 +5,7 @@
 //! retired streams are then revived a page at a time, newest first, and replicate like any live stream. Each row has the
 //! rounds of its own time, so after a rollback the restoration stops at the first row that the disk still has.
 //!
-//! A station that is down or full is restored in the same way, once more than a page of streams has retired without it.
+//! A station that is down or full is restored in the same way, once streams have retired without it.
 //!
 //! The next page normally waits for the receipts of the previous one. Through satellites that takes cycles, so pages
 //! are then read ahead, up to a *window* of what the station's links can carry in a round trip. Overdue streams,

@@ -4,7 +4,7 @@
 //! sequences and receipts are in memory. Once every station has receipted all of it and it has been idle for a cycle, it
 //! *retires*: both move to one row of the index. It is *revived*, with the same receipts, when its payloads change, when
 //! a station signs it again, or when a robot or satellite asks for its receipts. If more than a page of saved streams
-//! waits for a station that is down or full, they retire without it, and are restored to it later.
+//! waits for a station that is down or full, the newer ones retire without it, and are restored to it later.
 //!
 //! Each station decides alone. A message that names a stream which is not live waits for a lookup of that row, and the
 //! result is cached for two cycles.

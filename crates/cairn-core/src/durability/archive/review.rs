@@ -177,9 +177,9 @@ impl Archive {
                 overdue_streams.push(stream);
             }
         }
-        if overdue_streams.len() > self.restoration.get_page_stream_count() {
-            self.retirement_candidates.append(&mut overdue_streams);
-        }
+        // The oldest page stays live, so that satellites carry it to the station's first passes after its return.
+        overdue_streams.sort_by_cached_key(|stream| self.streams.get_stats(*stream).first_captured_at);
+        self.retirement_candidates.extend(overdue_streams.into_iter().skip(self.restoration.get_page_stream_count()));
         if !self.retirement_candidates.is_empty() {
             self.changes.push(ArchiveChange::CommitNeeded);
         }
