@@ -65,5 +65,28 @@ Nothing retires while any station runs 75d6e7e, which would offer every retired 
 At first nothing retired meanwhile, so the others' memory grew by 20,000 streams a day. Such a station is now treated like a rolled-back one: saved streams retire
 without it, and the restoration brings them later. With pages of 16 and 400 streams, at most 48 stay live, against 316 before.
 
-Two conditions keep ordinary lag out of this: a stream must have outlasted its first probe, and more than a page must be waiting. A restoration moves only a page
-per round trip, and marks its target as catching up. Each new batch restarts it at the newest row, so it skips the rows that its target has receipted.
+Two conditions keep ordinary lag out of this: a stream must have outlasted its first probe, and more than a page must be waiting. A restoration
+marks its target as catching up. Each new batch restarts it at the newest row, so it skips the rows that its target has receipted.
+
+## Restoring through satellites
+
+A page waited for the receipts of the previous one, which takes a round trip. In the simulator, with pages of 16, a station that only a satellite reaches
+returned to a backlog of 400 streams that fitted in one pass, and 312 missed promise 5. A second scenario has a backlog of 30 passes, and keeps
+rule B when nothing retires. Each row adds to those above it.
+
+| Change | Result |
+| --- | --- |
+| Read ahead up to what the station's planned contacts carry in eight cycles, after which it counts as down. A row stores a lower bound of its size. | None is late in the first scenario. In the second, 41 are: the window takes the newest rows, and the oldest are due first. |
+| Streams that the station never had do not count towards the window. | 4 are late. |
+| A revived stream rejoins the replication backlog at its age. It had been in no group, which a relay sample takes last. | Still 4, so this guess at the cause was wrong. It stays for backlogs beyond a sample's pool of 64 passes, where we have not measured it. |
+| The oldest page does not retire. The satellite had brought the newest page to the station's first pass. | None is late. |
+
+The window still applies to a wiped or new station. Without it, a year's archive would put the receipts of 131,072 streams on links that carry the payloads of a few thousand.
+That cap stays because tiny payloads make any window in bytes hold the whole archive, and an inventory may list only 262,144 streams. Beyond it the newest
+rows go first, so older ones can be late. Any bounded memory has such a cap, unless relaying plans from the disk.
+
+Two faults appeared on the way:
+
+- A station counts as running for eight cycles after it has stopped, and what was read ahead meanwhile stayed live. It now retires when the window closes.
+- Two stations that retired an overdue stream at different times revived it for each other without end, because each probed it again. 144 streams
+  stayed live, against a limit of 48. The row now records that the stream has been probed.
