@@ -59,3 +59,11 @@ We expected the checker to set the peak. It does not: the nodes are freed first,
 B10 overstates the cost of receipts, because with few streams a round of them takes 100 s, not 750.
 
 `tests/backlog.rs` in the testbed fails if the heap per observation grows by a fifth.
+
+## `tenfold` in 14 GB
+
+The whole of `tenfold`, seed 1, took 29.2 minutes on six threads that shared their cores, 85 CPU minutes and 14.3 GB, with a temporary file of 2.7 GB. It kept every promise. That is one run, with
+the changes in [fleet-cost](fleet-cost.md#by-call-tree-and-by-serial-time). They did not cause the fall from 32 GB: at hour 6, resident memory was 7.4 GB without them and 7.3 with them.
+Links between stations had kept the buffers of their largest burst, 0.3 GB in all, and now free them.
+
+The heap ends at 9.7 GB. Its largest owners are the lists of candidates (1.4 GB), the run's items (0.75), the sets of held items (0.67), demands (0.47), and the headers' indexes and simulated tables (0.4 each).

@@ -53,3 +53,41 @@ cache misses: a set's last span, a tile's slot, a reservation's slot. On a busy 
 | Decoding runs straight into words, in three forms | No gain in a microbenchmark, at about 7 ns per run | No |
 
 In the first hours after a week's outage, with 40 robots, decoding receipts took 24% and merging them 18%. Keeping a receipt's runs as bytes would spare Protocol Buffers' 10% of that profile. It is not built.
+
+## By call tree, and by serial time
+
+We looked for whole computations to remove. `reference` has none: in 16 hours, placement takes 9% with all that it calls, storing a payload 13%, and no other subtree of one
+purpose over 5%. **The targets of 12 CPU minutes and 3 minutes of wall time are still missed.** All figures are simulated, on seed 1, without link-time optimization, on a busy virtual
+machine without hardware counters. No change altered `answers.jsonl`, `links.csv` or `outcomes.csv` on 2 hours of `reference`, or on B8: an outage of 96 hours and 12 hours of recovery,
+with 8 robots. Those of the first table were also compared on 16 hours.
+
+**Method.** Two processes of one binary differed by over 10%, even side by side and rotated over the same cores. A chain of loads took 6 ns each on 8,192 adjacent cache lines, 115 ns on as
+many lines in separate pages, and 360 ns over 1 GB. So address translation dominates here, and probably varies with the memory that a process gets. We therefore switched a change
+on and off within one process, by the parity of the epoch number's bits, and took the geometric mean of two runs with opposite assignments ("switched" below, on 1 hour).
+
+| Kept | Gain by itself |
+| --- | --- |
+| Prefetching a host, its node and up to 16 links before its first event of a step. [An earlier attempt](transfer-cost.md#what-we-did-not-keep) could not resolve it. Real nodes gain nothing. | 7.9%, switched |
+| Placement scores a tile in three loops, and reads no holders for a layer below the price | 3.2% of the samples to 2.4% |
+| Prefetching items while layers are built, and blocks for a holder report | 3.4% to 3.0%; 0.8% to 0.5% |
+| A robot searches for areas to prepare every 3 km, not every 200 m | 1.0% to 0.5% |
+| A set's runs stay varints until they are read | A station's handling of receipts: 0.6% to 0.3%. It had 5.7% after an outage, and decoding 21%. |
+| No geometry for a zone that is already listed; a header request from the set of known aliases | 0.5% to 0.3%. They had 7.3% during an outage. |
+| One pass over a tile's cells for a forecast | 1.2% to 1.1% |
+
+| Not kept | Time, switched |
+| --- | --- |
+| A thread's last freed blocks in front of mimalloc, up to 1 KB or 8 KB. One pair of processes had suggested 17%. | 0.976, 0.963: too little for an unsafe allocator |
+| Prefetching the tables' entries for a batch of stored payloads; for an offer | 0.995; 0.996 |
+| Prefetching the simulator's queues; all hosts of a group | 0.996; 1.008 |
+
+Counting only the samples in which one thread worked showed what the profile hides. Ranking redundant payloads had 2 to 4% of the CPU time of `week`, and 28% of that serial time. It now runs as
+jobs. Neither that was timed by itself, nor the guessed positions in sets and header tables, the skipped lookups for arrivals and neighbours, or the freeing of a link's buffers.
+
+| Together, CPU s on one thread | c55766c | After |
+| --- | --- | --- |
+| 2 hours of `reference`, three pairs side by side | 39.8, 43.8, 40.1 | 42.0, 42.7, 33.9 |
+| 16 hours, with the first table only, half an hour apart | 537 | 453 |
+| B8, one pair side by side | 131 | 99 |
+
+Left: a station sums the plan's upload capacity every minute (1%), and a robot builds its whole forecast at each pass (4% of `week`, 10% during an outage).
