@@ -60,3 +60,26 @@ The CPU profile is flat, and has the same shape with 100 and 400 robots: QUIC 25
 the links' tasks 8%, waking threads 6%, the driver 3%. Half of the headers' share is the benchmark's: its satellite starts with 180,000 payloads whose headers it has yet to copy.
 
 Sleeping between reads of the socket, so that each wake-up handles more packets, was not kept. With 120 robots, 2 ms gave 1.24 and 1.29 cores against 1.20 and 1.35. One run with 8 ms gave 1.14, and raised the p99 from 0.6 to 0.95 s.
+
+## Twelve hours on one host
+
+Chosen `field`, 100 robots, 12 hours, seed 61, code of c55766c: 172 processes at speed 12 and payload scale 0.017, on 12 cores that builds also used. At 32,900 s, a twelfth of the nodes
+was killed for 15 minutes, and another twelfth wiped for 20. It is one run, with 95 entries; the independent scorer found the same late payloads and no other violation.
+
+| | Real | Simulated |
+| --- | --- | --- |
+| Entry recall; tail | 0.903; 0.740 | 0.927; 0.807 |
+| Header recall; hazard recall | 0.956; 0.989 | 0.957; 0.989 |
+| Saved share | 0.818 | 0.858 |
+
+Promises 1, 2, 3 and 5 held. 107 of 6,132 first payloads were late, 104 of them downloads.
+
+| A pass's rate, as a share of the published one | Downloads | Late | Median delay |
+| --- | --- | --- | --- |
+| Up to 0.35 | 49 | 47% | 19 s |
+| To 0.5 | 131 | 17% | 15 s |
+| To 0.7 | 198 | 7% | 10 s |
+| Below 1 | 208 | 4% | 7 s |
+| 1 | 2,277 | 1.6% | 5 s |
+
+The delay follows the inverse of the rate. At this scale a full pass has 34 kbit/s, and handshakes and demands keep their size. That suggests the scale as the main cause, but only a run at full scale can show it.

@@ -76,3 +76,18 @@ the station announce its own again. It now remembers each version. We have not t
 
 We did not shorten the lists. To tell an ancestor from the record of a restored backup, a record needs some random bits of each ancestor, so any bounded list
 misses a backup that is old enough. A shorter `earlier` returns old cached copies to custody sooner, and a shorter `valid` lets a rollback undo a revocation.
+
+## A longer ancestry, built and not merged
+
+A restored disk with its clock set back signs a record that differs from a true ancestor only in its random bits. Telling the two apart among n ancestors takes about
+n log2(1/e) bits for an error rate e. So beyond some age, a bounded record either takes a restored backup for an ancestor, or an ancestor for a restored backup.
+Today's record errs in the first way, which is the unsafe one.
+
+We built the second: 32-bit fingerprints of the last 64 incarnations that signed and of 1,024 others, and a conflict beyond them. In the state machine's tests, an origin then retakes
+custody after up to 1,100 starts. On real processes, the first pass after a start took 587 bytes after 30 days and 998 after 365, against 625 and 1,004.
+
+It is not merged. Its smaller record shifts the timing of the regression scenario 141123, which then loses an observation.
+
+**That scenario passes only by chance.** Without the change it breaks promise 2 at 18 of the run seeds 1 to 20 (177d7d2). Both stations are wiped, and the robot has 14.5 MB of their data before its own disk is corrupted.
+Its last two passes carry 10 MB, and in the one before them the satellite is full. With ten times that satellite's storage, four of four run seeds lose nothing.
+We guessed that the robot should plan again when the news of a loss arrives during a pass. That made it worse, 21 of 21 against 19, probably because the repeated uploads fill the satellite sooner.
