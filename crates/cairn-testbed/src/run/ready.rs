@@ -139,16 +139,40 @@ impl<'a> ReadyTimes<'a> {
 fn compute_loading_occupancy(facts: Facts<'_>, satellite: NodeId) -> Gauge {
     let Facts { scenario, settings, timelines, outcomes, .. } = facts;
     let timeline = &timelines[satellite.index()];
+    let has_faults = |station: &NodeId| !facts.availability.get_faults(*station).is_empty();
+    let faulty_stations: Vec<_> = scenario.iter_role(Role::Station).filter(has_faults).collect();
     let copies = timeline.copies.iter().map(|copy| (copy.observation, copy.stored..copy.removed));
     let relayed = copies.chain(timeline.partial_periods.iter().cloned()).flat_map(|(observation, period)| {
         let replicated_s = outcomes[observation as usize].replicated.to_seconds();
         let until = period.end.min(Time::from_seconds(replicated_s + scenario.settings.get_replication_limit_s()));
         let size_bytes = settings.scale_size(scenario.observations[observation as usize].size_bytes);
         let custody = find_rows(&timeline.custody_periods, observation, |(observation, _)| *observation);
-        let cached = subtract_periods(period.start..until, custody.iter().map(|(_, period)| period));
+        let recovery = find_recovery_period(facts, &faulty_stations, observation, until.max(period.start)..period.end);
+        let periods = std::iter::once(period.start..until).chain(recovery);
+        let cached = periods.flat_map(|period| subtract_periods(period, custody.iter().map(|(_, period)| period)));
         cached.map(move |period| (get_allocated_bytes(size_bytes), period))
     });
     timeline.occupancy.with_contributions(relayed)
+}
+
+/// Returns the part of `period` in which `observation` is relayed again: from its loss at one of `stations` until the
+/// replication limit after its recovery.
+fn find_recovery_period(
+    facts: Facts<'_>,
+    stations: &[NodeId],
+    observation: u32,
+    period: Range<Time>,
+) -> Option<Range<Time>> {
+    let limit_s = facts.scenario.settings.get_replication_limit_s();
+    let recoveries = stations.iter().flat_map(|station| {
+        let copies = facts.timelines[station.index()].find_copies(observation);
+        let recovery_times = copies.iter().skip(1).map(|copy| copy.stored).chain([Time::NEVER]);
+        copies.iter().zip(recovery_times).map(|(lost, recovered)| {
+            lost.removed.max(period.start)..period.end.min(Time::from_seconds(recovered.to_seconds() + limit_s))
+        })
+    });
+    let recoveries = recoveries.filter(|recovery| recovery.start < recovery.end);
+    recoveries.reduce(|left, right| left.start.min(right.start)..left.end.max(right.end))
 }
 
 /// Returns the sender's own account: when the first of the transfers that it sent became eligible, but not before the

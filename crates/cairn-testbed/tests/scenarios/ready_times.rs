@@ -138,6 +138,36 @@ fn idle_station_is_ready_to_load_a_satellite_whose_custody_counts_once() {
 }
 
 #[test]
+fn replicated_copy_occupies_a_satellite_again_only_while_a_station_recovers_it() {
+    let later_contacts = "1600,1640,relay,rover,9,9,full,5,0
+1650,1690,relay,north,9,9,full,5,0
+1800,1900,relay,north,8000000,4000000,full,5,0
+2000,2100,relay,rover,1000000,1000000,full,5,0";
+    for (fault, recovered_s, expected) in [
+        ("", None, Some(1800.0)),
+        ("200,210,wipe,island,,", Some(700.0), Some(1800.0)),
+        ("1950,1960,wipe,island,,", None, Some(1800.0)),
+        ("200,210,wipe,island,,", Some(900.0), None),
+        ("1400,1410,wipe,island,,", None, None),
+    ] {
+        let mut builder = HistoryBuilder::new(&[
+            ("nodes.csv", "70000000", "550000"),
+            ("scenario.toml", "half_life_s = 500", "half_life_s = 50000"),
+            ("visits.csv", "500,990,1000", "0,2990,3000"),
+            ("contacts.csv", "", later_contacts),
+            add_fault(fault),
+        ]);
+        builder.store_observation(95.0, NORTH, 0);
+        [NORTH, SOUTH, ISLAND].into_iter().for_each(|station| builder.store_observation(95.0, station, 1));
+        builder.get_recorder(RELAY).record_stored(103.0, 1, true, StorageClass::Cache);
+        builder.contents[RELAY.index()].push(1);
+        builder.contents[ISLAND.index()].retain(|_| fault.is_empty());
+        recovered_s.into_iter().for_each(|time_s| builder.store_observation(time_s, ISLAND, 1));
+        assert_eq!(compute_ready_s(builder, SOUTH_ISLAND + 3, NORTH), expected, "{fault} {recovered_s:?}");
+    }
+}
+
+#[test]
 fn payload_after_a_short_restart_does_not_date_from_the_period_before_it() {
     for (has_restart, expected) in [(false, 300.0), (true, 350.6)] {
         let restart = if has_restart { "350,350.5,wipe,north,," } else { "" };
