@@ -10,6 +10,7 @@ use super::facts::Facts;
 use super::gauge::{Gauge, subtract_periods};
 use super::history::NodeRecorder;
 use super::pending::{DeliveryLists, Pending, PendingLists};
+use super::receipt_routes::ReceiptRoutes;
 use super::{LinkRow, Time, find_rows};
 use crate::check::FIRST_PAYLOAD_LIMIT_S;
 
@@ -32,7 +33,14 @@ impl<'a> ReadyTimes<'a> {
     /// `links` are all of the run, with their byte counts.
     pub fn new<'l>(facts: Facts<'a>, links: impl Iterator<Item = &'l LinkRow>) -> Self {
         let satellites = facts.scenario.iter_role(Role::Satellite);
-        let loading_occupancies = satellites.map(|node| (node, compute_loading_occupancy(facts, node))).collect();
+        let has_faults = |station: NodeId| !facts.availability.get_faults(station).is_empty();
+        let mut routes = Vec::new();
+        if facts.scenario.iter_role(Role::Station).any(has_faults) {
+            routes = ReceiptRoutes::compute_all(facts.scenario, facts.availability);
+            routes.retain(|routes| has_faults(routes.station));
+        }
+        let loading_occupancies =
+            satellites.map(|node| (node, compute_loading_occupancy(facts, &routes, node))).collect();
         Self {
             facts,
             lists: PendingLists::new(facts),
@@ -136,43 +144,50 @@ impl<'a> ReadyTimes<'a> {
 
 /// Returns the scaled space of `satellite` that no delivery displaces: its custody, and the cached copies and ranges that it
 /// may still be relaying between stations, which promise 5 needs. A copy that is both counts once.
-fn compute_loading_occupancy(facts: Facts<'_>, satellite: NodeId) -> Gauge {
+fn compute_loading_occupancy(facts: Facts<'_>, station_routes: &[ReceiptRoutes], satellite: NodeId) -> Gauge {
     let Facts { scenario, settings, timelines, outcomes, .. } = facts;
     let timeline = &timelines[satellite.index()];
-    let has_faults = |station: &NodeId| !facts.availability.get_faults(*station).is_empty();
-    let faulty_stations: Vec<_> = scenario.iter_role(Role::Station).filter(has_faults).collect();
     let copies = timeline.copies.iter().map(|copy| (copy.observation, copy.stored..copy.removed));
     let relayed = copies.chain(timeline.partial_periods.iter().cloned()).flat_map(|(observation, period)| {
         let replicated_s = outcomes[observation as usize].replicated.to_seconds();
         let until = period.end.min(Time::from_seconds(replicated_s + scenario.settings.get_replication_limit_s()));
         let size_bytes = settings.scale_size(scenario.observations[observation as usize].size_bytes);
         let custody = find_rows(&timeline.custody_periods, observation, |(observation, _)| *observation);
-        let recovery = find_recovery_period(facts, &faulty_stations, observation, until.max(period.start)..period.end);
-        let periods = std::iter::once(period.start..until).chain(recovery);
+        let recoveries =
+            list_recovery_periods(facts, station_routes, satellite, observation, until.max(period.start)..period.end);
+        let periods = std::iter::once(period.start..until).chain(recoveries);
         let cached = periods.flat_map(|period| subtract_periods(period, custody.iter().map(|(_, period)| period)));
         cached.map(move |period| (get_allocated_bytes(size_bytes), period))
     });
     timeline.occupancy.with_contributions(relayed)
 }
 
-/// Returns the part of `period` in which `observation` is relayed again: from its loss at one of `stations` until the
-/// replication limit after its recovery.
-fn find_recovery_period(
+/// Returns the disjoint parts of `period`, in order, in which a station's loss makes `observation` needed at `satellite`,
+/// as rule B defines that. None lasts beyond the replication limit after the recovery.
+fn list_recovery_periods(
     facts: Facts<'_>,
-    stations: &[NodeId],
+    station_routes: &[ReceiptRoutes],
+    satellite: NodeId,
     observation: u32,
     period: Range<Time>,
-) -> Option<Range<Time>> {
+) -> Vec<Range<Time>> {
     let limit_s = facts.scenario.settings.get_replication_limit_s();
-    let recoveries = stations.iter().flat_map(|station| {
-        let copies = facts.timelines[station.index()].find_copies(observation);
-        let recovery_times = copies.iter().skip(1).map(|copy| copy.stored).chain([Time::NEVER]);
-        copies.iter().zip(recovery_times).map(|(lost, recovered)| {
-            lost.removed.max(period.start)..period.end.min(Time::from_seconds(recovered.to_seconds() + limit_s))
+    let recoveries = station_routes.iter().flat_map(|routes| {
+        let copies = facts.timelines[routes.station.index()].find_copies(observation);
+        let recovery_times = copies.iter().map(|copy| copy.stored).chain([Time::NEVER]);
+        routes.iter_needed_periods(copies, satellite).zip(recovery_times).skip(1).map(|(needed, recovered)| {
+            needed.start..needed.end.min(period.end).min(Time::from_seconds(recovered.to_seconds() + limit_s))
         })
     });
-    let recoveries = recoveries.filter(|recovery| recovery.start < recovery.end);
-    recoveries.reduce(|left, right| left.start.min(right.start)..left.end.max(right.end))
+    let mut recoveries: Vec<_> = recoveries.collect();
+    recoveries.sort_by_key(|recovery| recovery.start);
+    let mut covered_until = period.start;
+    recoveries.retain_mut(|recovery| {
+        recovery.start = recovery.start.max(covered_until);
+        covered_until = covered_until.max(recovery.end);
+        recovery.start < recovery.end
+    });
+    recoveries
 }
 
 /// Returns the sender's own account: when the first of the transfers that it sent became eligible, but not before the

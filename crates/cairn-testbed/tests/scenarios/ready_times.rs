@@ -147,7 +147,9 @@ fn replicated_copy_occupies_a_satellite_again_only_while_a_station_recovers_it()
         ("", None, Some(1800.0)),
         ("200,210,wipe,island,,", Some(700.0), Some(1800.0)),
         ("1950,1960,wipe,island,,", None, Some(1800.0)),
-        ("200,210,wipe,island,,", Some(900.0), None),
+        // The pass that ends at 1690 s can bring only the first of these two receipts.
+        ("200,210,wipe,island,,", Some(1670.0), Some(1800.0)),
+        ("200,210,wipe,island,,", Some(1685.0), None),
         ("1400,1410,wipe,island,,", None, None),
     ] {
         let mut builder = HistoryBuilder::new(&[
