@@ -4,7 +4,8 @@
 //!
 //! - It has not compared state with a peer since its start, so it may have been rolled back.
 //! - Its disk is *outdated*: it was last written a cycle or more before the start, as an old backup was. A robot or
-//!   satellite may know nothing of the time since, so that ends only at a comparison with one other station.
+//!   satellite may know nothing of the time since, so that ends only at a comparison with a station that has lost
+//!   nothing, or with all stations.
 //! - It is *recovering*: it has a new disk, has lost data, or has refused data for lack of space. That state survives
 //!   restarts. It ends when the station has compared state with the other stations, and holds what was missing
 //!   then. After a wipe or a rollback it needs every unrevoked station of the manifest, because any one of them may be
@@ -159,7 +160,9 @@ impl Completeness {
         };
         let is_compared = |report: &StationReport| self.compared_stations.contains(&report.station);
         let is_informed = |report: &StationReport| report.summary.as_ref().is_some_and(|it| !it.is_uncompared);
-        if reports.is_empty() || reports.iter().any(|report| is_compared(report) && is_known(report)) {
+        // A station that has lost its own disk knows nothing of the time since the backup either.
+        let is_received = |report: &StationReport| is_compared(report) && is_known(report);
+        if reports.iter().all(is_received) || reports.iter().any(|report| is_received(report) && is_informed(report)) {
             self.outdated_since = None;
         }
         let has_enough_stations = reports.iter().all(is_compared)

@@ -217,6 +217,27 @@ fn station_on_an_old_backup_catches_up_if_a_relay_brings_a_summary_without_its_r
 }
 
 #[test]
+fn station_on_an_old_backup_still_catches_up_after_it_meets_a_wiped_station() {
+    let [mut holder, mut restored, mut wiped] = create_three_stations();
+    run_contact(&mut holder, &mut wiped);
+    run_contact(&mut restored, &mut wiped);
+    run_contact(&mut holder, &mut restored);
+    let backup = restored.entries.clone();
+    [&mut holder, &mut restored, &mut wiped].into_iter().for_each(|station| station.now += CYCLE_MS);
+    [&mut holder, &mut restored].into_iter().for_each(|station| station.store_in_custody(0));
+    run_contact(&mut holder, &mut restored);
+    (restored.entries, restored.held) = (backup, AliasSet::new());
+    restored.restart_node();
+    wipe_disk(&mut wiped);
+    run_contact(&mut restored, &mut wiped);
+    let status = restored.node.get_status();
+    assert_eq!((status.is_catching_up, status.awaited_stations), (true, vec![STATION]));
+    run_contact(&mut holder, &mut restored);
+    restored.store_in_custody(0);
+    assert!(!restored.node.is_catching_up());
+}
+
+#[test]
 fn stations_that_return_from_one_outage_need_only_each_other() {
     let [mut first, mut second, mut third] = create_three_stations();
     run_contact(&mut first, &mut third);
