@@ -417,3 +417,43 @@ The Python tests of 0.2.0, with its client and its Python and C++ examples, pass
 
 The audit is still looser than the promises in two places. Without terrestrial links, any fault of a station or satellite stops the clock of `two_cycles`.
 `first_payload` judges only uploads, and not their order. `cairn check` covers both.
+
+## Eighth audit
+
+It covers the changes from 8389fd7 to f7a00eb. No run on real processes lost or altered an observation, or released one early. One simulated scenario loses saved observations.
+
+| Finding | Evidence | State |
+| --- | --- | --- |
+| **A station on an old backup presented its archive as whole after it met a wiped station.** Any one station ended the distrust of an old disk, although a wiped one knows nothing of the time since the backup. | Found by reading; reproduced in the state machine, where it lacked an observation that it had signed for | Fixed by f7a00eb: it needs a station without a loss, or all stations. |
+| **The regression scenario of seed 141123 passes by its timing.** Both stations are wiped repeatedly, and one stays down. The origin holds the last copies for three more cycles, and then loses its own disk. | With `cairn simulate --seed` 1 to 20, 19 runs break promise 2, by 1 to 10 observations each. | **Open.** See below. |
+| Two stations that are restored from old backups together end each other's distrust. | Read only. They look like two stations that were shut down together, and a test requires those to need only each other. | Now stated in `docs/guarantees.md` |
+
+In 141123, the origin's uplink is idle for over half of a pass while it holds such copies. Satellite space decides the result: with stores 100 times as large, none of the 20 runs fails.
+The satellite of that pass held only 11 MB of whole payloads in 27 MB, and we did not find out what took the rest. Two guesses were wrong: without the robots' clock skew 19 runs still fail,
+and without the limit of one pass on postponed copies, 20 do. The other 84 regression scenarios keep promises 1 to 4 and rule B at run seeds 1 and 2.
+
+Read without a finding: retirement without an absent station and the read-ahead of its restoration, the listing of retired payloads' headers, claims after a clock steps back, acknowledged ranges,
+cancelled grants, the rank of needed copies, copies that a loss returns to custody, and the faster forms of `SequenceSet`, encoded runs, header requests and index rows. The other changes to queries were not read.
+
+### Runs
+
+The host's load average was about 75 on 32 cores. The first six runs shared 8 cores with the reproductions of earlier faults and a test suite. Upgrades start from 0.2.0.
+
+| Build | Seed | Terrestrial links, variant | Result |
+| --- | --- | --- | --- |
+| f7a00eb | 1041, 1042, 1043, 1045, 1046 | All, upgrade; two, object storage; none; all; two, upgrade of every node | Passed |
+| | 1044 | None, upgrade | **Failed `intents_answer`:** one change of an intent took 1.8 s, against a limit of 1.5 s. Requests to nine nodes, of both releases, stalled at the same time, so we attribute it to the host. It was not repeated. |
+
+All 47 reproductions of earlier faults pass at f7a00eb. Not tested: S3, power loss, the clients of 0.2.0, and seed 913 of the seventh audit.
+
+### Tests and checks that changed
+
+| Change | As strict? |
+| --- | --- |
+| b546fea: `ready_s` counts a satellite's copies as occupied while a station recovers them (seed 307862). | The old check was wrong: it required evicting what promises 2 and 5 need. The new one was too loose, by two cycles after each recovery and by the time between two losses. cc72289 also requires that the copy is *needed*, as in rule B. That tightening had no second review. |
+| Proposed: only the receiver's running time counts towards "nobody else delivers within a cycle" (seed 415337). | **No, so it is not merged, and the seed still fails.** The old check is wrong there, since another station was sending the payload. But the new one also excuses a link that idles for up to a cycle while nobody sends, if the receiver then stops. An exact rule would require a transfer in progress. |
+| 57a8a11: the test of displacement among relayed copies has the new rank's values, and a refused copy for a neighbour is followed by a delivery, not a spare copy. | Yes: exact values for the new rule, under which a spare copy may still displace another. |
+| e8a9183: the test of an intent's progress asks between passes. | Nearly. The limits are the same, and 54c0462 tests the remaining capacity during a pass, though not the gain. |
+| The unit test of first copies follows the satellite's own list of deliveries. | Yes: exact values for the new rule. |
+| The checker's logs are kept in a temporary file, and arrivals in one list per node. | Unchanged rules |
+| Encoded runs are compared with the encoding of earlier releases; a rollback is tested with small pages, also without a terrestrial link; more regression scenarios, and none changed or removed | Stricter |
