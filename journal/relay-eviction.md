@@ -84,3 +84,20 @@ stopped after 18 cycles. The tighter measure is its first 259 trials, stopped af
 **Rule B still fails on about 1 seed in 10,000.** In 18108, 18728, 27324 and 106046, a grant of custody evicted the copy, and the checker counts that space only from its first byte, or not at all
 once the satellite could know of two receipts. In 26073 the store was full of copies whose receipts could have arrived. Evicting when the bytes arrive would remove the first kind, and needs a store
 that overcommits. 20590 and 119490 had room on a robot's link, 105934 recovers from wipes 136 s late, and 109483 is as above. We found no case in which the checker departs from the rule's words.
+
+## Sparing needed copies from custody
+
+Not kept. Uploads, except the first of a link, leave a share of the satellite to its highest ranked needed copies. The sample is the 1,127 trials of seeds 0 to 69,999 of the kind above,
+stopped after 13 cycles, with a limit of 1.1 cycles.
+
+| Change | Late seeds |
+| --- | --- |
+| None | 27 |
+| Whole payloads are decided before ranges, and hubs withdraw replicated copies from a robot's queue | 30 |
+| That, sparing half of the capacity | 16 |
+| That, sparing 0.8 | 11, and 2 broke promise 4 through a cached ranking |
+| That, sparing 0.75 and at most 128 copies, with a fresh ranking for a first upload | 16 |
+
+The last row cost 0.0005 of the saved observations and 1% of save latency, and seeds 18728, 27324, 106046 and 202467 passed with it. But regression scenario 141123 then lost a last copy, and so it did with the
+second row alone, or a wider offer window. Its robot is wiped while it still holds last copies. In the run that we traced, two satellites refused one of 85 KB: endangered copies took half of each store,
+and ranges of an 11 MB upload most of the rest. Sending second copies smallest first lost two others. **That scenario passes by a narrow margin,** which must be widened before uploads may be refused more often.

@@ -344,3 +344,31 @@ newer than the late ones: the window followed the lag that was *known*, which is
 
 The promise costs 2% of the replication, since more of the oldest copies have arrived. The saved share stays at 0.903. The last 35 crossed robots' uplinks that were at least 0.94 full of needed copies.
 A quarter of the fleet has none late in 16 hours, and `no-backbone` seed 43 none in 48. We did not find which change cleared that seed, and did not run the fleet without links at full size.
+
+## Reports over slow links
+
+All figures are simulated. We listed, for each late observation, what filled the route that the checker had found. At full size, seed 1 had 1,117 late.
+
+| What filled the route | Change |
+| --- | --- |
+| First copies that a satellite had saved meanwhile, or had delivered before | Stations report new payloads in `Stored`; first copies leave by the satellite's next pass |
+| Idle time of 8 to 19 s, while the peer declined thousands of payloads that a satellite had just brought | The same reports |
+| Idle time of 3 to 6 s every 8 s: hundreds of `Busy` payloads were offered again, and outranked the grants | A slow link retries after 120 s, offers four windows ahead, and keeps grants for 30 to 60 s |
+| New items on a link that seemed to recover between two reads of its backlog | It stays slow while any payload is unread |
+| Duplicate ranges, at a quarter of the size only. A cancellation names a payload, but the sender kept its other ranges; a comparison queued a payload whose last range was in flight. | Ranges are returned together, and none while one is in flight |
+| A station with few old items loaded satellites with new ones | A sample has only items of the best age or more |
+| That sample then had items which every station received during the pass | The reports withdraw them |
+
+| Change, cumulative | Late, quarter size | Late, full size |
+| --- | --- | --- |
+| None | 115 | 1,117 |
+| (Not kept: keep the grants of a payload in flight, but return ranges singly) | 788 | |
+| (Not kept: ranges together, a corrected list of deliveries from the satellite, and no read while grants are blocked) | 64 | 860 |
+| Ranges together, the reports, the order of first copies, and no early recovery | 85 | 59 |
+| The retry, the window, the sample, and the range in flight | 14 | 0 |
+| **Withdrawal from the sample** | **0**; seed 2: **0** | Seed 2: **0** |
+
+Changes within a row were not measured apart. At full size, recall went from 0.7944 to 0.7958, the saved share from 0.9601 to 0.9598, and CPU time from 46 to 49 minutes on a loaded machine.
+We first tried to infer from the satellite which uploads were saved. Each correction left another case; asking the stations covers all of them.
+
+The last three rows had two further changes that were then dropped, since neither had a measured gain: `Busy` replies widened the offer window, and hubs withdrew replicated copies from a robot's queue.

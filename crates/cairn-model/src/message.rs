@@ -44,7 +44,7 @@ impl ProtocolError {
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Container {
-    #[prost(oneof = "Message", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 21, 30, 31, 32, 40, 50, 75")]
+    #[prost(oneof = "Message", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 21, 30, 31, 32, 33, 40, 50, 75")]
     message: Option<Message>,
 }
 
@@ -102,6 +102,9 @@ pub enum Message {
     /// Between satellites: a station holds these offered ranges, which no receipt covers.
     #[prost(message, tag = "32")]
     Archived(Offer),
+    /// To a station whose link to the sender is slow: what the sender has stored since the last such message.
+    #[prost(message, tag = "33")]
+    Stored(EncodedAliasSet),
 }
 
 impl Message {

@@ -137,6 +137,10 @@ pub struct SendQueue {
     declined_offer_count: u32,
     /// Grants that will not be used, of which the receiver has not been told.
     cancelled: AliasSet,
+    /// The payloads of which a range has left since the last call of [`Self::return_stale_grants`].
+    started: AliasSet,
+    /// The payload of the last range that has left.
+    last_started: Option<Alias>,
 }
 
 impl SendQueue {
@@ -174,6 +178,10 @@ impl SendQueue {
 
     pub fn is_empty(&self) -> bool {
         self.count_waiting() == 0 && self.iter_outstanding().next().is_none()
+    }
+
+    pub fn last_started(&self) -> Option<Alias> {
+        self.last_started
     }
 
     pub fn count_waiting(&self) -> usize {
@@ -297,16 +305,24 @@ impl SendQueue {
 
     /// Gives up the grants that higher transfers have kept waiting since before the last call. The receiver would soon
     /// grant their items to another sender too.
+    ///
+    /// A cancellation names a whole payload. So it returns all ranges of a payload together, and none while one is
+    /// offered or in flight, which another sender would then repeat.
     pub fn return_stale_grants(&mut self) {
         self.full_window = None;
+        let mut started = std::mem::take(&mut self.started);
+        started.extend(self.offered.iter().flat_map(|offer| &offer.batch).map(|ranked| ranked.transfer.item.alias));
+        let stale = self.granted.iter().filter(|ranked| ranked.is_stale).map(|ranked| ranked.transfer.item.alias);
+        let returned: AliasSet = stale.filter(|alias| !started.contains(*alias)).collect();
         for ranked in std::mem::take(&mut self.granted) {
-            if ranked.is_stale {
-                self.cancelled.insert(ranked.transfer.item.alias);
+            let alias = ranked.transfer.item.alias;
+            if returned.contains(alias) {
                 self.push_ranked(Ranked { is_stale: false, ..ranked });
             } else {
-                self.granted.push(Ranked { is_stale: true, ..ranked });
+                self.granted.push(Ranked { is_stale: !started.contains(alias), ..ranked });
             }
         }
+        self.cancelled.insert_all(&returned);
     }
 
     /// Reconsiders what did not fit, because the link has outlived its contact.
@@ -476,6 +492,10 @@ impl SendQueue {
             let alias = ranked.transfer.item.alias;
             if is_needed(&ranked.transfer) {
                 if ranked.get_link_bytes() <= remaining_bytes {
+                    if !ranked.transfer.is_whole() {
+                        self.started.insert(alias);
+                        self.last_started = Some(alias);
+                    }
                     return Some(ranked.transfer);
                 }
                 self.overflow.push(ranked);

@@ -31,6 +31,12 @@ pub const OFFER_RETRY_MS: i64 = 8000;
 /// A full peer may still accept some of the queued copies. Until the first payload, each offer that it refuses doubles
 /// the window for them up to this many times, so that the search for one takes few round trips (promise 4).
 const MAX_REFUSAL_DOUBLING_COUNT: u32 = 3;
+/// The same on a slow link that has other transfers. The retried ones outrank its grants, which wait for their replies.
+const SLOW_OFFER_RETRY_MS: i64 = 120_000;
+/// A slow link offers this many windows ahead, so that a series of declined offers does not idle it.
+const SLOW_WINDOW_FACTOR: u64 = 4;
+/// Its unused grants are reviewed this often, which is longer than it needs to send those windows.
+const SLOW_GRANT_REVIEW_MS: i64 = 30_000;
 /// One message of headers takes about this much of the link's expected rate, so that a newer header waits no longer.
 const HEADER_MESSAGE_MS: f64 = 250.0;
 /// Bounds the memory, and the one index transaction, that a message of headers causes at each end.
@@ -44,6 +50,8 @@ pub struct LinkScheduler {
     queue: SendQueue,
     /// What the peer has stated that it holds, has sent, or has been sent. Empty between stations.
     holdings: AliasSet,
+    /// `Some` on a slow terrestrial link: what the other station has reported of its archive. None of it is offered.
+    archived: Option<AliasSet>,
     /// The free space that a satellite has stated, less what it has been sent since.
     free_bytes: u64,
     /// The [`Action::Send`]s since the last flush.
@@ -71,6 +79,7 @@ impl LinkScheduler {
             budget: LinkBudget::new(&context.config, peer, context.now),
             queue: SendQueue::default(),
             holdings: AliasSet::new(),
+            archived: None,
             free_bytes: 0,
             messages: Vec::new(),
             message_bytes: 0,
@@ -96,6 +105,23 @@ impl LinkScheduler {
 
     pub fn holdings(&self) -> &AliasSet {
         &self.holdings
+    }
+
+    /// Sets whether this is a terrestrial link whose backlog other routes deliver too.
+    pub fn set_slow(&mut self, is_slow: bool) {
+        self.archived = is_slow.then(|| self.archived.take().unwrap_or_default());
+    }
+
+    fn is_slow(&self) -> bool {
+        self.archived.is_some()
+    }
+
+    pub fn archived(&self) -> Option<&AliasSet> {
+        self.archived.as_ref()
+    }
+
+    pub fn archived_mut(&mut self) -> Option<&mut AliasSet> {
+        self.archived.as_mut()
     }
 
     pub fn has_sent_payload(&self) -> bool {
@@ -285,13 +311,19 @@ impl LinkScheduler {
         if has_stepped || self.budget.is_outdated(&context.config, self.peer, context.now) {
             self.reset_budget(context);
         }
-        if self.retry_timer.poll(context.now, OFFER_RETRY_MS) {
+        let is_backlogged = self.is_slow() && self.queue.get_waiting_bytes() > 0;
+        if self.retry_timer.poll(context.now, if is_backlogged { SLOW_OFFER_RETRY_MS } else { OFFER_RETRY_MS }) {
             self.queue.retry_deferred(context.now);
         }
         // No satellite may race a terrestrial transfer, so its grant must not wait for as long as a pass lasts.
         let is_terrestrial =
             context.role == Role::Station && context.fleet().get_role(self.peer) == Some(Role::Station);
-        if self.grant_timer.poll(context.now, if is_terrestrial { OFFER_RETRY_MS } else { GRANT_REVIEW_MS }) {
+        let review_ms = match (self.is_slow(), is_terrestrial) {
+            (true, _) => SLOW_GRANT_REVIEW_MS,
+            (false, true) => OFFER_RETRY_MS,
+            (false, false) => GRANT_REVIEW_MS,
+        };
+        if self.grant_timer.poll(context.now, review_ms) {
             self.queue.return_stale_grants();
         }
     }
@@ -315,10 +347,14 @@ impl LinkScheduler {
         if !self.has_sent_payload && self.queue.get_waiting_class_bytes(TransferClass::Archive) == 0 {
             limits.window_bytes <<= self.refused_offer_count;
         }
+        if self.is_slow() {
+            limits.window_bytes *= SLOW_WINDOW_FACTOR;
+        }
         let is_needed = |transfer: &Transfer| {
             // An offer in these two classes also makes the peer protect a copy that it holds.
             let protects_copy = matches!(transfer.priority.class, TransferClass::Archive | TransferClass::Replication);
             is_stored(transfer.item.alias)
+                && !self.archived.as_ref().is_some_and(|archived| archived.contains(transfer.item.alias))
                 && (protects_copy || !transfer.is_whole() || !self.holdings.contains(transfer.item.alias))
         };
         let offer = self.queue.build_offer(now, limits, is_needed);

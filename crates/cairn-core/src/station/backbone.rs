@@ -13,6 +13,7 @@ use cairn_model::alias::AliasSet;
 use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::item::Item;
 use cairn_model::plan::ContactPlan;
+use cairn_model::transfer::Deadline;
 
 use crate::contacts::{get_payload_rate, iter_coming_contacts};
 use crate::context::Context;
@@ -54,6 +55,8 @@ pub struct LinkLoad {
     pub archive_bytes: u64,
     /// The time that it needs for all that it has, the transfers under way included.
     pub backlog_ms: f64,
+    /// Whether it has further payloads that are not yet in its queue.
+    pub has_unloaded: bool,
 }
 
 #[derive(Default)]
@@ -71,6 +74,8 @@ struct Link {
     is_repairing: bool,
     /// When the first copies that were assigned to it will have left.
     first_copies_sent_at: f64,
+    /// The first copies that may still be in its queue.
+    first_copies: AliasSet,
 }
 
 /// What an open link to a satellite shows about the second copies of its uploads.
@@ -132,7 +137,8 @@ impl Backbone {
             }
             let is_ample = link.ample_at.is_some_and(|time| !has_elapsed(now, time, cycle_ms / AMPLE_HOLD_DIVISOR));
             let limit_cycles = if link.is_slow { RECOVERED_BACKLOG_CYCLES } else { MAX_BACKLOG_CYCLES };
-            let is_slow = !is_ample && to_cycles(load.waiting_bytes) > limit_cycles;
+            let has_backlog = to_cycles(load.waiting_bytes) > limit_cycles || (link.is_slow && load.has_unloaded);
+            let is_slow = !is_ample && has_backlog;
             let max_lag_ms = if link.is_lagging { MAX_LAG_MS / 6.0 } else { MAX_LAG_MS };
             let is_lagging = load.rate < max_lagging_rate && load.backlog_ms - min_backlog_ms > max_lag_ms;
             has_changed |= (is_slow, is_lagging) != (link.is_slow, link.is_lagging);
@@ -144,6 +150,9 @@ impl Backbone {
             link.rate = load.rate;
             self.is_pacing |= is_ample && !self.has_full_robot && to_cycles(load.archive_bytes) > MAX_BACKLOG_CYCLES;
             link.is_repairing &= load.waiting_bytes > load.archive_bytes;
+            if load.archive_bytes == 0 {
+                link.first_copies = AliasSet::new();
+            }
         }
         has_changed
     }
@@ -205,8 +214,14 @@ impl Backbone {
     /// unsaved items, so that their rates add up. Otherwise a link that is not behind saves it.
     ///
     /// A new item may pass the backlog only to be saved. So no link takes one that the satellite `sender` has brought to
-    /// another station, or will bring there sooner.
-    pub fn assign_first_copy(&mut self, item: &Item, sender: Option<NodeId>, now: Timestamp) -> Option<NodeId> {
+    /// another station, or will bring there sooner. On a slow link, the returned deadline is the time of that pass, so
+    /// that first copies which are assigned later cannot delay the item beyond it.
+    pub fn assign_first_copy(
+        &mut self,
+        item: &Item,
+        sender: Option<NodeId>,
+        now: Timestamp,
+    ) -> Option<(NodeId, Deadline)> {
         if !self.links.keys().all(|peer| self.is_behind(*peer)) {
             return None;
         }
@@ -220,7 +235,19 @@ impl Backbone {
         let links = self.links.iter_mut().filter(|(_, link)| is_useful(link));
         let (peer, link) = links.min_by(|left, right| compute_sent_at(left.1).total_cmp(&compute_sent_at(right.1)))?;
         link.first_copies_sent_at = compute_sent_at(link);
-        Some(*peer)
+        link.first_copies.insert(item.alias);
+        Some((*peer, if link.is_slow { Deadline::At(unsaved_until) } else { Deadline::Immediate }))
+    }
+
+    /// Notes that the station `holder` has stored `aliases`. Returns the other peers that had first copies of some.
+    pub fn remove_first_copies(&mut self, holder: NodeId, aliases: &AliasSet) -> Vec<NodeId> {
+        let mut peers = Vec::new();
+        for (peer, link) in self.links.iter_mut().filter(|(_, link)| !link.first_copies.is_empty()) {
+            if aliases.iter().filter(|alias| link.first_copies.remove(*alias)).count() > 0 && *peer != holder {
+                peers.push(*peer);
+            }
+        }
+        peers
     }
 }
 
@@ -262,6 +289,7 @@ mod tests {
             waiting_bytes,
             archive_bytes: waiting_bytes,
             backlog_ms: backlog_cycles * CYCLE_MS as f64,
+            has_unloaded: false,
         }
     }
 
@@ -334,7 +362,7 @@ mod tests {
         let mut backbone = create_backbone(0.0);
         backbone.update_links(&[create_load(PEER, 300.0, 1.0), create_load(OTHER_PEER, 100.0, 1.0)], START, CYCLE_MS);
         assert_eq!(
-            (0..100).filter(|_| backbone.assign_first_copy(&create_item(0), None, START) == Some(PEER)).count(),
+            (0..100).filter(|_| backbone.assign_first_copy(&create_item(0), None, START).unwrap().0 == PEER).count(),
             75
         );
         backbone.update_links(&[create_load(PEER, 300.0, 1.0), create_load(OTHER_PEER, 100.0, 0.0)], START, CYCLE_MS);
@@ -355,8 +383,30 @@ mod tests {
             backbone.update_links(&[create_load(PEER, THIN_RATE, 1.0)], START, CYCLE_MS);
             backbone.passes.insert(SATELLITE, SatellitePass { next_station_at, delivered: AliasSet::new() });
             backbone.record_delivered(SATELLITE, &is_delivered.then_some(item.alias).into_iter().collect());
-            let peer = backbone.assign_first_copy(&item, Some(SATELLITE), START);
-            assert_eq!(peer, expected, "next_station_at {next_station_at:?}, is_delivered {is_delivered}");
+            let first_copy = backbone.assign_first_copy(&item, Some(SATELLITE), START);
+            let expected = expected.map(|peer| (peer, Deadline::At(next_station_at.unwrap_or(Timestamp::MAX))));
+            assert_eq!(first_copy, expected, "next_station_at {next_station_at:?}, is_delivered {is_delivered}");
+        }
+    }
+
+    #[test]
+    fn first_copy_is_reported_once_if_a_third_station_stores_its_item() {
+        for (holder, expected) in [(PEER, vec![]), (OTHER_PEER, vec![PEER])] {
+            let (mut backbone, item) = (create_backbone(0.0), create_item(0));
+            backbone.update_links(&[create_load(PEER, THIN_RATE, 1.0)], START, CYCLE_MS);
+            backbone.assign_first_copy(&item, None, START);
+            let aliases = AliasSet::from_iter([item.alias]);
+            assert_eq!([(); 2].map(|()| backbone.remove_first_copies(holder, &aliases)), [expected, vec![]]);
+        }
+    }
+
+    #[test]
+    fn slow_link_does_not_recover_between_two_reads_of_its_backlog() {
+        let mut backbone = create_backbone(0.0);
+        for (backlog_cycles, expected) in [(0.0, false), (0.3, true), (0.0, true)] {
+            let load = LinkLoad { has_unloaded: true, ..create_load(PEER, THIN_RATE, backlog_cycles) };
+            backbone.update_links(&[load], START, CYCLE_MS);
+            assert_eq!(backbone.is_slow(PEER), expected);
         }
     }
 

@@ -106,6 +106,17 @@ impl Loader {
         backlog.first_key = Some(backlog.first_key.map_or(key, |first_key| first_key.min(key)));
     }
 
+    /// Notes that the station `peer` has stored `aliases`.
+    pub fn remove_missing(&mut self, peer: NodeId, aliases: &AliasSet) {
+        self.backlogs.entry(peer).and_modify(|backlog| backlog.unloaded.remove_all(aliases));
+    }
+
+    /// Returns whether payloads for `peer` are still to be read, or being read.
+    pub fn has_unloaded(&self, peer: NodeId) -> bool {
+        self.backlogs.get(&peer).is_some_and(|backlog| !backlog.unloaded.is_empty())
+            || matches!(self.pending, Some((LoadPurpose::Link(reader, _), _)) if reader == peer)
+    }
+
     pub fn add_spare(&mut self, peer: NodeId, aliases: &AliasSet) {
         let backlog = self.backlogs.entry(peer).or_default();
         backlog.unloaded.insert_all(aliases);
@@ -150,6 +161,13 @@ impl Loader {
             if std::mem::take(&mut backlog.may_be_queued) || !links[peer].is_backbone() {
                 // A payload that is queued only as a delivery still needs the higher class.
                 backlog.unloaded.remove_all(&links[peer].queue().collect_aliases_except(Some(TransferClass::Delivery)));
+                if links[peer].is_backbone()
+                    && links[peer].budget().drained_at() > context.now
+                    && let Some(alias) = links[peer].queue().last_started()
+                {
+                    // Its last range may be in flight, and the peer would grant that to the same sender again.
+                    backlog.unloaded.remove(alias);
+                }
             }
             let (key, source) = if links[peer].is_backbone() {
                 backlog.select_for_station(groups)

@@ -1,6 +1,7 @@
 //! A station: it archives everything, signs receipts, replicates to the other stations, and loads passing satellites.
 
 mod activity;
+mod arrival_reports;
 mod backbone;
 mod backlog;
 mod candidates;
@@ -32,6 +33,7 @@ use cairn_model::transfer::{Deadline, Priority, TransferClass};
 use prost::Message as _;
 
 use self::activity::ActivityPublisher;
+use self::arrival_reports::{ArrivalReporter, is_archived_elsewhere, record_archived};
 use self::backbone::Backbone;
 use self::backlog::{GroupKey, ReplicationBacklog, Source};
 use self::candidates::CandidateLoader;
@@ -47,7 +49,7 @@ use self::upload_request::UploadRequester;
 use crate::admission::eviction::{SpaceRequest, SpaceStatus, Tier};
 use crate::admission::offers::{OfferDecision, OfferLimits};
 use crate::contacts::{compute_staging_horizon_ms, iter_coming_contacts};
-use crate::driver::{Action, Intent, RequestId, RetiredRequest};
+use crate::driver::{Action, Intent, RequestId, RetiredRequest, Transfer};
 use crate::durability::archive::{Archive, RestoredArchive};
 use crate::forwarding::{MAX_SPARE_COUNT, create_archive_candidate, list_partials};
 use crate::gossip::{Announcement, ClaimAudit, FLEET_KINDS, list_versions};
@@ -81,6 +83,7 @@ pub struct Station {
     candidates: CandidateLoader,
     replication: Replication,
     backbone: Backbone,
+    arrival_reporter: ArrivalReporter,
     backlog: ReplicationBacklog,
     upload_review_timer: Timer,
     expedited_receipts: ExpeditedReceipts,
@@ -121,6 +124,7 @@ impl Station {
     pub fn new(services: &Services, restored: RestoredArchive) -> Self {
         Self {
             backbone: Backbone::default(),
+            arrival_reporter: ArrivalReporter::default(),
             backlog: ReplicationBacklog::default(),
             upload_review_timer: Timer::default(),
             archive: Archive::new(&services.create_archive_view(), restored),
@@ -269,6 +273,7 @@ impl Station {
         let sender = stored.get_whole_sender();
         self.flood_order.insert(&services.context.config, item);
         self.archive.record_stored(item, services.context.now);
+        self.arrival_reporter.record_arrival(&services.context, &services.links, item.alias);
         // A pass may end before its next plan.
         for peer in self.relay.iter_relaying_peers().filter(|peer| Some(*peer) != sender) {
             if services.links.get(peer).is_some_and(|link| link.queue().count_waiting() < MAX_SPARE_COUNT as usize) {
@@ -285,29 +290,31 @@ impl Station {
         // A slow link sends a large item in ranges. On another link, the last range may complete an upload.
         let replica_sender = sender.or(stored.sender.filter(|sender| self.backbone.is_behind(*sender)));
         let is_from_station = replica_sender.and_then(|sender| links.get(sender)).is_some_and(Link::is_backbone);
-        let source =
-            if is_from_station || self.relay.is_relayed(item.alias) { Source::Replica } else { Source::Upload };
+        let is_replica =
+            is_from_station || self.relay.is_relayed(item.alias) || is_archived_elsewhere(links, item.alias);
+        let source = if is_replica { Source::Replica } else { Source::Upload };
         let key = self.backlog.insert_item(context, item, source);
-        let first_copy_peer = match source {
+        let first_copy = match source {
             Source::Upload => self.backbone.assign_first_copy(item, stored.sender, context.now),
             Source::Replica => None,
         };
         let whole = LazyCell::new(|| create_archive_candidate(context, item, TransferClass::Archive));
         for peer in replication::list_unserved_stations(links, sender) {
             let deadline = self.backlog.compute_deadline(context, key, item);
-            let (class, deadline) = if first_copy_peer == Some(peer) {
-                (TransferClass::Archive, Deadline::Immediate)
-            } else if self.backbone.is_slow(peer) {
-                // The next comparison of holdings finds a replica in time.
-                if source == Source::Upload {
-                    self.loader.add_missing(peer, item.alias, key);
-                }
-                continue;
-            } else if self.backbone.is_behind(peer) {
-                (TransferClass::Replication, deadline)
-            } else {
-                (TransferClass::Archive, deadline)
-            };
+            let (class, deadline) =
+                if let Some((_, deadline)) = first_copy.filter(|(first_peer, _)| *first_peer == peer) {
+                    (TransferClass::Archive, deadline)
+                } else if self.backbone.is_slow(peer) {
+                    // The next comparison of holdings finds a replica in time.
+                    if source == Source::Upload {
+                        self.loader.add_missing(peer, item.alias, key);
+                    }
+                    continue;
+                } else if self.backbone.is_behind(peer) {
+                    (TransferClass::Replication, deadline)
+                } else {
+                    (TransferClass::Archive, deadline)
+                };
             let candidate = TransferCandidate::new(item, Priority { class, deadline, ..whole.priority });
             links[peer].scheduler_mut().submit([candidate], context.now, Some(context.now));
         }
@@ -324,7 +331,7 @@ impl Station {
         }
         let was_slow: Vec<_> = links.iter_peers(Role::Station).map(|peer| self.backbone.is_slow(peer)).collect();
         if self.backbone.update_links(
-            &replication::list_link_loads(links, context.now),
+            &replication::list_link_loads(links, &self.loader, context.now),
             context.now,
             context.cycle_ms(),
         ) {
@@ -335,7 +342,28 @@ impl Station {
                 links.select_mut(is_fast).for_each(Link::request_reconciliation);
             }
         }
+        for link in links.select_mut(|_, role| role == Role::Station) {
+            let is_slow = self.backbone.is_slow(link.peer());
+            link.scheduler_mut().set_slow(is_slow);
+        }
         self.backbone.poll_draining().for_each(|peer| links[peer].request_reconciliation());
+    }
+
+    /// Handles the report of the station `peer` that it has stored `aliases`. Those that this station holds are then saved,
+    /// so their first copies take their turn in the backlog.
+    fn receive_arrivals(&mut self, services: &mut Services, peer: NodeId, aliases: &AliasSet) {
+        let Services { context, links, .. } = services;
+        record_archived(&mut links[peer], aliases, None);
+        self.loader.remove_missing(peer, aliases);
+        for other in self.backbone.remove_first_copies(peer, aliases) {
+            links[other].scheduler_mut().rerank(context.now, |Transfer { item, priority, .. }| {
+                if priority.class != TransferClass::Archive || !aliases.contains(item.alias) {
+                    return Some(*priority);
+                }
+                let deadline = self.backlog.compute_deadline(context, self.backlog.get_current_key(), item);
+                Some(Priority { class: TransferClass::Replication, deadline, ..*priority })
+            });
+        }
     }
 
     /// `key` is the group of `items` in the replication backlog, if they have a deadline at the station `peer`.
@@ -404,6 +432,7 @@ impl RoleHandler for Station {
         claims::handle_tick(&mut self.archive, services);
         self.backlog.handle_tick(&services.context, &services.ledger, services.inventory.held());
         self.review_backbone(services);
+        self.arrival_reporter.handle_tick(&services.context, &mut services.links);
         self.relay.withdraw_replicated(services);
         replication::divide_air_time(services);
         self.loader.retry_failed(&mut self.candidates, services.context.now);
@@ -496,6 +525,10 @@ impl RoleHandler for Station {
                 claims::remove_settled_streams(services, &listed, &mut missing);
                 let last_copies = services.ledger.filter_unsaved(&missing.difference(&self.backlog.members()));
                 self.loader.update_missing(peer, &listed, &missing, &last_copies);
+                record_archived(&mut services.links[peer], &listed, Some(inventory.bucket));
+            }
+            Message::Stored(aliases) if self.backbone.is_slow(peer) => {
+                self.receive_arrivals(services, peer, &aliases.to_set()?)
             }
             Message::Neighbors(neighbors) => {
                 replication::receive_neighbors(&services.context, &mut services.links, peer, &neighbors);

@@ -12,6 +12,7 @@ use prost::Message as _;
 use smallvec::SmallVec;
 
 use super::backbone::{Backbone, LinkLoad};
+use super::loader::Loader;
 use crate::context::Context;
 use crate::forwarding::list_partials;
 use crate::gossip::{list_versions, send_announcement};
@@ -141,13 +142,14 @@ pub fn promote_waiting(context: &Context, link: &mut Link) {
     });
 }
 
-pub fn list_link_loads(links: &LinkTable, now: Timestamp) -> Vec<LinkLoad> {
+pub fn list_link_loads(links: &LinkTable, loader: &Loader, now: Timestamp) -> Vec<LinkLoad> {
     let to_load = |link: &Link| LinkLoad {
         peer: link.peer(),
         rate: link.budget().get_rate(),
         waiting_bytes: link.queue().get_waiting_bytes(),
         archive_bytes: link.queue().get_waiting_class_bytes(TransferClass::Archive),
         backlog_ms: link.scheduler().compute_backlog_ms(now),
+        has_unloaded: loader.has_unloaded(link.peer()),
     };
     links.iter().filter(|link| link.is_backbone()).map(to_load).collect()
 }

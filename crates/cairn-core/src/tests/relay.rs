@@ -5,7 +5,7 @@ use std::sync::Arc;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::NodeId;
 use cairn_model::item::{CHUNK_BYTES, Item};
-use cairn_model::message::{Inventory, Message, OfferStatus, RelayNeed, Reply};
+use cairn_model::message::{Inventory, Message, Neighbors, OfferStatus, RelayNeed, Reply};
 use cairn_model::plan::{Contact, ContactPlan};
 
 use cairn_model::record::RecordKind;
@@ -111,8 +111,8 @@ fn satellite_announces_the_receipts_of_other_robots_only_to_one_that_takes_them(
     }
 }
 
-#[test]
-fn satellite_tells_a_linked_station_of_the_needed_copy_that_it_evicts() {
+/// Returns a satellite that is linked to a station and a robot, and full of 20 copies that the second station needs.
+fn create_full_satellite() -> Harness {
     let mut satellite = Harness::new(SATELLITE);
     let storage_bytes = 20 * get_allocated_bytes(SIZE_BYTES) * 4 / 3 + 4;
     satellite.node =
@@ -122,6 +122,26 @@ fn satellite_tells_a_linked_station_of_the_needed_copy_that_it_evicts() {
     satellite.pass_record(STATION, &sign_record(RecordKind::RELAY_REQUEST, 0, STATION, START as u64, &request));
     (0..20).for_each(|sequence| satellite.store_range(sequence, 0..SIZE_BYTES, StorageClass::Cache, Some(STATION)));
     satellite.open_link(ROBOT);
+    satellite
+}
+
+#[test]
+fn station_reports_new_payloads_only_to_a_station_whose_link_to_it_is_slow() {
+    for is_slow in [false, true] {
+        let mut station = Harness::new(STATION);
+        station.open_link(SECOND_STATION);
+        let stations = if is_slow { Vec::new() } else { vec![STATION.0.into()] };
+        station.pass_message(SECOND_STATION, Message::Neighbors(Neighbors { stations, ..Neighbors::default() }));
+        station.store_range(0, 0..SIZE_BYTES, StorageClass::Custody, Some(SATELLITE));
+        station.advance_clock(2000);
+        let report = Message::Stored(AliasSet::from_iter([create_alias(0)]).to_encoded());
+        assert_eq!(station.sent.contains(&report), is_slow);
+    }
+}
+
+#[test]
+fn satellite_tells_a_linked_station_of_the_needed_copy_that_it_evicts() {
+    let mut satellite = create_full_satellite();
     satellite.pass_message(ROBOT, Message::Offer(create_offer(20)));
     satellite.advance_clock(5000);
     let count_unstored =

@@ -25,6 +25,8 @@ pub struct RelayLink {
     pub(super) is_relaying: bool,
     /// Whether a terrestrial link leads to such a station, and so cannot keep up.
     pub(super) has_slow_link: bool,
+    /// The running stations that the last plan loaded for.
+    pub(super) targets: Vec<NodeId>,
     /// Whether the last plan sampled an overload.
     pub(super) is_limited: bool,
     /// What the satellite has taken in the replication class, and therefore protects from eviction.

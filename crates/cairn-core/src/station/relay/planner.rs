@@ -17,12 +17,14 @@ use crate::contacts::iter_coming_contacts;
 use crate::context::Context;
 use crate::forwarding::MAX_SPARE_COUNT;
 use crate::link::connection::Link;
+use crate::link::table::LinkTable;
 use crate::planner::bookings::{decode_aliases, encode_delivery};
 use crate::relay_order::{RelayWindow, hash_alias};
 use crate::robot_relay::collect_targets;
 use crate::services::Services;
 use crate::station::backlog::ReplicationBacklog;
 use crate::station::reachability::is_presumed_alive;
+use crate::timer::Timer;
 
 /// A backlog that would fill more passes like the present one is an overload, and is sampled in place of ranked.
 const MAX_RANKED_PASS_COUNT: u64 = 16;
@@ -35,6 +37,8 @@ const LAG_GROWTH_CYCLES: f32 = 0.75;
 /// This many of the oldest items go ahead of the ranking. Most old items lack only a receipt, and all of them would fill
 /// the passes that others depend on.
 const OLDEST_COUNT: u64 = 64;
+/// How often a sample beside slow links is compared with what the other stations have reported.
+const WITHDRAWAL_PERIOD_MS: i64 = 10_000;
 
 /// What one plan of a link loads.
 pub struct RelayLoad {
@@ -91,7 +95,7 @@ impl LoadPlan<'_> {
         let growth_cycles = if state.has_slow_link { LAG_GROWTH_CYCLES } else { 0.0 };
         let window = RelayWindow { lag_cycles: state.window.max_lag_cycles + growth_cycles, ..state.window };
         state.sample_window = (window.has_excess_backlog || state.has_slow_link).then_some(window);
-        if window.has_excess_backlog {
+        if state.sample_window.is_some() {
             // The next stations mostly lack younger items, which would then pass the old ones.
             let old = self.groups.filter_old_enough(window, &aliases);
             aliases = if old.len() >= count {
@@ -128,6 +132,7 @@ pub struct Relay {
     links: BTreeMap<NodeId, RelayLink>,
     /// Whether a receipt has arrived since the last [`Self::withdraw_replicated`].
     has_new_receipt: bool,
+    withdrawal_timer: Timer,
     /// Whether the backlog of the last plan would fill [`POOL_PASS_COUNT`] passes like its own.
     has_excess_backlog: bool,
 }
@@ -197,6 +202,9 @@ impl Relay {
     /// Withdraws the relayed copies that every station has now receipted. The first plan of a pass precedes the receipts
     /// that its satellite brings.
     pub fn withdraw_replicated(&mut self, Services { context, ledger, links, .. }: &mut Services) {
+        if self.withdrawal_timer.poll(context.now, WITHDRAWAL_PERIOD_MS) {
+            self.withdraw_archived(context.now, links);
+        }
         if !std::mem::take(&mut self.has_new_receipt) {
             return;
         }
@@ -205,6 +213,22 @@ impl Relay {
             let needed = ledger.filter_unreplicated(&link.queue().collect_aliases());
             link.scheduler_mut().withdraw(context.now, |transfer| {
                 transfer.priority.class == TransferClass::Replication && !needed.contains(transfer.item.alias)
+            });
+        }
+    }
+
+    /// Withdraws the relayed copies that every target has reported over its slow link since the last plan.
+    fn withdraw_archived(&self, now: Timestamp, links: &mut LinkTable) {
+        for (peer, state) in self.links.iter().filter(|(_, state)| state.has_slow_link) {
+            let Some(link) = links.get(*peer) else { continue };
+            let mut archives = state.targets.iter().map(|station| links.get(*station)?.scheduler().archived());
+            let queued = link.queue().collect_aliases();
+            let Some(replicated) = archives.try_fold(queued, |common, archived| Some(common.intersection(archived?)))
+            else {
+                continue;
+            };
+            links[*peer].scheduler_mut().withdraw(now, |transfer| {
+                transfer.priority.class == TransferClass::Replication && replicated.contains(transfer.item.alias)
             });
         }
     }
@@ -230,8 +254,14 @@ impl Relay {
     ) -> RelayLoad {
         let mut state = self.links.remove(&peer).unwrap_or_default();
         let held = services.inventory.held();
-        let collect_receipts =
-            |station: &NodeId| (*station, services.ledger.collect_receipted(|author| author == *station));
+        let collect_receipts = |station: &NodeId| {
+            let mut stored = services.ledger.collect_receipted(|author| author == *station);
+            // A linked station signs most streams many minutes after it has reported their payloads.
+            if let Some(archived) = services.links.get(*station).and_then(|link| link.scheduler().archived()) {
+                stored.insert_all(archived);
+            }
+            (*station, stored)
+        };
         let (running, silent): (BTreeMap<_, _>, BTreeMap<_, _>) =
             stations.iter().map(collect_receipts).partition(|(station, _)| is_presumed_alive(services, *station));
         let missing = filter_missing(held, running.values());
@@ -239,6 +269,7 @@ impl Relay {
         let mut unreplicated = missing_at_silent.clone();
         unreplicated.insert_all(&missing);
         state.has_slow_link = running.keys().any(|station| services.links.get(*station).is_some());
+        state.targets = running.keys().copied().collect();
         state.is_relaying = !running.is_empty();
         state.urgencies.clear();
         state.sample_window = None;

@@ -157,3 +157,38 @@ fn range_of_a_relayed_payload_states_a_capture_time_only_if_the_rest_fits_in_the
     });
     assert_eq!(has_capture_time, [true, false]);
 }
+
+fn grant_range(queue: &mut SendQueue, range: ByteRange) {
+    push_range(queue, 0, range, TransferClass::Replication);
+    assert_eq!(count_offer_entries(queue, create_limits(u64::MAX)), 1);
+    queue.apply_reply(&Reply { statuses: vec![OfferStatus::Granted.into()], ..Reply::default() }).unwrap();
+}
+
+#[test]
+fn stale_grant_is_returned_with_the_other_ranges_of_its_payload_unless_one_is_in_flight() {
+    for is_in_flight in [false, true] {
+        let mut queue = SendQueue::default();
+        grant_range(&mut queue, CHUNK_BYTES..SIZE_BYTES);
+        queue.return_stale_grants();
+        grant_range(&mut queue, 0..CHUNK_BYTES);
+        if is_in_flight {
+            assert_eq!(queue.pop_granted(START, u64::MAX, |_| true).unwrap().range, 0..CHUNK_BYTES);
+        }
+        queue.return_stale_grants();
+        assert_eq!((queue.has_grants(), queue.take_cancelled().is_none()), (is_in_flight, is_in_flight));
+    }
+}
+
+fn create_slow_link() -> Link {
+    let mut link = Link::new(&create_context(STATION), SECOND_STATION, Role::Station);
+    link.scheduler_mut().set_slow(true);
+    link
+}
+
+#[test]
+fn slow_link_does_not_offer_what_its_peer_has_reported() {
+    let mut link = create_slow_link();
+    link.scheduler_mut().submit([0, 1].map(|sequence| create_candidate(sequence, TransferClass::Archive)), START, None);
+    link.scheduler_mut().archived_mut().unwrap().insert(create_alias(1));
+    assert!(flush_messages(&mut link, START) == [Message::Offer(create_offer(0))]);
+}
