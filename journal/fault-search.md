@@ -243,6 +243,7 @@ those with small satellites and either a station's loss or small robots, and tho
 | 142209 | At every pass, an 11 MB item with a score of 1e-11 evicted the rest of the same station's load, with scores of 1e-7, from a 15 MB satellite. | A delivery does not displace what the same contact has staged. A station whose *only* offer is such an item still displaces another's load, since promise 4 counts that cache as free. |
 | 435724 | Caused by that fix: the failed ranking was remembered, and refused a second station's first offer. | That offer ranks anew. |
 | 407974, 415946 | A full satellite refused one or two relayed copies per round trip, and each retry restarted from the top. An acceptable copy waited up to 35 s. | Until the first payload, refusals widen the window up to eight times. |
+| 449512 | Refused offers filled a robot's 5% of a slowed half-duplex link, and its granted first payload waited 30 s behind them. | It takes half until the next refresh. Pausing the offers would also cover full duplex, but was not tried. |
 | 421070 | On a link of 35 kbit/s, each offer named payloads that a satellite was bringing, and they had arrived before the 3 s after which a link may race. | For a first payload, those 3 s count from the link's opening. |
 
 Two seeds broke promise 4 only by the checker's derivation of `ready_s`. In 307862, a satellite was full of copies for a wiped station, which counted as free space because they had

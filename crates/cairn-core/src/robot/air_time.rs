@@ -2,7 +2,7 @@
 //!
 //! Uploads have the air time unless another transfer scores above the price that [`UploadAllowance`] sets.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_model::Timestamp;
 use cairn_model::fleet::NodeId;
@@ -33,6 +33,8 @@ pub struct AirTime {
     waiting_since: Option<Timestamp>,
     /// By peer, for open half-duplex links: until when their air time has been counted.
     counted_until: BTreeMap<NodeId, Timestamp>,
+    /// The peers of those links on which the driver has polled a transfer.
+    sending_peers: BTreeSet<NodeId>,
 }
 
 impl AirTime {
@@ -84,6 +86,7 @@ impl AirTime {
 
     pub fn remove_link(&mut self, peer: NodeId) {
         self.counted_until.remove(&peer);
+        self.sending_peers.remove(&peer);
     }
 
     /// Counts the air time of `link` since the last call. Returns the uploads' new share if it must change.
@@ -118,6 +121,7 @@ impl AirTime {
             || link.queue().get_waiting_class_bytes(TransferClass::Spare) > 0;
         let is_stalled =
             has_upload && !context.is_within_cycles(*self.waiting_since.get_or_insert(now), STALLED_UPLOAD_CYCLES);
+        let is_starting = link.scheduler().has_sent_payload() && self.sending_peers.insert(link.peer());
         let share = match (has_upload, has_download) {
             // The smaller share of a slow link cannot carry offers or replies.
             _ if link.queue().is_reply_overdue(now) => 0.5,
@@ -126,6 +130,8 @@ impl AirTime {
             // The copies may be of unsaved observations, which endless downloads must not starve.
             (false, true) if has_spare_copy && !inventory.custody().is_empty() => 0.5,
             (true, true) if is_stalled => 0.5,
+            // Offers precede payloads, and those that a full peer refuses can fill the smaller share (promise 4).
+            (_, true) if is_starting && has_spare_copy => 0.5,
             (_, true) => MIN_UPLOAD_SHARE.max(budget.compute_min_share()),
             // Until the peer has answered the demand, both directions carry control messages.
             _ if now - link.opened_at() < START_MS => 0.5,
