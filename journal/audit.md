@@ -420,12 +420,13 @@ The audit is still looser than the promises in two places. Without terrestrial l
 
 ## Eighth audit
 
-It covers the changes from 8389fd7 to f7a00eb. No run on real processes lost or altered an observation, or released one early. One simulated scenario loses saved observations.
+It covers the changes from 8389fd7 to 66fc376. No run on real processes lost or altered an observation, or released one early. Two simulated scenarios lose saved observations.
 
 | Finding | Evidence | State |
 | --- | --- | --- |
 | **A station on an old backup presented its archive as whole after it met a wiped station.** Any one station ended the distrust of an old disk, although a wiped one knows nothing of the time since the backup. | Found by reading; reproduced in the state machine, where it lacked an observation that it had signed for | Fixed by f7a00eb: it needs a station without a loss, or all stations. |
-| **The regression scenario of seed 141123 passes by its timing.** Both stations are wiped repeatedly, and one stays down. The origin holds the last copies for three more cycles, and then loses its own disk. | With `cairn simulate --seed` 1 to 20, 19 runs break promise 2, by 1 to 10 observations each. | **Open.** See below. |
+| **The regression scenario of seed 141123 passes by its timing.** Both stations are wiped repeatedly, and one stays down. The origin holds the last copies for three more cycles, and then loses its own disk. | With `cairn simulate --seed` 1 to 20, 19 runs break promise 2 at f7a00eb, by 1 to 10 observations each, and 18 at 66fc376. | **Open.** See below. |
+| **Seed 329626 loses a saved observation,** after all four stations are wiped in turn. | Found by the fault search. It fails at 66fc376 and passes at c55766c, but its scenario keeps promise 2 at run seeds 1 to 20 on both, so it need not be a regression. | **Open,** and not diagnosed |
 | Two stations that are restored from old backups together end each other's distrust. | Read only. They look like two stations that were shut down together, and a test requires those to need only each other. | Now stated in `docs/guarantees.md` |
 
 In 141123, the origin's uplink is idle for over half of a pass while it holds such copies. Satellite space decides the result: with stores 100 times as large, none of the 20 runs fails.
@@ -433,18 +434,20 @@ The satellite of that pass held only 11 MB of whole payloads in 27 MB, and we di
 and without the limit of one pass on postponed copies, 20 do. The other 84 regression scenarios keep promises 1 to 4 and rule B at run seeds 1 and 2.
 
 Read without a finding: retirement without an absent station and the read-ahead of its restoration, the listing of retired payloads' headers, claims after a clock steps back, acknowledged ranges,
-cancelled grants, the rank of needed copies, copies that a loss returns to custody, and the faster forms of `SequenceSet`, encoded runs, header requests and index rows. The other changes to queries were not read.
+cancelled grants, the rank of needed copies, copies that a loss returns to custody, reports of new payloads over slow links, and the faster forms of `SequenceSet`, encoded runs, header requests and index rows. The other changes to queries were not read.
 
 ### Runs
 
-The host's load average was about 75 on 32 cores. The first six runs shared 8 cores with the reproductions of earlier faults and a test suite. Upgrades start from 0.2.0.
+The host's load average was 73 to 83 on 32 cores. Three runs at a time shared 8 cores with the reproductions of earlier faults, and with tests or simulations. Upgrades start from 0.2.0.
 
 | Build | Seed | Terrestrial links, variant | Result |
 | --- | --- | --- | --- |
 | f7a00eb | 1041, 1042, 1043, 1045, 1046 | All, upgrade; two, object storage; none; all; two, upgrade of every node | Passed |
-| | 1044 | None, upgrade | **Failed `intents_answer`:** one change of an intent took 1.8 s, against a limit of 1.5 s. Requests to nine nodes, of both releases, stalled at the same time, so we attribute it to the host. It was not repeated. |
+| | 1044 | None, upgrade | **Failed `intents_answer`:** one change of an intent took 1.8 s, against a limit of 1.5 s. Requests to eight nodes, of both releases, stalled at the same time, so we attribute it to the host. It was not repeated. |
+| 66fc376 | 1047, 1048, 1049 | Two, upgrade; all, object storage; none, upgrade | Passed |
 
-All 47 reproductions of earlier faults pass at f7a00eb. Not tested: S3, power loss, the clients of 0.2.0, and seed 913 of the seventh audit.
+All 47 reproductions of earlier faults pass at f7a00eb and 66fc376. At the latter, one first failed to bind its fixed port beside other scripts, before it had started a node, and was then run alone.
+Not tested: S3, power loss, the clients of 0.2.0, and seed 913 of the seventh audit.
 
 ### Tests and checks that changed
 
