@@ -4,8 +4,27 @@
 are of 15365ee and 93b5950 ([all runs](release-comparison.md)), and `cluster-1000` of 35f848f. The search's rate and `no-backbone` seed 43 are from [relay](relay.md).
 Two later real runs of 12 hours were lost with their machines before we had copied their logs.
 
+These figures are later:
+
+| Figures | Commit |
+| --- | --- |
+| Queries; `stranded`; the real run of `small` | 573807c and b69f4fe; a896d32; fd10cce |
+| Progress of intents; the real `field` on one host | c55766c |
+| `reference`, seed 61: entry recall 0.9631, and 0.9633 without headers; header recall 0.9791 of a ceiling of 0.9817; header delay 2,731 s at p99 | c55766c |
+| Chosen `field`, seeds 61 to 63: 0.941, 0.945 and 0.944, tails of 0.869, 0.887 and 0.872, and its cost | c904742 with the [unmerged ancestry](record-order.md) |
+| Search seeds 700000 to 709999 | 66fc376 |
+
+These search seeds had no fix when they were last run:
+
+| Seeds | Failure |
+| --- | --- |
+| 141123, at 18 of 20 other run seeds | No copy is left: see [record-order](record-order.md). |
+| 329626, at its own run seed and none of 20 others | No copy is left after all four stations are wiped in turn. It passes at c55766c. Not diagnosed. |
+| 105934, 106046, 109483, 119490, 202467, 405079, 424633, 428511, 705774, and three more of 300000 to 450000 | Rule B |
+| 415337 | Promise 4, by a `ready_s` that [the audit](audit.md) found wrong |
+
 The rest of this entry is about the earlier measurements. Of its open failures, 1728 and 7401 have since been closed.
-`tenfold` and `week` have no later figures. On 8 cores, `tenfold` took 41 minutes, 119 CPU minutes and 32 GB, and `week` was stopped after 65 minutes at 22 GB.
+Later runs of `week` and `backlog` were stopped unfinished, at 11 GB after 156 CPU minutes and at 16 GB after 103. Earlier, on 8 cores, `tenfold` took 41 minutes, 119 CPU minutes and 32 GB, and `week` was stopped after 65 minutes at 22 GB.
 
 | Figures | Commit |
 | --- | --- |
