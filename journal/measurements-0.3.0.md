@@ -12,7 +12,7 @@ These figures are later:
 | Progress of intents; the real `field` on one host | c55766c |
 | `reference`, seed 61: entry recall 0.9631, and 0.9633 without headers; header recall 0.9791 of a ceiling of 0.9817; header delay 2,731 s at p99 | c55766c |
 | Chosen `field`, seeds 61 to 63: 0.941, 0.945 and 0.944, tails of 0.869, 0.887 and 0.872, and its cost | c904742 with the [unmerged ancestry](record-order.md) |
-| Search seeds 700000 to 709999 | 66fc376 |
+| Search seeds 700000 to 709999; `slow-backbone`, seeds 71 to 73, which saves 0.96 and refuses nothing; chosen `field`, seed 61, again 0.941 | 66fc376 |
 
 These search seeds had no fix when they were last run:
 
