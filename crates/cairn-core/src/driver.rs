@@ -140,9 +140,9 @@ pub enum Event {
         request: RequestId,
         size_bytes: u32,
     },
-    /// `range` of the payload is verified and synced. `sender` is `None` for a put. `is_complete`: the whole payload
-    /// now is. A put is stored in custody, a transfer in the storage class of its transfer class, and the verified prefix
-    /// of an interrupted transfer as cache.
+    /// `range` of the payload is verified and synced. `sender` is `None` for a put, an import, and a `Corrupted` payload
+    /// that the disk can read again. `is_complete`: the whole payload now is. A put is stored in custody, a transfer in the
+    /// storage class of its transfer class, and the verified prefix of an interrupted transfer as cache.
     Stored {
         item: Arc<Item>,
         range: ByteRange,
