@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use cairn_model::alias::StreamId;
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::message::{Message, RecordList, RecordVersion};
-use cairn_model::record::{Record, RecordKind};
+use cairn_model::record::{Record, RecordKey, RecordKind};
 use cairn_model::record_body::Demand;
 use smallvec::SmallVec;
 
@@ -44,9 +44,9 @@ pub fn list_versions(records: &RecordTable, is_selected: impl Fn(&ReceivedRecord
     records.iter().filter(|received| is_selected(received)).map(|received| to_version(&received.record)).collect()
 }
 
-/// Sends `entries` as one complete announcement, lower kinds first.
+/// Sends `entries` as one complete announcement, in the order in which the records travel.
 pub fn send_announcement(link: &mut Link, mut entries: Vec<RecordVersion>) {
-    entries.sort_by_key(|entry| entry.key().kind);
+    entries.sort_by_key(|entry| spec::get_travel_rank(entry.key()));
     let mut parts = entries.chunks(ANNOUNCEMENT_ENTRY_COUNT);
     let last_part = parts.next_back().unwrap_or_default();
     for (part, is_last) in parts.map(|part| (part, false)).chain([(last_part, true)]) {
@@ -110,10 +110,7 @@ pub fn request_records(
             is_own_claim && audit.checks_own_receipts
         };
         if needs_check || (version < Some(entry.version) && !records.has_expired(context, key, entry.version)) {
-            if (is_claim || key.kind == RecordKind::OPERATOR) && audit.awaits_claims {
-                link.exchange_mut().await_record(key);
-            }
-            entries.push(RecordVersion::new(key, 0));
+            entries.push(start_request(link, key, audit));
         }
     }
     if announced.is_last {
@@ -124,18 +121,30 @@ pub fn request_records(
     }
 }
 
-/// Requests again the records whose authors the previous manifest lacked. The peer announces a version only once.
-pub fn request_rejected_records(link: &mut Link) {
-    let keys = link.exchange_mut().await_rejected();
+/// Notes that this node requests `key` on `link`, and returns the entry of the request.
+fn start_request(link: &mut Link, key: RecordKey, audit: ClaimAudit) -> RecordVersion {
+    if audit.awaits_claims && (RecordSpec::for_kind(key.kind).is_custody_claim || key.kind == RecordKind::OPERATOR) {
+        link.exchange_mut().await_record(key);
+    }
+    if spec::can_void_receipts(key) {
+        link.exchange_mut().await_prerequisite(key);
+    }
+    RecordVersion::new(key, 0)
+}
+
+/// Requests records that the peer has sent and this node has dropped. The peer announces a version only once.
+pub fn repeat_requests(link: &mut Link, mut keys: Vec<RecordKey>, audit: ClaimAudit) {
+    keys.sort_by_key(|key| spec::get_travel_rank(*key));
     for keys in keys.chunks(ANNOUNCEMENT_ENTRY_COUNT) {
-        let entries = keys.iter().map(|key| RecordVersion::new(*key, 0)).collect();
+        let entries = keys.iter().map(|key| start_request(link, *key, audit)).collect();
         link.send_urgent(Message::Request(RecordList { entries, is_last: false }));
     }
 }
 
 pub fn send_requested_records(records: &RecordTable, link: &mut Link, requested: &RecordList) {
-    let keys: BTreeSet<_> = requested.entries.iter().take(ANNOUNCEMENT_ENTRY_COUNT).map(RecordVersion::key).collect();
-    for record in keys.into_iter().flat_map(|key| records.iter_versions(key)) {
+    let keys = requested.entries.iter().take(ANNOUNCEMENT_ENTRY_COUNT).map(RecordVersion::key);
+    let ranked_keys: BTreeSet<_> = keys.map(|key| (spec::get_travel_rank(key), key)).collect();
+    for record in ranked_keys.into_iter().flat_map(|(_, key)| records.iter_versions(key)) {
         link.send_bulk(Message::Record(record.as_bytes().clone()).into_bytes());
     }
 }

@@ -41,7 +41,8 @@ const GRANT_TIMEOUT_MS: i64 = 3_600_000;
 /// A driver calls it in this order, with the time of its wall clock:
 ///
 /// 1. [`Self::new`], with what the store holds.
-/// 2. [`Self::handle_event`] for any number of events, and [`Self::poll_transfers`] for each link that can take payloads.
+/// 2. [`Self::handle_event`] for any number of events, each followed by [`Self::poll_membership_pages`], and
+///    [`Self::poll_transfers`] for each link that can take payloads.
 /// 3. [`Self::poll_actions`], whose actions it performs in order. Their results return as events in step 2.
 ///
 /// The other methods only report. Equal calls with an equal [`NodeConfig::seed`] give equal actions.
@@ -149,6 +150,14 @@ impl Node {
                 fleet::refresh_open_links(services, role);
             }
         }
+    }
+
+    /// Takes the [`Action::ApplyOperatorRecord`]s of keys and revocations out of the pending actions. The driver performs
+    /// them, and reports `FleetChanged`, before any other call: the next record or eviction may depend on them.
+    pub fn poll_membership_pages(&mut self) -> Vec<Action> {
+        let is_membership_page =
+            |action: &mut Action| matches!(action, Action::ApplyOperatorRecord(page) if page.key.is_membership_page());
+        self.services.actions.extract_if(.., is_membership_page).collect()
     }
 
     /// Appends the actions that earlier calls caused.

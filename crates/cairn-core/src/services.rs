@@ -31,6 +31,7 @@ use crate::persistence::{EntryKey, Persistence};
 use crate::planner::retention::KnownDemand;
 use crate::records::spec::{self, RecordSpec, Storage};
 use crate::records::table::RecordTable;
+use crate::records::unverified::UnverifiedRecords;
 use crate::robot_relay::RobotRelay;
 use crate::status::Counters;
 
@@ -42,6 +43,7 @@ pub struct Services {
     pub admission: AdmissionQueue,
     pub eviction: Eviction,
     pub records: RecordTable,
+    pub unverified_records: UnverifiedRecords,
     pub ledger: ReceiptLedger,
     pub links: LinkTable,
     pub deliveries: Deliveries,
@@ -89,6 +91,7 @@ impl Services {
             admission: AdmissionQueue::default(),
             eviction: Eviction::default(),
             records: RecordTable::default(),
+            unverified_records: UnverifiedRecords::default(),
             ledger,
             links: LinkTable::default(),
             deliveries: Deliveries::default(),
@@ -248,11 +251,20 @@ impl Services {
         if !(is_newer || is_own || is_peer_demand) || self.records.has_expired(&self.context, key, record.version) {
             return None;
         }
+        if RecordSpec::for_kind(key.kind).is_custody_claim
+            && !spec::can_void_receipts(key)
+            && link.exchange().blocks_claims()
+        {
+            link.exchange_mut().postpone_claim(key);
+            return None;
+        }
         if !spec::is_authentic(&self.context, &record) {
             tracing::debug!(?key, peer = peer.0, "rejecting a record with a wrong author or signature");
             self.counters.rejected_record_count += 1;
-            if key.author != NodeId::OPERATOR && key.author.index() >= self.context.fleet().nodes.len() {
-                link.exchange_mut().record_rejected(key);
+            let is_station = self.context.fleet().get_role(key.author) == Some(Role::Station);
+            link.exchange_mut().record_rejected(key, is_station);
+            if key.kind == RecordKind::INCARNATIONS {
+                self.unverified_records.insert_record(record);
             }
             return None;
         }
@@ -269,6 +281,23 @@ impl Services {
         }
         self.accept_record(&record, Some(peer));
         Some(RecordChange::Accepted { record })
+    }
+
+    /// Removes and returns the records in `unverified_records` that the manifest verifies.
+    pub fn take_verified_records(&mut self) -> Vec<Record> {
+        self.unverified_records.take_verified(|record| spec::is_authentic(&self.context, record))
+    }
+
+    /// Accepts a result of [`Self::take_verified_records`] if it is new.
+    pub fn receive_verified_record(&mut self, record: Record) -> Option<RecordChange> {
+        let is_newer = self.records.is_new(&record);
+        if record.key.author == self.context.id() {
+            return self.receive_own_record(record, is_newer);
+        }
+        is_newer.then(|| {
+            self.accept_record(&record, None);
+            RecordChange::Accepted { record }
+        })
     }
 
     /// Handles a record that this node wrote, perhaps on a disk that it no longer has.

@@ -20,7 +20,11 @@ pub trait Signer: Send + Sync {
     fn verify(&self, author: NodeId, message: &[u8], signature: &[u8; SIGNATURE_BYTES]) -> bool;
 }
 
-/// The type of a record's body. Lower numbers travel first.
+/// The upper 16 bits of the `part` of the operator records that list nodes, and of those that repeat a revocation.
+pub const MEMBERS_SECTION: u32 = 1;
+pub const REVOCATIONS_SECTION: u32 = 6;
+
+/// The type of a record's body. Lower numbers travel first, but see [`RecordKey::is_membership_page`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RecordKind(pub u8);
 
@@ -69,6 +73,13 @@ impl RecordKey {
             subject: u64::from(part) << 16 | u64::from(audience_code),
             author: NodeId::OPERATOR,
         }
+    }
+
+    /// Returns whether this is a page of the manifest that has keys or revocations. Those decide which other records are
+    /// authentic and which receipts count, so they travel directly behind the incarnations records.
+    pub fn is_membership_page(self) -> bool {
+        self.kind == RecordKind::OPERATOR
+            && matches!(self.split_operator_subject().1 >> 16, MEMBERS_SECTION | REVOCATIONS_SECTION)
     }
 
     /// The inverse of [`Self::for_operator`].

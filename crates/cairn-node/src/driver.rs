@@ -157,6 +157,11 @@ impl Driver {
             self.update_snapshot(|snapshot, _| snapshot.accept_pass(peer));
         }
         self.node.handle_event(self.handle.now(), event);
+        let pages = self.node.poll_membership_pages();
+        if !pages.is_empty() {
+            pages.into_iter().for_each(|action| self.perform_action(action));
+            self.apply_operator_changes();
+        }
     }
 
     pub fn start_request(&mut self, build_event: impl FnOnce(RequestId) -> Event, reply: Reply) {

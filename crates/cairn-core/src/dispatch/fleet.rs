@@ -7,9 +7,9 @@ use cairn_model::fleet::{Fleet, Role};
 use cairn_model::item::Item;
 
 use super::headers::apply_manifest;
-use super::links::plan_links;
+use super::links::{plan_links, request_unblocked_claims};
 use crate::driver::Action;
-use crate::gossip::request_rejected_records;
+use crate::gossip::repeat_requests;
 use crate::location::Location;
 use crate::role::RoleHandler;
 use crate::services::Services;
@@ -19,6 +19,11 @@ pub fn apply_fleet(services: &mut Services, role: &mut dyn RoleHandler, previous
     let fleet = services.context.config.fleet.clone();
     services.ledger.set_stations(&fleet);
     services.deliveries.apply_fleet(&services.context);
+    for record in services.take_verified_records() {
+        if let Some(change) = services.receive_verified_record(record) {
+            role.handle_record_change(services, change);
+        }
+    }
     let has_same_areas = previous.areas.len() == fleet.areas.len()
         && previous.areas.iter().zip(fleet.areas.iter()).all(|(left, right)| left.geometry == right.geometry);
     if !has_same_areas {
@@ -39,7 +44,13 @@ pub fn apply_fleet(services: &mut Services, role: &mut dyn RoleHandler, previous
     } else {
         refresh_open_links(services, role);
     }
-    services.links.iter_mut().for_each(request_rejected_records);
+    let audit = role.get_claim_audit(services);
+    for peer in services.links.list_peers() {
+        let link = &mut services.links[peer];
+        let keys = link.exchange_mut().take_rejected(&fleet);
+        repeat_requests(link, keys, audit);
+        request_unblocked_claims(services, role, peer);
+    }
 }
 
 /// Derives the demands and plans of the open links again, after a change of the manifest, the contact plan, the clock

@@ -189,6 +189,8 @@ fn apply_message(
                 plan_link(services, role, peer);
                 role.handle_link_event(services, peer, LinkEvent::DemandReceived);
             }
+            request_unblocked_claims(services, role, peer);
+            services.links[peer].exchange().check_limits()?;
         }
         message => {
             route_message(services, role, peer, message)?;
@@ -197,6 +199,15 @@ fn apply_message(
     }
     role.handle_link_event(services, peer, LinkEvent::MessageHandled);
     Ok(())
+}
+
+/// Requests again the claims that `peer` has sent ahead of a record that can void them, once that has arrived.
+pub fn request_unblocked_claims(services: &mut Services, role: &dyn RoleHandler, peer: NodeId) {
+    let keys = services.links[peer].exchange_mut().take_unblocked_claims();
+    if !keys.is_empty() {
+        let audit = role.get_claim_audit(services);
+        gossip::repeat_requests(&mut services.links[peer], keys, audit);
+    }
 }
 
 fn route_message(
@@ -263,7 +274,13 @@ fn route_message(
                 audit,
             );
         }
-        Message::Request(requested) => gossip::send_requested_records(&services.records, link, &requested),
+        Message::Request(requested) => {
+            // The reply has the newest receipts, which must not overtake a record that has voided others meanwhile.
+            if !link.is_backbone() && link.exchange().is_announcement_requested() {
+                announce_records(services, role, peer);
+            }
+            gossip::send_requested_records(&services.records, &mut services.links[peer], &requested)
+        }
         Message::AirTime(share) if (0.0..=1.0).contains(&share) => {
             link.assign_share(share.into());
             services.actions.extend(link.apply_assigned_share(services.context.now));

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use cairn_model::Timestamp;
+use cairn_model::fleet::Fleet;
 use cairn_model::message::{ProtocolError, RecordVersion};
 use cairn_model::record::{RecordKey, RecordKind};
 use rustc_hash::FxHashMap;
@@ -37,7 +38,13 @@ pub struct RecordExchange {
     timer: Timer,
     /// The receipts and incarnations that this station has requested in order to compare state.
     awaited: BTreeSet<RecordKey>,
-    /// The records that the peer has sent, and whose authors are not in the manifest.
+    /// The requested records that can void receipts, and have not arrived.
+    prerequisites: BTreeSet<RecordKey>,
+    /// The incarnations records of unrevoked stations that the peer has sent, and whose keys the manifest lacks.
+    unverified_incarnations: BTreeSet<RecordKey>,
+    /// The claims that were dropped because of [`Self::blocks_claims`].
+    postponed: BTreeSet<RecordKey>,
+    /// The records that the peer has sent, and that the manifest did not verify.
     rejected: BTreeSet<RecordKey>,
     has_complete_announcement: bool,
 }
@@ -47,6 +54,11 @@ impl RecordExchange {
     pub fn request_announcement(&mut self) {
         self.announced_generation = None;
         self.skip_announcement_delay();
+    }
+
+    /// Returns whether an announcement of [`Self::request_announcement`] is still to be sent.
+    pub fn is_announcement_requested(&self) -> bool {
+        self.announced_generation.is_none()
     }
 
     /// Makes the next tick announce any changed records.
@@ -94,27 +106,48 @@ impl RecordExchange {
         self.awaited.insert(key);
     }
 
-    pub fn record_rejected(&mut self, key: RecordKey) {
-        self.rejected.insert(key);
+    pub fn await_prerequisite(&mut self, key: RecordKey) {
+        self.prerequisites.insert(key);
     }
 
-    /// Returns the keys of [`Self::record_rejected`], which the caller requests again.
-    pub fn await_rejected(&mut self) -> Vec<RecordKey> {
-        self.awaited.extend(&self.rejected);
-        std::mem::take(&mut self.rejected).into_iter().collect()
+    /// Returns whether the peer knows of something that may void its receipts, and that this node has not applied.
+    pub fn blocks_claims(&self) -> bool {
+        !self.prerequisites.is_empty() || !self.unverified_incarnations.is_empty()
+    }
+
+    pub fn postpone_claim(&mut self, key: RecordKey) {
+        self.postponed.insert(key);
+    }
+
+    /// Returns the keys of [`Self::postpone_claim`] once nothing blocks them. The caller requests them again.
+    pub fn take_unblocked_claims(&mut self) -> Vec<RecordKey> {
+        if self.blocks_claims() { Vec::new() } else { std::mem::take(&mut self.postponed).into_iter().collect() }
+    }
+
+    /// `is_station`: the manifest lists the author as an unrevoked station.
+    pub fn record_rejected(&mut self, key: RecordKey, is_station: bool) {
+        self.rejected.insert(key);
+        self.unverified_incarnations.extend((is_station && key.kind == RecordKind::INCARNATIONS).then_some(key));
+    }
+
+    /// Returns the keys of [`Self::record_rejected`] whose authors a new manifest lists. The caller requests them again.
+    pub fn take_rejected(&mut self, fleet: &Fleet) -> Vec<RecordKey> {
+        self.unverified_incarnations.clear();
+        self.rejected.extract_if(.., |key| fleet.get_role(key.author).is_some()).collect()
     }
 
     pub fn stop_awaiting(&mut self, key: RecordKey) {
         self.awaited.remove(&key);
+        self.prerequisites.remove(&key);
     }
 
     pub fn record_complete_announcement(&mut self) {
         self.has_complete_announcement = true;
     }
 
-    /// Returns whether the peer has announced its records, and sent each awaited one.
+    /// Returns whether the peer has announced its records, and sent each awaited one, and none must be sent again.
     pub fn is_complete(&self) -> bool {
-        self.has_complete_announcement && self.awaited.is_empty()
+        self.has_complete_announcement && self.awaited.is_empty() && self.postponed.is_empty() && !self.blocks_claims()
     }
 
     pub fn check_limits(&self) -> Result<(), ProtocolError> {
@@ -123,6 +156,8 @@ impl RecordExchange {
             .len()
             .max(self.known_incarnations.len())
             .max(self.awaited.len())
+            .max(self.prerequisites.len())
+            .max(self.postponed.len())
             .max(self.rejected.len());
         ProtocolError::check_limit("announced_record_count", record_count, MAX_ANNOUNCED_COUNT)
     }

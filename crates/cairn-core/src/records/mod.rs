@@ -2,3 +2,4 @@
 
 pub mod spec;
 pub mod table;
+pub mod unverified;

@@ -130,6 +130,16 @@ pub fn is_authentic(context: &Context, record: &Record) -> bool {
     is_authorized && record.verify(&*context.config.signer)
 }
 
+/// Returns whether a record of `key` can void receipts. No other claim is accepted ahead of it on a link.
+pub fn can_void_receipts(key: RecordKey) -> bool {
+    key.kind == RecordKind::INCARNATIONS || key.is_membership_page()
+}
+
+/// Returns the sort key of the order in which records travel.
+pub fn get_travel_rank(key: RecordKey) -> (bool, RecordKind) {
+    (!can_void_receipts(key), key.kind)
+}
+
 /// Returns the time on its author's clock at which `version` was signed.
 pub fn get_version_time(kind: RecordKind, version: u64) -> Timestamp {
     let nonce_bits = if RecordSpec::for_kind(kind).is_custody_claim { CLAIM_NONCE_BITS } else { 0 };

@@ -9,6 +9,7 @@ mod eviction;
 #[path = "../../tests/formats/fixtures.rs"]
 mod fixtures;
 pub mod harness;
+mod manifest_order;
 mod placement;
 mod planner;
 mod prediction;

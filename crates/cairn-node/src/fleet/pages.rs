@@ -8,7 +8,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use cairn_model::record::{Audience, Record, RecordKey, Signer};
+use cairn_model::record::{Audience, MEMBERS_SECTION, REVOCATIONS_SECTION, Record, RecordKey, Signer};
 use prost::Message;
 
 /// The first line of a record file.
@@ -32,15 +32,16 @@ impl FileVersion {
 
 /// The upper 16 bits of a record's `part`; the lower 16 are the page index. Lower sections travel first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u32)]
 pub enum Section {
-    Members = 1,
+    Members = MEMBERS_SECTION,
     Settings = 2,
     Retractions = 3,
     Plan = 4,
     Areas = 5,
     /// A copy of a member's entry as of the last change of its revocation. The page index is the node index. No other
     /// change replaces it, so a revocation reaches every node even if an old backup has replaced its page of members.
-    Revocations = 6,
+    Revocations = REVOCATIONS_SECTION,
 }
 
 impl Section {
