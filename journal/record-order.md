@@ -39,7 +39,7 @@ Two wiped stations compared with each other, knew of no third that had run, and 
 manifest's stations only when no *informed* station is reachable would fix that case alone: an informed station that was cut off
 can be just as ignorant of what the wiped one had signed. A wiped or rolled-back station therefore waits for every unrevoked
 station. The price is that one dead station keeps a wiped one, or a new fleet, catching up until it is revoked; the status names it.
-A station that knows exactly what it has lost still needs only one peer.
+A station that knows exactly what it has lost needs no comparison until its next start.
 
 Three more members of that kind were found by reading:
 
@@ -57,7 +57,9 @@ A restored station that met only a satellite without its later records stopped c
 | Option | Result |
 | --- | --- |
 | Every start waits for another station. | No clock is involved. But without terrestrial links each crash refuses listings and stops header claims for a round trip. |
-| Chosen: a start waits for one if the disk's last write is a cycle or more from the clock. | A backup younger than a cycle lacks less than ordinary replication lag does. A long outage is treated alike. A clock that is set back to the backup's time still hides it. |
+| Chosen for 0.3.0: a start waits for one if the disk's last write is a cycle or more from the clock. | A backup younger than a cycle lacks less than ordinary replication lag does. A long outage is treated alike. A clock that is set back to the backup's time still hides it. |
+
+That choice gave [wrong answers](restored-station-lists-backup-as-whole.md), so every start now waits for every station.
 
 ## What a station's own starts cost
 

@@ -37,6 +37,8 @@ pub enum EntryKey {
     Carried,
     /// A station's last signing round, and the state of its recovery and of its restorations.
     Archive,
+    /// The payloads of one stream that a station knows to exist, and lacks.
+    Missing(StreamId),
     /// When a robot or satellite heard of each station's last loss.
     StationLosses,
     /// The incarnations records that conflict with the highest versions.
@@ -63,6 +65,7 @@ impl EntryKey {
             Self::Delivered => b"d".to_vec(),
             Self::Carried => b"K".to_vec(),
             Self::Archive => b"a".to_vec(),
+            Self::Missing(stream) => [&b"M"[..], &stream.0.to_be_bytes()].concat(),
             Self::StationLosses => b"w".to_vec(),
             Self::Conflicts => b"C".to_vec(),
         }
@@ -88,6 +91,7 @@ impl EntryKey {
             b'd' => Self::Delivered,
             b'K' => Self::Carried,
             b'a' => Self::Archive,
+            b'M' => Self::Missing(StreamId(bytes.try_get_u64().ok()?)),
             b'w' => Self::StationLosses,
             b'C' => Self::Conflicts,
             _ => return None,

@@ -20,10 +20,9 @@ pub fn build_status(services: &Services, role: &dyn RoleHandler) -> Status {
     let inventory = &services.inventory;
     Status {
         is_catching_up: role.get_archive().is_some_and(Archive::is_catching_up),
-        awaited_stations: (role
-            .get_archive()
-            .map(|archive| archive.list_awaited_stations(&services.create_archive_view())))
-        .unwrap_or_default(),
+        awaited_stations: role.get_archive().map_or_else(Vec::new, |archive| {
+            archive.list_awaited_stations(&services.create_archive_view(), |peer| services.links.get(peer).is_some())
+        }),
         missing_count: count_missing(services, role),
         live_stream_count: inventory.held().count_streams() as u64,
         is_full: services.admission.is_full(),

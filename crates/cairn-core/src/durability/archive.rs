@@ -1,6 +1,6 @@
 //! A station's claims about its archive: what it signs, what it has retired, and whether it is whole.
 //!
-//! [`Archive`] coordinates five parts, each of which documents its own rule:
+//! [`Archive`] coordinates six parts, each of which documents its own rule:
 //!
 //! | Part | Decides |
 //! | --- | --- |
@@ -9,6 +9,7 @@
 //! | [`StreamTable`] | Which streams are in memory |
 //! | [`Restoration`] | Which retired streams another station needs again |
 //! | [`Completeness`] | Whether the station is catching up |
+//! | [`MissingPayloads`] | Which payloads it lacks, and waits for |
 //!
 //! It reads the inventory and the records through an [`ArchiveView`], and changes neither. The caller applies each
 //! [`ArchiveChange`] from [`Archive::poll_changes`] before it starts a transaction.
@@ -33,6 +34,7 @@ use super::completeness::Completeness;
 use super::incarnations::IncarnationLog;
 use super::issuer::{ReceiptIssuer, SignerRank, encode_sequences};
 use super::ledger::ReceiptLedger;
+use super::missing::MissingPayloads;
 use super::restoration::Restoration;
 use super::retirement::{Revival, StreamTable};
 use crate::context::Context;
@@ -89,6 +91,8 @@ pub enum ArchiveChange {
     Removed(StreamId),
     /// Persist the stream's receipts again.
     RetirementCancelled(StreamId),
+    /// Write [`Archive::encode_missing`] of the stream with the next transaction.
+    MissingChanged(StreamId),
     /// Start a transaction soon.
     CommitNeeded,
 }
@@ -98,6 +102,7 @@ pub enum ArchiveChange {
 struct StoredArchive {
     #[prost(message, optional, tag = "1")]
     round: Option<SigningRound>,
+    /// Whether the station is catching up. Only releases up to 0.3.0 read it. 0.3.0 also wrote tags 5 and 6.
     #[prost(bool, tag = "2")]
     is_recovering: bool,
     /// Differs from the store's count if a rebuild of the index has dropped the retired streams.
@@ -105,12 +110,9 @@ struct StoredArchive {
     retired_item_count: u64,
     #[prost(bytes = "bytes", tag = "4")]
     restoration: Bytes,
-    /// See [`Completeness::has_unknown_loss`]. Releases before 0.3.0 did not write it.
-    #[prost(bool, optional, tag = "5")]
-    has_unknown_loss: Option<bool>,
-    /// See [`Completeness::get_current_at`]. Releases before 0.3.0 did not write it.
-    #[prost(int64, optional, tag = "6")]
-    current_at: Option<Timestamp>,
+    /// See [`MissingPayloads::get_unreceipted_since`].
+    #[prost(int64, optional, tag = "7")]
+    unreceipted_since: Option<Timestamp>,
 }
 
 /// What a station's store has of the archive at a start, apart from the inventory and the records.
@@ -127,20 +129,22 @@ pub struct Archive {
     streams: StreamTable,
     restoration: Restoration,
     completeness: Completeness,
+    missing: MissingPayloads,
     entropy: Entropy,
     changes: Vec<ArchiveChange>,
     /// Payloads found corrupt since the last [`Self::poll_changes`], which announces them together.
     unannounced_losses: AliasSet,
     /// Held payloads that the store has indexed from packs, and not yet read back.
     unverified: AliasSet,
-    /// Revived streams whose receipts have not yet been compared with the inventory.
+    /// Streams whose receipts are compared with the inventory as soon as they are live.
     unchecked_streams: Vec<StreamId>,
     /// The read of retired streams in progress.
     lookup: Option<Lookup>,
     is_lookup_failing: bool,
     /// The streams that the next transaction tries to retire.
     retirement_candidates: Vec<StreamId>,
-    stored_is_recovering: bool,
+    /// Whether `missing` had awaited payloads, and since when those had no receipt, at the last request of a transaction.
+    stored_missing_state: (bool, Option<Timestamp>),
     published_summary: Option<ArchiveSummary>,
     needs_summary_review: bool,
     progress_timer: Timer,
@@ -152,9 +156,7 @@ impl Archive {
     /// restored payloads.
     pub fn new(view: &ArchiveView, restored: RestoredArchive) -> Self {
         let mut entropy = Entropy::new(blake3::keyed_hash(&view.context.config.seed, b"archive").as_bytes());
-        let stored = restored.entry.and_then(|bytes| StoredArchive::decode(bytes).ok());
-        let is_recovering = stored.as_ref().is_none_or(|stored| stored.is_recovering);
-        let stored = stored.unwrap_or_default();
+        let stored = restored.entry.and_then(|bytes| StoredArchive::decode(bytes).ok()).unwrap_or_default();
         let stored_record = view.ledger.get_incarnations(view.context.id()).cloned();
         let mut live_streams: Vec<_> = view.held.iter_streams().map(|(stream, _)| stream).collect();
         live_streams.extend(view.records.iter_kind(RecordKind::RECEIPT).map(|record| StreamId(record.key.subject)));
@@ -165,7 +167,8 @@ impl Archive {
             issuer: ReceiptIssuer::default(),
             streams: StreamTable::new(live_streams.iter().copied(), restored.retired_item_count, view.context.now),
             restoration: Restoration::decode(stored.restoration, view.context.tuning().restoration_page_stream_count),
-            completeness: Completeness::new(is_recovering, stored.has_unknown_loss.unwrap_or(is_recovering)),
+            completeness: Completeness::default(),
+            missing: MissingPayloads::new(stored.unreceipted_since),
             entropy,
             changes: Vec::new(),
             unannounced_losses: AliasSet::new(),
@@ -174,28 +177,41 @@ impl Archive {
             lookup: None,
             is_lookup_failing: false,
             retirement_candidates: Vec::new(),
-            stored_is_recovering: is_recovering,
+            stored_missing_state: (false, None),
             published_summary: None,
             needs_summary_review: true,
             progress_timer: Timer::default(),
             retirement_timer: Timer::started_at(view.context.now),
         };
-        archive.completeness.check_disk_age(stored.current_at, view.context.now, view.context.cycle_ms());
         if stored.retired_item_count > restored.retired_item_count {
             // Nothing here records what the station had signed for in those streams.
             archive.incarnations.forget_history(archive.entropy.generate_nonce());
-            archive.completeness.record_unknown_loss();
         }
         for row in restored.changed_retired_streams {
             let revival = archive.streams.revive_stream(row, view.context.now);
             archive.add_revival(Revival { sequences: view.get_held(revival.stream), ..revival });
         }
+        // Release 0.3.0 could forget such a stream, or retire it with a repair that its record did not show.
+        for (stream, _) in archive.incarnations.get_lost().iter_streams() {
+            archive.streams.activate_stream(stream, view.context.now);
+            archive.unchecked_streams.push(stream);
+        }
         archive.check_peer_stations(view);
         archive
     }
 
+    /// Takes the value of [`EntryKey::Missing`], before the first [`Self::poll_changes`].
+    pub fn restore_missing(&mut self, view: &ArchiveView, stream: StreamId, value: &[u8]) {
+        self.missing.restore_entry(stream, value, &view.get_held(stream));
+    }
+
+    /// Returns the value of [`EntryKey::Missing`].
+    pub fn encode_missing(&self, stream: StreamId) -> Option<Vec<u8>> {
+        self.missing.encode_entry(stream)
+    }
+
     pub fn is_catching_up(&self) -> bool {
-        self.completeness.is_catching_up() || !self.unannounced_losses.is_empty()
+        self.completeness.is_catching_up() || self.missing.has_awaited() || !self.unannounced_losses.is_empty()
     }
 
     pub fn has_compared_with_peer(&self) -> bool {
@@ -222,8 +238,7 @@ impl Archive {
         let alias = item.alias;
         self.streams.record_stored(alias, item.size_bytes, item.captured_at, now);
         self.issuer.mark_outdated(alias.stream);
-        self.completeness.record_stored(alias);
-        self.incarnations.record_repair(alias);
+        self.missing.remove_alias(alias);
         self.unannounced_losses.remove(alias);
     }
 
@@ -248,7 +263,7 @@ impl Archive {
 
     /// Notes a payload that the station has refused for lack of space.
     pub fn record_refused(&mut self, alias: Alias) {
-        self.completeness.record_missing(&AliasSet::from_iter([alias]));
+        self.missing.insert_aliases(&AliasSet::from_iter([alias]));
     }
 
     /// Notes that a robot or satellite needs the receipts of `stream`.
@@ -314,8 +329,8 @@ impl Archive {
             has_new_incarnation = self.incarnations.check_receipt(stream, &receipt, &held, nonce);
             let mut missing = AliasSet::new();
             missing.insert_stream(stream, receipt.sequences.to_bitmap().unwrap_or_default() - held);
-            if !missing.difference(self.completeness.get_unrecovered()).is_empty() {
-                self.completeness.record_missing(&missing);
+            if !self.missing.filter_unknown(&missing).is_empty() {
+                self.missing.insert_aliases(&missing);
                 self.completeness.record_unknown_loss();
             }
             if is_newer {
@@ -360,16 +375,20 @@ impl Archive {
             return std::mem::take(&mut self.changes);
         }
         for stream in std::mem::take(&mut self.unchecked_streams) {
-            self.check_stream(view, stream);
+            if self.streams.is_live(stream) {
+                self.check_stream(view, stream);
+            } else {
+                self.unchecked_streams.push(stream);
+            }
         }
         let losses = std::mem::take(&mut self.unannounced_losses);
         if !losses.is_empty() {
-            self.completeness.record_missing(&losses);
+            self.missing.insert_aliases(&losses);
             if self.incarnations.record_loss(&losses, self.entropy.generate_nonce()) {
                 self.restart_signing(view);
             }
         }
-        if !self.completeness.is_catching_up() {
+        if !self.is_catching_up() {
             self.incarnations.finish_recovery();
         }
         let own_key = RecordKey { kind: RecordKind::INCARNATIONS, subject: 0, author: view.context.id() };
@@ -381,8 +400,9 @@ impl Archive {
         if std::mem::take(&mut self.needs_summary_review) {
             self.review_summaries(view);
         }
-        if self.completeness.is_recovering() != self.stored_is_recovering {
-            self.stored_is_recovering = self.completeness.is_recovering();
+        self.changes.extend(self.missing.take_changed_streams().into_iter().map(ArchiveChange::MissingChanged));
+        let missing_state = (self.missing.has_awaited(), self.missing.get_unreceipted_since());
+        if std::mem::replace(&mut self.stored_missing_state, missing_state) != missing_state {
             self.changes.push(ArchiveChange::CommitNeeded);
         }
         std::mem::take(&mut self.changes)
@@ -401,11 +421,10 @@ impl Archive {
         transaction.entries.extend(receipts.map(|record| (to_entry_key(record.key), Some(record.as_bytes().clone()))));
         let stored = StoredArchive {
             round: Some(self.incarnations.get_round()),
-            is_recovering: self.completeness.is_recovering(),
+            is_recovering: self.is_catching_up(),
             retired_item_count,
             restoration: self.restoration.encode(),
-            has_unknown_loss: Some(self.completeness.has_unknown_loss()),
-            current_at: Some(self.completeness.get_current_at(view.context.now)),
+            unreceipted_since: self.missing.get_unreceipted_since(),
         };
         transaction.entries.push((EntryKey::Archive.to_bytes(), Some(stored.encode_to_vec().into())));
     }
@@ -433,9 +452,15 @@ impl Archive {
         let listed = receipt.as_ref().and_then(|receipt| receipt.sequences.to_bitmap().ok()).unwrap_or_default();
         // A named loss makes the receipt count correctly, but only a new one revives the stream at the other stations.
         let is_exact = is_valid && listed == held && counted.is_some_and(|counted| counted == held);
-        if !is_exact && (receipt.is_some() || !held.is_empty()) {
+        let mut named_losses = AliasSet::new();
+        named_losses.insert_stream(
+            stream,
+            self.incarnations.get_lost().get_stream(stream).cloned().unwrap_or_default() - &held,
+        );
+        if !is_exact && (receipt.is_some() || !held.is_empty() || !named_losses.is_empty()) {
             self.issuer.mark_outdated(stream);
         }
+        self.missing.insert_aliases(&self.missing.filter_unknown(&named_losses));
         self.unannounced_losses.insert_stream(stream, listed - held);
     }
 
@@ -464,11 +489,9 @@ impl Archive {
         let SigningRound { incarnation, round } = self.incarnations.start_round();
         let mut receipts = Vec::with_capacity(streams.len());
         for stream in streams {
-            let receipt = Receipt {
-                incarnation,
-                round,
-                sequences: encode_sequences(stream, &self.collect_signable(view, stream)),
-            };
+            let sequences = self.collect_signable(view, stream);
+            self.incarnations.record_signed(stream, &sequences);
+            let receipt = Receipt { incarnation, round, sequences: encode_sequences(stream, &sequences) };
             let key = RecordKey { kind: RecordKind::RECEIPT, subject: stream.0, author: view.context.id() };
             let signed = view.records.sign_next_version(view.context, &mut self.entropy, key, &receipt.encode_to_vec());
             receipts.push(signed.expect("encode_sequences keeps a receipt within the size limit"));

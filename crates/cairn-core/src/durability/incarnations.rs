@@ -3,7 +3,7 @@
 //! The record stays below 5 KB through any number of restarts and losses. Leaving an incarnation out of it voids that
 //! incarnation's receipts, which is always safe: their holders ask for new ones.
 
-use cairn_model::alias::{Alias, AliasSet, StreamId};
+use cairn_model::alias::{AliasSet, StreamId};
 use cairn_model::claim::{Ancestry, DiskHistory, EarlierIncarnation, Incarnations, Receipt, SigningRound};
 use cairn_model::record::Record;
 use cairn_model::sequence_set::SequenceSet;
@@ -24,7 +24,6 @@ pub struct IncarnationLog {
     round: u32,
     /// Whether `loss_id` is already new since the start, so that further signs of the same wipe or rollback add nothing.
     has_new_loss_id: bool,
-    has_unpublished_repairs: bool,
     needs_publication: bool,
 }
 
@@ -47,14 +46,7 @@ impl IncarnationLog {
             start_recovery(history, nonce);
         }
         let lost = history.lost.to_set().unwrap_or_default();
-        let mut log = Self {
-            record,
-            lost,
-            round,
-            has_new_loss_id: is_new_disk,
-            has_unpublished_repairs: false,
-            needs_publication: true,
-        };
+        let mut log = Self { record, lost, round, has_new_loss_id: is_new_disk, needs_publication: true };
         log.add_incarnation(nonce);
         log
     }
@@ -63,13 +55,17 @@ impl IncarnationLog {
         &self.record
     }
 
+    /// Returns the losses that the record names.
+    pub fn get_lost(&self) -> &AliasSet {
+        &self.lost
+    }
+
     pub fn get_round(&self) -> SigningRound {
         SigningRound { incarnation: self.record.get_current().expect("valid is never empty"), round: self.round }
     }
 
     pub fn start_round(&mut self) -> SigningRound {
         self.round += 1;
-        self.needs_publication |= self.has_unpublished_repairs && self.lost.is_empty();
         self.get_round()
     }
 
@@ -85,7 +81,6 @@ impl IncarnationLog {
         if !std::mem::take(&mut self.needs_publication) {
             return None;
         }
-        self.has_unpublished_repairs = false;
         get_history(&mut self.record).lost = self.lost.to_encoded();
         Some(&self.record)
     }
@@ -101,9 +96,13 @@ impl IncarnationLog {
         self.needs_publication |= std::mem::take(&mut get_history(&mut self.record).is_recovering);
     }
 
-    /// Notes that the station holds `alias`, so that earlier receipts for it are true again.
-    pub fn record_repair(&mut self, alias: Alias) {
-        self.has_unpublished_repairs |= self.lost.remove(alias);
+    /// Notes that the station signs for `sequences` of `stream`, so that earlier receipts for them are true again.
+    ///
+    /// [`Self::record_loss`] depends on this: no receipt of the current incarnation lists a member of `lost`.
+    pub fn record_signed(&mut self, stream: StreamId, sequences: &SequenceSet) {
+        let lost = self.lost.remove_stream(stream);
+        self.needs_publication |= !lost.is_disjoint(sequences);
+        self.lost.insert_stream(stream, lost - sequences);
     }
 
     /// Voids every receipt so far for `aliases`. Returns whether that started the incarnation `nonce`, under which the
@@ -243,7 +242,7 @@ fn keep_latest<T>(list: &mut Vec<T>) {
 
 #[cfg(test)]
 mod tests {
-    use cairn_model::alias::EncodedStream;
+    use cairn_model::alias::{Alias, EncodedStream};
 
     use super::*;
 
@@ -294,8 +293,7 @@ mod tests {
         assert!(!is_counted_by_first_release(&log, &receipt));
         let mut log = restart_station(&log, 3);
         assert_eq!(list_counted(&mut log, &receipt), [0, 2]);
-        log.record_repair(Alias { stream: STREAM, sequence: 1 });
-        log.start_round();
+        log.record_signed(STREAM, &[0, 1, 2].into());
         assert_eq!(list_counted(&mut log, &receipt), [0, 1, 2]);
     }
 

@@ -12,5 +12,6 @@ mod incarnations;
 pub mod issuer;
 pub mod ledger;
 pub mod loss_watch;
+mod missing;
 mod restoration;
 pub mod retirement;

@@ -191,6 +191,7 @@ fn apply_change(
                 .into_iter()
                 .for_each(|key| services.persistence.write_entry(EntryKey::Record(key)));
         }
+        ArchiveChange::MissingChanged(stream) => services.persistence.write_entry_later(EntryKey::Missing(stream)),
         ArchiveChange::CommitNeeded => services.persistence.request_commit(),
     }
 }

@@ -401,15 +401,20 @@ impl Station {
 }
 
 impl RoleHandler for Station {
-    fn restore_entry(&mut self, _services: &mut Services, key: EntryKey, value: Bytes) {
-        if let EntryKey::Intent(name) = key {
-            self.upload_requester.intents_mut().restore_entry(name, value);
+    fn restore_entry(&mut self, services: &mut Services, key: EntryKey, value: Bytes) {
+        match key {
+            EntryKey::Intent(name) => self.upload_requester.intents_mut().restore_entry(name, value),
+            EntryKey::Missing(stream) => self.archive.restore_missing(&services.create_archive_view(), stream, &value),
+            _ => {}
         }
     }
 
     fn encode_entry(&self, _services: &Services, key: &EntryKey) -> Option<Vec<u8>> {
-        let EntryKey::Intent(name) = key else { return None };
-        self.upload_requester.intents().encode_entry(name)
+        match key {
+            EntryKey::Intent(name) => self.upload_requester.intents().encode_entry(name),
+            EntryKey::Missing(stream) => self.archive.encode_missing(*stream),
+            _ => None,
+        }
     }
 
     fn handle_request(&mut self, services: &mut Services, id: RequestId, request: Request) {

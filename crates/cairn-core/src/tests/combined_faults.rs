@@ -1,5 +1,8 @@
 //! Two faults at once: a lost disk with a wrong clock, a second lost disk or a restart.
 
+mod restored_stations;
+mod station_losses;
+
 use std::sync::Arc;
 
 use cairn_model::alias::AliasSet;
@@ -160,6 +163,7 @@ fn restored_station_catches_up_once_it_hears_of_a_start_that_its_disk_lacks() {
     run_contact(&mut station, &mut other);
     let backup = station.entries.clone();
     station.restart_node();
+    run_contact(&mut station, &mut other);
     run_contact(&mut station, &mut satellite);
     assert!(!station.node.is_catching_up());
     station.entries = backup;
@@ -238,20 +242,6 @@ fn station_on_an_old_backup_still_catches_up_after_it_meets_a_wiped_station() {
 }
 
 #[test]
-fn stations_that_return_from_one_outage_need_only_each_other() {
-    let [mut first, mut second, mut third] = create_three_stations();
-    run_contact(&mut first, &mut third);
-    run_contact(&mut second, &mut third);
-    run_contact(&mut first, &mut second);
-    for station in [&mut first, &mut second] {
-        station.now += CYCLE_MS;
-        station.restart_node();
-    }
-    run_contact(&mut first, &mut second);
-    assert!(!first.node.is_catching_up() && !second.node.is_catching_up());
-}
-
-#[test]
 fn station_announces_its_incarnations_once_although_the_peer_announces_an_older_version() {
     let [mut station, mut satellite] = [STATION, SATELLITE].map(Harness::new);
     run_contact(&mut station, &mut satellite);
@@ -280,7 +270,7 @@ fn station_reports_what_it_lacks_before_it_offers_what_could_displace_that() {
 }
 
 #[test]
-fn station_that_restarts_with_a_known_loss_needs_only_one_other_station() {
+fn station_that_restarts_with_a_known_loss_needs_the_payload_and_every_station() {
     let [mut station, mut second, mut third] = create_three_stations();
     [&mut station, &mut second].into_iter().for_each(|station| station.store_in_custody(0));
     run_contact(&mut second, &mut third);
@@ -292,6 +282,8 @@ fn station_that_restarts_with_a_known_loss_needs_only_one_other_station() {
     run_contact(&mut station, &mut second);
     assert!(station.node.is_catching_up());
     station.store_in_custody(0);
+    assert_eq!(station.node.get_status().awaited_stations, [THIRD_STATION]);
+    run_contact(&mut station, &mut third);
     assert!(!station.node.is_catching_up());
 }
 

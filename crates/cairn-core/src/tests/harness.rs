@@ -11,7 +11,7 @@ use cairn_model::fleet::{Member, NodeId, Role};
 use cairn_model::item::{ByteRange, Item};
 use cairn_model::message::{Message, Offer, OfferEntry, OfferStatus, RecordList, Reply};
 use cairn_model::record::{Record, RecordKey, RecordKind};
-use cairn_model::storage::{RestoredState, StorageClass};
+use cairn_model::storage::{RestoredState, RetiredSelection, RetiredStream, StorageClass};
 use cairn_model::transfer::TransferClass;
 
 pub use super::fixtures::*;
@@ -59,6 +59,8 @@ pub struct Harness {
     pub entries: BTreeMap<Bytes, Bytes>,
     pub held: AliasSet,
     custody: AliasSet,
+    /// In ascending order of their numbers.
+    pub retired: Vec<RetiredStream>,
     pub config: NodeConfig,
 }
 
@@ -77,14 +79,21 @@ impl Harness {
             entries: BTreeMap::new(),
             held: AliasSet::new(),
             custody: AliasSet::new(),
+            retired: Vec::new(),
             config,
         }
     }
 
     pub fn restart_node(&mut self) {
         let items = self.held.iter().filter(|_| self.config.id != STATION).map(|alias| create_item(alias.sequence));
+        let mut held = self.held.clone();
+        let (unchanged, changed_retired_streams): (Vec<_>, _) =
+            self.retired.iter().cloned().partition(|row| held.get_stream(row.stream) == Some(&row.sequences));
+        unchanged.iter().for_each(|row| _ = held.remove_stream(row.stream));
         let restored = RestoredState {
-            held: self.held.clone(),
+            held,
+            retired_item_count: self.retired.iter().map(|row| row.sequences.len()).sum(),
+            changed_retired_streams,
             custody: self.custody.clone(),
             items: items.collect(),
             entries: self.entries.clone().into_iter().collect(),
@@ -110,7 +119,24 @@ impl Harness {
                     }
                     self.custody.remove_all(&transaction.to_cache);
                     self.custody.insert_all(&transaction.to_custody);
+                    self.retired.retain(|row| !transaction.revived.contains(&row.stream));
+                    for row in transaction.retired {
+                        let number = self.retired.last().map_or(1, |last| last.number + 1);
+                        self.retired.push(RetiredStream { number, ..row });
+                    }
                     self.pass_event(Event::Committed { is_durable: true });
+                }
+                Action::LoadRetired { request, selection } => {
+                    let rows = self.retired.iter().rev().cloned();
+                    let rows = match selection {
+                        RetiredSelection::Streams(streams) => {
+                            rows.filter(|row| streams.contains(&row.stream)).collect()
+                        }
+                        RetiredSelection::Before { number, limit } => {
+                            rows.filter(|row| row.number < number).take(limit as usize).collect()
+                        }
+                    };
+                    self.pass_event(Event::RetiredLoaded { request, rows: Some(rows) });
                 }
                 _ => {}
             }

@@ -33,6 +33,11 @@ impl ArchiveView<'_> {
         self.ledger.collect_receipted(|_| true).difference(self.held)
     }
 
+    /// Returns the number of observations of live streams that this station holds, or that valid receipts list.
+    fn count_known_items(&self) -> u64 {
+        self.held.len() + self.collect_missing().len()
+    }
+
     /// Returns whether every active station has a valid receipt for exactly what this one holds of `stream`.
     pub fn is_settled(&self, stream: StreamId) -> bool {
         self.context.fleet().iter_role(Role::Station).all(|station| self.has_exact_receipt(stream, station))
@@ -76,37 +81,31 @@ impl Archive {
             self.completeness.record_peer_comparison();
         }
         let own = OwnDisk { station: view.context.id(), record: self.incarnations.get_record() };
-        let count_known = || view.held.len() + view.collect_missing().len() + self.streams.count_retired_items();
+        let count_known = || view.count_known_items() + self.streams.count_retired_items();
         if self.completeness.record_exchange(exchange, &view.list_reports(), own, count_known) {
-            self.completeness.record_missing(&view.collect_missing());
+            self.missing.insert_aliases(&view.collect_missing());
             self.needs_summary_review = true;
         }
     }
 
-    /// Returns the stations with which this one has yet to compare state for its recovery.
-    pub fn list_awaited_stations(&self, view: &ArchiveView) -> Vec<NodeId> {
-        view.iter_other_stations().filter(|station| self.completeness.awaits_station(*station)).collect()
+    /// Returns the stations with which this one has yet to compare state, or whose retired streams it cannot get now.
+    pub fn list_awaited_stations(&self, view: &ArchiveView, is_linked: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
+        let count_known = || view.count_known_items() + self.streams.count_retired_items();
+        self.completeness.list_awaited_stations(&view.list_reports(), is_linked, count_known)
     }
 
     /// Returns the number of observations that this station knows to exist, and lacks.
     pub fn count_missing(&self, view: &ArchiveView) -> u64 {
-        let mut missing = view.collect_missing();
-        missing.insert_all(self.completeness.get_unrecovered());
+        let missing_count = self.missing.count_union(&view.collect_missing());
         let held_count = view.held.len() + self.streams.count_retired_items();
-        missing.len().max(self.completeness.get_restoring_item_count().saturating_sub(held_count))
+        missing_count.max(self.completeness.get_restoring_item_count().saturating_sub(held_count))
     }
 
     pub(super) fn review_progress(&mut self, view: &ArchiveView) {
         if !self.progress_timer.poll(view.context.now, PROGRESS_REVIEW_PERIOD_MS) {
             return;
         }
-        let unrecovered = self.completeness.get_unrecovered();
-        if !unrecovered.is_empty() {
-            let is_receipted = unrecovered
-                .iter_streams()
-                .any(|(stream, sequences)| !sequences.is_disjoint(&view.find_missing(stream)));
-            self.completeness.review_recovery(is_receipted, view.context.now, view.context.cycle_ms());
-        }
+        self.missing.review_receipts(|stream| view.find_missing(stream), view.context.now, view.context.cycle_ms());
         self.restoration.update_progress(|station, stream| {
             view.get_held(stream) - view.count_receipt(stream, station).unwrap_or_default()
         });
@@ -166,7 +165,9 @@ impl Archive {
                 continue;
             }
             if view.held.get_stream(stream).is_none() {
-                if view.find_missing(stream).is_empty() && self.streams.remove_stream(stream) {
+                // After a loss, only this station's empty receipt makes a holder revive the stream.
+                let is_needed = self.missing.contains_stream(stream) || !view.find_missing(stream).is_empty();
+                if !is_needed && self.streams.remove_stream(stream) {
                     self.changes.push(ArchiveChange::Removed(stream));
                 }
             } else if can_retire && view.is_settled(stream) {
@@ -191,6 +192,7 @@ impl Archive {
         !matches!(self.lookup, Some(Lookup::Restoration { .. }))
             && self.streams.is_probed(stream)
             && !self.restoration.is_restoring(stream)
+            && !self.missing.contains_stream(stream)
             && view.is_saved(stream)
     }
 

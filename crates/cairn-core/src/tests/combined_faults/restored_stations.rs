@@ -1,0 +1,83 @@
+//! A station cannot tell a restart from a rollback, whatever its clock reads and whichever peers it meets.
+
+use cairn_model::claim::{ArchiveSummary, Incarnations, PeerSummary};
+
+use super::*;
+
+fn compare_all_stations([first, second, third]: &mut [Harness; 3]) {
+    run_contact(first, second);
+    run_contact(first, third);
+    run_contact(second, third);
+}
+
+fn get_catch_up_state(station: &Harness) -> (bool, Vec<NodeId>) {
+    let status = station.node.get_status();
+    (status.is_catching_up, status.awaited_stations)
+}
+
+#[test]
+fn restored_station_awaits_the_only_station_that_knows_of_the_time_since_the_backup() {
+    for backup_age_ms in [0, 2 * CYCLE_MS] {
+        // The third station is restored too, or has been running without links since the backup.
+        for is_third_restored in [true, false] {
+            let case = format!("backup_age_ms {backup_age_ms}, is_third_restored {is_third_restored}");
+            let mut stations = create_three_stations();
+            compare_all_stations(&mut stations);
+            let [mut holder, mut restored, mut third] = stations;
+            let (backup, backup_at) = (restored.entries.clone(), restored.now);
+            [&mut holder, &mut restored].into_iter().for_each(|station| station.store_in_custody(0));
+            run_contact(&mut holder, &mut restored);
+            (restored.entries, restored.held, restored.now) = (backup, AliasSet::new(), backup_at + backup_age_ms);
+            restored.restart_node();
+            if is_third_restored {
+                third.now += backup_age_ms;
+                third.restart_node();
+            }
+            run_contact(&mut restored, &mut Harness::new(SATELLITE));
+            assert_eq!(get_catch_up_state(&restored), (true, vec![STATION, THIRD_STATION]), "{case}");
+            run_contact(&mut restored, &mut third);
+            assert_eq!(get_catch_up_state(&restored), (true, vec![STATION]), "{case}");
+            run_contact(&mut restored, &mut holder);
+            assert_eq!(get_catch_up_state(&restored), (true, vec![]), "{case}");
+            restored.store_in_custody(0);
+            assert!(!restored.node.is_catching_up(), "{case}");
+        }
+    }
+}
+
+#[test]
+fn stations_that_return_from_one_outage_need_the_others_or_their_revocation() {
+    let mut stations = create_three_stations();
+    compare_all_stations(&mut stations);
+    let [mut first, mut second, _] = stations;
+    for station in [&mut first, &mut second] {
+        station.now += CYCLE_MS;
+        station.restart_node();
+    }
+    run_contact(&mut first, &mut second);
+    assert_eq!([&first, &second].map(get_catch_up_state), [(true, vec![THIRD_STATION]), (true, vec![THIRD_STATION])]);
+    let mut fleet = first.config.fleet.clone();
+    Arc::make_mut(&mut fleet).nodes[THIRD_STATION.index()].is_revoked = true;
+    first.pass_event(Event::FleetChanged { fleet });
+    run_contact(&mut first, &mut second);
+    assert_eq!(get_catch_up_state(&first), (false, vec![]));
+}
+
+#[test]
+fn station_names_a_compared_station_whose_observations_it_still_awaits() {
+    // The other station is restoring retired streams, or its receipts have not arrived.
+    for retired_item_count in [40, 0] {
+        let mut station = Harness::new(STATION);
+        station.open_link(SECOND_STATION);
+        let incarnation = station.find_own_record::<Incarnations>(RecordKind::INCARNATIONS).unwrap().valid[0];
+        let peers = vec![PeerSummary { station: STATION.0.into(), incarnation, complete_round: None }];
+        let summary = ArchiveSummary { retired_item_count, peers, is_uncompared: false, min_item_count: 40 };
+        station.pass_record(SECOND_STATION, &sign_record(RecordKind::ARCHIVE, 0, SECOND_STATION, 1, &summary));
+        station.finish_comparison(SECOND_STATION);
+        if retired_item_count > 0 {
+            assert_eq!(get_catch_up_state(&station), (true, vec![]), "a restoration on an open link");
+        }
+        station.pass_event(Event::LinkClosed { peer: SECOND_STATION });
+        assert_eq!(get_catch_up_state(&station), (true, vec![SECOND_STATION]), "{retired_item_count} retired");
+    }
+}
