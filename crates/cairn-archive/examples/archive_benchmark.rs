@@ -76,7 +76,7 @@ fn measure_plain_writes(bucket: &Bucket, total_bytes: usize) -> f64 {
 
 /// Alternates the two reads, and prints their medians.
 fn measure_reads(store: &Store, bucket: &Bucket, arguments: &Arguments) {
-    let (packs, mut rng) = (list_packs(bucket).unwrap(), StdRng::seed_from_u64(1));
+    let (packs, mut rng) = (list_packs(bucket, |_| true).unwrap().packs, StdRng::seed_from_u64(1));
     let size_bytes = u64::from(arguments.size_bytes);
     let (mut cold, mut plain) = (Vec::new(), Vec::new());
     for _ in 0..READ_COUNT {

@@ -6,7 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use cairn_store::{PackEntry, Store, StoredPack, scan_pack};
+use cairn_store::{PackEntry, Store, StoreError, StoredPack, scan_pack};
 
 use crate::bucket::{Bucket, BucketError};
 use crate::damage_markers::list_marked_packs;
@@ -20,14 +20,12 @@ const MIN_BATCH_ENTRY_COUNT: usize = 50_000;
 const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Adopts the newest packs first, so that one which replaced a damaged pack takes precedence. It skips those that cannot
-/// be read while the location works, and then fails with one's error. A repeat continues with the remaining packs.
+/// be listed or read while the location works, and then fails with one's error. A repeat continues with the remaining packs.
 pub fn adopt_packs(reader: &BucketReader, store: &Store) -> Result<()> {
-    let (bucket, mut packs, mut skip_cause) = (&reader.bucket, Vec::new(), None);
-    for pack in list_packs(bucket)? {
-        if pack.size_bytes.is_some() && store.find_pack_by_hash(&pack.hash)?.is_none() {
-            packs.push(pack);
-        }
-    }
+    let bucket = &reader.bucket;
+    let listing = list_packs(bucket, |hash| !matches!(store.find_pack_by_hash(hash), Ok(Some(_))))?;
+    let packs: Vec<_> = listing.packs.into_iter().filter(|pack| pack.size_bytes.is_some()).collect();
+    let mut skip_cause = listing.error.map(anyhow::Error::from);
     let marked_hashes: HashSet<_> = list_marked_packs(bucket)?.into_iter().collect();
     let prepare_pack = |pack: &ListedPack| {
         let (stored, entries) = read_entries(bucket, pack, marked_hashes.contains(&pack.hash))
@@ -70,6 +68,27 @@ pub fn adopt_packs(reader: &BucketReader, store: &Store) -> Result<()> {
     })
 }
 
+/// Schedules a check, which indexes its records, of each pack that the index lacks, or that was damaged and is intact again.
+pub fn register_packs(reader: &BucketReader, store: &Store) -> Result<()> {
+    reader.confirm_location()?;
+    let is_indexed =
+        |hash: &_| Ok::<_, StoreError>(store.find_pack_by_hash(hash)?.is_some() && !store.is_pack_damaged(hash)?);
+    let listing = list_packs(&reader.bucket, |hash| !matches!(is_indexed(hash), Ok(true)))?;
+    for pack in listing.packs {
+        let Some(size_bytes) = pack.size_bytes else { continue };
+        let is_damaged = store.is_pack_damaged(&pack.hash)?;
+        if is_damaged && reader.bucket.hash_object(&pack.get_name()) != Ok(pack.hash) {
+            continue;
+        }
+        let index_hash = pack.index_hashes.first().copied().unwrap_or(StoredPack::NO_INDEX_HASH);
+        store.register_pack(StoredPack { hash: pack.hash, index_hash, size_bytes })?;
+        if is_damaged {
+            store.request_check(pack.hash, 0)?;
+        }
+    }
+    listing.error.map_or(Ok(()), |error| Err(error.into()))
+}
+
 /// A pack without an intact index is scanned instead, and the scrub later writes its index again. One that
 /// `is_damaged` is always scanned, so that its damaged records cannot displace their replacements in another pack.
 fn read_entries(bucket: &Bucket, pack: &ListedPack, is_damaged: bool) -> Result<(StoredPack, Vec<PackEntry>)> {
@@ -90,6 +109,6 @@ fn read_entries(bucket: &Bucket, pack: &ListedPack, is_damaged: bool) -> Result<
             _ => tracing::warn!(name, "the index of a pack is damaged or unreadable"),
         }
     }
-    let stored = StoredPack { hash: pack.hash, index_hash: [0; 32].into(), size_bytes };
+    let stored = StoredPack { hash: pack.hash, index_hash: StoredPack::NO_INDEX_HASH, size_bytes };
     Ok((stored, scan_entries()?))
 }

@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use cairn_store::{ArchiveBinding, Store};
+use cairn_store::{ArchiveBinding, Outage, Store};
 use parking_lot::Mutex;
 
-use crate::adoption::adopt_packs;
-use crate::binding::{read_binding, write_binding};
-use crate::bucket::Bucket;
-use crate::claim::{ClaimError, Owner, connect_location};
+use crate::adoption::{adopt_packs, register_packs};
+use crate::binding::{read_bindings, write_binding};
+use crate::bucket::{Bucket, BucketError};
+use crate::claim::{ClaimError, Connection, Owner, connect_location, find_bound_claim};
+use crate::hidden_packs::OpenDirectory;
 use crate::manifests::{ManifestFile, read_newest_manifest, upload_manifest};
 use crate::reader::BucketReader;
 
@@ -38,6 +39,8 @@ pub struct Archive {
     pub(crate) settings: ArchiveSettings,
     /// Held by the one thread that frees local copies.
     pub(crate) release_lock: Mutex<()>,
+    open_directory: Mutex<Option<OpenDirectory>>,
+    announced_outage: Mutex<Option<Outage>>,
 }
 
 impl Archive {
@@ -45,7 +48,8 @@ impl Archive {
     pub fn new(store: Store, bucket: Bucket, settings: ArchiveSettings) -> Self {
         let reader = Arc::new(BucketReader::new(bucket));
         store.set_pack_reader(reader.clone());
-        Self { store, reader, settings, release_lock: Mutex::default() }
+        let (release_lock, open_directory, announced_outage) = Default::default();
+        Self { store, reader, settings, release_lock, open_directory, announced_outage }
     }
 
     pub(crate) fn format_location(&self) -> String {
@@ -53,7 +57,11 @@ impl Archive {
     }
 
     fn read_binding(&self) -> Result<Option<ArchiveBinding>> {
-        Ok(self.store.read_archive_state()?.binding.or_else(|| read_binding(&self.settings.binding_directories)))
+        Ok(self
+            .store
+            .read_archive_state()?
+            .binding
+            .or_else(|| read_bindings(&self.settings.binding_directories).into_iter().next()))
     }
 
     fn bind_location(&self, claim_id: Option<String>) -> Result<()> {
@@ -72,11 +80,52 @@ impl Archive {
 
     /// Claims or checks the location. If the archive works although its claim cannot be read, it returns that error.
     pub fn connect_location(&self) -> Result<Option<String>> {
-        let binding = self.read_binding()?;
-        let connection = connect_location(&self.reader.bucket, &self.store, &self.settings.owner, binding.as_ref())?;
+        let result = self.open_connection();
+        self.reader.set_connection(result.as_ref().cloned().map_err(|error| format!("{error:#}")));
+        self.announce_outage()?;
+        Ok(result?.substitute.map(|substitute| substitute.claim_error))
+    }
+
+    fn open_connection(&self) -> Result<Connection> {
+        let ArchiveSettings { owner, binding_directories, .. } = &self.settings;
+        let bucket = match self.reader.bucket.pin_directory() {
+            Err(BucketError::NotFound(_)) => self.reader.bucket.clone(),
+            result => result.map_err(ClaimError::from)?,
+        };
+        let connection = match connect_location(&bucket, &self.store, owner, self.read_binding()?.as_ref()) {
+            // An index from a backup may predate the replacement of its archive, which the bundle records.
+            Err(error @ ClaimError::Misconfigured(_)) => {
+                find_bound_claim(&bucket, owner, &read_bindings(binding_directories)).ok_or(error)?
+            }
+            result => result?,
+        };
+        let mut open_directory = self.open_directory.lock();
+        if let Some(previous) = open_directory.as_ref().filter(|previous| previous.claim_id != connection.claim_id) {
+            previous.copy_packs(&bucket).map_err(|error| ClaimError::Outage(format!("{error:#}")))?;
+        }
+        *open_directory = OpenDirectory::new(&bucket, &connection.claim_id, binding_directories)?;
         self.bind_location(Some(connection.claim_id.clone()))?;
-        self.reader.set_connection(connection.clone());
-        Ok(connection.substitute.map(|substitute| substitute.claim_error))
+        Ok(connection)
+    }
+
+    /// Tells the store's listener which payloads cannot be read, if that has changed.
+    pub(crate) fn announce_outage(&self) -> Result<()> {
+        let mut announced_outage = self.announced_outage.lock();
+        let outage = self.store.find_outage(self.reader.is_location_failing())?;
+        if announced_outage.as_ref() != Some(&outage) {
+            self.store.announce_outage(&outage)?;
+            *announced_outage = Some(outage);
+        }
+        Ok(())
+    }
+
+    /// Lists the archive for packs that the index has dropped or overlooked. Their checks index them.
+    pub fn register_packs(&self) -> Result<()> {
+        if self.store.read_archive_state()?.is_synchronized {
+            register_packs(&self.reader, &self.store)
+        } else {
+            Ok(())
+        }
     }
 
     /// Indexes the packs that the store lacks, unless it has done so before. The state machine knows of their payloads
@@ -106,12 +155,20 @@ impl Archive {
         }
         self.synchronize_index().unwrap_or_else(log_error);
         self.check_marked_packs().unwrap_or_else(log_error);
-        Ok(read_newest_manifest(&self.reader.bucket).map_err(|error| log_error(error.into())).unwrap_or_default())
+        let search = read_newest_manifest(&self.reader.bucket, 0).map_err(|error| log_error(error.into()));
+        Ok(search.ok().and_then(|search| search.manifest))
+    }
+
+    /// Passes the newest archived manifest to `publish` if its number exceeds `number`, and fails if one may be newer still.
+    pub fn read_newer_manifest(&self, number: u64, publish: impl FnOnce(ManifestFile)) -> Result<()> {
+        let search = read_newest_manifest(&self.reader.bucket, number + 1)?;
+        search.manifest.map(publish);
+        search.error.map_or(Ok(()), Err).context("cannot read the newest archived manifest")?;
+        Ok(self.reader.confirm_location()?)
     }
 
     pub fn upload_manifest(&self, manifest: &ManifestFile) -> Result<()> {
-        self.reader.confirm_location()?;
-        upload_manifest(&self.reader.bucket, manifest)
+        upload_manifest(&self.reader.open_for_writing()?, manifest)
     }
 
     /// Ends an outage by treating what cannot be read as lost: every pack if the location does not work, and otherwise
@@ -133,6 +190,7 @@ impl Archive {
         if is_location_lost {
             self.bind_location(None)?;
         }
+        self.announce_outage()?;
         tracing::error!(is_location_lost, removed_count, "an operator has declared the unreadable packs lost");
         Ok(removed_count)
     }

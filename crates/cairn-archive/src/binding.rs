@@ -15,9 +15,9 @@ fn read_file(directory: &Path) -> Option<ArchiveBinding> {
     serde_json::from_slice(&fs::read(directory.join(BINDING_FILE)).ok()?).ok()
 }
 
-/// Returns the content of the first intact file.
-pub fn read_binding(directories: &[PathBuf]) -> Option<ArchiveBinding> {
-    directories.iter().find_map(|directory| read_file(directory))
+/// Returns the content of each intact file.
+pub fn read_bindings(directories: &[PathBuf]) -> Vec<ArchiveBinding> {
+    directories.iter().filter_map(|directory| read_file(directory)).collect()
 }
 
 /// Ignores failures, because a bundle may be read-only.

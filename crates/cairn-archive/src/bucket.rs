@@ -1,12 +1,12 @@
 //! Blocking requests to one object store, each with a timeout. Objects are only ever created, never replaced or deleted.
 
-use std::fs;
-use std::io::ErrorKind;
+use std::io;
 use std::ops::Range;
+use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt};
@@ -15,11 +15,15 @@ use object_store::{Error, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use tokio::runtime::{Builder, Runtime};
 use tokio_util::sync::CancellationToken;
 
+use crate::directory::{FileListing, get_descriptor_path, open_directory};
 use crate::location::Location;
 
 /// A request may take this long, plus the time of its bytes at [`MIN_BYTES_PER_S`].
 const BASE_TIMEOUT: Duration = Duration::from_secs(15);
 const MIN_BYTES_PER_S: u64 = 250_000;
+/// After a whole object has timed out, the next ones get this many times as long for their bytes, up to the maximum.
+const SLOWDOWN_FACTOR: u64 = 4;
+const MAX_SLOWDOWN: u64 = 16;
 const WORKER_THREAD_COUNT: usize = 4;
 /// Listing pages have 1,000 objects.
 const LISTING_BATCH_COUNT: usize = 1000;
@@ -40,13 +44,26 @@ pub enum BucketError {
     /// An I/O error, a server error, a broken connection or a timeout. The cause may be the object or the server.
     #[error("{0}")]
     Failed(String),
+    /// A listing has visited what it could read, and has left out the rest.
+    #[error("{0}")]
+    Incomplete(String),
+}
+
+impl BucketError {
+    /// Returns the error of a listing that is only incomplete, and fails with any other.
+    pub(crate) fn extract_incomplete(result: Result<()>) -> Result<Option<Self>> {
+        match result {
+            Err(error @ Self::Incomplete(_)) => Ok(Some(error)),
+            result => result.map(|()| None),
+        }
+    }
 }
 
 /// `object_store` has no type for a response's status or code, or for a local error's cause, so its texts decide.
 const UNAVAILABILITY_TEXTS: [&str; 12] = [
     "status code: 408",
     "status code: 429",
-    "status code: 503",
+    "SlowDown",
     "status code: 507",
     "RequestTimeout",
     "RequestTimeTooSkewed",
@@ -57,6 +74,8 @@ const UNAVAILABILITY_TEXTS: [&str; 12] = [
     "Cannot allocate memory",
     "invalid peer certificate",
 ];
+/// MinIO's code for an object that fails its checksum, which it sends with status 503.
+const UNREADABLE_OBJECT_TEXT: &str = "SlowDownRead";
 const REFUSAL_TEXTS: [&str; 5] =
     ["status code: 4", "status code: 501", "redirect", "Permission denied", "Read-only file system"];
 /// How `link` fails on exFAT, and on many SMB and FUSE mounts.
@@ -69,25 +88,39 @@ fn contains_any(text: &str, parts: &[&str]) -> bool {
 
 type Result<T> = std::result::Result<T, BucketError>;
 
+/// Clones share their runtime and their cancellation.
+#[derive(Clone)]
 pub struct Bucket {
     location: Location,
     objects: Arc<dyn ObjectStore>,
     /// Set if `objects` are the files below it.
     directory: Option<PathBuf>,
+    /// Set if `directory` is the path of this descriptor.
+    descriptor: Option<Arc<OwnedFd>>,
+    requests: Arc<Requests>,
+}
+
+struct Requests {
     /// `None` only while it is dropped.
     runtime: Option<Runtime>,
     cancellation: CancellationToken,
     /// A directory's conditional write is a hard link, and one has failed.
     lacks_hard_links: AtomicBool,
+    /// Multiplies the time that a whole object's bytes may take.
+    slowdown: AtomicU64,
 }
 
-impl Drop for Bucket {
+impl Drop for Requests {
     /// An asynchronous task may own the last reference, and must not wait for another runtime.
     fn drop(&mut self) {
         if let Some(runtime) = self.runtime.take() {
             runtime.shutdown_background();
         }
     }
+}
+
+fn compute_timeout(size_bytes: u64) -> Duration {
+    BASE_TIMEOUT + Duration::from_secs(size_bytes / MIN_BYTES_PER_S)
 }
 
 impl Bucket {
@@ -105,14 +138,29 @@ impl Bucket {
     pub fn with_object_store(location: Location, objects: Arc<dyn ObjectStore>) -> anyhow::Result<Self> {
         let mut builder = Builder::new_multi_thread();
         let runtime = builder.worker_threads(WORKER_THREAD_COUNT).thread_name("cairn-bucket").enable_all().build()?;
-        Ok(Self {
-            location,
-            objects,
-            directory: None,
+        let requests = Requests {
             runtime: Some(runtime),
             cancellation: CancellationToken::new(),
             lacks_hard_links: false.into(),
-        })
+            slowdown: 1.into(),
+        };
+        Ok(Self { location, objects, directory: None, descriptor: None, requests: Arc::new(requests) })
+    }
+
+    /// Returns a bucket whose requests go to the directory that is at the location now, whatever is mounted or unmounted
+    /// there later. Other locations are returned as they are.
+    pub(crate) fn pin_directory(&self) -> Result<Self> {
+        let Some(path) = self.directory.clone() else { return Ok(self.clone()) };
+        let descriptor = self.run_blocking(move || open_directory(&path))?;
+        let path = get_descriptor_path(&descriptor);
+        let objects = Location::Directory(path.clone()).build_object_store();
+        let objects = objects.map_err(|error| BucketError::Failed(error.to_string()))?;
+        Ok(Self { objects, directory: Some(path), descriptor: Some(Arc::new(descriptor)), ..self.clone() })
+    }
+
+    /// `None` unless this is a result of [`Self::pin_directory`] for a directory.
+    pub(crate) fn get_descriptor(&self) -> Option<Arc<OwnedFd>> {
+        self.descriptor.clone()
     }
 
     pub fn get_location(&self) -> &Location {
@@ -121,17 +169,21 @@ impl Bucket {
 
     /// Fails every present and future request.
     pub fn cancel_requests(&self) {
-        self.cancellation.cancel();
+        self.requests.cancellation.cancel();
     }
 
     pub fn is_cancelled(&self) -> bool {
-        self.cancellation.is_cancelled()
+        self.requests.cancellation.is_cancelled()
     }
 
     fn classify_error(&self, error: &Error) -> BucketError {
-        let text = self.location.redact_text(error.to_string());
+        let mut text = self.location.redact_text(error.to_string());
+        if let Some(path) = self.directory.as_ref().filter(|_| self.descriptor.is_some()) {
+            text = text.replace(&*path.to_string_lossy(), &self.location.to_string());
+        }
         match error {
             Error::NotFound { .. } => BucketError::NotFound(text),
+            _ if text.contains(UNREADABLE_OBJECT_TEXT) => BucketError::Failed(text),
             _ if contains_any(&text, &UNAVAILABILITY_TEXTS) => BucketError::Unavailable(text),
             Error::AlreadyExists { .. } => BucketError::AlreadyExists(text),
             Error::PermissionDenied { .. } | Error::Unauthenticated { .. } => BucketError::Refused(text),
@@ -142,31 +194,57 @@ impl Bucket {
         }
     }
 
+    fn get_runtime(&self) -> &Runtime {
+        self.requests.runtime.as_ref().expect("the bucket is not being dropped")
+    }
+
     /// Runs a request that transfers about `size_bytes`.
     fn run_request<T>(&self, size_bytes: u64, request: impl Future<Output = object_store::Result<T>>) -> Result<T> {
-        let duration = BASE_TIMEOUT + Duration::from_secs(size_bytes / MIN_BYTES_PER_S);
-        let limited = async { self.cancellation.run_until_cancelled(tokio::time::timeout(duration, request)).await };
-        match self.runtime.as_ref().expect("the bucket is not being dropped").block_on(limited) {
+        let (duration, cancellation) = (compute_timeout(size_bytes), &self.requests.cancellation);
+        let limited = async { cancellation.run_until_cancelled(tokio::time::timeout(duration, request)).await };
+        match self.get_runtime().block_on(limited) {
             Some(Ok(result)) => result.map_err(|error| self.classify_error(&error)),
             Some(Err(_)) => Err(BucketError::Failed(format!("a request took longer than {duration:?}"))),
             None => Err(BucketError::Unavailable("the node is stopping".into())),
         }
     }
 
+    /// Runs a request for a whole object. Several share the link, so equal timeouts could end all of them for ever.
+    fn run_transfer<T>(&self, size_bytes: u64, request: impl Future<Output = object_store::Result<T>>) -> Result<T> {
+        let (slowdown, started_at) = (self.requests.slowdown.load(Ordering::Relaxed), Instant::now());
+        let result = self.run_request(size_bytes * slowdown, request);
+        if size_bytes >= MIN_BYTES_PER_S && started_at.elapsed() >= compute_timeout(size_bytes * slowdown) {
+            self.requests.slowdown.fetch_max(MAX_SLOWDOWN.min(slowdown * SLOWDOWN_FACTOR), Ordering::Relaxed);
+        }
+        result
+    }
+
+    /// Runs system calls on the location, which block for as long as the server of a mount is silent.
+    pub(crate) fn run_blocking<T: Send + 'static>(
+        &self,
+        run: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        self.run_request(0, run_on_thread(run, self.location.to_string()))
+    }
+
     /// Returns once the object is durable. One request suffices: S3 takes 5 GB, and a pack is below 2.2 GB.
     pub fn create_object(&self, name: &str, bytes: Bytes) -> Result<()> {
-        let path = Path::from(name);
         let put_object = |mode: PutMode| {
-            self.run_request(bytes.len() as u64, self.objects.put_opts(&path, bytes.clone().into(), mode.into()))
-                .map(drop)
+            let (objects, path, payload) = (self.objects.clone(), Path::from(name), bytes.clone().into());
+            let request = async move { objects.put_opts(&path, payload, mode.into()).await.map(drop) };
+            self.run_transfer(bytes.len() as u64, async {
+                let Some(descriptor) = self.get_descriptor() else { return request.await };
+                // A write to a file outlasts its timeout, and its descriptor's number must not be reused meanwhile.
+                tokio::spawn(async move { (request.await, descriptor).0 }).await?
+            })
         };
-        if !self.lacks_hard_links.load(Ordering::Relaxed) {
+        if !self.requests.lacks_hard_links.load(Ordering::Relaxed) {
             let is_directory = self.directory.is_some();
             match put_object(PutMode::Create) {
                 Err(BucketError::Refused(text)) if is_directory && contains_any(&text, &NO_HARD_LINK_TEXTS) => {}
                 result => return result,
             }
-            self.lacks_hard_links.store(true, Ordering::Relaxed);
+            self.requests.lacks_hard_links.store(true, Ordering::Relaxed);
         }
         // A rename is not conditional. Only the claim has two possible writers, and each upload reads it again.
         match self.read_size(name) {
@@ -186,7 +264,7 @@ impl Bucket {
 
     pub fn read_object(&self, name: &str) -> Result<Bytes> {
         let response = self.run_request(0, self.objects.get(&name.into()))?;
-        self.run_request(response.meta.size, response.bytes())
+        self.run_transfer(response.meta.size, response.bytes())
     }
 
     /// Reads the object without keeping it in memory.
@@ -197,30 +275,32 @@ impl Bucket {
         if let object_store::GetResultPayload::File(file, _) = response.payload {
             // The stream of a local file has parts of only 8 KiB.
             let hash_file = move || hasher.update_reader(file).map(|hasher| hasher.finalize());
-            return self.run_request(size_bytes, async {
-                let result = tokio::task::spawn_blocking(hash_file).await?;
-                result.map_err(|error| Error::Generic { store: "directory", source: error.into() })
-            });
+            return self.run_transfer(size_bytes, run_on_thread(hash_file, name.into()));
         }
         let hash_part = |part: Bytes| {
             hasher.update(&part);
             std::future::ready(Ok(()))
         };
-        self.run_request(size_bytes, response.into_stream().try_for_each(hash_part))?;
+        self.run_transfer(size_bytes, response.into_stream().try_for_each(hash_part))?;
         Ok(hasher.finalize())
     }
 
     /// Passes the objects below the directory `prefix` to `visit`, in any order, until it returns false.
     pub fn visit_objects(&self, prefix: &str, mut visit: impl FnMut(ObjectMeta) -> bool) -> Result<()> {
         if let Some(root) = &self.directory {
-            return match visit_files(root, prefix, &mut visit) {
-                Err(error) if error.kind() != ErrorKind::NotFound => {
-                    Err(BucketError::Failed(format!("cannot list {prefix}: {error}")))
+            let mut listing = FileListing::new(root.clone(), prefix);
+            loop {
+                let batch;
+                (batch, listing) = self.run_blocking(move || Ok((listing.read_batch(), listing)))?;
+                if batch.is_empty() {
+                    return listing.into_error().map_or(Ok(()), |error| Err(BucketError::Incomplete(error)));
                 }
-                _ => Ok(()),
-            };
+                if !batch.into_iter().all(&mut visit) {
+                    return Ok(());
+                }
+            }
         }
-        let _context = self.runtime.as_ref().map(Runtime::enter);
+        let _context = self.get_runtime().enter();
         let mut listing = self.objects.list(Some(&prefix.into())).fuse();
         loop {
             let batch: Vec<_> = self.run_request(0, listing.by_ref().take(LISTING_BATCH_COUNT).try_collect())?;
@@ -231,26 +311,13 @@ impl Bucket {
     }
 }
 
-/// Skips the entries that cannot be read, where a listing by `object_store` would end. Returns false once `visit` has.
-fn visit_files(
-    root: &std::path::Path,
-    prefix: &str,
-    visit: &mut impl FnMut(ObjectMeta) -> bool,
-) -> std::io::Result<bool> {
-    for entry in fs::read_dir(root.join(prefix))? {
-        let name = format!("{prefix}/{}", entry?.file_name().display());
-        let result = fs::metadata(root.join(&name)).and_then(|metadata| {
-            if metadata.is_dir() {
-                return visit_files(root, &name, visit);
-            }
-            let (location, last_modified) = (name.as_str().into(), metadata.modified()?.into());
-            Ok(visit(ObjectMeta { location, last_modified, size: metadata.len(), e_tag: None, version: None }))
-        });
-        match result {
-            Ok(true) => {}
-            Ok(false) => return Ok(false),
-            Err(error) => tracing::warn!(name, %error, "skipping an unreadable entry of the archive"),
-        }
-    }
-    Ok(true)
+/// An error of `run` names `path`.
+async fn run_on_thread<T: Send + 'static>(
+    run: impl FnOnce() -> io::Result<T> + Send + 'static,
+    path: String,
+) -> object_store::Result<T> {
+    tokio::task::spawn_blocking(run).await?.map_err(|error| match error.kind() {
+        io::ErrorKind::NotFound => Error::NotFound { path, source: error.into() },
+        _ => Error::Generic { store: "directory", source: format!("{path}: {error}").into() },
+    })
 }

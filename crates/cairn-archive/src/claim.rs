@@ -46,7 +46,9 @@ pub enum ClaimError {
 impl From<BucketError> for ClaimError {
     fn from(error: BucketError) -> Self {
         match error {
-            BucketError::Unavailable(cause) | BucketError::Failed(cause) => Self::Outage(cause),
+            BucketError::Unavailable(cause) | BucketError::Failed(cause) | BucketError::Incomplete(cause) => {
+                Self::Outage(cause)
+            }
             BucketError::NotFound(cause) => Self::Misconfigured(format!("the bucket does not exist: {cause}")),
             error => Self::Misconfigured(format!("check the credentials, their permissions and the region: {error}")),
         }
@@ -148,7 +150,7 @@ pub fn connect_location(
                     tracing::error!(
                         location = bucket.get_location().to_string(),
                         packed_count = state.packed_count,
-                        "a larger archive now hides this station's packs; if missing_count stays above 0, \
+                        "a larger archive hides this station's packs; if missing_count stays above 0, \
                          run `cairn import` on the directory beneath the mount"
                     );
                 }
@@ -188,6 +190,15 @@ pub fn connect_location(
     Ok(connection)
 }
 
+/// Returns the connection to the location if that has the claim which one of `bindings` names for it.
+pub fn find_bound_claim(bucket: &Bucket, owner: &Owner, bindings: &[ArchiveBinding]) -> Option<Connection> {
+    let location = bucket.get_location().to_string();
+    let mut ids = bindings.iter().filter(|it| it.location == location).filter_map(|it| it.claim_id.as_ref());
+    let claim = read_claim(bucket).ok()??;
+    let is_bound = check_claim(&claim, owner).is_ok() && ids.any(|id| *id == claim.id);
+    is_bound.then_some(Connection { claim_id: claim.id, substitute: None })
+}
+
 fn substitute_claim(claim_id: &str, pack_name: String, error: &ClaimError) -> Connection {
     Connection {
         claim_id: claim_id.into(),
@@ -220,12 +231,16 @@ fn describe_wrong_archive(binding: Option<&ArchiveBinding>) -> ClaimError {
 fn find_listed_pack(bucket: &Bucket, store: &Store) -> Result<Option<String>, ClaimError> {
     // Lifecycle rules delete or archive the oldest objects first.
     let mut hashes = Vec::from_iter(store.find_last_pack()?.map(|pack| pack.stored.hash));
-    bucket.visit_objects(PACK_DIRECTORY, |object| {
+    let result = bucket.visit_objects(PACK_DIRECTORY, |object| {
         let hash = parse_pack_name(object.location.as_ref());
         hashes.extend(hash.filter(|hash| matches!(store.find_pack_by_hash(hash), Ok(Some(_)))));
         hashes.len() < MAX_TRIED_PACK_COUNT
-    })?;
-    Ok(hashes.iter().map(format_pack_name).find(|name| bucket.read_range(name, 0..1).is_ok()))
+    });
+    let listing_error = BucketError::extract_incomplete(result)?;
+    match (hashes.iter().map(format_pack_name).find(|name| bucket.read_range(name, 0..1).is_ok()), listing_error) {
+        (None, Some(error)) => Err(error.into()),
+        (name, _) => Ok(name),
+    }
 }
 
 /// Stops counting at `max_count`.
@@ -244,11 +259,16 @@ fn count_packs(bucket: &Bucket, max_count: usize) -> Result<usize, ClaimError> {
 /// `is_known`: the station has used this location before, so packs in it are its own.
 fn check_unclaimed(bucket: &Bucket, is_known: bool) -> Result<(), ClaimError> {
     if let Location::Directory(path) = bucket.get_location() {
-        let Some(path) = path.canonicalize().ok().filter(|path| path.is_dir()) else {
-            return Err(ClaimError::Misconfigured("it is not an existing directory".into()));
+        let path = path.clone();
+        let find_refusal = move || {
+            let Some(path) = path.canonicalize().ok().filter(|path| path.is_dir()) else {
+                return Some("it is not an existing directory".into());
+            };
+            let ancestor = path.ancestors().skip(1).find(|ancestor| ancestor.join(CLAIM_OBJECT).exists())?;
+            Some(format!("it is inside the archive {}", ancestor.display()))
         };
-        if let Some(ancestor) = path.ancestors().skip(1).find(|ancestor| ancestor.join(CLAIM_OBJECT).exists()) {
-            return Err(ClaimError::Misconfigured(format!("it is inside the archive {}", ancestor.display())));
+        if let Some(reason) = bucket.run_blocking(move || Ok(find_refusal()))? {
+            return Err(ClaimError::Misconfigured(reason));
         }
     }
     if !is_known && count_packs(bucket, 1)? > 0 {

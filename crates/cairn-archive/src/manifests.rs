@@ -37,25 +37,40 @@ pub fn upload_manifest(bucket: &Bucket, manifest: &ManifestFile) -> Result<()> {
     bail!("{MANIFEST_DIRECTORY}/ has {MAX_COPY_COUNT} unreadable copies of manifest {}; delete them", manifest.number)
 }
 
-/// Returns the intact manifest with the highest number.
-pub fn read_newest_manifest(bucket: &Bucket) -> Result<Option<ManifestFile>, BucketError> {
+pub struct ManifestSearch {
+    /// The intact manifest with the highest number.
+    pub manifest: Option<ManifestFile>,
+    /// Set if a copy with a higher number may exist, and could not be read.
+    pub error: Option<BucketError>,
+}
+
+/// Considers only the manifests whose number is at least `min_number`.
+pub fn read_newest_manifest(bucket: &Bucket, min_number: u64) -> Result<ManifestSearch, BucketError> {
     let mut candidates = Vec::new();
-    bucket.visit_objects(MANIFEST_DIRECTORY, |object| {
+    let result = bucket.visit_objects(MANIFEST_DIRECTORY, |object| {
         let parts: Vec<_> = object.location.filename().unwrap_or_default().split('.').collect();
         if let [number, hash, _, "records"] = parts[..]
             && let (Ok(number), Ok(hash)) = (number.parse::<u64>(), Hash::from_hex(hash))
+            && number >= min_number
         {
             candidates.push((number, hash, object));
         }
         true
-    })?;
+    });
+    let listing_error = BucketError::extract_incomplete(result)?;
     // The pages of one manifest can arrive apart, so several files can have its number.
     candidates.sort_by_key(|(number, _, object)| std::cmp::Reverse((*number, object.last_modified)));
-    Ok(candidates.iter().take(MAX_COPY_COUNT).find_map(|(number, hash, object)| {
-        let bytes = bucket.read_object(object.location.as_ref()).ok().filter(|bytes| blake3::hash(bytes) == *hash);
-        if bytes.is_none() {
-            tracing::warn!(name = %object.location, "an archived manifest is damaged or unreadable");
+    let (mut manifest, mut read_errors) = (None, Vec::new());
+    for (number, hash, object) in candidates.iter().take(MAX_COPY_COUNT) {
+        match bucket.read_object(object.location.as_ref()) {
+            Ok(bytes) if blake3::hash(&bytes) == *hash => {
+                read_errors.retain(|(other_hash, _)| other_hash != hash);
+                manifest = Some(ManifestFile { number: *number, bytes });
+                break;
+            }
+            Ok(_) => tracing::warn!(name = %object.location, "an archived manifest is damaged"),
+            Err(error) => read_errors.push((*hash, error)),
         }
-        Some(ManifestFile { number: *number, bytes: bytes? })
-    }))
+    }
+    Ok(ManifestSearch { manifest, error: listing_error.or(read_errors.into_iter().next().map(|(_, error)| error)) })
 }

@@ -42,12 +42,19 @@ impl ListedPack {
     }
 }
 
-/// Returns the packs, newest first. Objects with other names are ignored.
-pub fn list_packs(bucket: &Bucket) -> Result<Vec<ListedPack>, BucketError> {
+pub struct PackListing {
+    /// Newest first.
+    pub packs: Vec<ListedPack>,
+    /// Set if a part of the location could not be listed, so that `packs` may lack some.
+    pub error: Option<BucketError>,
+}
+
+/// Lists the packs whose hash `is_selected` accepts. Objects with other names are ignored.
+pub fn list_packs(bucket: &Bucket, is_selected: impl Fn(&Hash) -> bool) -> Result<PackListing, BucketError> {
     let mut packs = HashMap::new();
-    bucket.visit_objects(PACK_DIRECTORY, |object| {
+    let result = bucket.visit_objects(PACK_DIRECTORY, |object| {
         let parts: Vec<_> = object.location.filename().unwrap_or_default().split('.').collect();
-        let Ok(hash) = Hash::from_hex(parts[0]) else { return true };
+        let Some(hash) = Hash::from_hex(parts[0]).ok().filter(&is_selected) else { return true };
         let new_pack = || ListedPack { hash, size_bytes: None, index_hashes: Vec::new(), modified_at_ms: 0 };
         if object.location.as_ref() == format_pack_name(&hash) {
             let pack = packs.entry(hash).or_insert_with(new_pack);
@@ -59,10 +66,11 @@ pub fn list_packs(bucket: &Bucket) -> Result<Vec<ListedPack>, BucketError> {
             packs.entry(hash).or_insert_with(new_pack).index_hashes.push(index_hash);
         }
         true
-    })?;
+    });
+    let error = BucketError::extract_incomplete(result)?;
     let mut packs: Vec<_> = packs.into_values().collect();
     packs.sort_unstable_by_key(|pack| (std::cmp::Reverse(pack.modified_at_ms), *pack.hash.as_bytes()));
-    Ok(packs)
+    Ok(PackListing { packs, error })
 }
 
 /// Returns the pack's bytes, unverified. They are empty if it does not exist.

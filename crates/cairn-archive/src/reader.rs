@@ -2,6 +2,8 @@
 
 use std::collections::HashSet;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use blake3::Hash;
 use bytes::Bytes;
@@ -14,27 +16,77 @@ use crate::objects::format_pack_name;
 
 /// During an outage every read fails, and a few suspects suffice to report that.
 const MAX_SUSPECT_COUNT: usize = 64;
+/// A pack is missing only if it is absent twice and the location is then confirmed twice, this many times in a row. Two
+/// servers behind one address, of which one is empty, answer in turn or at random.
+const ABSENCE_ROUND_COUNT: usize = 4;
+/// While this many reads wait, and none has succeeded for [`MAX_STALL`], further ones fail at once. Each occupies a thread
+/// and a connection of the API.
+const MAX_STALLED_READ_COUNT: usize = 32;
+const MAX_STALL: Duration = Duration::from_secs(2);
+
+struct PendingReads {
+    count: usize,
+    /// When the last one succeeded, or the first one started.
+    progress_at: Instant,
+}
 
 /// It holds no store, so that the store can hold it.
 pub struct BucketReader {
     pub bucket: Bucket,
     connection: Mutex<Option<Connection>>,
+    /// Why the last attempt to connect failed.
+    connection_error: Mutex<Option<String>>,
+    has_failed_confirmation: AtomicBool,
     suspects: Mutex<HashSet<Hash>>,
+    pending_reads: Mutex<PendingReads>,
 }
 
 impl BucketReader {
     pub fn new(bucket: Bucket) -> Self {
-        Self { bucket, connection: Mutex::default(), suspects: Mutex::default() }
+        Self {
+            bucket,
+            connection: Mutex::default(),
+            connection_error: Mutex::default(),
+            has_failed_confirmation: false.into(),
+            suspects: Mutex::default(),
+            pending_reads: Mutex::new(PendingReads { count: 0, progress_at: Instant::now() }),
+        }
     }
 
-    pub fn set_connection(&self, connection: Connection) {
-        *self.connection.lock() = Some(connection);
+    /// Takes the result of an attempt to connect. After a failure, reads fail without a request.
+    pub fn set_connection(&self, result: Result<Connection, String>) {
+        *self.connection_error.lock() = result.map(|connection| *self.connection.lock() = Some(connection)).err();
+    }
+
+    pub fn is_location_failing(&self) -> bool {
+        self.connection_error.lock().is_some()
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.connection.lock().is_some() && !self.is_location_failing()
     }
 
     /// Succeeds only if the location is readable now, and is this station's archive.
     pub fn confirm_location(&self) -> Result<(), ClaimError> {
+        self.confirm_bucket(&self.bucket)
+    }
+
+    /// Returns a bucket that stays this station's archive. The location's path may lead to an empty mount point at any
+    /// time, which would take the objects onto the disk below it.
+    pub fn open_for_writing(&self) -> Result<Bucket, ClaimError> {
+        let bucket = self.bucket.pin_directory().map_err(|error| ClaimError::Outage(error.to_string()))?;
+        self.confirm_bucket(&bucket).map(|()| bucket)
+    }
+
+    fn confirm_bucket(&self, bucket: &Bucket) -> Result<(), ClaimError> {
         let connection = self.connection.lock().clone();
-        connection.ok_or_else(|| ClaimError::Outage("it is not connected yet".into()))?.confirm_location(&self.bucket)
+        let connection = connection.ok_or_else(|| ClaimError::Outage("it is not connected yet".into()))?;
+        connection.confirm_location(bucket).inspect_err(|_| self.has_failed_confirmation.store(true, Ordering::Relaxed))
+    }
+
+    /// Returns whether a confirmation of the location has failed since the last call.
+    pub fn take_failed_confirmation(&self) -> bool {
+        self.has_failed_confirmation.swap(false, Ordering::Relaxed)
     }
 
     /// Returns the packs of which a read has failed since the last call.
@@ -43,18 +95,28 @@ impl BucketReader {
     }
 
     /// Returns whether the pack is certainly missing, or ends before `end_offset`.
-    fn is_range_lost(&self, name: &str, end_offset: u64) -> bool {
+    pub fn is_range_lost(&self, name: &str, end_offset: u64) -> bool {
         let is_absent = || match self.bucket.read_size(name) {
             Ok(size_bytes) => size_bytes < end_offset,
             Err(error) => matches!(error, BucketError::NotFound(_)),
         };
-        // The location may be mounted or unmounted between any two requests.
-        is_absent() && self.confirm_location().is_ok() && is_absent() && self.confirm_location().is_ok()
+        let is_confirmed = || self.confirm_location().is_ok();
+        (0..ABSENCE_ROUND_COUNT).all(|_| is_absent() && is_absent() && is_confirmed() && is_confirmed())
     }
-}
 
-impl PackReader for BucketReader {
-    fn read_range(&self, pack: &StoredPack, range: Range<u64>) -> Result<Bytes, String> {
+    fn start_read(&self) -> Result<(), String> {
+        self.connection_error.lock().clone().map_or(Ok(()), Err)?;
+        let mut pending = self.pending_reads.lock();
+        if pending.count == 0 {
+            pending.progress_at = Instant::now();
+        } else if pending.count >= MAX_STALLED_READ_COUNT && pending.progress_at.elapsed() > MAX_STALL {
+            return Err(format!("{} reads wait, and none has succeeded for {MAX_STALL:?}", pending.count));
+        }
+        pending.count += 1;
+        Ok(())
+    }
+
+    fn fetch_range(&self, pack: &StoredPack, range: Range<u64>) -> Result<Bytes, String> {
         let name = format_pack_name(&pack.hash);
         let cause = match self.bucket.read_range(&name, range.clone()) {
             Ok(bytes) if bytes.len() as u64 == range.end - range.start => return Ok(bytes),
@@ -66,6 +128,19 @@ impl PackReader for BucketReader {
             suspects.insert(pack.hash);
         }
         drop(suspects);
-        if self.is_range_lost(&name, range.end) { Ok(Bytes::new()) } else { Err(cause) }
+        if !self.is_location_failing() && self.is_range_lost(&name, range.end) { Ok(Bytes::new()) } else { Err(cause) }
+    }
+}
+
+impl PackReader for BucketReader {
+    fn read_range(&self, pack: &StoredPack, range: Range<u64>) -> Result<Bytes, String> {
+        self.start_read()?;
+        let result = self.fetch_range(pack, range);
+        let mut pending = self.pending_reads.lock();
+        pending.count -= 1;
+        if result.is_ok() {
+            pending.progress_at = Instant::now();
+        }
+        result
     }
 }

@@ -67,13 +67,12 @@ impl Archive {
     }
 
     fn upload_pack(&self, plan: &PackPlan) -> Result<()> {
-        // An unmounted directory would otherwise take the pack, on the disk below its mount point.
-        self.reader.confirm_location()?;
+        let bucket = self.reader.open_for_writing()?;
         let built = self.store.build_pack(plan)?;
         if built.entries.is_empty() {
             return Ok(self.store.delete_pack_plan(plan)?);
         }
-        let Some(stored) = write_pack(&self.reader.bucket, &built)? else {
+        let Some(stored) = write_pack(&bucket, &built)? else {
             self.store.renew_pack_plan(plan)?;
             bail!("a pack or its index read back with other bytes than were written");
         };

@@ -4,21 +4,23 @@
 //! | --- | --- |
 //! | Is missing or altered | Loss of the affected payloads |
 //! | Fails to read for half a minute, while another pack can be read | Loss of the unreadable payloads |
-//! | Is refused: authorization, clock, quota or storage class | An outage of this pack, which is retried for ever |
+//! | Is refused: authorization, clock, quota, rate or storage class | An outage of this pack, which is retried for ever |
+//!
+//! No result is final. A check indexes every intact record that the store lacks, and a pack that reappears is checked.
 
 use std::ops::Range;
 use std::time::UNIX_EPOCH;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cairn_model::Timestamp;
-use cairn_store::{IndexedPack, StoreConfig, StoreError, StoredPack, scan_pack, visit_indexed_packs};
+use cairn_store::{IndexedPack, PackEntry, StoreConfig, StoreError, StoredPack, scan_pack, visit_indexed_packs};
 
 use crate::archive::Archive;
 use crate::bucket::{Bucket, BucketError};
 use crate::damage_markers::{list_marked_packs, write_marker};
 use crate::objects::{format_index_name, format_pack_name, read_pack};
-use crate::pack_index::upload_index;
+use crate::pack_index::{decode_index, upload_index};
 
 /// The delay doubles with each failed check.
 const FIRST_RETRY_DELAY_MS: i64 = 1000;
@@ -50,8 +52,12 @@ fn has_hash(bucket: &Bucket, name: &str, hash: &blake3::Hash) -> Result<bool, Bu
     }
 }
 
-fn is_index_intact(bucket: &Bucket, pack: &StoredPack) -> Result<bool, BucketError> {
-    has_hash(bucket, &format_index_name(&pack.hash, &pack.index_hash), &pack.index_hash)
+/// Returns `None` if the index is missing or altered.
+fn read_intact_index(bucket: &Bucket, pack: &StoredPack) -> Result<Option<Bytes>, BucketError> {
+    match bucket.read_object(&format_index_name(&pack.hash, &pack.index_hash)) {
+        Err(BucketError::NotFound(_)) => Ok(None),
+        result => Ok(Some(result?).filter(|bytes| blake3::hash(bytes) == pack.index_hash)),
+    }
 }
 
 impl Archive {
@@ -64,18 +70,23 @@ impl Archive {
             if !is_persistent || self.reader.confirm_location().is_err() || !self.can_read_other_pack(pack.number)? {
                 return Err(error);
             }
-            self.remove_damaged_payloads(pack, |range| self.salvage_range(&pack.stored, range))
+            self.remove_damaged_payloads(pack, |range| self.salvage_range(&pack.stored, range)).map(|()| None)
         });
-        match result {
-            Ok(condition) => Ok(self.store.record_verification(pack.number, read_clock_ms()).map(|()| condition)?),
+        let condition = match result {
+            Ok(entries) => {
+                let condition = if entries.is_some() { PackCondition::Intact } else { PackCondition::Damaged };
+                self.store.record_verification(pack.number, read_clock_ms(), entries)?;
+                condition
+            }
             Err(error) => {
                 self.reader.confirm_location()?;
                 let error = format!("{}: {error:#}", format_pack_name(&pack.stored.hash));
                 let delay_ms = (FIRST_RETRY_DELAY_MS << pack.failure_count.min(16)).min(MAX_RETRY_DELAY_MS);
                 self.store.record_failed_check(pack.number, error, read_clock_ms() + delay_ms)?;
-                Ok(PackCondition::Unreadable)
+                PackCondition::Unreadable
             }
-        }
+        };
+        self.announce_outage().map(|()| condition)
     }
 
     /// Checks the listed packs that were ever found altered: a few at once, and the others as due packs.
@@ -92,46 +103,57 @@ impl Archive {
         Ok(())
     }
 
-    fn verify_objects(&self, pack: &IndexedPack) -> Result<PackCondition> {
+    /// Returns the pack's records, or `None` after removing the payloads that it has lost.
+    fn verify_objects(&self, pack: &IndexedPack) -> Result<Option<Vec<PackEntry>>> {
         let (bucket, stored) = (&self.reader.bucket, &pack.stored);
         let name = format_pack_name(&stored.hash);
         // Only an error of the pack itself may count as damage, so those of its index lose their type.
         let describe_index_error = |error: &dyn std::fmt::Display| anyhow::anyhow!("its index: {error}");
         if has_hash(bucket, &name, &stored.hash)? {
-            match is_index_intact(bucket, stored) {
-                Ok(true) => return Ok(PackCondition::Intact),
-                Ok(false) => {}
+            match read_intact_index(bucket, stored) {
+                Ok(Some(bytes)) => return decode_index(bytes).map(Some),
+                Ok(None) => {}
                 Err(BucketError::Failed(_) | BucketError::Refused(_)) if pack.failure_count > 0 => {}
                 Err(error) => return Err(describe_index_error(&error)),
             }
         }
-        // The location may be mounted or unmounted between any two requests.
-        self.reader.confirm_location()?;
+        let bucket = &self.reader.open_for_writing()?;
         let bytes = read_pack(bucket, &stored.hash)?;
-        self.reader.confirm_location()?;
+        let entries = scan_pack(&bytes).entries;
         if blake3::hash(&bytes) != stored.hash {
-            if !bytes.is_empty() {
+            if bytes.is_empty() {
+                ensure!(
+                    self.reader.is_range_lost(&name, 1),
+                    "it is absent from some requests, but not certainly missing"
+                );
+            } else {
+                self.reader.confirm_location()?;
                 write_marker(bucket, &stored.hash);
+                self.store.recover_entries(pack.number, entries)?;
             }
             let clamp = |offset: u64| bytes.len().min(offset as usize);
-            return self.remove_damaged_payloads(pack, |range| Ok(bytes.slice(clamp(range.start)..clamp(range.end))));
+            self.remove_damaged_payloads(pack, |range| Ok(bytes.slice(clamp(range.start)..clamp(range.end))))?;
+            return Ok(None);
         }
-        let index_hash = upload_index(bucket, &stored.hash, &scan_pack(&bytes).entries)
-            .map_err(|error| describe_index_error(&error))?;
-        self.store.set_pack_index(pack.number, index_hash.context("its new index read back with other bytes")?)?;
-        tracing::warn!(name, previous_hash = %stored.index_hash, "replaced the missing or damaged index of a pack");
-        Ok(PackCondition::Intact)
+        // A server that showed no pack a moment ago may have the index too.
+        if !matches!(read_intact_index(bucket, stored), Ok(Some(_))) {
+            let index_hash =
+                upload_index(bucket, &stored.hash, &entries).map_err(|error| describe_index_error(&error))?;
+            self.store.set_pack_index(pack.number, index_hash.context("its new index read back with other bytes")?)?;
+            tracing::warn!(name, previous_hash = %stored.index_hash, "replaced the missing or damaged index of a pack");
+        }
+        Ok(Some(entries))
     }
 
     fn remove_damaged_payloads(
         &self,
         pack: &IndexedPack,
         read_range: impl Fn(Range<u64>) -> Result<Bytes, String>,
-    ) -> Result<PackCondition> {
+    ) -> Result<()> {
         let removed_count = self.store.handle_damaged_pack(pack.number, read_range)?;
         let name = format_pack_name(&pack.stored.hash);
         tracing::error!(name, removed_count, "a pack is missing, altered or unreadable");
-        Ok(PackCondition::Damaged)
+        Ok(())
     }
 
     /// Returns no bytes if the range fails twice while the location works.
@@ -181,7 +203,7 @@ pub fn check_packs(bucket: &Bucket, config: &StoreConfig) -> Result<PackReport, 
         let problem = match read_pack(bucket, &pack.hash) {
             Err(error) => Some(format!("is unreadable: {error}")),
             Ok(bytes) if blake3::hash(&bytes) == pack.hash => {
-                (is_index_intact(bucket, pack) != Ok(true)).then(|| "has no intact index".into())
+                (!matches!(read_intact_index(bucket, pack), Ok(Some(_)))).then(|| "has no intact index".into())
             }
             // Damage that the station has already repaired from a peer stays in the pack.
             Ok(bytes) => Some(count_damaged_payloads(bytes)?)

@@ -1,4 +1,4 @@
-//! The archive's two threads. One connects, uploads and frees local copies, and the other verifies packs.
+//! The archive's three threads. One connects, uploads and frees local copies, one verifies packs, and one lists them.
 //!
 //! Each task keeps its own error, so that the failure of one neither stops nor hides another.
 
@@ -24,12 +24,19 @@ const CONNECTION_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_ADOPTION_RETRY_DELAY: Duration = Duration::from_secs(3600);
 /// How often the archived copy of an unchanged manifest is verified.
 const MANIFEST_INTERVAL: Duration = Duration::from_secs(1800);
+/// The pause between listings doubles from the first to the second, and starts again when damage is found.
+const MIN_LISTING_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_LISTING_INTERVAL: Duration = Duration::from_secs(86_400);
+/// The pause after a listing is at least this many times its duration.
+const LISTING_PAUSE_FACTOR: u32 = 20;
 
 pub struct NodeCallbacks {
     /// Called after packs were indexed while the node runs.
     pub request_restart: Box<dyn Fn() + Send>,
     /// Returns the manifest in force, if it may have changed since the last call.
     pub poll_manifest: Box<dyn FnMut() -> Option<ManifestFile> + Send>,
+    /// Takes an archived manifest that is newer than the one in force.
+    pub publish_manifest: Box<dyn Fn(ManifestFile) + Send>,
 }
 
 /// In the order in which their errors explain the others.
@@ -39,10 +46,12 @@ enum Task {
     Claim,
     LossDeclaration,
     Adoption,
+    ManifestRead,
     Upload,
     Release,
     Manifest,
     Scrub,
+    Listing,
 }
 
 /// What a node's API shares with the threads. No call waits for the object store, and no text contains credentials.
@@ -134,6 +143,7 @@ struct Uploader {
     callbacks: NodeCallbacks,
     connection_timer: TaskTimer,
     adoption_timer: TaskTimer,
+    manifest_read_timer: TaskTimer,
     manifest_timer: TaskTimer,
     upload_timer: TaskTimer,
     release_timer: TaskTimer,
@@ -148,6 +158,7 @@ impl Uploader {
             callbacks,
             connection_timer: TaskTimer::new(Task::Connection, CONNECTION_INTERVAL, MAX_RETRY_DELAY),
             adoption_timer: TaskTimer::new(Task::Adoption, Duration::ZERO, MAX_ADOPTION_RETRY_DELAY),
+            manifest_read_timer: TaskTimer::new(Task::ManifestRead, MANIFEST_INTERVAL, MAX_RETRY_DELAY),
             manifest_timer: TaskTimer::new(Task::Manifest, MANIFEST_INTERVAL, MAX_RETRY_DELAY),
             upload_timer: TaskTimer::new(Task::Upload, Duration::ZERO, MAX_RETRY_DELAY),
             release_timer: TaskTimer::new(Task::Release, Duration::ZERO, MAX_RETRY_DELAY),
@@ -162,11 +173,15 @@ impl Uploader {
             shared.record_result(Task::LossDeclaration, shared.archive.declare_loss());
             self.connection_timer.due_at = Instant::now();
         }
+        if shared.archive.reader.take_failed_confirmation() && !self.connection_timer.is_failing() {
+            self.connection_timer.due_at = Instant::now();
+        }
         if let Some(claim_error) = shared.run_if_due(&mut self.connection_timer, Archive::connect_location) {
             shared.record_result(Task::Claim, claim_error.map_or(Ok(()), |error| Err(anyhow!(error))));
         }
         if self.connection_timer.is_failing() {
             self.adoption_timer.due_at = Instant::now();
+            self.manifest_read_timer.due_at = Instant::now();
             return false;
         }
         shared.run_if_due(&mut self.adoption_timer, |archive| synchronize_index(archive, &self.callbacks));
@@ -175,6 +190,10 @@ impl Uploader {
             self.manifest_timer.due_at = Instant::now();
         }
         if let Some(manifest) = &self.manifest {
+            let publish = &self.callbacks.publish_manifest;
+            shared.run_if_due(&mut self.manifest_read_timer, |archive| {
+                archive.read_newer_manifest(manifest.number, publish)
+            });
             shared.run_if_due(&mut self.manifest_timer, |archive| archive.upload_manifest(manifest));
         }
         let has_progress = shared.run_if_due(&mut self.upload_timer, |archive| {
@@ -189,8 +208,42 @@ impl Uploader {
     }
 }
 
+/// The state of the thread that looks for packs which have reappeared. The time to find one grows with its absence.
+struct Lister {
+    timer: TaskTimer,
+    damaged_object_count: u32,
+    /// The earliest time of the next listing, which bounds their cost in a large archive.
+    allowed_at: Instant,
+}
+
+impl Lister {
+    fn new() -> Self {
+        let timer = TaskTimer::new(Task::Listing, MIN_LISTING_INTERVAL, MAX_ADOPTION_RETRY_DELAY);
+        Self { timer, damaged_object_count: 0, allowed_at: Instant::now() }
+    }
+
+    fn run_step(&mut self, shared: &Shared) {
+        let (started_at, archive) = (Instant::now(), &shared.archive);
+        let count = archive.store.count_damaged_objects().unwrap_or(self.damaged_object_count);
+        let is_failing = !archive.reader.is_connected();
+        if std::mem::replace(&mut self.damaged_object_count, count) != count || is_failing {
+            (self.timer.interval, self.timer.due_at) = (MIN_LISTING_INTERVAL, started_at);
+        }
+        if is_failing || started_at < self.allowed_at.max(self.timer.due_at) {
+            return;
+        }
+        shared.run_if_due(&mut self.timer, Archive::register_packs);
+        self.timer.interval = MAX_LISTING_INTERVAL.min(2 * self.timer.interval);
+        let factor = if self.timer.is_failing() { 1 } else { LISTING_PAUSE_FACTOR };
+        self.allowed_at = Instant::now() + MIN_LISTING_INTERVAL.max(factor * started_at.elapsed());
+    }
+}
+
 /// Restarts the node if that indexes packs, also if it then fails.
 fn synchronize_index(archive: &Archive, callbacks: &NodeCallbacks) -> Result<()> {
+    if archive.store.read_archive_state()?.is_synchronized {
+        return Ok(());
+    }
     let find_last_number = || archive.store.find_last_pack().map(|pack| pack.map(|pack| pack.number));
     let previous_number = find_last_number()?;
     let result = archive.synchronize_index();
@@ -220,7 +273,13 @@ impl ArchiveWorker {
         let (mut timer, mut schedule) =
             (TaskTimer::new(Task::Scrub, Duration::ZERO, MAX_RETRY_DELAY), ScrubSchedule::new());
         worker.spawn_thread("cairn-scrub", move |shared| {
-            shared.run_if_due(&mut timer, |archive| archive.run_scrub_step(&mut schedule)) == Some(true)
+            shared.archive.reader.is_connected()
+                && shared.run_if_due(&mut timer, |archive| archive.run_scrub_step(&mut schedule)) == Some(true)
+        })?;
+        let mut lister = Lister::new();
+        worker.spawn_thread("cairn-listing", move |shared| {
+            lister.run_step(shared);
+            false
         })?;
         Ok(worker)
     }

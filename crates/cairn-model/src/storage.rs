@@ -161,3 +161,17 @@ pub struct RestoredState {
     pub changed_retired_streams: Vec<RetiredStream>,
     pub headers: RestoredHeaders,
 }
+
+/// The payloads that a station's index lists, and that an outage of its object store keeps it from reading.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Unreadable {
+    Only(AliasSet),
+    /// The whole object store is out. Its payloads are too many to list, so this lists the local ones.
+    AllExcept(AliasSet),
+}
+
+impl Default for Unreadable {
+    fn default() -> Self {
+        Self::Only(AliasSet::new())
+    }
+}

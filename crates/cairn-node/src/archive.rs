@@ -78,6 +78,8 @@ pub(crate) struct ArchiveContext {
     pub snapshot: Arc<ArcSwap<Snapshot>>,
     /// Restarts the node, so that the state machine learns of packs that were indexed after its start.
     pub request_restart: Box<dyn Fn() + Send>,
+    /// Takes the record file of an archived manifest that the start could not read.
+    pub publish_manifest: Box<dyn Fn(Bytes) + Send>,
 }
 
 impl Config {

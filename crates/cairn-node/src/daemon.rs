@@ -8,10 +8,12 @@ use std::thread::{self, JoinHandle};
 
 use anyhow::{Context, Result};
 use arc_swap::ArcSwap;
+use bytes::Bytes;
 use cairn_core::Node;
 use cairn_core::config::{BudgetConfig, NodeConfig};
 use cairn_core::driver::Event;
 use cairn_model::fleet::Role;
+use cairn_model::storage::StorageClass;
 use cairn_store::{Notice, StoreConfig};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Notify, Semaphore, oneshot, watch};
@@ -22,8 +24,8 @@ use crate::catch_up::sample_catch_up;
 use crate::clock::Clock;
 use crate::driver::Driver;
 use crate::event_log::{EventLog, NodeEvent};
-use crate::fleet::Bundle;
 use crate::fleet::pages::decode_record_file;
+use crate::fleet::{Bundle, Keyring};
 use crate::handle::{NodeHandle, Reporter, Snapshot};
 use crate::link::{LinkManager, LinkSettings, TlsConfigs, bind_sockets};
 use crate::put::MAX_READ_AHEAD_PUT_COUNT;
@@ -82,6 +84,7 @@ impl Daemon {
             fleet_hash,
             snapshot: snapshot.clone(),
             request_restart: Box::new(move || restart_sender.notify_one()),
+            publish_manifest: Box::new(build_manifest_publisher(reporter.clone(), keyring.clone())),
         };
         let OpenedStore { store, restored, archive, archive_worker, archived_manifest } =
             open_store(&config, &store_config, archive_context)?;
@@ -204,6 +207,15 @@ impl Drop for Daemon {
     }
 }
 
+fn build_manifest_publisher(reporter: Reporter, keyring: Arc<Keyring>) -> impl Fn(Bytes) {
+    move |bytes| match decode_record_file(bytes, &*keyring) {
+        Ok(records) => reporter.submit_command(|driver| {
+            driver.start_request(|request| Event::OperatorRecordsPublished { request, records }, oneshot::channel().0)
+        }),
+        Err(error) => tracing::error!("ignoring an archived manifest: {error:#}"),
+    }
+}
+
 fn build_store_listener(reporter: Reporter, restart_request: Arc<Notify>) -> impl Fn(Notice) {
     move |notice| match notice {
         Notice::Corrupted { alias, size_bytes } => {
@@ -214,6 +226,12 @@ fn build_store_listener(reporter: Reporter, restart_request: Arc<Notify>) -> imp
         Notice::VerificationChanged { aliases, is_verified } => {
             reporter.report_event(Event::VerificationChanged { aliases, is_verified });
         }
+        Notice::Recovered(item) => {
+            tracing::info!(alias = %item.alias, "recovered a payload from a pack");
+            let (range, class) = (0..item.size_bytes, StorageClass::Custody);
+            reporter.report_event(Event::Stored { item, range, is_complete: true, class, sender: None });
+        }
+        Notice::ReadabilityChanged(_) => {}
         Notice::IndexDamaged => restart_request.notify_one(),
     }
 }

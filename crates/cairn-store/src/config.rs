@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::{Fleet, NodeId};
-use cairn_model::storage::{StorageProfile, get_capacity_bytes};
+use cairn_model::item::Item;
+use cairn_model::storage::{StorageProfile, Unreadable, get_capacity_bytes};
 
 use crate::directory::measure_file_system;
 
@@ -71,6 +72,10 @@ pub enum Notice {
     Corrupted { alias: Alias, size_bytes: u32 },
     /// The payloads were indexed from a pack without being read, or that pack has now been verified.
     VerificationChanged { aliases: AliasSet, is_verified: bool },
+    /// A payload that the store lacked, or held in part, was verified in a pack. The store now holds it whole.
+    Recovered(Arc<Item>),
+    /// Replaces the previous notice of this kind. Payloads that are stored after it are readable.
+    ReadabilityChanged(Unreadable),
     /// Every write fails from now on. The driver restarts the node, and opening the store rebuilds the index.
     IndexDamaged,
 }

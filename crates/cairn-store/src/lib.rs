@@ -59,8 +59,8 @@ pub use index_view::{IndexView, ListedPayload, MigrationSpace};
 pub use inspection::{InspectedPayload, Inspector};
 pub use listing::{ListingFilter, ListingPage};
 pub use packs::{
-    ArchiveBinding, ArchiveState, BuiltPack, CheckSummary, IndexedPack, PackEntry, PackPlan, PackReader, PackScan,
-    Planning, PreparedPack, StoredPack, scan_pack,
+    ArchiveBinding, ArchiveState, BuiltPack, CheckSummary, IndexedPack, Outage, PackEntry, PackPlan, PackReader,
+    PackScan, Planning, PreparedPack, StoredPack, scan_pack,
 };
 pub use payload::PayloadReader;
 pub use quarantine::QuarantineSummary;

@@ -13,6 +13,7 @@
 mod adoption;
 mod checks;
 mod format;
+mod outage;
 mod release;
 mod upload;
 
@@ -24,8 +25,10 @@ use parking_lot::Mutex;
 use rusqlite::{Connection, Params};
 
 pub use self::adoption::PreparedPack;
-pub use self::checks::{CheckSummary, record_packed_removal};
+use self::checks::record_damaged_object;
+pub use self::checks::{CheckSummary, record_packed_removal, request_other_copies};
 pub use self::format::{PackEntry, PackScan, scan_pack};
+pub use self::outage::Outage;
 pub use self::release::count_damaged_payloads;
 pub use self::upload::{BuiltPack, PackPlan, Planning};
 use crate::change::{Change, Group};
@@ -51,6 +54,11 @@ pub struct StoredPack {
     pub hash: blake3::Hash,
     pub index_hash: blake3::Hash,
     pub size_bytes: u64,
+}
+
+impl StoredPack {
+    /// The `index_hash` of a pack that has no intact index yet.
+    pub const NO_INDEX_HASH: blake3::Hash = blake3::Hash::from_bytes([0; 32]);
 }
 
 /// A pack that the store's index lists.
@@ -194,9 +202,17 @@ impl Store {
         self.execute_statement("UPDATE archive_state SET is_synchronized = ?", [is_synchronized])
     }
 
-    /// Records that the index of a pack was written again.
+    /// Records that the index of a pack was written again. That counts as damage if the pack had an index.
     pub fn set_pack_index(&self, number: u32, index_hash: blake3::Hash) -> Result<()> {
-        self.execute_statement("UPDATE packs SET index_hash = ? WHERE number = ?", (*index_hash.as_bytes(), number))
+        self.change_packs(move |group| {
+            let connection = group.index.connection;
+            let pack = find_pack(connection, "number = ?", [number])?;
+            if pack.is_some_and(|pack| pack.stored.index_hash != StoredPack::NO_INDEX_HASH) {
+                record_damaged_object(connection)?;
+            }
+            let sql = "UPDATE packs SET index_hash = ? WHERE number = ?";
+            Ok(connection.execute(sql, (index_hash.as_bytes(), number)).map(drop)?)
+        })
     }
 
     /// Opens the pack that holds the packed `address`.
@@ -216,21 +232,21 @@ impl Store {
 
     /// Returns once `change` is durable. It may run more than once, in transactions of which only the last commits.
     fn change_packs(&self, change: impl Fn(&mut Group) -> Result<()> + Send + 'static) -> Result<()> {
-        self.change_packs_and_notify(move |group| change(group).map(|()| None))
+        self.change_packs_and_notify(move |group| change(group).map(|()| Vec::new()))
     }
 
-    /// Also passes the notice of the committed run to the listener, ahead of the callback of any later write.
+    /// Also passes the notices of the committed run to the listener, ahead of the callback of any later write.
     fn change_packs_and_notify(
         &self,
-        change: impl Fn(&mut Group) -> Result<Option<Notice>> + Send + 'static,
+        change: impl Fn(&mut Group) -> Result<Vec<Notice>> + Send + 'static,
     ) -> Result<()> {
         let (listener, (sender, receiver)) = (self.volume().listener.clone(), mpsc::channel());
-        let notice = Arc::new(Mutex::new(None));
-        let committed_notice = notice.clone();
-        let apply_change = move |group: &mut Group| change(group).map(|output| *notice.lock() = output);
+        let notices = Arc::new(Mutex::new(Vec::new()));
+        let committed_notices = notices.clone();
+        let apply_change = move |group: &mut Group| change(group).map(|output| *notices.lock() = output);
         self.submit_change(Change::Packs(Box::new(apply_change)), move |result| {
-            if let Some(notice) = committed_notice.lock().take().filter(|_| result.is_ok()) {
-                listener(notice);
+            if result.is_ok() {
+                committed_notices.lock().drain(..).for_each(&*listener);
             }
             let _ = sender.send(result.map(drop));
         });

@@ -306,6 +306,7 @@ class Archive(BaseModel):
     oldest_check_age_s: float | None = None
     scrub_period_s: int = 0
     pending_check_count: int = 0
+    damaged_object_count: int = 0
 
 
 class Status(BaseModel):

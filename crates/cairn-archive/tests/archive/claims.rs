@@ -8,11 +8,11 @@ use cairn_archive::{Archive, ArchiveSettings, Bucket, Location};
 use crate::fixture::*;
 use crate::support::*;
 
-fn connect_directory(disk: &Disk, path: &Path, node: &str) -> anyhow::Result<Station> {
+pub fn connect_directory(disk: &Disk, path: &Path, node: &str) -> anyhow::Result<Station> {
     connect_with_settings(disk, path, create_settings(node))
 }
 
-fn connect_with_settings(disk: &Disk, path: &Path, settings: ArchiveSettings) -> anyhow::Result<Station> {
+pub fn connect_with_settings(disk: &Disk, path: &Path, settings: ArchiveSettings) -> anyhow::Result<Station> {
     let (store, restored) = disk.restore_store();
     let location = Location::parse(path.to_str().unwrap(), Path::new(""), None, None)?;
     let archive = Archive::new(store.clone(), Bucket::open(location)?, settings);
@@ -82,11 +82,11 @@ fn a_station_that_has_filled_the_mount_point_changes_to_its_larger_archive_and_n
     [&mount_point, &hidden].into_iter().for_each(|path| fs::create_dir(path).unwrap());
     connect_directory(&old_disk, &mount_point, "north").unwrap().pack_separately(0..3);
     replace_directory(&unmounted, &hidden);
-    let station = connect_directory(&disk, &mount_point, "north").unwrap();
-    station.pack_separately(3..5);
+    connect_directory(&disk, &mount_point, "north").unwrap().pack_separately(3..5);
 
+    // The station is stopped during the mount, so it cannot copy the packs that the mount hides.
     replace_directory(&hidden, &unmounted);
-    station.connect_archive().unwrap();
+    let station = connect_directory(&disk, &mount_point, "north").unwrap();
     station.verify_packs().unwrap();
     station.check_samples(0..3);
     assert_eq!(list_corrupted(&disk), [3, 4]);

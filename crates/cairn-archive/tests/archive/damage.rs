@@ -78,7 +78,8 @@ fn adopted_payloads_stay_unverified_across_restarts_until_their_pack_is_read() {
         Notice::Corrupted { alias: create_alias(65), size_bytes: create_sample(65).get_range().end },
         Notice::VerificationChanged { aliases: create_set(61..65), is_verified: true },
     ];
-    assert_eq!(disk.notices.try_iter().collect::<Vec<_>>(), expected);
+    let notices = disk.notices.try_iter().filter(|notice| *notice != Notice::ReadabilityChanged(Default::default()));
+    assert_eq!(notices.collect::<Vec<_>>(), expected);
     assert!(station.store.read_unverified_aliases().unwrap().is_empty());
 }
 

@@ -5,6 +5,7 @@ mod damage;
 mod faulty_objects;
 mod fixture;
 mod outages;
+mod recovery;
 mod search;
 #[path = "../../../cairn-store/tests/store/support.rs"]
 mod support;

@@ -86,7 +86,9 @@ fn an_outage_removes_nothing_and_stops_neither_a_start_nor_listings_nor_ingest()
         station.connect_archive().unwrap();
         station.pack_everything();
         station.check_samples(0..8);
-        assert_eq!((disk.notices.try_iter().count(), station.store.get_used_bytes()), (0, 0));
+        let notices =
+            disk.notices.try_iter().filter(|notice| !matches!(notice, cairn_store::Notice::ReadabilityChanged(_)));
+        assert_eq!((notices.count(), station.store.get_used_bytes()), (0, 0));
     }
 }
 

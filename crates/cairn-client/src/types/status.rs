@@ -97,6 +97,9 @@ pub struct Archive {
     /// The packs to be verified ahead of the scrub: after a rebuild, a failed read or an operator's request.
     #[serde(default)]
     pub pending_check_count: u64,
+    /// How often a check has found a pack that had lost payloads, or a damaged index, since the station's index was built.
+    #[serde(default)]
+    pub damaged_object_count: u64,
 }
 
 /// Payloads removed since the start, by reason.

@@ -27,6 +27,7 @@ pub fn describe_archive(node: &NodeHandle, capacity: &Capacity) -> Result<Option
         oldest_check_age_s: compute_age_s(checks.oldest_verified_at, jiff::Timestamp::now().as_millisecond()),
         scrub_period_s: archive.get_scrub_period().as_secs(),
         pending_check_count: checks.due_count.into(),
+        damaged_object_count: node.store.count_damaged_objects()?.into(),
     }))
 }
 

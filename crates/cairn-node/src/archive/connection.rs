@@ -83,8 +83,9 @@ pub fn open_with_archive(
     let aliases = store.read_unverified_aliases()?;
     (store_config.listener)(Notice::VerificationChanged { aliases, is_verified: false });
     let poll_manifest = Box::new(build_manifest_poller(context.snapshot));
-    let worker =
-        ArchiveWorker::spawn(archive, NodeCallbacks { request_restart: context.request_restart, poll_manifest })?;
+    let publish_manifest = Box::new(move |manifest: ManifestFile| (context.publish_manifest)(manifest.bytes));
+    let callbacks = NodeCallbacks { request_restart: context.request_restart, poll_manifest, publish_manifest };
+    let worker = ArchiveWorker::spawn(archive, callbacks)?;
     Ok(OpenedStore {
         store,
         restored,

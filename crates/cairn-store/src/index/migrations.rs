@@ -39,6 +39,7 @@ const MIGRATIONS: &[Migration] = &[
     Migration { sql: include_str!("migrations/packs.sql"), backfill: None },
     Migration { sql: include_str!("migrations/pack_checks.sql"), backfill: None },
     Migration { sql: include_str!("migrations/header_blocks.sql"), backfill: Some(Backfill::HeaderBlocks) },
+    Migration { sql: include_str!("migrations/pack_recovery.sql"), backfill: None },
 ];
 
 /// Refuses an index that a newer release has migrated further.

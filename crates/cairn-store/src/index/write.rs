@@ -23,7 +23,7 @@ use super::vfs::reserve_trailers;
 use crate::config::{DurableStep, FaultInjector, StoreConfig};
 use crate::directory::is_nearly_full;
 use crate::error::{Result, StoreError};
-use crate::packs::{FIRST_PACKED_ADDRESS, add_packed_totals, record_packed_removal};
+use crate::packs::{FIRST_PACKED_ADDRESS, add_packed_totals, record_packed_removal, request_other_copies};
 use crate::record::{Location, Records};
 
 /// A longer envelope would overflow the index's share of the footprint, and is read from its record.
@@ -276,8 +276,9 @@ impl IndexChange<'_> {
         if row.is_packed() {
             add_packed_totals(self.connection, -1, -get_allocated_bytes(row.location.size_bytes).cast_signed())?;
             record_packed_removal(self.connection, &row.location)?;
-        } else if self.profile.is_archive {
-            self.execute("DELETE FROM packed_copies WHERE arrival = ?", [row.arrival])?;
+        }
+        if self.profile.is_archive {
+            request_other_copies(self.connection, row.arrival)?;
         }
         self.mark_stream_changed(row.location.alias.stream)?;
         let (stream, word, bit) = locate_bit(row.location.alias);

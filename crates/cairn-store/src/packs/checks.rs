@@ -9,7 +9,8 @@ use cairn_model::Timestamp;
 use cairn_model::alias::AliasSet;
 use rusqlite::{Connection, OptionalExtension};
 
-use super::{IndexedPack, get_address_parameters, get_pack_number, select_packs};
+use super::adoption::recover_entries;
+use super::{IndexedPack, PackEntry, get_address_parameters, get_pack_number, select_packs};
 use crate::config::Notice;
 use crate::error::Result;
 use crate::index::read::select_alias_set;
@@ -41,8 +42,25 @@ pub fn mark_unverified(connection: &Connection, aliases: &AliasSet) -> Result<()
 /// For a packed payload that was found damaged. The rest of its pack becomes due.
 pub fn record_packed_removal(connection: &Connection, location: &Location) -> Result<()> {
     connection.prepare_cached(CLEAR_UNVERIFIED_SQL)?.execute(locate_bit(location.alias))?;
+    mark_due(connection, get_pack_number(location.address))
+}
+
+/// For a row that is removed. The packs with other records of its payload become due, and their checks index one.
+pub fn request_other_copies(connection: &Connection, arrival: i64) -> Result<()> {
+    let mut delete_copy = connection.prepare_cached("DELETE FROM packed_copies WHERE arrival = ? RETURNING address")?;
+    let mut delete_spares = connection.prepare_cached("DELETE FROM spare_copies WHERE arrival = ? RETURNING number")?;
+    let copies = delete_copy.query_map([arrival], |row| Ok(get_pack_number(row.get::<_, i64>(0)?.cast_unsigned())))?;
+    let numbers = copies.chain(delete_spares.query_map([arrival], |row| row.get(0))?);
+    numbers.collect::<Result<Vec<u32>, _>>()?.into_iter().try_for_each(|number| mark_due(connection, number))
+}
+
+fn mark_due(connection: &Connection, number: u32) -> Result<()> {
     let sql = "UPDATE packs SET due_at = 0 WHERE number = ? AND due_at IS NULL";
-    Ok(connection.prepare_cached(sql)?.execute([get_pack_number(location.address)]).map(drop)?)
+    Ok(connection.prepare_cached(sql)?.execute([number]).map(drop)?)
+}
+
+pub fn record_damaged_object(connection: &Connection) -> Result<()> {
+    Ok(connection.execute("UPDATE archive_state SET damaged_object_count = damaged_object_count + 1", []).map(drop)?)
 }
 
 impl Store {
@@ -115,17 +133,35 @@ impl Store {
         self.execute_statement(sql, (error, retry_at, number))
     }
 
-    /// Records that every payload that the index lists in the pack was intact at `now`.
-    pub fn record_verification(&self, number: u32, now: Timestamp) -> Result<()> {
+    /// Returns how often a check has found a pack that had lost payloads, or a damaged index.
+    pub fn count_damaged_objects(&self) -> Result<u32> {
+        let sql = "SELECT damaged_object_count FROM archive_state";
+        self.read_index(|connection| Ok(connection.prepare_cached(sql)?.query_row([], |row| row.get(0))?))
+    }
+
+    /// Returns whether the last check of the pack, which the index may no longer list, found it damaged.
+    pub fn is_pack_damaged(&self, hash: &blake3::Hash) -> Result<bool> {
+        let sql = "SELECT 1 FROM damaged_packs WHERE hash = ?";
+        self.read_index(|connection| Ok(connection.prepare_cached(sql)?.exists([hash.as_bytes()])?))
+    }
+
+    /// Records that every payload that the index lists in the pack was intact at `now`. `entries` are the pack's records
+    /// if all of it was intact; the store indexes those that it lacks.
+    pub fn record_verification(&self, number: u32, now: Timestamp, entries: Option<Vec<PackEntry>>) -> Result<()> {
         self.change_packs_and_notify(move |group| {
-            let connection = group.index.connection;
+            let (connection, mut notices) = (group.index.connection, Vec::new());
+            if let Some(entries) = &entries {
+                notices = recover_entries(group, number, entries)?;
+                let sql = "DELETE FROM damaged_packs WHERE hash = (SELECT hash FROM packs WHERE number = ?)";
+                connection.execute(sql, [number])?;
+            }
             let sql = "SELECT 1 FROM packs WHERE number = ? AND verified_at IS NULL";
             let was_unverified = connection.query_row(sql, [number], |_| Ok(())).optional()?.is_some();
             let sql =
                 "UPDATE packs SET verified_at = ?, due_at = NULL, failure_count = 0, error = NULL WHERE number = ?";
             connection.execute(sql, (now, number))?;
             if !was_unverified {
-                return Ok(None);
+                return Ok(notices);
             }
             let sql = "SELECT stream, sequence / 64, 1 << (sequence % 64) FROM payloads
                        WHERE address >= ? AND address < ? ORDER BY +stream";
@@ -136,7 +172,8 @@ impl Store {
                 connection.prepare_cached(CLEAR_UNVERIFIED_SQL)?.execute((stream, word, bits))?;
                 delete_word.execute((stream, word))?;
             }
-            Ok(Some(Notice::VerificationChanged { aliases, is_verified: true }))
+            notices.push(Notice::VerificationChanged { aliases, is_verified: true });
+            Ok(notices)
         })
     }
 }

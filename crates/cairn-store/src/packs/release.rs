@@ -7,6 +7,7 @@ use cairn_model::chunk::get_chunk_indexes;
 use cairn_model::storage::get_allocated_bytes;
 use rusqlite::Connection;
 
+use super::checks::record_damaged_object;
 use super::upload::insert_plan;
 use super::{IndexedPack, add_packed_totals, find_pack, get_address_parameters, get_pack_number, get_pack_offset};
 use crate::change::{Effect, Group};
@@ -81,7 +82,10 @@ impl Store {
             let sql = "SELECT min(arrival), max(arrival) FROM packed_copies WHERE address >= ? AND address < ?";
             if let (Some(first), Some(last)) = connection.query_row(sql, parameters, |row| row.try_into())? {
                 insert_plan(connection, first, last)?;
+                record_damaged_object(connection)?;
             }
+            connection
+                .execute("INSERT OR IGNORE INTO damaged_packs SELECT hash FROM packs WHERE number = ?", [number])?;
             Ok(connection
                 .execute("DELETE FROM packed_copies WHERE address >= ? AND address < ?", parameters)
                 .map(drop)?)
@@ -96,7 +100,12 @@ impl Store {
         }
         let removed_count = Self::wait_for_removals(removals)?;
         let sql = "DELETE FROM packs WHERE number = ? AND NOT EXISTS (SELECT 1 FROM payloads WHERE address >= ? AND address < ?)";
-        self.execute_statement(sql, (number, parameters[0], parameters[1]))?;
+        self.change_packs(move |group| {
+            if removed_count > 0 {
+                record_damaged_object(group.index.connection)?;
+            }
+            Ok(group.index.connection.execute(sql, (number, parameters[0], parameters[1])).map(drop)?)
+        })?;
         Ok(removed_count)
     }
 }
@@ -116,7 +125,11 @@ fn move_rows_to_pack(group: &mut Group, number: u32) -> Result<()> {
         // Queries and listings must not depend on the object store, so even a long envelope moves into the row.
         let envelope = match row.read_envelope(&group.volume.records) {
             // The record stays local, where the scrub finds it.
-            Err(error) if error.is_unreadable_record() => continue,
+            Err(error) if error.is_unreadable_record() || matches!(error, StoreError::Io(_)) => {
+                let sql = "INSERT OR IGNORE INTO spare_copies VALUES (?, ?)";
+                connection.execute(sql, (arrival, number))?;
+                continue;
+            }
             result => result?,
         };
         let local = row.location;

@@ -7,7 +7,7 @@ use cairn_model::storage::StorageClass;
 use rusqlite::Connection;
 
 use super::format::{PackEntry, Salt, append_head, begin_pack};
-use super::{FIRST_PACKED_ADDRESS, StoredPack, get_pack_addresses};
+use super::{FIRST_PACKED_ADDRESS, StoredPack, find_pack, get_pack_addresses};
 use crate::error::{Result, StoreError};
 use crate::index::row::{PayloadRow, select_rows};
 use crate::payload_store::PayloadStore;
@@ -167,12 +167,11 @@ impl Store {
 
     /// `stored` must be durable in the object store, and must have been read back and verified.
     pub fn record_upload(&self, plan: &PackPlan, built: &BuiltPack, stored: StoredPack) -> Result<()> {
-        let (number, first_address) = (plan.number, get_pack_addresses(plan.number).start);
-        let addresses = built.entries.iter().map(|entry| first_address + u64::from(entry.record_offset));
-        let copies: Vec<_> = addresses.map(u64::cast_signed).zip(built.arrivals.iter().copied()).collect();
+        let (number, offsets) = (plan.number, built.entries.iter().map(|entry| u64::from(entry.record_offset)));
+        let copies: Vec<_> = offsets.zip(built.arrivals.iter().copied()).collect();
         self.change_packs(move |group| {
             let connection = group.index.connection;
-            // A resynchronization may have adopted this very pack, after a crash that followed its upload.
+            // A listing may have found this very pack since its upload, and given it another number.
             let parameters =
                 (stored.hash.as_bytes(), stored.index_hash.as_bytes(), stored.size_bytes.cast_signed(), number);
             connection.execute(
@@ -180,14 +179,14 @@ impl Store {
                  WHERE number = ?",
                 parameters,
             )?;
-            if connection.execute("DELETE FROM packs WHERE number = ? AND hash IS NULL", [number])? > 0 {
-                return Ok(());
-            }
+            connection.execute("DELETE FROM packs WHERE number = ? AND hash IS NULL", [number])?;
+            let Some(pack) = find_pack(connection, "hash = ?", [stored.hash.as_bytes()])? else { return Ok(()) };
             // Plans overlap after damage, so another pack may have become a payload's only copy during this upload.
             let sql = "INSERT OR IGNORE INTO packed_copies SELECT ?, arrival FROM payloads WHERE arrival = ? AND +address < ?";
             let mut insert = connection.prepare_cached(sql)?;
-            for (address, arrival) in &copies {
-                insert.execute([*address, *arrival, FIRST_PACKED_ADDRESS.cast_signed()])?;
+            for (offset, arrival) in &copies {
+                let address = get_pack_addresses(pack.number).start + offset;
+                insert.execute([address.cast_signed(), *arrival, FIRST_PACKED_ADDRESS.cast_signed()])?;
             }
             Ok(())
         })

@@ -43,26 +43,27 @@ fn get_archive(status: &Status) -> Result<&Archive> {
 }
 
 async fn verify_archive(client: &Client) -> Result<()> {
-    let initial_count = client.get_status().await?.removals.quarantined;
+    let initial_count = get_archive(&client.get_status().await?)?.damaged_object_count;
     client.verify_archive().await?;
     let bar = ProgressBar::new_spinner();
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         let status = client.get_status().await?;
-        let Archive { error, pending_check_count, .. } = get_archive(&status)?;
+        let Archive { error, pending_check_count, damaged_object_count, .. } = get_archive(&status)?;
+        if let Some(error) = error {
+            bail!("the archive is failing, and the station continues with {pending_check_count} pack(s): {error}");
+        }
         bar.set_message(format!("{pending_check_count} packs remain"));
         if *pending_check_count == 0 {
             bar.finish_and_clear();
-            let damaged_count = status.removals.quarantined.saturating_sub(initial_count);
+            let damaged_count = damaged_object_count.saturating_sub(initial_count);
             ensure!(
                 damaged_count == 0,
-                "{damaged_count} payload(s) were damaged; the station fetches them from its peers"
+                "{damaged_count} pack(s) or index(es) were missing or damaged; the station replaces them from its disk \
+                 or its peers"
             );
             println!("Every archived payload is intact.");
             return Ok(());
-        }
-        if let Some(error) = error {
-            bail!("the archive is failing, and the station continues with {pending_check_count} pack(s): {error}");
         }
     }
 }

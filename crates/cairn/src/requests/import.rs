@@ -211,9 +211,13 @@ fn send_pack(name: &str, pack: &Bytes, has_expected_hash: bool, sender: &Finding
 #[cfg(feature = "archive")]
 fn read_archive(location: cairn_archive::Location, sender: &FindingSender) -> Result<()> {
     let bucket = cairn_archive::Bucket::open(location)?;
-    let packs = cairn_archive::list_packs(&bucket)?;
-    ensure!(!packs.is_empty(), "it holds no packs");
-    if let Some(manifest) = cairn_archive::read_newest_manifest(&bucket)? {
+    let cairn_archive::PackListing { packs, error } = cairn_archive::list_packs(&bucket, |_| true)?;
+    ensure!(!packs.is_empty() || error.is_some(), "it holds no packs");
+    let search = cairn_archive::read_newest_manifest(&bucket, 0)?;
+    for error in error.into_iter().chain(search.error) {
+        send_finding(sender, Finding::Damage(error.to_string()))?;
+    }
+    if let Some(manifest) = search.manifest {
         send_finding(sender, Finding::Manifest(cairn_node::fleet::pages::split_record_file(manifest.bytes)?))?;
     }
     for pack in packs.iter().rev() {

@@ -1,0 +1,96 @@
+//! System calls on an archive that is a directory. Each may block, so only [`crate::bucket::Bucket`] runs them.
+
+use std::fs::{self, ReadDir};
+use std::io::{self, ErrorKind};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::path::{Path, PathBuf};
+
+use object_store::ObjectMeta;
+use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
+
+/// The files of one batch share a timeout, and each may cost a round trip to a file server.
+const BATCH_FILE_COUNT: usize = 100;
+
+pub fn open_directory(path: &Path) -> io::Result<OwnedFd> {
+    Ok(rustix::fs::open(path, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?)
+}
+
+/// Returns a path that leads to the open directory, also beneath a later mount.
+pub fn get_descriptor_path(descriptor: &OwnedFd) -> PathBuf {
+    format!("/proc/self/fd/{}", descriptor.as_raw_fd()).into()
+}
+
+/// Returns whether `directory` is on the mount of one of `paths`. False on Linux before 5.8, which does not tell.
+pub fn shares_mount(directory: &OwnedFd, paths: &[PathBuf]) -> bool {
+    let read_mount_id = |descriptor: &OwnedFd| {
+        let status = rustix::fs::statx(descriptor.as_fd(), "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID).ok()?;
+        (status.stx_mask & StatxFlags::MNT_ID.bits() != 0).then_some(status.stx_mnt_id)
+    };
+    let mut other_ids = paths.iter().filter_map(|path| read_mount_id(&open_directory(path).ok()?));
+    read_mount_id(directory).is_some_and(|id| other_ids.any(|other_id| other_id == id))
+}
+
+/// The files below one directory. It continues after an entry that cannot be read, and keeps the error.
+pub struct FileListing {
+    root: PathBuf,
+    prefix: String,
+    unopened_names: Vec<String>,
+    open_directory: Option<(String, ReadDir)>,
+    error: Option<String>,
+}
+
+impl FileListing {
+    pub fn new(root: PathBuf, prefix: &str) -> Self {
+        Self { root, prefix: prefix.into(), unopened_names: vec![prefix.into()], open_directory: None, error: None }
+    }
+
+    /// Returns no file only at the end.
+    pub fn read_batch(&mut self) -> Vec<ObjectMeta> {
+        let mut batch = Vec::new();
+        while batch.len() < BATCH_FILE_COUNT {
+            if let Some((directory_name, mut entries)) = self.open_directory.take() {
+                match entries.next() {
+                    Some(Ok(entry)) => {
+                        let name = format!("{directory_name}/{}", entry.file_name().display());
+                        self.open_directory = Some((directory_name, entries));
+                        batch.extend(self.read_entry(&name).unwrap_or_else(|error| self.record_error(&name, &error)));
+                    }
+                    Some(Err(error)) => self.record_error(&directory_name, &error),
+                    None => {}
+                }
+            } else if let Some(name) = self.unopened_names.pop() {
+                match fs::read_dir(self.root.join(&name)) {
+                    Ok(entries) => self.open_directory = Some((name, entries)),
+                    Err(error) => self.record_error(&name, &error),
+                }
+            } else {
+                break;
+            }
+        }
+        batch
+    }
+
+    /// Returns `None` for a directory, which it lists later.
+    fn read_entry(&mut self, name: &str) -> io::Result<Option<ObjectMeta>> {
+        let metadata = fs::metadata(self.root.join(name))?;
+        if metadata.is_dir() {
+            self.unopened_names.push(name.into());
+            return Ok(None);
+        }
+        let (location, last_modified) = (name.into(), metadata.modified()?.into());
+        Ok(Some(ObjectMeta { location, last_modified, size: metadata.len(), e_tag: None, version: None }))
+    }
+
+    fn record_error<T: Default>(&mut self, name: &str, error: &io::Error) -> T {
+        // A prefix exists only once it has an object, and the temporary file of a write, `NAME#1`, disappears.
+        if error.kind() != ErrorKind::NotFound || (name != self.prefix && !name.contains('#')) {
+            self.error.get_or_insert_with(|| format!("cannot list {name}: {error}"));
+        }
+        T::default()
+    }
+
+    /// Returns the first error of an entry that the listing has left out.
+    pub fn into_error(self) -> Option<String> {
+        self.error
+    }
+}
