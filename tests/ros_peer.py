@@ -1,20 +1,23 @@
 """The rest of a robot's ROS graph, for test_ros.py. It answers each line of JSON on standard input with one line.
 
-A request may set the `fix`, and publish a `path`, a `hole` or a `note`. The reply has the last mask and diagnostics.
+A request may set the `fix`, and publish a `path`, a `hole`, `holes`, an `outline`, a `note` or a `reading`. The reply
+has the last mask and diagnostics, and the costs at the points of `probes`.
 """
 
 import json
 import sys
 import threading
+import time
 from typing import Any
 
 import numpy as np
 import rclpy
+from builtin_interfaces.msg import Time
 from diagnostic_msgs.msg import DiagnosticArray, DiagnosticStatus
-from geometry_msgs.msg import Point, PointStamped, Pose, PoseStamped
+from geometry_msgs.msg import Point, Point32, PointStamped, Polygon, PolygonStamped, Pose, PoseStamped
 from nav_msgs.msg import OccupancyGrid, Path
 from rclpy.qos import DurabilityPolicy, QoSProfile
-from sensor_msgs.msg import NavSatFix, NavSatStatus
+from sensor_msgs.msg import NavSatFix, NavSatStatus, Range
 from std_msgs.msg import Header, String
 
 
@@ -28,7 +31,28 @@ def describe_mask(mask: OccupancyGrid) -> dict[str, Any]:
     return {"frame": mask.header.frame_id, "costs": np.unique(costs).tolist(), "bounds": bounds}
 
 
+def find_cost(mask: OccupancyGrid, x: float, y: float) -> int | None:
+    info = mask.info
+    column, row = (x - info.origin.position.x) // info.resolution, (y - info.origin.position.y) // info.resolution
+    return (
+        int(mask.data[int(row * info.width + column)]) if 0 <= column < info.width and 0 <= row < info.height else None
+    )
+
+
+def build_stamp(time_s: float) -> Time:
+    return Time(sec=int(time_s), nanosec=int(time_s % 1 * 1e9))
+
+
 def main() -> None:
+    def handle_mask(mask: OccupancyGrid) -> None:
+        masks[:] = [mask]
+        state.update(describe_mask(mask))
+
+    def publish_fix() -> None:
+        if options["has_stamped_fixes"]:
+            fix.header.stamp = build_stamp(time.time())
+        fix_publisher.publish(fix)
+
     def handle_diagnostics(diagnostics: DiagnosticArray) -> None:
         for status in diagnostics.status:
             assert (status.level == DiagnosticStatus.OK) == (status.message == "OK")
@@ -42,37 +66,50 @@ def main() -> None:
     rclpy.init()
     node = rclpy.create_node("peer")
     state: dict[str, Any] = {}
+    masks: list[OccupancyGrid] = []
+    # Once this is false again, every fix repeats the last stamp.
+    options = {"has_stamped_fixes": False}
     fix = NavSatFix(status=NavSatStatus(status=NavSatStatus.STATUS_NO_FIX))
     fix_publisher = node.create_publisher(NavSatFix, "gps/fix", 1)
-    message_types = {"plan": Path, "holes": PointStamped, "notes": String}
+    message_types = {
+        "plan": Path,
+        "holes": PointStamped,
+        "notes": String,
+        "outlines": PolygonStamped,
+        "readings": Range,
+    }
     publishers = {
-        topic: node.create_publisher(message_type, topic, 10) for topic, message_type in message_types.items()
+        topic: node.create_publisher(message_type, topic, 1000) for topic, message_type in message_types.items()
     }
     # As in Nav2's keepout filter.
     mask_qos = QoSProfile(depth=1, durability=DurabilityPolicy.TRANSIENT_LOCAL)
-    node.create_subscription(
-        OccupancyGrid, "keepout_filter_mask", lambda mask: state.update(describe_mask(mask)), mask_qos
-    )
+    node.create_subscription(OccupancyGrid, "keepout_filter_mask", handle_mask, mask_qos)
     node.create_subscription(DiagnosticArray, "/diagnostics", handle_diagnostics, 10)
-    node.create_timer(0.1, lambda: fix_publisher.publish(fix))
+    node.create_timer(0.1, publish_fix)
     stop_requested = threading.Event()
     thread = threading.Thread(target=spin_until_stopped, daemon=True)
     thread.start()
     for request in map(json.loads, sys.stdin):
         header = Header(frame_id=request.get("frame", "map"))
+        options["has_stamped_fixes"] = request.get("has_stamped_fixes", options["has_stamped_fixes"])
         if "fix" in request:
             fix.latitude, fix.longitude = request["fix"]
-            fix.status.status = NavSatStatus.STATUS_FIX
+            fix.status.status = request.get("status", NavSatStatus.STATUS_FIX)
         if "path" in request:
             poses = [PoseStamped(pose=Pose(position=Point(x=float(x), y=float(y)))) for x, y in request["path"]]
             publishers["plan"].publish(Path(header=header, poses=poses))
-        if "hole" in request:
-            x, y = map(float, request["hole"])
-            publishers["holes"].publish(PointStamped(header=header, point=Point(x=x, y=y)))
+        for x, y in [request["hole"]] if "hole" in request else request.get("holes", []):
+            publishers["holes"].publish(PointStamped(header=header, point=Point(x=float(x), y=float(y))))
+        if "outline" in request:
+            points = [Point32(x=float(x), y=float(y)) for x, y in request["outline"]]
+            publishers["outlines"].publish(PolygonStamped(header=header, polygon=Polygon(points=points)))
+        if "reading" in request:
+            publishers["readings"].publish(Range(header=Header(stamp=build_stamp(request["reading"]))))
         if "note" in request:
             publishers["notes"].publish(String(data=request["note"]))
         is_connected = all(publisher.get_subscription_count() for publisher in publishers.values())
-        print(json.dumps(state | {"is_connected": is_connected}), flush=True)
+        costs = [find_cost(mask, x, y) for mask in masks for x, y in request.get("probes", [])]
+        print(json.dumps(state | {"is_connected": is_connected, "probed_costs": costs}), flush=True)
     stop_requested.set()
     thread.join()
 

@@ -5,13 +5,16 @@ import math
 import os
 import signal
 import subprocess
+import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import pytest
+import shapely
 from cairn_client import Client
 from cairn_client.models import Header
 from cairn_ros.keepout import MAX_CELL_COUNT, compute_extent, draw_mask
@@ -37,6 +40,12 @@ PARAMETERS = {
     "observations.notes.topic": "notes",
     "observations.notes.type": "std_msgs/msg/String",
     "observations.notes.kind": "passability_note",
+    "observations.outlines.topic": "outlines",
+    "observations.outlines.type": "geometry_msgs/msg/PolygonStamped",
+    "observations.outlines.kind": "thaw_hole",
+    "observations.readings.topic": "readings",
+    "observations.readings.type": "sensor_msgs/msg/Range",
+    "observations.readings.kind": "passability_note",
 }
 ENVIRONMENT = os.environ | {
     "ROS_AUTOMATIC_DISCOVERY_RANGE": "LOCALHOST",
@@ -64,6 +73,14 @@ class Fleet:
     def create_client(self, name: str) -> Client:
         return self.get_endpoint(name).create_client()
 
+    @contextmanager
+    def pause_node(self, name: str) -> Iterator[None]:
+        os.kill(self.get_entry(name)["pid"], signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            os.kill(self.get_entry(name)["pid"], signal.SIGCONT)
+
     def retract_observation(self, observation_id: str) -> None:
         for arguments in (["retract", observation_id], ["publish"]):
             self.get_endpoint("north").run_command(
@@ -86,6 +103,9 @@ class Robot:
 
     def wait_for_status(self, name: str, text: str) -> None:
         wait_until(lambda: text in self.send_request().get(f"cairn: {name}", ""))
+
+    def wait_for_costs(self, costs: dict[tuple[float, float], int]) -> None:
+        wait_until(lambda: self.send_request(probes=list(costs))["probed_costs"] == list(costs.values()))
 
     def wait_for_disc(self, x: float, y: float, radius_m: float) -> None:
         bounds = pytest.approx([x - radius_m, y - radius_m, x + radius_m, y + radius_m], abs=0.5)
@@ -162,12 +182,9 @@ def test_another_robots_hole_appears_and_its_correction_and_retraction_clear_it(
     robot.send_request(path=[])
     wait_until(lambda: rover.list_intents() == [])
 
-    os.kill(fleet.get_entry("rover")["pid"], signal.SIGSTOP)
-    try:
+    with fleet.pause_node("rover"):
         robot.wait_for_status("answer", "gave no answer")
         robot.wait_for_state(costs=[100])
-    finally:
-        os.kill(fleet.get_entry("rover")["pid"], signal.SIGCONT)
     robot.wait_for_state(costs=[0])
     robot.bridge.terminate()
     assert robot.bridge.wait(TIMEOUT_S) == 0
@@ -197,6 +214,162 @@ def test_messages_are_put_at_their_point_or_at_the_fix(fleet: Fleet, start_robot
     assert {"lat": hole.lat, "lon": hole.lon} == pytest.approx(locate_point(-10, 30), abs=1e-7)
     assert (note.lat, note.lon, note.properties) == (DATUM_LAT, DATUM_LON, {"ros_type": "std_msgs/msg/String"})
     assert b"firm ground" in client.get_payload(note)
+
+
+def start_at(start_robot: Callable[..., Robot], name: str, north_m: float, **changes: object) -> Robot:
+    """Each test has a datum of its own, so that it sees no other test's observations."""
+    datum = locate_point(0, north_m)
+    robot = start_robot(name, datum_lat=datum["lat"], datum_lon=datum["lon"], **changes)
+    robot.send_request(fix=[datum["lat"], datum["lon"]])
+    robot.wait_for_state(is_connected=True)
+    wait_until(lambda: "hazard_count" in robot.send_request())
+    return robot
+
+
+def list_headers(client: Client, north_m: float) -> list[Header]:
+    lat = locate_point(0, north_m)["lat"]
+    pages = client.iter_pages(bbox=(DATUM_LON - 0.1, lat - 0.01, DATUM_LON + 0.1, lat + 0.01))
+    return [header for page in pages for header in page.observations]
+
+
+def test_a_burst_during_a_pause_of_the_node_is_stored_before_the_bridge_stops(
+    fleet: Fleet, start_robot: Callable[..., Robot]
+) -> None:
+    robot = start_at(start_robot, "offline", 50_000)
+    with fleet.pause_node("offline"):
+        robot.send_request(holes=[(index, 10) for index in range(300)], path=[(0, 0), (1500, 0)])
+        robot.wait_for_state(**{"holes.waiting_count": "300"})
+        robot.wait_for_costs({(1500, 0): 100})
+        assert "no position fix" not in robot.send_request()["cairn: answer"]
+        robot.bridge.terminate()
+    assert robot.bridge.wait(TIMEOUT_S) == 0
+    assert len(list_headers(fleet.create_client("offline"), 50_000)) == 300
+
+
+def test_messages_that_a_stop_leaves_unconfirmed_are_reported(
+    fleet: Fleet, start_robot: Callable[..., Robot], capfd: pytest.CaptureFixture[str]
+) -> None:
+    robot = start_at(start_robot, "offline", 55_000)
+    with fleet.pause_node("offline"):
+        robot.send_request(holes=[(index, 10) for index in range(5)])
+        robot.wait_for_state(**{"holes.waiting_count": "5"})
+        robot.bridge.terminate()
+        assert robot.bridge.wait(TIMEOUT_S) == 1
+    assert "5 message(s) of holes were not stored" in capfd.readouterr().err
+
+
+def test_the_report_of_a_refused_message_outlasts_later_ones(fleet: Fleet, start_robot: Callable[..., Robot]) -> None:
+    robot, client = start_at(start_robot, "offline", 60_000), fleet.create_client("offline")
+    for vertex_count in (80, 2000, 8):
+        angles = [2 * math.pi * index / vertex_count for index in range(vertex_count)]
+        robot.send_request(outline=[(50 * math.cos(angle), 50 * math.sin(angle)) for angle in angles])
+    wait_until(lambda: len(list_headers(client, 60_000)) == 1)
+    robot.wait_for_state(**{"outlines.waiting_count": "0", "outlines.lost_count": "2"})
+    assert "2 message(s) of outlines were not stored" in robot.send_request()["cairn: reports"]
+
+
+def test_a_message_keeps_the_position_of_its_capture(fleet: Fleet, start_robot: Callable[..., Robot]) -> None:
+    robot, client = start_at(start_robot, "offline", 65_000, mask_margin_m=10), fleet.create_client("offline")
+    first, second = locate_point(0, 65_000), locate_point(500, 65_000)
+    with fleet.pause_node("offline"):
+        robot.send_request(note="first")
+        robot.send_request(note="second")
+        robot.wait_for_state(**{"notes.waiting_count": "2"})
+        stamp_s = time.time() - 0.3
+        robot.send_request(fix=[second["lat"], second["lon"]])
+        robot.wait_for_costs({(500, 0): 100})
+        robot.send_request(reading=stamp_s)
+    wait_until(lambda: len(list_headers(client, 65_000)) == 3)
+    assert [header.lon for header in list_headers(client, 65_000)] == pytest.approx([first["lon"]] * 3, abs=1e-6)
+
+
+@pytest.mark.parametrize(
+    "change", [{"has_stamped_fixes": False}, {"fix": [0.0, 0.0]}, {"fix": [68.0, -150.0], "status": -2}]
+)
+def test_a_repeated_or_unset_fix_is_no_position(start_robot: Callable[..., Robot], change: dict[str, object]) -> None:
+    robot = start_robot("rover", max_fix_age_s=2)
+    robot.send_request(fix=[DATUM_LAT, DATUM_LON], has_stamped_fixes=True)
+    robot.wait_for_costs({(-150, 150): 0})
+    robot.send_request(**change)
+    robot.wait_for_status("answer", "no position fix")
+    robot.wait_for_costs({(-150, 150): 100})
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_the_mask_closes_when_the_bridge_is_killed_or_hangs(
+    start_robot: Callable[..., Robot], signal_number: int
+) -> None:
+    robot = start_robot("rover")
+    # Before the first fix, the robot may be anywhere.
+    robot.wait_for_costs({(0, 0): 100, (900_000, -900_000): 100})
+    robot.send_request(fix=[DATUM_LAT, DATUM_LON])
+    robot.wait_for_costs({(-150, 150): 0})
+    robot.bridge.send_signal(signal_number)
+    try:
+        robot.wait_for_costs({(-150, 150): 100})
+    finally:
+        robot.bridge.send_signal(signal.SIGCONT)
+    if signal_number == signal.SIGSTOP:
+        robot.wait_for_costs({(-150, 150): 0})
+
+
+def test_the_margin_of_a_hazard_outside_the_mask_is_closed(fleet: Fleet, start_robot: Callable[..., Robot]) -> None:
+    robot = start_at(start_robot, "offline", 70_000, unverified_cost=1, hazard_margin_m=30)
+    robot.send_request(hole=[240, 0])
+    robot.wait_for_costs({(220, 0): 100, (200, 0): 1})
+
+
+def test_a_path_far_from_the_datum_is_refused(start_robot: Callable[..., Robot]) -> None:
+    robot = start_at(start_robot, "offline", 75_000)
+    robot.send_request(path=[(0, 0), (2e8, 2e8)])
+    robot.wait_for_status("reports", "m of the datum")
+
+
+def test_an_intent_that_differs_from_the_path_is_declared_again(
+    fleet: Fleet, start_robot: Callable[..., Robot]
+) -> None:
+    robot, client = start_at(start_robot, "offline", 80_000, intent_name="replaced"), fleet.create_client("offline")
+    robot.send_request(path=[(0, 0), (600, 0)])
+    wait_until(lambda: "is_known_to_station" in robot.send_request())
+    expected = client.get_intent("replaced").route
+    assert expected
+    # As after a request that the node applied although the bridge had given it up.
+    client.put_intent("replaced", area="alder", expected_at=START)
+    wait_until(
+        lambda: (route := client.get_intent("replaced").route) is not None and route.geometry == expected.geometry
+    )
+
+
+@pytest.mark.parametrize(
+    ("rings", "expected_points"),
+    [
+        ([[(-20, 30), (20, 30), (20, 70), (-20, 70)], [(5, 55), (5, 55), (5, 55)]], [(-10, 50), (5, 55)]),
+        ([[(-20, 30), (20, 30), (20, 70), (-20, 70)], [(5, 55), (15, 55), (15, 55)]], [(-10, 50)]),
+        ([[(-50, -30), (50, -27), (50, -27), (-50, -30)]], [(0, -28.5)]),
+        ([[(-40, -40), (40, 40), (40, -40), (-40, 40)]], [(-30, 0), (30, 0)]),
+        ([[(0, 0)]], [(0, 0), (60, 0)]),
+    ],
+)
+def test_a_degenerate_polygon_closes_its_ground(
+    rings: list[list[tuple[float, float]]], expected_points: list[tuple[float, float]]
+) -> None:
+    coordinates = [[list(locate_point(*point).values())[::-1] for point in [*ring, ring[0]]] for ring in rings]
+    footprint = {"type": "Polygon", "coordinates": coordinates}
+    header = Header.model_construct(footprint=footprint, radius_m=70, lat=DATUM_LAT, lon=DATUM_LON)
+    extent = compute_extent(Point(0, 0), 100, 1)
+    costs = draw_mask(extent, [MapFrame(DATUM_LAT, DATUM_LON, 0).project_footprint(header)], 0)
+    assert all(costs[int(y - extent.min_y), int(x - extent.min_x)] == 100 for x, y in expected_points)
+    assert costs[0, 0] == 0
+
+
+def test_a_line_closes_exactly_the_cells_within_its_distance_also_if_it_crosses_itself() -> None:
+    generator, extent = np.random.default_rng(1), compute_extent(Point(0, 0), 60, 1)
+    xs, ys = np.meshgrid(*(extent.min_x + 0.5 + np.arange(count) for count in (extent.column_count, extent.row_count)))
+    for _ in range(30):
+        points = generator.uniform(-40, 40, (generator.integers(2, 6), 2)).tolist()
+        line, distance_m = LineString(points + points[-2::-1]), generator.uniform(0, 15)
+        is_expected = shapely.distance(line, shapely.points(xs, ys)) <= distance_m + math.sqrt(0.5)
+        assert ((draw_mask(extent, [(line, distance_m)], 0) == 100) == is_expected).all()
 
 
 def test_a_misspelled_parameter_is_refused(

@@ -330,7 +330,10 @@ class Client:
     def _send_request(self, method: str, *segments: str, timeout_s: float | None, **options: Any) -> httpx.Response:
         # Dots are encoded too, so that the name ".." stays a name.
         path = "/".join(quote(segment, safe="").replace(".", "%2E") for segment in segments)
-        request = self._http.build_request(method, path, **options)
+        try:
+            request = self._http.build_request(method, path, **options)
+        except httpx.InvalidURL as error:
+            raise CairnError(f"{method} {path[:100]} cannot be sent: {error}") from error
         backoff_s = FIRST_RETRY_DELAY_S
         deadline_s = math.inf if timeout_s is None else time.monotonic() + timeout_s
         retry_deadline_s = deadline_s

@@ -1,17 +1,49 @@
 """Conversions between the `map` frame, in metres, and longitude and latitude."""
 
+import math
+from collections.abc import Callable
+from itertools import pairwise
 from typing import Any
 
 import numpy as np
 from cairn_client.models import Header
+from numpy.typing import NDArray
 from pyproj import Proj
-from shapely import affinity, transform
-from shapely.geometry import Point, mapping, shape
+from shapely import affinity, get_coordinates, get_rings, transform
+from shapely.errors import ShapelyError
+from shapely.geometry import LineString, Point, Polygon, mapping, shape
 from shapely.geometry.base import BaseGeometry
 
 # Cairn's edges are straight in degrees, and so curved in the map frame. Pieces this short deviate by under 1 cm.
 MAX_EDGE_DEGREES = 0.002
 MAX_EDGE_M = 200
+# Bounds the vertices that one edge can gain.
+MAX_COORDINATE_M = 2_000_000
+EARTH_RADIUS_M = 6_371_000
+
+Points = NDArray[np.float64]
+
+
+def check_coordinates(geometry: BaseGeometry) -> None:
+    if not (np.abs(get_coordinates(geometry)) <= MAX_COORDINATE_M).all():
+        raise ValueError(f"a position is not within {MAX_COORDINATE_M} m of the datum")
+
+
+def split_edges(points: Points, max_length: float) -> Points:
+    pieces = [
+        np.linspace(start, end, max(math.ceil(math.dist(start, end) / max_length), 1), endpoint=False)
+        for start, end in pairwise(points)
+    ]
+    return np.concatenate([*pieces, points[-1:]])
+
+
+def convert_lines(geometry: BaseGeometry, convert: Callable[[Points], Points]) -> BaseGeometry:
+    """Convert the points of each line or ring. Unlike shapely's `segmentize`, it leaves an invalid polygon whole."""
+    if isinstance(geometry, Polygon):
+        exterior, *interiors = (convert(get_coordinates(ring)) for ring in get_rings(geometry))
+        return Polygon(exterior, interiors)
+    points = convert(get_coordinates(geometry))
+    return Point(points[0]) if isinstance(geometry, Point) else LineString(points)
 
 
 class MapFrame:
@@ -22,25 +54,37 @@ class MapFrame:
         self._yaw_rad = yaw_rad
 
     def project_geometry(self, geometry: BaseGeometry) -> BaseGeometry:
-        """Convert longitudes and latitudes to the map frame. An edge may cross the antimeridian."""
-        west, _, east, _ = geometry.bounds
-        if east - west > 180:
-            geometry = transform(geometry, lambda points: np.column_stack([points[:, 0] % 360, points[:, 1]]))
-        if geometry.length > MAX_EDGE_DEGREES:
-            geometry = geometry.segmentize(MAX_EDGE_DEGREES)
-        projected = transform(geometry, lambda points: np.column_stack(self._projection(*points.T)))
-        return affinity.rotate(projected, -self._yaw_rad, origin=(0, 0), use_radians=True)
+        """Convert a point, line or polygon in degrees to the map frame. An edge may cross the antimeridian."""
+
+        def project_points(points: Points) -> Points:
+            unwrapped = np.column_stack([np.unwrap(points[:, 0], period=360), points[:, 1]])
+            lons, lats = split_edges(unwrapped, MAX_EDGE_DEGREES).T
+            return np.column_stack(self._projection(lons, lats, errcheck=True))
+
+        return affinity.rotate(convert_lines(geometry, project_points), -self._yaw_rad, (0, 0), use_radians=True)
 
     def convert_to_geojson(self, geometry: BaseGeometry) -> dict[str, Any]:
         """The inverse of `project_geometry`. It adds vertices to edges longer than `MAX_EDGE_M`."""
-        rotated = affinity.rotate(geometry.segmentize(MAX_EDGE_M), self._yaw_rad, origin=(0, 0), use_radians=True)
+        geometry = convert_lines(geometry, lambda points: split_edges(points, MAX_EDGE_M))
+        rotated = affinity.rotate(geometry, self._yaw_rad, origin=(0, 0), use_radians=True)
         in_degrees = transform(
             rotated, lambda points: np.column_stack(self._projection(points[:, 0], points[:, 1], inverse=True))
         )
         return dict(mapping(in_degrees))
 
     def project_footprint(self, header: Header) -> tuple[BaseGeometry, float]:
-        """Return a point, line or polygon, and the distance in metres from it that the footprint includes."""
-        if header.footprint is None:
-            return self.project_geometry(Point(header.lon, header.lat)), header.radius_m
-        return self.project_geometry(shape(header.footprint)), (header.width_m or 0) / 2
+        """Return a point, line or polygon, and the distance in metres from it that the footprint includes.
+
+        The disc of `radius_m` contains the footprint, and stands in for one that cannot be projected.
+        """
+        try:
+            geometry = None if header.footprint is None else self.project_geometry(shape(header.footprint))
+        except (ShapelyError, ValueError, RuntimeError):
+            geometry = None
+        if geometry is None:
+            geometry, distance_m = self.project_geometry(Point(header.lon, header.lat)), header.radius_m
+        else:
+            distance_m = (header.width_m or 0) / 2
+        # The projection stretches distances across the direction to the datum.
+        angle_rad = np.hypot(*get_coordinates(geometry).T).max() / EARTH_RADIUS_M
+        return geometry, float(distance_m / np.sinc(angle_rad / math.pi))

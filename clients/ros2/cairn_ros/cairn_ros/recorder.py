@@ -1,100 +1,187 @@
-"""Puts the messages of one topic as observations."""
+"""Puts the messages of one topic as observations. Each is stored, or counted as lost."""
 
 import importlib
 import math
+import threading
 import time
-from collections.abc import Callable
+from collections import deque
+from dataclasses import dataclass
 from datetime import datetime, timezone
 from typing import Any
 
-from cairn_client import CairnError, Client
+from cairn_client import ApiError, Client, TransportError
 from geometry_msgs.msg import PointStamped, PolygonStamped
-from rclpy.callback_groups import MutuallyExclusiveCallbackGroup
-from rclpy.node import Node
-from rclpy.qos import QoSProfile, ReliabilityPolicy
+from rclpy.node import Node, SubscriptionEventCallbacks
+from rclpy.qos import HistoryPolicy, QoSProfile, ReliabilityPolicy
 from rclpy.serialization import serialize_message
-from sensor_msgs.msg import NavSatFix
-from shapely.errors import ShapelyError
 from shapely.geometry import Point, Polygon
 
-from .map_frame import MapFrame
+from .fixes import FixHistory, get_stamp_s
+from .map_frame import MapFrame, check_coordinates
 from .settings import ObservationTopic
 
-# The messages that can wait while a put is retried.
-QUEUE_DEPTH = 100
+# The memory of the messages that wait for the node. Each counts with its payload and `CAPTURE_OVERHEAD_BYTES`.
+MAX_WAITING_BYTES = 256 << 20
+CAPTURE_OVERHEAD_BYTES = 1024
+# The node is overloaded, restarting or full, so a later attempt can succeed.
+RETRIED_STATUSES = (408, 429, 502, 503, 504, 507)
+RETRY_DELAY_S = 0.5
+LOG_INTERVAL_S = 1
+
+
+@dataclass(frozen=True)
+class Capture:
+    payload: bytes
+    captured_at: datetime
+    location: dict[str, Any]
+    """The put's position and footprint."""
 
 
 class TopicRecorder:
+    """The subscription's callback only queues a message with its time and position. A thread of its own puts it."""
+
     def __init__(
-        self,
-        node: Node,
-        client: Client,
-        frame: MapFrame,
-        frame_name: str,
-        topic: ObservationTopic,
-        get_fix: Callable[[], NavSatFix | None],
+        self, node: Node, client: Client, frame: MapFrame, frame_name: str, topic: ObservationTopic, fixes: FixHistory
     ) -> None:
         self._logger = node.get_logger()
         self._client = client
         self._frame = frame
         self._frame_name = frame_name
         self._topic = topic
-        self._get_fix = get_fix
-        self._stored_at_s = -math.inf
-        self.failure: str | None = None
-        """Why the last message was not stored."""
+        self._fixes = fixes
+        self._accepted_at_s = -math.inf
+        self.received_at_s = -math.inf
+        self.stored_at_s = -math.inf
+        self._condition = threading.Condition()
+        self._waiting: deque[Capture] = deque()
+        self._waiting_bytes = 0
+        self._delay_cause: str | None = None
+        self._subscription_failure: str | None = None
+        self.lost_count = 0
+        self._loss_cause = ""
         package, _, type_name = topic.type.split("/")
         message_type = getattr(importlib.import_module(f"{package}.msg"), type_name)
         reliability = ReliabilityPolicy.BEST_EFFORT if topic.best_effort else ReliabilityPolicy.RELIABLE
-        qos = QoSProfile(depth=QUEUE_DEPTH, reliability=reliability)
-        # In its own group, a slow put delays neither the mask nor another topic.
-        group = MutuallyExclusiveCallbackGroup()
-        node.create_subscription(message_type, topic.topic, self._handle_message, qos, callback_group=group)
+        events = SubscriptionEventCallbacks(
+            message_lost=lambda info: self._record_loss("ROS did not deliver it", info.total_count_change),
+            incompatible_qos=lambda _: self._record_mismatch("its QoS does not match; check best_effort"),
+        )
+        # The constructor of ROS 2 Humble lacks this event.
+        events.incompatible_type = lambda _: self._record_mismatch(f"its type is not {topic.type}")
+        # With KEEP_LAST, the middleware would overwrite the messages of a burst without a report.
+        qos = QoSProfile(history=HistoryPolicy.KEEP_ALL, reliability=reliability)
+        node.create_subscription(message_type, topic.topic, self._handle_message, qos, event_callbacks=events)
+        threading.Thread(target=self._put_captures, daemon=True).start()
+
+    def count_waiting(self) -> int:
+        return len(self._waiting)
+
+    def list_failures(self) -> list[str]:
+        """A loss stays in the list for as long as the bridge runs."""
+        failures = [self._subscription_failure] if self._subscription_failure else []
+        if self.lost_count:
+            failures.append(self._describe_losses())
+        if cause := self._delay_cause:
+            failures.append(f"{self.count_waiting()} message(s) of {self._topic.topic} wait for the node: {cause}")
+        return failures
+
+    def get_values(self) -> dict[str, object]:
+        name = self._topic.topic
+        return {f"{name}.lost_count": self.lost_count, f"{name}.waiting_count": self.count_waiting()}
+
+    def abandon_waiting(self) -> int:
+        """Count the waiting messages as lost, and return their number."""
+        with self._condition:
+            count = len(self._waiting)
+            self._waiting.clear()
+            self._delay_cause = None
+        if count:
+            self._record_loss("the bridge stopped before the node confirmed it", count)
+        return count
+
+    def _describe_losses(self) -> str:
+        return f"{self.lost_count} message(s) of {self._topic.topic} were not stored; the last: {self._loss_cause}"
+
+    def _record_loss(self, cause: str, count: int = 1) -> None:
+        with self._condition:
+            self.lost_count += count
+            self._loss_cause = cause
+            self._logger.error(self._describe_losses(), throttle_duration_sec=LOG_INTERVAL_S)
+
+    def _record_mismatch(self, cause: str) -> None:
+        self._subscription_failure = f"the messages of a publisher of {self._topic.topic} are not stored: {cause}"
 
     def _handle_message(self, message: object) -> None:
-        topic = self._topic
-        if time.monotonic() - self._stored_at_s < topic.min_interval_s:
+        self.received_at_s = time.monotonic()
+        if self.received_at_s - self._accepted_at_s < self._topic.min_interval_s:
             return
         try:
-            self._client.put_observation(
-                serialize_message(message),
-                kind=topic.kind,
-                captured_at=get_capture_time(message),
-                importance=topic.importance,
-                media_type="application/cdr",
-                properties={"ros_type": topic.type},
-                **self._locate_message(message),
-            )
-        except (CairnError, ShapelyError, ValueError) as error:
-            self.failure = f"a message of {topic.topic} was not stored: {error}"
-            self._logger.error(self.failure)
-        else:
-            self.failure = None
-            self._stored_at_s = time.monotonic()
+            captured_at = datetime.fromtimestamp(get_stamp_s(message) or time.time(), timezone.utc)
+            capture = Capture(serialize_message(message), captured_at, self._locate_message(message))
+        except Exception as error:  # No message may end the bridge.
+            return self._record_loss(str(error))
+        size_bytes = len(capture.payload) + CAPTURE_OVERHEAD_BYTES
+        with self._condition:
+            if self._waiting_bytes + size_bytes > MAX_WAITING_BYTES:
+                return self._record_loss(f"the messages that wait for the node would exceed {MAX_WAITING_BYTES} bytes")
+            self._waiting.append(capture)
+            self._waiting_bytes += size_bytes
+            self._accepted_at_s = self.received_at_s
+            self._condition.notify()
+
+    def _put_captures(self) -> None:
+        while True:
+            with self._condition:
+                self._condition.wait_for(lambda: self._waiting)
+                capture = self._waiting[0]
+            try:
+                self._put_capture(capture)
+                self.stored_at_s = time.monotonic()
+            except Exception as error:
+                if isinstance(error, TransportError) or (
+                    isinstance(error, ApiError) and error.status in RETRIED_STATUSES
+                ):
+                    self._delay_cause = str(error)[-200:]
+                    time.sleep(RETRY_DELAY_S)
+                    continue
+                self._record_loss(str(error))
+                self._accepted_at_s = -math.inf
+            with self._condition:
+                self._delay_cause = None
+                if self._waiting:
+                    self._waiting_bytes -= len(self._waiting.popleft().payload) + CAPTURE_OVERHEAD_BYTES
+
+    def _put_capture(self, capture: Capture) -> None:
+        self._client.put_observation(
+            capture.payload,
+            kind=self._topic.kind,
+            captured_at=capture.captured_at,
+            importance=self._topic.importance,
+            media_type="application/cdr",
+            properties={"ros_type": self._topic.type},
+            **capture.location,
+        )
 
     def _locate_message(self, message: object) -> dict[str, Any]:
         """Return the put's position and footprint: those of a point or polygon, and otherwise the robot's position."""
         if not isinstance(message, PointStamped | PolygonStamped):
-            fix = self._get_fix()
+            fix = self._fixes.find_fix(get_stamp_s(message))
             if fix is None:
-                raise ValueError("no position fix has arrived within max_fix_age_s")
-            return {"lat": fix.latitude, "lon": fix.longitude, "radius_m": self._topic.radius_m}
+                raise ValueError("no position fix has arrived within max_fix_age_s of its time")
+            return {"lat": fix.lat, "lon": fix.lon, "radius_m": self._topic.radius_m}
         if message.header.frame_id != self._frame_name:
             raise ValueError(f"frame_id is {message.header.frame_id!r}, expected {self._frame_name!r}")
         extent: dict[str, Any]
         if isinstance(message, PointStamped):
             position = Point(message.point.x, message.point.y)
+            check_coordinates(position)
             extent = {"radius_m": self._topic.radius_m}
         else:
             polygon = Polygon([(point.x, point.y) for point in message.polygon.points])
+            check_coordinates(polygon)
+            if polygon.is_empty:
+                raise ValueError("the polygon has no point")
             position = polygon.representative_point()
             extent = {"footprint": self._frame.convert_to_geojson(polygon)}
         lon, lat = self._frame.convert_to_geojson(position)["coordinates"]
         return {"lat": lat, "lon": lon, **extent}
-
-
-def get_capture_time(message: object) -> datetime:
-    """Return the time in the message's header, or the present time if it has none."""
-    header = getattr(message, "header", None)
-    stamp_s = header.stamp.sec + header.stamp.nanosec / 1e9 if header else 0
-    return datetime.fromtimestamp(stamp_s or time.time(), timezone.utc)

@@ -1,0 +1,79 @@
+"""A process that closes the keepout mask if the bridge is killed or hangs.
+
+The bridge writes heartbeats to its standard input. When they end, it closes all ground, and exits.
+"""
+
+import contextlib
+import os
+import select
+import signal
+import subprocess
+import sys
+import time
+
+import rclpy
+from rclpy.node import Node
+from rclpy.signals import SignalHandlerOptions
+
+from .keepout import KEEPOUT_COST
+from .mask_publisher import MaskPublisher
+
+HEARTBEAT_INTERVAL_S = 0.5
+HEARTBEAT_TIMEOUT_S = 5
+DELIVERY_TIMEOUT_S = 5
+
+
+class Watchdog:
+    """The bridge's end."""
+
+    def __init__(self, topic: str, frame_name: str) -> None:
+        self._command = [sys.executable, "-m", __name__, topic, frame_name]
+        self._process = self._start_process()
+        self._sent_at_s = 0.0
+
+    def _start_process(self) -> "subprocess.Popen[bytes]":
+        # In a session of its own, it outlasts a signal to the bridge's process group.
+        process = subprocess.Popen(self._command, stdin=subprocess.PIPE, bufsize=0, start_new_session=True)
+        assert process.stdin
+        os.set_blocking(process.stdin.fileno(), False)
+        return process
+
+    def send_heartbeat(self) -> bool:
+        """Return whether the process had exited, perhaps after publishing its mask, and was started again."""
+        if time.monotonic() - self._sent_at_s < HEARTBEAT_INTERVAL_S:
+            return False
+        self._sent_at_s = time.monotonic()
+        if has_exited := self._process.poll() is not None:
+            self.stop_process()
+            self._process = self._start_process()
+        assert self._process.stdin
+        with contextlib.suppress(BrokenPipeError):
+            self._process.stdin.write(b".")
+        return has_exited
+
+    def stop_process(self) -> None:
+        """End it without a mask."""
+        with self._process:
+            self._process.kill()
+
+
+def main() -> None:
+    # A service manager signals every process of the bridge, and the bridge may not live to close its mask.
+    for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        signal.signal(signal_number, signal.SIG_IGN)
+    topic, frame_name = sys.argv[1:]
+    rclpy.init(args=[], signal_handler_options=SignalHandlerOptions.NO)
+    node = Node(f"cairn_watchdog_{os.getpid()}", start_parameter_services=False)
+    mask = MaskPublisher(node, topic, frame_name)
+    while select.select([sys.stdin], [], [], HEARTBEAT_TIMEOUT_S)[0] and os.read(sys.stdin.fileno(), 4096):
+        pass
+    mask.close_mask(KEEPOUT_COST)
+    node.get_logger().error("the bridge has ended or hangs, so the keepout mask is closed")
+    deadline_s = time.monotonic() + DELIVERY_TIMEOUT_S
+    while not mask.publisher.get_subscription_count() and time.monotonic() < deadline_s:
+        time.sleep(0.05)
+    mask.stop_updates(KEEPOUT_COST, DELIVERY_TIMEOUT_S)
+
+
+if __name__ == "__main__":
+    main()
