@@ -128,7 +128,7 @@ fn fill_archive(bundle_directory: &Path, history: &CaptureHistory) -> Result<()>
     })?;
     // `write_pack` has read each of them back.
     let (packs, now) = (store.list_due_packs(1..=i64::MAX, u32::MAX)?, jiff::Timestamp::now().as_millisecond());
-    Ok(packs.iter().try_for_each(|pack| store.record_verification(pack.number, now))?)
+    Ok(packs.iter().try_for_each(|pack| store.record_verification(pack.number, now, None))?)
 }
 
 fn generate_history(arguments: &Arguments) -> Result<(Scenario, CaptureHistory)> {
