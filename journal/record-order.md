@@ -81,6 +81,8 @@ misses a backup that is old enough. A shorter `earlier` returns old cached copie
 
 ## A longer ancestry, built and not merged
 
+This is the state at 0.3.0. [A later version](old-backup-with-slow-clock.md) is merged.
+
 A restored disk with its clock set back signs a record that differs from a true ancestor only in its random bits. Telling the two apart among n ancestors takes about
 n log2(1/e) bits for an error rate e. So beyond some age, a bounded record either takes a restored backup for an ancestor, or an ancestor for a restored backup.
 Today's record errs in the first way, which is the unsafe one.

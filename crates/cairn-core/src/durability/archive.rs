@@ -113,6 +113,9 @@ struct StoredArchive {
     /// See [`MissingPayloads::get_unreceipted_since`].
     #[prost(int64, optional, tag = "7")]
     unreceipted_since: Option<Timestamp>,
+    /// The station has had no link since its start, so no other node has its incarnations record.
+    #[prost(bool, tag = "8")]
+    is_record_unshared: bool,
 }
 
 /// What a station's store has of the archive at a start, apart from the inventory and the records.
@@ -141,6 +144,10 @@ pub struct Archive {
     /// The read of retired streams in progress.
     lookup: Option<Lookup>,
     is_lookup_failing: bool,
+    has_opened_link: bool,
+    /// Whether another node may have the station's latest incarnations record. A crash can lose the change to true,
+    /// which at worst causes a conflict of records.
+    is_record_shared: bool,
     /// The streams that the next transaction tries to retire.
     retirement_candidates: Vec<StreamId>,
     /// Whether `missing` had awaited payloads, and since when those had no receipt, at the last request of a transaction.
@@ -176,6 +183,8 @@ impl Archive {
             unchecked_streams: live_streams,
             lookup: None,
             is_lookup_failing: false,
+            has_opened_link: false,
+            is_record_shared: !stored.is_record_unshared,
             retirement_candidates: Vec::new(),
             stored_missing_state: (false, None),
             published_summary: None,
@@ -231,6 +240,14 @@ impl Archive {
         let mut stations: Vec<_> = self.restoration.iter_complete_stations().chain([own_id]).collect();
         stations.sort_unstable();
         Some(stations)
+    }
+
+    /// Notes that a link has opened, on which the station announces its records.
+    pub fn record_opened_link(&mut self) {
+        self.has_opened_link = true;
+        if !std::mem::replace(&mut self.is_record_shared, true) {
+            self.changes.push(ArchiveChange::CommitNeeded);
+        }
     }
 
     /// Notes a payload that has become whole, and so is verified and synced.
@@ -392,9 +409,10 @@ impl Archive {
             self.incarnations.finish_recovery();
         }
         let own_key = RecordKey { kind: RecordKind::INCARNATIONS, subject: 0, author: view.context.id() };
-        self.incarnations.add_ancestors(view.records.iter_versions(own_key));
+        self.incarnations.add_ancestors(view.records.iter_versions(own_key), self.is_record_shared);
         if let Some(record) = self.incarnations.take_changed_record() {
             self.changes.push(ArchiveChange::Publish { kind: RecordKind::INCARNATIONS, body: record.encode_to_vec() });
+            self.is_record_shared = self.has_opened_link;
             self.needs_summary_review = true;
         }
         if std::mem::take(&mut self.needs_summary_review) {
@@ -425,6 +443,7 @@ impl Archive {
             retired_item_count,
             restoration: self.restoration.encode(),
             unreceipted_since: self.missing.get_unreceipted_since(),
+            is_record_unshared: !self.is_record_shared,
         };
         transaction.entries.push((EntryKey::Archive.to_bytes(), Some(stored.encode_to_vec().into())));
     }

@@ -1,6 +1,6 @@
 //! A station's own incarnations record (invariant I2). [`cairn_model::claim`] defines how others read it.
 //!
-//! The record stays below 5 KB through any number of restarts and losses. Leaving an incarnation out of it voids that
+//! The record stays below 9 KB through any number of restarts and losses. Leaving an incarnation out of it voids that
 //! incarnation's receipts, which is always safe: their holders ask for new ones.
 
 use cairn_model::alias::{AliasSet, StreamId};
@@ -69,10 +69,15 @@ impl IncarnationLog {
         self.get_round()
     }
 
-    /// Names `records`, which are in this station's name, so that the next record replaces them.
-    pub fn add_ancestors<'a>(&mut self, records: impl Iterator<Item = &'a Record>) {
+    /// Names `records`, which are in this station's name, so that the next record replaces them. See
+    /// [`Ancestry::add_record`] for `is_shared`.
+    pub fn add_ancestors<'a>(&mut self, records: impl Iterator<Item = &'a Record>, is_shared: bool) {
         for record in records.filter(|_| self.needs_publication) {
-            get_history(&mut self.record).ancestry.add_record(record.version, &Ancestry::from_record(record));
+            get_history(&mut self.record).ancestry.add_record(
+                record.version,
+                &Ancestry::from_record(record),
+                is_shared,
+            );
         }
     }
 

@@ -464,6 +464,9 @@ impl RoleHandler for Station {
     }
 
     fn handle_link_event(&mut self, services: &mut Services, peer: NodeId, event: LinkEvent) {
+        if matches!(event, LinkEvent::Opened) {
+            self.archive.record_opened_link();
+        }
         match event {
             LinkEvent::Opened if services.links[peer].is_backbone() => {
                 self.replication.send_digest(services, peer, false);
