@@ -89,6 +89,9 @@ pub fn request_records(
     announced: &RecordList,
     audit: ClaimAudit,
 ) {
+    if link.is_backbone() {
+        link.exchange_mut().start_backbone_announcement();
+    }
     let mut entries = Vec::new();
     for entry in &announced.entries {
         let key = entry.key();

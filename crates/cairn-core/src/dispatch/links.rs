@@ -48,6 +48,9 @@ pub fn refresh_links(services: &mut Services, role: &mut dyn RoleHandler) {
         if let Some(aliases) = link.receiver_mut().poll_unstored(services.context.now) {
             link.send_urgent(Message::Unstored(aliases.to_encoded()));
         }
+        if link.is_backbone() && link.exchange_mut().poll_stall(services.context.now) {
+            link.request_reconciliation();
+        }
         if !link.is_backbone() || link.poll_reconciliation(&services.context) {
             due_peers.push((link.peer(), link.is_backbone()));
         }

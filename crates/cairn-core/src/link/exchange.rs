@@ -19,6 +19,9 @@ const MIN_PERIOD_MS: i64 = 1000;
 /// Below the shortest pass, so that every pass has a second announcement.
 const MAX_PERIOD_MS: i64 = 120_000;
 
+/// A comparison is repeated if no awaited record has arrived for this long.
+const STALL_TIMEOUT_MS: i64 = 30_000;
+
 /// Why an announcement is due.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum AnnouncementCause {
@@ -47,6 +50,9 @@ pub struct RecordExchange {
     /// The records that the peer has sent, and that the manifest did not verify.
     rejected: BTreeSet<RecordKey>,
     has_complete_announcement: bool,
+    /// When the number of `awaited` was last sampled, and that number.
+    stall_timer: Timer,
+    sampled_awaited_count: usize,
 }
 
 impl RecordExchange {
@@ -139,6 +145,22 @@ impl RecordExchange {
     pub fn stop_awaiting(&mut self, key: RecordKey) {
         self.awaited.remove(&key);
         self.prerequisites.remove(&key);
+    }
+
+    /// Returns whether records are awaited, and their number has not changed for [`STALL_TIMEOUT_MS`]. A peer sends nothing
+    /// for a receipt that it has retired since announcing it.
+    pub fn poll_stall(&mut self, now: Timestamp) -> bool {
+        let count = self.awaited.len();
+        self.stall_timer.poll(now, STALL_TIMEOUT_MS)
+            && std::mem::replace(&mut self.sampled_awaited_count, count) == count
+            && count > 0
+    }
+
+    /// Notes a part of an announcement between stations. Each of those lists all that differs, so it replaces the last.
+    pub fn start_backbone_announcement(&mut self) {
+        if std::mem::take(&mut self.has_complete_announcement) {
+            self.awaited.clear();
+        }
     }
 
     pub fn record_complete_announcement(&mut self) {

@@ -191,3 +191,16 @@ fn comparison_waits_for_the_claims_that_a_new_key_has_signed() {
     station.store_range(0, 0..SIZE_BYTES, cairn_model::storage::StorageClass::Custody, Some(SECOND_STATION));
     assert!(!station.node.is_catching_up());
 }
+
+#[test]
+fn comparison_is_repeated_and_ends_if_the_peer_has_retired_an_announced_receipt() {
+    let mut station = Harness::new(STATION);
+    station.open_link(SECOND_STATION);
+    announce_records(&mut station, SECOND_STATION, &[sign_receipt(SECOND_STATION, 1, &[0])]);
+    station.sent.clear();
+    (0..3).for_each(|_| station.advance_clock(30_000));
+    assert!(station.node.is_catching_up());
+    assert!(station.sent.iter().any(|message| matches!(message, Message::Digest(digest) if digest.needs_digest)));
+    announce_records(&mut station, SECOND_STATION, &[]);
+    assert!(!station.node.is_catching_up());
+}
