@@ -1,7 +1,5 @@
 //! Signing of contact plans. A published file is spliced into the previous plan, and the result is signed as a whole.
 
-use std::ops::Range;
-
 use anyhow::{Result, bail, ensure};
 use cairn_model::Timestamp;
 use cairn_model::fleet::Role;
@@ -14,7 +12,7 @@ use cairn_node::fleet::slices::{
 };
 
 use super::{LATER_RELEASE_MESSAGE, Operator, choose_next_number};
-use crate::plan::list_passes;
+use crate::plan::{clip_contacts, find_file_start, list_passes};
 
 /// A station that has missed more plans than this refuses the next one until `cairn fleet pull`.
 const MAX_ANCESTOR_COUNT: usize = 256;
@@ -43,11 +41,12 @@ impl Operator {
         decode_slice(&self.plan_pages, Audience::Stations)
     }
 
-    /// Returns the plan in which `contacts` apply from `start_at`, or from the first of them if that is earlier. The
-    /// previous plan's contacts between `now` and then are kept, so that next week's plan does not cancel this week's.
+    /// Returns the plan in which `contacts` apply from [`find_file_start`]. The previous plan's contacts between `now` and
+    /// then are kept, so that next week's plan does not cancel this week's. Without `start_at`, a link between stations
+    /// that begins earlier applies from its own start.
     pub fn draft_plan(
         &self,
-        start_at: Timestamp,
+        start_at: Option<Timestamp>,
         contacts: &[Contact],
         now: Timestamp,
         queued_plans: QueuedPlans,
@@ -55,7 +54,7 @@ impl Operator {
         ensure!(!self.plan_pages.iter().any(has_unknown_fields), "the plan {LATER_RELEASE_MESSAGE}");
         let fleet = self.get_fleet()?;
         let previous = self.list_contacts()?;
-        let file_start_at = contacts.iter().map(|contact| contact.start_at).fold(start_at, Timestamp::min);
+        let file_start_at = find_file_start(&fleet, contacts, start_at);
         let file_end_at = list_passes(&fleet, contacts).iter().map(|pass| pass.end_at).fold(now, Timestamp::max);
         let mut file_starts = match self.decode_history()? {
             Some(history) => history.file_starts,
@@ -80,8 +79,17 @@ impl Operator {
         file_starts.push(file_start_at);
         file_starts.sort_unstable();
 
-        let earlier = clip_contacts(&previous, Timestamp::MIN..file_start_at).filter(|contact| contact.end_at > now);
-        let replacing = clip_contacts(contacts, file_start_at..replaced_until);
+        let replacing_from = start_at.unwrap_or(Timestamp::MIN);
+        let early_links: Vec<_> = clip_contacts(contacts, replacing_from..file_start_at).collect();
+        let clip_earlier = |contact: &Contact| {
+            let is_same_pair = |link: &&Contact| {
+                [[link.node_a, link.node_b], [link.node_b, link.node_a]].contains(&[contact.node_a, contact.node_b])
+            };
+            let replaced_at = early_links.iter().filter(is_same_pair).map(|link| link.start_at).min();
+            clip_contacts(&[*contact], Timestamp::MIN..replaced_at.unwrap_or(file_start_at)).next()
+        };
+        let earlier = previous.iter().filter_map(clip_earlier).filter(|contact| contact.end_at > now);
+        let replacing = clip_contacts(contacts, replacing_from..replaced_until);
         let later = clip_contacts(&previous, replaced_until..Timestamp::MAX);
         Ok(PlanDraft { contacts: earlier.chain(replacing).chain(later).collect(), queued_start_at, file_starts })
     }
@@ -134,14 +142,4 @@ impl Operator {
     fn decode_history(&self) -> Result<Option<PlanHistory>> {
         get_first_page(&self.plan_pages).map_or(Ok(None), decode_history)
     }
-}
-
-/// Returns the part of each contact that lies in `period`.
-fn clip_contacts(contacts: &[Contact], period: Range<Timestamp>) -> impl Iterator<Item = Contact> {
-    let clipped = contacts.iter().map(move |contact| Contact {
-        start_at: contact.start_at.max(period.start),
-        end_at: contact.end_at.min(period.end),
-        ..*contact
-    });
-    clipped.filter(|contact| contact.start_at < contact.end_at)
 }

@@ -9,7 +9,7 @@ use cairn_model::plan::{Contact, ContactPlan, MAX_PLAN_GAP_MS};
 use cairn_node::fleet::abbreviate_list;
 use cairn_node::fleet::manifest::format_time;
 
-use super::list_passes;
+use super::{clip_contacts, find_file_start, list_passes};
 
 /// A handshake and a robot's slice of a plan take about ten seconds at this rate.
 const MIN_RATE_BPS: u64 = 8000;
@@ -31,13 +31,19 @@ pub struct Findings {
     pub warnings: Vec<String>,
 }
 
-/// `contacts` are those of the new file, and `previous` those of the plan that it is spliced into.
-pub fn find_mistakes(fleet: &Fleet, contacts: &[Contact], previous: &[Contact], now: Timestamp) -> Findings {
+/// `contacts` are those of the new file, and `previous` those of the plan that it is spliced into at `start_at`.
+pub fn find_mistakes(
+    fleet: &Fleet,
+    contacts: &[Contact],
+    previous: &[Contact],
+    start_at: Option<Timestamp>,
+    now: Timestamp,
+) -> Findings {
     let mut review = Review { fleet, findings: Findings::default() };
     review.check_links(contacts, previous);
     review.check_nodes(contacts);
     let passes = list_passes(fleet, contacts);
-    review.check_gaps(&passes, &list_passes(fleet, previous), now);
+    review.check_gaps(&passes, &list_passes(fleet, previous), find_file_start(fleet, contacts, start_at), now);
     review.check_robot_gaps(&passes);
     review.check_durations(&passes);
     review.findings
@@ -121,11 +127,17 @@ impl Review<'_> {
     }
 
     /// Looks for periods without any pass in the fleet, from `now` to the end of the file.
-    fn check_gaps(&mut self, passes: &[Contact], previous_passes: &[Contact], now: Timestamp) {
-        let mut passes = passes.to_vec();
+    fn check_gaps(
+        &mut self,
+        passes: &[Contact],
+        previous_passes: &[Contact],
+        file_start_at: Timestamp,
+        now: Timestamp,
+    ) {
+        let mut passes: Vec<_> = clip_contacts(passes, file_start_at..Timestamp::MAX).collect();
         passes.sort_by_key(|pass| pass.start_at);
-        let Some(first_start_at) = passes.first().map(|pass| pass.start_at) else { return };
-        let earlier = previous_passes.iter().filter(|pass| pass.start_at < first_start_at);
+        let has_running_plan = previous_passes.iter().any(|pass| pass.end_at > now);
+        let earlier = clip_contacts(previous_passes, Timestamp::MIN..file_start_at);
         let mut covered_until = earlier.map(|pass| pass.end_at).fold(now, Timestamp::max);
         for (index, pass) in passes.iter().enumerate() {
             let gap_ms = pass.start_at - covered_until;
@@ -134,7 +146,7 @@ impl Review<'_> {
                 format!("the fleet has no pass from {start} to {end}; check --start, and that start_s counts from it")
             };
             // A fleet without a running plan may get its first one long before the season.
-            let max_gap_ms = if covered_until > now { MAX_PLAN_GAP_MS } else { YEAR_MS };
+            let max_gap_ms = if has_running_plan || covered_until > now { MAX_PLAN_GAP_MS } else { YEAR_MS };
             if gap_ms > max_gap_ms {
                 return self.findings.refusals.push(description());
             }

@@ -6,6 +6,7 @@ mod hdtn;
 mod import;
 mod ion;
 mod mistakes;
+mod splice;
 #[cfg(test)]
 mod tests;
 
@@ -13,3 +14,4 @@ pub use assessment::{Assessment, MAX_LOAD, RobotAssessment, StationAssessment, a
 pub use comparison::{PlanComparison, compare_plans};
 pub use import::{ImportOptions, ImportedPlan, PlanFormat, import_plan};
 pub use mistakes::{Findings, find_mistakes};
+pub(crate) use splice::{clip_contacts, find_file_start};

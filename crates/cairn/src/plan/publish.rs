@@ -23,7 +23,7 @@ use crate::output::{format_age, format_fields, format_list, format_table, format
 pub struct PublishArguments {
     /// A contacts.csv
     file: PathBuf,
-    /// Time of the file's second 0. The previous plan stays in force until then [default for ISO times: the first]
+    /// Time of the file's second 0. The previous plan stays in force until then [default for ISO times: the first pass]
     #[arg(long, value_parser = parse_time)]
     start: Option<Timestamp>,
     /// Read the file's ISO times that have no offset as UTC
@@ -91,7 +91,8 @@ fn review_plan(
     now: i64,
 ) -> Result<Option<PlanDraft>> {
     let previous = operator.list_contacts()?;
-    let Findings { refusals, warnings } = find_mistakes(fleet, contacts, &previous, now);
+    let start_at = arguments.start.map(Timestamp::as_millisecond);
+    let Findings { refusals, warnings } = find_mistakes(fleet, contacts, &previous, start_at, now);
     let is_refused = !(refusals.is_empty() || arguments.force);
     ensure!(
         !is_refused || arguments.dry_run,
@@ -106,12 +107,16 @@ fn review_plan(
         "every contact has already ended; correct the times or --start, or pass --allow-expired"
     );
 
+    ensure!(
+        contacts.iter().any(|contact| Some(contact.end_at) > start_at),
+        "every contact ends before --start; correct the times or --start"
+    );
+
     let queued_plans = match (arguments.keep_queued, arguments.discard_queued) {
         (true, _) => QueuedPlans::Keep,
         (_, true) => QueuedPlans::Discard,
         _ => QueuedPlans::KeepUnlessOverlapped,
     };
-    let start_at = arguments.start.map_or(i64::MAX, Timestamp::as_millisecond);
     let draft = match operator.draft_plan(start_at, contacts, now, queued_plans) {
         Err(error) if arguments.dry_run => {
             eprintln!("refused: {error:#}");

@@ -413,3 +413,27 @@ fn a_missing_operator_key_advises_a_restore() {
     std::fs::remove_file(command.get_current_dir().unwrap().join("fleet/operator.key")).unwrap();
     assert!(String::from_utf8(command.output().unwrap().stderr).unwrap().contains("restore it from a backup"));
 }
+
+#[test]
+fn plan_of_next_week_keeps_the_running_one_or_is_refused() {
+    let fleet = Fleet::create();
+    let write_week = |first_day: i32| {
+        let [start, end] = [first_day, first_day + 7].map(|day| fleet.start + (24 * day).hours());
+        let link_start = fleet.start - 720.hours();
+        let rows = [(link_start, PAIRS[0]), (start, PAIRS[1]), (start, PAIRS[2])]
+            .map(|(start, pair)| format!("{start},{end},{pair},2000000,2000000\n"));
+        fleet.write_file("contacts.csv", format!("start,end,node_a,node_b,rate_ab_bps,rate_ba_bps\n{}", rows.concat()));
+        start
+    };
+    let start = write_week(6);
+    fleet.assert_refused(&format!("plan publish contacts.csv --offline --start {}", fleet.start), "has no pass from");
+    for arguments in [format!("--start {start}"), String::new()] {
+        let output = fleet.run_command(&format!("plan publish contacts.csv --offline {arguments}"));
+        let operator = cairn_operator::Operator::open(&fleet.0.path().join("fleet")).unwrap();
+        let contacts = operator.list_contacts().unwrap();
+        let tomorrow = (fleet.start + 24.hours()).as_millisecond();
+        let open_count =
+            contacts.iter().filter(|contact| (contact.start_at..contact.end_at).contains(&tomorrow)).count();
+        assert_eq!(open_count, PAIRS.len(), "{output}");
+    }
+}
