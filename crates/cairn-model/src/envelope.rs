@@ -98,27 +98,23 @@ impl Envelope {
     /// Checks that the header's source owns the alias and signed it, and that the radius suits the fleet's cells.
     /// A revoked source passes, because its history is kept.
     pub fn verify(&self, fleet: &Fleet, signer: &dyn Signer) -> Result<(), FieldError> {
-        self.check_fields(fleet)?;
+        let (origin, source) = (self.alias.stream.source(), &self.header.metadata.source);
         let message = [&self.bytes[..SIGNED_PREFIX_BYTES], &self.id.0].concat();
-        if !signer.verify(self.alias.stream.source(), &message, &self.signature) {
-            let reason = format!("is not signed by source {:?}", self.header.metadata.source);
-            return Err(FieldError::new("id", self.id, reason));
+        if fleet.nodes.get(origin.index()).is_none_or(|member| member.name != *source)
+            && signer.find_displaced_signer(origin, &message, &self.signature).as_ref() != Some(source)
+        {
+            return Err(FieldError::new("alias", self.alias, format!("does not belong to source {source:?}")));
+        }
+        self.check_fields(fleet)?;
+        if !signer.verify(origin, &message, &self.signature) {
+            return Err(FieldError::new("id", self.id, format!("is not signed by source {source:?}")));
         }
         Ok(())
     }
 
-    /// As [`Self::verify`], without the signature.
+    /// As [`Self::verify`], without the source and the signature.
     pub fn check_fields(&self, fleet: &Fleet) -> Result<(), FieldError> {
-        let (origin, metadata) = (self.alias.stream.source(), &self.header.metadata);
-        if fleet.nodes.get(origin.index()).is_none_or(|member| member.name != metadata.source) {
-            return Err(FieldError::new(
-                "alias",
-                self.alias,
-                format!("does not belong to source {:?}", metadata.source),
-            ));
-        }
-        convert_radius(metadata.radius_m(), fleet.model.resolution)?;
-        Ok(())
+        convert_radius(self.header.metadata.radius_m(), fleet.model.resolution).map(drop)
     }
 
     /// The envelope must be verified or this node's own, because the cost of the coverage grows with the radius.

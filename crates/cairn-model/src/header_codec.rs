@@ -143,14 +143,19 @@ impl Part {
         kind.map(|kind| &*kind.name).ok_or_else(|| FieldError::new("kind_index", self.kind, "is not in the manifest"))
     }
 
-    /// Returns the headers, unverified.
-    fn decode_envelopes(&self, key: BlockKey, fleet: &Fleet) -> Result<Vec<Envelope>, FieldError> {
+    /// Returns the headers, unverified. Their source is `displaced_name`, or else the owner of the stream's node index.
+    fn decode_envelopes(
+        &self,
+        key: BlockKey,
+        displaced_name: Option<&str>,
+        fleet: &Fleet,
+    ) -> Result<Vec<Envelope>, FieldError> {
         let origin = key.stream.source();
-        let source = fleet.nodes.get(origin.index());
+        let source = displaced_name.or(fleet.nodes.get(origin.index()).map(|member| &*member.name));
         let source = source.ok_or_else(|| FieldError::new("source_index", origin.0, "is not in the manifest"))?;
         let (mut decoder, mut envelopes) = (HeaderDecoder::new(&self.rows), Vec::new());
         while let Some(row) = decoder.read_row()? {
-            let header_bytes = row.to_header_bytes(&source.name, self.find_kind_name(fleet)?);
+            let header_bytes = row.to_header_bytes(source, self.find_kind_name(fleet)?);
             envelopes.push(Envelope::assemble(key.to_alias(row.offset), row.signature.as_ref(), &header_bytes)?);
         }
         Ok(envelopes)
@@ -163,9 +168,15 @@ impl Part {
         fleet: &Fleet,
         signer: &dyn Signer,
     ) -> Result<Vec<Envelope>, FieldError> {
-        let envelopes = self.decode_envelopes(key, fleet)?;
-        envelopes.iter().try_for_each(|envelope| envelope.verify(fleet, signer))?;
-        Ok(envelopes)
+        let verify_source = |displaced_name: Option<&str>| {
+            let envelopes = self.decode_envelopes(key, displaced_name, fleet)?;
+            envelopes.iter().try_for_each(|envelope| envelope.verify(fleet, signer))?;
+            Ok(envelopes)
+        };
+        verify_source(None).or_else(|error| {
+            let names = signer.list_displaced_names(key.stream.source());
+            names.iter().find_map(|name| verify_source(Some(name)).ok()).ok_or(error)
+        })
     }
 
     /// Returns the rows of one of [`CompactBlock::summary_parts`].
@@ -216,13 +227,14 @@ impl Group {
             return Err(FieldError::new("part_count", self.parts.len(), format!("exceeds {WORD_BITS}")));
         }
         let message = self.build_signed_message(key, fleet)?;
-        let signature = self.signature[..].try_into();
-        if !signature.is_ok_and(|signature| signer.verify(key.stream.source(), &message, signature)) {
+        let (origin, signature) = (key.stream.source(), self.signature.as_array());
+        let Some(signature) = signature.filter(|signature| signer.verify(origin, &message, signature)) else {
             return Err(FieldError::new("group", key.to_alias(0), "is not signed by its source"));
-        }
+        };
+        let displaced_name = signer.find_displaced_signer(origin, &message, signature);
         let mut envelopes = Vec::new();
         for part in self.parts.iter().filter(|part| !part.rows.is_empty()) {
-            envelopes.append(&mut part.decode_envelopes(key, fleet)?);
+            envelopes.append(&mut part.decode_envelopes(key, displaced_name.as_deref(), fleet)?);
         }
         envelopes.iter().try_for_each(|envelope| envelope.check_fields(fleet))?;
         Ok(envelopes)

@@ -18,6 +18,21 @@ pub trait Signer: Send + Sync {
     fn sign(&self, message: &[u8]) -> [u8; SIGNATURE_BYTES];
     /// `author` may be [`NodeId::OPERATOR`]. Returns false for an unknown author.
     fn verify(&self, author: NodeId, message: &[u8], signature: &[u8; SIGNATURE_BYTES]) -> bool;
+
+    /// Returns the other nodes that a second copy of the operator's directory has enrolled with the index `author`.
+    fn list_displaced_names(&self, _author: NodeId) -> Vec<String> {
+        Vec::new()
+    }
+
+    /// Returns the one of [`Self::list_displaced_names`] that has signed `message`.
+    fn find_displaced_signer(
+        &self,
+        _author: NodeId,
+        _message: &[u8],
+        _signature: &[u8; SIGNATURE_BYTES],
+    ) -> Option<String> {
+        None
+    }
 }
 
 /// The upper 16 bits of the `part` of the operator records that list nodes, and of those that repeat a revocation.

@@ -195,7 +195,12 @@ impl Operator {
     fn commit_manifest(&mut self, manifest: Manifest, number: u64) -> Result<()> {
         ensure!(!self.manifest_pages.iter().any(Manifest::has_unknown_fields), "the manifest {LATER_RELEASE_MESSAGE}");
         let mut pages = self.manifest_pages.clone();
+        // A station judges areas by the numbers of their pages, so an old backup's must keep theirs.
+        let has_same_areas = Manifest::decode(&pages).is_ok_and(|signed| signed.has_same_areas(&manifest));
         for (section, mut bodies) in manifest.encode_sections() {
+            if section == Section::Areas && has_same_areas {
+                continue;
+            }
             let previous: Vec<_> = self.manifest_pages.iter_section(section, Audience::All).map(Record::body).collect();
             // Records are never deleted, so a section that shrinks gets empty pages.
             bodies.resize(bodies.len().max(previous.len()), Vec::new());

@@ -3,6 +3,7 @@
 use std::sync::OnceLock;
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use cairn_model::fleet::NodeId;
 use cairn_model::record::{SIGNATURE_BYTES, Signer};
 use ed25519_dalek::{Signature, SigningKey, VerifyingKey};
@@ -80,5 +81,26 @@ impl Signer for Keyring {
             return is_valid(&self.operator_key);
         }
         self.peers.read().get(author.index()).is_some_and(|peer| peer.get_keys().iter().any(is_valid))
+    }
+
+    fn list_displaced_names(&self, author: NodeId) -> Vec<String> {
+        let peers = self.peers.read();
+        let entries = peers.get(author.index()).into_iter().flat_map(|peer| &peer.entry.displaced);
+        entries.map(|entry| entry.name.clone()).collect()
+    }
+
+    fn find_displaced_signer(
+        &self,
+        author: NodeId,
+        message: &[u8],
+        signature: &[u8; SIGNATURE_BYTES],
+    ) -> Option<String> {
+        let signature = Signature::from_bytes(signature);
+        let is_valid = |key: &Bytes| {
+            VerifyingKey::try_from(&key[..]).is_ok_and(|key| key.verify_strict(message, &signature).is_ok())
+        };
+        let peers = self.peers.read();
+        let mut entries = peers.get(author.index())?.entry.displaced.iter();
+        entries.find(|entry| entry.keys.iter().any(is_valid)).map(|entry| entry.name.clone())
     }
 }

@@ -4,10 +4,11 @@
 //! none did or the first release signed the change. [`merge`] uses these to tell a later change from an old backup.
 
 mod difference;
+mod displaced;
 mod merge;
 
 use std::cmp::Reverse;
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -22,6 +23,7 @@ use geo::{LineString, Polygon};
 use prost::Message;
 
 pub use self::difference::format_time;
+pub use self::displaced::DisplacedEntry;
 use super::pages::{PageSet, Section, has_unknown_fields, split_by_size};
 
 /// Frozen: page `n` starts at node index `n * MEMBERS_PER_PAGE`. A revocation resends one page, of about 9 KB.
@@ -127,6 +129,9 @@ pub struct MemberEntry {
     /// Present if the node is revoked: its observations from this time on are retracted.
     #[prost(int64, optional, tag = "5")]
     pub revoked_from: Option<Timestamp>,
+    /// The other nodes that were enrolled with this index. Their keys are also among the replaced ones of `keys`.
+    #[prost(message, repeated, tag = "6")]
+    pub displaced: Vec<DisplacedEntry>,
     /// The last values of `address` before the current one, oldest first. Peers still listen for the node there, because
     /// a mistyped address could otherwise close the only link over which its correction can arrive.
     #[prost(string, repeated, tag = "12")]
@@ -164,6 +169,9 @@ pub struct RetractionTarget {
     pub start_at: Timestamp,
     #[prost(int64, tag = "4")]
     pub end_at: Timestamp,
+    /// The name that `source` stood for when the period was retracted. Releases up to 0.3.0 leave it empty.
+    #[prost(string, tag = "6")]
+    pub source_name: String,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -174,7 +182,7 @@ pub struct Retraction {
     pub change_number: u64,
 }
 
-/// A [`Retraction`] as it is signed. Tags 1 to 4 are those of the [`RetractionTarget`] while it is in force. An undone
+/// A [`Retraction`] as it is signed. Tags 1 to 4 and 6 are those of the [`RetractionTarget`] while it is in force. An undone
 /// one has its target in `undone`, so the first release reads it as an empty period.
 #[derive(Clone, Message)]
 struct RetractionEntry {
@@ -188,6 +196,8 @@ struct RetractionEntry {
     end_at: Timestamp,
     #[prost(message, optional, tag = "5")]
     undone: Option<RetractionTarget>,
+    #[prost(string, tag = "6")]
+    source_name: String,
     #[prost(uint64, tag = "15")]
     change_number: u64,
 }
@@ -198,15 +208,15 @@ impl RetractionEntry {
         if is_undone {
             return Self { undone: Some(target), change_number, ..Self::default() };
         }
-        let RetractionTarget { id, source, start_at, end_at } = target;
-        Self { id, source, start_at, end_at, undone: None, change_number }
+        let RetractionTarget { id, source, start_at, end_at, source_name } = target;
+        Self { id, source, start_at, end_at, source_name, undone: None, change_number }
     }
 
     fn into_retraction(self) -> Retraction {
-        let Self { id, source, start_at, end_at, undone, change_number } = self;
+        let Self { id, source, start_at, end_at, source_name, undone, change_number } = self;
         let is_undone = undone.is_some();
         Retraction {
-            target: undone.unwrap_or(RetractionTarget { id, source, start_at, end_at }),
+            target: undone.unwrap_or(RetractionTarget { id, source, start_at, end_at, source_name }),
             is_undone,
             change_number,
         }
@@ -324,6 +334,13 @@ impl Manifest {
         self.areas.clone_from(&source.areas);
     }
 
+    /// Ignores the order of the areas, which [`Self::decode`] does not preserve.
+    pub fn has_same_areas(&self, other: &Self) -> bool {
+        let [own, others] = [self, other]
+            .map(|manifest| HashMap::<_, _>::from_iter(manifest.areas.iter().map(|area| (&area.name, area))));
+        own == others
+    }
+
     pub fn find_node(&self, name: &str) -> Result<NodeId> {
         let index = self.members.iter().position(|member| member.name == name);
         Ok(NodeId(index.with_context(|| format!("node {name:?} is not in the manifest"))? as u16))
@@ -396,7 +413,7 @@ impl Manifest {
         for Retraction { target: entry, .. } in self.retractions.iter().filter(|retraction| !retraction.is_undone) {
             if let Some(prefix) = entry.id.first_chunk() {
                 retractions.id_prefixes.insert(u64::from_be_bytes(*prefix));
-            } else {
+            } else if !self.is_source_displaced(entry) {
                 retractions.periods.push((NodeId(entry.source.try_into()?), entry.start_at..entry.end_at));
             }
         }

@@ -48,7 +48,11 @@ impl Operator {
     /// Exchanges the current key of `name` with the one that it replaced.
     pub fn restore_key(&mut self, name: &str) -> Result<()> {
         self.change_member(name, |member, number| {
-            let [.., previous, current] = &mut member.keys[..] else { bail!("node {name:?} has no replaced key") };
+            let previous_key = member.keys.iter().nth_back(1);
+            let is_own = previous_key.is_some_and(|key| member.find_displaced_name(key).is_none());
+            let (true, [.., previous, current]) = (is_own, &mut member.keys[..]) else {
+                bail!("node {name:?} has no replaced key")
+            };
             std::mem::swap(previous, current);
             member.key_number = number;
             Ok(())
@@ -139,8 +143,8 @@ impl Operator {
         let node = self.manifest.find_node(source)?;
         let is_robot = self.manifest.members[node.index()].to_member().role == Role::Robot;
         ensure!(is_robot, "node {source:?} is not a robot, so it is the source of no observation");
-        let source = node.0.into();
-        Ok(RetractionTarget { id: Bytes::new(), source, start_at: period.start, end_at: period.end })
+        let (source, source_name) = (node.0.into(), source.into());
+        Ok(RetractionTarget { id: Bytes::new(), source, source_name, start_at: period.start, end_at: period.end })
     }
 
     /// Allows puts to use the header formats up to `header_format`.

@@ -16,7 +16,7 @@ use tempfile::TempDir;
 use crate::assert_error;
 use crate::bundles::{build_areas, build_contacts, build_enrolment, build_kind, create_fleet};
 
-fn copy_directory(source: &Path) -> (TempDir, Operator) {
+pub fn copy_directory(source: &Path) -> (TempDir, Operator) {
     let copy = tempfile::tempdir().unwrap();
     for name in ["operator.key", "ca.crt", "manifest.records", "plan.records"] {
         std::fs::copy(source.join(name), copy.path().join(name)).unwrap();
@@ -149,5 +149,40 @@ fn directory_is_closed_to_the_first_release_and_bundles_are_not() {
     {
         let content = std::fs::read(directory.path().join(name)).unwrap();
         assert!(content.starts_with(format!("cairn records {expected}\n").as_bytes()), "{name}");
+    }
+}
+
+#[test]
+fn change_from_a_backup_does_not_sign_its_old_areas_again() {
+    let (base, mut operator) = create_fleet();
+    operator.update_settings(&[], Some(&build_areas(0..2001))).unwrap();
+    let (backup_directory, mut backup) = copy_directory(base.path());
+    operator.update_settings(&[], Some(&build_areas(0..2002))).unwrap();
+    let in_force: HeldPages = operator.list_records().into_iter().collect();
+    let records = backup.list_records();
+    (0..3).for_each(|cutoff| backup.revoke_node("robot", cutoff).unwrap());
+    let is_area_page = |page: &&Record| Section::from_key(page.key) == Some(Section::Areas);
+    assert!(backup.list_records().iter().filter(is_area_page).eq(records.iter().filter(is_area_page)));
+    assert!(backup.check_descent(&in_force).is_err());
+    drop(backup);
+    let (pulled, _) = Operator::pull_records(backup_directory.path(), operator.list_records()).unwrap();
+    assert_eq!(pulled.get_fleet().unwrap().areas.len(), 2002);
+}
+
+#[test]
+fn undos_survive_a_pull_from_a_station_that_saw_neither_the_changes_nor_the_undos() {
+    let (directory, mut operator) = create_fleet();
+    let earliest = operator.list_records();
+    operator.retract_ids(&[[1; 32]]).unwrap();
+    operator.revoke_node("robot", 0).unwrap();
+    operator.set_address("station", "127.0.0.1:1".parse().unwrap()).unwrap();
+    let changed = operator.list_records();
+    operator.undo_id_retractions(&[[1; 32]]).unwrap();
+    operator.undo_revocation("robot").unwrap();
+    operator.set_address("station", "127.0.0.1:9".parse().unwrap()).unwrap();
+    drop(operator);
+    for records in [earliest, changed] {
+        let (_, report) = Operator::pull_records(directory.path(), records).unwrap();
+        assert_eq!(report.pulled_changes, Vec::<String>::new());
     }
 }

@@ -193,8 +193,12 @@ fn mismatched_or_truncated_bundle_is_refused() {
 fn future_plan_keeps_the_contacts_until_it_starts() {
     let (_directory, mut operator) = create_fleet();
     operator.set_plan(&build_contacts(0..100)).unwrap();
-    let draft =
-        operator.draft_plan(50 * 60_000 + 7, &build_contacts(60..70), 20 * 60_000, QueuedPlans::KeepUnlessOverlapped);
+    let draft = operator.draft_plan(
+        Some(50 * 60_000 + 7),
+        &build_contacts(60..70),
+        20 * 60_000,
+        QueuedPlans::KeepUnlessOverlapped,
+    );
     operator.sign_plan(draft.unwrap()).unwrap();
     let mut expected = [build_contacts(20..51), build_contacts(60..70)].concat();
     expected[30].end_at = expected[30].start_at + 7;
@@ -214,7 +218,7 @@ fn page_encoding_is_frozen() {
     let mut member = manifest::MemberEntry::new("n".into(), Role::Station, "x".into());
     (member.keys, member.revoked_from) = (vec!["k".into()], Some(3));
     manifest.members.push(member);
-    let target = manifest::RetractionTarget { id: "i".into(), source: 4, start_at: 5, end_at: 6 };
+    let target = manifest::RetractionTarget { id: "i".into(), source: 4, start_at: 5, end_at: 6, ..Default::default() };
     manifest.retractions.push(manifest::Retraction { target, is_undone: false, change_number: 0 });
     let plan = (pages::Section::Plan, slices::encode_slice(build_contacts(5..6).iter(), None));
     let sections = manifest.encode_sections().into_iter().chain([plan]);

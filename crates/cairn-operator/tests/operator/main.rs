@@ -2,6 +2,7 @@
 
 mod backups;
 mod bundles;
+mod clashes;
 mod tables;
 
 #[track_caller]

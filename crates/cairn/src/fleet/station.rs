@@ -168,6 +168,9 @@ pub fn pull_directory(directory: &Path, connection: &Connection) -> Result<()> {
             operator.get_bundle_directory(name).display()
         );
     }
+    for description in &report.dropped_retractions {
+        eprintln!("warning: {description} are not retracted, because that node has lost its index; retract them by id");
+    }
     if let Some(plan) = &report.dropped_plan {
         let path = directory.join(format!("unpublished-plan-{}.csv", plan.number));
         let start = write_plan(&path, &plan.contacts, |node| &plan.node_names[node.index()])?;

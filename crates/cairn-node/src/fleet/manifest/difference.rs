@@ -24,7 +24,8 @@ impl Manifest {
         if !target.id.is_empty() {
             return format!("observation {}", hex::encode(&target.id));
         }
-        let source = self.members.get(target.source as usize).map_or("an unknown node", |member| &member.name);
+        let listed_name = self.members.get(target.source as usize).map_or("an unknown node", |member| &member.name);
+        let source = if target.source_name.is_empty() { listed_name } else { &target.source_name };
         format!("the captures of {source:?} from {} to {}", format_time(target.start_at), format_time(target.end_at))
     }
 
@@ -93,6 +94,13 @@ fn list_member_changes(previous: Option<&MemberEntry>, next: Option<&MemberEntry
                 changes.push(format!("replace the key of {name:?}"));
             } else if previous.keys.len() != next.keys.len() {
                 changes.push(format!("change the replaced keys of {name:?}"));
+            }
+            for entry in &next.displaced {
+                let is_listed = |key| previous.find_displaced_name(key).is_some();
+                if !entry.keys.iter().all(is_listed) {
+                    changes
+                        .push(format!("keep the observations of {:?} valid under the index of {name:?}", entry.name));
+                }
             }
             if previous.address != *address {
                 changes.push(format!("change the address of {name:?} from {:?} to {address:?}", previous.address));

@@ -87,7 +87,12 @@ impl Manifest {
                 {
                     *own = other;
                 }
-                Some(_) => continue,
+                Some(own) => {
+                    if precedence == Precedence::Other && own.is_undone == other.is_undone {
+                        own.change_number = own.change_number.max(other.change_number);
+                    }
+                    continue;
+                }
             }
             is_changed = true;
         }
@@ -116,10 +121,13 @@ impl SettingsPage {
                     *own = entry.clone();
                     is_changed = true;
                 }
+                Some(own) if precedence == Precedence::Other && own.has_same_values(entry) => {
+                    own.change_number = own.change_number.max(entry.change_number);
+                }
                 Some(_) => {}
             }
         }
-        if lacks_kind {
+        if lacks_kind || precedence == Precedence::Other {
             // A kind's index is its `KindId`, so the kinds that were in force keep their indexes.
             self.kinds.sort_by_key(|own| other.kinds.iter().take_while(|entry| entry.name != own.name).count());
         }
@@ -129,17 +137,20 @@ impl SettingsPage {
 
 impl MemberEntry {
     fn merge_entry(&mut self, other: Self, precedence: Precedence) -> bool {
+        let previous = self.clone();
         let has_all_keys = other.keys.iter().all(|key| self.keys.contains(key));
         if self.name != other.name || !other.keys.iter().any(|key| self.keys.contains(key)) {
             // Two nodes were enrolled with this index. The loser's keys become replaced keys of the winner: they open no
             // link, and what they signed stays valid. A manifest that has the other's keys has already won.
-            if !has_all_keys {
-                let losing_keys = std::mem::replace(self, other).keys;
-                self.add_replaced_keys(losing_keys);
-            }
-            return !has_all_keys;
+            let loser = if has_all_keys { other } else { std::mem::replace(self, other) };
+            self.add_displaced(&loser);
+            self.add_replaced_keys(loser.keys);
+            return *self != previous;
         }
-        let previous = self.clone();
+        self.add_displaced(&other);
+        if precedence == Precedence::Other {
+            self.merge_change_numbers(&other);
+        }
         let is_key_later = if self.key_number == 0 && other.key_number == 0 {
             // The first release only appends keys, so the longer list is the later one.
             !has_all_keys
@@ -168,6 +179,19 @@ impl MemberEntry {
             self.revocation_number = other.revocation_number;
         }
         *self != previous
+    }
+
+    /// Takes the numbers of the changes by which `other` has returned to this entry's values.
+    fn merge_change_numbers(&mut self, other: &Self) {
+        for (is_equal, number, other_number) in [
+            (self.keys.last() == other.keys.last(), &mut self.key_number, other.key_number),
+            (self.address == other.address, &mut self.address_number, other.address_number),
+            (self.revoked_from == other.revoked_from, &mut self.revocation_number, other.revocation_number),
+        ] {
+            if is_equal {
+                *number = other_number.max(*number);
+            }
+        }
     }
 
     fn add_replaced_keys(&mut self, mut keys: Vec<bytes::Bytes>) {
