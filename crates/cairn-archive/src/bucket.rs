@@ -123,6 +123,15 @@ fn compute_timeout(size_bytes: u64) -> Duration {
     BASE_TIMEOUT + Duration::from_secs(size_bytes / MIN_BYTES_PER_S)
 }
 
+/// Returns the slowdown after a transfer. It ends once the link could carry several transfers at the usual timeout.
+fn adjust_slowdown(slowdown: u64, size_bytes: u64, duration: Duration, has_succeeded: bool) -> u64 {
+    if duration >= compute_timeout(size_bytes * slowdown) {
+        return MAX_SLOWDOWN.min(slowdown * SLOWDOWN_FACTOR);
+    }
+    let is_fast = duration.as_secs_f64() * (MAX_SLOWDOWN * MIN_BYTES_PER_S) as f64 <= size_bytes as f64;
+    if has_succeeded && is_fast { 1 } else { slowdown }
+}
+
 impl Bucket {
     /// Makes no request.
     pub fn open(location: Location) -> anyhow::Result<Self> {
@@ -213,10 +222,16 @@ impl Bucket {
     fn run_transfer<T>(&self, size_bytes: u64, request: impl Future<Output = object_store::Result<T>>) -> Result<T> {
         let (slowdown, started_at) = (self.requests.slowdown.load(Ordering::Relaxed), Instant::now());
         let result = self.run_request(size_bytes * slowdown, request);
-        if size_bytes >= MIN_BYTES_PER_S && started_at.elapsed() >= compute_timeout(size_bytes * slowdown) {
-            self.requests.slowdown.fetch_max(MAX_SLOWDOWN.min(slowdown * SLOWDOWN_FACTOR), Ordering::Relaxed);
+        if size_bytes >= MIN_BYTES_PER_S {
+            let next = adjust_slowdown(slowdown, size_bytes, started_at.elapsed(), result.is_ok());
+            let _ = self.requests.slowdown.compare_exchange(slowdown, next, Ordering::Relaxed, Ordering::Relaxed);
         }
         result
+    }
+
+    /// Returns whether a whole object has timed out, and none has been fast since.
+    pub(crate) fn is_slow(&self) -> bool {
+        self.requests.slowdown.load(Ordering::Relaxed) > 1
     }
 
     /// Runs system calls on the location, which block for as long as the server of a mount is silent.
@@ -320,4 +335,22 @@ async fn run_on_thread<T: Send + 'static>(
         io::ErrorKind::NotFound => Error::NotFound { path, source: error.into() },
         _ => Error::Generic { store: "directory", source: format!("{path}: {error}").into() },
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn timeouts_grow_until_a_pack_passes_a_slow_link_and_return_on_a_fast_one() {
+        let (size_bytes, mut slowdown) = (64 << 20, 1);
+        let duration = Duration::from_secs(size_bytes / 20_000);
+        for _ in 0..2 {
+            slowdown = adjust_slowdown(slowdown, size_bytes, compute_timeout(size_bytes * slowdown), false);
+        }
+        assert!(duration < compute_timeout(size_bytes * slowdown));
+        assert_eq!(adjust_slowdown(slowdown, size_bytes, duration, true), slowdown);
+        assert_eq!(adjust_slowdown(slowdown, size_bytes, Duration::from_secs(1), false), slowdown);
+        assert_eq!(adjust_slowdown(slowdown, size_bytes, Duration::from_secs(1), true), 1);
+    }
 }

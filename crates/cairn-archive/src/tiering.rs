@@ -57,9 +57,9 @@ impl Archive {
             let mut plans = std::iter::from_fn(|| queue.lock().next());
             plans.try_for_each(|plan| self.upload_pack(plan).and_then(|()| self.release_packs()))
         };
+        let thread_count = if self.reader.bucket.is_slow() { 1 } else { UPLOAD_THREAD_COUNT };
         thread::scope(|scope| {
-            let threads: Vec<_> =
-                (0..UPLOAD_THREAD_COUNT.min(plans.len())).map(|_| scope.spawn(upload_queued)).collect();
+            let threads: Vec<_> = (0..thread_count.min(plans.len())).map(|_| scope.spawn(upload_queued)).collect();
             threads
                 .into_iter()
                 .try_for_each(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
