@@ -168,6 +168,9 @@ pub enum Event {
         aliases: AliasSet,
         is_verified: bool,
     },
+    /// A station's object store has failed or recovered. Its receipts do not count for the payloads that it cannot read.
+    /// After a start, the driver reports an outage before any link or tick.
+    ReadabilityChanged(cairn_model::storage::Unreadable),
     /// Payloads may now use this many bytes, because the file system has less room than the quota, or has regained it.
     CapacityChanged {
         capacity_bytes: u64,

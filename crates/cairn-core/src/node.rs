@@ -115,6 +115,7 @@ impl Node {
                 services,
                 InventoryChange::VerificationChanged { aliases: &aliases, is_verified },
             ),
+            Event::ReadabilityChanged(unreadable) => role.set_unreadable(services, &unreadable),
             Event::Committed { is_durable } => storage::finish_commit(services, role, is_durable),
             Event::DeletionsDeferred { aliases } => services.persistence.defer_deletions(&aliases),
             Event::DeletionsDue { aliases } => storage::resume_deletions(services, &aliases),

@@ -154,6 +154,9 @@ pub trait RoleHandler: Send {
 
     fn handle_inventory_change(&mut self, services: &mut Services, change: InventoryChange);
 
+    /// See [`crate::driver::Event::ReadabilityChanged`].
+    fn set_unreadable(&mut self, _: &mut Services, _: &cairn_model::storage::Unreadable) {}
+
     fn handle_record_change(&mut self, services: &mut Services, change: RecordChange);
 
     /// Called after a new manifest has taken effect. `has_new_values`: it changes the value of observations, so the

@@ -231,7 +231,7 @@ fn build_store_listener(reporter: Reporter, restart_request: Arc<Notify>) -> imp
             let (range, class) = (0..item.size_bytes, StorageClass::Custody);
             reporter.report_event(Event::Stored { item, range, is_complete: true, class, sender: None });
         }
-        Notice::ReadabilityChanged(_) => {}
+        Notice::ReadabilityChanged(unreadable) => reporter.report_event(Event::ReadabilityChanged(unreadable)),
         Notice::IndexDamaged => restart_request.notify_one(),
     }
 }

@@ -121,8 +121,8 @@ impl Station {
 pub fn list_corrupted(disk: &Disk) -> Vec<u32> {
     let get_sequence = |notice| match notice {
         Notice::Corrupted { alias, .. } => Some(alias.sequence),
-        Notice::VerificationChanged { .. } | Notice::Recovered(_) | Notice::ReadabilityChanged(_) => None,
         Notice::IndexDamaged => panic!("the index is damaged"),
+        _ => None,
     };
     let mut sequences: Vec<_> = disk.notices.try_iter().filter_map(get_sequence).collect();
     sequences.sort_unstable();

@@ -15,6 +15,7 @@
 //! [`ArchiveChange`] from [`Archive::poll_changes`] before it starts a transaction.
 
 mod lookup;
+mod outage;
 mod review;
 
 use std::collections::BTreeSet;
@@ -27,7 +28,7 @@ use cairn_model::fleet::{NodeId, Role};
 use cairn_model::item::Item;
 use cairn_model::record::{Record, RecordKey, RecordKind};
 use cairn_model::sequence_set::SequenceSet;
-use cairn_model::storage::{RetiredSelection, RetiredStream, Transaction};
+use cairn_model::storage::{RetiredSelection, RetiredStream, Transaction, Unreadable};
 use prost::Message as _;
 
 use super::completeness::Completeness;
@@ -139,6 +140,7 @@ pub struct Archive {
     unannounced_losses: AliasSet,
     /// Held payloads that the store has indexed from packs, and not yet read back.
     unverified: AliasSet,
+    unreadable: Unreadable,
     /// Streams whose receipts are compared with the inventory as soon as they are live.
     unchecked_streams: Vec<StreamId>,
     /// The read of retired streams in progress.
@@ -180,6 +182,7 @@ impl Archive {
             changes: Vec::new(),
             unannounced_losses: AliasSet::new(),
             unverified: AliasSet::new(),
+            unreadable: Unreadable::default(),
             unchecked_streams: live_streams,
             lookup: None,
             is_lookup_failing: false,
@@ -256,6 +259,7 @@ impl Archive {
         self.streams.record_stored(alias, item.size_bytes, item.captured_at, now);
         self.issuer.mark_outdated(alias.stream);
         self.missing.remove_alias(alias);
+        self.mark_readable(alias);
         self.unannounced_losses.remove(alias);
     }
 
@@ -493,10 +497,11 @@ impl Archive {
         self.issuer.restart_signing(streams, view.context.now, view.context.cycle_ms());
     }
 
-    /// Returns the held sequences of `stream`, less the unverified ones that no earlier receipt of this station counts.
+    /// Returns the readable sequences of `stream`, less the unverified ones that no earlier receipt of this station counts.
     fn collect_signable(&self, view: &ArchiveView, stream: StreamId) -> SequenceSet {
-        let Some(unverified) = self.unverified.get_stream(stream) else { return view.get_held(stream) };
-        view.get_held(stream) - (unverified - view.count_receipt(stream, view.context.id()).unwrap_or_default())
+        let readable = self.collect_readable(view, stream);
+        let Some(unverified) = self.unverified.get_stream(stream) else { return readable };
+        readable - (unverified - view.count_receipt(stream, view.context.id()).unwrap_or_default())
     }
 
     /// Signs each changed stream. The inventory has only payloads that are synced.

@@ -130,10 +130,15 @@ impl IncarnationLog {
         has_new_incarnation
     }
 
-    /// Voids every receipt so far, and makes the other stations restore all their retired streams to this one.
-    pub fn forget_history(&mut self, nonce: u64) {
+    /// Voids every receipt so far. The caller must sign all live streams again.
+    pub fn revoke_receipts(&mut self, nonce: u64) {
         self.end_valid_incarnations(nonce);
         self.revoke_earlier(nonce);
+    }
+
+    /// Voids every receipt so far, and makes the other stations restore all their retired streams to this one.
+    pub fn forget_history(&mut self, nonce: u64) {
+        self.revoke_receipts(nonce);
         get_history(&mut self.record).earlier.clear();
     }
 

@@ -606,6 +606,11 @@ impl RoleHandler for Station {
         }
     }
 
+    fn set_unreadable(&mut self, services: &mut Services, unreadable: &cairn_model::storage::Unreadable) {
+        self.archive.set_unreadable(&services.create_archive_view(), unreadable);
+        self.apply_archive_changes(services);
+    }
+
     fn handle_record_change(&mut self, services: &mut Services, change: RecordChange) {
         match change {
             RecordChange::Accepted { record } if record.key.kind == RecordKind::BOOKING => {

@@ -148,3 +148,41 @@ fn start_recovers_a_named_loss_whose_stream_an_earlier_release_has_forgotten() {
     run_contact(&mut station, &mut other);
     assert_eq!(other.retired.len(), 0);
 }
+
+#[test]
+fn receipts_do_not_count_for_unreadable_payloads_until_they_are_readable() {
+    use cairn_model::storage::Unreadable;
+    let create_set = |sequence| AliasSet::from_iter([create_alias(sequence)]);
+    for unreadable in [Unreadable::Only(create_set(0)), Unreadable::AllExcept(create_set(1))] {
+        for is_restarted in [false, true] {
+            let [mut station, mut other] = create_holders(&[0, 1]);
+            let read_receipt = |station: &Harness| station.find_own_record::<Receipt>(RecordKind::RECEIPT).unwrap();
+            let earlier_receipt = read_receipt(&station);
+            station.pass_event(Event::ReadabilityChanged(unreadable.clone()));
+            assert_eq!(list_counted(&station, &earlier_receipt), [1]);
+            station.store_in_custody(2);
+            run_contact(&mut station, &mut other);
+            assert_eq!(list_counted(&station, &read_receipt(&station)), [1, 2]);
+            assert_eq!(get_missing_state(&station), (false, 0));
+
+            if is_restarted {
+                station.restart_node();
+            }
+            station.pass_event(Event::ReadabilityChanged(Unreadable::default()));
+            run_contact(&mut station, &mut other);
+            assert_eq!(list_counted(&station, &read_receipt(&station)), [0, 1, 2]);
+            assert!(read_incarnations(&station).history.unwrap().lost.streams.is_empty());
+        }
+    }
+}
+
+#[test]
+fn outage_of_the_whole_archive_voids_the_receipts_of_retired_streams() {
+    use cairn_model::storage::Unreadable;
+    let [mut station, _] = create_holders(&[0]);
+    let receipt = station.find_own_record(RecordKind::RECEIPT).unwrap();
+    advance_cycles(&mut station, 3);
+    assert!(station.find_own_record::<Receipt>(RecordKind::RECEIPT).is_none(), "the stream has not retired");
+    station.pass_event(Event::ReadabilityChanged(Unreadable::AllExcept(AliasSet::new())));
+    assert!(list_counted(&station, &receipt).is_empty());
+}
