@@ -279,7 +279,11 @@ impl Inventory {
     }
 
     pub fn iter_items<'a>(&'a self, aliases: &'a AliasSet) -> impl Iterator<Item = &'a Arc<Item>> {
-        aliases.iter().filter_map(|alias| self.items.get(&alias))
+        // A few bytes from a peer can list billions of aliases.
+        const MAX_LOOKUP_COUNT: u64 = 1 << 20;
+        let held = (aliases.len() > MAX_LOOKUP_COUNT).then(|| Vec::from_iter(aliases.intersection(&self.held).iter()));
+        let listed = held.is_none().then(|| aliases.iter());
+        listed.into_iter().flatten().chain(held.into_iter().flatten()).filter_map(|alias| self.items.get(&alias))
     }
 
     /// Returns the items of the held payloads, in no particular order.

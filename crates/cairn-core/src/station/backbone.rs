@@ -206,7 +206,9 @@ impl Backbone {
         self.passes.entry(satellite).and_modify(|pass| pass.delivered = aliases.clone());
     }
 
+    /// Forgets the closed link to `peer`, which is a satellite or a station.
     pub fn remove_pass(&mut self, peer: NodeId) {
+        self.links.remove(&peer);
         self.passes.remove(&peer);
     }
 
@@ -243,7 +245,9 @@ impl Backbone {
     pub fn remove_first_copies(&mut self, holder: NodeId, aliases: &AliasSet) -> Vec<NodeId> {
         let mut peers = Vec::new();
         for (peer, link) in self.links.iter_mut().filter(|(_, link)| !link.first_copies.is_empty()) {
-            if aliases.iter().filter(|alias| link.first_copies.remove(*alias)).count() > 0 && *peer != holder {
+            let stored = link.first_copies.intersection(aliases);
+            link.first_copies.remove_all(&stored);
+            if !stored.is_empty() && *peer != holder {
                 peers.push(*peer);
             }
         }

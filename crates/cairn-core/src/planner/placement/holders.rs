@@ -17,6 +17,11 @@ use rustc_hash::FxHashMap;
 
 /// Further satellites count as holding nothing, which costs duplicate copies and nothing else.
 pub const MAX_CARRIER_COUNT: usize = 128;
+/// The same holds for the blocks of one satellite or report beyond this many, which take about 75 MiB. A peer can list a
+/// whole stream, which has this many, in 24 bytes.
+const MAX_LISTED_BLOCK_COUNT: usize = 1 << 18;
+/// The same for the blocks of all satellites together.
+const MAX_BLOCK_COUNT: usize = 1 << 21;
 
 /// A set of satellites, by [`Holders::get_bit_index`].
 pub type CarrierMask = u128;
@@ -67,10 +72,22 @@ impl Block {
 #[derive(Default)]
 struct BlockTable(FxHashMap<BlockKey, Block>);
 
+/// Returns the first [`MAX_LISTED_BLOCK_COUNT`] words of `aliases`.
 fn iter_words(aliases: &AliasSet) -> impl Iterator<Item = (BlockKey, u64)> {
-    aliases.iter_streams().flat_map(|(stream, sequences)| {
+    let words = aliases.iter_streams().flat_map(|(stream, sequences)| {
         sequences.iter_words().map(move |(index, word)| (BlockKey { stream, index }, word))
-    })
+    });
+    words.take(MAX_LISTED_BLOCK_COUNT)
+}
+
+/// Returns the members of `aliases` that [`iter_words`] reaches.
+fn truncate_holdings(aliases: AliasSet) -> AliasSet {
+    if aliases.len() <= MAX_LISTED_BLOCK_COUNT as u64 {
+        return aliases;
+    }
+    let mut truncated = AliasSet::new();
+    iter_words(&aliases).for_each(|(key, word)| truncated.set_word(key.stream, key.index, word));
+    truncated
 }
 
 impl BlockTable {
@@ -92,6 +109,9 @@ impl BlockTable {
         let added_words = Vec::from_iter(iter_words(&change.added));
         added_words.iter().filter_map(|(key, _)| self.0.get(key)).for_each(|block| prefetch_value(&block.words[..]));
         for (key, added) in added_words {
+            if self.0.len() >= MAX_BLOCK_COUNT && !self.0.contains_key(&key) {
+                continue;
+            }
             let block = self.0.entry(key).or_default();
             block.set_word(bit, block.get_word(bit) | added);
         }
@@ -127,6 +147,7 @@ impl Holders {
     /// Replaces everything that is known of `satellite`, and returns what that has changed.
     pub fn record_holdings(&mut self, satellite: NodeId, holdings: AliasSet, now: Timestamp) -> HoldingsChange {
         let Some(bit_index) = self.refresh_carrier(satellite, now) else { return HoldingsChange::default() };
+        let holdings = truncate_holdings(holdings);
         let latest = self.latest.take().filter(|(node, _)| *node == satellite);
         let known = latest.map_or_else(|| self.table.collect_holdings(1 << bit_index), |(_, known)| known);
         let change = HoldingsChange { added: holdings.difference(&known), removed: known.difference(&holdings) };

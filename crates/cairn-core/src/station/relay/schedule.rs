@@ -18,6 +18,12 @@ use crate::timer::has_elapsed;
 /// Routes are followed, and bookings kept, for this long.
 pub const HORIZON_CYCLES: i64 = 10;
 
+/// Bound what a peer's bookings can allocate: the aliases of one, those of all, and the holdings of one item. Whatever
+/// exceeds them counts as not booked, which costs duplicate copies and nothing else.
+const MAX_BOOKING_ALIAS_COUNT: usize = 1 << 19;
+const MAX_BOOKED_ALIAS_COUNT: usize = 1 << 23;
+const MAX_HOLDING_COUNT: usize = 1024;
+
 /// Cycles after the deadline, and the worth of arriving by then.
 const ARRIVAL_WEIGHTS: [(f32, f32); 7] =
     [(-1.5, 0.01), (-1.0, 0.03), (-0.5, 0.1), (-0.03, 0.2), (-0.005, 0.8), (1.0, 0.1), (HORIZON_CYCLES as f32, 0.1)];
@@ -81,10 +87,14 @@ impl Schedule {
         let booked_until = self.booked_until.entry(holding.author).or_default();
         *booked_until = written_at.max(*booked_until);
         let mut successors = FxHashMap::default();
-        for alias in aliases.iter() {
+        let is_last = |(count, other)| other == holding || count == MAX_HOLDING_COUNT;
+        for alias in aliases.iter().take(MAX_BOOKING_ALIAS_COUNT) {
             let earlier = self.histories.get(&alias);
+            if earlier.is_none() && self.histories.len() >= MAX_BOOKED_ALIAS_COUNT {
+                continue;
+            }
             let successor = successors.entry(earlier.map(Arc::as_ptr)).or_insert_with(|| match earlier {
-                Some(history) if iter_holdings(earlier).any(|other| other == holding) => history.clone(),
+                Some(history) if (1..).zip(iter_holdings(earlier)).any(is_last) => history.clone(),
                 _ => {
                     let started_at = earlier.map_or(holding.time, |history| history.started_at);
                     Arc::new(History { latest: holding, earlier: earlier.cloned(), started_at })
