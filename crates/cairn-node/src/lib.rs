@@ -17,6 +17,7 @@ mod driver;
 mod handle;
 mod headers;
 mod link;
+mod log_queue;
 mod missed_passes;
 mod pins;
 mod process;

@@ -1,9 +1,11 @@
 //! A node as an operating-system process: logs, the API listener, signals and panics.
 
+use std::backtrace::{Backtrace, BacktraceStatus};
 use std::io::{self, IsTerminal, Write};
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 use std::{env, panic, process, thread};
 
@@ -18,6 +20,7 @@ use tracing_subscriber::prelude::*;
 
 use crate::config::LogFormat;
 use crate::fleet::Bundle;
+use crate::log_queue::LogQueue;
 use crate::{Daemon, api};
 
 const LOG_FILTER_VARIABLE: &str = "CAIRN_LOG";
@@ -28,6 +31,8 @@ const API_BLOCKING_THREAD_COUNT: usize = 8;
 const ROBOT_KEPT_ALLOCATION_KIB: std::ffi::c_long = 512;
 /// How long requests in progress may delay a stop.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long the queued log lines may delay an exit.
+const LOG_FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The one line of JSON that a node prints on standard output, once it takes requests.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,19 +58,31 @@ pub fn run_process(bundle_directory: &Path, exits_on_stdin_close: bool) -> Resul
     if bundle.assembler.get_fleet().get_role(bundle.id) == Some(Role::Robot) {
         mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_immediate_size, ROBOT_KEPT_ALLOCATION_KIB);
     }
-    initialize_logging(bundle.config.log_format)?;
-    exit_on_panic();
+    let log = LogQueue::start_writer(io::stderr())?;
+    initialize_logging(bundle.config.log_format, log.clone())?;
+    exit_on_panic(log.clone());
     // Each connection may wait for the object store, and none of those waits may delay a query.
     let blocking_thread_count = API_BLOCKING_THREAD_COUNT
         + if bundle.config.archive.is_some() { api::MAX_CONNECTION_COUNT as usize } else { 0 };
     let mut builder = tokio::runtime::Builder::new_current_thread();
     builder.max_blocking_threads(blocking_thread_count).thread_name(API_THREAD_NAME).enable_all();
-    let cause = builder.build()?.block_on(serve_requests(bundle, exits_on_stdin_close))?;
-    if cause == StopCause::RestartRequested {
-        let error = process::Command::new(env::current_exe()?).args(env::args_os().skip(1)).exec();
-        return Err(error).context("cannot restart to open the store again");
+    let cause = builder.build()?.block_on(serve_requests(bundle, exits_on_stdin_close));
+    let is_log_written = log.wait_until_written(LOG_FLUSH_TIMEOUT);
+    let result = cause.and_then(|cause| if cause == StopCause::RestartRequested { restart_process() } else { Ok(()) });
+    if result.is_err() && !is_log_written {
+        // The caller would block on printing the error.
+        process::exit(1);
     }
-    Ok(())
+    result
+}
+
+/// Returns only after a failure.
+fn restart_process() -> Result<()> {
+    // Once an installation has replaced or removed the executable, its path does not exist, but Linux still has the file.
+    let path = env::current_exe().ok().filter(|path| path.exists()).unwrap_or_else(|| PathBuf::from("/proc/self/exe"));
+    let mut arguments = env::args_os();
+    let error = process::Command::new(&path).arg0(arguments.next().unwrap_or_default()).args(arguments).exec();
+    Err(error).with_context(|| format!("cannot restart {} to open the store again", path.display()))
 }
 
 async fn serve_requests(bundle: Bundle, exits_on_stdin_close: bool) -> Result<StopCause> {
@@ -79,8 +96,11 @@ async fn serve_requests(bundle: Bundle, exits_on_stdin_close: bool) -> Result<St
     let scheme = if config.api.tls.is_some() { "https" } else { "http" };
     let (api_url, link_address) = (format!("{scheme}://{}", listener.local_addr()?), daemon.link_address());
     tracing::info!(node = config.name, api_url, %link_address, "started");
-    // A supervisor may have closed standard output.
-    let _ = writeln!(io::stdout(), "{}", serde_json::to_string(&ReadyMessage { api_url, link_address })?);
+    // A supervisor may have closed standard output, or have stopped reading it.
+    let ready_line = serde_json::to_string(&ReadyMessage { api_url, link_address })?;
+    let (mark_printed, printed) = oneshot::channel();
+    thread::spawn(move || mark_printed.send(writeln!(io::stdout(), "{ready_line}")));
+    let _ = tokio::time::timeout(LOG_FLUSH_TIMEOUT, printed).await;
 
     let (stop_server, server_stopped) = oneshot::channel::<()>();
     let serving = tokio::spawn(server.serve(listener, async { drop(server_stopped.await) }));
@@ -103,10 +123,10 @@ async fn wait_for_stdin_close() {
     let _ = receiver.await;
 }
 
-fn initialize_logging(format: LogFormat) -> Result<()> {
+fn initialize_logging(format: LogFormat, log: Arc<LogQueue>) -> Result<()> {
     let filter = env::var(LOG_FILTER_VARIABLE).unwrap_or_else(|_| "info,object_store=warn".into());
     let filter: Targets = filter.parse().with_context(|| format!("{LOG_FILTER_VARIABLE} {filter:?} is invalid"))?;
-    let layer = tracing_subscriber::fmt::layer().with_writer(io::stderr).with_target(false).log_internal_errors(false);
+    let layer = tracing_subscriber::fmt::layer().with_writer(log).with_target(false).log_internal_errors(false);
     let layer = match format {
         LogFormat::Text => layer.with_ansi(io::stderr().is_terminal()).boxed(),
         LogFormat::Json => layer.json().flatten_event(true).boxed(),
@@ -116,11 +136,15 @@ fn initialize_logging(format: LogFormat) -> Result<()> {
 
 /// A panic in a request fails that request. Anywhere else it may have broken an invariant, and a restart from the disk
 /// is the only safe way to continue.
-fn exit_on_panic() {
-    let report_panic = panic::take_hook();
+fn exit_on_panic(log: Arc<LogQueue>) {
     panic::set_hook(Box::new(move |info| {
-        report_panic(info);
-        if !matches!(thread::current().name(), Some("main" | API_THREAD_NAME)) {
+        let (thread, backtrace) = (thread::current(), Backtrace::capture());
+        let frames =
+            if backtrace.status() == BacktraceStatus::Captured { backtrace.to_string() } else { String::new() };
+        log.push_line(format!("thread '{}' {info}\n{frames}", thread.name().unwrap_or("<unnamed>")).as_bytes());
+        // A panic of the main thread outside a request ends the process too.
+        log.wait_until_written(LOG_FLUSH_TIMEOUT);
+        if !matches!(thread.name(), Some("main" | API_THREAD_NAME)) {
             process::exit(101);
         }
     }));
