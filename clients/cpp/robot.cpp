@@ -110,8 +110,19 @@ void run_capture_loop(Client& client) {
     }
 }
 
+std::string format_position(const json& header) { return header.at("lat").dump() + ", " + header.at("lon").dump(); }
+
 void check_area(Client& client, const std::string& area) {
     const json answer = json::parse(client.send_request("POST", "/v1/query", json{{"area", area}}.dump()));
+    // These include the hazards whose payloads are not on board, and exclude those that have been corrected.
+    const std::vector<json> headers = cairn::list_current_headers(answer);
+    for (const json& header : headers) {
+        const bool is_withdrawal =
+            header.contains("supersedes") && header.at("properties").value("withdrawn", json()) == true;
+        if (header.at("kind") == "thaw_hole" && !is_withdrawal) {
+            std::cout << "avoid " << header.at("radius_m") << " m around " << format_position(header) << '\n';
+        }
+    }
     // An empty answer can also mean that nothing has been delivered yet.
     const std::vector<cairn::Shortfall> shortfalls = cairn::list_shortfalls(answer, {MAX_AGE_S});
     if (shortfalls.empty()) std::cout << "enter " << area << ", around its hazards\n";
@@ -125,20 +136,17 @@ void check_area(Client& client, const std::string& area) {
             std::cout << "waiting until " << pass.at("end_at") << " should add " << gain << " to the recall\n";
         }
     }
-    // These include the hazards whose payloads are not on board, and exclude those that have been corrected.
-    for (const json& header : cairn::list_current_headers(answer)) {
-        const std::string position = header.at("lat").dump() + ", " + header.at("lon").dump();
-        if (header.at("kind") == "thaw_hole") {
-            std::cout << "avoid " << header.at("radius_m") << " m around " << position << '\n';
-        }
-        if (header.at("is_pending")) {
-            std::cout << "unread " << header.at("kind") << " at " << position << '\n';
-            continue;
-        }
+    for (const json& header : headers) {
         const std::string id = header.at("id");
-        const std::string payload = client.send_request("GET", "/v1/observations/" + id + "/payload");
-        std::cout << header.at("kind") << " from " << header.at("source") << " at " << header.at("captured_at") << ": "
-                  << payload.size() << " bytes\n";
+        try {
+            const std::string payload = client.send_request("GET", "/v1/observations/" + id + "/payload");
+            std::cout << header.at("kind") << " from " << header.at("source") << " at " << header.at("captured_at")
+                      << ": " << payload.size() << " bytes\n";
+        } catch (const ApiError& error) {
+            // The payload is pending, or has been evicted or found damaged since the query.
+            if (error.status != 404) throw;
+            std::cout << "unread " << header.at("kind") << " at " << format_position(header) << '\n';
+        }
     }
 }
 

@@ -7,7 +7,7 @@ import os
 import sys
 from datetime import datetime, timedelta, timezone
 
-from cairn_client import Client, StorageFullError
+from cairn_client import Client, NotFoundError, StorageFullError
 
 # Hazard headers may be this old: about two contact cycles.
 MAX_AGE_S = 3 * 3600
@@ -33,6 +33,10 @@ def run_capture_loop(client: Client) -> None:
 
 def check_area(client: Client, area: str) -> None:
     answer = client.query_area(area, timeout_s=10)
+    # These include the hazards whose payloads are not on board, and exclude those that have been corrected.
+    for header in answer.current_observations:
+        if header.kind == "thaw_hole" and not (header.supersedes and header.properties.get("withdrawn") is True):
+            print(f"avoid {header.radius_m} m around {header.lat}, {header.lon}")
     # An empty answer can also mean that nothing has been delivered yet.
     if result := answer.check_limits(max_age_s=MAX_AGE_S):
         print(f"enter {area}, around its hazards")
@@ -41,16 +45,13 @@ def check_area(client: Client, area: str) -> None:
     for coming in client.get_intent_progress("next-leg", timeout_s=10).passes:
         if coming.expected_gain:
             print(f"waiting until {coming.end_at} should add {coming.expected_gain:.2f} to the recall")
-    pending_ids = {header.id for header in answer.pending_observations}
-    # These include the hazards whose payloads are not on board, and exclude those that have been corrected.
     for header in answer.current_observations:
-        if header.kind == "thaw_hole":
-            print(f"avoid {header.radius_m} m around {header.lat}, {header.lon}")
-        if header.id in pending_ids:
-            print(f"unread {header.kind} at {header.lat}, {header.lon}")
-        else:
+        try:
             payload = client.get_payload(header, timeout_s=10)
             print(f"{header.kind} from {header.source} at {header.captured_at}: {len(payload)} bytes")
+        except NotFoundError:
+            # The payload is pending, or has been evicted or found damaged since the query.
+            print(f"unread {header.kind} at {header.lat}, {header.lon}")
 
 
 def main(area: str) -> None:

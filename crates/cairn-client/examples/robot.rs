@@ -2,7 +2,6 @@
 //!
 //!     CAIRN_URL=http://127.0.0.1:7700 CAIRN_TOKEN=... cargo run -p cairn-client --example robot -- AREA
 
-use std::collections::HashSet;
 use std::env;
 use std::time::Duration;
 
@@ -46,6 +45,12 @@ async fn run_capture_loop(client: &Client) -> Result<(), Error> {
 
 async fn check_area(client: &Client, area: &str) -> Result<(), Error> {
     let answer = client.query_area(&QueryRequest::for_area(area)).await?;
+    // These include the hazards whose payloads are not on board, and exclude those that have been corrected.
+    for header in answer.iter_current().map(|entry| &entry.header).filter(|header| header.kind == "thaw_hole") {
+        if header.supersedes.is_empty() || header.properties.get("withdrawn") != Some(&true.into()) {
+            println!("avoid {} m around {}, {}", header.radius_m, header.lat, header.lon);
+        }
+    }
     // An empty answer can also mean that nothing has been delivered yet.
     match answer.check_limits(&AnswerLimits::new(MAX_AGE)) {
         Ok(()) => println!("enter {area}, around its hazards"),
@@ -56,17 +61,16 @@ async fn check_area(client: &Client, area: &str) -> Result<(), Error> {
             println!("waiting until {} should add {gain:.2} to the recall", pass.end_at);
         }
     }
-    // These include the hazards whose payloads are not on board, and exclude those that have been corrected.
-    for header in answer.iter_current().map(|entry| &entry.header).filter(|header| header.kind == "thaw_hole") {
-        println!("avoid {} m around {}, {}", header.radius_m, header.lat, header.lon);
-    }
-    let pending_ids: HashSet<_> = answer.pending.iter().map(|feature| &feature.id).collect();
     for header in answer.iter_current().map(|entry| &entry.header) {
-        if pending_ids.contains(&header.id) {
-            println!("unread {} at {}, {}", header.kind, header.lat, header.lon);
-        } else {
-            let payload = client.get_payload(header).await?;
-            println!("{} from {} at {}: {} bytes", header.kind, header.source, header.captured_at, payload.len());
+        match client.get_payload(header).await {
+            Ok(payload) => {
+                println!("{} from {} at {}: {} bytes", header.kind, header.source, header.captured_at, payload.len());
+            }
+            // The payload is pending, or has been evicted or found damaged since the query.
+            Err(error) if error.get_status() == Some(404) => {
+                println!("unread {} at {}, {}", header.kind, header.lat, header.lon);
+            }
+            Err(error) => return Err(error),
         }
     }
     Ok(())
