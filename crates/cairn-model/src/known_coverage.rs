@@ -96,7 +96,7 @@ pub struct KnownCoverage<'a> {
     /// The age of the newest recent capture by another robot.
     newest_age_ms: Option<f64>,
     tiles: FxHashMap<(KindId, Tile), TileValues>,
-    /// By [`KindId`], without cells and values.
+    /// By [`KindId`], without the cells of `tiles` and their values.
     amounts: Vec<KindAmounts>,
     /// The added items that may have a summary too.
     added: FxHashSet<Alias>,
@@ -173,12 +173,14 @@ impl<'a> KnownCoverage<'a> {
             own: select_value(capture.source == self.node),
             earlier: select_value(!is_recent),
         };
+        let mut covers_region = false;
         for (tile, mask) in capture.cells.iter_tiles() {
             let values = self.tiles.entry((capture.kind, tile)).or_insert_with(|| TileValues {
                 region_mask: self.region.tiles.get(&tile).copied().unwrap_or_default(),
                 ..TileValues::default()
             });
             let mask = mask & values.region_mask;
+            covers_region |= !mask.is_empty();
             if mask == values.region_mask {
                 values.floor = values.floor.merge(added);
             } else if values.floor.merge(added) != values.floor {
@@ -187,6 +189,13 @@ impl<'a> KnownCoverage<'a> {
                     .map(usize::from)
                     .for_each(|offset| values.cells[offset] = values.cells[offset].merge(added));
             }
+        }
+        // An answer lists it although it only intersects the ground, so it counts with the value of one cell.
+        if kind.is_distinct && !covers_region {
+            let amounts = &mut self.amounts[usize::from(capture.kind.0)];
+            amounts.known.value += f64::from(added.known);
+            amounts.on_board.value += f64::from(added.on_board);
+            amounts.own_value += f64::from(added.own);
         }
     }
 
@@ -276,6 +285,18 @@ mod tests {
             [true, false].map(|has_claims| estimate_recall(&compute_amounts(&fleet), has_claims)),
             [Some(1.0), None]
         );
+    }
+
+    #[test]
+    fn a_missing_hazard_that_covers_no_cell_of_the_region_lowers_the_recall() {
+        let mut fleet = create_fleet();
+        fleet.model.kinds[0].is_distinct = true;
+        let beside = Position::from_degrees(0.002, 0.0).unwrap();
+        let region: Region = compute_coverage(beside, 0.0, Resolution::Ten).iter().collect();
+        let mut known = KnownCoverage::new(&region, &fleet, NodeId(0), 0, UploadGap::default());
+        known.add_item(&create_item(1, 0.0, 0.25), true);
+        known.add_item(&create_item(2, 0.0, 0.75), false);
+        assert_eq!(estimate_recall(&known.compute_amounts(), true), Some(0.25));
     }
 
     /// Returns the recall of a robot that holds one capture of `source`, and has 40 minutes between its passes.

@@ -10,7 +10,7 @@ use geo::{Coord, MultiPolygon};
 use crate::fleet::Area;
 use crate::footprint::{Footprint, get_search_margin_m};
 use crate::grid::{Cell, CellMask, Coverage, Position, Region, Resolution, Tile};
-use crate::route::Route;
+use crate::route::{Route, iter_crossed_cells};
 use crate::shape::{Rasterizer, Shape, get_max_tile_radius_m};
 
 /// The vectors of a query start with room for this many items. Unused room is never touched, whereas each size that a
@@ -42,7 +42,7 @@ impl QueryArea {
     }
 
     pub fn from_geometry(geometry: &MultiPolygon, resolution: Resolution) -> Self {
-        Self::from_shape(Shape::from_polygons(&geometry.0), resolution)
+        Self::from_shape(Shape::from_polygons(&geometry.0), resolution).with_small_polygons(geometry)
     }
 
     /// Reuses the cells that `area` keeps.
@@ -54,6 +54,29 @@ impl QueryArea {
             region: area.get_region().clone(),
             search_region: area.get_search_region().clone(),
         }
+        .with_small_polygons(&area.geometry)
+    }
+
+    /// Adds to `region` the cells that the boundary of each polygon without a cell centre crosses.
+    fn with_small_polygons(mut self, geometry: &MultiPolygon) -> Self {
+        for polygon in geometry {
+            let iter_cells = || iter_crossed_cells(polygon.exterior(), self.resolution);
+            let is_small = self.inner_region.tiles.is_empty()
+                || (geometry.0.len() > 1 && !iter_cells().any(|cell| self.inner_region.contains(cell)) && {
+                    let shape = Shape::from_polygons(std::slice::from_ref(polygon));
+                    Rasterizer::new(self.resolution).compute_region(&shape).tiles.is_empty()
+                });
+            if is_small {
+                Arc::make_mut(&mut self.region).insert_all(&iter_cells().collect());
+            }
+        }
+        self
+    }
+
+    /// Returns the cells of an intent for this ground. The planner knows a named area by its exact cells. Any other ground
+    /// gets a margin, because an observation can intersect it without covering one of its cells.
+    pub fn get_intent_region(&self, is_named: bool) -> &Arc<Region> {
+        if is_named && self.region == self.inner_region { &self.region } else { &self.search_region }
     }
 
     pub fn from_route(route: &Route, resolution: Resolution) -> Self {
@@ -77,7 +100,7 @@ impl QueryArea {
     }
 
     /// The cells over which value and coverage are measured. Those of a route include the cells that its line crosses,
-    /// because a narrow buffer contains the centres of few of them.
+    /// because a narrow buffer contains the centres of few of them. The same holds for a polygon without any.
     pub fn region(&self) -> &Arc<Region> {
         &self.region
     }

@@ -1,13 +1,13 @@
 //! A planned drive: a line, the ground beside it that matters, and optionally when the robot passes each vertex.
 
-use geo::{BoundingRect, Coord, LineString};
+use geo::{BoundingRect, Coord, Line, LineString};
 
 use crate::Timestamp;
 use crate::footprint::Footprint;
 use crate::geometry::{MAX_BOUNDARY_CELL_COUNT, MAX_CELL_COUNT, get_cell_width_m};
 use crate::grid::{Cell, Position, Region, Resolution, get_max_radius_m};
 use crate::observation::FieldError;
-use crate::shape::{LinePosition, Shape, compute_distance_m, get_max_cell_radius_m};
+use crate::shape::{LinePosition, METRES_PER_DEGREE, Shape, compute_distance_m, get_max_cell_radius_m};
 
 /// Bounds the targets that one intent adds to a robot's demand.
 const MAX_LEG_COUNT: i64 = 16;
@@ -62,14 +62,19 @@ impl Route {
         if let Some(times) = &times {
             validate_times(times, line.0.len())?;
         }
+        let max_length_m = MAX_BOUNDARY_CELL_COUNT as f64 * get_cell_width_m(resolution);
         let mut offsets_m = vec![0.0];
         for edge in line.lines() {
-            offsets_m.push(offsets_m[offsets_m.len() - 1] + compute_distance_m(edge.start, edge.end));
+            // Measuring takes a time that grows with the length, and a route beyond the limit is refused anyway.
+            let start_m = offsets_m[offsets_m.len() - 1];
+            let is_too_long = start_m > max_length_m;
+            offsets_m.push(
+                start_m + if is_too_long { compute_distance_m(edge.start, edge.end) } else { measure_edge_m(edge) },
+            );
         }
         let length_m = offsets_m[offsets_m.len() - 1];
         let refuse =
             |reason: String| Err(FieldError::new("route.geometry", format_args!("of {length_m:.0} m"), reason));
-        let max_length_m = MAX_BOUNDARY_CELL_COUNT as f64 * get_cell_width_m(resolution);
         if length_m > max_length_m {
             return refuse(format!("exceeds the limit of {max_length_m:.0} m"));
         }
@@ -92,16 +97,7 @@ impl Route {
 
     /// Returns the cells that the line passes through, except for corners that it only cuts.
     pub fn compute_crossed_cells(&self) -> Region {
-        let step_m = self.resolution.edge_length_m() / 2.0;
-        let mut region = Region::default();
-        for (edge, offsets_m) in self.line.lines().zip(self.offsets_m.windows(2)) {
-            let step_count = ((offsets_m[1] - offsets_m[0]) / step_m).ceil().max(1.0);
-            for step in 0..=step_count as u32 {
-                let point = edge.start + edge.delta() * (f64::from(step) / step_count);
-                region.insert(Cell::from_position(Position::from_coord(point), self.resolution));
-            }
-        }
-        region
+        iter_crossed_cells(&self.line, self.resolution).collect()
     }
 
     /// Returns the first point at which the route, with its buffer, touches `footprint`. For an observation that matches
@@ -110,11 +106,15 @@ impl Route {
         let max_distance_m = self.buffer_m + 2.0 * get_max_cell_radius_m(self.resolution);
         let LinePosition { edge_index, fraction } = (self.shape.find_first_contact(&footprint.to_shape()))
             .or_else(|| self.shape.find_nearest_position(footprint.position.to_coord(), max_distance_m))?;
-        let interpolate = |start: f64, end: f64| start + (end - start) * fraction;
+        let edge = Line::new(self.line[edge_index], self.line[edge_index + 1]);
+        let [start_m, end_m] = [self.offsets_m[edge_index], self.offsets_m[edge_index + 1]];
+        let distance_m = measure_edge_m(Line::new(edge.start, edge.start + edge.delta() * fraction));
+        let share = if end_m > start_m { (distance_m / (end_m - start_m)).min(1.0) } else { fraction };
+        let interpolate =
+            |start: Timestamp, end: Timestamp| start + ((end - start) as f64 * share).round() as Timestamp;
         Some(RoutePoint {
-            offset_m: interpolate(self.offsets_m[edge_index], self.offsets_m[edge_index + 1]),
-            passed_at: (self.times.as_ref())
-                .map(|times| interpolate(times[edge_index] as f64, times[edge_index + 1] as f64).round() as Timestamp),
+            offset_m: start_m + distance_m,
+            passed_at: self.times.as_ref().map(|times| interpolate(times[edge_index], times[edge_index + 1])),
         })
     }
 
@@ -141,6 +141,28 @@ impl Route {
         legs.push(Leg { shape: Shape::from_line(&LineString(vertices), self.buffer_m), start_at });
         legs
     }
+}
+
+/// Returns the length of an edge that is straight in longitude and latitude, by the midpoint rule.
+fn measure_edge_m(edge: Line) -> f64 {
+    const STEPS_PER_DEGREE_OF_LATITUDE: f64 = 100.0;
+    let step_count = (edge.dy().abs() * STEPS_PER_DEGREE_OF_LATITUDE).ceil().max(1.0);
+    let measure_step = |step: u32| {
+        let latitude = edge.start.y + edge.dy() * (f64::from(step) + 0.5) / step_count;
+        (edge.dx() * latitude.to_radians().cos()).hypot(edge.dy())
+    };
+    (0..step_count as u32).map(measure_step).sum::<f64>() / step_count * METRES_PER_DEGREE
+}
+
+/// Returns, with repeats, the cells that `line` passes through, except for corners that it only cuts.
+pub(crate) fn iter_crossed_cells(line: &LineString, resolution: Resolution) -> impl Iterator<Item = Cell> {
+    let step_m = resolution.edge_length_m() / 2.0;
+    line.lines().flat_map(move |edge| {
+        let step_count = (measure_edge_m(edge) / step_m).ceil().max(1.0);
+        let points =
+            (0..=step_count as u32).map(move |step| edge.start + edge.delta() * (f64::from(step) / step_count));
+        points.map(move |point| Cell::from_position(Position::from_coord(point), resolution))
+    })
 }
 
 fn validate_times(times: &[Timestamp], vertex_count: usize) -> Result<(), FieldError> {

@@ -102,6 +102,12 @@ impl Kind {
     pub fn compute_value(&self, importance: f64, age_s: f64) -> f64 {
         self.weight * importance * (-age_s.max(0.0) / self.half_life_s).exp2()
     }
+
+    /// Returns the logarithm of an observation's value, up to a term that all of this kind share. It orders them without
+    /// a clock, and also where their values are equal through an underflow, an age of zero or a weight of zero.
+    pub fn compute_precedence(&self, importance: f64, captured_at: Timestamp) -> f64 {
+        importance.log2() + captured_at as f64 / 1000.0 / self.half_life_s
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]

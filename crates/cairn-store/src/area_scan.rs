@@ -39,6 +39,8 @@ const MAX_QUEUED_BATCH_COUNT: usize = 4;
 pub struct ScanFilter<'a> {
     /// The earliest `captured_at` to read.
     pub captured_since: Option<Timestamp>,
+    /// Numbers the kinds of `kinds` and of the items. The default is that of the store's fleet, which may be newer.
+    pub model: Option<&'a ValueModel>,
     /// The only kinds to read.
     pub kinds: Option<&'a [KindId]>,
     /// Without them, retracted observations are offered too, and those of the store's fleet decide the corrections.
@@ -223,7 +225,7 @@ struct Scanner<'a, S> {
 impl<'a, S: ItemSink> Scanner<'a, S> {
     fn new(model: &'a ValueModel, area: &'a QueryArea, filter: ScanFilter<'a>, sink: S) -> Self {
         Self {
-            model,
+            model: filter.model.unwrap_or(model),
             filter,
             matcher: Matcher::new(area),
             sink,

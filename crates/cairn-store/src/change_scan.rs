@@ -26,7 +26,10 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use self::neighbourhood::Neighbourhood;
 use crate::area_scan::{AreaScan, ScannedRow, read_last_arrival};
 use crate::error::Result;
-use crate::index::corrections::{StoredCorrection, find_corrections, find_corrections_through, list_predecessors};
+use crate::index::corrections::{
+    StoredCorrection, Successor, find_corrections, find_corrections_through, list_predecessors,
+    list_predecessors_by_time, sort_corrections,
+};
 use crate::index::item_row::ItemRow;
 use crate::index::row::find_row;
 use crate::index::tiles::{Holding, decode_keys, list_search_keys};
@@ -87,7 +90,7 @@ impl ChangeCandidate {
 }
 
 pub struct ChangeScan {
-    /// Its `rows` are those of `candidates`, in order. It has no `completeness`.
+    /// Its `rows` are those of `candidates`, in order. It has only the effective `corrections`, and no `completeness`.
     pub scan: AreaScan,
     pub candidates: Vec<ChangeCandidate>,
     /// The value of `scan.corrections` at the cursor.
@@ -187,18 +190,19 @@ impl ChangeScanner<'_> {
     fn add_removals(&mut self, removals: Vec<Removal>) -> Vec<u64> {
         let area = &self.request.watched.area;
         let mut ids = Vec::new();
-        for Removal { holding, arrival, envelope } in removals {
-            let Ok(envelope) = Envelope::parse(envelope) else { continue };
-            let (successor, metadata) = (envelope.id(), &envelope.header().metadata);
-            let id_prefix = successor.to_prefix();
-            let was_retracted =
-                self.get_earlier_retractions().matches_capture(id_prefix, envelope.alias(), metadata.captured_at);
-            if arrival <= self.cursor && !was_retracted {
-                for predecessor_prefix in metadata.supersedes.iter().map(|id| id.to_prefix()) {
-                    ids.push(predecessor_prefix);
-                    self.deleted_corrections.push(StoredCorrection { predecessor_prefix, successor });
+        for removal in removals {
+            let (holding, arrival, envelope) = match removal {
+                Removal::Observation { holding, arrival, envelope } => (holding, arrival, envelope),
+                Removal::Successor { arrival, successor } => {
+                    self.add_deleted_successor(arrival, &successor);
+                    continue;
                 }
+            };
+            let Ok(envelope) = Envelope::parse(envelope) else { continue };
+            if let Some(successor) = Successor::new(&envelope) {
+                self.add_deleted_successor(arrival, &successor);
             }
+            let (id_prefix, metadata) = (envelope.id().to_prefix(), &envelope.header().metadata);
             let reach_m = metadata.get_footprint().radius_m + get_search_margin_m(area.resolution());
             if area.shape().build_proximity_filter(reach_m)(metadata.position.to_coord()) {
                 ids.push(id_prefix);
@@ -207,7 +211,14 @@ impl ChangeScanner<'_> {
                 self.deleted_rows.entry(id_prefix).or_default().push(row);
             }
         }
+        ids.extend(self.deleted_corrections.iter().map(|correction| correction.predecessor_prefix));
         ids
+    }
+
+    fn add_deleted_successor(&mut self, arrival: i64, successor: &Successor) {
+        if arrival <= self.cursor {
+            self.deleted_corrections.extend(successor.list_corrections(self.get_earlier_retractions()));
+        }
     }
 
     /// Returns the ids near the area that have been retracted or restored, or whose successors have.
@@ -227,7 +238,8 @@ impl ChangeScanner<'_> {
         Ok(changed_ids)
     }
 
-    /// Returns the ids whose eviction has begun or ended, and those that are dated in the future at only one of the times.
+    /// Returns the ids whose eviction has begun or ended, those that are dated in the future at only one of the times,
+    /// and those that such a one corrects.
     fn list_uncommitted_changes(&self) -> Result<Vec<u64>> {
         let ChangeRequest { deleted_payloads: present, earlier_deleted_payloads: earlier, times, .. } = self.request;
         let mut ids = Vec::new();
@@ -236,7 +248,9 @@ impl ChangeScanner<'_> {
         }
         let [first, second] = times.map(|time| time.saturating_add(CLOCK_TOLERANCE_MS));
         if first != second {
-            self.visit_area_rows(first.min(second)..=first.max(second), 0, |row| ids.push(row.id_prefix()))?;
+            let period = first.min(second)..=first.max(second);
+            self.visit_area_rows(period.clone(), 0, |row| ids.push(row.id_prefix()))?;
+            ids.extend(list_predecessors_by_time(self.snapshot, period)?);
         }
         Ok(ids)
     }
@@ -369,15 +383,21 @@ impl ChangeScanner<'_> {
         self.load_neighbours()?;
         self.load_neighbours()?;
 
-        let ids = self.candidates.iter().map(|candidate| candidate.item.id_prefix);
+        // As in a query, a chain of corrections leads only through the observations that are held.
+        let collect_ids = |is_held: fn(&ChangeCandidate) -> bool| -> FxHashSet<_> {
+            self.candidates.iter().filter(|candidate| is_held(candidate)).map(|held| held.item.id_prefix).collect()
+        };
+        let earlier_ids = collect_ids(|candidate| candidate.earlier_holding.is_some());
+        let ids = collect_ids(|candidate| candidate.holding.is_some());
+        let (retractions, [earlier_time, now]) = (self.get_earlier_retractions(), self.request.times);
         let mut earlier_corrections =
-            find_corrections_through(self.snapshot, ids.clone(), self.get_earlier_retractions(), self.cursor)?;
-        let id_set: FxHashSet<_> = ids.clone().collect();
+            find_corrections_through(self.snapshot, earlier_ids.iter().copied(), retractions, self.cursor)?;
         let deleted = self.deleted_corrections.iter();
-        earlier_corrections.extend(deleted.filter(|correction| id_set.contains(&correction.predecessor_prefix)));
-        earlier_corrections.sort_unstable();
-        earlier_corrections.dedup();
+        earlier_corrections.extend(deleted.filter(|correction| earlier_ids.contains(&correction.predecessor_prefix)));
+        sort_corrections(&mut earlier_corrections);
+        earlier_corrections.retain(|correction| correction.is_effective(earlier_time));
         self.scan.corrections = find_corrections(self.snapshot, ids, &self.request.fleet.retractions)?;
+        self.scan.corrections.retain(|correction| correction.is_effective(now));
         Ok(Some(ChangeScan { scan: self.scan, candidates: self.candidates, earlier_corrections }))
     }
 }

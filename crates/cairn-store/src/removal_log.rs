@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
+use crate::index::corrections::Successor;
 use crate::index::row::PayloadRow;
 use crate::index::tiles::Holding;
 use crate::index::write::IndexChange;
@@ -16,16 +17,20 @@ use crate::volume::Volume;
 const MAX_LOG_BYTES: usize = 1 << 20;
 
 #[derive(Clone)]
-pub struct Removal {
-    pub holding: Holding,
-    /// The arrival number of the deleted row.
-    pub arrival: i64,
-    pub envelope: Bytes,
+pub enum Removal {
+    /// `arrival` is the number of the deleted row.
+    Observation { holding: Holding, arrival: i64, envelope: Bytes },
+    /// The rows that a deleted successor had left behind.
+    Successor { arrival: i64, successor: Successor },
 }
 
 impl Removal {
     fn get_size_bytes(&self) -> usize {
-        size_of::<(i64, Self)>() + self.envelope.len()
+        let heap_bytes = match self {
+            Self::Observation { envelope, .. } => envelope.len(),
+            Self::Successor { successor, .. } => successor.get_size_bytes(),
+        };
+        size_of::<(i64, Self)>() + heap_bytes
     }
 }
 
@@ -91,7 +96,7 @@ impl Volume {
             self.removals.record_removal(index.state.generation, || {
                 // A copy, because the envelope may share the buffer of a longer read.
                 let envelope = Bytes::copy_from_slice(row.read_envelope(&self.records).ok()?.as_bytes());
-                Some(Removal { holding: Holding::Payload, arrival: row.arrival, envelope })
+                Some(Removal::Observation { holding: Holding::Payload, arrival: row.arrival, envelope })
             });
         }
     }

@@ -273,3 +273,12 @@ fn cells_and_their_descendants_stay_within_the_max_radius() {
         }
     }
 }
+
+#[test]
+fn an_intent_for_a_named_area_without_a_cell_centre_has_the_cells_around_it() {
+    let ford = geo::Rect::new((-150.0004, 68.0149), (-149.9996, 68.0151)).to_polygon();
+    let named = Area::new("ford".into(), ford.into(), Resolution::Ten);
+    let area = QueryArea::from_area(&named, Resolution::Ten);
+    assert!(named.get_region().tiles.is_empty() && !area.region().tiles.is_empty());
+    assert_eq!(area.get_intent_region(true), named.get_search_region());
+}

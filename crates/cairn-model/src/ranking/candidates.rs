@@ -43,6 +43,9 @@ pub struct Candidate {
     pub source: NodeId,
     pub size_bytes: u32,
     pub cell_value: f64,
+    /// See [`crate::value::Kind::compute_precedence`].
+    precedence: f64,
+    slot_count: u32,
     pub gain_rule: GainRule,
     /// Final after [`Candidates::assign_memberships`].
     pub membership: Membership,
@@ -64,6 +67,12 @@ impl Candidate {
     /// Orders by value per cell. Of equally valuable candidates, the wider one is greater.
     pub fn compare_per_cell(&self, other: &Self) -> Ordering {
         self.cell_value.total_cmp(&other.cell_value).then_with(|| self.with_own_value().cmp(&other.with_own_value()))
+    }
+
+    /// Orders the candidates of one kind by value per cell, whatever the time is. Of equal ones, the wider is greater.
+    fn compare_precedence(&self, other: &Self) -> Ordering {
+        let by_width = || Valued(self.slot_count.into(), self).cmp(&Valued(other.slot_count.into(), other));
+        self.precedence.total_cmp(&other.precedence).then_with(by_width)
     }
 
     fn scale_value(&mut self, factor: f64) {
@@ -215,11 +224,12 @@ impl<'a> Candidates<'a> {
         }
         let slot_count: u32 = self.words[start..].iter().map(|word| word.bits.count_ones()).sum();
         // The only observation of a cell adds value however old it is, so decay must not underflow to zero.
-        let has_weight = model.get_kind(item.kind).is_some_and(|kind| kind.weight > 0.0);
+        let kind = model.get_kind(item.kind);
+        let has_weight = kind.is_some_and(|kind| kind.weight > 0.0);
         let cell_value = if has_weight { model.compute_value(item, self.now).max(f64::MIN_POSITIVE) } else { 0.0 };
         let gain_rule = model.get_gain_rule(item).unwrap_or(GainRule::REDUNDANT);
         let is_in_future = is_in_future(item.captured_at, self.now);
-        let is_required = gain_rule == GainRule::DISTINCT || (is_in_future && has_weight);
+        let is_required = gain_rule == GainRule::DISTINCT || (is_in_future && kind.is_some());
         Some(Candidate {
             index,
             id_prefix: item.id_prefix,
@@ -229,6 +239,8 @@ impl<'a> Candidates<'a> {
             source: item.alias.stream.source(),
             size_bytes: item.size_bytes,
             cell_value,
+            precedence: kind.map_or(0.0, |kind| kind.compute_precedence(item.importance.into(), item.captured_at)),
+            slot_count,
             gain_rule,
             membership: if is_required { Membership::Required } else { Membership::Redundant },
             covers_region,
@@ -290,9 +302,10 @@ impl<'a> Candidates<'a> {
             return;
         }
         let mut replacements = Replacements::new(corrections);
+        // A default answer lists no item of an unknown kind, so that cannot stand in for its predecessors.
         self.entries
             .iter()
-            .filter(|entry| !entry.is_in_future)
+            .filter(|entry| !entry.is_in_future && entry.kind.is_some())
             .for_each(|entry| replacements.add_successor(entry.id_prefix));
         for entry in self.entries.iter_mut().chain(&mut self.pending) {
             if replacements.is_replaced(entry.id_prefix) {
@@ -330,23 +343,24 @@ impl<'a> Candidates<'a> {
         (self.extents, self.entries, self.pending, self.words, self.ground.map(|ground| ground.figures))
     }
 
-    /// Visits the items of the kinds that are not distinct from the most valuable: each that covers a new slot or new
+    /// Visits the items of each kind that is not distinct, from the most valuable: each that covers a new slot or new
     /// ground is the maximum there. It depends only on the calls of [`Self::add_item`].
     pub fn find_maxima(&self) -> Maxima {
         let can_be_maximum = |entry: &Candidate| {
-            entry.cell_value > 0.0
+            entry.kind.is_some()
                 && !entry.is_in_future
                 && entry.membership != Membership::Superseded
                 && !self.fleet.model.is_distinct(entry.kind)
         };
         let entries = self.entries.iter().enumerate().filter(|(_, entry)| can_be_maximum(entry));
         let mut order = Vec::with_capacity(self.entries.len());
-        order.extend(entries.map(|(index, entry)| (entry.cell_value, index)));
+        order.extend(entries.map(|(index, entry)| (entry.kind, entry.precedence, index)));
         order.sort_unstable_by(|left, right| {
-            right.0.total_cmp(&left.0).then_with(|| self.entries[right.1].compare_per_cell(&self.entries[left.1]))
+            let compare_entries = || self.entries[right.2].compare_precedence(&self.entries[left.2]);
+            left.0.cmp(&right.0).then(right.1.total_cmp(&left.1)).then_with(compare_entries)
         });
         let mut covered_bits = vec![0; self.count_words()];
-        let stack_footprint = |(_, index): &(f64, usize)| {
+        let stack_footprint = |(_, _, index): &(_, f64, usize)| {
             let entry = &self.entries[*index];
             let is_slot_maximum = cover_slots(&mut covered_bits, self.get_words(entry)) > 0;
             let is_visible = is_slot_maximum || entry.membership == Membership::Required;
@@ -354,10 +368,14 @@ impl<'a> Candidates<'a> {
         };
         let mut footprints: Vec<_> = order.iter().map(stack_footprint).collect();
         if let Some(ground) = &self.ground {
-            mark_visible(&ground.figures, &mut footprints);
+            let mut remaining = &mut footprints[..];
+            for members in order.chunk_by(|left, right| left.0 == right.0) {
+                let of_kind = remaining.split_off_mut(..members.len()).expect("each entry of order has a footprint");
+                mark_visible(&ground.figures, of_kind);
+            }
         }
         let visible = order.into_iter().zip(footprints).filter(|(_, footprint)| footprint.is_visible);
-        Maxima(visible.map(|((_, index), _)| index).collect())
+        Maxima(visible.map(|((_, _, index), _)| index).collect())
     }
 
     /// Call it after [`Self::assign_memberships`].

@@ -235,8 +235,11 @@ mod tests {
             let header = Header::for_payload(metadata, b"payload");
             let envelope = Envelope::sign(&header, Alias { stream: StreamId(0), sequence: 0 }, &ZeroSigner).unwrap();
             let successor = ObservationId([9; 32]);
-            let correction =
-                route.map(|_| StoredCorrection { predecessor_prefix: envelope.id().to_prefix(), successor });
+            let correction = route.map(|_| StoredCorrection {
+                predecessor_prefix: envelope.id().to_prefix(),
+                successor,
+                captured_at: 0,
+            });
             let now = if route.is_some() { -1_000_000 } else { 0 };
             let mut actual = Vec::new();
             append_feature(

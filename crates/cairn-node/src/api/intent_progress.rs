@@ -75,6 +75,7 @@ fn estimate_gains(node: &NodeHandle, intent: &cairn_client::Intent, outlook: &Ou
     let area = target.to_query_area(fleet);
     let query = Query { kinds: parse_kinds(fleet, intent.kinds.as_deref())?, ..Query::default() };
     let filter = ScanFilter {
+        model: Some(&fleet.model),
         kinds: query.kinds.as_deref(),
         retractions: Some(&fleet.retractions),
         deleted_payloads: Some(&snapshot.pending_deletions),

@@ -15,6 +15,7 @@ use super::area_filter::list_area;
 use super::convert::{build_feature, list_successor_ids};
 use super::cursor::{format_cursor, resolve_cursor};
 use super::extract::Parameters;
+use super::matches::read_corrections;
 use super::problem::{ApiError, ApiResult};
 
 /// List the node's observations in order of arrival
@@ -41,6 +42,7 @@ pub async fn list_observations(api: Api, Parameters(parameters): Parameters<List
     if parameters.partial != Some(true) {
         check_caught_up(&snapshot)?;
     }
+    let now = api.node.now();
     let read_page = move |store: &Store| {
         let cursor = parameters.cursor.map_or(Ok(0), |text| resolve_cursor(store, &text))?;
         let page = match &parameters.area {
@@ -50,7 +52,7 @@ pub async fn list_observations(api: Api, Parameters(parameters): Parameters<List
         let resume_cursor = format_cursor(store, page.next_cursor)?;
         let retracted = page.envelopes.iter().filter(|envelope| is_retracted(&snapshot.fleet, envelope));
         let ids = page.envelopes.iter().map(|envelope| envelope.id());
-        let corrections = store.find_corrections(ids.clone())?;
+        let corrections = read_corrections(store, ids.clone(), now)?;
         let successors = ids.map(|id| (id, list_successor_ids(&corrections, id))).filter(|(_, ids)| !ids.is_empty());
         ApiResult::Ok(Page {
             r#type: GeoJsonType::FeatureCollection,

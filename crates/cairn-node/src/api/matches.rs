@@ -8,6 +8,7 @@ use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet};
 use cairn_model::fleet::Fleet;
 use cairn_model::known_coverage::{KindAmounts, KnownCoverage, UploadGap};
+use cairn_model::observation::ObservationId;
 use cairn_model::query_area::QueryArea;
 use cairn_model::ranking::{Candidates, Correction, Members, Query, Ranking};
 use cairn_store::{AreaScan, HeaderKey, Holding, ItemSink, ScanFilter, ScannedItem, Store, StoredCorrection};
@@ -49,6 +50,7 @@ pub fn find_matches(
     loop {
         let filter = ScanFilter {
             captured_since: query.since,
+            model: Some(&fleet.model),
             kinds: query.kinds.as_deref(),
             retractions: Some(&fleet.retractions),
             deleted_payloads: Some(&excluded),
@@ -72,6 +74,7 @@ pub fn find_matches(
             }
         })?;
         let (maxima, repeats) = findings.expect("a scan that succeeds reports the end of its payloads");
+        scan.corrections.retain(|correction| correction.is_effective(now));
         let corrections = convert_corrections(&scan.corrections);
         let compute_amounts = move || {
             let added = node.store().visit_summaries(area.region(), |summary| known.add_summary(&summary, query.since));
@@ -187,6 +190,17 @@ fn collect_payload_aliases(scan: &AreaScan, indexes: impl IntoIterator<Item = us
     // A bitmap takes ascending members several times faster.
     aliases.sort_unstable();
     aliases.into_iter().collect()
+}
+
+/// Returns the corrections of `ids` that are effective at `now`, sorted.
+pub fn read_corrections(
+    store: &Store,
+    ids: impl IntoIterator<Item = ObservationId>,
+    now: Timestamp,
+) -> ApiResult<Vec<StoredCorrection>> {
+    let mut corrections = store.find_corrections(ids)?;
+    corrections.retain(|correction| correction.is_effective(now));
+    Ok(corrections)
 }
 
 pub fn convert_corrections(corrections: &[StoredCorrection]) -> Vec<Correction> {

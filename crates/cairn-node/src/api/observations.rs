@@ -15,6 +15,7 @@ use super::Api;
 use super::body::BodyLimit;
 use super::convert::{convert_header, get_node_name, list_node_names, list_successor_ids};
 use super::extract::{Parameters, Segment};
+use super::matches::read_corrections;
 use super::metadata::build_metadata;
 use super::openapi::Payload;
 use super::problem::{ApiError, ApiResult};
@@ -52,8 +53,8 @@ pub async fn put_observation(
     responses((status = 200, description = "Held here", body = Observation)))]
 pub async fn get_observation(api: Api, Segment(id): Segment) -> ApiResult<Json<Observation>> {
     let (state, envelope) = find_envelope(&api.node, id.parse()?).await?;
-    let id = envelope.id();
-    let corrections = api.node.run_on_store(move |store| store.find_corrections([id])).await??;
+    let (id, now) = (envelope.id(), api.node.now());
+    let corrections = api.node.run_on_store(move |store| read_corrections(store, [id], now)).await??;
     Ok(Json(Observation {
         header: convert_header(&envelope),
         state,

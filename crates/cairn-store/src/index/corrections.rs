@@ -3,8 +3,11 @@
 //! These rows outlive their successor's payload and header for as long as a predecessor is held, so that no eviction
 //! makes a corrected observation look current again.
 
+use std::ops::RangeInclusive;
+
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, StreamId};
+use cairn_model::clock::is_in_future;
 use cairn_model::envelope::Envelope;
 use cairn_model::fleet::Retractions;
 use cairn_model::observation::ObservationId;
@@ -12,17 +15,38 @@ use rusqlite::{Connection, OptionalExtension};
 
 use crate::error::Result;
 
-/// Bounds the rows that one source's deleted successors of one observation leave behind.
-const MAX_RETAINED_SUCCESSOR_COUNT: i64 = 16;
+/// Of one source's deleted successors of one observation, this many of the earliest and of the latest leave rows behind.
+/// A period that is retracted later, or dated in the future, then voids them all only if it voids the others too.
+const RETAINED_COUNT_PER_END: i64 = 8;
+/// The capture time of a row of `successors`. Releases before 0.3.0 may have written an arrival time into `effective_at`.
+const CAPTURED_AT: &str = "coalesce(
+    (SELECT captured_at FROM payloads WHERE payloads.arrival = successors.arrival),
+    (SELECT captured_at FROM headers WHERE headers.arrival = successors.arrival), effective_at)";
 
 /// The observation `successor` names one whose id starts with `predecessor_prefix`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct StoredCorrection {
     pub predecessor_prefix: u64,
     pub successor: ObservationId,
+    /// That of `successor`.
+    pub captured_at: Timestamp,
+}
+
+impl StoredCorrection {
+    /// A successor that is dated in the future supersedes nothing.
+    pub fn is_effective(&self, now: Timestamp) -> bool {
+        !is_in_future(self.captured_at, now)
+    }
+}
+
+/// Sorts `corrections`, and drops the repeats of a successor that has several rows.
+pub fn sort_corrections(corrections: &mut Vec<StoredCorrection>) {
+    corrections.sort_unstable();
+    corrections.dedup_by_key(|correction| (correction.predecessor_prefix, correction.successor));
 }
 
 /// An observation that supersedes others.
+#[derive(Clone)]
 pub struct Successor {
     id: ObservationId,
     alias: Alias,
@@ -42,6 +66,20 @@ impl Successor {
         })
     }
 
+    pub fn get_size_bytes(&self) -> usize {
+        size_of_val(&self.predecessor_prefixes[..])
+    }
+
+    /// Returns none if it is retracted.
+    pub fn list_corrections(&self, retractions: &Retractions) -> Vec<StoredCorrection> {
+        let Self { id: successor, alias, captured_at, .. } = *self;
+        if retractions.matches_capture(successor.to_prefix(), alias, captured_at) {
+            return Vec::new();
+        }
+        let prefixes = self.predecessor_prefixes.iter();
+        prefixes.map(|&predecessor_prefix| StoredCorrection { predecessor_prefix, successor, captured_at }).collect()
+    }
+
     pub fn insert(&self, connection: &Connection, arrival: i64) -> Result<()> {
         let prefixes: Vec<u8> = self.predecessor_prefixes.iter().flat_map(|prefix| prefix.to_be_bytes()).collect();
         let values = (arrival, self.id.0, self.alias.stream.0 as i64, self.alias.sequence, self.captured_at, prefixes);
@@ -57,53 +95,84 @@ impl Successor {
 /// Returns whether the observation `predecessor` is held, and could lose its mark without the successor `arrival`.
 fn is_correction_needed(connection: &Connection, predecessor: i64, arrival: i64) -> Result<bool> {
     let mut statement = connection.prepare_cached(
-        "WITH others AS (
-             SELECT other.id = own.id AS is_same
+        "WITH others AS NOT MATERIALIZED (
+             SELECT corrections.arrival, other.id = own.id AS is_same,
+                 (other.effective_at, other.arrival) < (own.effective_at, own.arrival) AS is_earlier
              FROM successors own CROSS JOIN corrections CROSS JOIN successors other ON other.arrival = corrections.arrival
-             WHERE own.arrival = ?2 AND predecessor = ?1 AND other.arrival != ?2 AND other.stream >> 48 = own.stream >> 48
-             LIMIT ?3)
-         SELECT (EXISTS (SELECT 1 FROM payloads WHERE id_prefix = ?1) OR EXISTS (SELECT 1 FROM headers WHERE id_prefix = ?1))
-             AND (SELECT count(*) < ?3 AND total(is_same) = 0 FROM others)",
+             WHERE own.arrival = ?2 AND predecessor = ?1 AND other.arrival != ?2 AND other.stream >> 48 = own.stream >> 48)
+         SELECT CASE
+             WHEN NOT EXISTS (SELECT 1 FROM payloads WHERE id_prefix = ?1)
+                 AND NOT EXISTS (SELECT 1 FROM headers WHERE id_prefix = ?1) THEN false
+             WHEN (SELECT 1 FROM others WHERE is_earlier ORDER BY arrival LIMIT 1 OFFSET ?3 - 1)
+                 AND (SELECT 1 FROM others WHERE NOT is_earlier ORDER BY arrival DESC LIMIT 1 OFFSET ?3 - 1) THEN false
+             ELSE NOT EXISTS (SELECT 1 FROM others WHERE is_same) END",
     )?;
-    Ok(statement.query_row([predecessor, arrival, MAX_RETAINED_SUCCESSOR_COUNT], |row| row.get(0))?)
+    Ok(statement.query_row([predecessor, arrival, RETAINED_COUNT_PER_END], |row| row.get(0))?)
 }
 
-/// Deletes the rows that deleted successors have left behind, unless they are still needed.
-pub fn delete_unneeded_successors(connection: &Connection) -> Result<()> {
+/// Deletes the rows that deleted successors have left behind, unless they are still needed. Returns them by arrival.
+pub fn delete_unneeded_successors(connection: &Connection) -> Result<Vec<(i64, Successor)>> {
     let mut statement = connection.prepare_cached(
         "SELECT arrival FROM successors WHERE NOT EXISTS (SELECT 1 FROM payloads WHERE arrival = successors.arrival)
              AND NOT EXISTS (SELECT 1 FROM headers WHERE arrival = successors.arrival)",
     )?;
     let arrivals: Vec<i64> = statement.query_map([], |row| row.get(0))?.collect::<rusqlite::Result<_>>()?;
-    arrivals.into_iter().try_for_each(|arrival| delete_successor(connection, arrival))
+    let mut deleted = Vec::new();
+    for arrival in arrivals {
+        deleted.extend(take_unneeded_successor(connection, arrival)?.map(|successor| (arrival, successor)));
+    }
+    Ok(deleted)
 }
 
 /// Undoes [`Successor::insert`], if `arrival` is that of a successor which no held observation needs.
 pub fn delete_successor(connection: &Connection, arrival: i64) -> Result<()> {
-    let mut statement = connection.prepare_cached("SELECT predecessors FROM successors WHERE arrival = ?")?;
-    let Some(prefixes) = statement.query_row([arrival], |row| row.get::<_, Vec<u8>>(0)).optional()? else {
-        return Ok(());
+    take_unneeded_successor(connection, arrival).map(drop)
+}
+
+/// As [`delete_successor`], and returns what it has deleted.
+fn take_unneeded_successor(connection: &Connection, arrival: i64) -> Result<Option<Successor>> {
+    let mut statement = connection
+        .prepare_cached("SELECT id, stream, sequence, effective_at, predecessors FROM successors WHERE arrival = ?")?;
+    let read_row = |row: &rusqlite::Row| <([u8; 32], i64, u32, Timestamp, Vec<u8>)>::try_from(row);
+    let Some((id, stream, sequence, captured_at, encoded)) = statement.query_row([arrival], read_row).optional()?
+    else {
+        return Ok(None);
     };
-    for prefix in prefixes.as_chunks().0 {
-        if is_correction_needed(connection, i64::from_be_bytes(*prefix), arrival)? {
-            return Ok(());
+    let predecessor_prefixes = Vec::from_iter(decode_prefixes(&encoded));
+    for prefix in &predecessor_prefixes {
+        if is_correction_needed(connection, prefix.cast_signed(), arrival)? {
+            return Ok(None);
         }
     }
     let mut statement = connection.prepare_cached("DELETE FROM corrections WHERE predecessor = ? AND arrival = ?")?;
-    for prefix in prefixes.as_chunks().0 {
-        statement.execute([i64::from_be_bytes(*prefix), arrival])?;
+    for prefix in &predecessor_prefixes {
+        statement.execute([prefix.cast_signed(), arrival])?;
     }
     connection.prepare_cached("DELETE FROM successors WHERE arrival = ?")?.execute([arrival])?;
-    Ok(())
+    let alias = Alias { stream: StreamId(stream.cast_unsigned()), sequence };
+    Ok(Some(Successor { id: ObservationId(id), alias, captured_at, predecessor_prefixes }))
+}
+
+fn decode_prefixes(encoded: &[u8]) -> impl Iterator<Item = u64> {
+    encoded.as_chunks().0.iter().map(|prefix| u64::from_be_bytes(*prefix))
 }
 
 /// Returns the id prefixes that the payloads and headers with the numbers `arrivals` supersede.
-pub fn list_predecessors(connection: &Connection, arrivals: std::ops::RangeInclusive<i64>) -> Result<Vec<u64>> {
-    let mut statement =
-        connection.prepare_cached("SELECT predecessors FROM successors WHERE arrival BETWEEN ? AND ?")?;
+pub fn list_predecessors(connection: &Connection, arrivals: RangeInclusive<i64>) -> Result<Vec<u64>> {
+    select_predecessors(connection, "arrival", arrivals)
+}
+
+/// Returns the id prefixes that the successors with capture times in `period` supersede. It reads every successor.
+pub fn list_predecessors_by_time(connection: &Connection, period: RangeInclusive<Timestamp>) -> Result<Vec<u64>> {
+    select_predecessors(connection, CAPTURED_AT, period)
+}
+
+fn select_predecessors(connection: &Connection, expression: &str, range: RangeInclusive<i64>) -> Result<Vec<u64>> {
+    let mut statement = connection
+        .prepare_cached(&format!("SELECT predecessors FROM successors WHERE {expression} BETWEEN ? AND ?"))?;
     let mut prefixes = Vec::new();
-    for encoded in statement.query_map([arrivals.start(), arrivals.end()], |row| row.get::<_, Vec<u8>>(0))? {
-        prefixes.extend(encoded?.as_chunks().0.iter().map(|prefix| u64::from_be_bytes(*prefix)));
+    for encoded in statement.query_map([range.start(), range.end()], |row| row.get::<_, Vec<u8>>(0))? {
+        prefixes.extend(decode_prefixes(&encoded?));
     }
     Ok(prefixes)
 }
@@ -133,14 +202,10 @@ pub fn find_corrections_through(
     let mut prefixes: Vec<_> = id_prefixes.into_iter().map(u64::cast_signed).collect();
     prefixes.sort_unstable();
     let mut next_statement = connection.prepare_cached("SELECT predecessor FROM corrections WHERE predecessor >= ?")?;
-    // Releases before 0.3.0 may have written an arrival time into `successors.effective_at`.
-    let mut successors_statement = connection.prepare_cached(
-        "SELECT id, stream, sequence, coalesce(
-             (SELECT captured_at FROM payloads WHERE payloads.arrival = successors.arrival),
-             (SELECT captured_at FROM headers WHERE headers.arrival = successors.arrival), effective_at)
-         FROM corrections CROSS JOIN successors USING (arrival)
-         WHERE predecessor = ? AND corrections.arrival <= ?",
-    )?;
+    let mut successors_statement = connection.prepare_cached(&format!(
+        "SELECT id, stream, sequence, {CAPTURED_AT} FROM corrections CROSS JOIN successors USING (arrival)
+         WHERE predecessor = ? AND corrections.arrival <= ?"
+    ))?;
     let mut corrections = Vec::new();
     let mut remaining = &prefixes[..];
     while let Some(first) = remaining.first()
@@ -153,14 +218,13 @@ pub fn find_corrections_through(
         }
         let mut rows = successors_statement.query([predecessor, last_arrival])?;
         while let Some(row) = rows.next()? {
-            let successor = ObservationId(row.get(0)?);
+            let (successor, captured_at) = (ObservationId(row.get(0)?), row.get(3)?);
             let alias = Alias { stream: StreamId(row.get::<_, i64>(1)? as u64), sequence: row.get(2)? };
-            if !retractions.matches_capture(successor.to_prefix(), alias, row.get(3)?) {
-                corrections.push(StoredCorrection { predecessor_prefix: predecessor as u64, successor });
+            if !retractions.matches_capture(successor.to_prefix(), alias, captured_at) {
+                corrections.push(StoredCorrection { predecessor_prefix: predecessor as u64, successor, captured_at });
             }
         }
     }
-    corrections.sort_unstable();
-    corrections.dedup();
+    sort_corrections(&mut corrections);
     Ok(corrections)
 }

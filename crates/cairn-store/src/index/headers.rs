@@ -74,7 +74,9 @@ pub fn apply_header_change(
                 delete_block(index.connection, *key)?;
             }
             if !deletions.is_empty() {
-                delete_unneeded_successors(index.connection)?;
+                for (arrival, successor) in delete_unneeded_successors(index.connection)? {
+                    removals.record_removal(index.state.generation, || Some(Removal::Successor { arrival, successor }));
+                }
             }
             let mut statement = index.connection.prepare_cached("UPDATE header_state SET marks = ?, state = ?")?;
             statement.execute((marks.encode_to_vec(), &state[..]))?;
@@ -113,7 +115,7 @@ fn delete_header(index: &IndexChange, alias: Alias, removals: &RemovalLog) -> Re
     let read_row = |row: &rusqlite::Row| <(i64, Timestamp, Vec<u8>, Vec<u8>)>::try_from(row);
     let deleted = connection.prepare_cached(sql)?.query_row((alias.stream.0 as i64, alias.sequence), read_row);
     let Some((arrival, captured_at, all_tiles, envelope)) = deleted.optional()? else { return Ok(()) };
-    let removal = Removal { holding: Holding::Header, arrival, envelope: envelope.into() };
+    let removal = Removal::Observation { holding: Holding::Header, arrival, envelope: envelope.into() };
     removals.record_removal(index.state.generation, || Some(removal));
     delete_spatial_rows(connection, Holding::Header, arrival, captured_at, &all_tiles)
 }

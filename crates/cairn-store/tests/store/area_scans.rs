@@ -212,3 +212,83 @@ fn a_correction_is_known_while_its_payload_or_header_is_held() {
     delete_header_block(&store, 20);
     assert_eq!(count_corrections(), 0);
 }
+
+#[test]
+fn a_scan_numbers_kinds_by_the_model_of_its_query() {
+    let disk = Disk::new(SATELLITE);
+    let store = disk.open_store();
+    receive_sample(&store, &Sample::new(0, 9)).unwrap();
+    let older_model = cairn_model::value::ValueModel { kinds: Vec::new(), ..disk.config.fleet.model.clone() };
+    let mut has_kinds = Vec::new();
+    for model in [None, Some(&older_model)] {
+        let accept_item = |scanned: ScannedItem| {
+            has_kinds.push(scanned.item.kind.is_some());
+            true
+        };
+        store.scan_area(&create_area(), ScanFilter { model, ..ScanFilter::default() }, accept_item).unwrap();
+    }
+    assert_eq!(has_kinds, [true, false]);
+}
+
+fn create_correction(sequence: u32, predecessor: &Sample) -> Sample {
+    let supersedes = vec![predecessor.envelope.id()];
+    Sample::with_metadata(sequence, 9, Metadata { supersedes, ..create_metadata(sequence) })
+}
+
+/// Returns the numbers of corrections at `cursor` and now, among the changes since `cursor`.
+fn count_changed_corrections(disk: &Disk, store: &Store, cursor: u64) -> [usize; 2] {
+    let request = ChangeRequest {
+        watched: &WatchedArea::new(create_area()),
+        query: &Query::default(),
+        fleet: &disk.config.fleet,
+        cursor,
+        earlier_retractions: None,
+        deleted_payloads: &AliasSet::new(),
+        earlier_deleted_payloads: &AliasSet::new(),
+        times: [i64::MAX; 2],
+    };
+    let changes = store.scan_changes(request).unwrap().unwrap();
+    [changes.earlier_corrections.len(), changes.scan.corrections.len()]
+}
+
+#[test]
+fn a_watch_follows_a_chain_of_corrections_only_through_held_observations_as_a_query_does() {
+    let disk = Disk::new(SATELLITE);
+    let store = disk.open_store();
+    let first = Sample::new(0, 9);
+    let second = create_correction(64, &first);
+    [&first, &second, &create_correction(128, &second)].into_iter().for_each(|sample| receive_header(&store, sample));
+    let count_queried = || store.scan_area(&create_area(), ScanFilter::default(), |_| true).unwrap().corrections.len();
+    let cursor = store.read_last_arrival().unwrap();
+    delete_header_block(&store, 64);
+    assert_eq!((count_changed_corrections(&disk, &store, cursor), count_queried()), ([2, 1], 1));
+    let cursor = store.read_last_arrival().unwrap();
+    receive_header(&store, &second);
+    assert_eq!((count_changed_corrections(&disk, &store, cursor), count_queried()), ([1, 2], 2));
+}
+
+#[test]
+fn a_watch_sees_the_loss_of_a_mark_that_had_outlived_its_correction() {
+    let disk = Disk::new(SATELLITE);
+    let store = disk.open_store();
+    let original = Sample::new(0, 9);
+    [&original, &create_correction(64, &original)].into_iter().for_each(|sample| receive_header(&store, sample));
+    delete_header_block(&store, 64);
+    let cursor = store.read_last_arrival().unwrap();
+    delete_header_block(&store, 0);
+    receive_header(&store, &original);
+    assert_eq!(count_changed_corrections(&disk, &store, cursor), [1, 0]);
+}
+
+#[test]
+fn a_run_of_corrections_displaces_no_mark_from_before_or_after_it() {
+    let disk = Disk::new(SATELLITE);
+    let store = disk.open_store();
+    let original = Sample::new(0, 9);
+    let corrections: Vec<_> = (64..124).map(|sequence| create_correction(sequence, &original)).collect();
+    corrections.iter().chain([&original]).for_each(|sample| receive_header(&store, sample));
+    delete_header_block(&store, 64);
+    let marks = store.find_corrections([original.envelope.id()]).unwrap();
+    let is_marked = |index: usize| marks.iter().any(|mark| mark.successor == corrections[index].envelope.id());
+    assert_eq!((is_marked(0), is_marked(59), marks.len()), (true, true, 16));
+}

@@ -5,6 +5,7 @@ mod bad_input;
 mod budget;
 mod clocks;
 mod commands;
+mod consistency;
 mod fixture;
 mod footprints;
 mod observations;

@@ -21,6 +21,7 @@ use crate::api::archive::{
     refuse_partial_listing,
 };
 use crate::api::extract::{JsonBody, Parameters, Segment};
+use crate::api::matches::read_corrections;
 use crate::api::observations::build_not_held_error;
 use crate::api::problem::{ApiError, ApiResult};
 
@@ -147,7 +148,8 @@ pub async fn get_item(api: Api, origin: Origin, Segment((kind, id)): Segment<(St
     let envelopes = api.node.run_on_store(move |store| store.find_envelopes(id)).await??;
     let envelope = envelopes.first().filter(|envelope| envelope.header().metadata.kind == kind);
     let envelope = envelope.ok_or_else(|| build_not_held_error(id))?;
-    let corrections = api.node.run_on_store(move |store| store.find_corrections([id])).await??;
+    let now = api.node.now();
+    let corrections = api.node.run_on_store(move |store| read_corrections(store, [id], now)).await??;
     Ok(encode_geojson(build_item(&origin, &api.node.get_snapshot().fleet, envelope, &corrections)))
 }
 
@@ -170,9 +172,10 @@ async fn run_search(
     };
     let selection = Selection::new(search)?;
     check_caught_up(&snapshot)?;
+    let now = api.node.now();
     let read_page = move |store: &Store| {
         let page = selection.read_page(store, cursor.unwrap_or(0), limit)?;
-        let corrections = store.find_corrections(page.envelopes.iter().map(Envelope::id))?;
+        let corrections = read_corrections(store, page.envelopes.iter().map(Envelope::id), now)?;
         let features: Vec<_> = page
             .envelopes
             .iter()
