@@ -72,9 +72,6 @@ fn restore_headers(context: &Context, restored: &mut RestoredState) -> HeaderExc
     let archived = if context.role == Role::Station { &restored.held } else { &AliasSet::new() };
     let mut headers = HeaderExchange::new(settings, context.fleet(), std::mem::take(&mut restored.headers), archived);
     restored.items.iter().for_each(|item| headers.add_payload(item, PayloadSource::Other, context.now));
-    if restored.retired_item_count > 0 {
-        headers.record_unlisted_payloads();
-    }
     headers
 }
 

@@ -4,6 +4,8 @@
 //! in the same snapshot as the headers, and [`AreaMarks`] turns them into `complete_since` and
 //! `complete_through`.
 
+use std::ops::Range;
+
 use crate::Timestamp;
 use crate::fleet::{Fleet, NodeId};
 use crate::grid::Tile;
@@ -13,6 +15,9 @@ use crate::zone::list_zones_of_tiles;
 
 /// The value of `since` when age excludes no header: 0001-01-01T00:00:00Z, before which no capture time is valid.
 pub const UNLIMITED_SINCE: Timestamp = -62_135_596_800_000;
+/// Claims, marks and skipped aliases count only with this version. Those of release 0.3.0 and earlier have version 0, and
+/// may cover headers that were never stored or sent.
+pub const COMPLETENESS_VERSION: u32 = 1;
 /// A statement that reaches back as far as a query is preferred to one that does not, if it is at most this many cycles
 /// older. Not every satellite carries the history of a robot's areas.
 const MAX_HISTORY_LAG_CYCLES: i64 = 1;
@@ -53,6 +58,29 @@ pub struct KindSince {
 pub struct CompletenessMarks {
     #[prost(message, repeated, tag = "1")]
     pub marks: Vec<CompletenessMark>,
+    /// See [`COMPLETENESS_VERSION`].
+    #[prost(uint32, tag = "2")]
+    pub version: u32,
+    /// The retracted periods whose headers the marks leave out. See [`hash_retracted_periods`].
+    #[prost(fixed64, repeated, tag = "3")]
+    pub retraction_hashes: Vec<u64>,
+}
+
+/// Returns one hash for each retracted period of `fleet`, sorted and without repeats.
+pub fn hash_retracted_periods(fleet: &Fleet) -> Vec<u64> {
+    let hash_period = |(source, period): &(NodeId, Range<Timestamp>)| {
+        let fields = [source.0.into(), period.start, period.end].map(i64::to_be_bytes);
+        u64::from_be_bytes(*blake3::hash(fields.as_flattened()).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    };
+    let mut hashes: Vec<_> = fleet.retractions.periods.iter().map(hash_period).collect();
+    hashes.sort_unstable();
+    hashes.dedup();
+    hashes
+}
+
+/// Both arguments are results of [`hash_retracted_periods`].
+pub fn has_undone_retraction(previous_hashes: &[u64], current_hashes: &[u64]) -> bool {
+    previous_hashes.iter().any(|hash| current_hashes.binary_search(hash).is_err())
 }
 
 /// The node holds every header of the area and kind, captured after `since`, that `station` held at `through`.
@@ -81,8 +109,11 @@ impl<'a> AreaMarks<'a> {
     /// `tiles` are all the tiles that the area touches.
     pub fn new(marks: &'a CompletenessMarks, tiles: &[Tile], fleet: &'a Fleet) -> Self {
         let zones = list_zones_of_tiles(tiles, fleet.model.resolution);
+        // The write that removes invalid marks may be outstanding, or may have failed.
+        let is_valid = marks.version == COMPLETENESS_VERSION
+            && !has_undone_retraction(&marks.retraction_hashes, &hash_retracted_periods(fleet));
         let covers_area = |mark: &&CompletenessMark| {
-            !tiles.is_empty() && zones.iter().all(|zone| mark.zones.binary_search(&zone.0).is_ok())
+            is_valid && !tiles.is_empty() && zones.iter().all(|zone| mark.zones.binary_search(&zone.0).is_ok())
         };
         let has_history =
             |mark: &CompletenessMark| tiles.iter().all(|tile| mark.history_tiles.binary_search(&tile.0).is_ok());

@@ -187,6 +187,9 @@ pub struct HeaderBatch {
     /// No batch follows until the next request, because of [`HeaderRequest::max_bytes`].
     #[prost(bool, tag = "10")]
     pub reaches_max_bytes: bool,
+    /// With [`BatchEncoding::Compact`]: the zone of each entry of `skipped`. Release 0.3.0 leaves them out.
+    #[prost(fixed64, repeated, tag = "11")]
+    pub skipped_zones: Vec<u64>,
 }
 
 /// With the first `batch_count` batches, the requester has every requested header that `station` held at `through`.
@@ -205,7 +208,7 @@ pub struct HeaderClaim {
     /// The sender's clock, which the receiver compares with its own.
     #[prost(int64, tag = "5")]
     pub sent_at: Timestamp,
-    /// The kinds that the claim covers, and from when.
+    /// The kinds that the claim covers, and from when. It covers whole headers of those that are distinct for the requester.
     #[prost(message, repeated, tag = "6")]
     pub kinds: Vec<KindSince>,
     /// The same within [`HeaderRequest::declared_zones`].
@@ -220,6 +223,9 @@ pub struct HeaderClaim {
     /// From a robot: the claim covers only these zones.
     #[prost(message, optional, tag = "11")]
     pub zones: Option<GridIndexList>,
+    /// See [`crate::completeness::COMPLETENESS_VERSION`]. A node of release 0.3.0 that repeats a claim drops this field.
+    #[prost(uint32, tag = "12")]
+    pub version: u32,
 }
 
 /// A set of aliases among 64 consecutive ones: bit `i` of `bits` stands for sequence `64 * index + i`.

@@ -85,6 +85,8 @@ pub struct WrittenHeaders {
     pub has_rejections: bool,
     /// After a copy: the kinds of the omitted payloads, as a [`crate::value::KindSet`].
     pub omitted_kinds: u64,
+    /// After `CopyPayloads` or `ListPayloads`: no omitted payload was captured later. `None` if there is none.
+    pub omitted_until: Option<Timestamp>,
     /// The result of `ListPayloads`.
     pub listed: AliasSet,
 }

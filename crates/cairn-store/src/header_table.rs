@@ -24,7 +24,7 @@ use crate::error::Result;
 use crate::index::corrections::find_corrections;
 use crate::index::header_blocks::{BlockInsertion, find_block, visit_tile_summaries};
 use crate::index::headers::{HeaderChange, HeaderRows, find_envelopes_by_prefix, read_completeness};
-use crate::index::summaries::list_recent_aliases;
+use crate::index::summaries::{find_latest_capture, list_recent_aliases};
 use crate::store::Store;
 
 /// Collects the headers and summaries of one write.
@@ -103,6 +103,7 @@ impl Insertion<'_> {
             let Some(kind) = fleet.model.find_kind(&metadata.kind) else { continue };
             if metadata.captured_at < min_captured_at {
                 self.result.omitted_kinds |= 1 << kind.0;
+                self.result.omitted_until = self.result.omitted_until.max(Some(metadata.captured_at));
             } else if fleet.model.is_distinct(Some(kind)) || !metadata.supersedes.is_empty() {
                 self.add_header(envelope);
                 own.extend((envelope.alias().stream.source() == own_node).then_some(envelope));
@@ -184,8 +185,10 @@ impl Store {
                 insertion.copy_payloads(&self.read_envelopes(aliases.iter())?, Timestamp::MIN, node);
             }
             HeaderWrite::ListPayloads { min_captured_at } => {
-                insertion.result.listed =
-                    self.read_index(|connection| list_recent_aliases(connection, min_captured_at))?;
+                (insertion.result.listed, insertion.result.omitted_until) = self.read_index(|connection| {
+                    let listed = list_recent_aliases(connection, min_captured_at)?;
+                    Ok((listed, find_latest_capture(connection, min_captured_at)?))
+                })?;
             }
             HeaderWrite::Update { deletions, marks, state } => {
                 return Ok((HeaderChange::Update { deletions, marks, state }, WrittenHeaders::default()));

@@ -1,15 +1,12 @@
 //! Connects the [`HeaderExchange`] to the node's payloads, links, quota and demands.
 
-use std::collections::BTreeSet;
-
 use cairn_model::fleet::{NodeId, Role};
-use cairn_model::grid::Tile;
 use cairn_model::header_codec::GROUPED_HEADER_FORMAT;
 
 use crate::contacts::list_served_robots;
 use crate::context::Context;
 use crate::driver::Action;
-use crate::headers::PayloadSource;
+use crate::headers::{PayloadSource, merge_history_tiles};
 use crate::inventory::StoredRange;
 use crate::planner::score::is_hazard;
 use crate::planner::strategy::get_strategy;
@@ -65,8 +62,8 @@ pub fn handle_tick(services: &mut Services) {
     headers.handle_tick(inventory.held(), context.now);
     for peer in headers.poll_history_peers(context.now) {
         let demands = list_served_robots(context, peer).into_iter().filter_map(|robot| records.get_demand(robot));
-        let tiles: BTreeSet<_> = demands.flat_map(|demand| &demand.history_tiles).map(|tile| Tile(*tile)).collect();
-        headers.set_history_tiles(peer, tiles.into_iter().collect());
+        let tiles = merge_history_tiles(&Vec::from_iter(demands.map(|demand| &demand.history_tiles[..])));
+        headers.set_history_tiles(peer, tiles);
     }
 }
 

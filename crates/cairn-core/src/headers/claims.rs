@@ -1,14 +1,23 @@
 //! What a node can truthfully say about the completeness of its headers.
 //!
-//! A station's claim is about its own table. A satellite that has received everything that a station's claim covers
-//! repeats the claim. A robot turns it into [`CompletenessMark`]s, and repeats it to other robots. Whenever a node
-//! deletes or omits a header, the claim's `since` rises to its capture time, so no claim depends on a clock for what it
-//! covers.
+//! **A node claims only what its records show: each observation that the station held at `through` is stored by the
+//! receiver, or is excluded by `since`.** Each hop keeps the record for its own part of that:
+//!
+//! | Part | Record | Kept by |
+//! | --- | --- | --- |
+//! | The station's table covers its archive | Each payload waits for a copy, has one, or has raised an omission. A stream stays in memory until a checkpoint that says so is on the disk. | `copies.rs` |
+//! | The station's table is current | `through` is no later than the start of a write that has succeeded. | [`StationClaims`] |
+//! | The sender has sent its table | Just before each claim, it compares its index with what the peer has listed, sent and been sent. | `queue.rs` |
+//! | The receiver has stored it | Each batch is counted once it is written whole. | `receiver.rs` |
+//!
+//! A satellite then repeats the claim. A robot turns it into [`CompletenessMark`]s, and repeats it to other robots.
+//! Whenever a node deletes or omits a header, `since` rises to its capture time. When the terms of a claim change, by
+//! an undone retraction or a step back of the clock, the node withdraws it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_model::Timestamp;
-use cairn_model::completeness::{CompletenessMark, KindSince, UNLIMITED_SINCE};
+use cairn_model::completeness::{COMPLETENESS_VERSION, CompletenessMark, KindSince, UNLIMITED_SINCE};
 use cairn_model::fleet::NodeId;
 use cairn_model::grid::Tile;
 use cairn_model::header_block::HeaderBlock;
@@ -17,11 +26,14 @@ use cairn_model::value::{KindSet, MAX_KIND_COUNT};
 use cairn_model::zone::Zone;
 
 use super::scope::{Priority, Scope, decode_zones, encode_zones};
+use crate::timer::has_elapsed;
 
 /// A robot keeps this many marks, so that an area that has left its scope keeps its last statement for some hours.
 const MAX_MARK_COUNT: usize = 16;
 /// A station's claim ends this long before the present, because the report of a completed write takes time.
 const REPORT_MARGIN_MS: i64 = 2000;
+/// A station writes at least this often while it has a peer to send claims to.
+const WRITE_PERIOD_MS: i64 = 2000;
 
 fn iter_kind_indexes(kinds: KindSet) -> impl Iterator<Item = u32> {
     (0..MAX_KIND_COUNT as u32 - kinds.0.leading_zeros()).filter(move |index| kinds.contains_index(*index as usize))
@@ -78,6 +90,13 @@ impl Omissions {
     }
 }
 
+/// Removes from `claim` the kinds that it covers only by `summary_kinds`, and of which the peer needs headers.
+pub fn remove_summary_kinds(mut claim: HeaderClaim, summary_kinds: KindSet, peer_kinds: KindSet) -> HeaderClaim {
+    let removed = KindSet(summary_kinds.0 & peer_kinds.0);
+    claim.kinds.retain(|entry| !removed.contains_index(entry.kind as usize));
+    claim
+}
+
 /// Returns `claim` with a `through` that is true if either the sender's clock or this node's is right.
 ///
 /// Returns `None` if the two differ by so much that `through` could precede [`HeaderClaim::valid_from`].
@@ -94,6 +113,9 @@ pub struct StationClaims {
     station: NodeId,
     /// `None` while the station is catching up.
     valid_from: Option<Timestamp>,
+    /// The start of the latest write that has changed the disk. A station whose writes fail or block cannot store what
+    /// its peers send, so it claims nothing later.
+    written_at: Option<Timestamp>,
     /// The table has the header of every held payload that was captured later.
     omissions: Omissions,
     /// Each omission voids the copies of tiles that are in progress.
@@ -106,8 +128,17 @@ pub struct StationClaims {
 
 impl StationClaims {
     pub fn new(station: NodeId, omissions: Omissions) -> Self {
-        let history_tiles = BTreeSet::new();
-        Self { station, valid_from: None, omissions, omission_count: 0, history_tiles, history_valid_from: 0 }
+        let (valid_from, written_at, history_tiles) = Default::default();
+        Self { station, valid_from, written_at, omissions, omission_count: 0, history_tiles, history_valid_from: 0 }
+    }
+
+    pub fn record_write(&mut self, started_at: Timestamp) {
+        self.written_at = Some(started_at);
+    }
+
+    /// Returns whether `through` waits for another write.
+    pub fn needs_write(&self, now: Timestamp) -> bool {
+        self.written_at.is_none_or(|written_at| has_elapsed(now, written_at, WRITE_PERIOD_MS))
     }
 
     pub fn omissions(&self) -> &Omissions {
@@ -151,7 +182,7 @@ impl StationClaims {
     /// `copied_at` is the last time at which the table reflected every held payload. The claim covers the history of
     /// those `requested_tiles` that have been copied.
     pub fn build_claim(&self, kinds: KindSet, requested_tiles: &[Tile], copied_at: Timestamp) -> Option<HeaderClaim> {
-        let through = copied_at - REPORT_MARGIN_MS;
+        let through = copied_at.min(self.written_at?) - REPORT_MARGIN_MS;
         let mut kinds: Vec<_> =
             iter_kind_indexes(kinds).map(|kind| KindSince { kind, since: UNLIMITED_SINCE }).collect();
         self.omissions.raise_since(&mut kinds);
@@ -165,6 +196,7 @@ impl StationClaims {
             kinds,
             history_tiles: GridIndexList::new(history_tiles.map(|tile| tile.0)),
             history_valid_from: self.history_valid_from,
+            version: COMPLETENESS_VERSION,
             ..HeaderClaim::default()
         })
     }
@@ -233,18 +265,20 @@ impl RobotMarks {
         }
     }
 
-    /// Returns the latest mark as a claim for another robot.
-    pub fn build_claim(&self) -> Option<HeaderClaim> {
+    /// Returns the latest mark as a claim for another robot, with its [`CompletenessMark::summary_kinds`].
+    pub fn build_claim(&self) -> Option<(HeaderClaim, KindSet)> {
         let usable = self.0.iter().filter(|mark| mark.zones.contains(&Zone::GLOBAL.0));
         let mark = usable.max_by_key(|mark| (mark.through, mark.zones.len()))?;
-        Some(HeaderClaim {
+        let claim = HeaderClaim {
             station: mark.station,
             through: mark.through,
             valid_from: mark.valid_from?,
             kinds: mark.kinds.clone(),
             zones: Some(encode_zones(mark.zones.iter().copied().map(Zone))?),
+            version: COMPLETENESS_VERSION,
             ..HeaderClaim::default()
-        })
+        };
+        Some((claim, KindSet(mark.summary_kinds)))
     }
 
     /// Keeps the marks true without the members of `deleted`.
@@ -266,8 +300,9 @@ impl RobotMarks {
 /// The role's state.
 pub enum Claims {
     Station(StationClaims),
-    /// The claim that the satellite repeats. It is not persisted: the next station supplies another.
-    Satellite(Option<HeaderClaim>),
+    /// The claim that the satellite repeats, and the kinds of which it then took summaries. It is not persisted: the next
+    /// station supplies another.
+    Satellite(Option<(HeaderClaim, KindSet)>),
     Robot(RobotMarks),
 }
 
@@ -275,7 +310,7 @@ impl Claims {
     pub fn record_deletion(&mut self, deleted: &HeaderBlock, scope: &Scope) {
         match self {
             Self::Station(claims) => claims.record_omission(deleted.collect_kinds(u64::MAX), deleted.latest_at),
-            Self::Satellite(Some(claim)) => {
+            Self::Satellite(Some((claim, _))) => {
                 Omissions::from_block(deleted, u64::MAX).raise_since(&mut claim.kinds);
                 claim.history_tiles = None;
             }
@@ -284,7 +319,14 @@ impl Claims {
         }
     }
 
-    /// Withdraws every claim so far, because headers that they left out as retracted count again.
+    /// Withdraws the claims that were dated before the clock stepped back by `step_ms`. A station dates its own anew.
+    pub fn apply_step_back(&mut self, step_ms: i64) {
+        let Self::Station(claims) = self else { return self.clear() };
+        claims.written_at = claims.written_at.map(|time| time - step_ms);
+        claims.clear_history();
+    }
+
+    /// Withdraws every claim so far.
     pub fn clear(&mut self) {
         match self {
             Self::Station(claims) => claims.valid_from = None,

@@ -2,9 +2,11 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet, EncodedAliasSet};
 use cairn_model::value::KindSet;
+use prost::Message as _;
 
 use super::grouping::MAX_GROUP_DELAY_MS;
 use crate::timer::has_elapsed;
@@ -41,14 +43,21 @@ pub struct PayloadCopies {
     /// The last time at which no copy was outstanding.
     completed_at: Option<Timestamp>,
     /// On a station, as of the last checkpoint: the held payloads that need no copy after a restart.
-    copied: EncodedAliasSet,
+    /// It is an encoded [`EncodedAliasSet`], because every write of the state repeats it.
+    copied: Bytes,
+    /// The value of `copied` on the disk.
+    stored_copied: Bytes,
     /// The kinds for which a checkpoint has found no copy outstanding.
     copied_kinds: KindSet,
 }
 
+fn decode_aliases(encoded: &Bytes) -> AliasSet {
+    EncodedAliasSet::decode(encoded.clone()).ok().and_then(|aliases| aliases.to_set().ok()).unwrap_or_default()
+}
+
 impl PayloadCopies {
-    pub fn new(held: &AliasSet, copied: EncodedAliasSet, copied_kinds: KindSet) -> Self {
-        let others = held.difference(&copied.to_set().unwrap_or_default());
+    pub fn new(held: &AliasSet, copied: Bytes, copied_kinds: KindSet) -> Self {
+        let others = held.difference(&decode_aliases(&copied));
         let (uploads, postponed) = Default::default();
         Self {
             uploads,
@@ -59,13 +68,24 @@ impl PayloadCopies {
             is_writing: false,
             completes_at: None,
             completed_at: None,
+            stored_copied: copied.clone(),
             copied,
             copied_kinds,
         }
     }
 
-    pub fn copied(&self) -> &EncodedAliasSet {
+    pub fn copied(&self) -> &Bytes {
         &self.copied
+    }
+
+    /// Takes the value of [`Self::copied`] that a write has stored.
+    pub fn set_stored_copied(&mut self, copied: Bytes) {
+        self.stored_copied = copied;
+    }
+
+    /// Returns those of `held` that a start would copy again.
+    pub fn collect_unrecorded(&self, held: &AliasSet) -> AliasSet {
+        held.difference(&decode_aliases(&self.stored_copied))
     }
 
     pub fn copied_kinds(&self) -> KindSet {
@@ -126,7 +146,7 @@ impl PayloadCopies {
     /// Schedules a new copy of every payload in `held`.
     pub fn restart_copies(&mut self, held: &AliasSet) {
         self.others.insert_all(held);
-        (self.completed_at, self.copied, self.copied_kinds) = (None, EncodedAliasSet::default(), KindSet(0));
+        (self.completed_at, self.copied, self.copied_kinds) = (None, Bytes::new(), KindSet(0));
     }
 
     pub fn needs_listing(&self) -> bool {
@@ -168,7 +188,8 @@ impl PayloadCopies {
     /// Notes which of `held` are copied. No copy may be in progress.
     pub fn record_checkpoint(&mut self, held: &AliasSet, all_kinds: KindSet) {
         let postponed = self.postponed.iter().map(|(_, alias, _)| *alias).collect();
-        self.copied = held.difference(&self.others).difference(&self.uploads).difference(&postponed).to_encoded();
+        let copied = held.difference(&self.others).difference(&self.uploads).difference(&postponed);
+        self.copied = copied.to_encoded().encode_to_vec().into();
         if !self.has_waiting() {
             self.copied_kinds = all_kinds;
         }

@@ -172,6 +172,11 @@ impl HeaderIndex {
             | (previous.summary_bits & !block.content.summary_bits)
     }
 
+    /// Returns whether the block `key` has a member in `zone`.
+    pub fn has_zone(&self, key: BlockKey, zone: Zone) -> bool {
+        self.get_block(key).is_some_and(|block| block.content.zone_bits.iter().any(|(other, _)| *other == zone))
+    }
+
     /// Adds to [`IndexedBlock::skipped_bits`], if the index has the block.
     pub fn insert_skipped(&mut self, word: AliasWord) {
         let key = BlockKey::from_word(word);
@@ -187,10 +192,15 @@ impl HeaderIndex {
     pub fn reset_known(&mut self, distinct_kinds: KindSet) {
         (self.distinct_kinds, self.has_skipped) = (distinct_kinds, false);
         self.streams.values_mut().flat_map(|stream| &mut stream.blocks).for_each(|block| block.skipped_bits = 0);
-        let mut known = AliasSet::new();
+        self.known = self.collect_sufficient();
+    }
+
+    /// Returns the aliases that the index [contains](Self::contains).
+    pub fn collect_sufficient(&self) -> AliasSet {
+        let mut aliases = AliasSet::new();
         self.iter_blocks()
-            .for_each(|(key, block)| known.set_word(key.stream, key.index, self.get_sufficient_bits(&block.content)));
-        self.known = known;
+            .for_each(|(key, block)| aliases.set_word(key.stream, key.index, self.get_sufficient_bits(&block.content)));
+        aliases
     }
 
     pub fn remove_block(&mut self, key: BlockKey) -> Option<Arc<HeaderBlock>> {

@@ -8,7 +8,7 @@ use cairn_model::alias::{AliasSet, EncodedAliasSet};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::grid::Tile;
 use cairn_model::header_message::{
-    BatchEncoding, GridIndexList, HeaderBatch, HeaderBody, HeaderMessage, HeaderRequest,
+    AliasWord, BatchEncoding, GridIndexList, HeaderBatch, HeaderBody, HeaderMessage, HeaderRequest,
 };
 use cairn_model::message::ProtocolError;
 use cairn_model::value::KindSet;
@@ -156,6 +156,10 @@ impl HeaderLink {
         }
     }
 
+    pub fn sends_claims(&self) -> bool {
+        self.settings.sends_claims()
+    }
+
     pub fn has_peer_request(&self) -> bool {
         self.sender.is_some()
     }
@@ -294,6 +298,13 @@ impl HeaderLink {
         }
     }
 
+    /// See [`HeaderQueue::record_received`].
+    pub fn record_received(&mut self, index: &HeaderIndex, headers: &[AliasWord], arrivals: &[Arrival]) {
+        if let Some(sender) = &mut self.sender {
+            sender.queue_mut().record_received(index, headers, arrivals);
+        }
+    }
+
     /// Adds the headers of any age that touch `tiles` to what the peer gets. A robot gets only those in its scope.
     pub fn set_history_tiles(&mut self, tiles: Vec<Tile>, index: &HeaderIndex, rules: &HeaderRules) {
         if let Some(sender) = self.sender.as_mut().filter(|sender| sender.history_tiles() != tiles) {
@@ -315,10 +326,11 @@ impl HeaderLink {
         if let Some(bytes) = self.outbox.pop_front() {
             return Some(send_bytes(bytes));
         }
+        if let Some(bytes) = self.poll_claim(table, rules, now) {
+            return Some(send_bytes(bytes));
+        }
         let sender = self.sender.as_mut()?;
-        let Some((batch, content)) = sender.poll_batch(table.index(), max_bytes) else {
-            return self.poll_claim(table, rules, now).map(send_bytes);
-        };
+        let (batch, content) = sender.poll_batch(table.index(), max_bytes)?;
         let batch = HeaderBatch { sender_request_id: self.receiver.request_id(), ..batch };
         let message = build_message(sender.request_id(), rules, HeaderBody::Batch(batch));
         Some((Action::SendHeaders { peer, aliases: content.aliases, message }, content.estimated_bytes))
@@ -326,17 +338,15 @@ impl HeaderLink {
 
     fn poll_claim(&mut self, table: &HeaderTable, rules: &HeaderRules, now: Timestamp) -> Option<Bytes> {
         let sender = self.sender.as_mut().filter(|sender| self.settings.sends_claims() && sender.may_claim(rules))?;
-        let mut own = table.build_claim(rules, sender.history_tiles(), now)?;
-        if !sender.poll_claim_due(own.through, own.history_tiles.as_ref().map_or(0, GridIndexList::encoded_len)) {
-            return None;
-        }
+        let own = table.build_claim(rules, sender.queue().request().distinct_kinds, sender.history_tiles(), now)?;
+        let mut claim = sender.poll_claim(own, table.index(), now)?;
         // Only the declared zones get headers of any age.
         let is_declared = |zone| sender.queue().request().scope.get_priority(zone) == Priority::Declared;
-        let tiles = own.history_tiles.iter().flat_map(GridIndexList::iter);
-        own.history_tiles = GridIndexList::new(
+        let tiles = claim.history_tiles.iter().flat_map(GridIndexList::iter);
+        claim.history_tiles = GridIndexList::new(
             tiles.filter(|tile| Zone::for_tile(Tile(*tile), rules.resolution()).is_some_and(is_declared)),
         );
-        Some(build_message(sender.request_id(), rules, HeaderBody::Claim(sender.restrict_claim(own, now))).into_bytes())
+        Some(build_message(sender.request_id(), rules, HeaderBody::Claim(claim)).into_bytes())
     }
 }
 

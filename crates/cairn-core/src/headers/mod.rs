@@ -13,6 +13,7 @@ mod copies;
 mod eviction;
 mod fair_queue;
 mod grouping;
+mod history;
 mod index;
 mod link;
 mod queue;
@@ -28,21 +29,23 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_model::Timestamp;
-use cairn_model::alias::AliasSet;
-use cairn_model::completeness::KindSince;
+use cairn_model::alias::{AliasSet, StreamId};
+use cairn_model::completeness::{COMPLETENESS_VERSION, KindSince};
 use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::grid::Tile;
 use cairn_model::header_block::get_header_allocated_bytes;
-use cairn_model::header_message::{BatchEncoding, HeaderBatch, HeaderBody, HeaderMessage};
+use cairn_model::header_message::{HeaderBatch, HeaderBody, HeaderMessage};
 use cairn_model::header_storage::{HeaderQuota, HeaderWrite, RestoredHeaders, WrittenHeaders};
 use cairn_model::item::Item;
 use cairn_model::message::ProtocolError;
 use cairn_model::prefetch::prefetch_value;
 use cairn_model::value::KindSet;
 
-use self::claims::{Claims, Omissions, reconcile_clocks};
+use self::claims::{Claims, reconcile_clocks};
 pub use self::copies::PayloadSource;
 use self::grouping::Grouping;
+use self::history::ReceivedHistory;
+pub use self::history::merge_history_tiles;
 use self::link::{HeaderLink, LinkSettings, RequestMessage};
 use self::queue::Arrival;
 use self::request::RecentRequests;
@@ -60,10 +63,6 @@ const MAX_CLAIM_AGE_CYCLES: i64 = 3;
 const HISTORY_PERIOD_MS: i64 = 3000;
 /// Bounds the memory of the received batches that wait for the store.
 const MAX_UNWRITTEN_BYTES: u64 = 128 << 20;
-/// Bounds a robot's demand.
-const MAX_HISTORY_TILE_COUNT: usize = 4096;
-/// Bounds the tiles that a station copies for one link.
-const MAX_LINK_HISTORY_TILE_COUNT: usize = 8 * MAX_HISTORY_TILE_COUNT;
 
 /// What stays fixed for the life of a [`HeaderExchange`].
 #[derive(Clone, Copy)]
@@ -89,8 +88,7 @@ pub struct HeaderExchange {
     rules: HeaderRules,
     table: HeaderTable,
     interest: Option<HeaderInterest>,
-    /// The tiles of likely areas whose history this robot has received once.
-    received_history: BTreeSet<Tile>,
+    received_history: ReceivedHistory,
     links: BTreeMap<NodeId, HeaderLink>,
     /// The links that may have something to send.
     due_peers: BTreeSet<NodeId>,
@@ -119,7 +117,7 @@ impl HeaderExchange {
             settings,
             rules,
             interest: None,
-            received_history: BTreeSet::new(),
+            received_history: ReceivedHistory::default(),
             links: BTreeMap::new(),
             due_peers: BTreeSet::new(),
             station_neighbors: BTreeMap::new(),
@@ -142,7 +140,7 @@ impl HeaderExchange {
             return false;
         }
         self.invalidate_requests();
-        self.received_history.clear();
+        self.received_history = ReceivedHistory::default();
         self.table.apply_rules(&previous, &self.rules, held)
     }
 
@@ -170,20 +168,15 @@ impl HeaderExchange {
             self.invalidate_requests();
         }
         if let Claims::Robot(marks) = self.table.claims() {
-            if self.received_history.len() > MAX_HISTORY_TILE_COUNT {
-                self.received_history.clear();
-            }
-            self.received_history.extend(interest.likely_tiles.iter().filter(|tile| marks.has_history(**tile)));
+            self.received_history.record_marks(&interest, marks);
         }
         self.interest = Some(interest);
     }
 
     /// Returns the tiles for which this robot asks the stations for headers of every age. It asks once for a likely
-    /// area, and continually for declared and occupied ground, so that the claims there keep reaching back.
+    /// area, and continually for occupied ground and the next intents, so that the claims there keep reaching back.
     pub fn list_missing_history(&self) -> Vec<Tile> {
-        let Some(interest) = &self.interest else { return Vec::new() };
-        let likely = interest.likely_tiles.iter().filter(|tile| !self.received_history.contains(tile));
-        interest.declared_tiles.iter().chain(likely).copied().take(MAX_HISTORY_TILE_COUNT).collect()
+        self.interest.as_ref().map(|interest| self.received_history.list_demanded(interest)).unwrap_or_default()
     }
 
     /// Returns the peers for which [`Self::set_history_tiles`] is due: those of a station whose archive has headers
@@ -201,9 +194,8 @@ impl HeaderExchange {
     }
 
     /// Makes this station send `peer` the archived headers of any age that touch `tiles`.
-    pub fn set_history_tiles(&mut self, peer: NodeId, mut tiles: Vec<Tile>) {
+    pub fn set_history_tiles(&mut self, peer: NodeId, tiles: Vec<Tile>) {
         let Some(link) = self.links.get_mut(&peer) else { return };
-        tiles.truncate(MAX_LINK_HISTORY_TILE_COUNT);
         self.table.request_history(&tiles);
         link.set_history_tiles(tiles, self.table.index(), &self.rules);
         self.due_peers.insert(peer);
@@ -262,9 +254,15 @@ impl HeaderExchange {
         self.table.set_catching_up(is_catching_up, now);
     }
 
-    /// A station with retired streams calls this after [`Self::new`] and [`Self::set_fleet`], which were not told of them.
+    /// A station with retired streams calls this after [`Self::set_fleet`], which was not told of them.
     pub fn record_unlisted_payloads(&mut self) {
         self.table.record_unlisted_payloads(&self.rules);
+    }
+
+    /// Returns the streams of a station's `held` that may not retire yet. A start reads only the payloads of live streams,
+    /// and the disk does not yet record that all of theirs are copied or omitted.
+    pub fn list_unrecorded_streams(&self, held: &AliasSet) -> Vec<StreamId> {
+        self.table.copies().collect_unrecorded(held).iter_streams().map(|(stream, _)| stream).collect()
     }
 
     /// `max_relayed_bytes` bounds what a robot sends of other robots' headers to a satellite or station.
@@ -306,7 +304,10 @@ impl HeaderExchange {
         self.table.review_postponed(now);
         self.is_copy_due |=
             self.settings.role != Role::Robot || self.grouping.poll_group(self.links.keys().copied(), now);
-        if self.table.is_idle() && self.checkpoint_timer.poll(now, CHECKPOINT_PERIOD_MS) {
+        // A stream retires after an idle cycle, and needs a checkpoint first.
+        let retirement_period_ms =
+            if self.settings.role == Role::Station { self.settings.cycle_ms / 2 } else { i64::MAX };
+        if self.table.is_idle() && self.checkpoint_timer.poll(now, CHECKPOINT_PERIOD_MS.min(retirement_period_ms)) {
             self.table.write_checkpoint(held, &self.rules);
             // Any copy closes a robot's group, so those of its downloads wait for this or for the next link.
             self.is_copy_due |= self.table.copies().has_others();
@@ -326,6 +327,7 @@ impl HeaderExchange {
     ) -> Result<(), ProtocolError> {
         let (peer_kinds, encoding) = (KindSet(message.distinct_kinds), message.newest_encoding());
         let HeaderMessage { request_id, body, .. } = message;
+        self.apply_clock_reading(now);
         let new_id = self.generate_id();
         let Some(link) = self.links.get_mut(&peer) else { return Ok(()) };
         match body {
@@ -335,7 +337,7 @@ impl HeaderExchange {
                 self.due_peers.insert(peer);
             }
             Some(HeaderBody::Batch(batch)) => self.receive_batch(peer, request_id, peer_kinds, batch, now),
-            Some(HeaderBody::Claim(claim)) if encoding == BatchEncoding::Compact => {
+            Some(HeaderBody::Claim(claim)) if claim.version == COMPLETENESS_VERSION => {
                 if let Some(claim) = reconcile_clocks(claim, now) {
                     link.receiver_mut().add_claim(request_id, claim);
                     self.apply_pending_claim(peer, now);
@@ -392,18 +394,15 @@ impl HeaderExchange {
             let change = self.table.insert_blocks(written.blocks, &self.rules, now);
             let is_current = self.links.get_mut(&sender).is_some_and(|link| link.receiver_mut().is_current(request_id));
             if is_whole && is_current && peer_kinds == self.rules.distinct_kinds() {
-                let mut skipped_until = Omissions::from_encoded(&batch.skipped_until);
-                if batch.encoding() == BatchEncoding::Envelopes {
-                    skipped_until.record_omission(self.rules.get_summary_kinds(), now);
-                }
-                self.table.insert_skipped(&batch.skipped, &skipped_until, &self.rules, now);
+                self.table.insert_skipped(&batch, &self.rules, now);
             }
-            // The sender may have deleted these headers before its present request. A claim must then cover them.
-            if let Some(link) = self.links.get_mut(&sender)
-                && link.peer_role() != Role::Station
-                && !link.is_serving(batch.sender_request_id)
-            {
-                link.add_arrivals(self.table.index(), &change.arrivals);
+            if let Some(link) = self.links.get_mut(&sender).filter(|link| link.peer_role() != Role::Station) {
+                if link.is_serving(batch.sender_request_id) {
+                    link.record_received(self.table.index(), &written.headers, &change.arrivals);
+                } else {
+                    // The sender may have deleted these headers before its present request.
+                    link.add_arrivals(self.table.index(), &change.arrivals);
+                }
             }
             self.apply_change(change, Some(sender));
         }
@@ -419,6 +418,11 @@ impl HeaderExchange {
         } else {
             link.receiver_mut().record_failed_batch(request_id);
         }
+    }
+
+    fn apply_clock_reading(&mut self, now: Timestamp) {
+        let change = self.table.apply_clock_reading(now);
+        self.apply_change(change, None);
     }
 
     fn apply_pending_claim(&mut self, peer: NodeId, now: Timestamp) {
@@ -466,9 +470,11 @@ impl HeaderExchange {
     /// Appends the store's writes, and the acknowledgements of batches.
     pub fn poll_actions(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
         actions.append(&mut self.actions);
+        self.apply_clock_reading(now);
+        let sends_claims = self.settings.role == Role::Station && self.links.values().any(HeaderLink::sends_claims);
         // After a burst of puts, waiting for the tick would only let the copies pile up.
         let may_copy = self.is_copy_due || (self.settings.role == Role::Robot && self.table.copies().has_full_write());
-        if let Some((write, change)) = self.table.start_write(&self.rules, may_copy, now) {
+        if let Some((write, change)) = self.table.start_write(&self.rules, may_copy, sends_claims, now) {
             self.apply_change(change, None);
             actions.push(Action::WriteHeaders { id: self.generate_id(), write });
         }

@@ -1,7 +1,9 @@
 //! The headers and summaries that one request of a peer still lacks.
 //!
-//! Invariant: each member of the index in the request's scope is known to the peer, queued, already sent, or no newer
-//! than the [`Omissions`] say. An empty queue therefore justifies a claim of completeness.
+//! The queue records each alias that the peer has listed, has sent or is being sent. [`HeaderQueue::compare_index`]
+//! queues every other member of the index in the request's scope, or counts it among the [`Omissions`]. A claim is made
+//! only straight after a comparison that has queued nothing, so it never depends on how arrivals and changes of scope
+//! were tracked in between.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -22,7 +24,7 @@ use super::scope::{ByPriority, Priority, Scope};
 
 /// Estimates of encoded sizes: an entry of `HeaderBatch::skipped`, a block's framing with one signature, and what delta
 /// coding saves of a summary and of an envelope.
-const WORD_BYTES: usize = 24;
+const WORD_BYTES: usize = 32;
 const BLOCK_BYTES: usize = 100;
 const SUMMARY_SAVING_BYTES: usize = 12;
 const ENVELOPE_SAVING_BYTES: usize = 125;
@@ -32,6 +34,7 @@ const SPECULATIVE_COST: u64 = 64;
 
 /// What a request says of the peer's aliases.
 pub enum PeerAliases {
+    /// What the peer does not need. The queue adds what it queues, and what the peer sends.
     Known(AliasSet),
     /// Of the headers held when the request arrived, the peer needs only these.
     Needed(AliasSet),
@@ -90,6 +93,8 @@ pub struct BatchContent {
     pub aliases: Vec<AliasWord>,
     pub header_count: u32,
     pub skipped: Vec<AliasWord>,
+    /// See [`cairn_model::header_message::HeaderBatch::skipped_zones`].
+    pub skipped_zones: Vec<u64>,
     pub estimated_bytes: usize,
 }
 
@@ -102,6 +107,8 @@ struct RelayLimit {
 pub struct HeaderQueue {
     request: PeerRequest,
     omissions: ByPriority<Omissions>,
+    /// Whether the peer's limits exclude a member in a declared zone.
+    has_declined_history: bool,
     /// Covers every alias that a batch lists as skipped for its age.
     skipped_until: Omissions,
     relay_limit: Option<RelayLimit>,
@@ -111,10 +118,29 @@ pub struct HeaderQueue {
 impl HeaderQueue {
     /// Queues what the peer lacks. Sources take turns, and each sends its declared zones first, and newest first.
     pub fn new(index: &HeaderIndex, request: PeerRequest) -> Self {
-        let lacking = match &request.aliases {
+        let (omissions, has_declined_history, skipped_until, relay_limit) = Default::default();
+        let words = FairQueue::new();
+        let mut queue = Self { request, omissions, has_declined_history, skipped_until, relay_limit, words };
+        queue.add_lacking(index, true);
+        queue
+    }
+
+    /// Derives the queue's next entries and its omissions anew, from `index` and from what the peer is known to have.
+    /// Returns whether nothing is left to send. A request that lists only needed aliases permits no such conclusion.
+    pub fn compare_index(&mut self, index: &HeaderIndex) -> bool {
+        if matches!(self.request.aliases, PeerAliases::Needed(_)) {
+            return false;
+        }
+        (self.omissions, self.has_declined_history) = Default::default();
+        self.add_lacking(index, false);
+        self.is_empty()
+    }
+
+    fn add_lacking(&mut self, index: &HeaderIndex, lists_skipped: bool) {
+        let lacking = match &self.request.aliases {
             PeerAliases::Needed(needed) => needed.clone(),
             PeerAliases::Known(known) => {
-                let spans = match request.scope.zones() {
+                let spans = match self.request.scope.zones() {
                     Some(zones) => index.list_spans(zones),
                     None => index.iter_streams().map(|stream| (stream, 0..SEQUENCE_LIMIT)).collect(),
                 };
@@ -128,12 +154,9 @@ impl HeaderQueue {
         };
         let ranges =
             lacking.iter_streams().flat_map(|(stream, set)| set.list_runs().into_iter().map(move |run| (stream, run)));
-        let (omissions, skipped_until) = Default::default();
-        let mut queue = Self { request, omissions, skipped_until, relay_limit: None, words: FairQueue::new() };
         for (key, block) in list_blocks(index, ranges.collect()) {
-            queue.add_block(key, &block.content, lacking.get_word(key.stream, key.index));
+            self.add_block(key, &block.content, lacking.get_word(key.stream, key.index), lists_skipped);
         }
-        queue
     }
 
     pub fn is_empty(&self) -> bool {
@@ -146,6 +169,10 @@ impl HeaderQueue {
 
     pub fn omissions(&self) -> &ByPriority<Omissions> {
         &self.omissions
+    }
+
+    pub fn has_declined_history(&self) -> bool {
+        self.has_declined_history
     }
 
     pub fn skipped_until(&self) -> &Omissions {
@@ -164,24 +191,35 @@ impl HeaderQueue {
             if zone.is_none_or(|zone| self.request.scope.get_priority(zone) != Priority::Unrequested)
                 && let Some(block) = index.get_block(key)
             {
-                self.add_block(key, &block.content, word.bits & self.select_unknown_bits(key));
+                self.add_block(key, &block.content, word.bits & self.select_unknown_bits(key), true);
             }
+        }
+    }
+
+    /// Notes what the peer has sent since its request: `headers`, and the summaries among `arrivals`.
+    pub fn record_received(&mut self, index: &HeaderIndex, headers: &[AliasWord], arrivals: &[Arrival]) {
+        headers.iter().for_each(|word| self.set_known_bits(BlockKey::from_word(*word), word.bits, true));
+        for Arrival { word, .. } in arrivals {
+            let key = BlockKey::from_word(*word);
+            let Some(IndexedBlock { content, .. }) = index.get_block(key) else { continue };
+            let summary_bits = content.summary_bits & content.get_sufficient_bits(self.request.distinct_kinds);
+            self.set_known_bits(key, word.bits & summary_bits, true);
         }
     }
 
     /// Queues the members of `zones` that the limits on speculation have excluded.
     pub fn declare_zones(&mut self, index: &HeaderIndex, zones: Vec<Zone>) {
-        let zones = self.request.scope.declare_zones(zones);
-        for (key, IndexedBlock { content, .. }) in list_blocks(index, index.list_spans(&zones)) {
-            let limits = &self.request.limits;
-            let is_declined = limits.is_declined(Priority::Speculative, key.stream.source(), content.latest_at);
-            let kinds = content.iter_kinds().map(|(kind, _)| kind);
-            let excluded_kinds = kinds
-                .filter(|kind| is_declined || limits.exceeds_max_age(Priority::Speculative, *kind, content.latest_at));
-            let declared = content.zone_bits.iter().filter(|(zone, _)| zones.binary_search(zone).is_ok());
-            let excluded_bits =
-                declared.fold(0, |union, (_, bits)| union | bits) & content.select_kind_bits(excluded_kinds.collect());
-            self.add_block(key, content, excluded_bits & self.select_unknown_bits(key));
+        if !self.request.scope.declare_zones(zones).is_empty() {
+            self.compare_index(index);
+        }
+    }
+
+    fn set_known_bits(&mut self, key: BlockKey, bits: u64, is_known: bool) {
+        if let PeerAliases::Known(known) = &mut self.request.aliases
+            && bits != 0
+        {
+            let other_bits = known.get_word(key.stream, key.index) & !bits;
+            known.set_word(key.stream, key.index, if is_known { other_bits | bits } else { other_bits });
         }
     }
 
@@ -192,7 +230,7 @@ impl HeaderQueue {
         }
     }
 
-    fn add_block(&mut self, key: BlockKey, block: &HeaderBlock, lacking_bits: u64) {
+    fn add_block(&mut self, key: BlockKey, block: &HeaderBlock, lacking_bits: u64, lists_skipped: bool) {
         let PeerRequest { scope, limits, distinct_kinds, encoding, .. } = &self.request;
         let (latest_at, distinct_bits) = (block.latest_at, block.select_kind_bits(*distinct_kinds));
         // A peer that reads no summaries skips their aliases.
@@ -211,16 +249,18 @@ impl HeaderQueue {
                 let (bits, is_too_old) = (zone_bits & kind_bits, limits.exceeds_max_age(priority, kind, latest_at));
                 let requested_bits = if is_declined || is_too_old { 0 } else { bits & !unusable_bits };
                 is_zone_requested |= requested_bits != 0;
-                old_bits |= if is_too_old { bits & lacking_bits } else { 0 };
+                old_bits |= if is_too_old { bits & lacking_bits & !unusable_bits } else { 0 };
                 if requested_bits & lacking_bits != 0 {
                     word.sent_bits |= requested_bits & lacking_bits;
                     word.priority = word.priority.max(priority);
                 }
                 if bits & !requested_bits & lacking_bits != 0 {
                     omissions.record_omission(KindSet::from_iter([kind]), latest_at);
+                    // A claim of history has a header for each payload in its tiles, so no unusable summary limits it.
+                    self.has_declined_history |= is_declined && priority == Priority::Declared;
                 }
             }
-            // A robot requests skipped aliases again when it declares their zone, which it knows from the other members.
+            // A robot records skipped aliases only in the zones of which it has other members.
             if is_zone_requested && scope.zones().is_some() && *encoding == BatchEncoding::Compact {
                 self.skipped_until.record_omission(block.collect_kinds(old_bits), latest_at);
                 skipped_bits |= old_bits;
@@ -228,9 +268,10 @@ impl HeaderQueue {
             is_requested |= is_zone_requested;
         }
         // The peer records skipped aliases only in the blocks that it has.
-        word.skipped_bits = if is_requested { skipped_bits & lacking_bits } else { 0 };
+        word.skipped_bits = if is_requested && lists_skipped { skipped_bits & lacking_bits } else { 0 };
         if word.sent_bits | word.skipped_bits != 0 {
             self.words.push(key.stream.source(), word);
+            self.set_known_bits(key, word.sent_bits, true);
         }
     }
 
@@ -240,15 +281,18 @@ impl HeaderQueue {
         while content.estimated_bytes < max_bytes
             && let Some(word) = self.words.pop()
         {
-            let Some(IndexedBlock { content: block, .. }) = index.get_block(word.key) else { continue };
-            let sent_bits = word.sent_bits & block.get_member_bits();
+            let block = index.get_block(word.key).map(|block| &block.content);
+            let sent_bits = word.sent_bits & block.map_or(0, |block| block.get_member_bits());
+            self.set_known_bits(word.key, word.sent_bits & !sent_bits, false);
+            let Some(block) = block else { continue };
             let block_bytes = estimate_wire_bytes(block, sent_bits, self.request.encoding);
             if let Some(limit) = self.relay_limit.as_mut().filter(|limit| limit.origin != word.key.stream.source()) {
                 let Some(remaining_bytes) = limit.remaining_bytes.checked_sub(block_bytes as u64) else { continue };
                 limit.remaining_bytes = remaining_bytes;
             }
-            if word.skipped_bits != 0 {
-                content.skipped.push(word.key.to_word(word.skipped_bits));
+            for (zone, bits) in block.zone_bits.iter().filter(|(_, bits)| bits & word.skipped_bits != 0) {
+                content.skipped.push(word.key.to_word(bits & word.skipped_bits));
+                content.skipped_zones.push(zone.0);
                 content.estimated_bytes += WORD_BYTES;
             }
             if sent_bits != 0 {

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use cairn_model::Timestamp;
+use cairn_model::completeness::hash_retracted_periods;
 use cairn_model::fleet::{Fleet, NodeId};
 use cairn_model::grid::Resolution;
 use cairn_model::value::{Kind, KindId, KindSet};
@@ -23,26 +24,18 @@ pub struct HeaderRules {
     retraction_hashes: Vec<u64>,
 }
 
-fn hash_period((source, period): &(NodeId, Range<Timestamp>)) -> u64 {
-    let fields = [source.0.into(), period.start, period.end].map(i64::to_be_bytes);
-    u64::from_be_bytes(*blake3::hash(fields.as_flattened()).as_bytes().first_chunk().expect("a hash has 32 bytes"))
-}
-
 impl HeaderRules {
     pub fn new(fleet: &Fleet) -> Self {
         let model = &fleet.model;
         let get_max_age_ms = |kind: &Kind| (kind.max_age_s * 1000.0) as i64;
         let distinct_kinds = model.kinds.iter().filter(|kind| kind.is_distinct);
-        let mut retraction_hashes: Vec<_> = fleet.retractions.periods.iter().map(hash_period).collect();
-        retraction_hashes.sort_unstable();
-        retraction_hashes.dedup();
         Self {
             resolution: model.resolution,
             distinct_kinds: model.get_distinct_kinds(),
             max_ages_ms: model.kinds.iter().map(get_max_age_ms).collect(),
             retention_ms: distinct_kinds.map(get_max_age_ms).fold(MIN_RETENTION_CYCLES * fleet.cycle_ms, i64::max),
             retracted_periods: fleet.retractions.periods.clone(),
-            retraction_hashes,
+            retraction_hashes: hash_retracted_periods(fleet),
         }
     }
 

@@ -11,7 +11,7 @@ pub struct HeaderInterest {
     pub position: Option<Position>,
     /// The robot requests the headers within this distance of `position`.
     pub radius_m: f64,
-    /// The tiles of its intents, and of the areas that it is in.
+    /// The tiles of the areas that it is in, and then of its intents in order of entry.
     pub declared_tiles: Vec<Tile>,
     /// The tiles of the areas that it is likeliest to enter without notice. They get headers of any age too.
     pub likely_tiles: Vec<Tile>,

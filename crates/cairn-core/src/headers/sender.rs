@@ -2,7 +2,8 @@
 
 use cairn_model::Timestamp;
 use cairn_model::grid::Tile;
-use cairn_model::header_message::{BatchEncoding, HeaderBatch, HeaderClaim};
+use cairn_model::header_message::{BatchEncoding, GridIndexList, HeaderBatch, HeaderClaim};
+use prost::Message as _;
 
 use super::index::HeaderIndex;
 use super::queue::{BatchContent, HeaderQueue};
@@ -95,6 +96,7 @@ impl HeaderSender {
                 self.queue.skipped_until().to_encoded()
             },
             skipped: std::mem::take(&mut content.skipped),
+            skipped_zones: std::mem::take(&mut content.skipped_zones),
             encoding: self.queue.request().encoding.into(),
             needs_acknowledgement: is_window_full,
             reaches_max_bytes: self.remaining_bytes == 0,
@@ -104,7 +106,7 @@ impl HeaderSender {
         Some((batch, content))
     }
 
-    /// Returns whether the peer has been sent everything, and means the same by a claim as this node. A node of release
+    /// Returns whether the queue is empty, and the peer means the same by a claim as this node. A node of release
     /// 0.2.0 dates headers differently, and one with other retractions may need a header that this node has deleted.
     pub fn may_claim(&self, rules: &HeaderRules) -> bool {
         self.queue.is_empty()
@@ -112,24 +114,22 @@ impl HeaderSender {
             && self.retraction_digest == rules.compute_retraction_digest()
     }
 
-    /// Returns whether a claim with `through` and `history_bytes` of tiles says more than the last one, which it becomes.
-    pub fn poll_claim_due(&mut self, through: Timestamp, history_bytes: usize) -> bool {
+    /// Returns what the peer may conclude from this node's claim `own`. Returns `None` if that says no more than the last
+    /// claim, or if `index` has more to send, which is then queued.
+    pub fn poll_claim(&mut self, mut own: HeaderClaim, index: &HeaderIndex, now: Timestamp) -> Option<HeaderClaim> {
+        let history_bytes = own.history_tiles.as_ref().map_or(0, GridIndexList::encoded_len);
         let is_due = self.last_claim.is_none_or(|(last_through, last_history_bytes)| {
-            has_elapsed(through, last_through, CLAIM_PERIOD_MS) || history_bytes > last_history_bytes
+            has_elapsed(own.through, last_through, CLAIM_PERIOD_MS) || history_bytes > last_history_bytes
         });
-        if is_due {
-            self.last_claim = Some((through, history_bytes));
+        if !is_due || !self.queue.compare_index(index) {
+            return None;
         }
-        is_due
-    }
-
-    /// Returns what the peer may conclude from this node's claim `own`.
-    pub fn restrict_claim(&self, mut own: HeaderClaim, now: Timestamp) -> HeaderClaim {
+        self.last_claim = Some((own.through, history_bytes));
         let omissions = self.queue.omissions();
         omissions.declared.raise_since(&mut own.kinds);
         let declared_kinds = own.kinds.clone();
         omissions.speculative.raise_since(&mut own.kinds);
-        let history_tiles = own.history_tiles.filter(|_| omissions.declared.is_empty());
-        HeaderClaim { batch_count: self.batch_count, sent_at: now, declared_kinds, history_tiles, ..own }
+        let history_tiles = own.history_tiles.filter(|_| !self.queue.has_declined_history());
+        Some(HeaderClaim { batch_count: self.batch_count, sent_at: now, declared_kinds, history_tiles, ..own })
     }
 }

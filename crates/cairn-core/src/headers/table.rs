@@ -1,24 +1,28 @@
 //! The state machine's view of the store's table of headers: its index, its writes, and its bounds.
 //!
 //! Received batches are written as they arrive. All other writes run one at a time, in this order of urgency: deletions
-//! with the marks and state that match them, copies of held payloads' headers, and copies of a tile's history.
+//! with the marks and state that match them, copies of held payloads' headers, copies of a tile's history, and a write
+//! of the state that only dates a station's claims.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use cairn_model::Timestamp;
 use cairn_model::alias::{Alias, AliasSet, EncodedAliasSet};
-use cairn_model::completeness::{CompletenessMarks, KindSince};
+use cairn_model::clock::{CLOCK_TOLERANCE_MS, has_stepped, is_plausible_time};
+use cairn_model::completeness::{COMPLETENESS_VERSION, CompletenessMarks, KindSince, has_undone_retraction};
 use cairn_model::fleet::{NodeId, Role};
 use cairn_model::grid::Tile;
 use cairn_model::header_block::{BlockKey, HeaderBlock};
-use cairn_model::header_message::{AliasWord, HeaderClaim};
+use cairn_model::header_message::{BatchEncoding, HeaderBatch, HeaderClaim};
 use cairn_model::header_storage::{HeaderWrite, RestoredHeaders, WrittenHeaders};
 use cairn_model::item::Item;
 use cairn_model::value::KindSet;
+use cairn_model::zone::Zone;
 use prost::Message as _;
 
-use super::claims::{Claims, Omissions, RobotMarks, StationClaims};
+use super::claims::{Claims, Omissions, RobotMarks, StationClaims, remove_summary_kinds};
 use super::copies::{PayloadCopies, PayloadCopy, PayloadSource};
 use super::eviction::{SourceLimits, select_victims};
 use super::index::{HeaderIndex, IndexedBlock};
@@ -33,7 +37,7 @@ const DELETION_BLOCK_COUNT: usize = 64;
 const EXPIRY_PERIOD_MS: i64 = 12 * 3_600_000;
 const RETRY_MS: i64 = 10_000;
 
-/// The opaque state that the store keeps with the table.
+/// The opaque state that the store keeps with the table. Tags 4 and 5 are reserved.
 #[derive(Clone, PartialEq, prost::Message)]
 struct StoredState {
     /// `known`, `copied` and `copied_kinds` apply only under these kinds and `all_kinds`.
@@ -42,13 +46,9 @@ struct StoredState {
     /// [`HeaderIndex::known`].
     #[prost(message, required, tag = "2")]
     known: EncodedAliasSet,
-    #[prost(message, required, tag = "3")]
-    copied: EncodedAliasSet,
-    /// Release 0.2.0 wrote this for all kinds in place of `omissions`, and the next field in place of `copied_kinds`.
-    #[prost(int64, optional, tag = "4")]
-    omitted_until: Option<Timestamp>,
-    #[prost(bool, tag = "5")]
-    has_copied_distinct_kinds: bool,
+    /// [`PayloadCopies::copied`].
+    #[prost(bytes = "bytes", tag = "3")]
+    copied: Bytes,
     /// [`StationClaims::omissions`].
     #[prost(message, repeated, tag = "6")]
     omissions: Vec<KindSince>,
@@ -61,13 +61,19 @@ struct StoredState {
     /// The retractions whose headers the table and the marks leave out.
     #[prost(fixed64, repeated, tag = "10")]
     retraction_hashes: Vec<u64>,
+    /// [`HeaderTable::clock_read_at`].
+    #[prost(sfixed64, optional, tag = "11")]
+    clock_read_at: Option<Timestamp>,
+    /// Makes each state differ from the last, because a store may skip the disk for a value that it has.
+    #[prost(sfixed64, tag = "12")]
+    written_at: Timestamp,
 }
 
 enum LocalWrite {
-    Update { deletions: Vec<BlockKey> },
-    CopyPayloads { copy: PayloadCopy, min_captured_at: Timestamp },
+    Update { deletions: Vec<BlockKey>, copied: Bytes },
+    CopyPayloads { copy: PayloadCopy },
     CopyTiles { tiles: Vec<Tile>, omission_count: u64 },
-    ListPayloads { min_captured_at: Timestamp },
+    ListPayloads,
 }
 
 /// What the links must react to.
@@ -98,14 +104,14 @@ pub struct HeaderTable {
     pending_deletions: Vec<BlockKey>,
     needs_update: bool,
     write_in_progress: Option<LocalWrite>,
+    write_started_at: Timestamp,
     /// Whether the copies have been restarted since that write was issued.
     is_write_outdated: bool,
+    /// The latest reading of the clock that can have been right.
+    clock_read_at: Option<Timestamp>,
     failed_at: Option<Timestamp>,
     expiry_timer: Timer,
-}
-
-fn has_undone_retraction(previous_hashes: &[u64], rules: &HeaderRules) -> bool {
-    previous_hashes.iter().any(|hash| rules.retraction_hashes().binary_search(hash).is_err())
+    clock_timer: Timer,
 }
 
 fn is_retracted(key: BlockKey, block: &HeaderBlock, rules: &HeaderRules) -> bool {
@@ -123,22 +129,30 @@ impl HeaderTable {
         archived: &AliasSet,
     ) -> Self {
         let mut state = StoredState::decode(restored.state).unwrap_or_default();
-        let mut omissions = Omissions::from_encoded(&state.omissions);
-        state.omitted_until.inspect(|time| omissions.record_omission(rules.get_all_kinds(), *time));
+        let (is_current_version, clock_read_at) = (restored.marks.version == COMPLETENESS_VERSION, state.clock_read_at);
+        if !is_current_version {
+            // Its omissions may be missing or postdated, so a listing derives them again. Skipped aliases lack zones.
+            state = StoredState {
+                distinct_kinds: state.distinct_kinds,
+                all_kinds: state.all_kinds,
+                copied: state.copied,
+                ..StoredState::default()
+            };
+        }
+        let omissions = Omissions::from_encoded(&state.omissions);
         let mut claims = match role {
             Role::Station => Claims::Station(StationClaims::new(node, omissions)),
             Role::Satellite => Claims::Satellite(None),
             Role::Robot => Claims::Robot(RobotMarks::new(restored.marks.marks)),
         };
-        let is_undone = has_undone_retraction(&state.retraction_hashes, rules);
-        if is_undone {
+        let is_undone = has_undone_retraction(&state.retraction_hashes, rules.retraction_hashes());
+        if is_undone || !is_current_version {
             claims.clear();
         }
         if is_undone || state.distinct_kinds != rules.distinct_kinds().0 {
             state = StoredState::default();
         } else if state.all_kinds != rules.get_all_kinds().0 {
-            let copied_kinds = if state.has_copied_distinct_kinds { state.distinct_kinds } else { state.copied_kinds };
-            state = StoredState { copied_kinds, ..StoredState::default() };
+            state = StoredState { copied_kinds: state.copied_kinds, ..StoredState::default() };
         }
         let known = state.known.to_set().unwrap_or_default();
         let mut index = HeaderIndex::new(rules.distinct_kinds());
@@ -163,11 +177,17 @@ impl HeaderTable {
             pending_deletions: Vec::new(),
             needs_update: is_undone,
             write_in_progress: None,
+            write_started_at: 0,
             is_write_outdated: false,
+            clock_read_at,
             failed_at: None,
             expiry_timer: Timer::default(),
+            clock_timer: Timer::default(),
         };
         table.delete_retracted(rules);
+        if role == Role::Station {
+            table.record_unlisted_payloads(rules);
+        }
         table
     }
 
@@ -208,10 +228,30 @@ impl HeaderTable {
         }
     }
 
+    /// Takes a reading of the clock. If it has stepped back, even across a restart, all the clocks that dated the claims
+    /// may have been ahead together, so the claims are withdrawn.
+    pub fn apply_clock_reading(&mut self, now: Timestamp) -> TableChange {
+        if !is_plausible_time(now) {
+            return TableChange::default();
+        }
+        let previous = self.clock_read_at.replace(now).unwrap_or(now);
+        let is_step = has_stepped(previous, now);
+        if is_step && now < previous {
+            self.claims.apply_step_back(previous - now);
+            self.write_started_at -= previous - now;
+            self.needs_update = true;
+        }
+        // A start can detect only a step that exceeds the time since the stored reading.
+        let has_marks = matches!(&self.claims, Claims::Robot(marks) if !marks.marks().is_empty());
+        self.needs_update |= has_marks && self.clock_timer.poll(now, CLOCK_TOLERANCE_MS);
+        // A claim that has waited through a pause is older than it seems, which would hide its sender's lead.
+        TableChange::from_invalidation(is_step)
+    }
+
     /// Follows a new manifest, whose `rules` replace `previous`. `held` is the node's payloads. Returns whether their
     /// headers are copied again.
     pub fn apply_rules(&mut self, previous: &HeaderRules, rules: &HeaderRules, held: &AliasSet) -> bool {
-        let is_undone = has_undone_retraction(previous.retraction_hashes(), rules);
+        let is_undone = has_undone_retraction(previous.retraction_hashes(), rules.retraction_hashes());
         if is_undone {
             self.claims.clear();
         }
@@ -239,12 +279,26 @@ impl HeaderTable {
         }
     }
 
-    /// Leaves `words` out of later requests, unless this node would still take some of them by its own clock.
-    pub fn insert_skipped(&mut self, words: &[AliasWord], until: &Omissions, rules: &HeaderRules, now: Timestamp) {
-        if !words.is_empty() && !until.exceeds_limits(rules.distinct_kinds(), &rules.list_speculation_starts(now)) {
-            words.iter().for_each(|word| self.index.insert_skipped(*word));
-            self.skipped_until.insert_all(until);
+    /// Leaves the skipped aliases of the stored `batch` out of later requests, unless this node would still take some of
+    /// them by its own clock.
+    pub fn insert_skipped(&mut self, batch: &HeaderBatch, rules: &HeaderRules, now: Timestamp) {
+        let mut until = Omissions::from_encoded(&batch.skipped_until);
+        let has_only_summaries = batch.encoding() == BatchEncoding::Envelopes;
+        if has_only_summaries {
+            until.record_omission(rules.get_summary_kinds(), now);
         }
+        if batch.skipped.is_empty() || until.exceeds_limits(rules.distinct_kinds(), &rules.list_speculation_starts(now))
+        {
+            return;
+        }
+        for (index, word) in batch.skipped.iter().enumerate() {
+            // A robot requests skipped aliases again when it declares a zone of their block's stored members.
+            let is_stored = |zone: &u64| self.index.has_zone(BlockKey::from_word(*word), Zone(*zone));
+            if has_only_summaries || batch.skipped_zones.get(index).is_some_and(is_stored) {
+                self.index.insert_skipped(*word);
+            }
+        }
+        self.skipped_until.insert_all(&until);
     }
 
     fn clear_skipped(&mut self, rules: &HeaderRules) {
@@ -288,8 +342,9 @@ impl HeaderTable {
         self.copies.review_postponed(|alias| self.index.contains(alias), now);
     }
 
-    fn record_omission(&mut self, kinds: KindSet, captured_at: Timestamp) {
+    fn record_omission(&mut self, kinds: KindSet, omitted_until: Option<Timestamp>) {
         if let Claims::Station(claims) = &mut self.claims
+            && let Some(captured_at) = omitted_until
             && kinds.0 != 0
         {
             claims.record_omission(kinds, captured_at);
@@ -340,9 +395,9 @@ impl HeaderTable {
         }
         match &mut self.claims {
             Claims::Satellite(own) if sender_role != Role::Robot => {
-                let is_replaced = |own: &HeaderClaim| own.through < claim.through || own.through > now;
+                let is_replaced = |(own, _): &(HeaderClaim, KindSet)| own.through < claim.through || own.through > now;
                 if sender_role == Role::Station || own.as_ref().is_none_or(is_replaced) {
-                    *own = Some(claim);
+                    *own = Some((claim, rules.get_summary_kinds()));
                 }
             }
             Claims::Robot(marks) => {
@@ -354,15 +409,24 @@ impl HeaderTable {
         }
     }
 
-    /// Returns the claim that this node makes or repeats. A station's covers those of `history_tiles` that it has copied.
-    pub fn build_claim(&self, rules: &HeaderRules, history_tiles: &[Tile], now: Timestamp) -> Option<HeaderClaim> {
-        match &self.claims {
+    /// Returns the claim that this node makes or repeats to a peer whose distinct kinds are `peer_kinds`. A station's
+    /// covers those of `history_tiles` that it has copied.
+    pub fn build_claim(
+        &self,
+        rules: &HeaderRules,
+        peer_kinds: KindSet,
+        history_tiles: &[Tile],
+        now: Timestamp,
+    ) -> Option<HeaderClaim> {
+        let (claim, summary_kinds) = match &self.claims {
             Claims::Station(claims) => {
-                claims.build_claim(rules.get_all_kinds(), history_tiles, self.copies.get_completed_at(now)?)
+                let copied_at = self.copies.get_completed_at(now)?;
+                (claims.build_claim(rules.get_all_kinds(), history_tiles, copied_at)?, rules.get_summary_kinds())
             }
-            Claims::Satellite(claim) => claim.clone(),
-            Claims::Robot(marks) => marks.build_claim(),
-        }
+            Claims::Satellite(claim) => claim.clone()?,
+            Claims::Robot(marks) => marks.build_claim()?,
+        };
+        Some(remove_summary_kinds(claim, summary_kinds, peer_kinds))
     }
 
     /// Takes blocks that the store has written, and trims the table if it is then nearly full.
@@ -385,8 +449,8 @@ impl HeaderTable {
                 arrivals.push(Arrival::new(key.to_word(new_bits), &block.content));
             }
         }
-        self.delete_blocks(retracted, rules);
-        TableChange { arrivals, invalidates_requests: self.trim_if_full(rules) }
+        let has_deletions = self.delete_blocks(retracted, rules);
+        TableChange { arrivals, invalidates_requests: self.trim_if_full(rules) || has_deletions }
     }
 
     pub fn set_capacity(&mut self, capacity_bytes: u64, rules: &HeaderRules) -> TableChange {
@@ -454,16 +518,18 @@ impl HeaderTable {
     }
 
     /// Returns the next write, unless one is in progress. Copies of payloads' headers wait for `may_copy`.
+    /// `sends_claims` says whether any peer takes this node's claims.
     pub fn start_write(
         &mut self,
         rules: &HeaderRules,
         may_copy: bool,
+        sends_claims: bool,
         now: Timestamp,
     ) -> Option<(HeaderWrite, TableChange)> {
         if self.write_in_progress.is_some() || self.failed_at.is_some_and(|time| !has_elapsed(now, time, RETRY_MS)) {
             return None;
         }
-        self.is_write_outdated = false;
+        (self.write_started_at, self.is_write_outdated) = (now, false);
         let mut change = TableChange::default();
         let (local, write) = if std::mem::take(&mut self.needs_update) {
             // A peer may have sent some of them again since they left the index.
@@ -471,22 +537,24 @@ impl HeaderTable {
                 self.pending_deletions.split_off(self.pending_deletions.len().saturating_sub(DELETION_BLOCK_COUNT));
             self.needs_update = !self.pending_deletions.is_empty();
             change.invalidates_requests = self.remove_from_index(&deletions, rules);
-            (LocalWrite::Update { deletions: deletions.clone() }, self.build_update(deletions, rules))
+            self.build_update(deletions, rules, now)
         } else if self.copies.needs_listing() {
             let min_captured_at = rules.get_retention_start(now);
-            (LocalWrite::ListPayloads { min_captured_at }, HeaderWrite::ListPayloads { min_captured_at })
+            (LocalWrite::ListPayloads, HeaderWrite::ListPayloads { min_captured_at })
         } else if may_copy && self.copies.has_waiting() {
             let copy = self.copies.start_copy(now);
             let is_upload = copy.source == PayloadSource::Upload;
             let min_captured_at = if is_upload { Timestamp::MIN } else { rules.get_retention_start(now) };
             let write = HeaderWrite::CopyPayloads { aliases: copy.aliases.clone(), min_captured_at };
-            (LocalWrite::CopyPayloads { copy, min_captured_at }, write)
+            (LocalWrite::CopyPayloads { copy }, write)
         } else if let Claims::Station(claims) = &self.claims
             && !self.uncopied_tiles.is_empty()
         {
             let tiles: Vec<_> = std::iter::from_fn(|| self.uncopied_tiles.pop_first()).take(COPY_TILE_COUNT).collect();
             let local = LocalWrite::CopyTiles { tiles: tiles.clone(), omission_count: claims.omission_count() };
             (local, HeaderWrite::CopyTiles { tiles })
+        } else if sends_claims && matches!(&self.claims, Claims::Station(claims) if claims.needs_write(now)) {
+            self.build_update(Vec::new(), rules, now)
         } else {
             return None;
         };
@@ -494,14 +562,17 @@ impl HeaderTable {
         Some((write, change))
     }
 
-    fn build_update(&self, deletions: Vec<BlockKey>, rules: &HeaderRules) -> HeaderWrite {
-        let mut marks = CompletenessMarks::default();
+    fn build_update(&self, deletions: Vec<BlockKey>, rules: &HeaderRules, now: Timestamp) -> (LocalWrite, HeaderWrite) {
+        let retraction_hashes = rules.retraction_hashes().to_vec();
+        let mut marks = CompletenessMarks { marks: Vec::new(), version: COMPLETENESS_VERSION, retraction_hashes };
         let mut state = StoredState {
             distinct_kinds: rules.distinct_kinds().0,
             all_kinds: rules.get_all_kinds().0,
             copied: self.copies.copied().clone(),
             copied_kinds: self.copies.copied_kinds().0,
-            retraction_hashes: rules.retraction_hashes().to_vec(),
+            retraction_hashes: marks.retraction_hashes.clone(),
+            clock_read_at: self.clock_read_at,
+            written_at: now,
             ..StoredState::default()
         };
         if !self.skipped_until.is_empty() {
@@ -512,7 +583,8 @@ impl HeaderTable {
             Claims::Robot(robot) => marks.marks = robot.marks().to_vec(),
             Claims::Satellite(_) => {}
         }
-        HeaderWrite::Update { deletions, marks, state: state.encode_to_vec().into() }
+        let local = LocalWrite::Update { deletions: deletions.clone(), copied: state.copied.clone() };
+        (local, HeaderWrite::Update { deletions, marks, state: state.encode_to_vec().into() })
     }
 
     /// Takes the result of the write in progress: `None` if it failed.
@@ -521,28 +593,36 @@ impl HeaderTable {
         self.failed_at = result.is_none().then_some(now);
         let Some(written) = result else {
             match local {
-                LocalWrite::Update { deletions } => {
+                LocalWrite::Update { deletions, .. } => {
                     self.pending_deletions.extend(deletions);
                     self.needs_update = true;
                 }
-                LocalWrite::CopyPayloads { copy, .. } => self.copies.finish_copy(copy, false),
+                LocalWrite::CopyPayloads { copy } => self.copies.finish_copy(copy, false),
                 LocalWrite::CopyTiles { tiles, .. } => self.uncopied_tiles.extend(tiles),
-                LocalWrite::ListPayloads { .. } => {}
+                LocalWrite::ListPayloads => {}
             }
             return TableChange::default();
         };
+        if let Claims::Station(claims) = &mut self.claims
+            && (matches!(local, LocalWrite::Update { .. }) || !written.blocks.is_empty())
+        {
+            claims.record_write(self.write_started_at);
+        }
         match local {
-            // A batch that was written before this update may have brought deleted blocks back into the index.
-            LocalWrite::Update { deletions } => {
+            LocalWrite::Update { deletions, copied } => {
+                self.copies.set_stored_copied(copied);
+                // A batch that was written before this update may have brought deleted blocks back into the index.
                 return TableChange::from_invalidation(self.remove_from_index(&deletions, rules));
             }
-            LocalWrite::CopyPayloads { copy, min_captured_at } => {
-                self.record_omission(KindSet(written.omitted_kinds), min_captured_at);
+            LocalWrite::CopyPayloads { copy } => {
+                self.record_omission(KindSet(written.omitted_kinds), written.omitted_until);
                 self.copies.finish_copy(copy, !self.is_write_outdated);
             }
-            LocalWrite::ListPayloads { min_captured_at } => {
-                self.record_omission(KindSet(rules.get_all_kinds().0 & !self.copies.copied_kinds().0), min_captured_at);
-                self.copies.finish_listing(&written.listed, !self.is_write_outdated);
+            LocalWrite::ListPayloads => {
+                let uncopied_kinds = KindSet(rules.get_all_kinds().0 & !self.copies.copied_kinds().0);
+                self.record_omission(uncopied_kinds, written.omitted_until);
+                let uncopied = written.listed.difference(&self.index.collect_sufficient());
+                self.copies.finish_listing(&uncopied, !self.is_write_outdated);
             }
             LocalWrite::CopyTiles { tiles, omission_count } => {
                 if let Claims::Station(claims) = &mut self.claims

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use cairn_model::fleet::Fleet;
 use cairn_model::grid::{Cell, Region, Tile};
 use prost::Message as _;
+use rustc_hash::FxHashSet;
 
 use crate::headers::HeaderInterest;
 use crate::intents::Intents;
@@ -102,13 +103,15 @@ pub fn build_header_interest(services: &Services, intents: &Intents, targets: &[
     let context = &services.context;
     let position = services.location.get_position();
     let fleet = context.fleet();
-    let mut declared_tiles: Vec<Tile> = Vec::new();
+    let own_tile = position.map(|position| Cell::from_position(position, fleet.model.resolution).split().0);
+    let mut declared_tiles = Vec::from_iter(own_tile);
     let mut add_region = |index, region: &Region| declared_tiles.extend(list_search_tiles(fleet, index, region));
-    intents.iter_current(context.now).for_each(|intent| add_region(fleet.find_area(&intent.region), &intent.region));
     list_occupied_areas(services, intents).iter().for_each(|area| add_region(area.index, &area.region));
-    declared_tiles.extend(position.map(|position| Cell::from_position(position, fleet.model.resolution).split().0));
-    declared_tiles.sort_unstable();
-    declared_tiles.dedup();
+    let mut current_intents = Vec::from_iter(intents.iter_current(context.now));
+    current_intents.sort_by_key(|intent| intent.expected_at);
+    current_intents.iter().for_each(|intent| add_region(fleet.find_area(&intent.region), &intent.region));
+    let mut listed_tiles = FxHashSet::default();
+    declared_tiles.retain(|tile| listed_tiles.insert(*tile));
     let (mut radius_m, mut area_count) = (context.tuning().header_radius_m, context.tuning().header_area_count);
     if services.headers.is_unsupplied(context.now) {
         (radius_m, area_count) = (radius_m.max(RELAY_RADIUS_M), usize::MAX);

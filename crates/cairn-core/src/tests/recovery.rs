@@ -190,6 +190,31 @@ fn check_large_intents(kinds: KindSet) {
 }
 
 #[test]
+fn history_is_demanded_for_the_next_intent_however_large_the_later_ones_are() {
+    for next_index in 0..4 {
+        let (mut robot, mut next_tiles) = (Harness::new(ROBOT), Vec::new());
+        for index in 0..4 {
+            let west = 30.0 + 3.0 * f64::from(index);
+            let polygon = geo::Rect::new((west, 68.0), (west + 2.0, 69.0)).to_polygon();
+            let area = Area::new(String::new(), polygon.into(), robot.config.fleet.model.resolution);
+            let expected_at = START + if index == next_index { CYCLE_MS } else { 100 * CYCLE_MS };
+            next_tiles.extend(area.get_region().tiles.keys().filter(|_| index == next_index).map(|tile| tile.0));
+            let intent = Intent { region: area.get_region().clone(), ..create_intent(&index.to_string(), expected_at) };
+            robot.pass_event(Event::IntentDeclared { request: 0, intent });
+        }
+        robot.open_link(SATELLITE);
+        let decode_demand = |message: &Message| {
+            let Message::Record(bytes) = message else { return None };
+            let record = Record::parse(bytes.clone()).ok().filter(|record| record.key.kind == RecordKind::DEMAND)?;
+            <Demand as prost::Message>::decode(record.body()).ok()
+        };
+        let demanded = robot.sent.iter().filter_map(decode_demand).next_back().unwrap().history_tiles;
+        assert_eq!(demanded.len(), 4096);
+        assert!(next_tiles.iter().all(|tile| demanded.contains(tile)), "next_index {next_index}");
+    }
+}
+
+#[test]
 fn station_acknowledges_a_demand_also_without_areas() {
     let body = Demand { issued_at: START - 5, ..Demand::default() };
     let mut station = Harness::new(STATION);

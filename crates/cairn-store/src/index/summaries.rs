@@ -49,6 +49,15 @@ pub fn list_recent_aliases(connection: &Connection, min_captured_at: Timestamp) 
     Ok(aliases)
 }
 
+/// Returns an upper bound of the payloads' capture times before `end`, or `None` if there is no such payload.
+pub fn find_latest_capture(connection: &Connection, end: Timestamp) -> Result<Option<Timestamp>> {
+    let sql = "SELECT max(time) FROM (
+         SELECT min(max_time, ?1 - 1) AS time FROM summaries WHERE min_time < ?1 UNION ALL
+         SELECT captured_at FROM payloads
+         WHERE arrival > (SELECT ifnull(max(last_arrival), 0) FROM summaries) AND captured_at < ?1)";
+    Ok(connection.query_row(sql, [end], |row| row.get(0))?)
+}
+
 /// Returns a cursor, not below `cursor`, that skips no match of the listing's named `filter_parameters`.
 pub fn skip_windows(connection: &Connection, filter_parameters: &[(&str, &dyn ToSql)], cursor: i64) -> Result<i64> {
     let mut statement = connection.prepare_cached(&format!(

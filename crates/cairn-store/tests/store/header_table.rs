@@ -100,7 +100,8 @@ fn headers_and_marks_survive_a_restart_and_never_count_as_held() {
         (vec![get_key(0).to_word(0b101), get_key(64).to_word(1)], true)
     );
 
-    let marks = CompletenessMarks { marks: vec![CompletenessMark { through: START, ..Default::default() }] };
+    let marks = vec![CompletenessMark { through: START, ..Default::default() }];
+    let marks = CompletenessMarks { marks, ..Default::default() };
     let deletions = vec![get_key(64)];
     write_headers(&store, HeaderWrite::Update { deletions, marks: marks.clone(), state: Bytes::from("state") });
     drop(store);
@@ -122,7 +123,7 @@ fn a_copied_header_outlives_its_payload() {
     let written =
         write_headers(&store, HeaderWrite::CopyPayloads { aliases: create_set(0..4), min_captured_at: START + 1 });
     assert_eq!((written.blocks[0].1.summary_bits, written.omitted_kinds.count_ones()), (0b10, 1));
-    assert_eq!(written.headers, [get_key(0).to_word(0b100)]);
+    assert_eq!((written.headers, written.omitted_until), (vec![get_key(0).to_word(0b100)], Some(START)));
 
     write_headers(&store, HeaderWrite::CopyTiles { tiles: vec![get_cell().split().0] });
     delete_aliases(&store, create_set(0..3)).unwrap();
@@ -139,7 +140,9 @@ fn recent_payloads_are_listed_with_and_without_a_summary() {
     let store = open_store(&disk);
     for first in 0..=4 {
         let write = HeaderWrite::ListPayloads { min_captured_at: START + i64::from(first) };
-        assert_eq!(write_headers(&store, write).listed, create_set(first..4));
+        let written = write_headers(&store, write);
+        assert_eq!(written.listed, create_set(first..4));
+        assert_eq!(written.omitted_until, (first > 0).then(|| START + i64::from(first) - 1));
     }
 }
 

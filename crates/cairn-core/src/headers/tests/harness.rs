@@ -10,7 +10,9 @@ use cairn_model::fleet::{Fleet, NodeId, Role};
 use cairn_model::grid::{Cell, Position, Resolution, Tile};
 use cairn_model::header_block::{BlockKey, HeaderBlock, HeaderEntry, get_header_allocated_bytes};
 use cairn_model::header_codec::GROUPED_HEADER_FORMAT;
-use cairn_model::header_message::{AliasWord, BatchEncoding, EncodedHeaders, append_envelope, split_envelopes};
+use cairn_model::header_message::{
+    AliasWord, BatchEncoding, EncodedHeaders, HeaderBody, append_envelope, split_envelopes,
+};
 use cairn_model::header_storage::{HeaderQuota, HeaderWrite, RestoredHeaders, WrittenHeaders};
 use cairn_model::item::Item;
 use cairn_model::message::Message;
@@ -67,15 +69,25 @@ pub fn get_tile(site: u32) -> Tile {
     Cell::from_position(get_position(site), RESOLUTION).split().0
 }
 
+fn get_zone(site: u32) -> Zone {
+    Zone::for_header(get_position(site), 0.0, RESOLUTION)
+}
+
 #[derive(Clone, Copy)]
 pub struct Capture {
     pub entry: HeaderEntry,
     pub site: u32,
+    /// The site of its summary. A long, thin footprint covers other ground than it touches.
+    pub covered_site: u32,
 }
 
 impl Capture {
-    fn to_item(self) -> Item {
-        let position = get_position(self.site);
+    fn get_item_site(self, manifest: &Fleet) -> u32 {
+        if manifest.model.is_distinct(Some(self.entry.kind)) { self.site } else { self.covered_site }
+    }
+
+    fn to_item(self, manifest: &Fleet) -> Item {
+        let position = get_position(self.get_item_site(manifest));
         Item {
             is_correction: false,
             patch_id: None,
@@ -96,17 +108,46 @@ pub struct TestNode {
     pub headers: BTreeSet<Alias>,
     blocks: BTreeMap<BlockKey, HeaderBlock>,
     pub payloads: AliasSet,
+    /// Those of a station's `payloads` that are not in its memory.
+    pub retired: AliasSet,
+    pub manifest: Fleet,
     pub clock_offset_ms: i64,
     pub is_catching_up: bool,
     pub has_failing_disk: bool,
+    /// Its writes do not complete.
+    pub has_hung_disk: bool,
+    /// The true time at which its latest write succeeded.
+    pub written_at: Timestamp,
+    /// Its messages lack the fields that release 0.3.0 does not have.
+    pub is_previous_release: bool,
     /// Received envelopes of this alias fail verification.
     pub rejected_alias: Option<Alias>,
     /// What its peers read in its messages.
     pub newest_encoding: BatchEncoding,
     storage_bytes: u64,
-    marks: CompletenessMarks,
+    pub marks: CompletenessMarks,
     state: Bytes,
     writes: VecDeque<(u32, HeaderWrite)>,
+}
+
+impl TestNode {
+    pub fn find_completeness(&self, manifest: &Fleet, site: u32, kind: KindId) -> Option<Completeness> {
+        AreaMarks::new(&self.marks, &[get_tile(site)], manifest).find_completeness(kind, None)
+    }
+
+    pub fn has_small_table(&self) -> bool {
+        self.storage_bytes < 1 << 24
+    }
+
+    fn collect_live(&self) -> AliasSet {
+        self.payloads.difference(&self.retired)
+    }
+
+    /// Adds a payload, which revives its stream.
+    fn insert_payload(&mut self, alias: Alias) {
+        self.payloads.insert(alias);
+        self.retired.remove_stream(alias.stream);
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -122,8 +163,11 @@ pub struct TestFleet {
     pub now: Timestamp,
     /// By sender and receiver.
     pub traffic: BTreeMap<(NodeId, NodeId), Traffic>,
+    /// What each link carries in one second.
+    pub link_bytes: usize,
     messages: BTreeMap<(NodeId, NodeId), VecDeque<Bytes>>,
-    next_sequences: [u32; 2],
+    /// By robot.
+    next_aliases: [Alias; 2],
 }
 
 fn create_exchange(
@@ -147,6 +191,11 @@ impl TestFleet {
             blocks: BTreeMap::new(),
             newest_encoding: BatchEncoding::Compact,
             payloads: AliasSet::new(),
+            retired: AliasSet::new(),
+            manifest: manifest.clone(),
+            has_hung_disk: false,
+            written_at: START,
+            is_previous_release: false,
             clock_offset_ms: 0,
             is_catching_up: false,
             has_failing_disk: false,
@@ -163,7 +212,8 @@ impl TestFleet {
             now: START,
             traffic: BTreeMap::new(),
             messages: BTreeMap::new(),
-            next_sequences: [0; 2],
+            link_bytes: LINK_BYTES,
+            next_aliases: [SCOUT, ROVER].map(|robot| Alias { stream: StreamId::new(robot, 1), sequence: 0 }),
         };
         fleet.set_interest(SCOUT, 0, None);
         fleet.set_interest(ROVER, 0, None);
@@ -201,48 +251,67 @@ impl TestFleet {
         let blocks = node.blocks.clone().into_iter().collect();
         let restored = RestoredHeaders { blocks, marks: node.marks.clone(), state: node.state.clone() };
         let is_station = ROLES[id.index()] == Role::Station;
-        let archived = node.payloads.iter().filter(|_| is_station).collect();
-        node.exchange = create_exchange(id, node.storage_bytes, &self.manifest, restored, &archived);
+        let archived = node.collect_live().iter().filter(|_| is_station).collect();
+        node.exchange = create_exchange(id, node.storage_bytes, &node.manifest, restored, &archived);
         node.writes.clear();
         for alias in node.payloads.iter().filter(|_| !is_station) {
-            node.exchange.add_payload(&self.captures[&alias].to_item(), PayloadSource::Other, now);
+            node.exchange.add_payload(&self.captures[&alias].to_item(&node.manifest), PayloadSource::Other, now);
         }
+    }
+
+    /// Retires every stream of `station` that its exchange permits.
+    pub fn retire_streams(&mut self, station: NodeId) {
+        let node = self.get_node(station);
+        let mut live = node.collect_live();
+        node.exchange.list_unrecorded_streams(&live).into_iter().for_each(|stream| _ = live.remove_stream(stream));
+        node.retired.insert_all(&live);
     }
 
     /// Gives `nodes` the present manifest.
     pub fn publish_manifest(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
         for node in nodes {
             let node = &mut self.nodes[node.index()];
-            node.exchange.set_fleet(&self.manifest, &node.payloads);
+            node.manifest = self.manifest.clone();
+            if node.exchange.set_fleet(&self.manifest, &node.collect_live()) && !node.retired.is_empty() {
+                node.exchange.record_unlisted_payloads();
+            }
         }
     }
 
     pub fn capture_observation(&mut self, robot: NodeId, kind: KindId, site: u32) -> Alias {
-        let sequence = &mut self.next_sequences[robot.index()];
-        let alias = Alias { stream: StreamId::new(robot, 1), sequence: *sequence };
-        *sequence += 1;
-        self.now += 1;
-        let zone = Zone::for_header(get_position(site), 0.0, RESOLUTION);
-        let captured_at = self.get_clock(robot);
-        let entry = HeaderEntry { alias, zone, kind, captured_at, is_summary: false, encoded_bytes: ENVELOPE_BYTES };
-        self.captures.insert(alias, Capture { entry, site });
+        let alias = self.create_capture(robot, kind, site, 0);
         self.store_payload(robot, alias, PayloadSource::Upload);
         alias
     }
 
+    /// Returns a capture that is `age_ms` old, and that no node has yet.
+    pub fn create_capture(&mut self, robot: NodeId, kind: KindId, site: u32, age_ms: i64) -> Alias {
+        let alias = self.next_aliases[robot.index()];
+        self.next_aliases[robot.index()].sequence += 1;
+        self.now += 1;
+        let (zone, captured_at) = (get_zone(site), self.get_clock(robot) - age_ms);
+        let entry = HeaderEntry { alias, zone, kind, captured_at, is_summary: false, encoded_bytes: ENVELOPE_BYTES };
+        self.captures.insert(alias, Capture { entry, site, covered_site: site });
+        alias
+    }
+
+    /// Gives the later captures of `robot` a new stream.
+    pub fn start_stream(&mut self, robot: NodeId) {
+        let stream = StreamId(self.next_aliases[robot.index()].stream.0 + 1);
+        self.next_aliases[robot.index()] = Alias { stream, sequence: 0 };
+    }
+
     pub fn store_payload(&mut self, id: NodeId, alias: Alias, source: PayloadSource) {
-        let (now, item) = (self.get_clock(id), self.captures[&alias].to_item());
-        let node = self.get_node(id);
-        node.payloads.insert(alias);
-        node.exchange.add_payload(&item, source, now);
+        let (now, node) = (self.get_clock(id), &mut self.nodes[id.index()]);
+        node.insert_payload(alias);
+        node.exchange.add_payload(&self.captures[&alias].to_item(&node.manifest), source, now);
     }
 
     /// As [`Self::store_payload`], for a payload that may have overtaken its group.
     pub fn receive_payload(&mut self, id: NodeId, alias: Alias) {
-        let (now, item) = (self.get_clock(id), self.captures[&alias].to_item());
-        let node = self.get_node(id);
-        node.payloads.insert(alias);
-        node.exchange.add_received_payload(&item, PayloadSource::Other, now);
+        let (now, node) = (self.get_clock(id), &mut self.nodes[id.index()]);
+        node.insert_payload(alias);
+        node.exchange.add_received_payload(&self.captures[&alias].to_item(&node.manifest), PayloadSource::Other, now);
     }
 
     pub fn list_peers(&self, node: NodeId) -> Vec<NodeId> {
@@ -283,7 +352,9 @@ impl TestFleet {
     /// Completes the node's writes of the last second, delivers its messages, and performs its actions.
     fn run_node(&mut self, id: NodeId) {
         let now = self.get_clock(id);
-        while let Some((write_id, write)) = self.get_node(id).writes.pop_front() {
+        while !self.get_node(id).has_hung_disk
+            && let Some((write_id, write)) = self.get_node(id).writes.pop_front()
+        {
             let result = (!self.get_node(id).has_failing_disk).then(|| self.apply_write(id, write));
             self.get_node(id).exchange.finish_write(write_id, result, now);
         }
@@ -293,22 +364,27 @@ impl TestFleet {
                     panic!("not a header message")
                 };
                 message.set_newest_encoding(self.get_node(peer).newest_encoding);
+                match message.body.as_mut().filter(|_| self.nodes[peer.index()].is_previous_release) {
+                    Some(HeaderBody::Claim(claim)) => claim.version = 0,
+                    Some(HeaderBody::Batch(batch)) => batch.skipped_zones.clear(),
+                    _ => {}
+                }
                 self.get_node(id).exchange.handle_message(peer, message, now).unwrap();
             }
         }
         // A station learns of this from the robots' demands.
         let missing_history = [SCOUT, ROVER].map(|robot| self.get_node(robot).exchange.list_missing_history()).concat();
-        let (node, mut actions) = (self.get_node(id), Vec::new());
+        let (link_bytes, node, mut actions) = (self.link_bytes, self.get_node(id), Vec::new());
         for peer in node.exchange.poll_history_peers(now) {
             node.exchange.set_history_tiles(peer, missing_history.clone());
         }
         node.exchange.set_catching_up(node.is_catching_up, now);
-        node.exchange.handle_tick(&node.payloads, now);
+        node.exchange.handle_tick(&node.collect_live(), now);
         node.exchange.poll_actions(now, &mut actions);
         while let Some(peer) = node.exchange.pop_due_peer() {
             let mut sent_bytes = 0;
-            while sent_bytes < LINK_BYTES
-                && let Some((action, size_bytes)) = node.exchange.poll_message(peer, LINK_BYTES / 2, now)
+            while sent_bytes < link_bytes
+                && let Some((action, size_bytes)) = node.exchange.poll_message(peer, link_bytes / 2, now)
             {
                 sent_bytes += size_bytes;
                 actions.push(action);
@@ -350,12 +426,14 @@ impl TestFleet {
 
     fn apply_write(&mut self, id: NodeId, write: HeaderWrite) -> WrittenHeaders {
         let (node, mut written) = (&mut self.nodes[id.index()], WrittenHeaders::default());
+        node.written_at = self.now;
         let get_entry = |alias, is_summary| {
-            let encoded_bytes = if is_summary { 2 * SUMMARY_ROW_BYTES as u16 } else { ENVELOPE_BYTES };
-            HeaderEntry { is_summary, encoded_bytes, ..self.captures[&alias].entry }
+            let Capture { entry, covered_site, .. } = self.captures[&alias];
+            let (zone, encoded_bytes) = (get_zone(covered_site), 2 * SUMMARY_ROW_BYTES as u16);
+            if is_summary { HeaderEntry { zone, is_summary, encoded_bytes, ..entry } } else { entry }
         };
         let copy_entry =
-            |alias| get_entry(alias, !self.manifest.model.is_distinct(Some(self.captures[&alias].entry.kind)));
+            |alias| get_entry(alias, !node.manifest.model.is_distinct(Some(self.captures[&alias].entry.kind)));
         let mut entries = Vec::new();
         match write {
             HeaderWrite::Receive { content, .. } => {
@@ -368,17 +446,21 @@ impl TestFleet {
             }
             HeaderWrite::CopyPayloads { aliases, min_captured_at } => {
                 entries.extend(aliases.intersection(&node.payloads).iter().map(copy_entry));
-                let omitted = entries.extract_if(.., |entry| entry.captured_at < min_captured_at);
-                written.omitted_kinds = omitted.fold(0, |kinds, entry| kinds | 1 << entry.kind.0);
+                for entry in entries.extract_if(.., |entry| entry.captured_at < min_captured_at) {
+                    written.omitted_kinds |= 1 << entry.kind.0;
+                    written.omitted_until = written.omitted_until.max(Some(entry.captured_at));
+                }
             }
             HeaderWrite::CopyTiles { tiles } => {
-                let in_tiles =
-                    node.payloads.iter().filter(|alias| tiles.contains(&get_tile(self.captures[alias].site)));
+                let get_site = |alias: &Alias| self.captures[alias].get_item_site(&node.manifest);
+                let in_tiles = node.payloads.iter().filter(|alias| tiles.contains(&get_tile(get_site(alias))));
                 entries.extend(in_tiles.map(copy_entry));
             }
             HeaderWrite::ListPayloads { min_captured_at } => {
                 let is_recent = |alias: &Alias| self.captures[alias].entry.captured_at >= min_captured_at;
                 written.listed = node.payloads.iter().filter(is_recent).collect();
+                let omitted = node.payloads.iter().filter(|alias| !is_recent(alias));
+                written.omitted_until = omitted.map(|alias| self.captures[&alias].entry.captured_at).max();
             }
             HeaderWrite::Update { deletions, marks, state } => {
                 for key in deletions {
@@ -402,10 +484,9 @@ impl TestFleet {
         WrittenHeaders { headers: headers.map(AliasWord::from_alias).collect(), ..written }
     }
 
-    /// Returns what a query of `site` on `robot` would say.
+    /// Returns what a query of `site` on `robot` would say under the newest manifest.
     pub fn find_completeness(&self, robot: NodeId, site: u32, kind: KindId) -> Option<Completeness> {
-        AreaMarks::new(&self.nodes[robot.index()].marks, &[get_tile(site)], &self.manifest)
-            .find_completeness(kind, None)
+        self.nodes[robot.index()].find_completeness(&self.manifest, site, kind)
     }
 
     pub fn has_summary(&self, node: NodeId, alias: Alias) -> bool {

@@ -1,6 +1,8 @@
+mod claims;
 mod floods;
 mod grouping;
 mod harness;
+mod random_claims;
 mod scale;
 
 use std::collections::BTreeMap;
@@ -210,7 +212,7 @@ fn retired_payloads_of_a_kind_that_becomes_distinct_travel_whatever_the_clock_re
         fleet.manifest.model.kinds[usize::from(SCAN.0)].is_distinct = true;
         fleet.publish_manifest([SECOND_SATELLITE, ROVER]);
         let station = &mut fleet.nodes[STATION.index()];
-        station.clock_offset_ms = clock_offset_ms;
+        (station.clock_offset_ms, station.manifest) = (clock_offset_ms, fleet.manifest.clone());
         station.exchange.set_fleet(&fleet.manifest, &AliasSet::new());
         station.exchange.record_unlisted_payloads();
         fleet.run_seconds(10);

@@ -99,9 +99,12 @@ impl Host<'_> {
                 let region = Region { tiles: tiles.into_iter().map(|tile| (tile, CellMask::FULL)).collect() };
                 Some(self.copy_headers(&self.store.find_items(&region), Timestamp::MIN))
             }
-            HeaderWrite::ListPayloads { min_captured_at } => (!self.faults.has_read_errors).then(|| WrittenHeaders {
-                listed: self.store.list_recent_aliases(min_captured_at),
-                ..Default::default()
+            HeaderWrite::ListPayloads { min_captured_at } => (!self.faults.has_read_errors).then(|| {
+                let listed = self.store.list_recent_aliases(min_captured_at);
+                let omitted =
+                    self.store.load_items(&self.store.list_recent_aliases(Timestamp::MIN).difference(&listed));
+                let omitted_until = omitted.iter().map(|item| item.captured_at).max();
+                WrittenHeaders { listed, omitted_until, ..Default::default() }
             }),
             HeaderWrite::Update { deletions, marks, state } => {
                 self.store.headers_mut().apply_update(&deletions, marks, state);
@@ -155,7 +158,10 @@ impl Host<'_> {
             let (added, bit) =
                 (blocks.entry(BlockKey::from_alias(item.alias)).or_default(), AliasWord::from_alias(item.alias).bits);
             match fleet.model.is_distinct(Some(kind)) {
-                _ if item.captured_at < min_captured_at => written.omitted_kinds |= 1 << kind.0,
+                _ if item.captured_at < min_captured_at => {
+                    written.omitted_kinds |= 1 << kind.0;
+                    written.omitted_until = written.omitted_until.max(Some(item.captured_at));
+                }
                 true => added.headers |= bit,
                 false => added.summaries |= bit,
             }

@@ -1,0 +1,304 @@
+//! Sequences of events after which a claim must be either true or absent, and after which one must return.
+
+use cairn_model::Timestamp;
+use cairn_model::alias::Alias;
+use cairn_model::fleet::NodeId;
+use cairn_model::value::KindId;
+
+use super::harness::*;
+use crate::headers::{HeaderInterest, PayloadSource};
+
+const HOUR_MS: i64 = DAY_MS / 24;
+
+/// Returns a capture that only the station has.
+fn archive_capture(fleet: &mut TestFleet, kind: KindId, site: u32, age_ms: i64, source: PayloadSource) -> Alias {
+    let alias = fleet.create_capture(SCOUT, kind, site, age_ms);
+    fleet.store_payload(STATION, alias, source);
+    alias
+}
+
+fn relay_to_rover(fleet: &mut TestFleet) {
+    fleet.run_pass(STATION, SATELLITE, 20);
+    fleet.run_pass(SATELLITE, ROVER, 10);
+}
+
+fn set_distinct(fleet: &mut TestFleet, kind: KindId, nodes: impl IntoIterator<Item = NodeId>) {
+    fleet.manifest.model.kinds[usize::from(kind.0)].is_distinct = true;
+    fleet.publish_manifest(nodes);
+}
+
+/// Checks that `robot` has `alias`, or has no claim that covers it. The station has had it since `known_at`.
+#[track_caller]
+fn assert_not_hidden(fleet: &TestFleet, robot: NodeId, alias: Alias, known_at: Timestamp) {
+    let Capture { entry, site, .. } = fleet.captures[&alias];
+    let found = fleet.find_completeness(robot, site, entry.kind);
+    let is_covered = found.is_some_and(|found| found.since < entry.captured_at && found.through >= known_at);
+    assert!(fleet.has_header(robot, alias) || !is_covered, "{found:?} covers {alias}, which the robot lacks");
+}
+
+/// Checks that the rover has `alias`, and a fresh claim of every age for its site and kind.
+#[track_caller]
+fn assert_complete(fleet: &TestFleet, alias: Alias) {
+    let Capture { entry, site, .. } = fleet.captures[&alias];
+    let found = fleet.find_completeness(ROVER, site, entry.kind);
+    assert!(found.is_some_and(|found| !found.lacks_history(None) && found.through > fleet.now - 90_000), "{found:?}");
+    assert!(fleet.has_header(ROVER, alias), "{found:?} covers {alias}, which the rover lacks");
+}
+
+#[test]
+fn history_includes_the_old_members_of_a_block_that_has_grown_since_the_request() {
+    let mut fleet = TestFleet::new();
+    let old_hole = archive_capture(&mut fleet, HOLE, 3, 30 * DAY_MS, PayloadSource::Upload);
+    fleet.run_seconds(5);
+    fleet.open_link(STATION, SATELLITE);
+    fleet.run_seconds(10);
+    archive_capture(&mut fleet, NOTE, 1, 0, PayloadSource::Upload);
+    fleet.run_seconds(5);
+    fleet.set_interest(ROVER, 0, Some(3));
+    fleet.run_seconds(20);
+    fleet.run_pass(SATELLITE, ROVER, 10);
+    assert_complete(&fleet, old_hole);
+}
+
+#[test]
+fn a_restart_after_a_retirement_forgets_neither_an_omission_nor_a_failed_copy() {
+    for (age_ms, has_failing_disk) in [(30 * DAY_MS, false), (0, true)] {
+        let mut fleet = TestFleet::new();
+        archive_capture(&mut fleet, HOLE, 1, 0, PayloadSource::Upload);
+        fleet.run_seconds(5);
+        fleet.now += HOUR_MS;
+        fleet.run_seconds(5);
+        fleet.start_stream(SCOUT);
+        fleet.get_node(STATION).has_failing_disk = has_failing_disk;
+        let hole = archive_capture(&mut fleet, HOLE, 3, age_ms, PayloadSource::Other);
+        fleet.run_seconds(5);
+        fleet.retire_streams(STATION);
+        fleet.get_node(STATION).has_failing_disk = false;
+        fleet.restart_node(STATION);
+        fleet.set_interest(ROVER, 0, Some(3));
+        relay_to_rover(&mut fleet);
+        assert_complete(&fleet, hole);
+
+        fleet.now += HOUR_MS;
+        fleet.run_seconds(5);
+        fleet.retire_streams(STATION);
+        assert!(fleet.get_node(STATION).retired.contains(hole));
+    }
+}
+
+#[test]
+fn an_alias_skipped_in_an_interrupted_pass_arrives_once_its_zone_is_declared() {
+    for is_previous_release in [false, true] {
+        let mut fleet = TestFleet::new();
+        fleet.get_node(STATION).is_previous_release = is_previous_release;
+        let interest = HeaderInterest { predicted_tiles: vec![get_tile(0), get_tile(1)], ..HeaderInterest::default() };
+        fleet.get_node(ROVER).exchange.set_interest(interest);
+        archive_capture(&mut fleet, HOLE, 0, 3 * DAY_MS, PayloadSource::Upload);
+        fleet.run_pass(STATION, ROVER, 10);
+        let queued = archive_capture(&mut fleet, HOLE, 1, 3 * DAY_MS, PayloadSource::Upload);
+        let note = fleet.create_capture(SCOUT, NOTE, 1, 2 * DAY_MS);
+        fleet.start_stream(SCOUT);
+        (0..2000).for_each(|_| _ = archive_capture(&mut fleet, HOLE, 0, 60 * HOUR_MS, PayloadSource::Upload));
+        fleet.run_seconds(10);
+        fleet.link_bytes = 2000;
+        fleet.open_link(STATION, ROVER);
+        fleet.run_seconds(3);
+        fleet.store_payload(STATION, note, PayloadSource::Upload);
+        fleet.run_seconds(8);
+        fleet.close_link(STATION, ROVER);
+        assert!(!fleet.has_header(ROVER, queued));
+
+        fleet.get_node(STATION).is_previous_release = false;
+        fleet.link_bytes = 35_000;
+        fleet.now += HOUR_MS;
+        fleet.set_interest(ROVER, 0, Some(1));
+        fleet.run_pass(STATION, ROVER, 20);
+        assert_complete(&fleet, note);
+    }
+}
+
+#[test]
+fn a_claim_about_summaries_does_not_count_once_their_kind_is_distinct() {
+    for (relay, has_new_manifest) in [(SATELLITE, false), (SATELLITE, true), (SCOUT, false), (SCOUT, true)] {
+        let mut fleet = TestFleet::new();
+        let line = fleet.create_capture(SCOUT, SCAN, 0, 0);
+        fleet.captures.get_mut(&line).unwrap().covered_site = 3;
+        fleet.store_payload(STATION, line, PayloadSource::Upload);
+        fleet.run_pass(STATION, relay, 10);
+        set_distinct(&mut fleet, SCAN, [STATION, ROVER].into_iter().chain(has_new_manifest.then_some(relay)));
+        fleet.run_pass(relay, ROVER, 10);
+        assert_not_hidden(&fleet, ROVER, line, START);
+        assert!(fleet.find_completeness(ROVER, 0, HOLE).is_some());
+
+        fleet.publish_manifest([SATELLITE]);
+        relay_to_rover(&mut fleet);
+        assert_complete(&fleet, line);
+    }
+}
+
+#[test]
+fn an_old_summary_in_a_declared_zone_does_not_withhold_the_history() {
+    let mut fleet = TestFleet::new();
+    let hole = archive_capture(&mut fleet, HOLE, 3, 0, PayloadSource::Upload);
+    // Its summary is in the declared zone, and its footprint touches no declared tile.
+    let scan = fleet.create_capture(SCOUT, SCAN, 1, 0);
+    fleet.captures.get_mut(&scan).unwrap().covered_site = 3;
+    fleet.store_payload(STATION, scan, PayloadSource::Upload);
+    fleet.run_pass(STATION, SATELLITE, 10);
+    fleet.now += 9 * DAY_MS;
+    set_distinct(&mut fleet, SCAN, [STATION, SATELLITE, ROVER]);
+    fleet.set_interest(ROVER, 0, Some(3));
+    relay_to_rover(&mut fleet);
+    assert!(fleet.has_summary(STATION, scan) && fleet.has_summary(SATELLITE, scan));
+    assert_complete(&fleet, hole);
+    assert!(!fleet.find_completeness(ROVER, 3, SCAN).unwrap().lacks_history(None));
+}
+
+#[test]
+fn a_station_whose_writes_fail_or_block_claims_nothing_later() {
+    for has_hung_disk in [false, true] {
+        let mut fleet = TestFleet::new();
+        fleet.open_link(STATION, ROVER);
+        fleet.open_link(STATION, SCOUT);
+        fleet.run_seconds(10);
+        let station = fleet.get_node(STATION);
+        (station.has_failing_disk, station.has_hung_disk) = (!has_hung_disk, has_hung_disk);
+        let (hole, offered_at) = (fleet.create_capture(SCOUT, HOLE, 0, 0), fleet.now);
+        fleet.store_payload(SCOUT, hole, PayloadSource::Upload);
+        fleet.run_seconds(100);
+        assert_not_hidden(&fleet, ROVER, hole, offered_at);
+
+        let station = fleet.get_node(STATION);
+        (station.has_failing_disk, station.has_hung_disk) = (false, false);
+        fleet.close_link(STATION, SCOUT);
+        fleet.run_pass(STATION, SCOUT, 40);
+        assert_complete(&fleet, hole);
+    }
+}
+
+#[test]
+fn a_claim_from_a_shared_clock_lead_ends_when_its_holder_is_corrected() {
+    for (holder, is_restarted) in [(SATELLITE, false), (SCOUT, false), (ROVER, false), (ROVER, true)] {
+        let mut fleet = TestFleet::new();
+        [STATION, holder].into_iter().for_each(|node| fleet.get_node(node).clock_offset_ms = HOUR_MS);
+        fleet.run_pass(STATION, holder, 10);
+        fleet.run_seconds(5);
+        let (hole, known_at) = (archive_capture(&mut fleet, HOLE, 0, 0, PayloadSource::Upload), fleet.now);
+        fleet.now += 2 * HOUR_MS;
+        fleet.run_seconds(5);
+        [STATION, holder].into_iter().for_each(|node| fleet.get_node(node).clock_offset_ms = 0);
+        if is_restarted {
+            fleet.restart_node(ROVER);
+            fleet.set_interest(ROVER, 0, None);
+        }
+        fleet.run_seconds(5);
+        if holder != ROVER {
+            fleet.run_pass(holder, ROVER, 10);
+        }
+        assert_not_hidden(&fleet, ROVER, hole, known_at);
+
+        relay_to_rover(&mut fleet);
+        assert_complete(&fleet, hole);
+    }
+}
+
+#[test]
+fn a_pause_of_the_receiver_does_not_hide_the_lead_of_the_sender() {
+    for open_s in 1..10 {
+        let mut fleet = TestFleet::new();
+        fleet.get_node(STATION).clock_offset_ms = HOUR_MS;
+        fleet.open_link(STATION, ROVER);
+        fleet.run_seconds(open_s);
+        let (hole, known_at) = (archive_capture(&mut fleet, HOLE, 0, 0, PayloadSource::Upload), fleet.now);
+        fleet.now += 2 * HOUR_MS;
+        for _ in 0..10 {
+            fleet.run_seconds(1);
+            assert_not_hidden(&fleet, ROVER, hole, known_at);
+        }
+        assert_complete(&fleet, hole);
+    }
+}
+
+#[test]
+fn a_start_with_a_fast_clock_omits_nothing_that_is_captured_later() {
+    let mut fleet = TestFleet::new();
+    let earlier = fleet.create_capture(SCOUT, HOLE, 0, 0);
+    let station = fleet.get_node(STATION);
+    station.payloads.insert(earlier);
+    station.clock_offset_ms = 30 * DAY_MS;
+    fleet.restart_node(STATION);
+    fleet.run_seconds(10);
+    fleet.get_node(STATION).clock_offset_ms = 0;
+    relay_to_rover(&mut fleet);
+    assert_eq!(fleet.find_completeness(ROVER, 0, HOLE).unwrap().since, fleet.captures[&earlier].entry.captured_at);
+}
+
+#[test]
+fn a_robot_that_starts_in_1970_keeps_its_claim() {
+    let mut fleet = TestFleet::new();
+    let hole = archive_capture(&mut fleet, HOLE, 0, 0, PayloadSource::Upload);
+    relay_to_rover(&mut fleet);
+    fleet.get_node(ROVER).clock_offset_ms = -START;
+    fleet.restart_node(ROVER);
+    fleet.run_seconds(5);
+    fleet.get_node(ROVER).clock_offset_ms = 0;
+    fleet.run_seconds(5);
+    assert_complete(&fleet, hole);
+}
+
+#[test]
+fn an_undone_retraction_ends_a_claim_even_if_the_robot_cannot_write() {
+    let mut fleet = TestFleet::new();
+    let hole = archive_capture(&mut fleet, HOLE, 0, 0, PayloadSource::Upload);
+    fleet.manifest.retractions.periods.push((SCOUT, START..START + DAY_MS));
+    fleet.publish_manifest([STATION, SATELLITE, ROVER]);
+    relay_to_rover(&mut fleet);
+    assert!(fleet.find_completeness(ROVER, 0, HOLE).is_some());
+    fleet.get_node(ROVER).has_failing_disk = true;
+    fleet.manifest.retractions.periods.clear();
+    fleet.publish_manifest([ROVER]);
+    fleet.run_seconds(5);
+    assert_not_hidden(&fleet, ROVER, hole, START);
+}
+
+#[test]
+fn claims_that_the_previous_release_has_sent_or_stored_do_not_count() {
+    for previous in [STATION, SATELLITE] {
+        let mut fleet = TestFleet::new();
+        fleet.get_node(previous).is_previous_release = true;
+        let hole = archive_capture(&mut fleet, HOLE, 0, 0, PayloadSource::Upload);
+        relay_to_rover(&mut fleet);
+        assert!(fleet.has_header(ROVER, hole));
+        assert_eq!(fleet.find_completeness(ROVER, 0, HOLE), None);
+
+        fleet.get_node(previous).is_previous_release = false;
+        relay_to_rover(&mut fleet);
+        assert_complete(&fleet, hole);
+        fleet.get_node(ROVER).marks.version = 0;
+        fleet.restart_node(ROVER);
+        fleet.set_interest(ROVER, 0, None);
+        fleet.run_pass(ROVER, SCOUT, 10);
+        assert_eq!([ROVER, SCOUT].map(|robot| fleet.find_completeness(robot, 0, HOLE)), [None, None]);
+    }
+}
+
+#[test]
+fn a_station_recovers_the_headers_and_omissions_that_the_previous_release_forgot() {
+    for age_ms in [0, 30 * DAY_MS] {
+        let mut fleet = TestFleet::new();
+        archive_capture(&mut fleet, HOLE, 1, 0, PayloadSource::Upload);
+        fleet.run_seconds(5);
+        fleet.now += HOUR_MS;
+        fleet.run_seconds(5);
+        fleet.start_stream(SCOUT);
+        let hole = fleet.create_capture(SCOUT, HOLE, 3, age_ms);
+        let station = fleet.get_node(STATION);
+        station.payloads.insert(hole);
+        station.retired.insert(hole);
+        station.marks.version = 0;
+        fleet.restart_node(STATION);
+        fleet.set_interest(ROVER, 0, Some(3));
+        relay_to_rover(&mut fleet);
+        assert_complete(&fleet, hole);
+    }
+}
