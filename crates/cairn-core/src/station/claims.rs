@@ -63,7 +63,12 @@ pub fn handle_tick(archive: &mut Archive, services: &Services) {
         index: iter_stations().filter(|station| *station < services.context.id()).count() as u64,
         signer_count: iter_stations().count() as u64 + 1,
     };
-    archive.handle_tick(&services.create_archive_view(), rank, || services.inventory.collect_incomplete_streams());
+    let collect_busy = || {
+        let mut streams = services.inventory.collect_incomplete_streams();
+        streams.extend(services.headers.list_unrecorded_streams(services.inventory.held()));
+        streams
+    };
+    archive.handle_tick(&services.create_archive_view(), rank, collect_busy);
 }
 
 /// Defers a message until the retired streams that it names are known, and drops what it says of their receipts.

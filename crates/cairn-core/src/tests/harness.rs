@@ -111,6 +111,9 @@ impl Harness {
         for action in actions {
             match action {
                 Action::Send { bytes, .. } => self.sent.extend(Message::parse(bytes).unwrap()),
+                Action::WriteHeaders { id, .. } => {
+                    self.pass_event(Event::HeadersWritten { id, result: Some(Default::default()) })
+                }
                 Action::CloseLink { reason, .. } => self.close_reason = Some(reason),
                 Action::Commit(transaction) => {
                     for (key, value) in transaction.entries {
