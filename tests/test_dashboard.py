@@ -1,26 +1,25 @@
-"""The dashboard in headless Chromium. Screenshots go to target/screenshots."""
+"""The dashboard in headless Chromium."""
 
 import json
 import os
 import re
-import shutil
 import signal
-from collections.abc import Callable, Iterator
 from datetime import timedelta
 from pathlib import Path
 from typing import Any
 
 import pytest
-from playwright.sync_api import Browser, Error, Page, Request, Route, expect, sync_playwright
+from playwright.sync_api import Error, Page, Request, expect
 
+from dashboard_support import browser as browser
+from dashboard_support import edit_responses, open_dashboard, submit_search, wait_for_refreshes
+from dashboard_support import page as page
 from support import (
     FORMULA_KIND,
     FORMULA_ROBOT,
     MARKUP,
     MARKUP_AREA,
-    REPOSITORY,
     START,
-    TIMEOUT_S,
     Capture,
     Endpoint,
     build_box,
@@ -28,58 +27,10 @@ from support import (
 )
 
 
-@pytest.fixture(scope="module")
-def browser() -> Iterator[Browser]:
-    executable_path = shutil.which(os.environ.get("CHROMIUM", "chromium"))
-    assert executable_path, "chromium is not on PATH; install it, or set CHROMIUM to its path"
-    expect.set_options(timeout=TIMEOUT_S * 1000)
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=executable_path, args=["--disable-gpu", "--disable-quic"])
-
-
-@pytest.fixture
-def page(browser: Browser, request: pytest.FixtureRequest) -> Iterator[Page]:
-    """Fails the test on any uncaught exception or violation of the content security policy."""
-    page = browser.new_page(viewport={"width": 1280, "height": 900})
-    page.set_default_timeout(TIMEOUT_S * 1000)
-    yield page
-    page.screenshot(path=REPOSITORY / f"target/screenshots/{request.node.name}.png")
-    page.unroute_all(behavior="ignoreErrors")
-    assert page.page_errors() == []
-    assert [message for message in page.console_messages() if "Content Security Policy" in message.text] == []
-    page.close()
-
-
-def open_dashboard(page: Page, node: Endpoint) -> None:
-    page.goto(f"{node.url}/#token={node.token}")
-
-
-def edit_responses(page: Page, path: str, edit: Callable[[Any], None]) -> None:
-    """Let `edit` change the node's real JSON response, for states that would take hours to reach."""
-
-    def handle_route(route: Route) -> None:
-        body = route.fetch().json()
-        edit(body)
-        route.fulfill(json=body)
-
-    page.route(f"**/v1/{path}", handle_route)
-
-
 def edit_rover_report(page: Page, **fields: Any) -> None:
     """Also give the rover a position, because its real report precedes its first capture."""
     position = {"lat": 68.51, "lon": -149.98}
     edit_responses(page, "fleet", lambda fleet: fleet["nodes"][0]["health"].update(position=position, **fields))
-
-
-def submit_search(page: Page, text: str) -> None:
-    page.get_by_label("Area name").fill(text)
-    page.get_by_role("button", name="Query", exact=True).click()
-
-
-def wait_for_refreshes(page: Page, path: str) -> None:
-    """The second request starts only after the response to the first was drawn."""
-    for _ in range(2):
-        page.wait_for_event("request", lambda request: request.url.endswith(f"/v1/{path}"))
 
 
 def test_the_fleet_and_its_passes_are_shown(page: Page, station: Endpoint) -> None:
@@ -206,7 +157,7 @@ def test_small_hazards_stand_out_and_a_correction_links_to_its_original(
     line = {"type": "LineString", "coordinates": [[29.97, 39.99], [30, 40], [30.03, 39.995]]}
     line_id = put_shape("thaw_hole", 40, 30, footprint=line, width_m=500)
     original_id = put_shape("thaw_hole", 40.01, 30.01, radius_m=3)
-    put_shape("thaw_hole", 40.01, 30.02, supersedes=original_id)
+    put_shape("thaw_hole", 40.01, 30.02, supersedes=original_id, properties={"withdrawn": True})
     edit_responses(page, "query", edit_answer)
     open_dashboard(page, endpoints["offline"])
     expect(page.locator("#map-areas path")).to_have_count(2)

@@ -2,7 +2,7 @@
 
 /** @import { FleetMap } from "./map.js" */
 /** @import { Answer, Observation, Query, RankedHeader } from "./types.d.ts" */
-import { fetchJson, RefusalError, sendRequest } from "./api.js";
+import { NotFoundError, RefusalError, sendRequest } from "./api.js";
 import { createCoverageSummary } from "./coverage.js";
 import {
   createButton,
@@ -16,6 +16,8 @@ import {
 import { downloadPayload } from "./download.js";
 import { formatBytes, formatCount, formatDateTime, formatError } from "./format.js";
 import { patchChildren } from "./patch.js";
+import { AgeLabel } from "./poll.js";
+import { formatProperties, parseHeaders } from "./properties.js";
 
 /** Both apply to each of an answer's two lists. */
 const MAX_ROW_COUNT = 100;
@@ -25,12 +27,19 @@ const OBSERVATION_TITLES = ["Captured (UTC)", "Source", "Kind", "Value", "Payloa
 
 export class AnswerPanel {
   #map;
-  /** @type {{title: string, query: Query, answer?: Answer} | undefined} */
+  #ageLabel = new AgeLabel("#answer-age");
+  /**
+   * `followedId` is the observation that a link of a correction has led to. `linkedId` is its value at the time of
+   * `answer`, and `unlisted` that observation's header if the answer omits it.
+   * @type {{title: string, query: Query, followedId?: string, answer?: Answer, linkedId?: string,
+   *   unlisted?: RankedHeader} | undefined}
+   */
   #open;
   /** The observation whose details are shown. */
   #selectedId = "";
-  /** @type {Observation[]} The observation, if any, that a link of a correction has led to. */
-  #linked = [];
+  /** Refreshes are numbered, so that a slow one never replaces the result of a later one. */
+  #startedRefreshNumber = 0;
+  #drawnRefreshNumber = 0;
 
   /** @param {FleetMap} map */
   constructor(map) {
@@ -44,9 +53,7 @@ export class AnswerPanel {
    * @param {(name: string) => void} handleChoice
    */
   offerAreas(text, names, handleChoice) {
-    this.#open = undefined;
-    this.#map.selectArea("");
-    this.#map.drawObservations([], "");
+    this.#closeQuery();
     const createChoice = (/** @type {string} */ name) =>
       createElement(
         "li",
@@ -63,11 +70,9 @@ export class AnswerPanel {
    */
   async openQuery(title, query) {
     const open = { title, query };
+    this.#closeQuery();
     this.#open = open;
-    this.#selectedId = "";
-    this.#linked = [];
-    this.#map.selectArea("area" in query ? query.area : "");
-    this.#map.drawObservations([], "");
+    this.#map.selectGround(query);
     drawPanel(title, "Querying…");
     try {
       await this.refreshAnswer();
@@ -76,17 +81,34 @@ export class AnswerPanel {
     }
   }
 
+  #closeQuery() {
+    this.#open = undefined;
+    this.#selectedId = "";
+    this.#ageLabel.setRequestTime();
+    this.#map.selectGround({ area: "" });
+    this.#map.drawObservations([], "");
+  }
+
   /** Repeats the open query. One that the node refuses is closed. */
   async refreshAnswer() {
     const open = this.#open;
     if (!open) return;
+    const [refreshNumber, requestedAtMs, linkedId] = [++this.#startedRefreshNumber, Date.now(), open.followedId];
     try {
-      open.answer = await fetchJson("query", { ...open.query, limit: MAX_DRAWN_COUNT });
-      if (open === this.#open) this.#drawAnswer();
+      /** @type {Answer} */
+      const answer = await parseHeaders(await sendRequest("query", { ...open.query, limit: MAX_DRAWN_COUNT }));
+      // An answer leaves out what its corrections supersede, and corrections on other ground.
+      const isListed = [...answer.features, ...answer.pending].some((entry) => entry.properties.id === linkedId);
+      const unlisted = linkedId && !isListed ? await fetchHeader(linkedId) : undefined;
+      if (open !== this.#open || refreshNumber < this.#drawnRefreshNumber) return;
+      this.#drawnRefreshNumber = refreshNumber;
+      Object.assign(open, { answer, linkedId, unlisted });
+      this.#ageLabel.setRequestTime(requestedAtMs);
+      this.#drawAnswer();
     } catch (error) {
       if (!(error instanceof RefusalError)) throw error;
       if (open !== this.#open) return;
-      this.#open = undefined;
+      this.#closeQuery();
       // The map's view is a valid polygon, so the node refuses only its size.
       const reason = "geometry" in open.query ? "Zoom in: this view is too large to search." : error.message;
       drawPanel(open.title, createWarning(reason));
@@ -98,18 +120,22 @@ export class AnswerPanel {
     const { coverage, features, pending } = this.#open.answer;
     const onBoard = features.map((feature) => this.#buildObservation(feature.properties, false));
     const headers = pending.map((feature) => this.#buildObservation(feature.properties, true));
+    const { linkedId, unlisted } = this.#open;
+    const observations = [...onBoard, ...headers, ...(unlisted ? [this.#buildObservation(unlisted, false)] : [])];
+    const linked = observations.filter((observation) => observation.id === linkedId);
     const kinds = Object.values(coverage);
     const onBoardCount = kinds.reduce((sum, kind) => sum + kind.observation_count, 0);
     const pendingCount = kinds.reduce((sum, kind) => sum + kind.pending_count, 0);
     drawPanel(
       this.#open.title,
       createCoverageSummary(this.#open.answer),
-      this.#createList("linked", "Linked by a correction", this.#linked, 1),
+      linkedId && linked.length === 0
+        ? createElement("p", { id: "linked", class: "warning" }, `This node does not hold the payload of ${linkedId}.`)
+        : this.#createList("linked", "Linked by a correction", linked, 1),
       this.#createList("pending", "Known, without their payloads", headers, pendingCount),
       this.#createList("on-board", "On board, most useful first", onBoard, onBoardCount),
     );
-    const byId = new Map([...this.#linked, ...onBoard, ...headers].map((observation) => [observation.id, observation]));
-    this.#map.drawObservations([...byId.values()], this.#selectedId);
+    this.#map.drawObservations(observations, this.#selectedId);
   }
 
   /**
@@ -121,17 +147,11 @@ export class AnswerPanel {
     return { ...header, isPending, isDistinct: this.#open?.answer?.coverage[header.kind]?.distinct ?? true };
   }
 
-  /**
-   * Shows the observation `id`. An answer leaves out what its corrections supersede, so it may have to be fetched.
-   * @param {string} id
-   */
+  /** @param {string} id */
   async #followLink(id) {
-    const pending = this.#open?.answer?.pending.find((feature) => feature.properties.id === id);
-    const listed = pending ?? this.#open?.answer?.features.find((feature) => feature.properties.id === id);
-    const header = listed?.properties ?? { ...(await (await sendRequest(`observations/${id}`)).json()), value: 0 };
-    this.#linked = [this.#buildObservation(header, pending !== undefined)];
-    this.#selectedId = id;
-    this.#drawAnswer();
+    if (!this.#open) return;
+    this.#open.followedId = this.#selectedId = id;
+    await this.refreshAnswer();
     document.querySelector("#linked")?.scrollIntoView({ block: "nearest" });
   }
 
@@ -183,6 +203,7 @@ export class AnswerPanel {
           downloadPayload(observation).catch((error) => showError(`The download failed: ${formatError(error)}`)),
         );
     const notes = [
+      ...(observation.captured_in_future ? [createWarning("Dated in the future, so it replaces nothing yet")] : []),
       ...this.#createLinks("Superseded by", "warning", observation.superseded_by),
       ...this.#createLinks("Corrects", "correction", observation.supersedes),
       ...(Object.keys(properties).length > 0 ? [createElement("p", {}, formatProperties(properties))] : []),
@@ -207,12 +228,17 @@ function drawPanel(title, ...content) {
   patchChildren(findElement("#answer"), [createElement("h2", {}, title), ...content]);
 }
 
-/** @param {object} properties */
-function formatProperties(properties) {
-  const formatValue = (/** @type {unknown} */ value) => (typeof value === "string" ? value : JSON.stringify(value));
-  return Object.entries(properties)
-    .map(([name, value]) => `${name}: ${formatValue(value)}`)
-    .join("; ");
+/**
+ * Returns `undefined` if the node does not hold the observation.
+ * @param {string} id
+ * @returns {Promise<RankedHeader | undefined>}
+ */
+async function fetchHeader(id) {
+  try {
+    return { ...(await parseHeaders(await sendRequest(`observations/${id}`))), value: 0 };
+  } catch (error) {
+    if (!(error instanceof NotFoundError)) throw error;
+  }
 }
 
 /** @param {Observation} observation */

@@ -3,11 +3,13 @@
 /** @import { Responses } from "./types.d.ts" */
 
 const TOKEN_KEY = "cairn-token";
-const TIMEOUT_MS = 60_000;
+/** A request fails when nothing has arrived for this long. */
+const IDLE_TIMEOUT_MS = 60_000;
 
 export class UnauthorizedError extends Error {}
 /** The node found the request invalid, so repeating it is useless. */
 export class RefusalError extends Error {}
+export class NotFoundError extends Error {}
 
 /** Dispatches "stored" for a new token, and "refused" after the node has refused one. */
 export const tokenEvents = new EventTarget();
@@ -31,14 +33,34 @@ export function adoptFragmentToken() {
 }
 
 /**
+ * Like `fetch`, with a timeout that each chunk of the body restarts.
+ * @param {string} url
+ * @param {RequestInit} options
+ */
+async function fetchWithIdleTimeout(url, options) {
+  const controller = new AbortController();
+  const abortRequest = () => controller.abort(new Error(`the node sent nothing for ${IDLE_TIMEOUT_MS / 1000} s`));
+  let timer = setTimeout(abortRequest, IDLE_TIMEOUT_MS);
+  const response = await fetch(url, { ...options, signal: controller.signal });
+  const watchdog = new TransformStream({
+    transform(chunk, stream) {
+      clearTimeout(timer);
+      timer = setTimeout(abortRequest, IDLE_TIMEOUT_MS);
+      stream.enqueue(chunk);
+    },
+    flush: () => clearTimeout(timer),
+  });
+  return new Response(response.body?.pipeThrough(watchdog), response);
+}
+
+/**
  * @param {string} path Below `/v1`.
  * @param {object} [body] Makes the request a POST.
  */
 export async function sendRequest(path, body) {
   const token = sessionStorage.getItem(TOKEN_KEY);
-  const response = await fetch(`v1/${path}`, {
+  const response = await fetchWithIdleTimeout(`v1/${path}`, {
     headers: { Authorization: `Bearer ${token}` },
-    signal: AbortSignal.timeout(TIMEOUT_MS),
     ...(body && { method: "POST", body: JSON.stringify(body) }),
   });
   if (response.ok) return response;
@@ -52,6 +74,7 @@ export async function sendRequest(path, body) {
   }
   // A reverse proxy answers with a body of its own.
   const { detail } = await response.json().catch(() => ({ detail: `HTTP status ${response.status}` }));
+  if (response.status === 404) throw new NotFoundError(detail);
   throw response.status === 400 ? new RefusalError(detail) : new Error(detail);
 }
 

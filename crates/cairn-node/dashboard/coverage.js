@@ -7,11 +7,13 @@ import { formatAge, formatBytes, formatCount, formatDateTime, formatDuration, fo
 const TITLES = ["Kind", "Covered", "On board", "Pending", "Newest", "Known as of"];
 
 /** @param {Answer} answer */
-export function createCoverageSummary({ answered_at, catching_up, coverage, estimated_recall }) {
+export function createCoverageSummary(answer) {
+  const { answered_at, catching_up, coverage, estimated_recall, truncated } = answer;
   const kinds = Object.entries(coverage);
   return createElement(
     "div",
     { id: "completeness" },
+    truncated ? createWarning(describeTruncation(answer)) : "",
     catching_up ? createWarning("This station is catching up, so the answer may be incomplete.") : "",
     createElement(
       "p",
@@ -29,6 +31,17 @@ export function createCoverageSummary({ answered_at, catching_up, coverage, esti
     ...describeHistoryLimits(kinds).map(createWarning),
     createElement("p", { class: "muted" }, "Ground that no scan covers is unknown, not safe."),
   );
+}
+
+/** @param {Answer} answer */
+function describeTruncation({ coverage, features, pending }) {
+  const shown = [...features, ...pending];
+  const counts = Object.entries(coverage).flatMap(([kind, { observation_count, pending_count }]) => {
+    const shownCount = shown.filter((entry) => entry.properties.kind === kind).length;
+    const totalCount = observation_count + pending_count;
+    return shownCount < totalCount ? [`${formatCount(shownCount)} of ${formatCount(totalCount)} ${kind}`] : [];
+  });
+  return `The map is incomplete: it shows only ${counts.join(", ") || "part of the answer"}. Search a smaller view.`;
 }
 
 /** @param {[string, KindCoverage][]} kinds */
@@ -69,6 +82,7 @@ function createMissingRow({ known }) {
   const missingBytes = known.size_bytes - known.on_board_bytes;
   if (missingBytes <= 0) return "";
   const missingShare = known.value > 0 ? 1 - known.on_board_value / known.value : 0;
-  const text = `Not on board: ${formatBytes(missingBytes)}, with ${formatShare(missingShare)} of the known value`;
+  const amount = formatBytes(missingBytes) + (known.as_of ? "" : " or more");
+  const text = `Not on board: ${amount}, with ${formatShare(missingShare)} of the known value`;
   return createElement("tr", { class: "notes" }, createElement("td", { colspan: TITLES.length }, text));
 }

@@ -1,18 +1,30 @@
 // The footprints of an answer as shapes on the map. style.css gives each class its look, and hazards a minimum size.
 
-/** @import { Observation, Point } from "./types.d.ts" */
+/** @import { Observation, Point, Projection } from "./types.d.ts" */
 import { createShape } from "./dom.js";
 
 /** In drawing order, so that hazards lie on top. */
-export const FOOTPRINT_CLASSES = ["scan", "superseded", "correction", "hazard"];
+export const FOOTPRINT_CLASSES = ["scan", "superseded", "withdrawal", "hazard"];
 
 /** @param {Point[][]} rings */
 export const formatRings = (rings) => rings.map((ring) => `M${ring.join(" ")}Z`).join("");
 
-/** @param {Observation} observation */
-function classifyObservation({ superseded_by, supersedes, isDistinct }) {
+/** @param {Point[]} points */
+export function computeBounds(points) {
+  let [left, top, right, bottom] = [Infinity, Infinity, -Infinity, -Infinity];
+  for (const [x, y] of points) {
+    [left, top, right, bottom] = [Math.min(left, x), Math.min(top, y), Math.max(right, x), Math.max(bottom, y)];
+  }
+  return { x: (left + right) / 2, y: (top + bottom) / 2, width: right - left, height: bottom - top };
+}
+
+/**
+ * A correction is itself a hazard unless it withdraws one, as in the keepout mask of the ROS 2 package.
+ * @param {Observation} observation
+ */
+function classifyObservation({ superseded_by, supersedes, properties, isDistinct }) {
   if (superseded_by?.length) return "superseded";
-  if (supersedes?.length) return "correction";
+  if (supersedes?.length && properties.withdrawn === true) return "withdrawal";
   return isDistinct ? "hazard" : "scan";
 }
 
@@ -34,35 +46,49 @@ function formatWideLine(points, radius) {
 }
 
 /**
+ * Draws in true kilometres at the observation's latitude, and stretches the result into the map's units.
  * @param {Observation} observation
- * @param {(position: Point) => Point} projectPosition
+ * @param {Projection} projection
  */
-function createFootprint({ lon, lat, radius_m, footprint, width_m = 0 }, projectPosition) {
-  const [cx, cy] = projectPosition([lon, lat]);
-  const circle = createShape("circle", { cx, cy });
-  circle.style.setProperty("--radius", `${radius_m / 1000}px`);
-  if (!footprint) return [circle];
-  // The circle stands in for a line or polygon that is too small to see.
-  circle.classList.add("marker");
-  const attributes =
-    footprint.type === "Polygon"
-      ? { d: formatRings(footprint.coordinates.map((ring) => ring.map(projectPosition))), "fill-rule": "evenodd" }
-      : { d: formatWideLine(footprint.coordinates.map(projectPosition), width_m / 2000), "fill-rule": "nonzero" };
-  return [createShape("path", attributes), circle];
+function createFootprint({ lon, lat, radius_m, footprint, width_m = 0 }, { projectPosition, computeStretch }) {
+  const stretch = computeStretch(lat);
+  const transform = `scale(${stretch} 1)`;
+  /** @type {(position: Point) => Point} */
+  const projectLocally = (position) => {
+    const [x, y] = projectPosition(position);
+    return [x / stretch, y];
+  };
+  /** @type {(centre: Point, radiusKm: number) => SVGCircleElement} */
+  const createCircle = ([cx, cy], radiusKm) => {
+    const circle = createShape("circle", { cx, cy, transform });
+    circle.style.setProperty("--radius", `${radiusKm}px`);
+    return circle;
+  };
+  if (!footprint) return [createCircle(projectLocally([lon, lat]), radius_m / 1000)];
+  const isPolygon = footprint.type === "Polygon";
+  const rings = (isPolygon ? footprint.coordinates : [footprint.coordinates]).map((ring) => ring.map(projectLocally));
+  // The circle stands in for a line or polygon that is too small to see. That may lie far from the put's position.
+  const { x, y, width, height } = computeBounds(rings[0]);
+  const marker = createCircle([x, y], Math.max(width, height) / 2 + width_m / 2000);
+  marker.classList.add("marker");
+  const attributes = isPolygon
+    ? { d: formatRings(rings), "fill-rule": "evenodd" }
+    : { d: formatWideLine(rings[0], width_m / 2000), "fill-rule": "nonzero" };
+  return [createShape("path", { ...attributes, transform }), marker];
 }
 
 /**
  * Returns the shapes in drawing order: by class, then the largest first, and the selected one last.
  * @param {Observation[]} observations
  * @param {string} selectedId
- * @param {(position: Point) => Point} projectPosition Converts a longitude and latitude to kilometres on the map.
+ * @param {Projection} projection
  */
-export function createFootprints(observations, selectedId, projectPosition) {
+export function createFootprints(observations, selectedId, projection) {
   const getLayer = (/** @type {Observation} */ observation) =>
     observation.id === selectedId ? Infinity : FOOTPRINT_CLASSES.indexOf(classifyObservation(observation));
   const sorted = observations.toSorted((a, b) => getLayer(a) - getLayer(b) || b.radius_m - a.radius_m);
   return sorted.flatMap((observation) => {
-    const shapes = createFootprint(observation, projectPosition);
+    const shapes = createFootprint(observation, projection);
     for (const { classList } of shapes) {
       classList.add(classifyObservation(observation));
       classList.toggle("pending", observation.isPending);

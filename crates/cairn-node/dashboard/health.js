@@ -5,6 +5,8 @@ import { computeAgeS } from "./format.js";
 
 /** A report normally needs under an hour: one gap between passes, and a satellite's way to a station. */
 export const SILENCE_HOURS = 3;
+/** A longer gap between passes ends `plan_expires_at`. */
+export const MAX_PLAN_GAP_HOURS = 24;
 /** As in the alert CairnDiskFilling. */
 const MIN_FREE_SHARE = 0.2;
 
@@ -22,15 +24,22 @@ export function isSilent({ health, revoked }, now) {
  * @param {FleetNode} node
  */
 export function isNearlyFull({ health }) {
-  return Boolean(health?.details && health.details.free_bytes < MIN_FREE_SHARE * health.capacity_bytes);
+  return Boolean(health?.details && health.details.free_bytes <= MIN_FREE_SHARE * health.capacity_bytes);
 }
 
 /**
  * @param {FleetNode} node
  * @param {string} now
  */
-export function hasExpiredPlan({ health, role }, now) {
-  if (!health) return false;
+export function hasExpiredPlan({ health }, now) {
+  return Boolean(health?.plan_expires_at && computeAgeS(health.plan_expires_at, now) > 0);
+}
+
+/**
+ * Returns whether the node had no plan at its last report, or one that starts after more than `MAX_PLAN_GAP_HOURS`.
+ * @param {FleetNode} node
+ */
+export function lacksStartedPlan({ health, role }) {
   // A station needs no passes if it has terrestrial links.
-  return health.plan_expires_at ? computeAgeS(health.plan_expires_at, now) > 0 : role !== "station";
+  return health?.plan_expires_at === null && role !== "station";
 }

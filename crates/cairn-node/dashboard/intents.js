@@ -34,5 +34,7 @@ async function createIntentItem({ name }) {
 export async function refreshIntents() {
   const { intents } = await fetchJson("intents");
   intents.sort((a, b) => Date.parse(a.expected_at) - Date.parse(b.expected_at));
-  patchChildren(findElement("#intents"), await Promise.all(intents.slice(0, MAX_INTENT_COUNT).map(createIntentItem)));
+  const items = await Promise.all(intents.slice(0, MAX_INTENT_COUNT).map(createIntentItem));
+  if (intents.length > items.length) items.push(createElement("li", {}, `And ${intents.length - items.length} more`));
+  patchChildren(findElement("#intents"), items);
 }

@@ -1,13 +1,13 @@
 // Signs in, polls the node, and connects the map, the node table and the query panel.
 
-/** @import { FleetNode } from "./types.d.ts" */
+/** @import { FleetNode, Query } from "./types.d.ts" */
 import { AnswerPanel } from "./answer.js";
 import { fetchJson, hasToken } from "./api.js";
 import { createElement, findElement, findInput } from "./dom.js";
 import { refreshIntents } from "./intents.js";
 import { FleetMap } from "./map.js";
 import { NodeTable } from "./nodes.js";
-import { pollNode } from "./poll.js";
+import { AgeLabel, pollNode } from "./poll.js";
 import { startSession } from "./session.js";
 import { drawSummary } from "./summary.js";
 
@@ -19,6 +19,7 @@ const DATA_TIMING = { overdueMs: 30_000 };
 const map = new FleetMap(queryArea);
 const panel = new AnswerPanel(map);
 const table = new NodeTable((name) => map.selectRobot(name));
+const fleetAge = new AgeLabel("#fleet-age");
 const areaInput = findInput("#area-name");
 /** @type {FleetNode[] | undefined} */
 let fleetNodes;
@@ -27,15 +28,24 @@ let areaNames = [];
 /** @type {number | undefined} */
 let drawnManifestNumber;
 
+/**
+ * @param {string} title
+ * @param {Query} query
+ */
+function openQuery(title, query) {
+  resetAnswerDelay();
+  panel.openQuery(title, query);
+}
+
 /** @param {string} name */
 function queryArea(name) {
   areaInput.value = name;
-  panel.openQuery(name, { area: name });
+  openQuery(name, { area: name });
 }
 
 function queryView() {
   areaInput.value = "";
-  panel.openQuery("The map's view", { geometry: map.getViewPolygon() });
+  openQuery("The outlined ground", { geometry: map.getViewPolygon() });
 }
 
 /** @param {string} text An area's name in any letter case, a part of a name, or "latitude, longitude". */
@@ -61,6 +71,7 @@ async function refreshStatus() {
 }
 
 async function refreshFleet() {
+  const requestedAtMs = Date.now();
   const [status, { nodes }, schedule] = await Promise.all([
     fetchJson("status"),
     fetchJson("fleet"),
@@ -70,6 +81,7 @@ async function refreshFleet() {
   findElement("main").hidden = !hasToken();
   drawSummary(status, nodes);
   table.drawNodes(nodes, schedule, status);
+  fleetAge.setRequestTime(requestedAtMs);
   if (status.manifest_number !== drawnManifestNumber) {
     const { features } = await fetchJson("areas");
     areaNames = features.map((area) => area.properties.name);
@@ -78,7 +90,7 @@ async function refreshFleet() {
   }
   map.drawRobots(nodes, status.time);
   if (status.role === "robot") await refreshIntents();
-  map.drawCoverage((await fetchJson("coverage")).newest_captured_at, status.time);
+  map.drawCoverage(await fetchJson("coverage"), status.time);
 }
 
 findElement("#area-form").onsubmit = (event) => {
@@ -89,4 +101,4 @@ findElement("#query-view").onclick = queryView;
 startSession();
 pollNode("its status", refreshStatus, STATUS_TIMING);
 pollNode("the fleet", refreshFleet, DATA_TIMING);
-pollNode("the answer", () => panel.refreshAnswer(), DATA_TIMING);
+const resetAnswerDelay = pollNode("the answer", () => panel.refreshAnswer(), DATA_TIMING);

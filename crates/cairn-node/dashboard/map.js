@@ -1,10 +1,11 @@
 // The map: areas by coverage age, robots, and the observations of the selected area.
 //
 // Map units are kilometres in an equirectangular projection around the survey's centre, with y growing southwards.
+// The view rescales x, so that shapes and distances are true at the latitude of its own centre.
 
-/** @import { Area, FleetNode, Observation, Point } from "./types.d.ts" */
+/** @import { Area, Coverage, FleetNode, Observation, Point, Query } from "./types.d.ts" */
 import { createElement, createShape, findElement } from "./dom.js";
-import { createFootprints, FOOTPRINT_CLASSES, formatRings } from "./footprints.js";
+import { computeBounds, createFootprints, FOOTPRINT_CLASSES, formatRings } from "./footprints.js";
 import { computeAgeS, formatDateTime } from "./format.js";
 import { isSilent } from "./health.js";
 import { patchChildren } from "./patch.js";
@@ -13,6 +14,8 @@ const KM_PER_DEGREE = 111.195;
 /** With more names in view, none is shown. */
 const MAX_LABEL_COUNT = 120;
 const LABEL_CHARACTER_PX = { width: 7.5, height: 16 };
+/** Bounds the stretch of the projection, which is infinite at a pole. */
+const MAX_LATITUDE = 89.9;
 const DRAG_THRESHOLD_PX = 4;
 /** Pixels per kilometre at which a valley fills the map. */
 const VALLEY_SCALE = 40;
@@ -26,6 +29,10 @@ const AGE_CLASSES = [
 /** @param {number} degrees */
 const convertToRadians = (degrees) => (degrees * Math.PI) / 180;
 
+/** @param {number} lat */
+const computeKmPerDegreeEast = (lat) =>
+  KM_PER_DEGREE * Math.cos(convertToRadians(Math.min(Math.abs(lat), MAX_LATITUDE)));
+
 /** @param {number} lon */
 const wrapLongitude = (lon) => lon - 360 * Math.round(lon / 360);
 
@@ -36,15 +43,6 @@ const wrapLongitude = (lon) => lon - 360 * Math.round(lon / 360);
 function roundStep(value) {
   const power = 10 ** Math.floor(Math.log10(value));
   return power * ([5, 2].find((factor) => factor * power <= value) ?? 1);
-}
-
-/** @param {Point[]} points */
-function computeBounds(points) {
-  let [left, top, right, bottom] = [Infinity, Infinity, -Infinity, -Infinity];
-  for (const [x, y] of points) {
-    [left, top, right, bottom] = [Math.min(left, x), Math.min(top, y), Math.max(right, x), Math.max(bottom, y)];
-  }
-  return { x: (left + right) / 2, y: (top + bottom) / 2, width: right - left, height: bottom - top };
 }
 
 /** @param {FleetNode[]} nodes */
@@ -63,6 +61,8 @@ export class FleetMap {
   /** Until the user pans or zooms, the view follows the extent of the data. */
   #isFollowingExtent = true;
   #selectedArea = "";
+  /** @type {Point[][]} The rings of a searched view, in longitude and latitude. */
+  #searchedRings = [];
   #selectedRobot = "";
   /** @type {Map<string, {shape: SVGPathElement, points: Point[], labelPoint: Point}>} */
   #areas = new Map();
@@ -80,7 +80,7 @@ export class FleetMap {
       if (buttons !== 1) return;
       dragDistancePx += Math.hypot(movementX, movementY);
       const { x, y, scale } = this.#view;
-      this.#setView(x - movementX / scale, y - movementY / scale, scale);
+      this.#setView(x - movementX / this.#computeScaleX(y, scale), y - movementY / scale, scale);
     });
     element.addEventListener("click", ({ clientX, clientY }) => {
       // A robot's marker can hide a small area.
@@ -96,7 +96,8 @@ export class FleetMap {
     findElement("#zoom-in").onclick = () => this.#zoomAt(2, 0, 0);
     findElement("#zoom-out").onclick = () => this.#zoomAt(0.5, 0, 0);
     findElement("#zoom-all").onclick = () => this.#fitExtent();
-    new ResizeObserver(() => this.#updateView()).observe(findElement("#map-panel"));
+    const observer = new ResizeObserver(() => this.#updateView());
+    for (const selector of ["#map-panel", "#map-legend"]) observer.observe(findElement(selector));
     findElement("#map-legend").append(
       "Newest observation",
       ...AGE_CLASSES.map(({ label }, index) => createElement("span", { class: `key age-${index}` }, label)),
@@ -135,27 +136,30 @@ export class FleetMap {
       this.#areas.set(properties.name, { shape, points, labelPoint: [x, y] });
     }
     findElement("#map-areas").replaceChildren(...[...this.#areas.values()].map((area) => area.shape));
-    this.selectArea(this.#selectedArea);
+    this.#drawSelection();
     this.drawObservations(...this.#drawnObservations);
     findElement("#map-legend").ariaBusy = "true";
     return positions.length > 0;
   }
 
   /**
-   * @param {Record<string, string>} newestCapturedAt By area name.
+   * @param {Coverage} coverage
    * @param {string} now
    */
-  drawCoverage(newestCapturedAt, now) {
+  drawCoverage({ newest_captured_at, only_future_captures }, now) {
     findElement("#map-legend").ariaBusy = null;
-    const times = new Map(Object.entries(newestCapturedAt));
+    const times = new Map(Object.entries(newest_captured_at));
     for (const [name, { shape }] of this.#areas) {
       const time = times.get(name);
-      const ageS = time ? computeAgeS(time, now) : NaN;
-      const ageClass = time ? AGE_CLASSES.findIndex(({ maxAgeS }) => ageS < maxAgeS) : "none";
+      const isCovered = time !== undefined || only_future_captures.includes(name);
+      // A capture in the future has no age, so it counts as old.
+      const ageS = time ? computeAgeS(time, now) : Number.MAX_VALUE;
+      const ageClass = isCovered ? AGE_CLASSES.findIndex(({ maxAgeS }) => ageS < maxAgeS) : "none";
       // An area that gains coverage moves above its neighbours.
-      if (time && shape.classList.contains("age-none")) shape.parentElement?.append(shape);
+      if (isCovered && shape.classList.contains("age-none")) shape.parentElement?.append(shape);
       shape.classList.replace(shape.classList[0], `age-${ageClass}`);
-      const description = time ? `newest observation at ${formatDateTime(time)} UTC` : "no observation";
+      const undatedText = isCovered ? "only observations that are dated in the future" : "no observation";
+      const description = time ? `newest observation at ${formatDateTime(time)} UTC` : undatedText;
       patchChildren(shape, [createShape("title", {}, `${name}: ${description}`)]);
     }
   }
@@ -183,14 +187,28 @@ export class FleetMap {
    */
   drawObservations(observations, selectedId) {
     this.#drawnObservations = [observations, selectedId];
-    const shapes = createFootprints(observations, selectedId, (position) => this.#projectPosition(position));
-    findElement("#map-observations").replaceChildren(...shapes);
+    const shapes = createFootprints(observations, selectedId, {
+      projectPosition: (position) => this.#projectPosition(position),
+      computeStretch: (lat) => this.#computeStretch(lat),
+    });
+    // Scans lie under the robots and the names, and all other shapes above them.
+    const isScan = (/** @type {Element} */ shape) => shape.matches(".scan:not(.selected)");
+    findElement("#map-scans").replaceChildren(...shapes.filter(isScan));
+    findElement("#map-observations").replaceChildren(...shapes.filter((shape) => !isScan(shape)));
   }
 
-  /** @param {string} selectedName Empty for none. */
-  selectArea(selectedName) {
-    for (const [name, { shape }] of this.#areas) shape.classList.toggle("selected", name === selectedName);
-    this.#selectedArea = selectedName;
+  /**
+   * Outlines the ground of `query`.
+   * @param {Query} query With an empty `area` for none.
+   */
+  selectGround(query) {
+    [this.#selectedArea, this.#searchedRings] = "area" in query ? [query.area, []] : ["", query.geometry.coordinates];
+    this.#drawSelection();
+  }
+
+  #drawSelection() {
+    for (const [name, { shape }] of this.#areas) shape.classList.toggle("selected", name === this.#selectedArea);
+    findElement("#map-searched").setAttribute("d", formatRings(this.#projectRings(this.#searchedRings)));
     this.#drawView();
   }
 
@@ -199,7 +217,7 @@ export class FleetMap {
     const { x, y, scale } = this.#view;
     const { width, height } = this.#element.getBoundingClientRect();
     // An edge of over 180 degrees would go the other way around the world.
-    const halfWidthDegrees = Math.min(width / 2 / scale / this.#getKmPerDegreeEast(), 89);
+    const halfWidthDegrees = Math.min(width / 2 / this.#computeScaleX(y, scale) / this.#getKmPerDegreeEast(), 89);
     const centerLon = this.#origin.lon + x / this.#getKmPerDegreeEast();
     const ring = [
       [-1, 1],
@@ -209,7 +227,8 @@ export class FleetMap {
       [-1, 1],
     ].map(([east, south]) => {
       const lat = this.#origin.lat - (y + (south * height) / 2 / scale) / KM_PER_DEGREE;
-      return [wrapLongitude(centerLon + east * halfWidthDegrees), Math.min(Math.max(lat, -90), 90)];
+      const lon = wrapLongitude(centerLon + east * halfWidthDegrees);
+      return /** @type {Point} */ ([lon, Math.min(Math.max(lat, -90), 90)]);
     });
     return { type: "Polygon", coordinates: [ring] };
   }
@@ -250,7 +269,24 @@ export class FleetMap {
   }
 
   #getKmPerDegreeEast() {
-    return KM_PER_DEGREE * Math.cos(convertToRadians(this.#origin.lat));
+    return computeKmPerDegreeEast(this.#origin.lat);
+  }
+
+  /**
+   * Returns the map units per kilometre eastwards at `lat`.
+   * @param {number} lat
+   */
+  #computeStretch(lat) {
+    return this.#getKmPerDegreeEast() / computeKmPerDegreeEast(lat);
+  }
+
+  /**
+   * Returns the pixels per map unit along x, in a view that is centred on `y`.
+   * @param {number} y
+   * @param {number} scale
+   */
+  #computeScaleX(y, scale) {
+    return scale / this.#computeStretch(this.#origin.lat - y / KM_PER_DEGREE);
   }
 
   #updateView() {
@@ -267,7 +303,8 @@ export class FleetMap {
   #fitPoints(points) {
     if (points.length === 0) return;
     const [{ x, y, width, height }, size] = [computeBounds(points), this.#element.getBoundingClientRect()];
-    this.#setView(x, y, Math.min((0.85 * size.width) / (width || 1), (0.8 * size.height) / (height || 1)));
+    const widthKm = width * this.#computeScaleX(y, 1);
+    this.#setView(x, y, Math.min((0.85 * size.width) / (widthKm || 1), (0.8 * size.height) / (height || 1)));
   }
 
   /**
@@ -279,8 +316,9 @@ export class FleetMap {
   #zoomAt(factor, offsetX, offsetY) {
     const { x, y, scale } = this.#view;
     const newScale = Math.min(Math.max(scale * factor, 0.02), 5000);
-    const shift = 1 / scale - 1 / newScale;
-    this.#setView(x + offsetX * shift, y + offsetY * shift, newScale);
+    const newY = y + offsetY / scale - offsetY / newScale;
+    const newX = x + offsetX / this.#computeScaleX(y, scale) - offsetX / this.#computeScaleX(newY, newScale);
+    this.#setView(newX, newY, newScale);
   }
 
   /**
@@ -295,9 +333,14 @@ export class FleetMap {
 
   #drawView() {
     const [{ x, y, scale }, { width, height }] = [this.#view, this.#element.getBoundingClientRect()];
-    const [left, top] = [width / 2 - x * scale, height / 2 - y * scale];
-    findElement("#map-content").setAttribute("transform", `translate(${left} ${top}) scale(${scale})`);
-    findElement("#map-observations").style.setProperty("--pixel", `${1 / scale}px`);
+    const scaleX = this.#computeScaleX(y, scale);
+    const [left, top] = [width / 2 - x * scaleX, height / 2 - y * scale];
+    for (const selector of ["#map-content", "#map-observations"]) {
+      findElement(selector).setAttribute("transform", `translate(${left} ${top}) scale(${scaleX} ${scale})`);
+    }
+    for (const selector of ["#map-scans", "#map-observations"]) {
+      findElement(selector).style.setProperty("--pixel", `${1 / scale}px`);
+    }
     findElement("#map-robots").setAttribute("stroke-width", String(Math.min(2 + scale, 10)));
     // A wide outline keeps the colour of an area visible when it is smaller than a marker.
     findElement("#map-areas").setAttribute("stroke-width", String(Math.max(6 - 2 * scale, 1.5)));
@@ -311,7 +354,7 @@ export class FleetMap {
     const labels = [...this.#robots, ...areaLabels]
       .map(([name, point]) => ({
         name,
-        x: left + point[0] * scale,
+        x: left + point[0] * scaleX,
         y: top + point[1] * scale - (name === this.#selectedRobot ? 17 : 9),
       }))
       .filter((label) => label.x > 0 && label.x < width && label.y > 0 && label.y < height);
@@ -326,7 +369,7 @@ export class FleetMap {
     );
 
     findElement("#map-graticule").replaceChildren(
-      ...listGraticuleLines(this.#origin.lon, left, scale * this.#getKmPerDegreeEast(), width).flatMap((line) => [
+      ...listGraticuleLines(this.#origin.lon, left, scaleX * this.#getKmPerDegreeEast(), width).flatMap((line) => [
         createShape("path", { d: `M${line.offsetPx},0V${height}` }),
         createShape("text", { x: line.offsetPx + 4, y: 14 }, formatDegrees(wrapLongitude(line.degrees), "EW")),
       ]),

@@ -28,6 +28,12 @@ const COLUMNS = [
   },
 ];
 
+/**
+ * Only a station knows the contacts between other nodes.
+ * @param {Status} status
+ */
+const getPassTitle = ({ role }) => (role === "station" ? "Next pass" : `Next pass with this ${role}`);
+
 export class NodeTable {
   #filter = findInput("#node-filter");
   #axis = createShape("svg", { role: "img", "aria-label": "Scheduled passes, in UTC" });
@@ -59,6 +65,7 @@ export class NodeTable {
     const timeline = new Timeline(members, schedule, status.time);
     const nodes = members.filter((node) => status.role === "station" || node.health || timeline.hasContacts(node.name));
     this.#data = { nodes, timeline, status };
+    findElement(`#nodes th:nth-child(${COLUMNS.length}) button`).textContent = getPassTitle(status);
     this.#axis.replaceChildren(...timeline.createTicks());
     this.#drawRows();
   }
@@ -92,7 +99,7 @@ export class NodeTable {
    */
   #createNodeRow(node, timeline, status) {
     const { name, role, revoked, health } = node;
-    const titles = COLUMNS.map((column) => column.title);
+    const titles = COLUMNS.map((column) => column.title).with(-1, getPassTitle(status));
     const row = createRow(titles, [
       role === "robot" && health?.position
         ? createButton(name, `Show ${name} on the map`, () => this.#handleRobotClick(name))

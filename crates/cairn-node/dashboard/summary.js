@@ -3,7 +3,14 @@
 /** @import { FleetNode, Status } from "./types.d.ts" */
 import { createElement, findElement } from "./dom.js";
 import { computeAgeS, formatAge, formatBytes, formatCount, formatDateTime, formatDuration } from "./format.js";
-import { hasExpiredPlan, isNearlyFull, isSilent, SILENCE_HOURS } from "./health.js";
+import {
+  hasExpiredPlan,
+  isNearlyFull,
+  isSilent,
+  lacksStartedPlan,
+  MAX_PLAN_GAP_HOURS,
+  SILENCE_HOURS,
+} from "./health.js";
 import { patchChildren } from "./patch.js";
 
 const MAX_LISTED_NAME_COUNT = 5;
@@ -14,13 +21,12 @@ const MAX_LISTED_NAME_COUNT = 5;
  */
 export function drawSummary(status, nodes) {
   const members = nodes.filter((node) => !node.revoked);
-  const planRemainingS = computeAgeS(status.time, status.plan_expires_at ?? status.time);
   const figures = {
     "Observations held here": formatCount(status.observation_count),
     ...(status.role === "station" ? listFleetFigures(status, members) : listOwnFigures(status)),
     ...(status.catching_up && { "Catching up": describeCatchUp(status) }),
     "Open links": formatCount(status.open_links.length),
-    "Contact plan": planRemainingS > 0 ? `${formatDuration(planRemainingS)} left` : "expired",
+    "Contact plan": describePlan(status),
   };
   patchChildren(
     findElement("#figures"),
@@ -36,6 +42,16 @@ export function drawSummary(status, nodes) {
   patchChildren(findElement("#node-name"), [status.node]);
   findElement("#clock").textContent = `${formatDateTime(status.time)} UTC`;
   document.title = `Cairn: ${status.node}`;
+}
+
+/** @param {Status} status */
+function describePlan({ role, time, plan_expires_at, coming_passes }) {
+  const remainingS = computeAgeS(time, plan_expires_at ?? time);
+  if (remainingS > 0) return `${formatDuration(remainingS)} left`;
+  if (coming_passes.length === 0) return plan_expires_at ? "expired" : "no contacts";
+  // A station's list also has its terrestrial links.
+  if (role === "station") return `no pass within ${MAX_PLAN_GAP_HOURS} h`;
+  return `next pass in ${formatDuration(computeAgeS(time, coming_passes[0].start_at))}`;
 }
 
 /** @param {Status} status */
@@ -85,6 +101,7 @@ function listFleetWarnings(status, members) {
   const conditions = [
     [`silent for over ${SILENCE_HOURS} h`, (node) => isSilent(node, status.time)],
     ["the contact plan has expired on", (node) => hasExpiredPlan(node, status.time)],
+    [`no pass was planned within ${MAX_PLAN_GAP_HOURS} h of the last report on`, lacksStartedPlan],
     ["storage is full or nearly full on", isNearlyFull],
     ["unsaved observations were lost to corruption on", (node) => node.health?.lost_count],
   ];

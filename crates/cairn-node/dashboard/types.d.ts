@@ -2,6 +2,13 @@
 
 export type Point = [x: number, y: number];
 
+export interface Projection {
+  /** Converts a longitude and latitude to map units. */
+  projectPosition: (position: Point) => Point;
+  /** Returns the map units per kilometre eastwards at a latitude. */
+  computeStretch: (lat: number) => number;
+}
+
 export interface Status {
   node: string;
   role: FleetNode["role"];
@@ -15,6 +22,7 @@ export interface Status {
   last_contact_at: string | null;
   manifest_number: number;
   plan_expires_at: string | null;
+  coming_passes: { start_at: string }[];
   warnings: string[];
 }
 
@@ -62,7 +70,7 @@ export interface RankedHeader {
   radius_m: number;
   media_type: string;
   size_bytes: number;
-  properties: object;
+  properties: Record<string, unknown>;
   footprint?: { type: "LineString"; coordinates: Point[] } | { type: "Polygon"; coordinates: Point[][] };
   width_m?: number;
   captured_in_future?: boolean;
@@ -74,7 +82,7 @@ export interface RankedHeader {
 /** An entry of either list of an answer. */
 export type Observation = RankedHeader & { isPending: boolean; isDistinct: boolean };
 
-export type Query = { area: string } | { geometry: object };
+export type Query = { area: string } | { geometry: { type: string; coordinates: Point[][] } };
 
 export interface KindCoverage {
   distinct: boolean;
@@ -93,9 +101,15 @@ export interface Answer {
   answered_at: string;
   coverage: Record<string, KindCoverage>;
   estimated_recall: number | null;
+  truncated: boolean;
   catching_up: boolean;
   features: { properties: RankedHeader }[];
   pending: { properties: RankedHeader }[];
+}
+
+export interface Coverage {
+  newest_captured_at: Record<string, string>;
+  only_future_captures: string[];
 }
 
 export interface IntentProgress {
@@ -110,7 +124,6 @@ export interface Responses {
   fleet: { nodes: FleetNode[] };
   areas: { features: Area[] };
   schedule: Schedule;
-  coverage: { newest_captured_at: Record<string, string> };
-  query: Answer;
+  coverage: Coverage;
   intents: { intents: { name: string; expected_at: string }[] };
 }

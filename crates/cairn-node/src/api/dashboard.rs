@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use axum::http::header;
 use axum::routing::get;
 use axum::{Json, Router};
-use cairn_model::clock::is_in_future;
+use cairn_model::clock::CLOCK_TOLERANCE_MS;
+use cairn_model::query_area::QueryArea;
 use cairn_store::Store;
 use jiff::Timestamp;
 use serde::Serialize;
@@ -19,9 +20,6 @@ use super::problem::ApiResult;
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
     connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
     require-trusted-types-for 'script'; trusted-types 'none'";
-
-/// The arrivals per index tile that `/v1/coverage` examines, so that its cost does not grow with the archive.
-const LATEST_ARRIVAL_COUNT: usize = 4;
 
 macro_rules! embed_file {
     ($name:literal, $media_type:expr) => {
@@ -49,6 +47,7 @@ const FILES: &[(&str, &str, &str)] = &[
     embed_file!("nodes.js", SCRIPT),
     embed_file!("patch.js", SCRIPT),
     embed_file!("poll.js", SCRIPT),
+    embed_file!("properties.js", SCRIPT),
     embed_file!("session.js", SCRIPT),
     embed_file!("summary.js", SCRIPT),
     embed_file!("timeline.js", SCRIPT),
@@ -101,30 +100,30 @@ pub async fn get_schedule(api: Api) -> Json<Schedule> {
 
 #[derive(Serialize, ToSchema)]
 pub struct Coverage {
-    /// By area name. An area without an observation is absent.
+    /// By area name. Captures that are dated in the future do not count, and an area without any other is absent.
     newest_captured_at: BTreeMap<String, Timestamp>,
+    /// The areas whose observations are all dated in the future.
+    only_future_captures: Vec<String>,
 }
 
 /// Get the time of the newest observation of each area
 ///
-/// It examines only the latest arrivals, so a time can be too early, but never too late. `/v1/query` is exact.
+/// It counts what a query of the area matches, on board or pending.
 #[utoipa::path(get, path = "/v1/coverage", responses((status = 200, description = "As held here", body = Coverage)))]
 pub async fn get_coverage(api: Api) -> ApiResult<Json<Coverage>> {
     let fleet = api.node.get_snapshot().fleet.clone();
-    let now = api.node.now();
+    let latest_at = api.node.now() + CLOCK_TOLERANCE_MS;
     let compute_coverage = move |store: &Store| {
-        let mut newest_captured_at = BTreeMap::new();
+        let mut coverage = Coverage { newest_captured_at: BTreeMap::new(), only_future_captures: Vec::new() };
         for area in fleet.areas.iter() {
-            let mut newest_at = None;
-            store.scan_region(area.get_region(), LATEST_ARRIVAL_COUNT, |item| {
-                let is_counted =
-                    item.kind.is_some() && !is_in_future(item.captured_at, now) && !fleet.retractions.contains(item);
-                newest_at = newest_at.max(is_counted.then_some(item.captured_at));
-                is_counted
-            })?;
-            newest_captured_at.extend(newest_at.map(|time| (area.name.clone(), convert_time(time))));
+            let ground = QueryArea::from_area(area, fleet.model.resolution);
+            if let Some(time) = store.find_newest_capture(&ground, &fleet, i64::MIN..=latest_at)? {
+                coverage.newest_captured_at.insert(area.name.clone(), convert_time(time));
+            } else if store.find_newest_capture(&ground, &fleet, latest_at + 1..=i64::MAX)?.is_some() {
+                coverage.only_future_captures.push(area.name.clone());
+            }
         }
-        Ok(Json(Coverage { newest_captured_at }))
+        Ok(Json(coverage))
     };
     let _permits = api.limits.scans.admit_request().await?;
     api.node.run_on_store(compute_coverage).await?

@@ -40,13 +40,11 @@ fn find_plan_warning(snapshot: &Snapshot, node: NodeId, now: Timestamp) -> Optio
     }
     let later_contact =
         snapshot.plan.iter_contacts(node, now, Timestamp::MAX).find(|contact| contact.start_at > expires_at);
-    let state = if expires_at > now {
-        format!("the contact plan ends within {PLAN_WARNING_HOURS} hours")
-    } else {
-        "the contact plan has no further contact for this node".into()
-    };
-    Some(match later_contact {
-        Some(contact) => format!("{state}, and resumes only at {}", format_time(contact.start_at)),
-        None => state,
+    let ending = format!("the contact plan ends within {PLAN_WARNING_HOURS} hours");
+    Some(match (expires_at > now, later_contact.map(|contact| format_time(contact.start_at))) {
+        (true, Some(time)) => format!("{ending}, and resumes only at {time}"),
+        (true, None) => ending,
+        (false, Some(time)) => format!("the contact plan has no contact for this node until {time}"),
+        (false, None) => "the contact plan has no further contact for this node".into(),
     })
 }
