@@ -41,6 +41,8 @@ def captures(endpoints: dict[str, Endpoint], state_directory: Path) -> list[Capt
     for arguments in (["retract", captures[0].id], ["publish"]):
         endpoints["south"].run_command(CAIRN, "fleet", *arguments, "--fleet", state_directory / "fleet")
     wait_until(lambda: (status := clients["south"].get_status()).observation_count == 30 and not status.catching_up)
+    # Reports can arrive some seconds after the observations.
+    wait_until(lambda: all(node.health for node in clients["south"].get_fleet().nodes if node.name in ROBOTS))
     return captures
 
 
