@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use cairn_testbed::search::{Stressor, generate_trial, search_faults};
+use cairn_testbed::search::{SearchResult, Stressor, generate_trial, search_faults};
 use clap::ValueEnum;
 use indicatif::ProgressBar;
 
@@ -54,14 +54,15 @@ pub fn run_command(Arguments { seeds, write_scenario, shrink, stressors, threads
     }
     let thread_count = threads.map_or(std::thread::available_parallelism()?.get(), usize::from);
     let progress = ProgressBar::new(seed_count);
-    let violations = search_faults(seeds, stressors, thread_count, || progress.inc(1))?;
+    let SearchResult { violations, lost_count } = search_faults(seeds, stressors, thread_count, || progress.inc(1))?;
     progress.finish_and_clear();
     format.print_result(&violations, |violations| {
+        let losses = format!("{lost_count} saved observations ended without a copy");
         if violations.is_empty() {
-            return format!("{seed_count} of {seed_count} seeds passed");
+            return format!("{seed_count} of {seed_count} seeds passed\n{losses}");
         }
         let rows = violations.iter().map(|found| [found.seed.to_string(), found.rule.into(), found.example.clone()]);
-        format_table(["SEED", "RULE", "EXAMPLE"], rows)
+        format!("{}\n{losses}", format_table(["SEED", "RULE", "EXAMPLE"], rows))
     })?;
     let failed_count = violations.chunk_by(|left, right| left.seed == right.seed).count();
     ensure!(failed_count == 0, "{failed_count} of {seed_count} seeds failed");

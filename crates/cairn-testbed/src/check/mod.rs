@@ -12,13 +12,14 @@ mod residual;
 mod saved;
 mod verdict;
 
+use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use cairn_model::fleet::{NodeId, Role};
 use rayon::prelude::*;
 
 pub use first_payload_deadline::FIRST_PAYLOAD_LIMIT_S;
-pub use never_lost::FINAL_LOSS_RULE;
+pub use never_lost::{FINAL_LOSS_RULE, OVERDUE_LOSS_RULE, ROUTED_LOSS_RULE};
 pub use replication_deadline::REPLICATION_DEADLINE_RULE;
 pub use residual::RESIDUAL_DEADLINE_RULE;
 pub(crate) use verdict::MAX_ROUTED_VIOLATION_COUNT;
@@ -39,7 +40,13 @@ pub fn check_run_within_capacity(scenario: &Scenario, run: &Run) -> Verdicts {
 }
 
 fn validate_input(input: &Input<'_>) -> Verdicts {
-    let promises = Promise::ALL.into_par_iter().map(|promise| (promise, input.validate_promise(promise))).collect();
+    let mut promises: BTreeMap<_, _> =
+        Promise::ALL.into_par_iter().map(|promise| (promise, input.validate_promise(promise))).collect();
+    // A missed deadline of an observation that ends without a copy is a loss.
+    for rule in [OVERDUE_LOSS_RULE, ROUTED_LOSS_RULE] {
+        let losses = promises.entry(Promise::TwoCycles).or_default().violations.remove_entry(rule);
+        promises.entry(Promise::NeverLost).or_default().violations.extend(losses);
+    }
     Verdicts { promises, consistency: consistency::validate_run(input) }
 }
 

@@ -10,6 +10,9 @@ use super::{FIRST_PAYLOAD_LIMIT_S, Input, Verdict};
 use crate::run::{CopyState, MismatchKind, StoredCopy, Time};
 
 pub const FINAL_LOSS_RULE: &str = "no copy left, although one could have been kept";
+/// Rules A and B of promise 5, for an observation that ends without a copy.
+pub const OVERDUE_LOSS_RULE: &str = "no copy left, although it was due at another station";
+pub const ROUTED_LOSS_RULE: &str = "no copy left, although a route to another station had room";
 const RECOVERY_DEADLINE_RULE: &str = "not recovered at a station";
 /// Recovery shares a station's links with new data, so it is due once they could carry this multiple of what was lost.
 const RECOVERY_VOLUME_FACTOR: f64 = 2.0;
@@ -62,10 +65,7 @@ fn check_corruption_counts(input: &Input<'_>, verdict: &mut Verdict) {
 /// capacity excuses it.
 fn check_final_losses(input: &Input<'_>, verdict: &mut Verdict) {
     let groups = input.evidence.copies.chunk_by(|left, right| left.observation == right.observation);
-    let losses = groups.filter(|copies| {
-        input.run.outcomes[copies[0].observation as usize].saved != Time::NEVER
-            && copies.iter().all(|copy| copy.removed != Time::NEVER)
-    });
+    let losses = groups.filter(|copies| input.run.is_lost(copies[0].observation));
     verdict.search_violations(FINAL_LOSS_RULE, &losses.collect::<Vec<_>>(), |copies| {
         Some(input.describe_copy(find_avoidable_removal(input, copies)?))
     });

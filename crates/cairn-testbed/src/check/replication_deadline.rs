@@ -5,7 +5,7 @@
 
 use cairn_model::fleet::{NodeId, Role};
 
-use super::{Deadlines, Input, Verdict, residual};
+use super::{Deadlines, Input, OVERDUE_LOSS_RULE, Verdict, residual};
 use crate::run::{CopyState, StoredCopy, Time};
 
 pub const REPLICATION_DEADLINE_RULE: &str = "replicated after two cycles";
@@ -24,9 +24,13 @@ pub(super) fn validate_run(input: &Input<'_>) -> Verdict {
         verdict.unchecked.push("the deadlines that ignore capacity (is_overloaded)".to_owned());
     } else {
         let stations: Vec<_> = input.scenario.iter_role(Role::Station).collect();
-        verdict.search_violations(REPLICATION_DEADLINE_RULE, &candidates, |observation| {
-            describe_late_station(input, &stations, *observation)
-        });
+        let (lost, kept): (Vec<_>, Vec<_>) =
+            candidates.iter().partition(|observation| input.run.is_lost(**observation));
+        for (rule, observations) in [(OVERDUE_LOSS_RULE, lost), (REPLICATION_DEADLINE_RULE, kept)] {
+            verdict.search_violations(rule, &observations, |observation| {
+                describe_late_station(input, &stations, *observation)
+            });
+        }
     }
     match &input.evidence.loads {
         Some(loads) => residual::check_deadlines(input, loads, &candidates, &mut verdict),

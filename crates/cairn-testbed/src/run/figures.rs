@@ -104,6 +104,7 @@ fn summarize_archive(scenario: &Scenario, run: &Run) -> Value {
         "refused_count": run.outcomes.iter().filter(|outcome| outcome.status == PutStatus::Refused).count(),
         "saved_count": run.outcomes.iter().filter(|outcome| outcome.saved != Time::NEVER).count(),
         "released_count": run.outcomes.iter().filter(|outcome| outcome.released != Time::NEVER).count(),
+        "lost_count": run.count_lost(),
         "peak_unsaved_count": count_peak_unsaved(scenario, run),
         "saved_share": saved_bytes.iter().sum::<f64>() / offered_bytes.iter().sum::<f64>(),
     "tail_saved_share": compute_tail_share(&saved_bytes, &offered_bytes),

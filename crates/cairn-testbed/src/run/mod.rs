@@ -67,6 +67,21 @@ pub struct Run {
 }
 
 impl Run {
+    /// Returns whether `observation` was saved, and no node has a copy at the end. It is false without [`Evidence`].
+    pub fn is_lost(&self, observation: u32) -> bool {
+        let all_copies = self.evidence.as_ref().map_or(&[][..], |evidence| &evidence.copies);
+        let copies = find_rows(all_copies, observation, |copy| copy.observation);
+        self.outcomes[observation as usize].saved != Time::NEVER
+            && !copies.is_empty()
+            && copies.iter().all(|copy| copy.removed != Time::NEVER)
+    }
+
+    /// Returns the number of observations for which [`Self::is_lost`] holds, or `None` without [`Evidence`].
+    pub fn count_lost(&self) -> Option<usize> {
+        let groups = self.evidence.as_ref()?.copies.chunk_by(|left, right| left.observation == right.observation);
+        Some(groups.filter(|copies| self.is_lost(copies[0].observation)).count())
+    }
+
     pub fn find_answer(&self, visit: usize) -> Option<&Answer> {
         self.answers.binary_search_by_key(&visit, |answer| answer.visit as usize).ok().map(|index| &self.answers[index])
     }

@@ -85,6 +85,7 @@ impl fmt::Display for Report {
                     ("tail", "tail_saved_share"),
                     ("saved", "saved_count"),
                     ("released", "released_count"),
+                    ("lost", "lost_count"),
                     ("refused", "refused_count"),
                     ("peak unsaved", "peak_unsaved_count"),
                 ],

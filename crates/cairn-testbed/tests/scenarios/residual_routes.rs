@@ -6,7 +6,9 @@
 use cairn_model::fleet::NodeId;
 use cairn_model::storage::StorageClass;
 use cairn_model::transfer::TransferClass;
-use cairn_testbed::check::{REPLICATION_DEADLINE_RULE, RESIDUAL_DEADLINE_RULE, check_run};
+use cairn_testbed::check::{
+    OVERDUE_LOSS_RULE, Promise, REPLICATION_DEADLINE_RULE, RESIDUAL_DEADLINE_RULE, ROUTED_LOSS_RULE, check_run,
+};
 use cairn_testbed::run::{Arrival, Run};
 
 use crate::fixture::*;
@@ -57,6 +59,19 @@ fn route_through_a_robot_sets_a_deadline_after_its_first_twenty_seconds() {
     for (stored_s, expected) in [(1921.0, [0, 0]), (1923.0, [0, 1]), (2499.0, [0, 1]), (2501.0, [1, 1])] {
         assert_eq!(count_late(build_history(&[]), stored_s), expected, "stored_s {stored_s}");
     }
+}
+
+#[test]
+fn overdue_observation_that_ends_without_a_copy_is_reported_as_lost_and_not_as_late() {
+    let wipes = ["scout", "relay", "north", "south"].map(|node| format!("4000,4010,wipe,{node},,\n")).concat();
+    let mut builder = build_history(&[add_fault(&wipes)]);
+    builder.contents.iter_mut().for_each(Vec::clear);
+    let (scenario, run) = builder.finish_with_answer(&[]);
+    let verdicts = check_run(&scenario, &run);
+    let rules = Vec::from_iter(verdicts.promises[&Promise::NeverLost].violations.keys().copied());
+    assert_eq!(rules, [ROUTED_LOSS_RULE, OVERDUE_LOSS_RULE], "{verdicts}");
+    assert!(verdicts.promises[&Promise::TwoCycles].is_kept(), "{verdicts}");
+    assert_eq!(run.count_lost(), Some(1));
 }
 
 #[test]

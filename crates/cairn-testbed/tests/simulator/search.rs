@@ -15,7 +15,7 @@ use rayon::prelude::*;
 use crate::fixture::*;
 
 fn search_seeds(seeds: Range<u64>, stressors: &[Stressor]) -> Vec<Violation> {
-    search_faults(seeds, stressors, std::thread::available_parallelism().unwrap().get(), || {}).unwrap()
+    search_faults(seeds, stressors, std::thread::available_parallelism().unwrap().get(), || {}).unwrap().violations
 }
 
 #[test]

@@ -12,7 +12,7 @@ use self::capacity::{Request, ResidualCapacity};
 use self::routes::{Router, Routes};
 use super::deadline::Schedule;
 use super::verdict::MAX_ROUTED_VIOLATION_COUNT;
-use super::{Input, Verdict};
+use super::{Input, ROUTED_LOSS_RULE, Verdict};
 use crate::run::{Load, Time, get_load_interval_ms};
 
 pub const RESIDUAL_DEADLINE_RULE: &str = "replicated after two cycles of a route that had room";
@@ -45,7 +45,8 @@ pub(super) fn check_deadlines(input: &Input<'_>, loads: &[Load], candidates: &[u
         let Some(lateness) = find_lateness(input, &capacity, &mut router, observation) else { continue };
         lateness.routes.reserve_route(&mut capacity, &build_request(input, observation), lateness.station);
         violation_count += 1;
-        verdict.reject_if(true, RESIDUAL_DEADLINE_RULE, || describe_lateness(input, observation, &lateness));
+        let rule = if input.run.is_lost(observation) { ROUTED_LOSS_RULE } else { RESIDUAL_DEADLINE_RULE };
+        verdict.reject_if(true, rule, || describe_lateness(input, observation, &lateness));
     }
 }
 
