@@ -40,10 +40,10 @@ pub enum Tier {
     StagedAndUndelivered,
     /// It was loaded for such a station, or no station has it.
     Relayed,
-    /// A station has lost data, and only one has receipted this. Its origin may have deleted it.
-    Endangered,
     /// A query has just listed it.
     Pinned,
+    /// A station has lost data, and this may be the last copy. Its origin may have deleted it.
+    Endangered,
 }
 
 pub struct Victim {
@@ -234,7 +234,7 @@ impl Eviction {
         }
         victims.retain_mut(|victim| {
             let Some(tier) = get_tier(victim.alias) else { return false };
-            victim.tier = if self.is_pinned(victim.alias, now) { Tier::Pinned } else { tier };
+            victim.tier = if self.is_pinned(victim.alias, now) { tier.max(Tier::Pinned) } else { tier };
             let is_needed = (Tier::Unreplicated..=Tier::Relayed).contains(&victim.tier);
             if is_needed && inventory.partials().contains_key(&victim.alias) {
                 // Its other ranges may never come, and it takes the space of the whole.
@@ -250,7 +250,7 @@ impl Eviction {
                 TransferClass::Replication | TransferClass::Spare => {
                     // If needed copies displaced each other freely, the first ones of every load would never arrive.
                     victim.is_contested = is_needed;
-                    victim.tier < Tier::Endangered
+                    victim.tier < Tier::Pinned
                 }
                 TransferClass::Requested | TransferClass::Delivery => victim.tier < Tier::Unreplicated,
             }

@@ -3,13 +3,14 @@
 //! A *receipt* lists everything of one stream that a station has verified and synced. [`cairn_model::claim`] defines
 //! when one is valid. An observation is *saved* while two stations have valid receipts for it.
 //!
-//! Every node has a [`ledger`]. Robots and satellites also have a [`loss_watch`], and stations an [`archive`], which owns
+//! Every node has a [`ledger`]. Robots and satellites also have [`last_copies`] and its [`loss_watch`], and stations an [`archive`], which owns
 //! the other modules here.
 
 pub mod archive;
 pub mod completeness;
 mod incarnations;
 pub mod issuer;
+pub mod last_copies;
 pub mod ledger;
 pub mod loss_watch;
 mod missing;

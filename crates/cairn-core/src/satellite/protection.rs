@@ -11,7 +11,6 @@ use crate::admission::relay_rank::{RankScale, RelayRank};
 use crate::contacts::iter_coming_contacts;
 use crate::context::Context;
 use crate::durability::ledger::ReceiptLedger;
-use crate::durability::loss_watch::Exposure;
 use crate::inventory::Inventory;
 use crate::link::table::LinkTable;
 use crate::timer::Timer;
@@ -66,8 +65,6 @@ pub struct Protection {
     unreplicated: AliasSet,
     /// At the last review: each station, the nearest first.
     destinations: Vec<Destination>,
-    /// See [`Tier::Endangered`].
-    endangered: AliasSet,
 }
 
 impl Protection {
@@ -147,29 +144,6 @@ impl Protection {
 
     fn iter_lacking(&self, alias: Alias) -> impl Iterator<Item = &Destination> {
         self.destinations.iter().filter(move |destination| !destination.held.contains(alias))
-    }
-
-    /// Finds the payloads that a loss has left at one station. Only a satellite that relays knows all their receipts.
-    pub fn review_losses(
-        &mut self,
-        context: &Context,
-        ledger: &mut ReceiptLedger,
-        inventory: &Inventory,
-        exposure: &Exposure,
-    ) {
-        self.endangered = AliasSet::new();
-        if self.is_relaying(context) && exposure.has_loss() {
-            let unsaved = ledger.filter_unsaved(&exposure.collect_suspect(inventory.iter_cached_items()));
-            self.endangered = unsaved.iter().filter(|alias| ledger.is_receipted(*alias)).collect();
-        }
-    }
-
-    pub fn has_endangered(&self) -> bool {
-        !self.endangered.is_empty()
-    }
-
-    pub fn is_endangered(&self, alias: Alias) -> bool {
-        self.endangered.contains(alias)
     }
 
     pub fn get_tier(&self, alias: Alias) -> Tier {

@@ -193,14 +193,16 @@ fn holder_whose_clock_differs_gets_a_lease_of_one_cycle_at_most() {
 }
 
 #[test]
-fn origin_uploads_at_once_when_no_receipt_remains() {
+fn origin_uploads_at_once_when_one_receipt_or_none_remains() {
     let mut robot = create_leased_robot();
     save_observation(&mut robot, 1);
-    for (station, expected) in [(STATION, &[][..]), (SECOND_STATION, &[(1, Archive)])] {
+    for station in [STATION, SECOND_STATION] {
         robot.reopen_link(SATELLITE, 1000);
+        assert_eq!(robot.list_offered(), []);
         robot.pass_record(SATELLITE, &sign_incarnations(station, 2, &[2], &[1]));
         robot.advance_clock(1000);
-        assert_eq!(robot.list_offered(), expected);
+        assert_eq!(robot.list_offered(), [(1, Archive)]);
+        robot.pass_message(SATELLITE, Message::Acknowledge(create_offer(1)));
     }
 }
 

@@ -1,3 +1,5 @@
+mod last_copies;
+
 use cairn_model::fleet::NodeId;
 use cairn_model::item::CHUNK_BYTES;
 use cairn_model::message::{Message, Offer, OfferEntry, OfferStatus, Reply};
@@ -34,8 +36,8 @@ fn create_small_node(id: NodeId, peer: NodeId) -> Harness {
 
 fn configure_small_node(config: NodeConfig, peer: NodeId) -> Harness {
     let (mut harness, storage_bytes) = (Harness::new(config.id), 20 * get_allocated_bytes(SIZE_BYTES) * 4 / 3 + 4);
-    let config = NodeConfig { storage_bytes, ..config };
-    harness.node = Node::new(config, RestoredState::default(), START);
+    harness.config = NodeConfig { storage_bytes, ..config };
+    harness.node = Node::new(harness.config.clone(), RestoredState::default(), START);
     harness.open_link(peer);
     harness
 }

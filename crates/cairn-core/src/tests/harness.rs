@@ -11,7 +11,7 @@ use cairn_model::fleet::{Member, NodeId, Role};
 use cairn_model::item::{ByteRange, Item};
 use cairn_model::message::{Message, Offer, OfferEntry, OfferStatus, RecordList, Reply};
 use cairn_model::record::{Record, RecordKey, RecordKind};
-use cairn_model::storage::{RestoredState, RetiredSelection, RetiredStream, StorageClass};
+use cairn_model::storage::{RestoredState, RetiredSelection, RetiredStream, StorageClass, get_allocated_bytes};
 use cairn_model::transfer::TransferClass;
 
 pub use super::fixtures::*;
@@ -94,6 +94,7 @@ impl Harness {
             held,
             retired_item_count: self.retired.iter().map(|row| row.sequences.len()).sum(),
             changed_retired_streams,
+            held_allocated_bytes: self.held.len() * get_allocated_bytes(SIZE_BYTES),
             custody: self.custody.clone(),
             items: items.collect(),
             entries: self.entries.clone().into_iter().collect(),

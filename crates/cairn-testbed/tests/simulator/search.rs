@@ -43,6 +43,14 @@ fn scenarios_that_once_failed_have_no_violation() {
     assert_eq!(violations, []);
 }
 
+/// Both stations are wiped, and one stays down with valid receipts. Whether a last copy leaves in time depends on the seed.
+#[test]
+fn silent_remaining_station_causes_no_violation_at_any_run_seed() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/regressions/141123-silent-remaining-station");
+    let find_violations = |seed| Trial { seed, scenario: Scenario::load(&directory).unwrap() }.find_violations(None);
+    assert_eq!((1..=8).into_par_iter().flat_map_iter(find_violations).collect::<Vec<_>>(), []);
+}
+
 #[test]
 fn trials_include_all_fifteen_faults() {
     let faults = (0..100).flat_map(|seed| generate_trial(seed, Stressor::value_variants()).scenario.faults);

@@ -1,0 +1,215 @@
+//! Copies that a station's loss puts at risk, at every hop and after a restart.
+
+use std::sync::Arc;
+
+use cairn_model::alias::AliasSet;
+use cairn_model::fleet::{Member, Role};
+use cairn_model::item::Item;
+use cairn_model::record::RecordKind;
+use cairn_model::record_body::StoredLease;
+use cairn_model::transfer::TransferClass::{Archive, Delivery};
+use prost::Message as _;
+
+use super::*;
+use crate::persistence::EntryKey;
+
+const THIRD_STATION: NodeId = NodeId(5);
+
+/// Returns a node of a fleet of three stations, with a link to `peer` and space for exactly 20 items.
+fn create_node(id: NodeId, peer: NodeId) -> Harness {
+    let mut config = Harness::new(id).config;
+    let third = Member { name: "station-2".into(), role: Role::Station, is_revoked: false };
+    Arc::make_mut(&mut config.fleet).nodes.push(third);
+    let mut harness = configure_small_node(config, peer);
+    for station in [STATION, SECOND_STATION, THIRD_STATION] {
+        harness.pass_record(peer, &sign_incarnations(station, 1, &[1], &[]));
+    }
+    harness
+}
+
+fn cache_items(harness: &mut Harness, sender: NodeId, sequences: std::ops::Range<u32>) {
+    sequences.for_each(|sequence| harness.store_range(sequence, 0..SIZE_BYTES, StorageClass::Cache, Some(sender)));
+    harness.advance_clock(1000);
+}
+
+fn report_wipes(harness: &mut Harness, peer: NodeId, stations: &[NodeId]) {
+    stations.iter().for_each(|station| harness.pass_record(peer, &sign_incarnations(*station, 2, &[2], &[1])));
+    harness.advance_clock(1000);
+}
+
+/// Restarts the node after its deferred writes, and opens a link to `peer`.
+fn restart_and_link(harness: &mut Harness, peer: NodeId) {
+    harness.advance_clock(400_000);
+    harness.restart_node();
+    harness.open_link(peer);
+}
+
+fn list_evicted_by_put(harness: &mut Harness) -> Vec<u32> {
+    harness.node.handle_event(harness.now, Event::PutRequested { request: 1, size_bytes: SIZE_BYTES });
+    harness.node.list_pending_deletions().iter().map(|alias| alias.sequence).collect()
+}
+
+#[test]
+fn revocation_of_two_stations_takes_a_cached_copy_into_custody() {
+    for (id, peer) in [(SECOND_ROBOT, SATELLITE), (SATELLITE, THIRD_STATION)] {
+        for (is_restarted, age_cycles) in [(false, 0), (true, 0), (false, 30)] {
+            let mut node = create_node(id, peer);
+            cache_items(&mut node, peer, 0..1);
+            node.reopen_link(peer, age_cycles * CYCLE_MS);
+            for (station, expected) in [(STATION, &[][..]), (SECOND_STATION, &[0])] {
+                Arc::make_mut(&mut node.config.fleet).nodes[station.index()].is_revoked = true;
+                if is_restarted {
+                    node.restart_node();
+                } else {
+                    node.pass_event(Event::FleetChanged { fleet: node.config.fleet.clone() });
+                }
+                assert_eq!(node.list_custody(), expected, "{id:?} {is_restarted} {age_cycles}");
+            }
+        }
+    }
+}
+
+#[test]
+fn restart_does_not_renew_an_old_revocation() {
+    let mut robot = create_node(SECOND_ROBOT, SATELLITE);
+    for station in [STATION, SECOND_STATION] {
+        Arc::make_mut(&mut robot.config.fleet).nodes[station.index()].is_revoked = true;
+    }
+    robot.restart_node();
+    robot.advance_clock(20 * CYCLE_MS);
+    restart_and_link(&mut robot, SATELLITE);
+    cache_items(&mut robot, SATELLITE, 0..1);
+    assert_eq!(robot.list_custody(), [0; 0]);
+}
+
+#[test]
+fn copy_that_arrives_after_the_news_enters_custody_unless_it_was_captured_later() {
+    for (id, peer) in [(SECOND_ROBOT, SATELLITE), (SATELLITE, THIRD_STATION)] {
+        let mut node = create_node(id, peer);
+        report_wipes(&mut node, peer, &[STATION, SECOND_STATION]);
+        node.advance_clock(3 * CYCLE_MS);
+        let item = Arc::new(Item { captured_at: node.now - 1000, ..Item::clone(&create_item(1)) });
+        let (range, class) = (0..SIZE_BYTES, StorageClass::Cache);
+        node.pass_event(Event::Stored { item, range, is_complete: true, class, sender: Some(peer) });
+        cache_items(&mut node, peer, 0..1);
+        assert_eq!(node.list_custody(), [0], "{id:?}");
+    }
+}
+
+#[test]
+fn copy_with_one_remaining_receipt_precedes_first_uploads_also_after_a_restart() {
+    let mut robot = create_node(ROBOT, SATELLITE);
+    (0..2).for_each(|sequence| robot.store_in_custody(sequence));
+    save_items(&mut robot, SATELLITE, &[1]);
+    report_wipes(&mut robot, SATELLITE, &[STATION]);
+    robot.reopen_link(SATELLITE, 1000);
+    assert_eq!(robot.list_offered(), [(1, Archive), (0, Archive)]);
+    restart_and_link(&mut robot, SATELLITE);
+    assert_eq!(robot.list_offered(), [(1, Archive), (0, Archive)]);
+}
+
+#[test]
+fn ranges_of_a_copy_at_risk_that_another_carrier_has_precede_first_uploads() {
+    let mut robot = create_node(ROBOT, SATELLITE);
+    (0..2).for_each(|sequence| robot.store_in_custody(sequence));
+    save_items(&mut robot, SATELLITE, &[1]);
+    report_wipes(&mut robot, SATELLITE, &[STATION]);
+    let entry = OfferEntry::new(create_alias(1), SIZE_BYTES, &(0..CHUNK_BYTES), Archive);
+    robot.pass_message(SATELLITE, Message::Acknowledge(Offer { entries: vec![entry], ..Offer::default() }));
+    robot.pass_event(Event::LinkClosed { peer: SATELLITE });
+    robot.open_link(THIRD_STATION);
+    let offered: Vec<_> = robot.iter_offer_entries().map(|entry| (entry.alias().sequence, entry.range())).collect();
+    assert_eq!(offered[..2], [(1, CHUNK_BYTES..SIZE_BYTES), (1, 0..CHUNK_BYTES)]);
+}
+
+#[test]
+fn lease_from_before_a_loss_does_not_postpone_a_copy_at_risk() {
+    let mut robot = create_node(ROBOT, SATELLITE);
+    robot.store_in_custody(0);
+    robot.pass_message(SATELLITE, Message::Acknowledge(create_offer(0)));
+    robot.pass_record(SATELLITE, &sign_receipt(SECOND_STATION, 1, &[0]));
+    robot.reopen_link(SATELLITE, 1000);
+    report_wipes(&mut robot, SATELLITE, &[STATION]);
+    assert_eq!(robot.list_offered(), [(0, Archive)]);
+}
+
+#[test]
+fn upload_that_release_0_3_0_had_postponed_precedes_first_uploads() {
+    let mut robot = create_node(ROBOT, SATELLITE);
+    (0..2).for_each(|sequence| robot.store_in_custody(sequence));
+    let aliases = AliasSet::from_iter([create_alias(1)]).to_encoded();
+    let (granted_at, expires_at) = (START, START + CYCLE_MS / 2);
+    let lease = StoredLease { holder: ROBOT.0.into(), granted_at, expires_at, aliases, custody_id: 0 };
+    robot.entries.insert(EntryKey::Lease(7).to_bytes(), lease.encode_to_vec().into());
+    restart_and_link(&mut robot, SATELLITE);
+    assert_eq!(robot.list_offered(), [(1, Archive), (0, Archive)]);
+}
+
+/// Returns a robot whose store is full of others' saved observations, all of which `STATION` has lost.
+fn create_robot_with_lost_cache() -> Harness {
+    let mut robot = create_node(SECOND_ROBOT, SATELLITE);
+    cache_items(&mut robot, SATELLITE, 0..20);
+    save_items(&mut robot, SATELLITE, &Vec::from_iter(0..20));
+    report_wipes(&mut robot, SATELLITE, &[STATION]);
+    robot
+}
+
+#[test]
+fn download_displaces_no_copy_at_risk_after_a_restart_however_late() {
+    for gap_cycles in [0, 40] {
+        let mut robot = create_robot_with_lost_cache();
+        robot.advance_clock(gap_cycles * CYCLE_MS);
+        restart_and_link(&mut robot, SATELLITE);
+        assert_eq!(offer_item(&mut robot, SATELLITE, 20, Delivery), OfferStatus::NoSpace, "{gap_cycles}");
+    }
+}
+
+#[test]
+fn copies_with_a_remaining_receipt_leave_half_of_the_store_to_captures_and_take_turns_in_custody() {
+    let mut robot = create_robot_with_lost_cache();
+    assert_eq!(robot.list_custody(), Vec::from_iter(0..11));
+    robot.reopen_link(SATELLITE, 1000);
+    assert_eq!(robot.list_offered()[0].1, Archive);
+    robot.pass_record(SATELLITE, &sign_receipt(STATION, 2, &Vec::from_iter(0..11)));
+    robot.advance_clock(1000);
+    assert_eq!(robot.list_custody(), Vec::from_iter(11..20));
+}
+
+#[test]
+fn put_evicts_pinned_copies_before_one_at_risk_and_none_at_risk_for_headroom() {
+    let mut robot = create_node(SECOND_ROBOT, SATELLITE);
+    cache_items(&mut robot, SATELLITE, 0..20);
+    save_items(&mut robot, SATELLITE, &Vec::from_iter(0..19));
+    report_wipes(&mut robot, SATELLITE, &[STATION]);
+    robot.pass_event(Event::Pinned { aliases: AliasSet::from_iter([create_alias(19)]) });
+    assert_eq!(list_evicted_by_put(&mut robot), [19]);
+    robot.pass_event(Event::Tick);
+    let counters = robot.node.get_status().counters;
+    assert_eq!((counters.evicted_count, counters.refused_put_count), (1, 0));
+}
+
+#[test]
+fn satellite_sends_a_copy_at_risk_before_uploads_after_a_restart() {
+    let mut satellite = create_node(SATELLITE, THIRD_STATION);
+    (0..3).for_each(|sequence| satellite.store_in_custody(sequence));
+    cache_items(&mut satellite, THIRD_STATION, 3..4);
+    save_items(&mut satellite, THIRD_STATION, &[3]);
+    report_wipes(&mut satellite, THIRD_STATION, &[STATION]);
+    restart_and_link(&mut satellite, STATION);
+    assert_eq!(satellite.list_offered()[0], (3, Archive));
+}
+
+#[test]
+fn full_satellite_drops_no_custody_on_the_receipt_of_a_station_that_has_been_silent_since_a_loss() {
+    for (is_silent, expected) in [(true, OfferStatus::NoSpace), (false, OfferStatus::Granted)] {
+        let mut satellite = create_node(SATELLITE, THIRD_STATION);
+        (0..19).for_each(|sequence| satellite.store_in_custody(sequence));
+        satellite.store_range(19, 0..CHUNK_BYTES, StorageClass::Custody, Some(ROBOT));
+        satellite.pass_record(THIRD_STATION, &sign_receipt(SECOND_STATION, 1, &[19]));
+        report_wipes(&mut satellite, THIRD_STATION, &[STATION]);
+        let version = if is_silent { satellite.now - CYCLE_MS } else { satellite.now };
+        satellite.pass_record(THIRD_STATION, &sign_record(RecordKind::HEALTH, 0, SECOND_STATION, version as u64, &()));
+        satellite.open_link(ROBOT);
+        assert_eq!(offer_item(&mut satellite, ROBOT, 20, Archive), expected);
+    }
+}
