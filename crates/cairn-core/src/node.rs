@@ -275,14 +275,21 @@ impl Node {
         views::compute_archive_progress(&mut self.services, item_count)
     }
 
-    /// Takes `&mut self` only to cache the decoded receipts.
+    /// Returns the state that the receipts in memory prove. Takes `&mut self` only to cache the decoded receipts.
     pub fn get_custody_state(&mut self, alias: Alias) -> CustodyState {
-        views::get_custody_state(&mut self.services, &*self.role, alias)
+        self.get_held_state(alias, false)
     }
 
-    pub fn explain_item(&mut self, now: Timestamp, item: &Item) -> Explanation {
+    /// As [`Self::get_custody_state`], also for retired streams. `is_retired`: the store's row of a retired stream lists
+    /// `alias`. The node cannot tell that, because the store shows a new payload before it reports it.
+    pub fn get_held_state(&mut self, alias: Alias, is_retired: bool) -> CustodyState {
+        views::get_custody_state(&mut self.services, &*self.role, alias, is_retired)
+    }
+
+    /// See [`Self::get_held_state`] for `is_retired`.
+    pub fn explain_item(&mut self, now: Timestamp, item: &Item, is_retired: bool) -> Explanation {
         clock::set_time(&mut self.services, now);
-        views::explain_item(&mut self.services, &*self.role, item)
+        views::explain_item(&mut self.services, &*self.role, item, is_retired)
     }
 
     fn handle_tick(&mut self) {

@@ -16,6 +16,7 @@ use cairn_model::grid::Position;
 use cairn_model::item::Item;
 use cairn_model::plan::ContactPlan;
 use cairn_model::record::Record;
+use cairn_model::storage::RetiredSelection;
 use cairn_store::{ReceptionWriter, Store, StoreError};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot, watch};
@@ -257,7 +258,20 @@ impl NodeHandle {
     }
 
     pub async fn get_custody_state(&self, alias: Alias) -> Result<CustodyState, NodeError> {
-        self.inspect_node(move |node| node.get_custody_state(alias)).await
+        // A stream can retire or be revived during the read of its row, so the state machine is asked before and after.
+        let state = self.inspect_node(move |node| node.get_custody_state(alias)).await?;
+        if state == CustodyState::Saved {
+            return Ok(state);
+        }
+        let is_retired = self.is_retired(alias).await?;
+        self.inspect_node(move |node| node.get_held_state(alias, is_retired)).await
+    }
+
+    /// Returns whether the row of a retired stream lists `alias`.
+    async fn is_retired(&self, alias: Alias) -> Result<bool, NodeError> {
+        let selection = RetiredSelection::Streams(vec![alias.stream]);
+        let rows = self.run_on_store(move |store| store.load_retired_streams(&selection)).await??;
+        Ok(rows.iter().any(|row| row.sequences.contains(alias.sequence)))
     }
 
     pub async fn list_intents(&self) -> Result<Vec<Intent>, NodeError> {
@@ -265,8 +279,9 @@ impl NodeHandle {
     }
 
     pub async fn explain_item(&self, item: Arc<Item>) -> Result<Explanation, NodeError> {
+        let is_retired = self.is_retired(item.alias).await?;
         let now = self.now();
-        self.inspect_node(move |node| node.explain_item(now, &item)).await
+        self.inspect_node(move |node| node.explain_item(now, &item, is_retired)).await
     }
 
     pub(crate) async fn inspect_node<T: Send + 'static>(

@@ -12,7 +12,7 @@ use cairn_model::transfer::TransferClass;
 use super::headers;
 use super::offers::resume_offers;
 use crate::driver::{Action, RequestError};
-use crate::inventory::{CorruptPayload, StoredRange};
+use crate::inventory::{CorruptPayload, Inventory, StoredRange};
 use crate::location::Location;
 use crate::persistence::EntryKey;
 use crate::records::table::RecordTable;
@@ -85,11 +85,16 @@ pub fn handle_corruption(services: &mut Services, role: &mut dyn RoleHandler, al
     role.handle_inventory_change(services, InventoryChange::Corrupted(&corrupt));
 }
 
+/// Returns whether custody leaves no space for the smallest transfer.
+fn is_filled_by_custody(inventory: &Inventory) -> bool {
+    inventory.get_custody_bytes() + get_allocated_bytes(CHUNK_BYTES) > inventory.capacity_bytes()
+}
+
 pub fn change_capacity(services: &mut Services, role: &mut dyn RoleHandler, capacity_bytes: u64) {
     let has_grown = capacity_bytes > services.inventory.capacity_bytes();
     services.inventory.set_capacity_bytes(capacity_bytes);
     // The status must show a full file system before anything is refused, and an emptied one before the next put.
-    let is_full = services.inventory.get_custody_bytes() + get_allocated_bytes(CHUNK_BYTES) > capacity_bytes;
+    let is_full = is_filled_by_custody(&services.inventory);
     if is_full || has_grown {
         services.admission.set_full(is_full);
     }
@@ -118,6 +123,9 @@ pub fn start_commit(services: &mut Services, role: &mut dyn RoleHandler) {
         acknowledged_losses: changes.keys.iter().filter_map(EntryKey::get_lost_alias).collect(),
         ..Transaction::default()
     };
+    if services.admission.is_full() && services.context.role != Role::Station && !transaction.to_cache.is_empty() {
+        services.admission.set_full(is_filled_by_custody(&services.inventory));
+    }
     role.start_commit(services, &mut transaction);
     services.actions.push(Action::Commit(transaction));
 }

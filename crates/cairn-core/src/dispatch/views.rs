@@ -14,7 +14,9 @@ use crate::durability::archive::Archive;
 use crate::planner::score::{compute_archive_term, compute_own_value, to_score};
 use crate::role::RoleHandler;
 use crate::services::Services;
-use crate::status::{ArchiveProgress, CustodyState, DriverReport, Explanation, Health, ReceivedHealth, Status};
+use crate::status::{
+    ArchiveProgress, ClockComparison, CustodyState, DriverReport, Explanation, Health, ReceivedHealth, Status,
+};
 
 pub fn build_status(services: &Services, role: &dyn RoleHandler) -> Status {
     let inventory = &services.inventory;
@@ -45,6 +47,8 @@ pub fn build_health(services: &Services, role: &dyn RoleHandler, driver_report: 
     let Services { context, inventory, .. } = services;
     // A report describes the node's own disk.
     let DriverReport { remote_bytes, releasable_bytes, .. } = driver_report.unwrap_or_default();
+    // Readers correct `reported_at` by this error, so both must come from the same side of a step of the clock.
+    let clock_error_ms = services.clock.get_comparison().and_then(ClockComparison::get_error_ms);
     Health {
         reported_at: context.now,
         item_count: count_items(services, role),
@@ -58,7 +62,7 @@ pub fn build_health(services: &Services, role: &dyn RoleHandler, driver_report: 
         lost_count: role.list_lost(services).len() as u64,
         plan_expires_at: context.config.plan.find_coverage_end(context.fleet(), context.id(), context.now),
         cache_bytes: Some(inventory.get_cache_bytes() + releasable_bytes),
-        driver_report,
+        driver_report: driver_report.map(|report| DriverReport { clock_error_ms, ..report }),
     }
 }
 
@@ -94,13 +98,23 @@ pub fn count_missing(services: &Services, role: &dyn RoleHandler) -> u64 {
     role.get_archive().map_or(0, |archive| archive.count_missing(&services.create_archive_view()))
 }
 
-/// Returns the stations that hold `alias` if it is in a retired stream. The store must have its payload.
-fn list_retired_holders(services: &Services, role: &dyn RoleHandler, alias: Alias) -> Option<Vec<NodeId>> {
-    role.get_archive()?.list_retired_holders(services.context.id(), alias.stream)
+/// See [`crate::Node::get_held_state`] for `is_retired`.
+fn list_retired_holders(
+    services: &Services,
+    role: &dyn RoleHandler,
+    alias: Alias,
+    is_retired: bool,
+) -> Option<Vec<NodeId>> {
+    role.get_archive().filter(|_| is_retired)?.list_retired_holders(&services.create_archive_view(), alias)
 }
 
-pub fn get_custody_state(services: &mut Services, role: &dyn RoleHandler, alias: Alias) -> CustodyState {
-    if let Some(stations) = list_retired_holders(services, role, alias) {
+pub fn get_custody_state(
+    services: &mut Services,
+    role: &dyn RoleHandler,
+    alias: Alias,
+    is_retired: bool,
+) -> CustodyState {
+    if let Some(stations) = list_retired_holders(services, role, alias, is_retired) {
         if stations.len() >= 2 { CustodyState::Saved } else { CustodyState::InTransit }
     } else if services.ledger.is_saved(alias) {
         CustodyState::Saved
@@ -114,13 +128,13 @@ pub fn get_custody_state(services: &mut Services, role: &dyn RoleHandler, alias:
     }
 }
 
-pub fn explain_item(services: &mut Services, role: &dyn RoleHandler, item: &Item) -> Explanation {
-    let state = get_custody_state(services, role, item.alias);
+pub fn explain_item(services: &mut Services, role: &dyn RoleHandler, item: &Item, is_retired: bool) -> Explanation {
+    let state = get_custody_state(services, role, item.alias, is_retired);
     let context = &services.context;
     let expected_gain = role.compute_expected_gain(services, item);
     let archive_term =
         if state == CustodyState::Saved { 0.0 } else { compute_archive_term(&context.config, item, context.now) };
-    let retired_holders = list_retired_holders(services, role, item.alias);
+    let retired_holders = list_retired_holders(services, role, item.alias, is_retired);
     Explanation {
         state,
         storage_class: retired_holders

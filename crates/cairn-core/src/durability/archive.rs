@@ -81,6 +81,14 @@ impl ArchiveView<'_> {
     }
 }
 
+/// Returns whether a station's `record` names `alias` as lost, or reports an unrepaired loss that was too large to name.
+fn may_have_lost(record: &Incarnations, alias: Alias) -> bool {
+    record.history.as_ref().is_some_and(|history| {
+        (history.is_recovering && history.earlier.iter().any(|earlier| earlier.is_revoked))
+            || history.lost.to_set().is_ok_and(|lost| lost.contains(alias))
+    })
+}
+
 pub enum ArchiveChange {
     /// Sign, persist and spread a record of this station with subject 0.
     Publish { kind: RecordKind, body: Vec<u8> },
@@ -235,12 +243,16 @@ impl Archive {
         self.streams.count_retired_items()
     }
 
-    /// Returns the stations that hold `stream`, which this one has payloads of, or `None` if the stream is live.
-    pub fn list_retired_holders(&self, own_id: NodeId, stream: StreamId) -> Option<Vec<NodeId>> {
-        if self.streams.count_retired_items() == 0 || self.streams.is_live(stream) {
+    /// Returns the stations that hold `alias`, which the row of a retired stream lists. `None`: the stream is live again.
+    pub fn list_retired_holders(&self, view: &ArchiveView, alias: Alias) -> Option<Vec<NodeId>> {
+        if self.streams.is_live(alias.stream) {
             return None;
         }
-        let mut stations: Vec<_> = self.restoration.iter_complete_stations().chain([own_id]).collect();
+        // A station's record announces a loss before its new receipt revives the stream.
+        let is_holder =
+            |station: &NodeId| !view.ledger.get_incarnations(*station).is_some_and(|it| may_have_lost(it, alias));
+        let mut stations: Vec<_> = self.restoration.iter_complete_stations().filter(is_holder).collect();
+        stations.push(view.context.id());
         stations.sort_unstable();
         Some(stations)
     }

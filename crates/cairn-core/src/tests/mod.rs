@@ -19,4 +19,5 @@ mod recovery;
 mod relay;
 mod routes;
 mod services;
+mod status;
 mod structures;

@@ -4,6 +4,7 @@ use cairn_model::claim::Incarnations;
 
 use super::*;
 use crate::persistence::EntryKey;
+use crate::status::CustodyState;
 
 /// Returns two whole stations that have receipted `sequences`.
 fn create_holders(sequences: &[u32]) -> [Harness; 2] {
@@ -185,4 +186,32 @@ fn outage_of_the_whole_archive_voids_the_receipts_of_retired_streams() {
     assert!(station.find_own_record::<Receipt>(RecordKind::RECEIPT).is_none(), "the stream has not retired");
     station.pass_event(Event::ReadabilityChanged(Unreadable::AllExcept(AliasSet::new())));
     assert!(list_counted(&station, &receipt).is_empty());
+}
+
+#[test]
+fn retired_observation_is_saved_until_the_other_holder_announces_its_loss() {
+    // The losses of the larger set exceed what an incarnations record can name.
+    for lost_count in [1, 1000] {
+        let [mut station, mut other] = create_holders(&Vec::from_iter(0..2 * lost_count));
+        advance_cycles(&mut station, 2);
+        assert_eq!(station.node.get_held_state(create_alias(0), true), CustodyState::Saved);
+        (0..lost_count).for_each(|index| corrupt_payload(&mut other, 2 * index));
+        run_lossy_contact(&mut other, &mut station, |message| match message {
+            Message::Record(bytes) => Record::parse(bytes.clone()).unwrap().key.kind == RecordKind::RECEIPT,
+            _ => false,
+        });
+        assert_eq!(station.retired.len(), 1);
+        assert_eq!(station.node.get_held_state(create_alias(0), true), CustodyState::InTransit, "{lost_count} lost");
+    }
+}
+
+#[test]
+fn payload_that_the_store_has_yet_to_report_is_not_saved_beside_retired_streams() {
+    let [mut station, _] = create_holders(&[0]);
+    advance_cycles(&mut station, 2);
+    assert_eq!(station.retired.len(), 1);
+    let new_stream = cairn_model::alias::StreamId::new(SECOND_ROBOT, 1);
+    for alias in [create_alias(1), cairn_model::alias::Alias { stream: new_stream, sequence: 0 }] {
+        assert_eq!(station.node.get_custody_state(alias), CustodyState::InTransit, "{alias:?}");
+    }
 }
